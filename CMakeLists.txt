@@ -1,0 +1,24 @@
+cmake_minimum_required(VERSION 3.25)
+project(Tidewater VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/Settings.cmake)
+include(cmake/Components.cmake)
+
+# Logic: no sockets, disks, threads or clocks. Lowest layer first.
+add_subdirectory(src/base)
+add_subdirectory(src/crypto)
+add_subdirectory(src/protocol)
+add_subdirectory(src/game)
+add_subdirectory(src/trunk)
+add_subdirectory(src/mesh)
+
+# The shell around it.
+
+# The client library and the games.
+
+# The lab.
+
+if(TIDEWATER_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tw {
+
+/// A UDP endpoint. An IPv4 address is held in its IPv6-mapped form.
+struct Address {
+  std::array<std::uint8_t, 16> ip{};
+  std::uint16_t port = 0;
+
+  auto operator<=>(const Address&) const = default;
+
+  /// Reads "192.0.2.1:7000" or "[2001:db8::1]:7000".
+  static std::optional<Address> parse(std::string_view text);
+  static Address from_v4(std::array<std::uint8_t, 4> ip, std::uint16_t port);
+
+  [[nodiscard]] bool is_v4() const;
+  [[nodiscard]] Address plus_ports(unsigned count) const {
+    return {ip, static_cast<std::uint16_t>(port + count)};
+  }
+  [[nodiscard]] std::string to_string() const;
+
+  void fields(auto& io) { io(ip, port); }
+};
+
+}  // namespace tw

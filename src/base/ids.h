@@ -1,0 +1,65 @@
+// The names and counters that every layer shares.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <cstring>
+#include <functional>
+
+namespace tw {
+
+/// A position in a sequence. Positions in different sequences do not mix. None wraps: a match ends
+/// long before any could.
+template <class Tag>
+struct Ordinal {
+  std::uint32_t value = 0;
+
+  constexpr auto operator<=>(const Ordinal&) const = default;
+  constexpr Ordinal operator+(std::int64_t count) const {
+    return {static_cast<std::uint32_t>(value + count)};
+  }
+  /// Stops at zero.
+  constexpr Ordinal operator-(std::int64_t count) const { return count > value ? Ordinal{} : *this + -count; }
+  constexpr std::int64_t operator-(Ordinal other) const { return std::int64_t{value} - other.value; }
+  constexpr Ordinal& operator++() { return *this = *this + 1; }
+
+  void fields(auto& io) { io(value); }
+};
+
+using Tick = Ordinal<struct TickTag>;                ///< Tick 0 is the state that `init` builds.
+using Epoch = Ordinal<struct EpochTag>;              ///< The fencing token. A match is born in epoch 1.
+using InputSeq = Ordinal<struct InputSeqTag>;        ///< Per player, from 0, across its connections.
+using LogIndex = Ordinal<struct LogIndexTag>;        ///< The first record is 1.
+using FrameNumber = Ordinal<struct FrameNumberTag>;  ///< From 1 in each epoch; 0 is "none".
+using EventNumber = Ordinal<struct EventNumberTag>;  ///< Per match, from 0.
+
+/// A player's position in its match's roster.
+using PlayerIndex = std::uint8_t;
+
+/// A relay's number in the mesh file. Never 0, and never reused for another relay.
+enum class RelayId : std::uint16_t {};
+inline constexpr RelayId kNoRelay{};
+
+/// 128 random bits, minted by the first authority.
+struct MatchId {
+  std::array<std::uint8_t, 16> bytes{};
+
+  auto operator<=>(const MatchId&) const = default;
+
+  /// Every relay serves the match on the thread numbered `lane() % threads`.
+  [[nodiscard]] std::uint8_t lane() const { return bytes.back(); }
+
+  void fields(auto& io) { io(bytes); }
+};
+
+}  // namespace tw
+
+template <>
+struct std::hash<tw::MatchId> {
+  std::size_t operator()(const tw::MatchId& id) const {
+    std::size_t word = 0;
+    std::memcpy(&word, id.bytes.data(), sizeof word);
+    return word;
+  }
+};

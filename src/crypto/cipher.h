@@ -1,0 +1,71 @@
+// The two ends of one direction of an encrypted channel: AES-128-GCM, with the datagram's number as
+// the nonce. Links and trunks both use them, and each derives a key that no other channel has.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "crypto/keys.h"
+
+namespace tw {
+
+inline constexpr std::size_t kTagBytes = 16;
+
+/// An expanded key, opaque so that the cipher library's header stays out of ours.
+class CipherKey {
+ public:
+  /// Uses the first 16 bytes.
+  explicit CipherKey(const Secret& secret);
+
+  void seal(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
+  [[nodiscard]] bool open(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
+
+ private:
+  alignas(64) std::array<std::uint8_t, 1024> schedule_;
+};
+
+class Sealer {
+ public:
+  explicit Sealer(const Secret& secret) : key_(secret) {}
+
+  /// What the next datagram's header must carry.
+  [[nodiscard]] std::uint64_t next_number() const { return next_number_; }
+
+  /// `datagram` is a header, a payload and room for the tag. The payload is encrypted in place.
+  void seal(ByteSpan datagram, std::size_t header_bytes) {
+    key_.seal(next_number_++, datagram, header_bytes);
+  }
+
+ private:
+  std::uint64_t next_number_ = 0;
+  CipherKey key_;
+};
+
+/// Accepts each number once, and none that is 64 or more behind the newest.
+class Opener {
+ public:
+  explicit Opener(const Secret& secret) : key_(secret) {}
+
+  [[nodiscard]] bool is_duplicate(std::uint64_t number) const {
+    if (number >= end_) return false;
+    const std::uint64_t age = end_ - 1 - number;
+    return age >= 64 || ((seen_ >> age) & 1) != 0;
+  }
+
+  /// Decrypts in place and returns the payload. A duplicate is refused before any decryption, and a
+  /// number counts as seen only once it is authenticated.
+  [[nodiscard]] std::optional<ByteView> open(std::uint64_t number, ByteSpan datagram,
+                                             std::size_t header_bytes);
+
+  /// One past the greatest number accepted.
+  [[nodiscard]] std::uint64_t end() const { return end_; }
+
+ private:
+  std::uint64_t end_ = 0;
+  std::uint64_t seen_ = 0;  ///< Bit n: number `end_ - 1 - n` was accepted.
+  CipherKey key_;
+};
+
+}  // namespace tw

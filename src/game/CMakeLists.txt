@@ -1,0 +1,1 @@
+tidewater_component(game tw_crypto ${CMAKE_DL_LIBS})

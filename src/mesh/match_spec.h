@@ -1,0 +1,76 @@
+// What is fixed about a match when it is created, and what is kept of it afterwards.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "game/game.h"
+#include "protocol/terms.h"
+
+namespace tw {
+
+/// The round trips from a match's players to one site, in the roster's order.
+struct SiteLag {
+  std::string site;
+  std::vector<std::uint16_t> rtt_ms;
+
+  void fields(auto& io) { io(site, rtt_ms); }
+};
+
+struct MatchSpec {
+  std::string reference;  ///< The backend's own name for the match.
+  GameVersion game{};
+  GameSetup setup;
+  std::vector<std::string> player_names;
+  /// The few sites that serve these players best, the lowest worst-player lag first.
+  std::vector<SiteLag> sites;
+  std::string pinned_site;  ///< If not empty, it leads whenever it is up.
+
+  void fields(auto& io) {
+    io(reference, game, setup, player_names, sites, pinned_site);
+    io.require(player_names.size() == setup.players.size());
+  }
+};
+
+/// How one player's network behaved.
+struct PlayerFigures {
+  std::uint32_t rtt_ms = 0;
+  std::uint32_t loss_permille = 0;  ///< Of its datagrams to the authority.
+  std::uint32_t inputs = 0;
+  std::uint32_t late_inputs = 0;  ///< Applied at their tick by a rewind.
+  std::uint32_t late_ticks = 0;   ///< Summed over those. Much lateness with little loss means holding back.
+  std::uint32_t moved_inputs = 0;
+  std::uint32_t refused_inputs = 0;
+  std::uint32_t joins = 0;
+  std::uint32_t disconnects = 0;  ///< Time-outs, and joins that replaced a live connection.
+
+  void fields(auto& io) {
+    io(rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins,
+       disconnects);
+  }
+};
+
+/// A function of the committed log alone, so every seat of a match would write the same one.
+struct MatchResult {
+  struct Player {
+    std::string name;
+    std::uint8_t team = 0;
+    PlayerFigures figures;
+
+    void fields(auto& io) { io(name, team, figures); }
+  };
+
+  MatchId match;
+  std::string reference;
+  std::string game_name;
+  GameVersion game{};
+  std::uint64_t seed = 0;
+  EndReason reason = EndReason::kFinished;
+  Tick final_tick;
+  std::string outcome;  ///< The game's text, meant to be JSON. Empty if the game was at fault.
+  std::vector<Player> players;
+
+  void fields(auto& io) { io(match, reference, game_name, game, seed, reason, final_tick, outcome, players); }
+};
+
+}  // namespace tw

@@ -1,0 +1,40 @@
+// Where a running match's seats belong. Its authority asks, a few times a second at most.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "mesh/match_spec.h"
+#include "mesh/mesh.h"
+
+namespace tw {
+
+/// The match in question, which `view.self` leads.
+struct Placing {
+  const MeshView& view;
+  const MatchId& match;
+  const MatchSpec& spec;
+  std::span<const RelayId> standbys;  ///< Those that are well, and that mean to stay.
+  std::span<const RelayId> avoid;     ///< Relays that lately refused or failed this match.
+  Instant now;
+};
+
+/// The relay for one more standby, on a site that neither we nor `standbys` use.
+std::optional<RelayId> choose_standby(const Placing& placing);
+
+/// The standbys in the order in which they should succeed us. If there are more than a whole group
+/// needs, the last is the one to let go.
+std::vector<RelayId> rank_standbys(const Placing& placing);
+
+/// A relay, perhaps a standby, that serves these players clearly better than we do, has room, and has
+/// been well for long enough that the match will not flap.
+std::optional<RelayId> better_authority(const Placing& placing);
+
+/// A relay that would make a clearly better standby than the worst of `standbys`.
+std::optional<RelayId> better_standby(const Placing& placing);
+
+/// Our latest round trip to a relay, or a cautious guess.
+Duration round_trip_to(const MeshView& view, RelayId relay);
+
+}  // namespace tw

@@ -1,0 +1,1 @@
+tidewater_component(protocol tw_crypto)

@@ -1,0 +1,110 @@
+#include "protocol/delta.h"
+
+#include <immintrin.h>
+
+#include <bit>
+
+#include "base/check.h"
+
+namespace tw {
+namespace {
+
+constexpr std::size_t kWordBytes = 8;
+constexpr std::size_t kStretchBytes = 8 * kDeltaBlockBytes;
+
+/// For each bitmap, the shuffle that gathers a word's marked bytes at its front, and how many they are.
+struct Gather {
+  std::array<std::uint8_t, kWordBytes> shuffle;
+  std::uint8_t count;
+};
+
+constexpr std::array<Gather, 256> kGathers = [] {
+  std::array<Gather, 256> gathers{};
+  for (unsigned bitmap = 0; bitmap < gathers.size(); ++bitmap) {
+    for (std::uint8_t byte = 0; byte < kWordBytes; ++byte) {
+      if (((bitmap >> byte) & 1) != 0) gathers[bitmap].shuffle[gathers[bitmap].count++] = byte;
+    }
+  }
+  return gathers;
+}();
+
+const __m128i* as_vector(const std::uint8_t* bytes) {
+  return reinterpret_cast<const __m128i*>(bytes);
+}
+
+/// One bit for each byte of a block that differs.
+std::uint64_t changed_bytes(const std::uint8_t* a, const std::uint8_t* b) {
+  std::uint64_t same = 0;
+  for (unsigned at = 0; at < kDeltaBlockBytes; at += 16) {
+    const __m128i equal =
+        _mm_cmpeq_epi8(_mm_loadu_si128(as_vector(a + at)), _mm_loadu_si128(as_vector(b + at)));
+    same |= std::uint64_t{static_cast<std::uint16_t>(_mm_movemask_epi8(equal))} << at;
+  }
+  return ~same;
+}
+
+/// Has no branch on the data, which would be unpredictable, and so may write a word past its end.
+/// Every processor with the AES instructions that the cipher needs has SSSE3.
+[[gnu::target("ssse3")]] std::uint8_t* write_block(const std::uint8_t* block, std::uint64_t changed,
+                                                   std::uint8_t* out) {
+  std::uint8_t* const word_bitmap = out++;
+  unsigned words = 0;
+  for (unsigned word = 0; word < 8; ++word) {
+    const auto bitmap = static_cast<std::uint8_t>(changed >> (word * kWordBytes));
+    const Gather& gather = kGathers[bitmap];
+    const __m128i gathered = _mm_shuffle_epi8(_mm_loadl_epi64(as_vector(block + word * kWordBytes)),
+                                              _mm_loadl_epi64(as_vector(gather.shuffle.data())));
+    *out = bitmap;
+    _mm_storel_epi64(reinterpret_cast<__m128i*>(out + 1), gathered);
+    const unsigned present = bitmap != 0 ? 1 : 0;
+    words |= present << word;
+    out += gather.count + present;
+  }
+  *word_bitmap = static_cast<std::uint8_t>(words);
+  return out;
+}
+
+/// Reads a bitmap, and calls `visit` with the offset of each part that it marks.
+void for_each_marked(Reader& reader, std::size_t start, std::size_t part_bytes, const auto& visit) {
+  for (unsigned bitmap = reader.read<std::uint8_t>(); bitmap != 0; bitmap &= bitmap - 1) {
+    visit(start + std::countr_zero(bitmap) * part_bytes);
+  }
+}
+
+}  // namespace
+
+ByteView write_delta(ByteView baseline, ByteView view, Bytes& out) {
+  TW_CHECK(baseline.size() == view.size() && view.size() % kDeltaBlockBytes == 0);
+  const std::size_t worst_bytes = view.size() + view.size() / 4 + kWordBytes;
+  if (out.size() < worst_bytes) out.resize(worst_bytes);
+
+  std::uint8_t* at = out.data();
+  std::uint8_t* end = at;
+  std::uint8_t* block_bitmap = at;
+  for (std::size_t offset = 0; offset < view.size(); offset += kDeltaBlockBytes) {
+    if (offset % kStretchBytes == 0) {
+      block_bitmap = at++;
+      *block_bitmap = 0;
+    }
+    const std::uint64_t changed = changed_bytes(&baseline[offset], &view[offset]);
+    if (changed == 0) continue;
+    *block_bitmap |= static_cast<std::uint8_t>(1U << (offset % kStretchBytes / kDeltaBlockBytes));
+    end = at = write_block(&view[offset], changed, at);
+  }
+  return {out.data(), end};
+}
+
+bool apply_delta(ByteView delta, ByteSpan view) {
+  Reader reader(delta);
+  for (std::size_t stretch = 0; !reader.empty(); stretch += kStretchBytes) {
+    for_each_marked(reader, stretch, kDeltaBlockBytes, [&](std::size_t block) {
+      reader.require(block + kDeltaBlockBytes <= view.size());
+      for_each_marked(reader, block, kWordBytes, [&](std::size_t word) {
+        for_each_marked(reader, word, 1, [&](std::size_t byte) { view[byte] = reader.read<std::uint8_t>(); });
+      });
+    });
+  }
+  return reader.ok();
+}
+
+}  // namespace tw

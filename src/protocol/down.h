@@ -1,0 +1,194 @@
+// What a relay sends inside a link.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/address.h"
+#include "base/wire.h"
+#include "protocol/link.h"
+#include "protocol/pieces.h"
+#include "protocol/terms.h"
+
+namespace tw::down {
+
+/// The part of a frame that all players with one audience and one baseline share.
+struct FrameBody {
+  Epoch epoch;
+  FrameNumber number;
+  /// Never falls. It repeats once the final tick is reached, or while only `confirmed` advances.
+  Tick head;
+  /// How many of the newest ticks, counted back from the head of frame `number - 1`, were simulated
+  /// again since. Meaningless in an epoch's first frame.
+  std::uint8_t corrected_ticks = 0;
+  /// The relay is short of time or bandwidth, and sends this match a frame every `stride` ticks.
+  std::uint8_t stride = 1;
+  /// The relay is loaded: use a second path only if the first is dead.
+  bool one_path = false;
+  /// `confirmed` is the match's last tick.
+  bool final = false;
+
+  /// The head's view is `head_delta` applied to the head of frame `number - baseline_age`, which the
+  /// client acknowledged. An age of 0 means a view of zeros.
+  std::uint8_t baseline_age = 0;
+  ByteView head_delta;
+
+  /// The confirmed view is `confirmed_delta` applied to the head of frame `number - reference_age`,
+  /// where an age of 0 is this frame. That frame need not be acknowledged: a client that missed it goes
+  /// without this one confirmed view, and uses the rest of the frame.
+  Tick confirmed;
+  std::uint8_t reference_age = 0;
+  ByteView confirmed_delta;
+
+  void fields(auto& io) {
+    auto flags = static_cast<std::uint8_t>(corrected_ticks << 2 | (one_path ? 2 : 0) | (final ? 1 : 0));
+    auto ages = static_cast<std::uint8_t>(baseline_age << 3 | stride);
+    auto unconfirmed = static_cast<std::uint32_t>(head - confirmed);
+    io(epoch, number, head, flags, ages, head_delta, unconfirmed, reference_age, confirmed_delta);
+    io.require(unconfirmed <= head.value && reference_age < kFramesRemembered && (ages & 7) != 0);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      corrected_ticks = flags >> 2;
+      one_path = (flags & 2) != 0;
+      final = (flags & 1) != 0;
+      baseline_age = ages >> 3;
+      stride = ages & 7;
+      confirmed = head - std::int64_t{unconfirmed};
+    }
+  }
+};
+
+static_assert(kFramesRemembered == 32 && window_ticks(TW_TICK_RATE_MAX) < 64);
+
+/// The events that a player may see, among those numbered from its `next_event` up to `end`.
+struct EventBatch {
+  /// Greater than the client's `next_event` if the match no longer remembers some.
+  EventNumber begin;
+  EventNumber end;
+  std::vector<MatchEvent> events;
+
+  void fields(auto& io) { io(begin, end, events); }
+};
+
+inline constexpr Duration kLeadUnit = 250us;
+
+/// The part of a frame that is one player's own.
+struct FrameTail {
+  /// Verdicts from `first_verdict` on, one for each input that `verdict_count` counts. Each is applied
+  /// on time, but for those that `exceptions` lists (see read_verdicts).
+  InputSeq first_verdict;
+  std::uint8_t verdict_count = 0;
+  ByteView exceptions;
+  /// The authority has every input before `first_verdict + heard_count`. The last of them arrived
+  /// `lead` units before its tick was due, if this authority timed it.
+  std::uint8_t heard_count = 0;
+  std::optional<std::int16_t> lead;
+  /// Absent unless there are confirmed events that the client has not acknowledged.
+  std::optional<EventBatch> events;
+
+  void fields(auto& io) {
+    io(first_verdict, verdict_count, exceptions, heard_count, lead, events);
+    io.require(verdict_count <= heard_count && heard_count <= kOpenInputsMax);
+  }
+};
+
+/// An element of FrameTail::exceptions. They are in rising order.
+struct VerdictException {
+  std::uint8_t offset = 0;  ///< From `first_verdict`.
+  Verdict verdict;
+
+  void fields(auto& io) { io(offset, verdict); }
+};
+
+/// Fills the first `tail.verdict_count` verdicts. False if the exceptions are malformed.
+[[nodiscard]] inline bool read_verdicts(const FrameTail& tail,
+                                        std::array<Verdict, kOpenInputsMax>& verdicts) {
+  std::fill_n(verdicts.begin(), tail.verdict_count, Verdict{});
+  Reader reader(tail.exceptions);
+  while (!reader.empty()) {
+    const auto exception = reader.read<VerdictException>();
+    reader.require(exception.offset < tail.verdict_count);
+    if (reader.ok()) verdicts[exception.offset] = exception.verdict;
+  }
+  return reader.ok();
+}
+
+struct Frame {
+  FrameBody body;
+  FrameTail tail;
+
+  void fields(auto& io) { io(body, tail); }
+};
+
+/// The player's committed place in the match. It answers Join and Leave, and Inputs from a connection
+/// that has been replaced or has left. The client is in if `connection` is its own and it has not left.
+/// Otherwise one that was never in tries again with `replaces = generation`, and one that was gives up.
+struct Standing {
+  Epoch epoch;
+  std::uint32_t generation = 0;
+  ConnectionId connection{};
+  bool left = false;
+  InputSeq next_seq;
+  Tick first_tick;  ///< The earliest stamp that will be accepted.
+  /// The tick that was due when this was sent, and how far into it the match clock was.
+  Tick due;
+  std::uint32_t due_for_us = 0;
+  /// The verdicts just before `next_seq`, oldest first, which an earlier connection may have missed.
+  std::vector<Verdict> earlier_verdicts;
+
+  void fields(auto& io) {
+    io(epoch, generation, Fixed<8>(connection), left, next_seq, first_tick, due, due_for_us,
+       earlier_verdicts);
+    io.require(earlier_verdicts.size() <= std::min(kOpenInputsMax, next_seq.value));
+  }
+};
+
+struct SeatAddress {
+  RelayId relay{};
+  Address address;
+
+  void fields(auto& io) { io(relay, address); }
+};
+
+/// Where the match is, as far as this relay knows. The authority also sends it unasked, several times,
+/// when it takes office, when the seats change and when it hands off. A client keeps a link to every
+/// seat. Of two Routes, the one with the greater (epoch, revision) is newer.
+struct Route {
+  Epoch epoch;
+  std::uint32_t revision = 0;
+  RelayId authority{};  ///< kNoRelay during an election. After a handoff, the heir.
+  std::vector<SeatAddress> seats;
+
+  void fields(auto& io) { io(epoch, revision, authority, seats); }
+};
+
+struct Echo {
+  std::uint32_t token = 0;
+
+  void fields(auto& io) { io(token); }
+};
+
+/// Sent to a new address from which the link's datagrams have begun to come.
+struct Challenge {
+  std::uint64_t token = 0;
+
+  void fields(auto& io) { io(Fixed<8>(token)); }
+};
+
+/// The match is no more. While it lingers after saving, the authority sends kSaved with each frame, and
+/// keeps answering Inputs: a client should stay until it has the final frame and all its verdicts.
+struct Closed {
+  enum class Why : std::uint8_t { kSaved, kPresumedLost, kNoSuchMatch, kLast = kNoSuchMatch };
+
+  Why why = Why::kSaved;
+  EndReason reason = EndReason::kFinished;  ///< This and the rest, if it was saved.
+  Tick final_tick;
+  std::string outcome;
+
+  void fields(auto& io) { io(why, reason, final_tick, outcome); }
+};
+
+/// One that is too large for a datagram is sent as Pieces.
+using Message = std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece>;
+
+}  // namespace tw::down

@@ -1,0 +1,49 @@
+#include "protocol/ticket.h"
+
+#include <fmt/format.h>
+
+namespace tw {
+namespace {
+
+constexpr std::size_t kTextBytesMax = 64 * 1024;
+constexpr std::size_t kChecksumBytes = 4;
+
+/// Tells a ticket damaged in transit from one that relays would silently ignore.
+Bytes checksum(ByteView bytes) {
+  const Secret hash = keyed_hash({}, bytes);
+  return {hash.begin(), hash.begin() + kChecksumBytes};
+}
+
+}  // namespace
+
+Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player) {
+  return derive(mesh_secret, "player", match, player);
+}
+
+std::string ticket_to_text(const Ticket& ticket) {
+  Bytes bytes = encode(kProtocolVersion, ticket);
+  const Bytes sum = checksum(bytes);
+  Writer{bytes}.raw(sum);
+  return to_base64(bytes);
+}
+
+std::variant<Ticket, std::string> ticket_from_text(std::string_view text) {
+  if (text.size() > kTextBytesMax) return fmt::format("the ticket is longer than {} bytes", kTextBytesMax);
+  const std::optional<Bytes> bytes = from_base64(text);
+  if (!bytes) return "the ticket is not base64url text: it is cut short, or has quotes or other characters";
+  if (bytes->size() <= kChecksumBytes) return "the ticket is empty or cut short";
+
+  const ByteView body = ByteView{*bytes}.first(bytes->size() - kChecksumBytes);
+  if (!secrets_equal(checksum(body), ByteView{*bytes}.last(kChecksumBytes))) {
+    return "the ticket's checksum is wrong: it was cut short or changed";
+  }
+  if (body[0] != kProtocolVersion) {
+    return fmt::format("the ticket is for protocol version {}, and this client speaks {}", body[0],
+                       kProtocolVersion);
+  }
+  std::optional<Ticket> ticket = decode<Ticket>(body.subspan(1));
+  if (!ticket) return "the ticket is malformed";
+  return *std::move(ticket);
+}
+
+}  // namespace tw

@@ -1,0 +1,58 @@
+// What a backend hands to one player: the key that proves who it is, and relays to start from.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/address.h"
+#include "crypto/keys.h"
+#include "protocol/terms.h"
+
+namespace tw {
+
+/// The player of a ping ticket, which is good only for timing handshakes with sites.
+inline constexpr PlayerIndex kPingPlayer = 255;
+
+struct TicketRelay {
+  RelayId relay{};
+  std::string site;
+  Address address;  ///< Of the thread that serves this match's lane.
+
+  void fields(auto& io) { io(relay, site, address); }
+};
+
+struct Ticket {
+  MatchId match;
+  PlayerIndex player = 0;
+  Secret key{};
+  std::uint8_t team = 0;
+  std::uint8_t player_count = 0;
+  std::uint8_t tick_rate = 0;
+  std::uint16_t view_bytes = 0;
+  /// The first `seat_count` held the match's seats when it was made, the authority first. Then come
+  /// `detour_count` that may be a better way in for this player, and then the match's homes. Any of
+  /// them can say where the match is now.
+  std::uint8_t seat_count = 0;
+  std::uint8_t detour_count = 0;
+  std::vector<TicketRelay> relays;
+
+  void fields(auto& io) {
+    io(match, player, key, team, player_count, tick_rate, view_bytes, seat_count, detour_count, relays);
+    io.require(!relays.empty() && std::size_t{seat_count} + detour_count <= relays.size());
+    io.require(player == kPingPlayer ||
+               (player < player_count && player_count <= TW_PLAYERS_MAX && tick_rate >= TW_TICK_RATE_MIN &&
+                tick_rate <= TW_TICK_RATE_MAX && view_bytes <= TW_VIEW_BYTES_MAX));
+  }
+};
+
+/// Any relay can work this out, so a ticket needs no record anywhere.
+Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player);
+
+std::string ticket_to_text(const Ticket& ticket);
+
+/// The ticket, or what is wrong with the text.
+std::variant<Ticket, std::string> ticket_from_text(std::string_view text);
+
+}  // namespace tw

@@ -1,0 +1,80 @@
+// What a client sends inside a link.
+//
+// A relay that is not the authority passes Join, Inputs, Leave and Probe on to the authority, and the
+// answers come back the way they went. A standby also keeps a copy of the newest Inputs.
+#pragma once
+
+#include <variant>
+
+#include "base/wire.h"
+#include "protocol/terms.h"
+
+namespace tw::up {
+
+/// Answered by down::Route, or by down::Closed. The first message on a link should be this or Join.
+/// Sent now and then, it keeps an idle link open.
+struct Where {
+  /// The newest that the client knows. A relay with no seat forwards there, unless it knows better.
+  Epoch epoch;
+  RelayId authority{};
+
+  void fields(auto& io) { io(epoch, authority); }
+};
+
+/// Answered by down::Standing once the join is committed or refused; repeat it until then.
+struct Join {
+  /// The join happens only if this is the player's current generation, so that a delayed Join from a
+  /// dead client cannot fence a live one. Start from 0, and correct it from the Standing.
+  std::uint32_t replaces = 0;
+
+  void fields(auto& io) { io(replaces); }
+};
+
+/// Sent once a tick from the Standing that accepts the client until the match is over, with or without
+/// inputs. If the player had timed out, this joins it again, in the same generation.
+struct Inputs {
+  /// Frames should come down this link. Set it on exactly one. If that one falls silent, the authority
+  /// uses whichever link it last heard.
+  bool primary = false;
+  /// The newest frame decoded, which may become a baseline, and how long ago it arrived.
+  Epoch epoch;
+  FrameNumber frame;
+  std::uint8_t held_ms = 0;
+  EventNumber next_event;    ///< The client has every event before this.
+  InputSeq first_open;       ///< It has every verdict before this.
+  std::uint8_t skipped = 0;  ///< The run starts this far past `first_open`, when one datagram is too small.
+  ByteView run;              ///< See input_coding.h.
+
+  void fields(auto& io) {
+    auto packed = static_cast<std::uint8_t>(skipped << 1 | (primary ? 1 : 0));
+    io(packed, epoch, frame, held_ms, next_event, first_open, Rest{run});
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      primary = (packed & 1) != 0;
+      skipped = packed >> 1;
+    }
+    io.require(skipped < kOpenInputsMax);
+  }
+};
+
+/// Answered by down::Standing once it is committed.
+struct Leave {
+  void fields(auto& /*io*/) {}
+};
+
+/// Answered by the authority with down::Echo, to time a whole path.
+struct Probe {
+  std::uint32_t token = 0;
+
+  void fields(auto& io) { io(token); }
+};
+
+/// Answers down::Challenge. The link then moves to the address that was challenged.
+struct Response {
+  std::uint64_t token = 0;
+
+  void fields(auto& io) { io(Fixed<8>(token)); }
+};
+
+using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response>;
+
+}  // namespace tw::up

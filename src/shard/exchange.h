@@ -1,0 +1,203 @@
+// All that passes between a relay's control plane and its shards. Both ways are ordered and reliable.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/outlet.h"
+#include "game/game.h"
+#include "mesh/match_spec.h"
+#include "mesh/mesh.h"
+#include "protocol/down.h"
+
+namespace tw {
+
+/// Where a match is, in its authority's words.
+struct Whereabouts {
+  MatchId match;
+  Epoch epoch;
+  std::uint32_t revision = 0;  ///< Rises whenever the seats change.
+  std::vector<RelayId> seats;  ///< The authority first.
+  bool whole = false;          ///< The group is at full strength, and that is committed.
+  bool ending = false;
+  Tick head;
+
+  void fields(auto& io) { io(match, epoch, revision, seats, whole, ending, head); }
+};
+
+/// From the control plane to a shard.
+namespace order {
+
+struct UseView {
+  std::shared_ptr<const MeshView> view;
+};
+
+struct UseGames {
+  GameShelf games;
+};
+
+/// Lead a new match. The id must be fresh, and its lane this shard's. Answered by report::Leading once
+/// the group is whole, or at once by report::Stillborn. A match that nobody joins expires.
+struct Found {
+  MatchId match;
+  MatchSpec spec;
+};
+
+/// Ignored unless the shard leads the match. Repeat it until the Whereabouts say `ending`.
+struct End {
+  MatchId match;
+};
+
+/// Answers report::Finished: the result is durable on two sites.
+struct Saved {
+  MatchId match;
+};
+
+/// Answers report::Seeking. Send nothing if the homes are unavailable.
+struct Sighting {
+  MatchId match;
+  std::variant<Whereabouts, down::Closed> answer;
+};
+
+/// Hand off every match, give up every seat, and take no more.
+struct Drain {};
+
+/// Answered by report::Details.
+struct Describe {
+  std::uint64_t request = 0;
+  MatchId match;
+};
+
+}  // namespace order
+
+using Order = std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved,
+                           order::Sighting, order::Drain, order::Describe>;
+
+/// Totals since the shard started.
+struct ShardCounters {
+  std::uint64_t ticks = 0;        ///< That came due in matches that it was serving.
+  std::uint64_t late_ticks = 0;   ///< Whose frames left over 4 ms late, or never. Not gated ones.
+  std::uint64_t gated_ticks = 0;  ///< Whose frames the gate held.
+  std::array<std::uint64_t, 24> ticks_by_steps{};  ///< By the steps that each took; the last is "or more".
+  std::uint64_t standby_steps = 0;
+  std::uint64_t player_datagrams_in = 0;
+  std::uint64_t player_datagrams_out = 0;
+  std::uint64_t player_bytes_out = 0;
+  std::uint64_t trunk_bytes_out = 0;
+  std::uint64_t bad_datagrams = 0;
+  std::uint64_t duplicate_datagrams = 0;
+  std::uint64_t throttled_datagrams = 0;
+  std::uint64_t takeovers = 0;
+  std::uint64_t handoffs = 0;
+  std::uint64_t snapshots_sent = 0;
+};
+
+/// From a shard to the control plane.
+namespace report {
+
+inline constexpr Duration kRefreshPeriod = 5s;
+inline constexpr Duration kLoadPeriod = 100ms;
+
+/// When an authority begins to serve, whenever its Whereabouts change but for `head`, and at least
+/// every kRefreshPeriod until the result is saved.
+struct Leading {
+  Whereabouts whereabouts;
+};
+
+/// The shard no longer leads the match.
+struct NotLeading {
+  MatchId match;
+};
+
+struct Stillborn {
+  MatchId match;
+  std::string why;  ///< For the backend: the game refused the setup, say.
+};
+
+/// The end of a match is confirmed. Repeated every second until order::Saved.
+struct Finished {
+  MatchResult result;
+};
+
+/// A player came to a relay with no seat in its match. Repeated while the player keeps asking.
+struct Seeking {
+  MatchId match;
+};
+
+struct Details {
+  std::uint64_t request = 0;
+  struct Player {
+    std::string name;
+    bool present = false;
+    PlayerFigures figures;
+
+    void fields(auto& io) { io(name, present, figures); }
+  };
+  struct Live {
+    Whereabouts whereabouts;
+    std::string reference;
+    Tick confirmed;
+    std::vector<Player> players;
+
+    void fields(auto& io) { io(whereabouts, reference, confirmed, players); }
+  };
+  std::optional<Live> live;  ///< Nothing unless the shard leads the match.
+};
+
+/// Every kLoadPeriod.
+struct Load {
+  double busy = 0;  ///< The share of recent time that its thread worked, as the shell measured it.
+  std::uint32_t leading = 0;
+  std::uint32_t standing_by = 0;
+  std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
+  /// How many matches would fall to this shard if a given relay died: those in which it is first heir.
+  std::vector<std::pair<RelayId, std::uint32_t>> heir_to;
+  ShardCounters counters;
+};
+
+/// A line in the relay's activity feed, for operators and the lab.
+struct Activity {
+  enum class Kind : std::uint8_t {
+    kBorn,
+    kTookOver,    ///< `other` led before. Reported when the new authority first serves.
+    kInherited,   ///< By a handoff from `other`. Likewise.
+    kHandingOff,  ///< To `other`.
+    kSteppedDown,
+    kSeatLost,  ///< The standby at `other` is being replaced.
+    kWhole,
+    kNondeterminism,  ///< This standby's state differed from the authority's.
+    kGameFault,
+    kTally,  ///< The counts below. Sent every two seconds, and within 100 ms of a late or gated tick.
+  };
+
+  Kind kind = Kind::kBorn;
+  Instant at;  ///< For a tally with late or gated ticks, when the first of them was due.
+  MatchId match;
+  Epoch epoch;
+  RelayId other{};
+  std::uint32_t ticks = 0;
+  std::uint32_t late_ticks = 0;
+  std::uint32_t gated_ticks = 0;
+  std::uint32_t deep_ticks = 0;  ///< At which it replayed more than three earlier ticks.
+};
+
+}  // namespace report
+
+using Report = std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Finished,
+                            report::Seeking, report::Details, report::Load, report::Activity>;
+
+/// What a shard needs from the thread that runs it.
+class ShardHost : public Outlet {
+ public:
+  /// Read often: a lease is checked, and a match's cost measured, against the time as it is then.
+  virtual Instant now() = 0;
+  /// Sends what the outlet holds.
+  virtual void flush() = 0;
+  virtual void report(Report report) = 0;
+};
+
+}  // namespace tw

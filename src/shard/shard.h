@@ -1,0 +1,41 @@
+// One thread's share of a relay: its matches, their players' links, and its trunks. It does no I/O.
+#pragma once
+
+#include <memory>
+
+#include "shard/exchange.h"
+
+namespace tw {
+
+/// The host's loop is:
+///
+///   obey() each order; receive() each waiting datagram; next = run(heard_until); sleep until next.
+///
+/// The host does not wake for datagrams: they wait, with their arrival times, for the next turn.
+class Shard {
+ public:
+  struct Settings {
+    PortIndex port = 1;
+    Secret seed{};                         ///< Fresh for each run of the process.
+    std::uint64_t egress_bytes_per_s = 0;  ///< This shard's budget toward players; 0 for none.
+  };
+
+  Shard(const Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games, ShardHost& host);
+  ~Shard();
+
+  void obey(Order order);
+
+  /// Takes any bytes from anyone, and may overwrite them.
+  void receive(ByteSpan datagram, const Address& from, Instant arrival);
+
+  /// Does what is due, flushes, and says when to come back: within about 2 ms if it holds any match.
+  /// Every datagram that arrived before `heard_until` has been received; no window closes past it.
+  /// `slept` is how long the host was idle since the last call.
+  Instant run(Instant heard_until, Duration slept);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tw

@@ -1,0 +1,1 @@
+tidewater_component(trunk tw_mesh)
