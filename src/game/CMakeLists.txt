@@ -1,1 +1,2 @@
-tidewater_component(game tw_crypto ${CMAKE_DL_LIBS})
+find_package(fmt REQUIRED GLOBAL)
+tidewater_component(game tw_crypto fmt::fmt ${CMAKE_DL_LIBS})
