@@ -1,0 +1,373 @@
+/* The Tidewater client: one player's side of a match.
+ *
+ * It has no thread, no callback into the game and no clock. The game drives it from its own loop, at
+ * any frame rate:
+ *
+ *   tw_client_options options = {.ticket = ticket_from_your_backend};
+ *   tw_error error;
+ *   tw_client* client = tw_client_open(&options, &error);
+ *   if (!client) die(error.message);
+ *
+ *   for (int playing = 1; playing;) {
+ *     int64_t now = monotonic_ns();
+ *     tw_client_update(client, now);
+ *     for (tw_event event; tw_client_poll(client, &event);) {
+ *       if (event.kind == TW_EVENT_MATCH) announce(&event.match);
+ *       if (event.kind == TW_EVENT_CLOSED) playing = 0;
+ *     }
+ *     for (uint32_t tick; (tick = tw_client_tick_to_stamp(client, now)) != 0;) {
+ *       if (tw_client_submit(client, now, tick, &pad, sizeof pad, TW_IF_LATE_REFUSE, NULL) != TW_SUBMITTED)
+ * break;
+ *     }
+ *     tw_screen screen;
+ *     if (tw_client_screen(client, now, &screen)) draw(&screen, tw_client_predict(client, game->predict));
+ *   }
+ *   tw_client_close(client);
+ *
+ * The library finds the match, follows it from relay to relay, repeats what is lost, picks paths and
+ * steers its clock. None of that needs the game's attention.
+ *
+ * Time:     nanoseconds on any one clock that never goes back.
+ * Threads:  one at a time for each object. Different objects share nothing.
+ * Pointers: the library copies what it is given, unless a comment says otherwise. What it returns is
+ *           good until the next tw_client_update or tw_client_receive. Views are 16-byte aligned. */
+#ifndef TIDEWATER_CLIENT_H
+#define TIDEWATER_CLIENT_H
+
+#include <stdint.h>
+
+#include "tidewater/game.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum {
+  TW_OPEN_INPUTS_MAX = 64, /* Inputs that may be without a verdict. */
+  TW_INTERFACES_MAX = 2,
+  TW_DATAGRAM_BYTES_MAX = 1200,
+  TW_SEED_BYTES = 32
+};
+
+/* Why something could not be opened, in words for a developer. */
+typedef struct tw_error {
+  char message[200];
+} tw_error;
+
+/* ---- Transport ------------------------------------------------------------------------------- */
+
+/* An IPv4 address is in its IPv6-mapped form, ::ffff:a.b.c.d. The port is in host order. */
+typedef struct tw_address {
+  uint8_t ip[16];
+  uint16_t port;
+} tw_address;
+
+/* All that the library needs of a network. Neither function may block, or call the library. */
+typedef struct tw_transport {
+  void* context;
+  /* The device's ways out, such as Wi-Fi and cellular, the preferred one first. 1 to TW_INTERFACES_MAX. */
+  uint32_t interface_count;
+  /* Sends one datagram from interface `via`. A failure is the same as a loss. */
+  void (*send)(void* context, uint32_t via, const tw_address* to, const uint8_t* data, uint32_t size);
+  /* Takes one waiting datagram from any interface, and returns its size, or 0 if none waits. `buffer` has
+   * TW_DATAGRAM_BYTES_MAX bytes. Sets `waited_ns`, if it can, to how long ago the datagram arrived.
+   * NULL if the game hands datagrams in with tw_client_receive. */
+  uint32_t (*receive)(void* context, uint8_t* buffer, int64_t* waited_ns);
+} tw_transport;
+
+/* Makes the standard transport: a dual-stack UDP socket for each named device ("wlan0"), or with a count
+ * of 0, one that goes wherever the system routes it. Returns 0 on failure. */
+TW_EXPORT int tw_udp_open(const char* const* devices, uint32_t device_count, tw_transport* transport,
+                          tw_error* error);
+TW_EXPORT void tw_udp_close(tw_transport* transport);
+
+/* ---- Opening --------------------------------------------------------------------------------- */
+
+typedef enum tw_multipath {
+  TW_MULTIPATH_AUTO,   /* Take the best path, and add a second only while the first is in trouble. */
+  TW_MULTIPATH_ALWAYS, /* Send every input on two paths, for twice the bytes. */
+  TW_MULTIPATH_NEVER   /* Use another path only when the first is dead. */
+} tw_multipath;
+
+/* Zero is the right value for all but the ticket. */
+typedef struct tw_client_options {
+  const char* ticket; /* The text that the backend got for this player. */
+  /* NULL for the standard one. Its context must outlive the client, and serve no other. */
+  const tw_transport* transport;
+  /* For simulations only: TW_SEED_BYTES that replace the system's randomness. Never use one twice. */
+  const uint8_t* seed;
+  uint8_t multipath; /* tw_multipath */
+  /* For experiments: if not 0, the median input arrives this long before its tick (after it, if
+   * negative), in place of the lead that the library would choose from the path's jitter. */
+  int32_t fixed_lead_us;
+} tw_client_options;
+
+typedef struct tw_client tw_client;
+
+/* Returns NULL on failure, and says why if `error` is not NULL. Joining starts at the first update.
+ * To rejoin after a restart, open a client with the same ticket: it replaces the earlier one. */
+TW_EXPORT tw_client* tw_client_open(const tw_client_options* options, tw_error* error);
+
+/* Frees the client and sends nothing, so the match sees a time-out unless the player has left. */
+TW_EXPORT void tw_client_close(tw_client* client);
+
+/* What the ticket says. */
+typedef struct tw_match_info {
+  char match[33]; /* The match's id, as the backend knows it. */
+  uint8_t player;
+  uint8_t team;
+  uint32_t player_count;
+  uint32_t tick_rate;
+  uint32_t view_bytes;
+} tw_match_info;
+
+TW_EXPORT void tw_client_info(const tw_client* client, tw_match_info* info);
+
+/* ---- The loop -------------------------------------------------------------------------------- */
+
+/* Reads the transport and sends what is due. Call it at least once a frame. */
+TW_EXPORT void tw_client_update(tw_client* client, int64_t now_ns);
+
+/* Hands in one datagram, for a transport with no `receive`. It sends nothing: any answer leaves with the
+ * next update. A datagram that is not authentic is counted and dropped. */
+TW_EXPORT void tw_client_receive(tw_client* client, int64_t arrived_ns, const uint8_t* data, uint32_t size);
+
+/* For a loop that sleeps: when the next tick is to be stamped or an update has work, whichever is sooner.
+ * Every call can change it, tw_client_receive too. If it has passed, update at once. INT64_MAX if the
+ * client is closed. A game that wakes at this time gets by with the least lead. */
+TW_EXPORT int64_t tw_client_next_call_ns(const tw_client* client);
+
+/* Tells the match that the player is going. Keep updating until TW_EVENT_CLOSED, a round trip later. */
+TW_EXPORT void tw_client_leave(tw_client* client);
+
+/* ---- Inputs ---------------------------------------------------------------------------------- */
+
+/* The tick whose input should be submitted now, or 0 if none should. It gives each tick once, so a game
+ * that sits a tick out just ignores it. After a slow frame it gives the ticks that were missed, oldest
+ * first, as long as they can still be applied. */
+TW_EXPORT uint32_t tw_client_tick_to_stamp(tw_client* client, int64_t now_ns);
+
+/* What to do with an input that arrives after the 150 ms rewind window. */
+typedef enum tw_if_late {
+  TW_IF_LATE_REFUSE, /* For held controls: the next input says the same, and is fresher. */
+  TW_IF_LATE_MOVE    /* For one-shot actions: apply it at the next tick. */
+} tw_if_late;
+
+typedef enum tw_submit_status {
+  TW_SUBMITTED,
+  TW_SUBMIT_FULL,        /* TW_OPEN_INPUTS_MAX are open. Verdicts make room. */
+  TW_SUBMIT_NOT_PLAYING, /* Before TW_EVENT_JOINED, after leaving, or once the match is over. */
+  TW_SUBMIT_TOO_LARGE    /* More than TW_INPUT_BYTES_MAX. */
+} tw_submit_status;
+
+/* Sends an input for `tick`, and repeats it until it has a verdict. Sets `seq` unless that is NULL. */
+TW_EXPORT tw_submit_status tw_client_submit(tw_client* client, int64_t now_ns, uint32_t tick,
+                                            const void* bytes, uint32_t size, tw_if_late if_late,
+                                            uint32_t* seq);
+
+/* ---- Events ---------------------------------------------------------------------------------- */
+
+typedef enum tw_fate {
+  TW_FATE_APPLIED,       /* At its own tick, in every state from now on. */
+  TW_FATE_MOVED,         /* Past the window, and applied `late_ticks` after its stamp. */
+  TW_FATE_TOO_LATE,      /* Past the window. This and the rest are refusals. */
+  TW_FATE_TOO_FAR_AHEAD, /* Stamped more than two windows ahead. */
+  TW_FATE_OUT_OF_ORDER,  /* Stamped no later than an accepted input, or before the player's first tick. */
+  TW_FATE_MATCH_OVER
+} tw_fate;
+
+/* What became of one input. It is committed: no failure will change it. */
+typedef struct tw_verdict {
+  uint32_t seq;
+  uint32_t fate;       /* tw_fate */
+  uint32_t stamp;      /* The tick that it was submitted for; 0 if an earlier connection submitted it. */
+  uint32_t late_ticks; /* 0 if it came before its tick was due. */
+} tw_verdict;
+
+typedef struct tw_joined {
+  uint32_t next_seq;
+  uint32_t first_tick; /* The earliest stamp that will be accepted. */
+  /* The verdicts just before `next_seq`, oldest first, which an earlier connection may have missed. */
+  const tw_verdict* earlier_verdicts;
+  uint32_t earlier_verdict_count;
+} tw_joined;
+
+/* The newest state. It is provisional: a late input can still change it. */
+typedef struct tw_frame {
+  uint32_t epoch;  /* Rises when another relay takes the match over. */
+  uint32_t number; /* Rises within an epoch. */
+  uint32_t head;   /* The tick that `view` shows. */
+  /* The earliest tick that may differ from what earlier frames showed, or 0 if none does. */
+  uint32_t corrected_from;
+  /* What this very frame says of corrections: how many ticks were simulated again, counted back from the
+   * head of frame `number - 1`. Unlike `corrected_from` it does not allow for lost frames or takeovers. */
+  uint32_t replayed_ticks;
+  const void* view;
+} tw_frame;
+
+/* A state that will never change. Ticks rise, but may skip. */
+typedef struct tw_confirmed {
+  uint32_t epoch;
+  uint32_t tick;
+  int final; /* This is the match's last tick. */
+  const void* view;
+} tw_confirmed;
+
+typedef enum tw_match_event_kind {
+  TW_MATCH_PLAYER_JOINED,
+  TW_MATCH_PLAYER_LEFT,
+  TW_MATCH_PLAYER_TIMED_OUT,
+  TW_MATCH_GAME_EVENT
+} tw_match_event_kind;
+
+/* Something that happened in a confirmed tick. A client gets each once, in order. */
+typedef struct tw_match_event {
+  uint32_t number; /* Rises, and skips events meant for others. A rejoining game can drop those it had. */
+  uint32_t tick;
+  uint8_t kind;   /* tw_match_event_kind */
+  uint8_t player; /* Unless it is the game's. */
+  tw_bytes bytes; /* If it is the game's. */
+} tw_match_event;
+
+/* The player was away so long that the match has forgotten events `from` up to, but not including, `to`. */
+typedef struct tw_gap {
+  uint32_t from;
+  uint32_t to;
+} tw_gap;
+
+/* How early one input reached the authority; negative if it was late. About one a frame is reported. */
+typedef struct tw_lead {
+  uint32_t seq;
+  int32_t lead_us;
+} tw_lead;
+
+typedef enum tw_end_reason {
+  TW_END_FINISHED, /* The game said so. */
+  TW_END_BY_BACKEND,
+  TW_END_EXPIRED,   /* Nobody joined. */
+  TW_END_ABANDONED, /* Everybody left. */
+  TW_END_TOO_LONG,
+  TW_END_NONDETERMINISTIC,
+  TW_END_GAME_FAULT
+} tw_end_reason;
+
+typedef enum tw_close_cause {
+  TW_CLOSE_SAVED,         /* The match is over, and its result is durable on two sites. */
+  TW_CLOSE_LEFT,          /* tw_client_leave was called. */
+  TW_CLOSE_REPLACED,      /* The same player joined from another client. */
+  TW_CLOSE_PRESUMED_LOST, /* The match lost most of its relays for good. */
+  TW_CLOSE_NO_SUCH_MATCH,
+  TW_CLOSE_UNREACHABLE /* For two minutes of trying, no relay led to the match. */
+} tw_close_cause;
+
+typedef struct tw_closed {
+  uint32_t cause;      /* tw_close_cause */
+  const char* message; /* The cause in words. */
+  /* The result, if the cause is TW_CLOSE_SAVED. */
+  uint32_t reason; /* tw_end_reason */
+  uint32_t final_tick;
+  const char* outcome; /* The game's JSON. */
+} tw_closed;
+
+typedef enum tw_event_kind {
+  TW_EVENT_JOINED, /* Once, first, unless the client closes without ever joining. */
+  TW_EVENT_FRAME,
+  TW_EVENT_CONFIRMED,
+  TW_EVENT_VERDICT, /* One for each input, in seq order, after a frame that reflects it. */
+  TW_EVENT_MATCH,
+  TW_EVENT_GAP,
+  TW_EVENT_LEAD,
+  TW_EVENT_CLOSED /* Once, last. What became of inputs that are still open is unknown. */
+} tw_event_kind;
+
+typedef struct tw_event {
+  uint32_t kind;      /* tw_event_kind. It names the member that is set. Skip kinds that you don't know. */
+  int64_t arrived_ns; /* When the datagram that brought it arrived. */
+  union {
+    tw_joined joined;
+    tw_frame frame;
+    tw_confirmed confirmed;
+    tw_verdict verdict;
+    tw_match_event match;
+    tw_gap gap;
+    tw_lead lead;
+    tw_closed closed;
+  };
+} tw_event;
+
+/* Takes the next event, or returns 0. Its pointers are good until the next poll, update or receive.
+ * A game that polls rarely misses frames and confirmed states that newer ones have replaced, but never a
+ * verdict or a match event. */
+TW_EXPORT int tw_client_poll(tw_client* client, tw_event* event);
+
+/* ---- Smooth play ----------------------------------------------------------------------------- */
+
+/* What to draw: the world `fraction` of the way from one view to the other. It runs behind the newest
+ * frame by just enough to hide the path's jitter. */
+typedef struct tw_screen {
+  uint32_t tick; /* The nearest to what is drawn. Put it in inputs, for lag compensation. */
+  uint32_t from_tick;
+  uint32_t to_tick;
+  float fraction; /* From 0 to 1. */
+  const void* from_view;
+  const void* to_view; /* The same as `from_view` when there is no newer one. */
+} tw_screen;
+
+/* Returns 0 before the first frame. */
+TW_EXPORT int tw_client_screen(tw_client* client, int64_t now_ns, tw_screen* screen);
+
+/* The newest view, with the local player moved by each input that it does not yet reflect. It starts
+ * afresh from every frame, so corrections need no other handling. `predict` is the game's (see game.h).
+ * NULL before the first frame. Good until the next call of this function. */
+TW_EXPORT const void* tw_client_predict(tw_client* client,
+                                        void (*predict)(void* view, const tw_input* input));
+
+/* ---- Figures --------------------------------------------------------------------------------- */
+
+typedef struct tw_client_stats {
+  uint64_t bytes_sent; /* UDP payload, over all paths. */
+  uint64_t bytes_received;
+  uint64_t datagrams_sent;
+  uint64_t datagrams_received;
+  uint64_t datagrams_dropped;    /* Malformed, forged or repeated. */
+  uint64_t datagrams_duplicated; /* Inputs sent on a further path. */
+  uint64_t frames;
+  uint64_t frames_missed; /* Lost, overtaken or undecodable. */
+  uint32_t open_inputs;
+  uint32_t epoch;
+  uint32_t authority; /* The number of the relay that leads the match, or 0. */
+  uint32_t via_relay; /* The first hop of the primary path. Unless it is the authority, a detour. */
+  uint32_t via_interface;
+  uint32_t path_changes;
+  uint32_t rtt_us;        /* To the authority, on the primary path. */
+  int32_t target_lead_us; /* How early the median input is meant to arrive. */
+} tw_client_stats;
+
+TW_EXPORT void tw_client_get_stats(const tw_client* client, tw_client_stats* stats);
+
+/* ---- Before a match: round trips to the sites -------------------------------------------------- */
+
+typedef struct tw_ping tw_ping;
+
+typedef struct tw_site_rtt {
+  const char* site;
+  int32_t rtt_us; /* The least of a few tries, or -1 if the site has not answered. */
+} tw_site_rtt;
+
+/* Takes a ping ticket from the backend, which wants the round trips to place the match. Of the options it
+ * uses the ticket, the transport and the seed. */
+TW_EXPORT tw_ping* tw_ping_open(const tw_client_options* options, tw_error* error);
+TW_EXPORT void tw_ping_close(tw_ping* ping);
+
+/* Call it once a frame until it returns 0, which takes at most two seconds. */
+TW_EXPORT int tw_ping_update(tw_ping* ping, int64_t now_ns);
+TW_EXPORT void tw_ping_receive(tw_ping* ping, int64_t arrived_ns, const uint8_t* data, uint32_t size);
+
+/* The figures so far, one for each site. Good until the ping is closed. */
+TW_EXPORT const tw_site_rtt* tw_ping_sites(const tw_ping* ping, uint32_t* count);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* TIDEWATER_CLIENT_H */
