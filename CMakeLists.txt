@@ -18,6 +18,8 @@ add_subdirectory(src/mesh)
 
 # The lab.
 
+tidewater_products()
+
 if(TIDEWATER_TESTS)
   enable_testing()
   add_subdirectory(tests)

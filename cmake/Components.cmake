@@ -9,11 +9,32 @@ function(tidewater_component name)
   target_link_libraries(tw_${name} PUBLIC ${ARGN})
 endfunction()
 
-# tidewater_tests(NAME LIBRARY...) makes one GoogleTest program from the current folder's sources.
+# tidewater_products() makes the target `products` from every target defined before the call.
+function(tidewater_products)
+  add_custom_target(products)
+  get_directory_property(folders SUBDIRECTORIES)
+  while(folders)
+    list(POP_FRONT folders folder)
+    get_directory_property(children DIRECTORY ${folder} SUBDIRECTORIES)
+    get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
+    list(APPEND folders ${children})
+    foreach(target IN LISTS targets)
+      add_dependencies(products ${target})
+    endforeach()
+  endwhile()
+endfunction()
+
+# tidewater_tests(NAME [LIVE] LIBRARY...) makes one GoogleTest program from the current folder's sources.
+# LIVE tests run relays on the real clock: they get the label `live`, and eight cores (or all) each.
 function(tidewater_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg LIVE "" "")
+  if(arg_LIVE)
+    set(properties PROPERTIES LABELS live PROCESSORS 8)
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  target_link_libraries(${name}_test PRIVATE ${arg_UNPARSED_ARGUMENTS} GTest::gmock_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    ${properties})
 endfunction()

@@ -1,10 +1,15 @@
 option(TIDEWATER_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(TIDEWATER_FUZZ "Build the fuzz targets, with clang" OFF)
 option(TIDEWATER_WERROR "Treat warnings as errors" OFF)
 set(TIDEWATER_SANITIZE "" CACHE STRING "Sanitizers, as given to -fsanitize=")
 
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
+
+# The build type Sanitize is quick to compile, and fast enough for relays to keep time.
+set(CMAKE_C_FLAGS_SANITIZE -O1)
+set(CMAKE_CXX_FLAGS_SANITIZE -O1)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -25,6 +30,9 @@ if(TIDEWATER_SANITIZE)
   add_compile_options(-fsanitize=${TIDEWATER_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${TIDEWATER_SANITIZE})
+endif()
+if(TIDEWATER_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
 find_package(PkgConfig REQUIRED)
