@@ -13,6 +13,7 @@ add_subdirectory(src/trunk)
 add_subdirectory(src/mesh)
 
 # The shell around it.
+add_subdirectory(src/net)
 
 # The client library and the games.
 

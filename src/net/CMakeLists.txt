@@ -1,0 +1,1 @@
+tidewater_component(net tw_base)

@@ -1,0 +1,26 @@
+// The shell's view of the boot-time clock.
+#pragma once
+
+#include <ctime>
+
+#include "base/time.h"
+
+namespace tw::net {
+
+Instant now();
+
+/// Returns at once if `deadline` has passed. Signals do not cut it short.
+void sleep_until(Instant deadline);
+
+/// Asks the kernel not to delay this thread's wake-ups in order to group them with others.
+void use_precise_timers();
+
+constexpr Duration to_duration(const timespec& time) {
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+constexpr timespec to_timespec(Duration duration) {
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
+}
+
+}  // namespace tw::net

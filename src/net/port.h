@@ -1,0 +1,73 @@
+// One UDP port, whichever back end moves its datagrams.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/outlet.h"
+
+namespace tw::net {
+
+/// The largest UDP payload that a port sends or delivers: what fits an Ethernet frame over IPv6.
+inline constexpr std::size_t kPayloadBytesMax = 1452;
+
+struct Datagram {
+  ByteSpan bytes;
+  Address from;
+  Instant arrival;  ///< When the kernel first saw it, however long it then waited.
+};
+
+/// Totals since the port was opened.
+struct PortCounters {
+  std::uint64_t received = 0;
+  std::uint64_t sent = 0;
+  std::uint64_t expired = 0;     ///< Not sent, because their `not_after` had passed.
+  std::uint64_t unsent = 0;      ///< Refused by the kernel: no route, a firewall, a full buffer.
+  std::uint64_t malformed = 0;   ///< Received too long, or with a bad checksum.
+  std::uint64_t overflowed = 0;  ///< Dropped by the kernel because the receive queue was full.
+};
+
+/// Belongs to one thread. Once open it never blocks, throws or allocates. The outlet flushes by itself
+/// when it is full, and a datagram that cannot be sent is counted and costs no other its turn.
+class Port : public Outlet {
+ public:
+  /// A few milliseconds of reading. A flood can delay a thread's other work by no more than that.
+  static constexpr std::size_t kDatagramsPerTurn = 2048;
+
+  struct Batch {
+    std::span<const Datagram> datagrams;  ///< Good until the next receive().
+    /// No later batch holds an arrival before this. It never goes back.
+    Instant heard_until;
+    bool more = false;  ///< Others may be waiting.
+  };
+
+  struct Turn {
+    Instant heard_until;
+    bool more = false;  ///< The budget ran out first: come back without sleeping.
+  };
+
+  virtual Batch receive() = 0;
+  virtual void flush() = 0;
+
+  /// As bound, with the port that the kernel chose if 0 was asked for.
+  [[nodiscard]] virtual Address address() const = 0;
+  /// Readable while datagrams wait, for a thread that prefers poll() to a timer.
+  [[nodiscard]] virtual int descriptor() const = 0;
+  [[nodiscard]] virtual PortCounters counters() const = 0;
+
+  /// Hands `take` each waiting Datagram, and stops early once it has had about `budget` of them.
+  Turn receive_turn(auto&& take, std::size_t budget = kDatagramsPerTurn) {
+    for (std::size_t taken = 0;;) {
+      const Batch batch = receive();
+      for (const Datagram& datagram : batch.datagrams) take(datagram);
+      // A batch that held only junk took time too.
+      taken += std::max(batch.datagrams.size(), kBatchCostMin);
+      if (!batch.more || taken >= budget) return {batch.heard_until, batch.more};
+    }
+  }
+
+ private:
+  static constexpr std::size_t kBatchCostMin = 32;
+};
+
+}  // namespace tw::net

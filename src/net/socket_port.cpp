@@ -1,0 +1,90 @@
+#include "net/socket_port.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include "net/descriptor.h"
+#include "net/socket_receiver.h"
+#include "net/socket_sender.h"
+
+namespace tw::net {
+namespace {
+
+int set_option(const Descriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+Descriptor open_socket(const Address& address, const SocketOptions& options) {
+  const std::string what = "cannot listen on UDP " + address.to_string();
+  const SocketAddress local = SocketAddress::of(address);
+  Descriptor fd(checked(socket(local.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
+  if (!address.is_v4()) checked(set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0), what);
+
+  // Our datagrams fit any path, so no ICMP message gets a say in how they are sent. Errors from ICMP
+  // never surface either: the socket is not connected and does not ask for them.
+  checked(set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE), what);
+  if (!address.is_v4()) checked(set_option(fd, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE), what);
+
+  checked(set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1), what);
+  if (options.coalesce) checked(set_option(fd, IPPROTO_UDP, UDP_GRO, 1), what);
+  for (const auto& [forced, capped] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {
+    if (set_option(fd, SOL_SOCKET, forced, options.buffer_bytes) < 0) {
+      checked(set_option(fd, SOL_SOCKET, capped, options.buffer_bytes), what);
+    }
+  }
+  checked(bind(fd.get(), &local.any, local.size()), what);
+  return fd;
+}
+
+class SocketPort final : public Port {
+ public:
+  SocketPort(const Address& bind, const SocketOptions& options)
+      : socket_(open_socket(bind, options)),
+        receiver_(socket_.get(), options, counters_),
+        sender_(socket_.get(), options, counters_) {}
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
+    return sender_.datagram(to, size, not_after);
+  }
+  void flush() override { sender_.flush(); }
+  Batch receive() override { return receiver_.receive(); }
+
+  [[nodiscard]] Address address() const override {
+    SocketAddress local{};
+    socklen_t size = sizeof local;
+    getsockname(socket_.get(), &local.any, &size);
+    return local.address();
+  }
+
+  [[nodiscard]] int descriptor() const override { return socket_.get(); }
+
+  [[nodiscard]] PortCounters counters() const override {
+    std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+    socklen_t size = sizeof memory;
+    getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+    PortCounters counters = counters_;
+    counters.overflowed = memory[SK_MEMINFO_DROPS];
+    return counters;
+  }
+
+ private:
+  Descriptor socket_;
+  PortCounters counters_;
+  SocketReceiver receiver_;
+  SocketSender sender_;
+};
+
+}  // namespace
+
+std::unique_ptr<Port> open_socket_port(const Address& bind, const SocketOptions& options) {
+  return std::make_unique<SocketPort>(bind, options);
+}
+
+int granted_buffer_bytes(const Port& port) {
+  int doubled = 0;  // The kernel adds as much again for its own bookkeeping.
+  socklen_t size = sizeof doubled;
+  getsockopt(port.descriptor(), SOL_SOCKET, SO_RCVBUF, &doubled, &size);
+  return doubled / 2;
+}
+
+}  // namespace tw::net

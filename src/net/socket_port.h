@@ -1,0 +1,25 @@
+// The back end that needs no privileges: a kernel UDP socket.
+#pragma once
+
+#include <memory>
+
+#include "net/port.h"
+
+namespace tw::net {
+
+struct SocketOptions {
+  /// For each direction. Without CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and wmem_max.
+  int buffer_bytes = 8 << 20;
+  /// The most datagrams in one system call. The port's own memory is in proportion.
+  std::size_t batch = 64;
+  /// Lets a run of equal datagrams to or from one peer cross the kernel as one (GSO and GRO).
+  bool coalesce = true;
+};
+
+/// "[::]" takes both IPv4 and IPv6. Throws std::system_error, naming the address, if it cannot bind.
+std::unique_ptr<Port> open_socket_port(const Address& bind, const SocketOptions& options = {});
+
+/// The receive buffer that the kernel granted to a port from open_socket_port().
+int granted_buffer_bytes(const Port& port);
+
+}  // namespace tw::net
