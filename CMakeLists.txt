@@ -18,6 +18,7 @@ add_subdirectory(src/net)
 # The client library and the games.
 
 # The lab.
+add_subdirectory(lab/shaping)
 
 tidewater_products()
 

@@ -1,0 +1,1 @@
+tidewater_component(shaping tw_base)

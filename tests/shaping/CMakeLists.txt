@@ -1,0 +1,1 @@
+tidewater_tests(shaping tw_shaping)
