@@ -19,6 +19,7 @@ add_subdirectory(src/net)
 
 # The lab.
 add_subdirectory(lab/shaping)
+add_subdirectory(lab/history)
 
 tidewater_products()
 

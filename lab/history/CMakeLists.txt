@@ -1,0 +1,2 @@
+pkg_check_modules(history_xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+tidewater_component(history tw_game tw_protocol PkgConfig::history_xxhash)

@@ -1,0 +1,140 @@
+// What one bot sent and received, from the start of its client until the end.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/wire.h"
+#include "protocol/down.h"
+#include "tidewater/client.h"
+
+namespace tw::history {
+
+/// Stands in for a view. A wrong view slips through once in four billion.
+using ViewHash = std::uint32_t;
+ViewHash hash_view(ByteView view);
+
+/// The match accepted this client.
+struct Joined {
+  void fields(auto& /*io*/) {}
+};
+
+struct Submitted {
+  InputSeq seq;
+  Input input;
+
+  void fields(auto& io) {
+    ByteView bytes = input.bytes.view();
+    io(seq, input.stamp, input.if_late, bytes);
+    io.require(bytes.size() <= TW_INPUT_BYTES_MAX);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      input.bytes.size = static_cast<std::uint8_t>(std::min<std::size_t>(bytes.size(), TW_INPUT_BYTES_MAX));
+      std::copy_n(bytes.begin(), input.bytes.size, input.bytes.data.begin());
+    }
+  }
+};
+
+/// The network handed a datagram with all of this client's open inputs, up to and including `through`,
+/// straight to the relay that leads the epoch of the client's newest frame. Leave it out when in doubt.
+struct Delivered {
+  InputSeq through;
+
+  void fields(auto& io) { io(through); }
+};
+
+/// The input may be one that an earlier client of the same player submitted.
+struct Judged {
+  InputSeq seq;
+  Verdict verdict;
+
+  void fields(auto& io) { io(seq, verdict); }
+};
+
+/// A frame's head. Write it before the verdicts that came in the same frame.
+struct Provisional {
+  Epoch epoch;
+  Tick head;
+  ViewHash view = 0;
+  /// How long the frame had been on its way, at least. The shaper's delay will do, and so will 0.
+  std::uint32_t age_us = 0;
+  /// The earliest tick that the client was told had changed, if any had.
+  std::optional<Tick> corrected_from;
+
+  void fields(auto& io) { io(epoch, head, Fixed<4>(view), age_us, corrected_from); }
+};
+
+struct Confirmed {
+  Tick tick;
+  ViewHash view = 0;
+
+  void fields(auto& io) { io(tick, Fixed<4>(view)); }
+};
+
+/// A confirmed join, leave or game event.
+struct Announced {
+  EventNumber number;
+  Tick tick;
+  MatchEvent::Kind kind = MatchEvent::Kind::kGame;
+  PlayerIndex player = 0;  ///< Unless it is the game's.
+  ViewHash bytes = 0;      ///< If it is the game's: hash_view of its bytes.
+
+  void fields(auto& io) { io(number, tick, kind, player, Fixed<4>(bytes)); }
+};
+
+/// The client was told that the match no longer remembers some events.
+struct MissedEvents {
+  EventNumber from;
+  EventNumber to;
+
+  void fields(auto& io) { io(from, to); }
+};
+
+/// The bot listens no more: it restarts, or the trial is over. One that only leaves keeps listening.
+struct Stopped {
+  void fields(auto& /*io*/) {}
+};
+
+/// Stored by position: add new kinds at the end, and raise kFormatVersion if one changes.
+using Entry = std::variant<Joined, Submitted, Delivered, Judged, Provisional, Confirmed, Announced,
+                           MissedEvents, down::Closed, Stopped>;
+
+/// Entries in the order written, packed into some 50 bytes a tick. A restarted bot starts a new diary.
+/// All diaries of a trial share one clock. Times are kept to the microsecond, and need not rise.
+class Diary {
+ public:
+  Diary() = default;
+  explicit Diary(PlayerIndex player) : player_(player) {}
+
+  void write(Instant at, const Entry& entry) {
+    const std::int64_t at_us = to_us(at.time_since_epoch());
+    Writer{packed_}(at_us - std::exchange(last_us_, at_us), entry);
+  }
+
+  /// Writes what one event of the client library says. `age` is as in Provisional, for a frame.
+  void write_event(Instant at, const tw_event& event, std::size_t view_bytes, Duration age = {});
+
+  /// Calls `visit(Instant, const Entry&)` for each entry. False if the diary is damaged.
+  bool read(auto&& visit) const {
+    Reader reader(packed_);
+    std::uint64_t at_us = 0;
+    Entry entry;
+    while (!reader.empty()) {
+      at_us += reader.read<std::int64_t>();
+      reader(entry);
+      reader.require(at_us < std::uint64_t{1} << 50);
+      if (reader.ok()) visit(Instant{std::chrono::microseconds{at_us}}, std::as_const(entry));
+    }
+    return reader.ok();
+  }
+
+  [[nodiscard]] PlayerIndex player() const { return player_; }
+
+  void fields(auto& io) { io(player_, last_us_, packed_); }
+
+ private:
+  PlayerIndex player_ = 0;
+  std::int64_t last_us_ = 0;
+  Bytes packed_;
+};
+
+}  // namespace tw::history

@@ -1,0 +1,1 @@
+tidewater_tests(history tw_history)
