@@ -11,8 +11,10 @@ add_subdirectory(src/protocol)
 add_subdirectory(src/game)
 add_subdirectory(src/trunk)
 add_subdirectory(src/mesh)
+add_subdirectory(src/control)
 
 # The shell around it.
+add_subdirectory(src/store)
 add_subdirectory(src/net)
 
 # The client library and the games.

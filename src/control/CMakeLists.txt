@@ -1,0 +1,1 @@
+tidewater_component(control tw_trunk)

@@ -1,0 +1,79 @@
+// The part of a relay that is on no match's path: it watches the mesh, places matches, remembers where
+// they are, and keeps their results. It does no I/O, and all its calls come from one thread.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "control/requests.h"
+#include "control/store.h"
+#include "shard/exchange.h"
+
+namespace tw {
+
+/// What the control plane needs from the thread that runs it. No call may block, or call back into it.
+class ControlHost : public Outlet {
+ public:
+  enum class Severity : std::uint8_t { kInfo, kWarning };
+
+  /// Sends what the outlet holds.
+  virtual void flush() = 0;
+  /// `shard` is a port: from 1 to the relay's threads.
+  virtual void order(PortIndex shard, Order order) = 0;
+  /// Queue it for Store::execute(), and pass each outcome, in order, to ControlPlane::stored().
+  virtual void store(store::Job job) = 0;
+  /// May come before ask() has returned.
+  virtual void reply(RequestId id, Reply reply) = 0;
+  /// For the operator's log: a peer came or went, the disk failed.
+  virtual void log(Severity severity, std::string_view line) = 0;
+};
+
+/// The host's loop is:
+///
+///   receive() each datagram; hear() each report; stored() each outcome; ask() each request;
+///   next = run(now); sleep until next, or until there is more of any of those.
+///
+/// Polling every few milliseconds will do as well: round trips are measured by arrival times.
+class ControlPlane {
+ public:
+  struct Settings {
+    RelayId self{};  ///< In the mesh.
+    Secret seed{};   ///< Fresh for each run of the process.
+  };
+
+  /// Makes no call to the host.
+  ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games, ControlHost& host,
+               Instant now);
+  ~ControlPlane();
+
+  /// To construct the shards with. Later views reach them as orders.
+  [[nodiscard]] std::shared_ptr<const MeshView> view() const;
+
+  /// Takes any bytes from anyone, and may overwrite them.
+  void receive(ByteSpan datagram, Instant arrival, Instant now);
+  void hear(PortIndex shard, Report report, Instant now);
+  void stored(store::Outcome outcome, Instant now);
+  void ask(RequestId id, Request request, Instant now);
+
+  /// Does what is due, flushes, and says when to come back.
+  Instant run(Instant now);
+
+  /// Takes a new mesh file, and passes it on to the shards. Changes nothing, and returns why, if the
+  /// file drops this relay or changes its threads.
+  [[nodiscard]] std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameShelf games,
+                                                  Instant now);
+
+  /// Hands every match over and takes no more, for good. The same as request::Drain.
+  void drain(Instant now);
+  /// It is draining, and holds no seat and no unanswered request: the process may exit.
+  [[nodiscard]] bool drained() const;
+  /// It has heard from every relay, or waited long enough for those that are up. Requests that come
+  /// sooner are held, not refused.
+  [[nodiscard]] bool ready() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tw

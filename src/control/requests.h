@@ -1,0 +1,196 @@
+// What backends and operators may ask of any relay, and what it answers. Each request gets one reply.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/ticket.h"
+#include "shard/exchange.h"
+
+namespace tw {
+
+/// Of a match's reference and of a player's name.
+inline constexpr std::size_t kNameBytesMax = 256;
+/// No request waits longer for its reply.
+inline constexpr Duration kRequestTimeout = 10s;
+
+namespace request {
+
+/// Created, Full, Invalid or Unavailable. The control plane checks every field.
+struct Create {
+  struct Player {
+    std::string name;
+    std::uint8_t team = 0;
+    Bytes setup;
+    /// By site name. A site that is missing is reckoned through one that is here; at least one site of
+    /// the mesh must be. Other names are ignored, so that a backend may lag a change of the mesh file.
+    std::map<std::string, std::uint16_t> rtt_ms;
+  };
+
+  std::string reference;
+  std::string game;                   ///< Its name. If empty, the first in the mesh file.
+  std::optional<std::uint64_t> seed;  ///< Drawn at random if absent.
+  Bytes setup;
+  std::vector<Player> players;
+  std::string pin;  ///< If not empty, a site that leads the match while it is up, whatever its load.
+};
+
+/// Live, Saved, PresumedLost, NoSuchMatch or Unavailable.
+struct LookUp {
+  MatchId match;
+};
+
+/// Ending, Saved, PresumedLost, NoSuchMatch or Unavailable. It is safe to repeat.
+struct End {
+  MatchId match;
+};
+
+/// Saved, Running, PresumedLost, NoSuchMatch or Unavailable.
+struct ReadResult {
+  MatchId match;
+};
+
+/// PingTicket.
+struct PingTicket {};
+
+/// Status, at once. ControlPlane::drained() says when the relay may exit.
+struct Drain {};
+
+/// Status.
+struct Status {};
+
+/// Feed. Start at cursor 0, then pass each reply's `next`.
+struct Feed {
+  std::uint64_t cursor = 0;
+  std::uint32_t limit = 10'000;
+};
+
+}  // namespace request
+
+using Request = std::variant<request::Create, request::LookUp, request::End, request::ReadResult,
+                             request::PingTicket, request::Drain, request::Status, request::Feed>;
+
+namespace reply {
+
+/// Both names are empty if the relay is not in our mesh file.
+struct Seat {
+  RelayId id{};
+  std::string relay;
+  std::string site;
+};
+
+struct Created {
+  MatchId match;
+  std::vector<Ticket> tickets;  ///< In the order of the request's players.
+  std::vector<Seat> seats;      ///< The authority first.
+  std::uint16_t worst_rtt_ms = 0;
+  bool whole = true;       ///< If not, too few sites were up: the group grows when one returns.
+  bool far_flung = false;  ///< The seats are too far apart, or too few, to resume within a second.
+};
+
+/// No site has room.
+struct Full {
+  Duration retry_after{};
+};
+
+/// The request is at fault, and repeating it will not help.
+struct Invalid {
+  std::string why;
+};
+
+/// The relays that know cannot be reached, or are catching up.
+struct Unavailable {
+  std::string why;
+  Duration retry_after{};
+};
+
+struct Live {
+  report::Details::Live details;
+  std::vector<Seat> seats;  ///< The authority first.
+};
+
+/// The end is in the match's log. The result will follow.
+struct Ending {};
+
+/// The match lives, so it has no saved result yet.
+struct Running {};
+
+/// It has been durable on two sites, or on the only one.
+struct Saved {
+  MatchResult result;
+};
+
+/// No authority has been heard from for a while. If one was only cut off, the match can come back.
+struct PresumedLost {
+  Duration silent_for{};
+};
+
+struct NoSuchMatch {};
+
+struct PingTicket {
+  Ticket ticket;
+};
+
+struct Status {
+  /// As last heard. Ourselves too.
+  struct Peer {
+    Seat seat;
+    bool up = false;
+    bool draining = false;
+    bool same_mesh = false;  ///< Its mesh file lists the same sites and relays as ours.
+    std::optional<Duration> rtt;
+    std::uint32_t leading = 0;
+    std::uint32_t standing_by = 0;
+    double busy = 0;         ///< The mean of its threads, from 0 to 1.
+    std::uint32_t room = 0;  ///< How many more matches it offers to lead.
+  };
+
+  /// Since the relay started.
+  struct Counters {
+    std::uint64_t matches_created = 0;  ///< Through this relay's API, like the next two.
+    std::uint64_t matches_refused = 0;
+    std::uint64_t matches_spilled = 0;  ///< Created, but not at the first relay asked.
+    std::uint64_t results_saved = 0;    ///< Of matches that this relay led.
+    std::uint64_t results_repaired = 0;
+    std::uint64_t store_failures = 0;  ///< Requests that the disk failed, or was too slow to take.
+    std::uint64_t store_damages = 0;   ///< Times that corruption was found.
+    std::uint64_t bad_datagrams = 0;
+    std::uint64_t trunk_bytes_out = 0;
+  };
+
+  Seat self;
+  Instant now;
+  Duration uptime{};
+  bool ready = false;  ///< See ControlPlane::ready().
+  bool draining = false;
+  bool drained = false;
+  bool caught_up = false;  ///< It has every result that the other relays held for it.
+  std::uint64_t results_stored = 0;
+  std::uint64_t results_unsaved = 0;  ///< Of finished matches that it leads.
+  std::string store_trouble;          ///< Why the last write failed. Empty if it did not.
+  std::vector<std::string> games;
+  std::vector<report::Load> shards;
+  Counters counters;
+  std::vector<Peer> peers;  ///< In the mesh's order.
+};
+
+struct Feed {
+  Instant now;
+  std::uint64_t next = 0;
+  std::uint64_t missed = 0;  ///< Entries that left the feed unread.
+  std::vector<report::Activity> entries;
+};
+
+}  // namespace reply
+
+using Reply = std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live,
+                           reply::Ending, reply::Running, reply::Saved, reply::PresumedLost,
+                           reply::NoSuchMatch, reply::PingTicket, reply::Status, reply::Feed>;
+
+/// Chosen by the host, and given back with the reply.
+using RequestId = std::uint64_t;
+
+}  // namespace tw

@@ -1,0 +1,82 @@
+#include "store/memory_store.h"
+
+namespace tw {
+
+std::vector<store::Outcome> MemoryStore::execute(const std::vector<store::Job>& jobs) {
+  std::vector<store::Outcome> outcomes;
+  outcomes.reserve(jobs.size());
+  for (const store::Job& job : jobs) {
+    store::Answer answer = std::visit([this](const auto& task) { return perform(task); }, job.task);
+    outcomes.push_back({job.number, std::move(answer), std::exchange(damaged_, false)});
+  }
+  return outcomes;
+}
+
+void MemoryStore::corrupt(const MatchId& match) {
+  if (!copies_.contains(match)) return;
+  erase(match);
+  damaged_ = true;
+}
+
+store::Answer MemoryStore::perform(const store::Put& put) {
+  if (const auto held = copies_.find(put.copy.match); held != copies_.end()) {
+    held->second.settled |= put.copy.settled;
+    return store::Done{};
+  }
+  if (full_) return store::Failed{"the disk is full"};
+  copies_.emplace(put.copy.match, put.copy);
+  toggle(put.copy.match);
+  return store::Done{};
+}
+
+store::Answer MemoryStore::perform(const store::Settle& settle) {
+  if (const auto held = copies_.find(settle.match); held != copies_.end()) held->second.settled = true;
+  return store::Done{};
+}
+
+store::Answer MemoryStore::perform(const store::Get& get) {
+  store::Copies found;
+  for (const MatchId& match : get.matches) {
+    if (const auto held = copies_.find(match); held != copies_.end()) found.copies.push_back(held->second);
+  }
+  return found;
+}
+
+store::Answer MemoryStore::perform(const store::Summarize& /*summarize*/) {
+  store::Summary summary{.count = copies_.size()};
+  for (const auto& [slot, digest] : digests_) summary.slots.push_back({slot, digest});
+  return summary;
+}
+
+store::Answer MemoryStore::perform(const store::List& list) {
+  return store::Ids{ids_in(list.range)};
+}
+
+store::Answer MemoryStore::perform(const store::Scrub& /*scrub*/) {
+  return store::Done{};
+}
+
+store::Answer MemoryStore::perform(const store::Drop& drop) {
+  if (const auto held = digests_.find(drop.slot); held != digests_.end() && held->second == drop.digest) {
+    for (const MatchId& match : ids_in({drop.slot})) erase(match);
+  }
+  return store::Done{};
+}
+
+std::vector<MatchId> MemoryStore::ids_in(const IdRange& range) const {
+  std::vector<MatchId> ids;
+  const auto end = copies_.upper_bound(range.last());
+  for (auto copy = copies_.lower_bound(range.first()); copy != end; ++copy) ids.push_back(copy->first);
+  return ids;
+}
+
+void MemoryStore::erase(const MatchId& match) {
+  toggle(match);
+  copies_.erase(match);
+}
+
+void MemoryStore::toggle(const MatchId& match) {
+  if ((digests_[slot_of(match)] ^= digest_of(match)) == 0) digests_.erase(slot_of(match));
+}
+
+}  // namespace tw

@@ -1,0 +1,39 @@
+// The reference for what a Store does, and the simulator's disk. Copy one to keep an old disk.
+#pragma once
+
+#include <map>
+
+#include "control/store.h"
+
+namespace tw {
+
+class MemoryStore : public Store {
+ public:
+  std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs) override;
+
+  /// While it is full, every Put of a new result fails.
+  void set_full(bool full) { full_ = full; }
+  /// Loses one copy, as a failed checksum would. The next outcome says so.
+  void corrupt(const MatchId& match);
+
+  [[nodiscard]] const std::map<MatchId, store::Copy>& copies() const { return copies_; }
+
+ private:
+  store::Answer perform(const store::Put& put);
+  store::Answer perform(const store::Settle& settle);
+  store::Answer perform(const store::Get& get);
+  store::Answer perform(const store::Summarize& summarize);
+  store::Answer perform(const store::List& list);
+  store::Answer perform(const store::Scrub& scrub);
+  store::Answer perform(const store::Drop& drop);
+  [[nodiscard]] std::vector<MatchId> ids_in(const IdRange& range) const;
+  void erase(const MatchId& match);
+  void toggle(const MatchId& match);
+
+  std::map<MatchId, store::Copy> copies_;
+  std::map<Slot, Digest> digests_;  ///< Of the slots that are not empty.
+  bool full_ = false;
+  bool damaged_ = false;
+};
+
+}  // namespace tw

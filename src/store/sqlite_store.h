@@ -1,0 +1,18 @@
+// A relay's results, in one SQLite file.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "control/store.h"
+
+namespace tw {
+
+/// Opens `directory`/results.db, and makes both if need be. A corrupt file is set aside and a full disk
+/// is tried again with each job, so neither stops a relay. Returns why not if only an operator can help:
+/// the directory is not writable or is in use, or the file's format is newer than this release.
+std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const std::filesystem::path& directory);
+
+}  // namespace tw
