@@ -14,6 +14,8 @@ add_subdirectory(src/mesh)
 add_subdirectory(src/control)
 
 # The shell around it.
+add_subdirectory(src/config)
+add_subdirectory(src/api)
 add_subdirectory(src/store)
 add_subdirectory(src/net)
 

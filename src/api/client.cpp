@@ -1,0 +1,114 @@
+#include "api/client.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <algorithm>
+#include <csignal>
+#include <regex>
+#include <stdexcept>
+
+#include "crypto/keys.h"
+
+namespace tw::api {
+namespace {
+
+constexpr std::size_t kUrlBytesMax = 300;
+
+Answer failure(int status, std::string_view code, const std::string& message) {
+  return {status, {{"error", {{"code", code}, {"message", message}}}}};
+}
+
+std::string_view explain(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout:
+      return "cannot connect; is the relay running?";
+    case httplib::Error::SSLConnection:
+      return "the TLS handshake failed; does it serve plain http?";
+    case httplib::Error::SSLLoadingCerts:
+      return "cannot read the file of trusted certificates";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate is not trusted, or is for another name";
+    default:
+      return "the connection closed or timed out before a reply came";
+  }
+}
+
+bool is_api_error(const Json& body) {
+  const auto is_text = [&](const char* key) {
+    return body["error"].contains(key) && body["error"][key].is_string();
+  };
+  return body.contains("error") && is_text("code") && is_text("message");
+}
+
+Answer to_answer(const httplib::Result& result, const std::string& url) {
+  if (!result) return failure(0, "unreachable", fmt::format("{}: {}", url, explain(result.error())));
+  Answer answer{result->status, Json::parse(result->body, nullptr, false)};
+  if (answer.ok() ? answer.body.is_object() : is_api_error(answer.body)) return answer;
+  constexpr int kBadGateway = 502;
+  return failure(answer.ok() ? kBadGateway : answer.status, "not_a_relay",
+                 fmt::format("{} answered {}, but not as a relay does", url, answer.status));
+}
+
+/// httplib takes any text that is not a URL for a host name.
+std::string checked_url(std::string url) {
+  static const std::regex kUrl(R"(https?://([A-Za-z0-9.-]+|\[[0-9A-Fa-f:]+\])(:[0-9]{1,5})?)");
+  if (url.ends_with('/')) url.pop_back();
+  if (url.size() > kUrlBytesMax || !std::regex_match(url, kUrl)) {
+    throw std::invalid_argument(fmt::format("\"{}\" is not a URL such as http://127.0.0.1:7080", url));
+  }
+  return url;
+}
+
+}  // namespace
+
+std::string Answer::code() const {
+  return ok() ? "" : body["error"]["code"].get<std::string>();
+}
+
+std::string Answer::message() const {
+  return ok() ? "" : body["error"]["message"].get<std::string>();
+}
+
+Client::Client(const Settings& settings)
+    : url_(checked_url(settings.url)), http_(std::make_unique<httplib::Client>(url_)) {
+  if (!std::ranges::all_of(settings.token, [](char c) { return c > ' ' && c <= '~'; })) {
+    throw std::invalid_argument(
+        "the token holds a space, a line break or another character that no token has");
+  }
+  // httplib writes without MSG_NOSIGNAL, and relays die.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  http_->set_bearer_token_auth(settings.token);
+  http_->set_keep_alive(true);
+  http_->set_tcp_nodelay(true);
+  http_->set_connection_timeout(settings.timeout);
+  http_->set_read_timeout(settings.timeout);
+  http_->set_write_timeout(settings.timeout);
+  if (!settings.ca_file.empty()) http_->set_ca_cert_path(settings.ca_file.string());
+}
+
+Client::Client(Client&& other) noexcept = default;
+Client::~Client() = default;
+
+Answer Client::look_up(const MatchId& match) {
+  return get("/v1/matches/" + to_string(match));
+}
+
+Answer Client::end(const MatchId& match) {
+  return post("/v1/matches/" + to_string(match) + "/end");
+}
+
+Answer Client::result(const MatchId& match) {
+  return get("/v1/matches/" + to_string(match) + "/result");
+}
+
+Answer Client::get(const std::string& path) {
+  return to_answer(http_->Get(path), url_);
+}
+
+Answer Client::post(const std::string& path, const std::string& body) {
+  return to_answer(http_->Post(path, body, "application/json"), url_);
+}
+
+}  // namespace tw::api

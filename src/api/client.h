@@ -1,0 +1,63 @@
+// Calls a relay's HTTP API (docs/api.md), for the command line and the lab.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "api/json.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace tw::api {
+
+/// An error always has the API's shape, even if the relay could not be reached.
+struct Answer {
+  int status = 0;  ///< 0 if no reply came; the code is then "unreachable", and the outcome unknown.
+  Json body;
+
+  [[nodiscard]] bool ok() const { return status / 100 == 2; }
+  /// Both are empty if ok().
+  [[nodiscard]] std::string code() const;
+  [[nodiscard]] std::string message() const;
+};
+
+/// One connection, kept open and opened again as needed. Calls block, so use one for each thread.
+/// Making one makes the process ignore SIGPIPE.
+class Client {
+ public:
+  struct Settings {
+    std::string url;  ///< "http://127.0.0.1:7080"
+    std::string token;
+    Duration timeout = 15s;         ///< For each of connecting, sending and waiting.
+    std::filesystem::path ca_file;  ///< Whom to trust for https. The system's list if empty.
+  };
+
+  /// Throws std::invalid_argument for a URL or a token that HTTP cannot carry.
+  explicit Client(const Settings& settings);
+  Client(Client&& other) noexcept;
+  ~Client();
+
+  Answer create(const Json& match) { return post("/v1/matches", to_text(match)); }
+  Answer look_up(const MatchId& match);
+  Answer end(const MatchId& match);
+  Answer result(const MatchId& match);
+  Answer ping_ticket() { return post("/v1/ping-tickets"); }
+  Answer status() { return get("/v1/status"); }
+  Answer activity(std::uint64_t cursor) { return get("/v1/activity?cursor=" + std::to_string(cursor)); }
+  Answer drain() { return post("/v1/drain"); }
+  Answer ready() { return get("/readyz"); }
+
+  Answer get(const std::string& path);
+  Answer post(const std::string& path, const std::string& body = "");
+
+ private:
+  std::string url_;
+  std::unique_ptr<httplib::Client> http_;
+};
+
+}  // namespace tw::api

@@ -1,0 +1,68 @@
+#include "config/mesh_file.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tw {
+
+bool is_loopback(const Address& address) {
+  constexpr decltype(Address::ip) kLoopbackV6{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  return address.is_v4() ? address.ip[12] == 127 : address.ip == kLoopbackV6;
+}
+
+bool is_wildcard(const Address& address) {
+  return address.ip == Address{}.ip || address.ip == Address::from_v4({}, 0).ip;
+}
+
+std::string RelayEntry::api_url() const {
+  const Address reachable = is_wildcard(api) ? Address::from_v4({127, 0, 0, 1}, api.port) : api;
+  return (tls ? "https://" : "http://") + reachable.to_string();
+}
+
+const RelayEntry* MeshFile::find(std::string_view relay_name) const {
+  const auto found = std::ranges::find(relays, relay_name, &RelayEntry::name);
+  return found == relays.end() ? nullptr : &*found;
+}
+
+Mesh MeshFile::mesh() const {
+  Mesh mesh{.secret = secret, .seats = seats};
+  for (const std::string& site : sites) mesh.sites.push_back({.name = site});
+  for (const RelayEntry& entry : relays) {
+    const auto site = std::ranges::find(sites, entry.site);
+    TW_CHECK(site != sites.end());
+    mesh.relays.push_back({.id = entry.id,
+                           .name = entry.name,
+                           .site = static_cast<SiteIndex>(site - sites.begin()),
+                           .threads = entry.threads,
+                           .address = entry.address,
+                           .trunk_address = entry.trunk_address});
+  }
+  std::ranges::sort(mesh.relays, {}, &Relay::id);
+  return mesh;
+}
+
+MeshFile fresh_mesh_file() {
+  return {.secret = fresh_secret(), .token = to_hex(fresh_secret())};
+}
+
+std::optional<std::string_view> key_needing_restart(const MeshFile& running, const MeshFile& next,
+                                                    std::string_view name) {
+  const RelayEntry* before = running.find(name);
+  const RelayEntry* after = next.find(name);
+  TW_CHECK(before != nullptr && after != nullptr);
+  if (running.secret != next.secret) return "secret";
+  if (before->id != after->id) return "id";
+  if (before->site != after->site) return "site";
+  if (before->threads != after->threads) return "threads";
+  if (before->cpus != after->cpus) return "cpus";
+  if (before->bind != after->bind) return "bind";
+  if (before->api != after->api) return "api";
+  if (before->tls.has_value() != after->tls.has_value()) return "tls_certificate";
+  if (before->data != after->data) return "data";
+  if (before->egress_mbit_s != after->egress_mbit_s) return "egress_mbit_s";
+  if (before->xdp_interface != after->xdp_interface) return "io";
+  return std::nullopt;
+}
+
+}  // namespace tw

@@ -1,0 +1,104 @@
+// The mesh file, as docs/configuration.md describes it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "mesh/mesh.h"
+
+namespace tw {
+
+inline constexpr int kMeshFileVersion = 1;
+inline constexpr std::size_t kRelayThreadsMax = 64;
+
+/// What a token may do. Each scope covers those before it.
+enum class Scope : std::uint8_t { kRead, kMatchmake, kOperate };
+
+struct ScopedToken {
+  std::string name;
+  Scope scope = Scope::kRead;
+  std::string token;
+
+  bool operator==(const ScopedToken&) const = default;
+};
+
+struct GameEntry {
+  std::filesystem::path path;
+  std::string options;
+
+  bool operator==(const GameEntry&) const = default;
+};
+
+/// PEM files.
+struct TlsFiles {
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+
+  bool operator==(const TlsFiles&) const = default;
+};
+
+struct RelayEntry {
+  RelayId id{};
+  std::string name;
+  std::string site;
+  std::uint8_t threads = 1;
+  std::vector<int> cpus;  ///< One for each thread, or none.
+  Address address;
+  Address trunk_address;
+  Address bind;
+  Address api;
+  bool api_plain_http = false;
+  std::optional<TlsFiles> tls;
+  std::filesystem::path data;
+  double egress_mbit_s = 0;
+  std::string xdp_interface;  ///< Empty for ordinary sockets.
+
+  bool operator==(const RelayEntry&) const = default;
+
+  /// Where a program on the relay's own machine finds its API: "http://127.0.0.1:7080".
+  [[nodiscard]] std::string api_url() const;
+};
+
+struct MeshFile {
+  Secret secret{};
+  std::string token;  ///< It has every scope.
+  std::vector<ScopedToken> tokens;
+  std::uint8_t seats = 3;
+  std::vector<GameEntry> games;  ///< None means Skyline Brawl.
+  std::vector<std::string> sites;
+  std::vector<RelayEntry> relays;
+
+  bool operator==(const MeshFile&) const = default;
+
+  [[nodiscard]] const RelayEntry* find(std::string_view relay_name) const;
+  /// The part that relays must agree on.
+  [[nodiscard]] Mesh mesh() const;
+};
+
+/// Both throw ConfigError (toml_reader.h), which names the first mistake and its line.
+MeshFile read_mesh_file(const std::filesystem::path& path);
+MeshFile parse_mesh_file(std::string_view text, const std::filesystem::path& path);
+
+/// No sites or relays yet, and a fresh secret and token.
+MeshFile fresh_mesh_file();
+
+std::string to_toml(const MeshFile& file);
+
+enum class IfExists : std::uint8_t { kFail, kReplace };
+
+/// Writes the file with mode 0600, whole or not at all, and syncs it. Throws ConfigError if it cannot,
+/// or if the file would not read back.
+void write_mesh_file(const MeshFile& file, const std::filesystem::path& path, IfExists if_exists);
+
+/// The key of a change that relay `name` cannot take up while it runs, if there is one. Both have it.
+std::optional<std::string_view> key_needing_restart(const MeshFile& running, const MeshFile& next,
+                                                    std::string_view name);
+
+bool is_loopback(const Address& address);
+/// 0.0.0.0 or [::].
+bool is_wildcard(const Address& address);
+
+}  // namespace tw

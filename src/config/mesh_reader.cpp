@@ -1,0 +1,293 @@
+// From a mesh file's text to a MeshFile, with every check that needs no network.
+#include <fmt/format.h>
+#include <net/if.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "config/mesh_file.h"
+#include "config/toml_reader.h"
+
+namespace tw {
+namespace {
+
+constexpr std::size_t kMeshNameBytesMax = 48;
+constexpr std::size_t kTokenBytesMin = 32;
+constexpr std::size_t kTokenBytesMax = 256;
+constexpr std::size_t kTokensMax = 64;
+constexpr std::size_t kGamesMax = 32;
+constexpr std::size_t kSitesMax = 255;
+constexpr std::uint16_t kPortMax = 65535;
+constexpr std::string_view kHowToMakeOne = "make one with `openssl rand -hex 32`";
+
+/// Catches what people type in place of a random value: repeats, runs and short cycles, in all of which
+/// neighbours differ in few ways. Of random 32-digit tokens it refuses under one in a billion.
+bool looks_typed(ByteView value) {
+  constexpr std::size_t kDistinctStepsMin = 8;
+  std::set<int> steps;
+  for (std::size_t i = 1; i < value.size(); ++i) steps.insert(value[i] - value[i - 1]);
+  const auto repeats_every = [&](std::size_t period) {
+    return std::ranges::equal(value.subspan(period), value.first(value.size() - period));
+  };
+  for (std::size_t period = 1; period <= value.size() / 2; ++period) {
+    if (repeats_every(period)) return true;
+  }
+  return steps.size() < kDistinctStepsMin;
+}
+
+/// Remembers which line first had each value.
+template <class Value>
+class Unique {
+ public:
+  void claim(const Value& value, const TomlTable& table, std::string_view key) {
+    const auto [first, fresh] = lines_.emplace(value, table.line(key));
+    if (!fresh) table.fail(key, fmt::format("is the same as on line {}", first->second));
+  }
+
+ private:
+  std::map<Value, unsigned> lines_;
+};
+
+/// Refuses ranges of ports that meet on one IP address.
+class PortRanges {
+ public:
+  void claim(const Address& first, unsigned count, const TomlTable& table, std::string_view key) {
+    for (unsigned offset = 0; offset < count; ++offset) {
+      const auto [holder, fresh] = lines_.emplace(first.plus_ports(offset), table.line(key));
+      if (fresh) continue;
+      table.fail(key, fmt::format("overlaps line {} at {}; a relay uses threads + 1 ports", holder->second,
+                                  holder->first.to_string()));
+    }
+  }
+
+ private:
+  std::map<Address, unsigned> lines_;
+};
+
+std::vector<TomlTable> tables_up_to(const TomlTable& top, std::string_view key, std::size_t most) {
+  std::vector<TomlTable> tables = top.tables(key);
+  if (tables.size() > most) top.fail(key, fmt::format("has more than {} entries", most));
+  return tables;
+}
+
+std::string read_name(const TomlTable& table, std::string_view key) {
+  const auto is_allowed = [](char c) {
+    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '-' ||
+           c == '_' || c == '.';
+  };
+  std::string name = table.text(key);
+  if (name.empty() || name.size() > kMeshNameBytesMax || !std::ranges::all_of(name, is_allowed) ||
+      name.front() == '.') {
+    table.fail(key, fmt::format("must be 1 to {} letters, digits, '-', '_' or '.', and not start with '.'",
+                                kMeshNameBytesMax));
+  }
+  return name;
+}
+
+Secret read_secret(const TomlTable& top) {
+  if (!top.has("secret")) top.fail("secret", fmt::format("is missing; {}", kHowToMakeOne));
+  const std::optional<Bytes> bytes = from_hex(top.text("secret"));
+  Secret secret{};
+  if (!bytes || bytes->size() != secret.size()) {
+    top.fail("secret", fmt::format("must be 64 hexadecimal digits; {}", kHowToMakeOne));
+  }
+  if (looks_typed(*bytes)) top.fail("secret", fmt::format("is weak: it is not random; {}", kHowToMakeOne));
+  std::ranges::copy(*bytes, secret.begin());
+  return secret;
+}
+
+std::string read_token(const TomlTable& table, const Secret& secret) {
+  if (!table.has("token")) table.fail("token", fmt::format("is missing; {}", kHowToMakeOne));
+  std::string token = table.text("token");
+  if (token.size() < kTokenBytesMin || token.size() > kTokenBytesMax ||
+      !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
+    table.fail("token", fmt::format("must be {} to {} printable characters without spaces; {}",
+                                    kTokenBytesMin, kTokenBytesMax, kHowToMakeOne));
+  }
+  if (looks_typed(bytes_of(token))) {
+    table.fail("token", fmt::format("is weak: it is not random; {}", kHowToMakeOne));
+  }
+  if (from_hex(token) == Bytes(secret.begin(), secret.end())) {
+    table.fail("token", "must differ from the secret, which never leaves the relays");
+  }
+  return token;
+}
+
+void read_tokens(const TomlTable& top, MeshFile& file) {
+  Unique<std::string> names;
+  Unique<std::string> values;
+  file.token = read_token(top, file.secret);
+  values.claim(file.token, top, "token");
+  for (const TomlTable& table : tables_up_to(top, "tokens", kTokensMax)) {
+    table.allow_only({"name", "scope", "token"});
+    file.tokens.push_back(
+        {.name = read_name(table, "name"),
+         .scope = static_cast<Scope>(table.choice("scope", {"read", "matchmake", "operate"})),
+         .token = read_token(table, file.secret)});
+    names.claim(file.tokens.back().name, table, "name");
+    values.claim(file.tokens.back().token, table, "token");
+  }
+}
+
+/// An address with room for `ports` ports.
+Address read_address(const TomlTable& table, std::string_view key, unsigned ports) {
+  const std::optional<Address> address = Address::parse(table.text(key));
+  if (!address || address->port == 0) {
+    table.fail(key,
+               R"(must be a numeric address and a port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000")");
+  }
+  if (address->port + ports - 1 > kPortMax) {
+    table.fail(key, fmt::format("needs {} ports (threads + 1), which would pass {}", ports, kPortMax));
+  }
+  return *address;
+}
+
+Address read_destination(const TomlTable& table, std::string_view key, unsigned ports) {
+  const Address address = read_address(table, key, ports);
+  if (is_wildcard(address))
+    table.fail(key, "must be an address that others can send to; `bind` takes a wildcard");
+  return address;
+}
+
+void read_api(const TomlTable& table, RelayEntry& relay) {
+  relay.api = read_address(table, "api", 1);
+  relay.api_plain_http = table.flag("api_plain_http", false);
+  if (table.has("tls_certificate") || table.has("tls_key")) {
+    relay.tls = TlsFiles{.certificate = table.path("tls_certificate"), .key = table.path("tls_key")};
+    if (relay.api_plain_http) table.fail("api_plain_http", "cannot be true together with tls_certificate");
+  }
+  if (!is_loopback(relay.api) && !relay.tls && !relay.api_plain_http) {
+    table.fail("api",
+               "is not loopback, so tokens and tickets would cross the network unencrypted; set "
+               "tls_certificate and tls_key, or api_plain_http = true if the network is private");
+  }
+}
+
+std::string read_xdp_interface(const TomlTable& table) {
+  if (table.choice("io", {"sockets", "xdp"}, 0) == 0) {
+    if (table.has("interface")) table.fail("interface", R"(is only for io = "xdp")");
+    return "";
+  }
+  std::string interface = table.text("interface");
+  if (interface.empty() || interface.size() >= IF_NAMESIZE) {
+    table.fail("interface", "must be the name of a network interface");
+  }
+  return interface;
+}
+
+std::vector<int> read_cpus(const TomlTable& table, std::size_t threads) {
+  if (!table.has("cpus")) return {};
+  std::vector<int> cpus;
+  for (const double cpu : table.numbers("cpus", 0, CPU_SETSIZE - 1)) {
+    if (cpu != std::floor(cpu)) table.fail("cpus", "must hold integers");
+    cpus.push_back(static_cast<int>(cpu));
+  }
+  if (cpus.size() != threads)
+    table.fail("cpus", fmt::format("must name {} CPUs, one for each thread", threads));
+  return cpus;
+}
+
+RelayEntry read_relay(const TomlTable& table) {
+  table.allow_only({"id", "name", "site", "threads", "cpus", "address", "trunk_address", "bind", "api",
+                    "api_plain_http", "tls_certificate", "tls_key", "data", "egress_mbit_s", "io",
+                    "interface"});
+  RelayEntry relay{.id = static_cast<RelayId>(table.integer("id", 1, 65535)),
+                   .name = read_name(table, "name"),
+                   .site = read_name(table, "site"),
+                   .threads = static_cast<std::uint8_t>(table.integer("threads", 1, kRelayThreadsMax, 1))};
+  relay.cpus = read_cpus(table, relay.threads);
+  const unsigned ports = relay.threads + 1U;
+  relay.address = read_destination(table, "address", ports);
+  relay.trunk_address =
+      table.has("trunk_address") ? read_destination(table, "trunk_address", ports) : relay.address;
+  relay.bind = table.has("bind") ? read_address(table, "bind", ports) : relay.address;
+  read_api(table, relay);
+  relay.data = table.path("data", "data/" + relay.name).lexically_normal();
+  relay.egress_mbit_s = table.number("egress_mbit_s", 0, 1e6, 0);
+  relay.xdp_interface = read_xdp_interface(table);
+  return relay;
+}
+
+/// What no two relays may share.
+class Claims {
+ public:
+  void add(const RelayEntry& relay, const TomlTable& table) {
+    const unsigned ports = relay.threads + 1U;
+    ids_.claim(relay.id, table, "id");
+    names_.claim(relay.name, table, "name");
+    destinations_.claim(relay.address, ports, table, "address");
+    if (relay.trunk_address != relay.address) {
+      destinations_.claim(relay.trunk_address, ports, table, "trunk_address");
+    }
+    // Only relays reached on loopback are known to share a machine. Others may all bind [::]:7000.
+    if (!is_loopback(relay.address)) return;
+    binds_.claim(relay.bind, ports, table, "bind");
+    apis_.claim(relay.api, table, "api");
+    folders_.claim(relay.data / "", table, "data");
+  }
+
+ private:
+  Unique<RelayId> ids_;
+  Unique<std::string> names_;
+  PortRanges destinations_;
+  PortRanges binds_;
+  Unique<Address> apis_;
+  Unique<std::filesystem::path> folders_;
+};
+
+void read_sites_and_relays(const TomlTable& top, MeshFile& file) {
+  const std::vector<TomlTable> sites = tables_up_to(top, "sites", kSitesMax);
+  Unique<std::string> site_names;
+  for (const TomlTable& table : sites) {
+    table.allow_only({"name"});
+    site_names.claim(file.sites.emplace_back(read_name(table, "name")), table, "name");
+  }
+  Claims claims;
+  for (const TomlTable& table : top.tables("relays")) {
+    const RelayEntry& relay = file.relays.emplace_back(read_relay(table));
+    if (std::ranges::find(file.sites, relay.site) == file.sites.end()) {
+      table.fail("site", fmt::format("\"{}\" is not one of [[sites]]", relay.site));
+    }
+    claims.add(relay, table);
+  }
+  if (file.relays.empty()) top.fail("relays", "is missing; a mesh needs at least one [[relays]]");
+  for (std::size_t i = 0; i < sites.size(); ++i) {
+    if (std::ranges::find(file.relays, file.sites[i], &RelayEntry::site) == file.relays.end()) {
+      sites[i].fail("name", fmt::format("\"{}\" has no relay", file.sites[i]));
+    }
+  }
+}
+
+MeshFile read_mesh(const TomlTable& top) {
+  // Before the keys, since a later format may have others.
+  if (top.integer("version", 1, 1'000'000, kMeshFileVersion) != kMeshFileVersion) {
+    top.fail("version", fmt::format("is newer than {}, which this release reads", kMeshFileVersion));
+  }
+  top.allow_only({"version", "secret", "token", "tokens", "seats", "games", "sites", "relays"});
+  MeshFile file{.secret = read_secret(top)};
+  read_tokens(top, file);
+  file.seats = static_cast<std::uint8_t>(top.integer("seats", 3, 5, 3));
+  if (file.seats == 4)
+    top.fail("seats", "must be 3 or 5: a fourth seat survives no more failures than three");
+  for (const TomlTable& table : tables_up_to(top, "games", kGamesMax)) {
+    table.allow_only({"path", "options"});
+    file.games.push_back({.path = table.path("path"), .options = table.text("options", "")});
+  }
+  read_sites_and_relays(top, file);
+  return file;
+}
+
+}  // namespace
+
+MeshFile read_mesh_file(const std::filesystem::path& path) {
+  return read_mesh(TomlTable::read(path));
+}
+
+MeshFile parse_mesh_file(std::string_view text, const std::filesystem::path& path) {
+  return read_mesh(TomlTable::parse(text, path));
+}
+
+}  // namespace tw

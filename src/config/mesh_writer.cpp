@@ -1,0 +1,114 @@
+// From a MeshFile to text that a person can go on editing, and to the disk.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <sstream>
+#include <system_error>
+
+#include "config/mesh_file.h"
+#include "config/toml_reader.h"
+
+namespace tw {
+namespace {
+
+/// toml++ spells the values. The lines are ours, because its tables would sort the keys.
+class TomlText {
+ public:
+  void line(std::string_view text) { out_ << text << '\n'; }
+  void begin(std::string_view list) { out_ << "\n[[" << list << "]]\n"; }
+
+  template <class Value>
+  void put(std::string_view key, const Value& value) {
+    const toml::value node(value);
+    out_ << key << " = " << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings) << '\n';
+  }
+
+  [[nodiscard]] std::string text() const { return out_.str(); }
+
+ private:
+  std::ostringstream out_;
+};
+
+void put_relay(TomlText& out, const RelayEntry& relay) {
+  out.begin("relays");
+  out.put("id", static_cast<std::int64_t>(relay.id));
+  out.put("name", relay.name);
+  out.put("site", relay.site);
+  out.put("threads", std::int64_t{relay.threads});
+  if (!relay.cpus.empty()) out.line(fmt::format("cpus = [{}]", fmt::join(relay.cpus, ", ")));
+  out.put("address", relay.address.to_string());
+  if (relay.trunk_address != relay.address) out.put("trunk_address", relay.trunk_address.to_string());
+  if (relay.bind != relay.address) out.put("bind", relay.bind.to_string());
+  out.put("api", relay.api.to_string());
+  if (relay.api_plain_http) out.put("api_plain_http", true);
+  if (relay.tls) {
+    out.put("tls_certificate", relay.tls->certificate.string());
+    out.put("tls_key", relay.tls->key.string());
+  }
+  if (!relay.data.empty()) out.put("data", relay.data.string());
+  if (relay.egress_mbit_s != 0) out.put("egress_mbit_s", relay.egress_mbit_s);
+  if (!relay.xdp_interface.empty()) {
+    out.put("io", "xdp");
+    out.put("interface", relay.xdp_interface);
+  }
+}
+
+/// Returns whether `text` is on the disk, and closes the descriptor.
+bool write_and_close(int descriptor, std::string_view text) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream(fdopen(descriptor, "w"), std::fclose);
+  return stream && std::fwrite(text.data(), 1, text.size(), stream.get()) == text.size() &&
+         std::fflush(stream.get()) == 0 && fsync(descriptor) == 0;
+}
+
+}  // namespace
+
+std::string to_toml(const MeshFile& file) {
+  constexpr std::array kScopeNames{"read", "matchmake", "operate"};
+  TomlText out;
+  out.line("# A Tidewater mesh. Every relay gets the same copy. It holds secrets: keep it mode 0600.");
+  out.put("version", std::int64_t{kMeshFileVersion});
+  out.put("secret", to_hex(file.secret));
+  out.put("token", file.token);
+  out.put("seats", std::int64_t{file.seats});
+  for (const ScopedToken& token : file.tokens) {
+    out.begin("tokens");
+    out.put("name", token.name);
+    out.put("scope", kScopeNames.at(static_cast<std::size_t>(token.scope)));
+    out.put("token", token.token);
+  }
+  for (const GameEntry& game : file.games) {
+    out.begin("games");
+    out.put("path", game.path.string());
+    if (!game.options.empty()) out.put("options", game.options);
+  }
+  for (const std::string& site : file.sites) {
+    out.begin("sites");
+    out.put("name", site);
+  }
+  for (const RelayEntry& relay : file.relays) put_relay(out, relay);
+  return out.text();
+}
+
+void write_mesh_file(const MeshFile& file, const std::filesystem::path& path, IfExists if_exists) {
+  const std::string text = to_toml(file);
+  parse_mesh_file(text, path);
+
+  // mkostemp gives mode 0600. link, unlike rename, fails if its target exists.
+  std::string draft = path.string() + ".XXXXXX";
+  const int descriptor = mkostemp(draft.data(), O_CLOEXEC);
+  const auto publish = if_exists == IfExists::kReplace ? std::rename : link;
+  const bool written =
+      descriptor >= 0 && write_and_close(descriptor, text) && publish(draft.c_str(), path.c_str()) == 0;
+  const int cause = errno;
+  if (descriptor >= 0) unlink(draft.c_str());
+  if (!written) {
+    throw ConfigError(
+        fmt::format("cannot write {}: {}", path.string(), std::generic_category().message(cause)));
+  }
+}
+
+}  // namespace tw

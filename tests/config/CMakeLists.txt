@@ -1,0 +1,1 @@
+tidewater_tests(config tw_config)
