@@ -1,0 +1,61 @@
+// A running relay: the threads, sockets and disk around its control plane and its shards.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "control/requests.h"
+#include "net/port.h"
+
+namespace tw {
+
+/// Every call is safe from any thread, but for a reply's callback, which may only ask() with a callback.
+/// It logs through spdlog's default logger, never from a shard's thread, and handles no signal.
+class RelayProcess {
+ public:
+  struct Settings {
+    RelayId self{};  ///< In the mesh.
+    Address bind;    ///< Of the control plane. The shards take the ports above it.
+    std::filesystem::path data;
+    std::uint64_t egress_bytes_per_s = 0;  ///< For the whole relay; 0 for no budget.
+    std::string xdp_interface;             ///< Empty for sockets.
+  };
+
+  struct Io {
+    std::string back_end;                   ///< "sockets", "xdp-copy" or "xdp-zero-copy".
+    std::string refusal;                    ///< Why it is on sockets, if it was asked for AF_XDP.
+    std::vector<net::PortCounters> shards;  ///< Up to a second old.
+  };
+
+  /// Throws std::runtime_error, with a message for the operator, if a port or the disk cannot be had.
+  RelayProcess(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games);
+  /// Stops, and waits for the threads.
+  ~RelayProcess();
+
+  /// `done` is called exactly once, within kRequestTimeout, on any thread. It must not block.
+  /// A relay that has stopped, or has too many requests open, answers reply::Unavailable.
+  void ask(Request request, std::function<void(Reply)> done);
+  /// The same, and waits.
+  Reply ask(Request request);
+
+  /// Takes a new mesh file. Changes nothing, and returns why, if it cannot.
+  [[nodiscard]] std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameShelf games);
+
+  /// Hands every match over, then stops. Returns at once.
+  void drain();
+  /// Stops without handing anything over, which the mesh treats as a crash. Returns at once.
+  void stop();
+  /// True once the relay has stopped, by either call or by request::Drain. False after `patience`.
+  bool wait_for(Duration patience);
+
+  [[nodiscard]] Io io() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tw
