@@ -18,6 +18,7 @@ add_subdirectory(src/config)
 add_subdirectory(src/api)
 add_subdirectory(src/store)
 add_subdirectory(src/net)
+add_subdirectory(src/relay)
 
 # The client library and the games.
 

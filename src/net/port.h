@@ -1,6 +1,7 @@
 // One UDP port, whichever back end moves its datagrams.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -25,6 +26,21 @@ struct PortCounters {
   std::uint64_t unsent = 0;      ///< Refused by the kernel: no route, a firewall, a full buffer.
   std::uint64_t malformed = 0;   ///< Received too long, or with a bad checksum.
   std::uint64_t overflowed = 0;  ///< Dropped by the kernel because the receive queue was full.
+  /// Of `received` and `sent`, those that an AF_XDP port left to the kernel's stack.
+  std::uint64_t received_by_kernel = 0;
+  std::uint64_t sent_by_kernel = 0;
+
+  PortCounters& operator+=(const PortCounters& other) {
+    received += other.received;
+    sent += other.sent;
+    expired += other.expired;
+    unsent += other.unsent;
+    malformed += other.malformed;
+    overflowed += other.overflowed;
+    received_by_kernel += other.received_by_kernel;
+    sent_by_kernel += other.sent_by_kernel;
+    return *this;
+  }
 };
 
 /// Belongs to one thread. Once open it never blocks, throws or allocates. The outlet flushes by itself

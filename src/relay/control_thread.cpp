@@ -1,0 +1,187 @@
+#include "relay/control_thread.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "net/clock.h"
+
+namespace tw {
+namespace {
+
+/// Twice the largest burst of match starts that a whole mesh is built for.
+constexpr std::size_t kOpenRequestsMax = 4096;
+/// Shards do not ring for their load or their activity: it waits at most this long.
+constexpr Duration kSleepMax = 50ms;
+/// While datagrams keep coming they are read on this timer, which costs less than waking for each.
+constexpr Duration kPollPeriod = 4ms;
+constexpr Duration kLogPeriod = 1s;
+
+constexpr const char* kStopped = "this relay has stopped";
+
+Reply unavailable(const char* why) {
+  return reply::Unavailable{why, 1s};
+}
+
+}  // namespace
+
+ControlThread::ControlThread(Setup setup)
+    : port_(std::move(setup.control_port)),
+      plane_({setup.self, fresh_secret()}, setup.mesh, setup.games, *this, net::now()),
+      disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
+      port_counters_(setup.shard_ports.size()) {
+  const std::uint64_t threads = setup.shard_ports.size();
+  for (std::unique_ptr<net::Port>& port : setup.shard_ports) {
+    const Shard::Settings settings{.port = static_cast<PortIndex>(shards_.size() + 1),
+                                   .seed = fresh_secret(),
+                                   .egress_bytes_per_s = (setup.egress_bytes_per_s + threads - 1) / threads};
+    shards_.push_back(
+        std::make_unique<ShardThread>(settings, plane_.view(), setup.games, std::move(port), doorbell_));
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void ControlThread::ask(Request request, std::function<void(Reply)> done) {
+  post([this, request = std::move(request), done = std::move(done)](bool running) mutable {
+    if (!running) return done(unavailable(kStopped));
+    // These are answered at once, and an operator needs them most when the relay is swamped.
+    const bool immediate =
+        std::holds_alternative<request::Status>(request) || std::holds_alternative<request::Drain>(request);
+    if (!immediate && open_requests_.size() >= kOpenRequestsMax) {
+      return done(unavailable("this relay has too many requests open"));
+    }
+    const RequestId id = next_request_++;
+    open_requests_.emplace(id, std::move(done));
+    plane_.ask(id, std::move(request), net::now());
+  });
+}
+
+std::optional<std::string> ControlThread::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+  const auto refusal = std::make_shared<std::promise<std::optional<std::string>>>();
+  auto answer = refusal->get_future();
+  post([this, refusal, mesh = std::move(mesh), games = std::move(games)](bool running) {
+    refusal->set_value(running ? plane_.reload(mesh, games, net::now()) : kStopped);
+  });
+  return answer.get();
+}
+
+void ControlThread::drain() {
+  post([this](bool running) {
+    if (running) plane_.drain(net::now());
+  });
+}
+
+void ControlThread::stop() {
+  thread_.request_stop();
+  doorbell_.ring();
+}
+
+bool ControlThread::wait_for(Duration patience) const {
+  return finished_.wait_for(patience) == std::future_status::ready;
+}
+
+std::vector<net::PortCounters> ControlThread::port_counters() const {
+  const std::scoped_lock lock(mutex_);
+  return port_counters_;
+}
+
+void ControlThread::post(Task task) {
+  std::unique_lock lock(mutex_);
+  if (!running_) {
+    lock.unlock();
+    return task(false);
+  }
+  tasks_.push_back(std::move(task));
+  doorbell_.ring();
+}
+
+void ControlThread::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "tw-control");
+  while (!stop.stop_requested() && !plane_.drained()) turn();
+  spdlog::info("stopping drained={}", plane_.drained());
+  finish();
+}
+
+void ControlThread::turn() {
+  bool heard = false;
+  const net::Port::Turn received = port_->receive_turn([&](const net::Datagram& datagram) {
+    plane_.receive(datagram.bytes, datagram.arrival, net::now());
+    heard = true;
+  });
+  hear_shards(net::now());
+  for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
+  run_tasks(true);
+
+  const Instant now = net::now();
+  const Instant next = plane_.run(now);
+  if (now >= next_log_) {
+    log_.write(port_counters());
+    next_log_ = now + kLogPeriod;
+  }
+
+  bool backlog = false;
+  for (const auto& shard : shards_) backlog |= !shard->orders().push_backlog();
+  if (received.more || plane_.drained()) return;
+  if (heard || backlog) return doorbell_.wait(std::min(next, now + kPollPeriod));
+  doorbell_.wait(std::min(next, now + kSleepMax), port_->descriptor());
+}
+
+void ControlThread::hear_shards(Instant now) {
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    shards_[index]->news().receive([&](ShardThread::News news) {
+      if (Report* const report = std::get_if<Report>(&news)) {
+        if (const auto* const activity = std::get_if<report::Activity>(report)) log_.note(*activity);
+        return plane_.hear(static_cast<PortIndex>(index + 1), std::move(*report), now);
+      }
+      const std::scoped_lock lock(mutex_);
+      port_counters_[index] = std::get<net::PortCounters>(news);
+    });
+  }
+}
+
+void ControlThread::run_tasks(bool running) {
+  std::vector<Task> tasks;
+  {
+    const std::scoped_lock lock(mutex_);
+    running_ = running;
+    tasks.swap(tasks_);
+  }
+  for (const Task& task : tasks) task(running);
+}
+
+void ControlThread::finish() {
+  run_tasks(false);
+  for (const auto& [id, done] : std::exchange(open_requests_, {})) done(unavailable(kStopped));
+  log_.write(port_counters());
+  shards_.clear();
+  disk_.reset();
+  port_.reset();
+  finishing_.set_value();
+}
+
+ByteSpan ControlThread::datagram(const Address& to, std::size_t size, Instant not_after) {
+  return port_->datagram(to, size, not_after);
+}
+
+void ControlThread::flush() {
+  port_->flush();
+}
+
+void ControlThread::order(PortIndex shard, Order order) {
+  shards_.at(shard - 1U)->orders().send(std::move(order));
+}
+
+void ControlThread::store(store::Job job) {
+  disk_->submit(std::move(job));
+}
+
+void ControlThread::reply(RequestId id, Reply reply) {
+  const auto open = open_requests_.extract(id);
+  TW_CHECK(!open.empty());
+  open.mapped()(std::move(reply));
+}
+
+void ControlThread::log(Severity severity, std::string_view line) {
+  spdlog::log(severity == Severity::kWarning ? spdlog::level::warn : spdlog::level::info, "{}", line);
+}
+
+}  // namespace tw

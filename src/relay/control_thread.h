@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <mutex>
+#include <unordered_map>
+
+#include "control/control_plane.h"
+#include "relay/disk_thread.h"
+#include "relay/relay_log.h"
+#include "relay/shard_thread.h"
+
+namespace tw {
+
+/// Runs the control plane, and owns the threads that serve it: the shards' and the disk's. They all stop
+/// once it has drained. Public calls are safe from any thread.
+class ControlThread final : private ControlHost {
+ public:
+  struct Setup {
+    RelayId self{};
+    std::shared_ptr<const Mesh> mesh;
+    GameShelf games;
+    std::uint64_t egress_bytes_per_s = 0;
+    std::unique_ptr<Store> store;
+    std::unique_ptr<net::Port> control_port;
+    std::vector<std::unique_ptr<net::Port>> shard_ports;
+  };
+
+  explicit ControlThread(Setup setup);
+  ~ControlThread() override { stop(); }
+
+  void ask(Request request, std::function<void(Reply)> done);
+  std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameShelf games);
+  void drain();
+  void stop();
+  bool wait_for(Duration patience) const;
+  std::vector<net::PortCounters> port_counters() const;
+
+ private:
+  /// Runs on the thread. False if the relay stopped first: the plane is then not to be used.
+  using Task = std::function<void(bool running)>;
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
+  void flush() override;
+  void order(PortIndex shard, Order order) override;
+  void store(store::Job job) override;
+  void reply(RequestId id, Reply reply) override;
+  void log(Severity severity, std::string_view line) override;
+
+  void post(Task task);
+  void run(const std::stop_token& stop);
+  void turn();
+  void hear_shards(Instant now);
+  void run_tasks(bool running);
+  void finish();
+
+  net::Doorbell doorbell_;
+  std::unique_ptr<net::Port> port_;
+  ControlPlane plane_;
+  std::unique_ptr<DiskThread> disk_;
+  std::vector<std::unique_ptr<ShardThread>> shards_;
+  std::unordered_map<RequestId, std::function<void(Reply)>> open_requests_;
+  RequestId next_request_ = 1;
+  RelayLog log_;
+  Instant next_log_ = kLongAgo;
+
+  mutable std::mutex mutex_;  ///< For the next three.
+  std::vector<Task> tasks_;
+  bool running_ = true;
+  std::vector<net::PortCounters> port_counters_;
+
+  std::promise<void> finishing_;
+  std::shared_future<void> finished_ = finishing_.get_future();
+  std::jthread thread_;
+};
+
+}  // namespace tw

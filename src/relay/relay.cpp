@@ -1,0 +1,80 @@
+#include "relay/relay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/socket_port.h"
+#include "relay/control_thread.h"
+#include "relay/shard_ports.h"
+#include "store/sqlite_store.h"
+
+namespace tw {
+namespace {
+
+std::unique_ptr<Store> open_store(const std::filesystem::path& directory) {
+  auto opened = open_sqlite_store(directory);
+  if (const std::string* const why = std::get_if<std::string>(&opened)) throw std::runtime_error(*why);
+  return std::get<std::unique_ptr<Store>>(std::move(opened));
+}
+
+}  // namespace
+
+struct RelayProcess::Parts {
+  Parts(Io chosen, ControlThread::Setup setup) : io(std::move(chosen)), control(std::move(setup)) {}
+
+  const Io io;
+  ControlThread control;
+};
+
+RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games) {
+  const Relay* const self = mesh->find(settings.self);
+  TW_CHECK(self != nullptr);
+  // The control port comes first: a second copy of a running relay then fails before it touches anything.
+  ControlThread::Setup setup{.self = settings.self,
+                             .mesh = mesh,
+                             .games = std::move(games),
+                             .egress_bytes_per_s = settings.egress_bytes_per_s,
+                             .control_port = net::open_socket_port(settings.bind)};
+  ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
+  setup.shard_ports = std::move(shards.ports);
+  setup.store = open_store(settings.data);
+  spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name, mesh->sites[self->site].name,
+               self->threads, settings.bind.to_string(), shards.back_end);
+  parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(setup));
+}
+
+RelayProcess::~RelayProcess() = default;
+
+void RelayProcess::ask(Request request, std::function<void(Reply)> done) {
+  parts_->control.ask(std::move(request), std::move(done));
+}
+
+Reply RelayProcess::ask(Request request) {
+  const auto reply = std::make_shared<std::promise<Reply>>();
+  std::future<Reply> answer = reply->get_future();
+  ask(std::move(request), [reply](Reply value) { reply->set_value(std::move(value)); });
+  return answer.get();
+}
+
+std::optional<std::string> RelayProcess::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+  return parts_->control.reload(std::move(mesh), std::move(games));
+}
+
+void RelayProcess::drain() {
+  parts_->control.drain();
+}
+
+void RelayProcess::stop() {
+  parts_->control.stop();
+}
+
+bool RelayProcess::wait_for(Duration patience) {
+  return parts_->control.wait_for(patience);
+}
+
+RelayProcess::Io RelayProcess::io() const {
+  Io io = parts_->io;
+  io.shards = parts_->control.port_counters();
+  return io;
+}
+
+}  // namespace tw

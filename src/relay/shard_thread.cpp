@@ -1,0 +1,85 @@
+#include "relay/shard_thread.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include "net/clock.h"
+
+namespace tw {
+namespace {
+
+/// A surge of new matches is founded over several turns, so that running ones keep their ticks.
+constexpr std::size_t kOrdersPerTurn = 32;
+/// Bounds how long an order, or the end of the process, waits for a shard with nothing to do.
+constexpr Duration kSleepMax = 50ms;
+constexpr Duration kCountersPeriod = 1s;
+
+}  // namespace
+
+ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view,
+                         GameShelf games, std::unique_ptr<net::Port> port, net::Doorbell& control)
+    : port_(std::move(port)), control_(control) {
+  thread_ = std::jthread([this, settings, view = std::move(view),
+                          games = std::move(games)](const std::stop_token& stop) mutable {
+    pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
+    net::use_precise_timers();
+    // Built here, so that its memory comes from this thread's arena and NUMA node.
+    Shard shard(settings, std::move(view), std::move(games), *this);
+    run(shard, stop);
+  });
+}
+
+void ShardThread::run(Shard& shard, const std::stop_token& stop) {
+  Duration slept{};
+  while (!stop.stop_requested()) {
+    std::size_t obeyed = 0;
+    orders_.receive(
+        [&](Order order) {
+          shard.obey(std::move(order));
+          ++obeyed;
+        },
+        kOrdersPerTurn);
+    const net::Port::Turn turn = port_->receive_turn([&](const net::Datagram& datagram) {
+      shard.receive(datagram.bytes, datagram.from, datagram.arrival);
+    });
+    const Instant next = shard.run(turn.heard_until, slept);
+    const Instant finished = net::now();
+    pass_news(finished);
+
+    slept = {};
+    if (turn.more || obeyed == kOrdersPerTurn || next <= finished) continue;
+    const Instant wake = std::min(next, finished + kSleepMax);
+    net::sleep_until(wake);
+    // Waiting for a core after the timer fired is not spare time: no match could have used it.
+    slept = wake - finished;
+  }
+}
+
+void ShardThread::pass_news(Instant now) {
+  if (now >= next_counters_) {
+    news_.send(port_->counters());
+    next_counters_ = now + kCountersPeriod;
+  }
+  if (!news_.push_backlog() || urgent_news_) control_.ring();
+  urgent_news_ = false;
+}
+
+ByteSpan ShardThread::datagram(const Address& to, std::size_t size, Instant not_after) {
+  return port_->datagram(to, size, not_after);
+}
+
+Instant ShardThread::now() {
+  return net::now();
+}
+
+void ShardThread::flush() {
+  port_->flush();
+}
+
+void ShardThread::report(Report report) {
+  urgent_news_ |=
+      !std::holds_alternative<report::Load>(report) && !std::holds_alternative<report::Activity>(report);
+  news_.send(std::move(report));
+}
+
+}  // namespace tw

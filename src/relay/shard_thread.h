@@ -1,0 +1,43 @@
+#pragma once
+
+#include <thread>
+
+#include "net/doorbell.h"
+#include "net/port.h"
+#include "relay/channel.h"
+#include "shard/shard.h"
+
+namespace tw {
+
+/// Runs one shard on a timer. Its only waiting is the sleep between turns.
+class ShardThread final : private ShardHost {
+ public:
+  using News = std::variant<Report, net::PortCounters>;
+
+  /// Rings `control` when it has news that should not wait for the control plane's next turn.
+  ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games,
+              std::unique_ptr<net::Port> port, net::Doorbell& control);
+
+  /// The control plane's ends of the two channels.
+  Channel<Order>& orders() { return orders_; }
+  Channel<News>& news() { return news_; }
+
+ private:
+  ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
+  Instant now() override;
+  void flush() override;
+  void report(Report report) override;
+
+  void run(Shard& shard, const std::stop_token& stop);
+  void pass_news(Instant now);
+
+  std::unique_ptr<net::Port> port_;
+  net::Doorbell& control_;
+  Channel<Order> orders_;
+  Channel<News> news_;
+  bool urgent_news_ = false;
+  Instant next_counters_ = kLongAgo;
+  std::jthread thread_;
+};
+
+}  // namespace tw
