@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +12,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "crypto/keys.h"
+#include "game/game.h"
 
 namespace tw {
 
@@ -49,13 +52,65 @@ struct Mesh {
     const auto found = std::ranges::lower_bound(relays, id, {}, &Relay::id);
     return found != relays.end() && found->id == id ? &*found : nullptr;
   }
+  [[nodiscard]] std::size_t index_of(const Relay& relay) const {
+    return static_cast<std::size_t>(&relay - relays.data());
+  }
+  [[nodiscard]] std::optional<SiteIndex> find_site(std::string_view name) const {
+    const auto found = std::ranges::find(sites, name, &Site::name);
+    return found != sites.end() ? std::optional(static_cast<SiteIndex>(found - sites.begin())) : std::nullopt;
+  }
   [[nodiscard]] std::size_t group_size() const { return std::min<std::size_t>(seats, sites.size()); }
+};
+
+/// What a relay last said of its load.
+struct RelayLoad {
+  std::uint32_t leading = 0;
+  std::uint32_t standing_by = 0;
+  std::uint16_t busy_permille = 0;  ///< The mean of its threads.
+  std::uint32_t room = 0;           ///< How many more matches it offers to lead.
+  /// What would be left of its threads after the worst failure next to it. Standbys go where there is some.
+  std::uint32_t spare_millicores = 0;
+
+  void fields(auto& io) { io(leading, standing_by, busy_permille, room, spare_millicores); }
+};
+
+struct RelayCondition {
+  bool up = true;
+  bool draining = false;
+  Instant since = kLongAgo;      ///< When it last came, went or began to drain.
+  Instant steady_at = kLongAgo;  ///< From then on, running matches may move to it.
+  std::optional<Duration> rtt;
+  RelayLoad load{.room = 1, .spare_millicores = 1};
+  std::shared_ptr<const std::vector<GameVersion>> games;  ///< Null if it has not said.
+
+  [[nodiscard]] bool well() const { return up && !draining; }
+  [[nodiscard]] bool can_host(const GameVersion& game) const {
+    return well() && (!games || std::ranges::count(*games, game) != 0);
+  }
 };
 
 /// Immutable once shared. The control plane hands its shards a new one several times a second.
 struct MeshView {
+  /// For a round trip that nobody has measured.
+  static constexpr std::uint16_t kGuessedRttMs = 150;
+
+  /// Takes every relay to be well, until the fields below say otherwise.
+  MeshView(std::shared_ptr<const Mesh> described, RelayId viewer);
+
   std::shared_ptr<const Mesh> mesh;
   RelayId self{};
+  std::vector<RelayCondition> relays;                  ///< In the order of Mesh::relays.
+  std::vector<std::vector<const Relay*>> site_relays;  ///< In the order of Mesh::sites.
+  std::vector<std::uint16_t> site_rtt_ms;              ///< A row for each site.
+  /// Bit `n`: our port `n` has been overloaded for so long that it should hand matches off.
+  std::bitset<256> shedding;
+
+  /// `relay` is an element of `mesh->relays`.
+  [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }
+  [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
+  [[nodiscard]] std::uint16_t rtt_ms(SiteIndex a, SiteIndex b) const {
+    return site_rtt_ms[a * site_relays.size() + b];
+  }
 };
 
 }  // namespace tw

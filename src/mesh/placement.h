@@ -28,7 +28,8 @@ std::optional<RelayId> choose_standby(const Placing& placing);
 std::vector<RelayId> rank_standbys(const Placing& placing);
 
 /// A relay, perhaps a standby, that serves these players clearly better than we do, has room, and has
-/// been well for long enough that the match will not flap.
+/// been well for long enough that the match will not flap. Or, while the match's thread is overloaded,
+/// a standby with room. Few matches get an answer at once, so that they do not swamp it.
 std::optional<RelayId> better_authority(const Placing& placing);
 
 /// A relay that would make a clearly better standby than the worst of `standbys`.
@@ -36,5 +37,8 @@ std::optional<RelayId> better_standby(const Placing& placing);
 
 /// Our latest round trip to a relay, or a cautious guess.
 Duration round_trip_to(const MeshView& view, RelayId relay);
+
+/// Whether a group, the authority first, is too small or too spread out to resume within a second.
+bool is_far_flung(const MeshView& view, std::span<const RelayId> seats);
 
 }  // namespace tw

@@ -2,6 +2,7 @@
 // can never change.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <string_view>
 
@@ -28,6 +29,12 @@ constexpr std::uint64_t scatter_text(std::string_view text) {
 /// A hash as a number in (0, 1).
 constexpr double fraction_of(std::uint64_t hash) {
   return (static_cast<double>(hash >> 12) + 0.5) * 0x1p-52;
+}
+
+/// A runner's time in a race that each wins in proportion to its weight, and the same one for the same
+/// hashes. A small change of the weights changes few winners.
+inline double race_time(std::uint64_t hash, double weight) {
+  return -std::log(fraction_of(hash)) / weight;
 }
 
 }  // namespace tw
