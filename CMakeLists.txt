@@ -21,8 +21,10 @@ add_subdirectory(src/net)
 add_subdirectory(src/relay)
 
 # The client library and the games.
+add_subdirectory(games/skyline_brawl)
 
 # The lab.
+add_subdirectory(lab/heavy_game)
 add_subdirectory(lab/shaping)
 add_subdirectory(lab/history)
 
