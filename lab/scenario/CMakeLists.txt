@@ -1,0 +1,3 @@
+find_package(absl REQUIRED)
+find_library(CSV_LIBRARY csv REQUIRED)
+tidewater_component(scenario tw_config tw_shaping absl::strings ${CSV_LIBRARY})

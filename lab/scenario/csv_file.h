@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tw::lab {
+
+/// A file of comma-separated values. Every call throws ConfigError, with the file and the line.
+class CsvFile {
+ public:
+  static constexpr std::size_t kBytesMax = 16U << 20;
+
+  struct Row {
+    std::size_t line = 0;
+    std::vector<std::string> cells;
+  };
+
+  explicit CsvFile(std::filesystem::path path);
+
+  /// In lower case.
+  [[nodiscard]] const Row& header() const { return header_; }
+  /// Those below the header that are not blank. Each has as many cells as the header.
+  [[nodiscard]] const std::vector<Row>& rows() const { return rows_; }
+
+  [[nodiscard]] std::size_t column(std::string_view name) const;
+  [[nodiscard]] double number(const Row& row, std::size_t column, double max) const;
+  [[noreturn]] void fail(const Row& row, std::string_view complaint) const;
+
+ private:
+  std::filesystem::path path_;
+  Row header_;
+  std::vector<Row> rows_;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,118 @@
+// A trial as its file describes it. docs/lab.md explains every key.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/geography.h"
+#include "lab/shaping/link.h"
+
+namespace tw::lab {
+
+/// A position in Scenario::sites.
+using SiteNumber = std::size_t;
+/// A position in Scenario::relays.
+using RelayNumber = std::size_t;
+
+struct DurationRange {
+  Duration low{};
+  Duration high{};
+};
+
+struct RelayPlan {
+  std::string name;
+  SiteNumber site = 0;
+};
+
+struct MatchPlan {
+  std::size_t concurrent = 0;
+  DurationRange length{30s, 60s};
+  std::optional<SiteNumber> pin;
+  std::filesystem::path game;  ///< Empty for Skyline Brawl.
+  std::string game_options;
+  std::optional<std::string> setup;
+  std::size_t players = 0;  ///< 0 for as many as the game takes.
+  double step_cost_us = 0;
+  std::size_t state_bytes = 0;
+};
+
+struct Lobby {
+  struct Home {
+    City city{};
+    double weight = 1;
+  };
+
+  double share = 1;
+  std::vector<Home> cities;
+};
+
+struct PlayerKind {
+  std::string name;
+  double share = 0;
+  std::size_t per_match = 0;
+  std::vector<Link> links;  ///< One for each of its interfaces.
+  double clock_drift_ppm = 0;
+  Duration late_by{};
+  Duration reconnect_every{};
+  std::optional<DurationRange> leave_after;
+};
+
+/// Which relays a fault strikes.
+struct Target {
+  enum class Kind : std::uint8_t { kEveryRelay, kSite, kBusiest, kRandom };
+
+  Kind kind = Kind::kEveryRelay;
+  SiteNumber site = 0;
+};
+
+struct Fault {
+  enum class Kind : std::uint8_t { kKill, kPause, kDrain, kIsolate, kCut, kDegrade, kSurge, kReconnect };
+  enum class Disk : std::uint8_t { kKeep, kEmpty, kOld };
+  enum class From : std::uint8_t { kRelays, kPlayers, kAll };
+
+  Duration at{};
+  Kind kind = Kind::kKill;
+  Target target;
+  std::optional<Duration> length;  ///< Nothing if it is for good.
+  Disk disk = Disk::kKeep;
+  From from = From::kAll;
+  bool one_way = false;
+  Target peer;
+  Link link;
+  std::size_t matches = 0;
+  double share = 1;
+};
+
+/// As a scenario spells it.
+std::string_view name_of(Fault::Kind kind);
+
+struct Scenario {
+  Geography geography;
+  std::uint64_t seed = 0;
+  Duration duration{};
+  Duration warmup{};
+
+  std::vector<City> sites;
+  std::vector<RelayPlan> relays;
+  std::size_t threads_per_relay = 1;
+  std::size_t seats = 3;
+  Link backbone;
+
+  MatchPlan matches;
+  std::vector<Lobby> lobbies;
+  std::vector<PlayerKind> players;
+  std::vector<Fault> faults;  ///< In order of time.
+
+  [[nodiscard]] const std::string& site_name(SiteNumber site) const { return geography.name(sites[site]); }
+  [[nodiscard]] City city_of(RelayNumber relay) const { return sites[relays[relay].site]; }
+  [[nodiscard]] std::optional<RelayNumber> find_relay(std::string_view name) const;
+  [[nodiscard]] std::vector<RelayNumber> relays_at(SiteNumber site) const;
+};
+
+/// Both throw ConfigError, which names the first mistake and its line.
+Scenario read_scenario(const std::filesystem::path& path, Geography geography);
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path, Geography geography);
+
+}  // namespace tw::lab

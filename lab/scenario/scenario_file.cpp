@@ -1,0 +1,236 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "config/mesh_file.h"
+#include "config/toml_reader.h"
+#include "lab/scenario/scenario.h"
+#include "lab/scenario/trace_file.h"
+#include "tidewater/game.h"
+
+namespace tw::lab {
+namespace {
+
+constexpr std::size_t kKindNameBytesMax = 48;
+constexpr double kSecondsMax = 1e6;
+constexpr double kLinkMsMax = 60'000;
+constexpr double kWeightMax = 1e9;
+constexpr std::int64_t kMatchesMax = 100'000;
+constexpr std::int64_t kRelaysMax = 256;
+
+Duration seconds(const TomlTable& table, std::string_view key, std::optional<double> fallback = 0) {
+  return from_ms(1000 * table.number(key, 0, kSecondsMax, fallback));
+}
+
+Duration milliseconds(const TomlTable& table, std::string_view key) {
+  return from_ms(table.number(key, 0, kLinkMsMax, 0));
+}
+
+std::optional<DurationRange> range(const TomlTable& table, std::string_view key) {
+  if (!table.has(key)) return std::nullopt;
+  const std::vector<double> ends = table.numbers(key, 0, kSecondsMax);
+  if (ends.size() != 2 || ends[0] > ends[1]) table.fail(key, "must be [least, most], such as [10, 30]");
+  return DurationRange{from_ms(1000 * ends[0]), from_ms(1000 * ends[1])};
+}
+
+Link read_link(const TomlTable& table) {
+  table.allow_only({"delay_ms", "jitter_ms", "loss_pct", "loss_burst", "reorder_pct", "duplicate_pct",
+                    "stall_every_s", "stall_ms", "trace"});
+  if (table.has("stall_every_s") != table.has("stall_ms")) {
+    table.fail(table.has("stall_ms") ? "stall_ms" : "stall_every_s", "needs both stall_every_s and stall_ms");
+  }
+  return {.delay = milliseconds(table, "delay_ms"),
+          .jitter = milliseconds(table, "jitter_ms"),
+          .loss_pct = table.number("loss_pct", 0, 100, 0),
+          .loss_burst = table.has("loss_burst") ? table.number("loss_burst", 1, 1e6) : 0,
+          .reorder_pct = table.number("reorder_pct", 0, 100, 0),
+          .duplicate_pct = table.number("duplicate_pct", 0, 100, 0),
+          .stall_every = seconds(table, "stall_every_s"),
+          .stall = milliseconds(table, "stall_ms"),
+          .trace = table.has("trace") ? std::make_shared<Trace>(read_trace(table.path("trace"))) : nullptr};
+}
+
+PlayerKind read_player_kind(const TomlTable& table) {
+  table.allow_only({"name", "share", "per_match", "link", "second_link", "clock_drift_ppm", "late_by_ms",
+                    "reconnect_every_s", "leave_after_s"});
+  if (table.has("share") && table.has("per_match")) table.fail("share", "cannot be given with per_match");
+  PlayerKind kind{.name = table.text("name", "player"),
+                  .share = table.number("share", 0, kWeightMax, table.has("per_match") ? 0 : 1),
+                  .per_match = static_cast<std::size_t>(table.integer("per_match", 0, TW_PLAYERS_MAX, 0)),
+                  .links = {read_link(table.table("link"))},
+                  .clock_drift_ppm = table.number("clock_drift_ppm", 0, 100'000, 0),
+                  .late_by = milliseconds(table, "late_by_ms"),
+                  .reconnect_every = seconds(table, "reconnect_every_s"),
+                  .leave_after = range(table, "leave_after_s")};
+  if (kind.name.empty() || kind.name.size() > kKindNameBytesMax) {
+    table.fail("name", fmt::format("must have 1 to {} bytes", kKindNameBytesMax));
+  }
+  if (table.has("second_link")) kind.links.push_back(read_link(table.table("second_link")));
+  return kind;
+}
+
+class ScenarioReader {
+ public:
+  explicit ScenarioReader(Geography geography) : scenario_{.geography = std::move(geography)} {}
+
+  Scenario read(const TomlTable& file) && {
+    using Limits = std::numeric_limits<std::int64_t>;
+    file.allow_only({"seed", "duration_s", "warmup_s", "mesh", "matches", "lobbies", "players", "faults"});
+    scenario_.seed = static_cast<std::uint64_t>(file.integer("seed", Limits::min(), Limits::max()));
+    scenario_.duration = seconds(file, "duration_s", std::nullopt);
+    if (scenario_.duration <= 0s) file.fail("duration_s", "must be more than 0");
+    scenario_.warmup = seconds(file, "warmup_s", 5);
+    read_mesh(file.table("mesh"));
+    read_matches(file.table("matches"));
+    read_lobbies(file);
+    read_players(file);
+    for (const TomlTable& table : file.tables("faults")) scenario_.faults.push_back(read_fault(table));
+    std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
+    return std::move(scenario_);
+  }
+
+ private:
+  [[nodiscard]] City city(const TomlTable& table, std::string_view key, std::string_view name) const {
+    const std::optional<City> found = scenario_.geography.find(name);
+    if (!found)
+      table.fail(key, fmt::format("names \"{}\", which is not in {}", name, scenario_.geography.source()));
+    return *found;
+  }
+
+  [[nodiscard]] SiteNumber site(const TomlTable& table, std::string_view key, std::string_view name) const {
+    const auto found = std::ranges::find(scenario_.sites, scenario_.geography.find(name));
+    if (found == scenario_.sites.end())
+      table.fail(key, fmt::format("names \"{}\", which is not in mesh.sites", name));
+    return static_cast<SiteNumber>(found - scenario_.sites.begin());
+  }
+
+  void read_mesh(const TomlTable& mesh) {
+    mesh.allow_only({"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "seats"});
+    for (const std::string& name : mesh.texts("sites")) {
+      const City place = city(mesh, "sites", name);
+      if (std::ranges::count(scenario_.sites, place) > 0) mesh.fail("sites", "names " + name + " twice");
+      scenario_.sites.push_back(place);
+    }
+    if (scenario_.sites.empty()) mesh.fail("sites", "must name at least one city");
+
+    std::vector counts(scenario_.sites.size(), mesh.integer("relays_per_site", 1, kRelaysMax, 1));
+    const TomlTable extra = mesh.table("extra_relays");
+    for (const std::string& name : extra.keys())
+      counts[site(extra, name, name)] += extra.integer(name, 0, kRelaysMax);
+    for (SiteNumber number = 0; number < counts.size(); ++number) {
+      for (std::int64_t nth = 1; nth <= counts[number]; ++nth) {
+        scenario_.relays.push_back({fmt::format("{}-{}", scenario_.site_name(number), nth), number});
+      }
+    }
+    if (scenario_.relays.size() > kRelaysMax)
+      mesh.fail("sites", fmt::format("have over {} relays", kRelaysMax));
+
+    scenario_.threads_per_relay = mesh.integer("threads_per_relay", 1, kRelayThreadsMax, 1);
+    scenario_.seats = mesh.integer("seats", 3, 5, 3);
+    if (scenario_.seats == 4) mesh.fail("seats", "must be 3 or 5");
+    scenario_.backbone = read_link(mesh.table("backbone"));
+  }
+
+  void read_matches(const TomlTable& table) {
+    table.allow_only({"concurrent", "length_s", "pin", "game", "game_options", "setup", "players",
+                      "step_cost_us", "state_bytes"});
+    MatchPlan& plan = scenario_.matches;
+    plan.concurrent = table.integer("concurrent", 0, kMatchesMax);
+    plan.length = range(table, "length_s").value_or(plan.length);
+    if (table.has("pin")) plan.pin = site(table, "pin", table.text("pin"));
+    if (table.has("game")) plan.game = table.path("game");
+    plan.game_options = table.text("game_options", "");
+    if (table.has("setup")) plan.setup = table.text("setup");
+    if (table.has("players")) plan.players = table.integer("players", 1, TW_PLAYERS_MAX);
+    plan.step_cost_us = table.number("step_cost_us", 0, 100'000, 0);
+    plan.state_bytes = table.integer("state_bytes", 0, TW_STATE_BYTES_MAX, 0);
+  }
+
+  void read_lobbies(const TomlTable& file) {
+    for (const TomlTable& table : file.tables("lobbies")) {
+      table.allow_only({"share", "cities"});
+      Lobby lobby{.share = table.number("share", 0, kWeightMax, 1)};
+      const TomlTable cities = table.table("cities");
+      for (const std::string& name : cities.keys()) {
+        const Lobby::Home home{city(cities, name, name), cities.number(name, 0, kWeightMax)};
+        if (home.weight > 0) lobby.cities.push_back(home);
+      }
+      if (table.has("cities") && lobby.cities.empty()) table.fail("cities", "needs a weight above 0");
+      if (lobby.share > 0) add_lobby(lobby);
+    }
+    if (file.tables("lobbies").empty()) add_lobby({});
+    if (scenario_.lobbies.empty()) file.fail("lobbies", "needs a share above 0");
+  }
+
+  /// One with no cities stands for a lobby at each site.
+  void add_lobby(const Lobby& lobby) {
+    if (!lobby.cities.empty()) return scenario_.lobbies.push_back(lobby);
+    const double share = lobby.share / static_cast<double>(scenario_.sites.size());
+    for (const City place : scenario_.sites) scenario_.lobbies.push_back({share, {{place, 1}}});
+  }
+
+  void read_players(const TomlTable& file) {
+    for (const TomlTable& table : file.tables("players"))
+      scenario_.players.push_back(read_player_kind(table));
+    const auto plays = [](const PlayerKind& kind) { return kind.share > 0 || kind.per_match > 0; };
+    if (std::ranges::none_of(scenario_.players, plays)) {
+      file.fail("players", "needs at least one [[players]] with a share or per_match above 0");
+    }
+  }
+
+  [[nodiscard]] Target target(const TomlTable& table, std::string_view key) const {
+    const std::string name = table.text(key);
+    if (name == "busiest") return {Target::Kind::kBusiest};
+    if (name == "random") return {Target::Kind::kRandom};
+    return {Target::Kind::kSite, site(table, key, name)};
+  }
+
+  [[nodiscard]] Fault read_fault(const TomlTable& table) const {
+    using enum Fault::Kind;
+    table.allow_only(
+        {"at_s", "kind", "target", "for_s", "disk", "from", "one_way", "peer", "link", "matches", "share"});
+    Fault fault{.at = seconds(table, "at_s", std::nullopt),
+                .kind = static_cast<Fault::Kind>(table.choice(
+                    "kind", {"kill", "pause", "drain", "isolate", "cut", "degrade", "surge", "reconnect"}))};
+    if (fault.at > scenario_.duration) table.fail("at_s", "is later than duration_s");
+    if (table.has("for_s")) fault.length = seconds(table, "for_s");
+
+    const auto takes = [&](std::string_view key, std::initializer_list<Fault::Kind> kinds) {
+      const bool applies = std::ranges::count(kinds, fault.kind) > 0;
+      if (!applies && table.has(key))
+        table.fail(key, fmt::format("is not a key of a {} fault", name_of(fault.kind)));
+      return applies;
+    };
+    if (table.has("target") || (fault.kind != kSurge && fault.kind != kReconnect)) {
+      fault.target = target(table, "target");
+    }
+    if (takes("disk", {kKill, kDrain})) {
+      fault.disk = static_cast<Fault::Disk>(table.choice("disk", {"keep", "empty", "old"}, 0));
+    }
+    if (takes("from", {kIsolate})) {
+      fault.from = static_cast<Fault::From>(table.choice("from", {"relays", "players", "all"}, 2));
+    }
+    if (takes("one_way", {kIsolate, kCut, kDegrade})) fault.one_way = table.flag("one_way", false);
+    if (takes("peer", {kCut, kDegrade})) fault.peer = target(table, "peer");
+    if (takes("link", {kDegrade})) fault.link = read_link(table.table("link"));
+    if (fault.kind == kDegrade && !table.has("link")) table.fail("link", "is required for a degrade fault");
+    if (takes("matches", {kSurge})) fault.matches = table.integer("matches", 0, kMatchesMax);
+    if (takes("share", {kReconnect})) fault.share = table.number("share", 0, 1, 1);
+    return fault;
+  }
+
+  Scenario scenario_;
+};
+
+}  // namespace
+
+Scenario read_scenario(const std::filesystem::path& path, Geography geography) {
+  return ScenarioReader(std::move(geography)).read(TomlTable::read(path));
+}
+
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path, Geography geography) {
+  return ScenarioReader(std::move(geography)).read(TomlTable::parse(text, path));
+}
+
+}  // namespace tw::lab

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace tw::lab {
+
+/// How finely the lab's threads keep time. They poll at this period, and never wake for a datagram: that
+/// would be charged to the relay that sent it.
+inline constexpr Duration kSlot = 500us;
+
+/// Holds packets until their time, give or take half a slot. It is a timing wheel whose slots store their
+/// packets end to end, so a packet costs two sequential copies and, once the slots have grown, no allocation.
+template <class Label>
+class DelayLine {
+ public:
+  /// Like a router, it drops what it has no room for.
+  static constexpr std::size_t kBytesMax = std::size_t{256} << 20;
+
+  explicit DelayLine(Instant start) : next_(slot_of(start)) {}
+
+  /// False if the line is full. A label with no bytes, such as a timer, always fits.
+  bool push(Instant due, const Label& label, ByteView bytes = {}) {
+    if (bytes_held_ + bytes.size() > kBytesMax) return false;
+    Slot& slot = slots_[static_cast<std::size_t>(std::max(slot_of(due), next_)) % kSlots];
+    slot.entries.push_back({due, label, bytes.size()});
+    slot.bytes.insert(slot.bytes.end(), bytes.begin(), bytes.end());
+    bytes_held_ += bytes.size();
+    return true;
+  }
+
+  /// When the next slot is to be released.
+  [[nodiscard]] Instant next_release() const { return Instant{next_ * kSlot}; }
+
+  /// Calls `take(due, label, bytes)` for each packet of the next slot, in the order pushed. It may push.
+  void release(auto&& take) {
+    const std::int64_t current = next_++;
+    std::swap(leaving_, slots_[static_cast<std::size_t>(current) % kSlots]);
+    bytes_held_ -= leaving_.bytes.size();
+    ByteView rest = leaving_.bytes;
+    for (const Entry& entry : leaving_.entries) {
+      const ByteView bytes = rest.first(entry.size);
+      rest = rest.subspan(entry.size);
+      if (slot_of(entry.due) > current) {
+        push(entry.due, entry.label, bytes);  // It waits for a later turn of the wheel.
+      } else {
+        take(entry.due, entry.label, bytes);
+      }
+    }
+    leaving_.entries.clear();
+    leaving_.bytes.clear();
+  }
+
+ private:
+  static constexpr std::size_t kSlots = 256;
+
+  struct Entry {
+    Instant due;
+    Label label;
+    std::size_t size;
+  };
+  struct Slot {
+    std::vector<Entry> entries;
+    Bytes bytes;
+  };
+
+  static std::int64_t slot_of(Instant at) { return (at.time_since_epoch() + kSlot / 2) / kSlot; }
+
+  std::vector<Slot> slots_{kSlots};
+  Slot leaving_;
+  std::int64_t next_;
+  std::size_t bytes_held_ = 0;
+};
+
+}  // namespace tw::lab
