@@ -28,6 +28,8 @@ add_subdirectory(lab/heavy_game)
 add_subdirectory(lab/shaping)
 add_subdirectory(lab/scenario)
 add_subdirectory(lab/history)
+add_subdirectory(lab/check)
+add_subdirectory(lab/sim/ledger)
 
 tidewater_products()
 

@@ -1,0 +1,220 @@
+#include "lab/check/facts.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace tw::check {
+namespace {
+
+using namespace history;
+
+/// A client that is heard has caught up on old events after this many frames.
+constexpr std::size_t kFramesToCatchUp = 30;
+/// How long an unknown input may take to land, and then to show in a view.
+constexpr std::int64_t kDoubtSeconds = to_ms(kPlayerTimeout) / 1000 + 2;
+constexpr Tick kLastTick{0xffffffff};
+
+/// Adds one diary to the facts. A player's diaries are read in order.
+class DiaryReader {
+ public:
+  DiaryReader(Facts& facts, Notebook& notebook, PlayerIndex player)
+      : facts_(facts), notebook_(notebook), player_(player), inputs_(facts.inputs[player]) {
+    stay_.player = player;
+  }
+
+  void read(const Diary& diary) {
+    diary.read([this](Instant at, const Entry& entry) {
+      std::visit([&](const auto& kind) { this->take(at, kind); }, entry);
+    });
+    facts_.stays.push_back(stay_);
+  }
+
+  /// The ticks whose joins and leaves this client is sure to have heard of.
+  [[nodiscard]] std::pair<Tick, Tick> events_known() const { return {events_from_, events_through_}; }
+
+ private:
+  void take(Instant at, const Joined& /*joined*/) { stay_.joined = at; }
+  void take(Instant at, const Stopped& /*stopped*/) { stay_.stopped = std::min(stay_.stopped, at); }
+
+  void take(Instant /*at*/, const Submitted& submitted) {
+    const std::size_t seq = submitted.seq.value;
+    if (seq > inputs_.size() || (seq < inputs_.size() && inputs_[seq].verdict)) {
+      return notebook_.broken(Promise::kOnce, "player {} was given seq {} out of turn", player_, seq);
+    }
+    // A new client numbers from the first input that the match never heard, so any later ones are void.
+    inputs_.resize(seq);
+    inputs_.push_back({submitted.input, facts_.stays.size(), stay_.newest});
+    first_undelivered_ = std::min(first_undelivered_, seq);
+  }
+
+  void take(Instant at, const Delivered& delivered) {
+    const std::size_t end = std::min<std::size_t>(delivered.through.value + std::size_t{1}, inputs_.size());
+    for (std::size_t seq = end; seq-- > first_undelivered_;) {
+      if (inputs_[seq].delivered && *inputs_[seq].delivered <= at) break;
+      inputs_[seq].delivered = at;
+    }
+  }
+
+  void take(Instant at, const Judged& judged) {
+    if (next_verdict_ && judged.seq != *next_verdict_) {
+      notebook_.broken(judged.seq < *next_verdict_ ? Promise::kOnce : Promise::kWindow,
+                       "player {} got the verdict of seq {} when that of {} was next", player_, judged.seq,
+                       *next_verdict_);
+    }
+    next_verdict_ = judged.seq + 1;
+    if (frames_ >= kFramesToCatchUp) events_through_ = std::max(events_through_, stay_.confirmed);
+    if (judged.seq.value >= inputs_.size()) {
+      return notebook_.broken(Promise::kOnce, "player {} got a verdict for seq {}, which it never sent",
+                              player_, judged.seq);
+    }
+    InputFact& input = inputs_[judged.seq.value];
+    if (input.verdict) {
+      if (*input.verdict == judged.verdict) return;
+      return notebook_.broken(Promise::kOnce, "the verdict of player {}'s seq {} changed", player_,
+                              judged.seq);
+    }
+    input.verdict = judged.verdict;
+    input.judged_at = at;
+    if (frames_ > 0) input.judged_with = stay_.newest;
+    input.judged_with_view = newest_view_;
+  }
+
+  void take(Instant at, const Provisional& frame) {
+    if (frame.epoch < stay_.newest.epoch || frame.head < stay_.newest.head) {
+      notebook_.broken(Promise::kOrder, "player {} got head {} of epoch {} after head {} of epoch {}",
+                       player_, frame.head, frame.epoch, stay_.newest.head, stay_.newest.epoch);
+    }
+    if (frame.corrected_from && *frame.corrected_from < stay_.newest.head - facts_.window()) {
+      notebook_.broken(Promise::kOrder, "player {} had seen head {}, and then tick {} was corrected", player_,
+                       stay_.newest.head, *frame.corrected_from);
+    }
+    ++frames_;
+    stay_.newest = {frame.epoch, frame.head};
+    stay_.newest_at = at;
+    newest_view_ = frame.view;
+    facts_.provisional.push_back({frame.head, facts_.audience_of(player_), frame.view, frame.epoch,
+                                  at - std::chrono::microseconds{frame.age_us}});
+  }
+
+  void take(Instant at, const Confirmed& confirmed) {
+    if (any_confirmed_ && confirmed.tick <= stay_.confirmed) {
+      notebook_.broken(Promise::kOrder, "player {} got confirmed tick {} after {}", player_, confirmed.tick,
+                       stay_.confirmed);
+    }
+    any_confirmed_ = true;
+    stay_.confirmed = confirmed.tick;
+    facts_.confirmed.push_back({confirmed.tick, facts_.audience_of(player_), confirmed.view, {}, at});
+  }
+
+  void take(Instant /*at*/, const Announced& event) {
+    if (event.number < next_event_) {
+      notebook_.broken(Promise::kOrder, "player {} got event {} again", player_, event.number);
+    }
+    next_event_ = event.number + 1;
+    if (events_from_ == kLastTick) events_from_ = event.tick + 1;
+    events_through_ = std::max(events_through_, event.tick - 1);
+    const Announced& known = facts_.events.try_emplace(event.number, event).first->second;
+    if (encode(known) != encode(event)) {
+      notebook_.broken(Promise::kOneHistory, "players disagree about event {}, at tick {} or {}",
+                       event.number, known.tick, event.tick);
+    }
+  }
+
+  void take(Instant /*at*/, const MissedEvents& /*missed*/) { events_from_ = kLastTick; }
+
+  void take(Instant at, const down::Closed& closed) {
+    if (closed.why != down::Closed::Why::kSaved) return;
+    facts_.saved.push_back({at, closed.reason, closed.final_tick, closed.outcome});
+    if (frames_ >= kFramesToCatchUp && stay_.confirmed == closed.final_tick) {
+      events_through_ = closed.final_tick;
+    }
+  }
+
+  Facts& facts_;
+  Notebook& notebook_;
+  PlayerIndex player_;
+  std::vector<InputFact>& inputs_;
+  Stay stay_;
+  std::size_t frames_ = 0;
+  bool any_confirmed_ = false;
+  ViewHash newest_view_ = 0;
+  std::size_t first_undelivered_ = SIZE_MAX;
+  std::optional<InputSeq> next_verdict_;
+  EventNumber next_event_;
+  Tick events_from_;
+  Tick events_through_;
+};
+
+void keep_distinct(std::vector<Sight>& sights) {
+  const auto identity = [](const Sight& s) { return std::tuple(s.tick, s.audience, s.view, s.epoch); };
+  std::ranges::sort(sights, {}, [&](const Sight& s) { return std::pair(identity(s), s.at); });
+  sights.erase(std::ranges::unique(sights, {}, identity).begin(), sights.end());
+}
+
+void compare_confirmed(const Facts& facts, Notebook& notebook) {
+  for (std::size_t i = 1; i < facts.confirmed.size(); ++i) {
+    const Sight& one = facts.confirmed[i - 1];
+    const Sight& other = facts.confirmed[i];
+    if (one.tick != other.tick || one.audience != other.audience) continue;
+    notebook.broken(Promise::kOneHistory, "tick {} was confirmed as both {:08x} and {:08x}", one.tick,
+                    one.view, other.view);
+  }
+}
+
+void doubt_unheard_events(Facts& facts, std::vector<std::pair<Tick, Tick>> known) {
+  std::ranges::sort(known);
+  Tick next{1};
+  for (const auto& [from, through] : known) {
+    if (from > through) continue;
+    if (from > next) facts.doubts.emplace_back(next, from + kDoubtSeconds * facts.tick_rate());
+    next = std::max(next, through + 1);
+  }
+  facts.doubts.emplace_back(next, kLastTick);
+}
+
+/// A frame carries the verdicts of all that its confirmed state holds, so an open input is not in that.
+void doubt_open_inputs(Facts& facts) {
+  for (const std::vector<InputFact>& inputs : facts.inputs) {
+    for (const InputFact& input : inputs) {
+      if (input.verdict) continue;
+      const Tick from = std::max(input.input.stamp, facts.stays[input.diary].confirmed + 1);
+      facts.doubts.emplace_back(from, from + kDoubtSeconds * facts.tick_rate());
+    }
+  }
+}
+
+}  // namespace
+
+std::uint8_t Facts::audience_of(PlayerIndex player) const {
+  if (game.table().view_scope == TW_SCOPE_PLAYER) return player;
+  return game.table().view_scope == TW_SCOPE_TEAM ? history.setup.players[player].team : 0;
+}
+
+bool Facts::in_doubt(Tick from, Tick to) const {
+  return std::ranges::any_of(doubts,
+                             [&](const auto& span) { return span.first <= to && from <= span.second; });
+}
+
+Facts gather_facts(const MatchHistory& history, const Game& game, Notebook& notebook) {
+  Facts facts{history, game};
+  facts.inputs.resize(history.setup.players.size());
+  std::vector<std::pair<Tick, Tick>> events_known;
+  for (const Diary& diary : history.diaries) {
+    DiaryReader reader(facts, notebook, diary.player());
+    reader.read(diary);
+    events_known.push_back(reader.events_known());
+  }
+  for (const ResultAnswer& answer : history.answers) {
+    if (answer.status != ResultAnswer::Status::kSaved) continue;
+    facts.saved.push_back({answer.asked, answer.reason, answer.final_tick, answer.outcome, true});
+  }
+  std::ranges::stable_sort(facts.saved, {}, &SavedClaim::at);
+  keep_distinct(facts.confirmed);
+  keep_distinct(facts.provisional);
+  compare_confirmed(facts, notebook);
+  doubt_unheard_events(facts, std::move(events_known));
+  doubt_open_inputs(facts);
+  return facts;
+}
+
+}  // namespace tw::check

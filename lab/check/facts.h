@@ -1,0 +1,89 @@
+// A match's diaries, merged into one account. Contradictions between or within them are noted on the way.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "lab/check/findings.h"
+#include "lab/history/history.h"
+
+namespace tw::check {
+
+/// Of two frames, the one at the greater position was published later.
+struct Position {
+  Epoch epoch;
+  Tick head;
+
+  auto operator<=>(const Position&) const = default;
+};
+
+struct InputFact {
+  Input input;
+  std::size_t diary = 0;  ///< That submitted it.
+  Position submitted_after;
+  std::optional<Instant> delivered;
+
+  std::optional<Verdict> verdict;
+  /// When the verdict was first heard, and the frame that it came with, if it came with one.
+  Instant judged_at = kNever;
+  std::optional<Position> judged_with;
+  history::ViewHash judged_with_view = 0;
+
+  [[nodiscard]] bool accepted() const { return verdict && is_accepted(verdict->fate); }
+  /// The tick that an accepted input is applied at.
+  [[nodiscard]] Tick landing() const {
+    return verdict->fate == Fate::kMoved ? input.stamp + verdict->late_ticks : input.stamp;
+  }
+};
+
+/// A view that some player was shown.
+struct Sight {
+  Tick tick;
+  std::uint8_t audience = 0;
+  history::ViewHash view = 0;
+  Epoch epoch;  ///< If it is provisional.
+  Instant at;   ///< The earliest time at which anybody knew that it had been published.
+};
+
+/// What one client lived through.
+struct Stay {
+  PlayerIndex player = 0;
+  Instant joined = kNever;
+  Instant stopped = kNever;
+  Position newest;
+  Instant newest_at = kLongAgo;
+  Tick confirmed;
+};
+
+/// Somebody was told that the result is saved.
+struct SavedClaim {
+  Instant at;
+  EndReason reason = EndReason::kFinished;
+  Tick final_tick;
+  std::string outcome;
+  bool by_api = false;
+};
+
+struct Facts {
+  const history::MatchHistory& history;
+  const Game& game;
+
+  std::vector<Stay> stays{};                     ///< One for each diary.
+  std::vector<std::vector<InputFact>> inputs{};  ///< By player, then by seq.
+  std::vector<Sight> confirmed{};                ///< Distinct, by tick.
+  std::vector<Sight> provisional{};              ///< Distinct, by tick.
+  std::map<EventNumber, history::Announced> events{};
+  std::vector<SavedClaim> saved{};  ///< By time.
+  /// Spans of ticks that may hold a join, a leave or an input which no diary can vouch for.
+  std::vector<std::pair<Tick, Tick>> doubts{};
+
+  [[nodiscard]] std::uint32_t tick_rate() const { return game.table().tick_rate; }
+  [[nodiscard]] std::uint32_t window() const { return window_ticks(tick_rate()); }
+  [[nodiscard]] std::uint8_t audience_of(PlayerIndex player) const;
+  [[nodiscard]] bool in_doubt(Tick from, Tick to) const;
+};
+
+Facts gather_facts(const history::MatchHistory& history, const Game& game, Notebook& notebook);
+
+}  // namespace tw::check

@@ -1,0 +1,169 @@
+// A provisional view is known only by its hash, so the inputs in it are found by trial: leave some out,
+// replay, and compare. The verdicts say in which tick each input came, which makes the first guess
+// nearly always right. A view that no guess explains is counted, and is no violation: a deposed
+// authority may have shown inputs that were never committed.
+#include <algorithm>
+#include <bit>
+
+#include "lab/check/replay.h"
+#include "lab/check/rules.h"
+
+namespace tw::check {
+namespace {
+
+using Omitted = std::vector<const Landed*>;
+
+/// A frame may have been published this much before the time that its recorder worked out.
+constexpr Duration kPublicationSlack = 100ms;
+constexpr std::size_t kBorderlineInputsMax = 5;
+/// Bounds the work on a match whose views cannot be explained.
+constexpr std::uint64_t kStepsPerTick = 64;
+constexpr std::uint64_t kStepsAtFirst = 100'000;
+
+/// The input had reached the authority by the time that this tick was due.
+Tick arrival(const Landed& input) {
+  return input.fact->input.stamp + input.fact->verdict->late_ticks;
+}
+
+class Inquiry {
+ public:
+  Inquiry(const Facts& facts, Replay& replay, const Sight& frame)
+      : facts_(facts),
+        replay_(replay),
+        frame_(frame),
+        recent_(replay.inputs(frame.tick - (2 * facts.window() - 1), frame.tick)) {}
+
+  /// Whether the view can be had by leaving out only what it was free to lack.
+  bool is_innocent() {
+    for (const int offset : {0, 1, -1, 2, 3}) {
+      if (borderline_explains(frame_.tick + offset)) return true;
+    }
+    for (const Landed& first : recent_) {
+      if (!duty(first) && explains(without_duties(from_input_on(first)))) return true;
+    }
+    return false;
+  }
+
+  /// An input that the view had to hold, and demonstrably lacks.
+  const Landed* find_missing() {
+    for (const Landed& input : recent_) {
+      if (!duty(input)) continue;
+      Omitted alone = arrived_after(frame_.tick);
+      alone.push_back(&input);
+      if (convicts(alone) || convicts(from_input_on(input))) return &input;
+    }
+    for (std::uint32_t stale = 0; stale < 2 * facts_.window(); ++stale) {
+      const Omitted omitted = arrived_after(frame_.tick - stale);
+      if (!convicts(omitted)) continue;
+      return *std::ranges::find_if(omitted, [&](const Landed* input) { return duty(*input).has_value(); });
+    }
+    return nullptr;
+  }
+
+  /// The promise by which the view must hold an input, if any.
+  [[nodiscard]] std::optional<Promise> duty(const Landed& input) const {
+    const InputFact& fact = *input.fact;
+    const Position position{frame_.epoch, frame_.tick};
+    const bool same_frame = fact.judged_with == position && fact.judged_with_view == frame_.view;
+    const bool later_frame = fact.judged_with && *fact.judged_with < position;
+    const bool deposed = fact.judged_with && fact.judged_with->epoch > frame_.epoch &&
+                         fact.judged_at + kPublicationSlack < frame_.at;
+    if (same_frame || later_frame || deposed) return Promise::kOnce;
+    if (input.tick < frame_.tick - facts_.window()) return Promise::kOrder;
+    return std::nullopt;
+  }
+
+ private:
+  Omitted select(auto&& wanted) const {
+    Omitted chosen;
+    for (const Landed& input : recent_) {
+      if (wanted(input)) chosen.push_back(&input);
+    }
+    return chosen;
+  }
+
+  [[nodiscard]] Omitted arrived_after(Tick tick) const {
+    return select([&](const Landed& input) { return arrival(input) > tick; });
+  }
+
+  /// What came late, and one player's inputs from `first` on: the authority takes them in order.
+  [[nodiscard]] Omitted from_input_on(const Landed& first) const {
+    return select([&](const Landed& input) {
+      return arrival(input) > frame_.tick ||
+             (input.input.player == first.input.player && input.input.seq >= first.input.seq);
+    });
+  }
+
+  [[nodiscard]] Omitted without_duties(Omitted omitted) const {
+    std::erase_if(omitted, [&](const Landed* input) { return duty(*input).has_value(); });
+    return omitted;
+  }
+
+  bool explains(const Omitted& omitted) {
+    return replay_.view_without(omitted, frame_.audience) == frame_.view;
+  }
+
+  /// Leaving out an input that made no difference proves nothing.
+  bool convicts(const Omitted& omitted) { return explains(omitted) && !explains(without_duties(omitted)); }
+
+  /// A frame is made a moment after its tick is due, so it may hold some inputs that came in the next.
+  /// Those of one player came together, as a rule.
+  bool borderline_explains(Tick cutoff) {
+    const Omitted late = without_duties(arrived_after(cutoff));
+    std::uint32_t players = 0;
+    for (const Landed* input : late) {
+      if (arrival(*input) == cutoff + 1) players |= 1U << input->input.player;
+    }
+    if (static_cast<std::size_t>(std::popcount(players)) > kBorderlineInputsMax) players = 0;
+    std::uint32_t present = 0;
+    do {
+      Omitted omitted = late;
+      std::erase_if(omitted, [&](const Landed* input) {
+        return arrival(*input) == cutoff + 1 && ((present >> input->input.player) & 1) != 0;
+      });
+      if (explains(omitted)) return true;
+      present = (present - players) & players;  // The next subset.
+    } while (present != 0);
+    return false;
+  }
+
+  const Facts& facts_;
+  Replay& replay_;
+  const Sight& frame_;
+  std::span<const Landed> recent_;
+};
+
+/// Returns whether the view was explained, one way or the other.
+bool examine(const Facts& facts, Replay& replay, const Sight& frame, Notebook& notebook) {
+  if (replay.view(frame.audience) == frame.view) return true;
+  if (replay.steps() > kStepsAtFirst + kStepsPerTick * frame.tick.value) return false;
+  Inquiry inquiry(facts, replay, frame);
+  if (inquiry.is_innocent()) return true;
+  const Landed* missing = inquiry.find_missing();
+  if (missing == nullptr) return false;
+  const Promise promise = inquiry.duty(*missing).value_or(Promise::kOnce);
+  notebook.broken(promise, "head {} of epoch {} lacks player {}'s seq {} at tick {}, which was {}",
+                  frame.tick, frame.epoch, missing->input.player, missing->input.seq, missing->tick,
+                  promise == Promise::kOnce ? "already acknowledged" : "then changed outside the window");
+  return true;
+}
+
+}  // namespace
+
+void check_provisional(const Facts& facts, Tick verified, Notebook& notebook) {
+  std::uint64_t explained = 0;
+  try {
+    Replay replay(facts, 2 * facts.window());
+    for (const Sight& frame : facts.provisional) {
+      if (frame.tick > verified) break;
+      while (replay.tick() < frame.tick) replay.step();
+      if (examine(facts, replay, frame, notebook)) ++explained;
+    }
+  } catch (const ReplayError&) {
+    // A guess can crash a game that the real inputs did not. The views that remain are counted below.
+  }
+  notebook.counts(true).provisional_states += explained;
+  notebook.counts(false).provisional_states += facts.provisional.size() - explained;
+}
+
+}  // namespace tw::check

@@ -1,0 +1,84 @@
+#include "lab/check/replay.h"
+
+#include <algorithm>
+
+namespace tw::check {
+namespace {
+
+tw_input as_game_input(const InputFact& fact, std::size_t player, std::size_t seq) {
+  tw_input input{.seq = static_cast<std::uint32_t>(seq),
+                 .late_ticks = static_cast<std::uint16_t>(std::min(fact.verdict->late_ticks, 0xffffU)),
+                 .player = static_cast<std::uint8_t>(player),
+                 .size = fact.input.bytes.size};
+  std::ranges::copy(fact.input.bytes.view(), input.bytes);
+  return input;
+}
+
+}  // namespace
+
+Replay::Replay(const Facts& facts, std::uint32_t depth)
+    : game_(facts.game), states_(depth + 1), view_(facts.game.table().view_bytes) {
+  if (const auto refusal = game_.init(facts.history.setup, states_[0])) {
+    throw ReplayError("the game refused the setup: " + *refusal);
+  }
+  for (std::size_t player = 0; player < facts.inputs.size(); ++player) {
+    for (std::size_t seq = 0; seq < facts.inputs[player].size(); ++seq) {
+      const InputFact& fact = facts.inputs[player][seq];
+      if (fact.accepted()) landed_.push_back({fact.landing(), &fact, as_game_input(fact, player, seq)});
+    }
+  }
+  std::ranges::stable_sort(landed_, {}, &Landed::tick);
+  for (const auto& [number, event] : facts.events) {
+    if (event.kind == MatchEvent::Kind::kGame) continue;
+    presence_[event.tick].push_back({event.player, static_cast<std::uint8_t>(event.kind)});
+  }
+}
+
+const std::vector<tw_game_event>& Replay::step() {
+  const Bytes& before = states_[tick_.value % states_.size()];
+  Bytes& after = states_[(++tick_).value % states_.size()];
+  after = before;
+  play(after, tick_, {});
+  return events_;
+}
+
+history::ViewHash Replay::view(std::uint8_t audience) {
+  return view_of(state(), audience);
+}
+
+history::ViewHash Replay::view_without(std::span<const Landed* const> omitted, std::uint8_t audience) {
+  Tick from = tick_ + 1;
+  for (const Landed* input : omitted) from = std::min(from, input->tick);
+  variant_ = states_[(from - 1).value % states_.size()];
+  for (Tick tick = from; tick <= tick_; ++tick) play(variant_, tick, omitted);
+  return view_of(variant_, audience);
+}
+
+std::span<const Landed> Replay::inputs(Tick from, Tick through) const {
+  const auto begin = std::ranges::lower_bound(landed_, from, {}, &Landed::tick);
+  return {begin, std::ranges::upper_bound(begin, landed_.end(), through, {}, &Landed::tick)};
+}
+
+void Replay::play(Bytes& state, Tick tick, std::span<const Landed* const> omitted) {
+  tick_inputs_.clear();
+  for (const Landed& landed : inputs(tick, tick)) {
+    if (std::ranges::find(omitted, &landed) == omitted.end()) tick_inputs_.push_back(landed.input);
+  }
+  tw_tick all{.number = tick.value,
+              .input_count = static_cast<std::uint32_t>(tick_inputs_.size()),
+              .inputs = tick_inputs_.data()};
+  if (const auto found = presence_.find(tick); found != presence_.end()) {
+    all.presence_count = static_cast<std::uint32_t>(found->second.size());
+    all.presence = found->second.data();
+  }
+  ++steps_;
+  if (!game_.step(state, all, events_)) throw ReplayError(fmt::format("the game failed at tick {}", tick));
+}
+
+history::ViewHash Replay::view_of(ByteView state, std::uint8_t audience) {
+  const tw_audience whom{static_cast<std::uint8_t>(game_.table().view_scope), audience};
+  if (!game_.view(state, whom, view_)) throw ReplayError(fmt::format("the game failed at tick {}", tick_));
+  return history::hash_view(view_);
+}
+
+}  // namespace tw::check

@@ -1,0 +1,58 @@
+// Plays a match again from its setup, its confirmed joins and leaves, and its acknowledged inputs.
+#pragma once
+
+#include <span>
+#include <stdexcept>
+
+#include "lab/check/facts.h"
+
+namespace tw::check {
+
+/// The game refused the setup, crashed or hung.
+struct ReplayError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// An acknowledged input, at the tick where it belongs.
+struct Landed {
+  Tick tick;
+  const InputFact* fact = nullptr;
+  tw_input input{};
+};
+
+class Replay {
+ public:
+  /// It can go back `depth` ticks from the newest that it has played.
+  Replay(const Facts& facts, std::uint32_t depth);
+
+  [[nodiscard]] Tick tick() const { return tick_; }
+  [[nodiscard]] ByteView state() const { return states_[tick_.value % states_.size()]; }
+
+  /// Plays one more tick, and returns the game's events in it.
+  const std::vector<tw_game_event>& step();
+
+  history::ViewHash view(std::uint8_t audience);
+  /// The view as it would be now, had these inputs not come. They are of the last `depth` ticks.
+  history::ViewHash view_without(std::span<const Landed* const> omitted, std::uint8_t audience);
+
+  /// By tick, then player, then seq.
+  [[nodiscard]] std::span<const Landed> inputs(Tick from, Tick through) const;
+  [[nodiscard]] std::uint64_t steps() const { return steps_; }
+
+ private:
+  void play(Bytes& state, Tick tick, std::span<const Landed* const> omitted);
+  history::ViewHash view_of(ByteView state, std::uint8_t audience);
+
+  const Game& game_;
+  std::vector<Landed> landed_;
+  std::map<Tick, std::vector<tw_presence>> presence_;
+  std::vector<Bytes> states_;  ///< A ring, by tick.
+  Tick tick_;
+  std::uint64_t steps_ = 0;
+  Bytes variant_;
+  Bytes view_;
+  std::vector<tw_input> tick_inputs_;
+  std::vector<tw_game_event> events_;
+};
+
+}  // namespace tw::check

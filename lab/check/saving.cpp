@@ -1,0 +1,46 @@
+#include <nlohmann/json.hpp>
+
+#include "lab/check/rules.h"
+
+namespace tw::check {
+namespace {
+
+using Status = history::ResultAnswer::Status;
+
+/// An answer is timed by when it was asked for, and a "saved" may be given this much later.
+constexpr Duration kAnswerSlack = 5s;
+
+}  // namespace
+
+bool same_outcome(const std::string& one, const std::string& other) {
+  if (one == other) return true;
+  const auto value = nlohmann::json::parse(one, nullptr, false);
+  return !value.is_discarded() && value == nlohmann::json::parse(other, nullptr, false);
+}
+
+void check_saving(const Facts& facts, Notebook& notebook) {
+  if (facts.saved.empty()) return;
+  const SavedClaim& first = facts.saved.front();
+  Instant known_saved = kNever;
+  for (const SavedClaim& claim : facts.saved) {
+    known_saved = std::min(known_saved, claim.at + (claim.by_api ? kAnswerSlack : 0s));
+    if (claim.reason == first.reason && claim.final_tick == first.final_tick &&
+        same_outcome(claim.outcome, first.outcome)) {
+      continue;
+    }
+    notebook.broken(Promise::kSavedAndResumed, "the result changed from {} at tick {} to {} at tick {}",
+                    first.outcome, first.final_tick, claim.outcome, claim.final_tick);
+  }
+  for (const history::ResultAnswer& answer : facts.history.answers) {
+    if (answer.status == Status::kSaved && answer.sites && *answer.sites < 2) {
+      notebook.broken(Promise::kSavedAndResumed, "it was called saved while {} sites had it", *answer.sites);
+    }
+    const bool denied = answer.status == Status::kNoSuchResult || answer.status == Status::kPresumedLost;
+    if (denied && answer.asked > known_saved) {
+      notebook.broken(Promise::kSavedAndResumed, "the API denied the result {} ms after it was called saved",
+                      to_ms(answer.asked - first.at));
+    }
+  }
+}
+
+}  // namespace tw::check

@@ -1,0 +1,141 @@
+#include <algorithm>
+
+#include "lab/check/rules.h"
+
+namespace tw::check {
+namespace {
+
+/// The authority's clock is judged by its frames, which leave a little after their ticks are due.
+constexpr Duration kClockSlack = 50ms;
+constexpr std::size_t kFramesToJudgeClock = 30;
+/// A verdict needs a commit, and a frame that shows its tick. Neither takes this long while frames flow.
+constexpr Duration kVerdictWaitMax = 1s;
+
+/// When each tick was due at each epoch's authority, at the latest, going by its promptest frame.
+class MatchClocks {
+ public:
+  explicit MatchClocks(const Facts& facts) : tick_rate_(facts.tick_rate()) {
+    for (const Sight& frame : facts.provisional) {
+      Clock& clock = clocks_[frame.epoch];
+      clock.origin = std::min(clock.origin, frame.at - length_of(frame.tick));
+      ++clock.frames;
+    }
+  }
+
+  [[nodiscard]] std::optional<Instant> due(Epoch epoch, Tick tick) const {
+    const auto found = clocks_.find(epoch);
+    if (found == clocks_.end() || found->second.frames < kFramesToJudgeClock) return std::nullopt;
+    return found->second.origin + length_of(tick);
+  }
+
+ private:
+  struct Clock {
+    Instant origin = kNever;
+    std::size_t frames = 0;
+  };
+
+  [[nodiscard]] Duration length_of(Tick ticks) const { return Duration{1s} * ticks.value / tick_rate_; }
+
+  std::uint32_t tick_rate_;
+  std::map<Epoch, Clock> clocks_;
+};
+
+class WindowCheck {
+ public:
+  WindowCheck(const Facts& facts, const MatchClocks& clocks, PlayerIndex player, Notebook& notebook)
+      : facts_(facts), clocks_(clocks), player_(player), notebook_(notebook) {}
+
+  void run() {
+    for (const InputFact& input : facts_.inputs[player_]) {
+      if (input.verdict) check_choice(input);
+      if (input.delivered) {
+        const bool checked =
+            !troubled(*input.delivered) && (input.verdict ? check_timely(input) : check_unanswered(input));
+        ++notebook_.counts(checked).deliveries;
+      }
+      if (input.accepted()) passed_ = std::max(passed_, input.landing());
+      ++seq_;
+    }
+  }
+
+ private:
+  [[nodiscard]] bool troubled(Instant at) const {
+    return std::ranges::any_of(facts_.history.troubles, [&](const history::Trouble& trouble) {
+      return trouble.from - kRewindWindow <= at && at <= trouble.until + kRewindWindow;
+    });
+  }
+
+  void check_choice(const InputFact& input) {
+    const bool may_move = input.input.if_late == IfLate::kMove;
+    if (input.verdict->fate == Fate::kMoved && !may_move) {
+      notebook_.broken(Promise::kWindow, "player {}'s seq {} was moved against its wish", player_, seq_);
+    }
+  }
+
+  /// Only if one epoch spans the input's whole life is it known which authority decided it.
+  bool check_timely(const InputFact& input) {
+    const Epoch epoch = input.submitted_after.epoch;
+    const std::optional<Instant> due = clocks_.due(epoch, input.input.stamp);
+    if (!due || !input.judged_with || input.judged_with->epoch != epoch) return false;
+    const Duration lateness = *input.delivered - *due;
+    if (lateness < kRewindWindow - kClockSlack && !is_justified(input)) {
+      notebook_.broken(Promise::kWindow,
+                       "player {}'s seq {} was delivered {} ms after tick {} was due, yet not applied there",
+                       player_, seq_, to_ms(lateness), input.input.stamp);
+    }
+    return true;
+  }
+
+  /// Whether the verdict is one that an input which came in time can get.
+  [[nodiscard]] bool is_justified(const InputFact& input) const {
+    const Tick stamp = input.input.stamp;
+    switch (input.verdict->fate) {
+      case Fate::kApplied:
+        return true;
+      case Fate::kTooFarAhead:
+        return stamp > input.submitted_after.head + ahead_ticks_max(facts_.tick_rate());
+      case Fate::kOutOfOrder:
+        return stamp <= passed_ || joins_after(stamp);
+      case Fate::kMatchOver:
+        return facts_.saved.empty() || stamp > facts_.saved.front().final_tick;
+      default:
+        return false;
+    }
+  }
+
+  [[nodiscard]] bool joins_after(Tick stamp) const {
+    return facts_.in_doubt(stamp, stamp + facts_.tick_rate()) ||
+           std::ranges::any_of(facts_.events, [&](const auto& numbered) {
+             const history::Announced& event = numbered.second;
+             return event.kind == MatchEvent::Kind::kJoined && event.player == player_ && event.tick >= stamp;
+           });
+  }
+
+  bool check_unanswered(const InputFact& input) {
+    const Stay& stay = facts_.stays[input.diary];
+    const Duration waited = stay.newest_at - *input.delivered;
+    if (stay.newest.epoch != input.submitted_after.epoch || waited < kVerdictWaitMax) return false;
+    notebook_.broken(Promise::kWindow,
+                     "player {}'s seq {} was delivered, and frames came for {} ms more without its verdict",
+                     player_, seq_, to_ms(waited));
+    return true;
+  }
+
+  const Facts& facts_;
+  const MatchClocks& clocks_;
+  PlayerIndex player_;
+  Notebook& notebook_;
+  InputSeq seq_;
+  Tick passed_;  ///< The newest tick that has an input of this player.
+};
+
+}  // namespace
+
+void check_window(const Facts& facts, Notebook& notebook) {
+  const MatchClocks clocks(facts);
+  for (std::size_t player = 0; player < facts.inputs.size(); ++player) {
+    WindowCheck(facts, clocks, static_cast<PlayerIndex>(player), notebook).run();
+  }
+}
+
+}  // namespace tw::check

@@ -1,0 +1,1 @@
+tidewater_component(ledger tw_game)

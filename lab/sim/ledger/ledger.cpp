@@ -1,0 +1,106 @@
+#include "lab/sim/ledger/ledger.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/check.h"
+#include "base/wire.h"
+#include "game/module.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr std::uint32_t kTicksPerBallastChange = 8;
+
+std::uint32_t mix(std::uint32_t hash, std::uint32_t word) {
+  return static_cast<std::uint32_t>(((std::uint64_t{hash} << 32 | word) + 1) * 0x9e3779b97f4a7c15 >> 29) ^
+         hash;
+}
+
+std::uint32_t mix(std::uint32_t hash, const tw_input& input) {
+  hash = mix(mix(mix(hash, input.seq), input.late_ticks), input.player << 8 | input.size);
+  for (std::uint8_t i = 0; i < input.size; ++i) hash = mix(hash, input.bytes[i]);
+  return hash;
+}
+
+const char* init(void* state, const tw_setup* setup) {
+  auto& ledger = *static_cast<Ledger*>(state);
+  Reader reader({setup->blob.data, setup->blob.size});
+  reader(ledger.may_end_at, ledger.ballast_bytes);
+  ledger.chains[0] = static_cast<std::uint32_t>(setup->seed);
+  return reader.ok() ? nullptr : "the setup is not a ledger's";
+}
+
+std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
+  auto& ledger = *static_cast<Ledger*>(state);
+  std::uint32_t chain = mix(ledger.chain_at(ledger.tick), tick->number);
+  for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
+    chain = mix(chain, presence.player << 8 | presence.kind);
+  }
+  for (const tw_input& input : std::span(tick->inputs, tick->input_count)) {
+    chain = mix(chain, input);
+    Ledger::Account& account = ledger.accounts[input.player];
+    const std::uint16_t digest = account.digests[account.applied % Ledger::kInputsKept];
+    account.digests[++account.applied % Ledger::kInputsKept] = next_digest(digest, tick->number, input);
+  }
+  ledger.chains[++ledger.tick % Ledger::kTicksKept] = chain;
+  if (ledger.ended_at == 0 && ledger.tick >= ledger.may_end_at && chain % 8 == 0) {
+    ledger.ended_at = ledger.tick;
+    ledger.ending_chain = chain;
+  }
+  if (ledger.tick % kTicksPerBallastChange == 0) {
+    std::memset(static_cast<std::uint8_t*>(state) + sizeof ledger, static_cast<std::uint8_t>(chain),
+                ledger.ballast_bytes);
+  }
+  if (chain % 29 != 0) return 0;
+  events[0] = {.audience = {static_cast<std::uint8_t>(chain / 29 % 3), 0}, .size = sizeof chain};
+  std::memcpy(events[0].bytes, &chain, sizeof chain);
+  return 1;
+}
+
+void view(const void* state, tw_audience audience, void* out) {
+  std::memcpy(out, state, sizeof(Ledger) + static_cast<const Ledger*>(state)->ballast_bytes);
+  static_cast<Ledger*>(out)->audience = audience.index;
+}
+
+int result(const void* state, char* outcome, std::uint32_t* outcome_size) {
+  const auto& ledger = *static_cast<const Ledger*>(state);
+  const bool over = ledger.ended_at != 0;
+  if (outcome != nullptr) {
+    const char* end = fmt::format_to(outcome, R"({{"ended_at":{},"chain":{}}})", ledger.ended_at,
+                                     over ? ledger.ending_chain : ledger.chain_at(ledger.tick));
+    *outcome_size = static_cast<std::uint32_t>(end - outcome);
+  }
+  return over ? 1 : 0;
+}
+
+}  // namespace
+
+std::uint16_t next_digest(std::uint16_t digest, std::uint32_t tick, const tw_input& input) {
+  return static_cast<std::uint16_t>(mix(mix(digest, tick), input) >> 8);
+}
+
+std::shared_ptr<const Game> make_ledger_game(const LedgerRules& rules) {
+  const auto bytes = static_cast<std::uint32_t>(sizeof(Ledger) + rules.ballast_bytes);
+  const LoadedGame loaded = adopt_game({.abi = TW_GAME_ABI,
+                                        .struct_bytes = sizeof(tw_game),
+                                        .name = "ledger",
+                                        .players_max = Ledger::kPlayersMax,
+                                        .tick_rate = rules.tick_rate,
+                                        .state_bytes = bytes,
+                                        .view_bytes = bytes,
+                                        .view_scope = rules.view_scope,
+                                        .init = init,
+                                        .step = step,
+                                        .view = view,
+                                        .result = result});
+  TW_CHECK(loaded.game != nullptr);
+  return loaded.game;
+}
+
+Bytes ledger_setup(const LedgerRules& rules, std::uint32_t may_end_at) {
+  return encode(may_end_at, rules.ballast_bytes);
+}
+
+}  // namespace tw::sim

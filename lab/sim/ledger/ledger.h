@@ -1,0 +1,53 @@
+// A game for testing relays. Its views say which inputs were applied, and at which ticks.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "game/game.h"
+
+namespace tw::sim {
+
+/// The start of every state and view. What follows it is ballast.
+struct Ledger {
+  static constexpr std::uint32_t kPlayersMax = 6;
+  static constexpr std::uint32_t kTicksKept = 64;
+  static constexpr std::uint32_t kInputsKept = 32;
+
+  struct Account {
+    std::uint32_t applied = 0;
+    /// By count of inputs: the digest of the first so many.
+    std::array<std::uint16_t, kInputsKept> digests{};
+  };
+
+  std::uint32_t tick = 0;
+  /// From this tick on, the match ends on any tick with one chance in eight. Which one depends on every
+  /// input so far, so a rewind can undo the end.
+  std::uint32_t may_end_at = 0;
+  std::uint32_t ended_at = 0;
+  std::uint32_t ending_chain = 0;
+  std::uint32_t ballast_bytes = 0;
+  std::uint32_t audience = 0;  ///< In a view.
+  /// By tick: the hash of all that happened up to it.
+  std::array<std::uint32_t, kTicksKept> chains{};
+  std::array<Account, kPlayersMax> accounts{};
+
+  [[nodiscard]] std::uint32_t chain_at(std::uint32_t at) const { return chains[at % kTicksKept]; }
+};
+
+/// A player's digest after one more input.
+std::uint16_t next_digest(std::uint16_t digest, std::uint32_t tick, const tw_input& input);
+
+struct LedgerRules {
+  std::uint32_t tick_rate = 60;
+  tw_scope view_scope = TW_SCOPE_EVERYONE;
+  /// Changes all over every few ticks, and is in views: enough of it splits frames and snapshots.
+  std::uint32_t ballast_bytes = 0;
+};
+
+std::shared_ptr<const Game> make_ledger_game(const LedgerRules& rules);
+
+/// The match's blob of setup.
+Bytes ledger_setup(const LedgerRules& rules, std::uint32_t may_end_at = 0xffffffff);
+
+}  // namespace tw::sim

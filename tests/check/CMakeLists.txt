@@ -1,0 +1,1 @@
+tidewater_tests(check tw_check tw_ledger)

@@ -1,0 +1,242 @@
+#include "lab/check/check.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <sstream>
+
+#include "lab/sim/ledger/ledger.h"
+
+namespace tw::check {
+namespace {
+
+using namespace history;
+using testing::HasSubstr;
+
+constexpr std::uint32_t kLastTick = 200;
+constexpr std::uint32_t kPlayers = 2;
+/// Player 1's inputs come this many ticks late, so every frame lacks some, and rightly.
+constexpr std::uint32_t kLateTicks = 3;
+constexpr std::uint32_t kTicksToConfirm = kLateTicks + 1;
+
+Instant due(std::uint32_t tick) {
+  return Instant{1s + Duration{1s} * tick / 60};
+}
+
+/// Starts from the history of a flawless match, in which seq `n` is stamped `n + 2`, for a test to spoil.
+class Checker : public testing::Test {
+ protected:
+  using Line = std::pair<Instant, Entry>;
+  using Holds = std::function<bool(const tw_input&)>;
+
+  Checker() {
+    match_.setup = {7, sim::ledger_setup({}), {kPlayers, GameSetup::Player{}}};
+    for (std::uint8_t player = 0; player < kPlayers; ++player) play(player);
+    const std::string outcome = game_->outcome(state_at(kLastTick, everything)).value_or("");
+    match_.answers.push_back({due(300), ResultAnswer::Status::kSaved, {}, {kLastTick}, " " + outcome, 2});
+  }
+
+  static bool everything(const tw_input& /*input*/) { return true; }
+  static tw_input input_of(std::uint8_t player, std::uint32_t tick) {
+    return {tick - 2, static_cast<std::uint16_t>(player * kLateTicks), player, 1, {std::uint8_t(tick)}};
+  }
+  static Holds arrived_by(std::uint32_t tick) {
+    return [tick](const tw_input& input) { return input.seq + 2 + input.late_ticks <= tick; };
+  }
+
+  Bytes state_at(std::uint32_t last, const Holds& holds) {
+    Bytes state;
+    EXPECT_FALSE(game_->init(match_.setup, state));
+    const std::array<tw_presence, kPlayers> joins{{{0, TW_JOINED}, {1, TW_JOINED}}};
+    std::vector<tw_game_event> events;
+    for (std::uint32_t tick = 1; tick <= last; ++tick) {
+      std::vector<tw_input> inputs;
+      for (std::uint8_t player = 0; player < kPlayers && tick >= 2; ++player) {
+        if (holds(input_of(player, tick))) inputs.push_back(input_of(player, tick));
+      }
+      const auto count = static_cast<std::uint32_t>(inputs.size());
+      EXPECT_TRUE(
+          game_->step(state, {tick, tick == 1 ? kPlayers : 0, count, joins.data(), inputs.data()}, events));
+    }
+    return state;
+  }
+  ViewHash view_at(std::uint32_t tick, const Holds& holds) { return hash_view(state_at(tick, holds)); }
+
+  void play(std::uint8_t player) {
+    std::vector<Line>& lines = lines_[player];
+    lines = {{due(0), Joined{}}};
+    for (std::uint8_t joiner = 0; joiner < kPlayers; ++joiner) {
+      lines.emplace_back(due(0), Announced{{joiner}, {1}, MatchEvent::Kind::kJoined, joiner});
+    }
+    for (std::uint32_t now = 1; now <= kLastTick + kTicksToConfirm; ++now) {
+      const std::uint32_t head = std::min(now, kLastTick);
+      lines.emplace_back(due(now), Provisional{{1}, {head}, view_at(head, arrived_by(now))});
+      if (now < kLastTick) {
+        const InputSeq seq{now - 1};
+        lines.emplace_back(due(now),
+                           Submitted{seq, {{now + 1}, IfLate::kRefuse, {1, {std::uint8_t(now + 1)}}}});
+        lines.emplace_back(due(now + 1 + player * kLateTicks) - 1ms, Delivered{seq});
+      }
+      if (now < kTicksToConfirm + 2) continue;
+      const std::uint32_t confirmed = now - kTicksToConfirm;
+      lines.emplace_back(due(now), Confirmed{{confirmed}, view_at(confirmed, everything)});
+      lines.emplace_back(due(now), Judged{{confirmed - 2}, {Fate::kApplied, player * kLateTicks}});
+    }
+  }
+
+  /// The player's entry of a kind whose `field` is `value`.
+  template <class Kind, class Field>
+  Kind& entry(std::size_t player, Field Kind::*field, std::uint32_t value) {
+    for (Line& line : lines_[player]) {
+      auto* kind = std::get_if<Kind>(&line.second);
+      if (kind != nullptr && (kind->*field).value == value) return *kind;
+    }
+    throw std::logic_error("no such entry");
+  }
+  template <class Kind>
+  void erase_from(std::size_t player, Instant from) {
+    std::erase_if(lines_[player], [&](const Line& line) {
+      return line.first >= from && std::holds_alternative<Kind>(line.second);
+    });
+  }
+
+  Findings check() {
+    match_.diaries.clear();
+    for (std::uint8_t player = 0; player < kPlayers; ++player) {
+      Diary& diary = match_.diaries.emplace_back(player);
+      for (const auto& [at, written] : lines_[player]) diary.write(at, written);
+    }
+    return check_match(match_, *game_);
+  }
+
+  void expect_broken(Promise promise, const std::string& evidence) {
+    std::string all;
+    for (const Violation& violation : check().violations) {
+      if (violation.promise == promise) all += violation.evidence + "\n";
+    }
+    EXPECT_THAT(all, HasSubstr(evidence));
+  }
+
+  std::shared_ptr<const Game> game_ = sim::make_ledger_game({});
+  MatchHistory match_;
+  std::array<std::vector<Line>, kPlayers> lines_;
+};
+
+TEST_F(Checker, PassesAFlawlessMatchAndComparesAllOfIt) {
+  const Findings findings = check();
+  EXPECT_TRUE(findings.violations.empty());
+  EXPECT_EQ(findings.checked.inputs, kPlayers * (kLastTick - 1));
+  EXPECT_EQ(findings.checked.confirmed_ticks, kLastTick - 1);
+  EXPECT_EQ(findings.checked.results, 1);
+  EXPECT_GE(findings.checked.provisional_states, kLastTick);
+  EXPECT_EQ(findings.unchecked.inputs + findings.unchecked.provisional_states, 0);
+  EXPECT_EQ(findings.unchecked.deliveries, 0);
+}
+
+TEST_F(Checker, OnceCatchesAnAcknowledgedInputMissingFromConfirmedState) {
+  const ViewHash lacking = view_at(100, [](const tw_input& input) { return input.seq != 98; });
+  for (std::size_t player : {0, 1}) entry(player, &Confirmed::tick, 100).view = lacking;
+  expect_broken(Promise::kOnce, "confirmed tick 100");
+}
+
+TEST_F(Checker, OnceCatchesAnAcknowledgedInputMissingFromAProvisionalState) {
+  entry(0, &Provisional::head, 100).view = view_at(100, [](const tw_input& input) {
+    return arrived_by(100)(input) && (input.player == 0 || input.seq < 92);
+  });
+  expect_broken(Promise::kOnce, "head 100 of epoch 1 lacks player 1's seq 92");
+}
+
+TEST_F(Checker, OnceCatchesAVerdictThatChanges) {
+  lines_[0].emplace_back(due(250), Judged{{198}, {Fate::kTooLate, 12}});
+  expect_broken(Promise::kOnce, "seq 198 changed");
+}
+
+TEST_F(Checker, OnceCatchesAnEventThatNeverHappened) {
+  lines_[0].emplace_back(due(250), Announced{{2}, {50}, MatchEvent::Kind::kGame, 0, 123});
+  expect_broken(Promise::kOnce, "event 2 was announced");
+}
+
+TEST_F(Checker, WindowCatchesTheRefusalOfATimelyInput) {
+  entry(1, &Judged::seq, 100).verdict = {Fate::kTooLate, 10};
+  expect_broken(Promise::kWindow, "seq 100 was delivered 49 ms after tick 102 was due");
+}
+
+TEST_F(Checker, WindowCatchesAnInputThatIsSilentlyDropped) {
+  erase_from<Judged>(0, due(100));
+  expect_broken(Promise::kWindow, "without its verdict");
+}
+
+TEST_F(Checker, WindowForgivesWhatAFaultMayHaveLost) {
+  erase_from<Judged>(0, due(100));
+  erase_from<Confirmed>(0, due(100));
+  match_.troubles.push_back({due(90), due(300)});
+  EXPECT_TRUE(check().violations.empty());
+}
+
+TEST_F(Checker, OneHistoryCatchesTwoStatesForOneTick) {
+  entry(1, &Confirmed::tick, 100).view ^= 1;
+  expect_broken(Promise::kOneHistory, "tick 100 was confirmed as both");
+}
+
+TEST_F(Checker, OrderCatchesConfirmedTicksThatGoBack) {
+  std::swap(entry(0, &Confirmed::tick, 100), entry(0, &Confirmed::tick, 101));
+  expect_broken(Promise::kOrder, "confirmed tick 100 after 101");
+}
+
+TEST_F(Checker, OrderCatchesACorrectionOutsideTheWindow) {
+  entry(0, &Provisional::head, 101).corrected_from = Tick{91};
+  EXPECT_TRUE(check().violations.empty());
+  entry(0, &Provisional::head, 101).corrected_from = Tick{90};
+  expect_broken(Promise::kOrder, "tick 90 was corrected");
+}
+
+TEST_F(Checker, OrderCatchesSuchACorrectionThatNobodyAdmits) {
+  erase_from<Judged>(1, due(90));
+  for (std::uint32_t seq = 84; seq < kLastTick - 1; ++seq) {
+    lines_[1].emplace_back(due(250), Judged{{seq}, {Fate::kApplied, kLateTicks}});
+  }
+  match_.troubles.push_back({due(0), due(300)});
+  entry(0, &Provisional::head, 100).view =
+      view_at(100, [](const tw_input& input) { return input.player == 0 || input.seq < 88; });
+  expect_broken(Promise::kOrder, "seq 88 at tick 90, which was then changed outside the window");
+}
+
+TEST_F(Checker, SavedCatchesAWrongOutcome) {
+  match_.answers[0].outcome = R"({"winner":1})";
+  expect_broken(Promise::kSavedAndResumed, "but the replay gives");
+}
+
+TEST_F(Checker, SavedCatchesAResultThatIsLostOrOnOneSite) {
+  match_.answers[0].sites = 1;
+  match_.answers.push_back({due(3000), ResultAnswer::Status::kNoSuchResult});
+  expect_broken(Promise::kSavedAndResumed, "while 1 sites had it");
+  expect_broken(Promise::kSavedAndResumed, "denied the result");
+}
+
+TEST_F(Checker, ResumedCatchesALongGap) {
+  match_.troubles.push_back({due(100), due(300), true});
+  EXPECT_EQ(check().checked.resumptions, 1);
+  EXPECT_TRUE(check().violations.empty());
+  for (std::vector<Line>& lines : lines_) {
+    for (Line& line : lines) line.first += line.first > due(102) ? 1s : 0s;
+  }
+  expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1016 ms");
+}
+
+TEST_F(Checker, CountsWhatFollowsAnInputOfUnknownFate) {
+  std::erase_if(lines_[1], [](const Line& line) { return line.first > due(100); });
+  const Findings findings = check();
+  EXPECT_TRUE(findings.violations.empty());
+  EXPECT_EQ(findings.checked.confirmed_ticks, 95);
+  EXPECT_EQ(findings.unchecked.confirmed_ticks, 104);
+  EXPECT_EQ(findings.unchecked.results, 1);
+}
+
+TEST(CheckCommand, SaysWhyItCannotRun) {
+  std::ostringstream out;
+  EXPECT_EQ(run_check(testing::TempDir() + "/no-such-trial", out), 2);
+  EXPECT_THAT(out.str(), HasSubstr("no-such-trial/history/game: No such file"));
+}
+
+}  // namespace
+}  // namespace tw::check
