@@ -21,6 +21,7 @@ add_subdirectory(src/net)
 add_subdirectory(src/relay)
 
 # The client library and the games.
+add_subdirectory(src/client)
 add_subdirectory(games/skyline_brawl)
 
 # The lab.

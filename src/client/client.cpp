@@ -1,0 +1,254 @@
+#include "client/client.h"
+
+namespace tw::client {
+namespace {
+
+static_assert(int{TW_END_GAME_FAULT} == static_cast<int>(EndReason::kLast));
+
+constexpr Duration kRequestGap = 100ms;
+constexpr unsigned kQuickRequests = 20;
+constexpr Duration kSlowRequestGap = 500ms;
+/// With no word from an authority for this long, every relay of the ticket is asked.
+constexpr Duration kSearchAfter = 500ms;
+constexpr Duration kUnreachableAfter = 120s;
+/// A relay that says the match is gone is believed once none has said otherwise for this long.
+constexpr Duration kDenialStands = 3s;
+/// After a saved result, how long frames may stay away before the last of them is given up.
+constexpr Duration kLastFrameWait = 2s;
+constexpr Duration kFinishWait = 1s;
+constexpr Duration kLeaveWait = 2s;
+/// A longer time between updates was the game's pause, and no silence of the match.
+constexpr Duration kPause = 1s;
+
+LinkContext make_context(const Ticket& ticket, const tw_transport& transport, const Secret& seed) {
+  LinkContext context{Network(transport), Random(seed), ticket.key, {ticket.match, ticket.player}};
+  context.hello.connection = ConnectionId{std::max<std::uint64_t>(context.random(), 1)};
+  return context;
+}
+
+std::optional<Duration> fixed_lead(const tw_client_options& options) {
+  if (options.fixed_lead_us == 0) return std::nullopt;
+  return std::chrono::microseconds{options.fixed_lead_us};
+}
+
+const char* describe(tw_close_cause cause) {
+  switch (cause) {
+    case TW_CLOSE_SAVED:
+      return "the match is over, and its result is saved";
+    case TW_CLOSE_LEFT:
+      return "the player left the match";
+    case TW_CLOSE_REPLACED:
+      return "the same player joined from another client";
+    case TW_CLOSE_PRESUMED_LOST:
+      return "the match lost most of its relays, and is presumed lost";
+    case TW_CLOSE_NO_SUCH_MATCH:
+      return "the mesh knows no such match";
+    case TW_CLOSE_UNREACHABLE:
+      break;
+  }
+  return "no relay led to the match for two minutes: UDP is blocked, the relays are down, or the ticket is "
+         "from another mesh";
+}
+
+}  // namespace
+
+Client::Client(Ticket ticket, const tw_transport& transport, const Secret& seed,
+               const tw_client_options& options)
+    : ticket_(std::move(ticket)),
+      context_(make_context(ticket_, transport, seed)),
+      paths_(context_, ticket_),
+      play_(ticket_, fixed_lead(options)),
+      uplink_(paths_, play_, static_cast<tw_multipath>(options.multipath)) {}
+
+void Client::update(Instant now) {
+  if (phase_ == Phase::kClosed) return;
+  forgive_pause(now);
+  context_.network.read(now, [this](ByteSpan datagram, Instant arrived) { receive(datagram, arrived); });
+  if (phase_ == Phase::kClosed) return;
+
+  advance_phase(now);
+  if (const std::optional<tw_close_cause> cause = cause_to_close(now)) return close(*cause, now);
+  paths_.set_searching(now >= alive_at_ + kSearchAfter);
+  paths_.update(now);
+  if (is_exchanging()) {
+    uplink_.update(now);
+    paths_.update(now);
+  } else {
+    request(now);
+  }
+}
+
+void Client::forgive_pause(Instant now) {
+  if (updated_at_ == kNever) {
+    alive_at_ = now;
+  } else if (const Duration pause = now - updated_at_ - kPause; pause > Duration{}) {
+    alive_at_ = std::min(alive_at_ + pause, now);
+    if (ending_) ending_at_ = std::min(ending_at_ + pause, now);
+  }
+  updated_at_ = now;
+}
+
+Instant Client::next_call() const {
+  if (phase_ == Phase::kClosed) return kNever;
+  Instant next = paths_.next_update();
+  if (phase_ == Phase::kPlaying) next = std::min(next, play_.next_tick_at());
+  next = std::min(next, is_exchanging() ? uplink_.next_update() : request_at_);
+  // Time-outs need no more precision than this.
+  next = std::min(next, updated_at_ + kRequestGap);
+  return updated_at_ == kNever ? Instant{} : std::max(next, updated_at_);
+}
+
+void Client::leave() {
+  if (phase_ == Phase::kJoining) close(TW_CLOSE_LEFT, updated_at_ == kNever ? Instant{} : updated_at_);
+  if (phase_ != Phase::kPlaying) return;
+  phase_ = Phase::kFinishing;
+  phase_ends_at_ = updated_at_ + kFinishWait;
+}
+
+void Client::advance_phase(Instant now) {
+  if (phase_ != Phase::kFinishing || (play_.inputs().count() > 0 && now < phase_ends_at_)) return;
+  phase_ = Phase::kLeaving;
+  phase_ends_at_ = now + kLeaveWait;
+  request_at_ = now;
+  requests_ = 0;
+}
+
+void Client::request(Instant now) {
+  if (now < request_at_) return;
+  request_at_ = now + (requests_ < kQuickRequests ? kRequestGap : kSlowRequestGap);
+  Path* const primary = paths_.primary();
+  if (primary == nullptr) return;
+
+  // A relay that restarted or lost its seat would pass a request on to nobody, so a repeat goes to all.
+  const Bytes payload = encode(phase_ == Phase::kJoining ? up::Message{up::Join{generation_}} : up::Leave{});
+  for (const auto& path : paths_.all()) {
+    if (path.get() == primary || requests_ > 0) path->link.send(payload, now);
+  }
+  ++requests_;
+}
+
+std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
+  if (phase_ == Phase::kLeaving && now >= phase_ends_at_) return TW_CLOSE_LEFT;
+  if (now >= alive_at_ + kUnreachableAfter) return TW_CLOSE_UNREACHABLE;
+  if (!ending_) return std::nullopt;
+  const Instant quiet_since = std::max(ending_at_, alive_at_);
+  if (ending_->why == down::Closed::Why::kSaved) {
+    const bool done = !is_exchanging() || play_.is_complete() || now >= quiet_since + kLastFrameWait;
+    return done ? std::optional(TW_CLOSE_SAVED) : std::nullopt;
+  }
+  if (now < std::max(quiet_since, located_at_) + kDenialStands) return std::nullopt;
+  return ending_->why == down::Closed::Why::kPresumedLost ? TW_CLOSE_PRESUMED_LOST : TW_CLOSE_NO_SUCH_MATCH;
+}
+
+void Client::close(tw_close_cause cause, Instant now) {
+  phase_ = Phase::kClosed;
+  tw_closed closed{.cause = cause, .message = describe(cause), .outcome = ""};
+  if (cause == TW_CLOSE_SAVED) {
+    closed.reason = static_cast<std::uint32_t>(ending_->reason);
+    closed.final_tick = ending_->final_tick.value;
+    closed.outcome = ending_->outcome.c_str();
+  }
+  play_.events().push(TW_EVENT_CLOSED, now).closed = closed;
+}
+
+void Client::receive(ByteSpan datagram, Instant arrived) {
+  if (phase_ == Phase::kClosed) return;
+  bytes_received_ += datagram.size();
+  ++datagrams_received_;
+  if (!dispatch(datagram, arrived)) ++datagrams_dropped_;
+}
+
+bool Client::dispatch(ByteSpan datagram, Instant arrived) {
+  // A Welcome and a Down both have the link's tag as their second byte.
+  Path* const path = datagram.size() > 1 ? paths_.find(datagram[1]) : nullptr;
+  if (path == nullptr) return false;
+  const std::optional<DownHeader> header = DownHeader::peek(datagram);
+  if (!header) {
+    const bool was_open = path->link.is_open();
+    if (!paths_.take_welcome(*path, datagram, arrived)) return false;
+    if (!was_open && (requests_ == 0 || path->relay == paths_.authority())) request_at_ = kLongAgo;
+    return true;
+  }
+
+  std::optional<down::Message> message = path->link.take(*header, datagram);
+  if (!message) return false;
+  std::visit(Overloaded{[&](const down::Frame& frame) {
+                          if (!is_exchanging()) return;
+                          alive_at_ = std::max(alive_at_, arrived);
+                          if (ending_ && ending_->why != down::Closed::Why::kSaved) ending_.reset();
+                          paths_.take_frame(*path, frame.body.epoch, arrived);
+                          play_.take_frame(frame, arrived, paths_.rtt(*path));
+                        },
+                        [&](const down::Route& route) {
+                          located_at_ = arrived;
+                          paths_.take_route(route, arrived);
+                        },
+                        [&](const down::Standing& standing) { take_standing(standing, *path, arrived); },
+                        [&](const down::Echo& echo) { paths_.take_echo(*path, echo, arrived); },
+                        [&](const down::Challenge& challenge) { paths_.take_challenge(*path, challenge); },
+                        [&](down::Closed& closed) { take_closed(closed, arrived); },
+                        [](const Piece& /*incomplete*/) {}},
+             *message);
+  return true;
+}
+
+void Client::take_standing(const down::Standing& standing, const Path& path, Instant arrived) {
+  if (standing.generation < generation_) return;
+  const bool ours = standing.connection == context_.hello.connection;
+  if (phase_ != Phase::kJoining) {
+    if (!ours) return close(TW_CLOSE_REPLACED, arrived);
+    if (standing.left) close(TW_CLOSE_LEFT, arrived);
+    return;
+  }
+
+  const bool news = std::exchange(generation_, standing.generation) != standing.generation;
+  if (ours && !standing.left) {
+    phase_ = Phase::kPlaying;
+    alive_at_ = arrived;
+    play_.start(standing, arrived, paths_.rtt(path));
+    paths_.await_first_frame(play_.frame_at());
+  } else if (news) {
+    alive_at_ = arrived;
+    request_at_ = kLongAgo;
+    requests_ = 0;
+  }
+}
+
+void Client::take_closed(down::Closed& closed, Instant arrived) {
+  // Saved is surer than presumed lost, and that than unknown.
+  if (ending_ && ending_->why <= closed.why) return;
+  if (!ending_ || closed.why == down::Closed::Why::kSaved) ending_at_ = arrived;
+  ending_ = std::move(closed);
+}
+
+std::optional<Tick> Client::take_tick(Instant now) {
+  return phase_ == Phase::kPlaying ? play_.take_tick(now) : std::nullopt;
+}
+
+tw_submit_status Client::submit(const Input& input, Instant now, InputSeq& seq) {
+  if (phase_ != Phase::kPlaying || play_.is_over()) return TW_SUBMIT_NOT_PLAYING;
+  if (play_.inputs().is_full()) return TW_SUBMIT_FULL;
+  seq = play_.inputs().add(input);
+  uplink_.take_input(now);
+  return TW_SUBMITTED;
+}
+
+tw_client_stats Client::stats() const {
+  tw_client_stats stats{.bytes_sent = context_.network.bytes_sent(),
+                        .bytes_received = bytes_received_,
+                        .datagrams_sent = context_.network.datagrams_sent(),
+                        .datagrams_received = datagrams_received_,
+                        .datagrams_dropped = datagrams_dropped_,
+                        .datagrams_duplicated = uplink_.duplicates(),
+                        .authority = static_cast<std::uint32_t>(paths_.authority()),
+                        .path_changes = paths_.changes()};
+  if (const Path* primary = paths_.primary()) {
+    stats.via_relay = static_cast<std::uint32_t>(primary->relay);
+    stats.via_interface = primary->link.via();
+    stats.rtt_us = static_cast<std::uint32_t>(to_us(paths_.rtt(*primary)));
+  }
+  play_.add_stats(stats);
+  return stats;
+}
+
+}  // namespace tw::client

@@ -1,0 +1,77 @@
+// One connection's life, from joining to closing. api.cpp gives it its C face.
+#pragma once
+
+#include <optional>
+
+#include "client/paths.h"
+#include "client/play.h"
+#include "client/uplink.h"
+
+namespace tw::client {
+
+class Client {
+ public:
+  Client(Ticket ticket, const tw_transport& transport, const Secret& seed, const tw_client_options& options);
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  void update(Instant now);
+  /// Decrypts in place.
+  void receive(ByteSpan datagram, Instant arrived);
+  [[nodiscard]] Instant next_call() const;
+  void leave();
+
+  std::optional<Tick> take_tick(Instant now);
+  tw_submit_status submit(const Input& input, Instant now, InputSeq& seq);
+
+  [[nodiscard]] const Ticket& ticket() const { return ticket_; }
+  [[nodiscard]] Play& play() { return play_; }
+  [[nodiscard]] tw_client_stats stats() const;
+
+ private:
+  enum class Phase : std::uint8_t {
+    kJoining,
+    kPlaying,
+    kFinishing,  ///< The game has left, and its open inputs get a moment for their verdicts.
+    kLeaving,
+    kClosed
+  };
+
+  [[nodiscard]] bool is_exchanging() const {
+    return phase_ == Phase::kPlaying || phase_ == Phase::kFinishing;
+  }
+  bool dispatch(ByteSpan datagram, Instant arrived);
+  void take_standing(const down::Standing& standing, const Path& path, Instant arrived);
+  void take_closed(down::Closed& closed, Instant arrived);
+
+  void forgive_pause(Instant now);
+  void advance_phase(Instant now);
+  /// Sends a Join or a Leave, if it is time to.
+  void request(Instant now);
+  [[nodiscard]] std::optional<tw_close_cause> cause_to_close(Instant now) const;
+  void close(tw_close_cause cause, Instant now);
+
+  Phase phase_ = Phase::kJoining;
+  Instant updated_at_ = kNever;
+  Instant alive_at_ = kNever;      ///< When an authority was last heard, or the wait for one began.
+  Instant located_at_ = kLongAgo;  ///< When some relay last claimed to know where the match is.
+  Instant phase_ends_at_ = kNever;
+  Instant request_at_ = kLongAgo;
+  unsigned requests_ = 0;
+  std::uint32_t generation_ = 0;  ///< Ours once joined; until then, the one to replace.
+  std::uint64_t bytes_received_ = 0;
+  std::uint64_t datagrams_received_ = 0;
+  std::uint64_t datagrams_dropped_ = 0;
+
+  /// A relay's word that the match is no more. Only a saved result is beyond doubt.
+  std::optional<down::Closed> ending_;
+  Instant ending_at_ = kNever;
+
+  Ticket ticket_;
+  LinkContext context_;
+  Paths paths_;
+  Play play_;
+  Uplink uplink_;
+};
+
+}  // namespace tw::client

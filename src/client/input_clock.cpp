@@ -1,0 +1,121 @@
+#include "client/input_clock.h"
+
+#include <span>
+
+#include "protocol/terms.h"
+
+namespace tw::client {
+namespace {
+
+/// Covers what the samples are too few to show.
+constexpr Duration kGuard = 2ms;
+constexpr Duration kJitterGuess = 8ms;
+constexpr std::size_t kSamplesForJitter = 16;
+constexpr std::size_t kSamplesPerSummary = 8;
+
+/// A change this large is a new route or a slipped match clock, and is followed at once.
+constexpr Duration kStep = 40ms;
+/// Noise can delay many inputs in a row, but cannot hurry them.
+constexpr int kHurriedForStep = 3;
+constexpr int kDelayedForStep = 10;
+
+/// While it glides, a tick is longer or shorter by at most one part in this many.
+constexpr int kGlideRatio = 16;
+constexpr unsigned kHeadsForGuess = 30;
+
+}  // namespace
+
+void InputClock::start(Instant origin, Tick first_tick, Instant now) {
+  reset(origin);
+  next_ = std::max(first_tick, rate_.tick_at(now - send_origin_) + 1);
+}
+
+void InputClock::reset(Instant origin) {
+  origin_ = origin;
+  jitter_ = kJitterGuess;
+  sample_count_ = 0;
+  strays_ = 0;
+  unled_heads_ = 0;
+  head_origin_ = kNever;
+  send_origin_ = target();
+}
+
+Duration InputClock::target_lead() const {
+  if (fixed_lead_) return *fixed_lead_;
+  return std::min(kGuard + jitter_ + std::max(long_game_delay_ - usual_game_delay_, Duration{}), kLeadMax);
+}
+
+void InputClock::take_lead(Tick tick, Instant sent, Duration lead) {
+  unled_heads_ = 0;
+  head_origin_ = kNever;
+
+  const Instant origin = sent + lead - rate_.time_of(tick);
+  const Duration far = kStep + 2 * jitter_;
+  if (origin > origin_ + far) {
+    strays_ = std::max(strays_, 0) + 1;
+  } else if (origin < origin_ - far) {
+    strays_ = std::min(strays_, 0) - 1;
+  } else {
+    strays_ = 0;
+  }
+  if (strays_ >= kHurriedForStep || strays_ <= -kDelayedForStep) reset(origin);
+  add_sample(origin);
+}
+
+void InputClock::add_sample(Instant origin) {
+  samples_[sample_count_++ % kSamplesKept] = origin;
+  if (sample_count_ < kSamplesForJitter || sample_count_ % kSamplesPerSummary == 0) summarise();
+}
+
+void InputClock::summarise() {
+  auto copy = samples_;
+  const std::span kept{copy.data(), std::min(sample_count_, kSamplesKept)};
+  const auto median = kept.begin() + static_cast<std::ptrdiff_t>(kept.size() / 2);
+  std::nth_element(kept.begin(), median, kept.end());
+  origin_ = *median;
+  if (kept.size() < kSamplesForJitter) return;
+  const auto bad = kept.begin() + static_cast<std::ptrdiff_t>(kept.size() / 20);
+  std::nth_element(kept.begin(), bad, median);
+  jitter_ = origin_ - *bad;
+}
+
+void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
+  const Instant seen = arrived - rate_.time_of(head);
+  // No tick can be simulated and back here before its deadline.
+  if (seen < origin_ - kStep) return reset(seen - rtt);
+
+  head_origin_ = std::min(head_origin_, seen - rtt);
+  if (++unled_heads_ < kHeadsForGuess) return;
+  if (std::chrono::abs(head_origin_ - origin_) > rate_.period()) reset(head_origin_);
+  unled_heads_ = 0;
+  head_origin_ = kNever;
+}
+
+/// Follows the median and about the 97th percentile, each by nudges toward the sample.
+void InputClock::note_game_delay(Duration delay) {
+  usual_game_delay_ += std::clamp<Duration>(delay - usual_game_delay_, -100us, 100us);
+  long_game_delay_ += std::clamp<Duration>(delay - long_game_delay_, -30us, 1ms);
+}
+
+std::optional<Tick> InputClock::take_tick(Instant now) {
+  const Duration delay = now - next_tick_at();
+  if (delay < Duration{}) return std::nullopt;
+  note_game_delay(delay);
+
+  // An input for a tick that is most of a window old would only be refused.
+  const Duration useful = kRewindWindow * 2 / 3;
+  const Tick tick = delay > useful ? rate_.tick_at(now - useful - send_origin_) + 1 : next_;
+  next_ = tick + 1;
+
+  const Duration error = target() - send_origin_;
+  const Duration glide = rate_.period() / kGlideRatio;
+  send_origin_ += std::chrono::abs(error) > kStep ? error : std::clamp(error, -glide, glide);
+  return tick;
+}
+
+void InputClock::release_stamps_after(Tick accepted, Instant now) {
+  if (next_tick_at() - now <= kStep + rate_.period()) return;
+  next_ = std::min(next_, std::max(accepted, rate_.tick_at(now - send_origin_)) + 1);
+}
+
+}  // namespace tw::client

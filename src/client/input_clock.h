@@ -1,0 +1,70 @@
+// Decides when each tick's input is sent.
+//
+// An input that left at time `s` and arrived `lead` early could have left at `s + lead`: that is its
+// tick's *deadline* on our clock. It depends on the path and the match clock, and not on when we chose to
+// send, so steering by it cannot feed on itself. Deadlines are kept as that of tick 0, the *origin*.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "client/estimates.h"
+
+namespace tw::client {
+
+class InputClock {
+ public:
+  /// The most that the median input is sent ahead of its deadline.
+  static constexpr Duration kLeadMax = 28ms;
+
+  InputClock(TickRate rate, std::optional<Duration> fixed_lead) : rate_(rate), fixed_lead_(fixed_lead) {}
+
+  /// `origin` is a first guess.
+  void start(Instant origin, Tick first_tick, Instant now);
+
+  /// The input stamped `tick`, first sent at `sent`, arrived `lead` early.
+  void take_lead(Tick tick, Instant sent, Duration lead);
+  /// A new head arrived. It corrects a clock that no reported lead does: one that stood still, or that of
+  /// a player who submits nothing.
+  void take_head(Tick head, Instant arrived, Duration rtt);
+
+  /// Each tick once, when its time has come.
+  std::optional<Tick> take_tick(Instant now);
+  [[nodiscard]] Instant next_tick_at() const { return send_origin_ + rate_.time_of(next_); }
+  /// Stamps after `accepted` were refused or never used, so they may be given out again if the match clock
+  /// turns out to be behind them.
+  void release_stamps_after(Tick accepted, Instant now);
+
+  [[nodiscard]] Duration target_lead() const;
+
+ private:
+  static constexpr std::size_t kSamplesKept = 64;
+
+  void reset(Instant origin);
+  void add_sample(Instant origin);
+  void summarise();
+  void note_game_delay(Duration delay);
+  [[nodiscard]] Instant target() const { return origin_ - target_lead() - usual_game_delay_; }
+
+  TickRate rate_;
+  std::optional<Duration> fixed_lead_;
+  Tick next_;
+  Instant send_origin_;  ///< When tick 0 would be stamped. It glides toward target().
+  Instant origin_;       ///< The median of the samples.
+  Duration jitter_{};    ///< How much earlier than that a bad sample is.
+
+  /// How long after next_tick_at() the game gets round to asking: usually, and nearly at worst.
+  Duration usual_game_delay_{};
+  Duration long_game_delay_{};
+
+  int strays_ = 0;  ///< Samples in a row far from the median: positive if later, negative if earlier.
+  std::size_t sample_count_ = 0;
+
+  /// Heads that arrived since a lead was last reported, and the earliest origin that they imply.
+  unsigned unled_heads_ = 0;
+  Instant head_origin_ = kNever;
+
+  std::array<Instant, kSamplesKept> samples_{};
+};
+
+}  // namespace tw::client

@@ -1,0 +1,94 @@
+#include "client/link.h"
+
+#include "base/check.h"
+
+namespace tw::client {
+namespace {
+
+constexpr Duration kGreetingGap = 200ms;
+constexpr unsigned kQuickGreetings = 10;
+constexpr Duration kSlowGreetingGap = 1s;
+constexpr Duration kPatienceMin = 300ms;
+constexpr Duration kPatienceMax = 1s;
+
+}  // namespace
+
+Link::Link(LinkContext& context, std::uint8_t tag, std::uint32_t via, const Address& address)
+    : context_(context), address_(address), via_(via), hello_(context.hello) {
+  hello_.tag = tag;
+  start_over();
+}
+
+void Link::start_over() {
+  context_.random.fill(hello_.nonce);
+  sealer_.reset();
+  opener_.reset();
+  assembler_.reset();
+  asked_at_ = kNever;
+  greeted_at_ = kLongAgo;
+  greetings_ = 0;
+}
+
+Duration Link::patience() const {
+  return std::clamp(3 * rtt_, kPatienceMin, kPatienceMax);
+}
+
+Instant Link::update(Instant now) {
+  if (is_open() && now < asked_at_ + patience()) return std::min(asked_at_ + patience(), kNever);
+  const Duration gap = greetings_ < kQuickGreetings ? kGreetingGap : kSlowGreetingGap;
+  if (now >= greeted_at_ + gap) {
+    context_.network.send(via_, address_, write_hello(hello_, context_.key));
+    greeted_at_ = now;
+    ++greetings_;
+  }
+  return greeted_at_ + gap;
+}
+
+void Link::send(ByteView payload, Instant now) {
+  if (!sealer_) return;
+  if (sealer_->next_number() >= kLinkDatagramsMax) return start_over();
+  TW_CHECK(payload.size() <= UpHeader::kPayloadBytesMax);
+  Datagram buffer;
+  const ByteSpan datagram{buffer.data(), UpHeader::datagram_bytes(payload.size())};
+  std::ranges::copy(payload, buffer.data() + UpHeader::kBytes);
+  UpHeader::seal(handle_, *sealer_, datagram);
+  context_.network.send(via_, address_, datagram);
+  sent_at_ = now;
+}
+
+Link::Welcomed Link::take_welcome(ByteView datagram, Instant arrived) {
+  const std::optional<Welcome> welcome = read_welcome(datagram, hello_, context_.key);
+  if (!welcome) return Welcomed::kNo;
+  if (is_open()) {
+    // Other keys mean that the relay forgot the link. Taking them would let a replay of the first Welcome
+    // restart its datagram numbers, so each Hello is good for one set of keys.
+    if (welcome->nonce != relay_nonce_ && greetings_ > 0) start_over();
+    return Welcomed::kAgain;
+  }
+  handle_ = welcome->handle;
+  relay_nonce_ = welcome->nonce;
+  sealer_.emplace(up_key(context_.key, hello_, *welcome));
+  opener_.emplace(down_key(context_.key, hello_, *welcome));
+  rtt_ = std::clamp<Duration>(arrived - greeted_at_, 0s, kSlowGreetingGap);
+  asked_at_ = kNever;
+  greetings_ = 0;
+  return Welcomed::kOpened;
+}
+
+std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datagram) {
+  if (!opener_) return std::nullopt;
+  const std::optional<ByteView> payload = opener_->open(header.number, datagram, DownHeader::kBytes);
+  if (!payload) return std::nullopt;
+  asked_at_ = kNever;
+  greetings_ = 0;
+
+  std::optional<down::Message> message = decode<down::Message>(*payload);
+  if (const Piece* piece = message ? std::get_if<Piece>(&*message) : nullptr) {
+    if (!assembler_) assembler_ = std::make_unique<Assembler>();
+    if (const std::optional<ByteView> whole = assembler_->add(*piece))
+      message = decode<down::Message>(*whole);
+  }
+  return message;
+}
+
+}  // namespace tw::client

@@ -1,0 +1,70 @@
+// The client's end of a link (see protocol/link.h).
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/network.h"
+#include "protocol/down.h"
+#include "protocol/link.h"
+
+namespace tw::client {
+
+/// What all of one client's links share.
+struct LinkContext {
+  Network network;
+  Random random;
+  Secret key;
+  Hello hello;  ///< But for its tag and nonce.
+};
+
+class Link {
+ public:
+  Link(LinkContext& context, std::uint8_t tag, std::uint32_t via, const Address& address);
+
+  [[nodiscard]] std::uint8_t tag() const { return hello_.tag; }
+  [[nodiscard]] std::uint32_t via() const { return via_; }
+  [[nodiscard]] const Address& address() const { return address_; }
+  [[nodiscard]] bool is_open() const { return sealer_.has_value(); }
+  /// To the relay, as the handshake measured it.
+  [[nodiscard]] Duration rtt() const { return rtt_; }
+  [[nodiscard]] Instant sent_at() const { return sent_at_; }
+
+  /// Greets the relay if the link is not open, or if a question has gone unanswered for so long that the
+  /// relay may have forgotten it. Returns when to call again.
+  Instant update(Instant now);
+
+  /// Dropped unless the link is open.
+  void send(ByteView payload, Instant now);
+  /// Notes that what was just sent deserves an answer.
+  void expect_answer(Instant now) { asked_at_ = std::min(asked_at_, now); }
+
+  enum class Welcomed : std::uint8_t { kNo, kAgain, kOpened };
+  Welcomed take_welcome(ByteView datagram, Instant arrived);
+
+  /// Decrypts in place. A Piece comes out only if it leaves its message incomplete. The message is good
+  /// until the next call.
+  std::optional<down::Message> take(const DownHeader& header, ByteSpan datagram);
+
+ private:
+  /// Forgets the keys, and picks a nonce that no Welcome has answered.
+  void start_over();
+  [[nodiscard]] Duration patience() const;
+
+  LinkContext& context_;
+  Address address_;
+  std::uint32_t via_;
+  std::uint32_t handle_ = 0;
+  Instant sent_at_ = kLongAgo;
+  Instant asked_at_ = kNever;  ///< The oldest question since anything came down.
+  Instant greeted_at_ = kLongAgo;
+  unsigned greetings_ = 0;  ///< Since anything came down.
+  Duration rtt_{};
+  Hello hello_;
+  LinkNonce relay_nonce_{};
+  std::unique_ptr<Assembler> assembler_;  ///< Most links never carry a Piece.
+  std::optional<Sealer> sealer_;
+  std::optional<Opener> opener_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,100 @@
+// Picks among the paths by one cost in units of round trip.
+#include "client/paths.h"
+
+namespace tw::client {
+namespace {
+
+/// A detour costs two relays work, and a later interface may cost the player money.
+constexpr Duration kDetourCost = 6ms;
+constexpr Duration kInterfaceCost = 10ms;
+constexpr Duration kChangeCost = 3ms;
+/// Any path that is known to work beats any that is not.
+constexpr Duration kUnmeasuredCost = 10s;
+constexpr Duration kSuspectCost = 100s;
+constexpr std::size_t kProbesToTrust = 4;
+constexpr Duration kTrunkRttGuess = 30ms;
+
+/// Each stall or burst of loss adds 25 ms to an interface's cost, which wears off over 20 s.
+constexpr Duration kBlameTime = 20s;
+constexpr int kBlameTimePerCost = kBlameTime / 25ms;
+constexpr Duration kBlameTimeMax = 4 * kBlameTime;
+constexpr Duration kBlameGap = 500ms;
+
+}  // namespace
+
+Duration Paths::rtt(const Path& path) const {
+  return path.rtt.count() > 0 ? path.rtt.median() : path.link.rtt() + kTrunkRttGuess;
+}
+
+Duration Paths::cost(const Path& path, Instant now) const {
+  const std::uint32_t via = path.link.via();
+  Duration total = rtt(path) + via * kInterfaceCost;
+  total += std::max(interfaces_[via].forgiven_at - now, Duration{}) / kBlameTimePerCost;
+  if (!is_direct(path)) {
+    total += kDetourCost + path.rtt.spread();
+    if (path.rtt.count() < kProbesToTrust) total += kUnmeasuredCost;
+  }
+  if (path.suspect) total += kSuspectCost;
+  return &path == primary_ ? total - kChangeCost : total;
+}
+
+/// The first hop alone rules most paths out, and spares the relays their probes.
+bool Paths::might_beat_primary(const Path& path) const {
+  if (&path == primary_ || !path.link.is_open()) return false;
+  return is_direct(path) ? path.link.rtt() < rtt(*primary_) || !is_direct(*primary_)
+                         : path.link.rtt() + kDetourCost < rtt(*primary_);
+}
+
+void Paths::choose_primary(Instant now) {
+  // Suspects take turns, so that the search for one that works never stops.
+  const auto rank = [&](const Path& path) {
+    return std::pair{path.suspect ? path.suspected_at : kLongAgo, cost(path, now)};
+  };
+  Path* best = nullptr;
+  for (const auto& path : paths_) {
+    if (path->link.is_open() && (best == nullptr || rank(*path) < rank(*best))) best = path.get();
+  }
+  if (best == primary_) return;
+  if (frame_epoch_ != Epoch{}) ++changes_;
+  primary_ = best;
+  if (best != nullptr) best->frame_at = now + rtt(*best);
+  wake();
+}
+
+Path* Paths::secondary(Instant now) const {
+  if (primary_ == nullptr) return nullptr;
+  const auto rank = [&](const Path& path) {
+    return std::pair{path.link.via() == primary_->link.via(), cost(path, now)};
+  };
+  Path* best = nullptr;
+  for (const auto& path : paths_) {
+    if (path.get() == primary_ || !path->link.is_open()) continue;
+    if (best == nullptr || rank(*path) < rank(*best)) best = path.get();
+  }
+  return best;
+}
+
+void Paths::expect_frames(Instant now, Duration patience) {
+  if (primary_ == nullptr || now < primary_->frame_at + patience) return;
+  primary_->suspect = true;
+  primary_->suspected_at = now;
+  primary_->frame_at = now;
+  primary_->link.expect_answer(now);
+  choose_primary(now);
+  wake();
+}
+
+void Paths::blame_primary(Instant now) {
+  if (primary_ == nullptr || context_.network.interface_count() == 1) return;
+  blame(primary_->link.via(), now);
+}
+
+void Paths::blame(std::uint32_t via, Instant now) {
+  Interface& blamed = interfaces_[via];
+  if (now < blamed.blamed_at + kBlameGap) return;
+  blamed.blamed_at = now;
+  blamed.forgiven_at = std::min(std::max(blamed.forgiven_at, now) + kBlameTime, now + kBlameTimeMax);
+  wake();
+}
+
+}  // namespace tw::client

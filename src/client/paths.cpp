@@ -1,0 +1,199 @@
+// Which links exist, and what keeps them alive and measured. path_choice.cpp picks among them.
+#include "client/paths.h"
+
+namespace tw::client {
+namespace {
+
+constexpr Duration kKeepaliveGap = 5s;
+constexpr Duration kSearchGap = 250ms;
+constexpr Duration kProbeGap = 100ms;
+/// A path that has been suspect for long is probed this many times less often than that is long.
+constexpr int kSuspectBackoff = 4;
+constexpr Duration kSuspectProbeGapMax = 1s;
+
+/// A survey waits this long after a change of authority, which has enough to do.
+constexpr Duration kSurveyDelay = 300ms;
+constexpr Duration kSurveyLength = 1s;
+constexpr Duration kSurveyGap = 30s;
+/// Nearer than this to the authority, no detour can save enough.
+constexpr Duration kDetourFromRtt = 15ms;
+
+static_assert(3 * kKeepaliveGap < kLinkIdleMax);
+
+/// A probe carries the time that it left, so nothing need be remembered about it.
+std::uint32_t token_of(Instant time) {
+  return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
+}
+
+}  // namespace
+
+Paths::Paths(LinkContext& context, const Ticket& ticket) : context_(context), ticket_(ticket) {
+  for (const TicketRelay& seat : std::span{ticket.relays}.first(ticket.seat_count)) {
+    route_.seats.push_back({seat.relay, seat.address});
+  }
+  if (!route_.seats.empty()) route_.authority = route_.seats.front().relay;
+}
+
+Path* Paths::find(std::uint8_t tag) const {
+  if (primary_ != nullptr && primary_->link.tag() == tag) return primary_;
+  const auto found = std::ranges::find_if(paths_, [&](const auto& path) { return path->link.tag() == tag; });
+  return found == paths_.end() ? nullptr : found->get();
+}
+
+void Paths::set_searching(bool searching) {
+  if (std::exchange(searching_, searching) != searching) wake();
+}
+
+bool Paths::is_surveying(Instant now) const {
+  return now >= survey_at_ && now < survey_at_ + kSurveyLength;
+}
+
+void Paths::run_upkeep(Instant now) {
+  if (now >= survey_at_ + kSurveyLength) survey_at_ = now + kSurveyGap;
+  choose_primary(now);
+  arrange_links(now);
+  next_update_ = is_surveying(now) ? survey_at_ + kSurveyLength : survey_at_;
+  for (const auto& path : paths_) next_update_ = std::min(next_update_, keep_up(*path, now));
+}
+
+void Paths::arrange_links(Instant now) {
+  const bool try_detours = is_surveying(now) && primary_ != nullptr && rtt(*primary_) > kDetourFromRtt;
+  const std::span relays{ticket_.relays};
+  const std::span others = searching_    ? relays
+                           : try_detours ? relays.subspan(ticket_.seat_count, ticket_.detour_count)
+                                         : relays.first(0);
+
+  const auto lists = [](const auto& list, const Path& path) {
+    return std::ranges::any_of(list, [&](const auto& entry) {
+      return entry.relay == path.relay && entry.address == path.link.address();
+    });
+  };
+  for (const auto& path : paths_) path->to_seat = lists(route_.seats, *path);
+  std::erase_if(paths_, [&](const auto& path) {
+    return !path->to_seat && path.get() != primary_ && !lists(others, *path);
+  });
+
+  const std::uint32_t interface_count = context_.network.interface_count();
+  for (std::uint32_t via = 0; via < interface_count; ++via) {
+    for (const down::SeatAddress& seat : route_.seats) ensure_path(seat.relay, seat.address, via, true);
+  }
+  for (const TicketRelay& other : others) {
+    for (std::uint32_t via = 0; via < interface_count; ++via) {
+      if (searching_ || via == primary_->link.via()) ensure_path(other.relay, other.address, via, false);
+    }
+  }
+}
+
+void Paths::ensure_path(RelayId relay, const Address& address, std::uint32_t via, bool to_seat) {
+  const auto same = [&](const auto& path) {
+    return path->relay == relay && path->link.via() == via && path->link.address() == address;
+  };
+  // Half the room is kept for seats that a search may yet find.
+  if (paths_.size() >= (to_seat ? kPathsMax : kPathsMax / 2) || std::ranges::any_of(paths_, same)) return;
+  while (find(next_tag_) != nullptr) ++next_tag_;
+  paths_.push_back(std::make_unique<Path>(relay, context_, next_tag_++, via, address));
+  paths_.back()->to_seat = to_seat;
+}
+
+Instant Paths::keep_up(Path& path, Instant now) {
+  if (!path.link.is_open()) return path.link.update(now);
+  if (path.challenge) {
+    path.link.send(encode_into(scratch_, up::Message{up::Response{*path.challenge}}), now);
+    path.challenge.reset();
+  }
+  if (now >= where_due(path)) {
+    ask(path, up::Where{route_.epoch, route_.authority}, now);
+    path.asked_where_at = now;
+  }
+  if (now >= probe_due(path, now)) {
+    ask(path, up::Probe{token_of(now)}, now);
+    path.probed_at = now;
+  }
+  return std::min({path.link.update(now), where_due(path), probe_due(path, now)});
+}
+
+void Paths::ask(Path& path, const up::Message& message, Instant now) {
+  path.link.send(encode_into(scratch_, message), now);
+  path.link.expect_answer(now);
+}
+
+Instant Paths::where_due(const Path& path) const {
+  const bool route_is_stale = frame_epoch_ > route_.epoch && &path == primary_;
+  return path.asked_where_at + (searching_ || route_is_stale ? kSearchGap : kKeepaliveGap);
+}
+
+Instant Paths::probe_due(const Path& path, Instant now) const {
+  if (frame_epoch_ == Epoch{}) return kNever;
+  if (path.suspect && path.rtt.count() > 0) {
+    return path.probed_at +
+           std::clamp((path.probed_at - path.suspected_at) / kSuspectBackoff, kProbeGap, kSuspectProbeGapMax);
+  }
+  if (is_surveying(now) && primary_ != nullptr) {
+    const auto rival = [this](const auto& other) { return might_beat_primary(*other); };
+    if (&path == primary_ ? std::ranges::any_of(paths_, rival) : might_beat_primary(path)) {
+      return path.probed_at + kProbeGap;
+    }
+  }
+  return &path == primary_ ? path.probed_at + kKeepaliveGap : kNever;
+}
+
+bool Paths::take_welcome(Path& path, ByteView datagram, Instant arrived) {
+  const Link::Welcomed welcomed = path.link.take_welcome(datagram, arrived);
+  if (welcomed == Link::Welcomed::kNo) return false;
+  if (welcomed == Link::Welcomed::kOpened && is_direct(path)) path.rtt.add(path.link.rtt());
+  path.asked_where_at = kLongAgo;
+  wake();
+  return true;
+}
+
+void Paths::take_route(const down::Route& route, Instant arrived) {
+  // A relay in the midst of an election knows nothing that helps, and its epoch may never get an authority.
+  if (route.authority == kNoRelay || route.seats.empty()) return;
+  if (std::tie(route.epoch, route.revision) <= std::tie(route_.epoch, route_.revision)) return;
+  const RelayId before = std::exchange(route_, route).authority;
+  wake();
+  if (route_.authority == before) return;
+
+  authority_changed_at_ = arrived;
+  if (frame_epoch_ != Epoch{}) survey_at_ = arrived + kSurveyDelay;
+  for (const auto& path : paths_) {
+    path->rtt = {};
+    if (path->relay != before) path->suspect = false;
+    if (is_direct(*path) && path->link.is_open()) path->rtt.add(path->link.rtt());
+  }
+}
+
+void Paths::take_echo(Path& path, const down::Echo& echo, Instant arrived) {
+  const Duration rtt = std::chrono::microseconds{token_of(arrived) - echo.token};
+  if (rtt > kKeepaliveGap || arrived - rtt < authority_changed_at_) return;
+  path.rtt.add(rtt);
+  path.suspect = false;
+  choose_primary(arrived);
+}
+
+void Paths::take_challenge(Path& path, const down::Challenge& challenge) {
+  path.challenge = challenge.token;
+  wake();
+}
+
+void Paths::take_frame(Path& path, Epoch epoch, Instant arrived) {
+  if (epoch < frame_epoch_) return;
+  path.frame_at = std::max(path.frame_at, arrived);
+  if (epoch > frame_epoch_) {
+    if (frame_epoch_ == Epoch{}) survey_at_ = arrived + kSurveyDelay;
+    frame_epoch_ = epoch;
+    // The silence before this frame was the match's, and no fault of a path.
+    for (const auto& other : paths_) other->suspect = other->suspect && !is_direct(*other);
+    if (primary_ != nullptr) primary_->frame_at = std::max(primary_->frame_at, arrived);
+    wake();
+  } else if (context_.network.interface_count() > 1) {
+    for (const auto& other : paths_) {
+      if (other->suspect && is_direct(*other) && other->link.via() != path.link.via()) {
+        blame(other->link.via(), arrived);
+      }
+    }
+  }
+  if (std::exchange(path.suspect, false)) wake();
+}
+
+}  // namespace tw::client

@@ -1,0 +1,116 @@
+// Where the match is, and the ways to its authority.
+//
+// A path is a link and, unless the link ends at the authority, the trunk beyond it. There is always one
+// from each interface to each seat, so that a takeover needs no handshake. Other relays of the ticket get
+// links only while they are tried as detours, or asked where the match has gone.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/estimates.h"
+#include "client/link.h"
+#include "protocol/ticket.h"
+#include "protocol/up.h"
+
+namespace tw::client {
+
+struct Path {
+  RelayId relay{};
+  bool to_seat = false;
+  /// Frames did not come down it when it was primary, and nothing from the authority has since.
+  bool suspect = false;
+  Instant suspected_at = kLongAgo;
+  Instant frame_at = kLongAgo;  ///< When a frame last came down it, or the first is due.
+  Instant probed_at = kLongAgo;
+  Instant asked_where_at = kLongAgo;
+  std::optional<std::uint64_t> challenge;  ///< To be answered.
+  RoundTrips rtt;                          ///< To the present authority.
+  Link link;
+
+  Path(RelayId first_hop, LinkContext& context, std::uint8_t tag, std::uint32_t via, const Address& address)
+      : relay(first_hop), link(context, tag, via, address) {}
+};
+
+class Paths {
+ public:
+  /// Seats come first, and then the ticket's relays in its order.
+  static constexpr std::size_t kPathsMax = 48;
+
+  Paths(LinkContext& context, const Ticket& ticket);
+
+  /// Opens and closes links, and sends the upkeep that is due on each.
+  void update(Instant now) {
+    if (now >= next_update_) run_upkeep(now);
+  }
+  [[nodiscard]] Instant next_update() const { return next_update_; }
+
+  [[nodiscard]] Path* find(std::uint8_t tag) const;
+  [[nodiscard]] const std::vector<std::unique_ptr<Path>>& all() const { return paths_; }
+  /// The one that frames should come down. Null while no link is open.
+  [[nodiscard]] Path* primary() const { return primary_; }
+  /// The best that shares least with the primary, if any is open.
+  [[nodiscard]] Path* secondary(Instant now) const;
+
+  [[nodiscard]] RelayId authority() const { return route_.authority; }
+  [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
+  [[nodiscard]] std::uint32_t changes() const { return changes_; }
+  /// To the authority; a guess if it has not been measured.
+  [[nodiscard]] Duration rtt(const Path& path) const;
+
+  bool take_welcome(Path& path, ByteView datagram, Instant arrived);
+  void take_route(const down::Route& route, Instant arrived);
+  void take_echo(Path& path, const down::Echo& echo, Instant arrived);
+  void take_challenge(Path& path, const down::Challenge& challenge);
+  void take_frame(Path& path, Epoch epoch, Instant arrived);
+
+  /// The primary's silence counts from `due`.
+  void await_first_frame(Instant due) {
+    if (primary_ != nullptr) primary_->frame_at = due;
+  }
+  /// Moves the primary if no frame has come down it for `patience`.
+  void expect_frames(Instant now, Duration patience);
+  /// Counts against the primary's interface for a while.
+  void blame_primary(Instant now);
+  /// While the match is lost, every relay of the ticket is asked for it.
+  void set_searching(bool searching);
+
+ private:
+  void run_upkeep(Instant now);
+  void arrange_links(Instant now);
+  void ensure_path(RelayId relay, const Address& address, std::uint32_t via, bool to_seat);
+  Instant keep_up(Path& path, Instant now);
+  [[nodiscard]] Instant probe_due(const Path& path, Instant now) const;
+  [[nodiscard]] Instant where_due(const Path& path) const;
+  void ask(Path& path, const up::Message& message, Instant now);
+  void wake() { next_update_ = kLongAgo; }
+
+  void choose_primary(Instant now);
+  [[nodiscard]] Duration cost(const Path& path, Instant now) const;
+  [[nodiscard]] bool is_direct(const Path& path) const { return path.relay == route_.authority; }
+  [[nodiscard]] bool is_surveying(Instant now) const;
+  [[nodiscard]] bool might_beat_primary(const Path& path) const;
+  void blame(std::uint32_t via, Instant now);
+
+  struct Interface {
+    Instant blamed_at = kLongAgo;
+    Instant forgiven_at = kLongAgo;
+  };
+
+  Path* primary_ = nullptr;
+  Instant next_update_ = kLongAgo;
+  std::vector<std::unique_ptr<Path>> paths_;
+  Epoch frame_epoch_;
+  Instant authority_changed_at_ = kLongAgo;
+  Instant survey_at_ = kNever;  ///< The start of the present or the next round of probing for a better path.
+  bool searching_ = false;
+  std::uint8_t next_tag_ = 0;
+  std::uint32_t changes_ = 0;
+  std::array<Interface, TW_INTERFACES_MAX> interfaces_{};
+  down::Route route_;
+  Bytes scratch_;
+  LinkContext& context_;
+  const Ticket& ticket_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,209 @@
+#include "client/play.h"
+
+namespace tw::client {
+namespace {
+
+static_assert(TW_OPEN_INPUTS_MAX == kOpenInputsMax);
+static_assert(int{TW_FATE_MATCH_OVER} == static_cast<int>(Fate::kLast));
+static_assert(int{TW_MATCH_GAME_EVENT} == static_cast<int>(MatchEvent::Kind::kLast));
+
+/// How much later than usual counts as trouble, on a steady path and on the most jittery. Three ticks at
+/// 60 Hz, but in time, because what they race is the rewind window.
+constexpr Duration kOverdueMin = 50ms;
+constexpr Duration kOverdueMax = 100ms;
+/// A second interface is cheaper than the standbys, and so is tried sooner.
+constexpr Duration kUnheardMin = 35ms;
+constexpr Duration kUnheardMax = 50ms;
+
+tw_verdict to_api(InputSeq seq, Tick stamp, const Verdict& verdict) {
+  return {seq.value, static_cast<std::uint32_t>(verdict.fate), stamp.value, verdict.late_ticks};
+}
+
+}  // namespace
+
+Play::Play(const Ticket& ticket, std::optional<Duration> fixed_lead)
+    : rate_(ticket.tick_rate),
+      player_(ticket.player),
+      frame_gap_(rate_.period()),
+      hearing_delay_({}),
+      verdict_delay_({}),
+      views_(rate_, ticket.view_bytes),
+      clock_(rate_, fixed_lead) {}
+
+void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) {
+  const Duration match_time = rate_.time_of(standing.due) + std::chrono::microseconds{standing.due_for_us};
+  clock_.start(arrived - rtt - match_time, standing.first_tick, arrived);
+  inputs_ = OpenInputs(standing.next_seq);
+  next_lead_ = standing.next_seq;
+  accepted_ = standing.first_tick - 1;
+  frame_at_ = arrived + rtt + rate_.period();
+  hearing_delay_ = Expectation(rtt + 2 * rate_.period());
+  verdict_delay_ = Expectation(rtt + 4 * rate_.period());
+
+  InputSeq seq = standing.next_seq - std::ssize(standing.earlier_verdicts);
+  for (const Verdict& verdict : standing.earlier_verdicts) {
+    earlier_verdicts_.push_back(to_api(seq, Tick{}, verdict));
+    ++seq;
+  }
+  events_.push(TW_EVENT_JOINED, arrived).joined = {standing.next_seq.value, standing.first_tick.value,
+                                                   earlier_verdicts_.data(),
+                                                   static_cast<std::uint32_t>(earlier_verdicts_.size())};
+}
+
+void Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {
+  const down::FrameBody& body = frame.body;
+  const bool first = views_.newest() == 0;
+  const Views::Label last = views_.label(views_.newest());
+  if (events_.is_full() || !views_.add(body, arrived)) return;
+
+  stride_ = body.stride;
+  one_path_ = body.one_path;
+  over_ = over_ || body.final;
+  if (!first) frame_gap_.add(arrived - frame_at_ - (stride_ - 1) * rate_.period());
+  frame_at_ = arrived;
+  if (body.head > last.head && !over_) clock_.take_head(body.head, arrived, rtt);
+
+  take_head(body, last, arrived);
+  take_confirmed(body, arrived);
+  take_hearing(frame.tail, arrived);
+  take_verdicts(frame.tail, arrived);
+  events_pending_ = frame.tail.events.has_value();
+  if (frame.tail.events) take_events(*frame.tail.events, arrived);
+}
+
+void Play::take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived) {
+  const bool same_epoch = body.epoch == last.epoch;
+  if (same_epoch) frames_missed_ += body.number - last.number - 1;
+
+  // Across a lost frame or a takeover, all that is known is what the promises rule out.
+  const Tick corrected_from =
+      same_epoch && body.number == last.number + 1
+          ? last.head + 1 - std::int64_t{body.corrected_ticks}
+          : std::max(last.head - window_ticks(rate_.per_second()), confirmed_.value_or(Tick{}) + 1);
+  events_.push(TW_EVENT_FRAME, arrived, views_.newest()).frame = {
+      .epoch = body.epoch.value,
+      .number = body.number.value,
+      .head = body.head.value,
+      .corrected_from = corrected_from <= last.head ? corrected_from.value : 0,
+      .replayed_ticks = body.corrected_ticks};
+}
+
+void Play::take_confirmed(const down::FrameBody& body, Instant arrived) {
+  if (!confirmed_ || body.confirmed > *confirmed_) {
+    const std::optional<ViewSerial> reference = views_.find(body.epoch, body.number - body.reference_age);
+    if (!reference) return;
+    confirmed_ = body.confirmed;
+    events_.push(TW_EVENT_CONFIRMED, arrived, *reference, body.confirmed_delta).confirmed = {
+        body.epoch.value, body.confirmed.value, body.final ? 1 : 0};
+  }
+  has_final_view_ = has_final_view_ || body.final;
+}
+
+void Play::take_hearing(const down::FrameTail& tail, Instant arrived) {
+  const InputSeq heard_end = tail.first_verdict + tail.heard_count;
+  inputs_.set_heard_end(heard_end);
+  if (heard_end <= std::max(next_lead_, inputs_.first()) || heard_end > inputs_.end()) return;
+
+  const InputSeq seq = heard_end - 1;
+  const OpenInputs::Entry& entry = inputs_[seq];
+  if (entry.sent == kNever) return;
+  next_lead_ = heard_end;
+  hearing_delay_.add(arrived - entry.sent);
+  if (!tail.lead) return;
+  const Duration lead = *tail.lead * down::kLeadUnit;
+  events_.push(TW_EVENT_LEAD, arrived).lead = {seq.value, static_cast<std::int32_t>(to_us(lead))};
+  clock_.take_lead(entry.input.stamp, entry.sent, lead);
+}
+
+void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
+  const InputSeq end = std::min(tail.first_verdict + tail.verdict_count, inputs_.end());
+  if (tail.first_verdict > inputs_.first() || end <= inputs_.first()) return;
+  std::array<Verdict, kOpenInputsMax> verdicts;
+  if (!down::read_verdicts(tail, verdicts)) return;
+
+  const Instant sent = std::min(inputs_[end - 1].sent, arrived);
+  verdict_delay_.add(arrived - sent);
+  for (; inputs_.first() < end; inputs_.close_first()) {
+    const InputSeq seq = inputs_.first();
+    const Verdict& verdict = verdicts[seq - tail.first_verdict];
+    const Tick stamp = inputs_[seq].input.stamp;
+    if (is_accepted(verdict.fate)) accepted_ = std::max(accepted_, stamp);
+    events_.push(TW_EVENT_VERDICT, arrived).verdict = to_api(seq, stamp, verdict);
+  }
+  if (inputs_.count() == 0) clock_.release_stamps_after(accepted_, arrived);
+}
+
+void Play::take_events(const down::EventBatch& batch, Instant arrived) {
+  if (batch.begin > next_event_) {
+    events_.push(TW_EVENT_GAP, arrived).gap = {next_event_.value, batch.begin.value};
+    next_event_ = batch.begin;
+  }
+  for (const MatchEvent& event : batch.events) {
+    if (event.number < next_event_) continue;
+    next_event_ = event.number + 1;
+    events_.push(TW_EVENT_MATCH, arrived, 0, event.bytes).match = {
+        event.number.value, event.tick.value, static_cast<std::uint8_t>(event.kind), event.player};
+  }
+  next_event_ = std::max(next_event_, batch.end);
+}
+
+std::optional<Tick> Play::take_tick(Instant now) {
+  if (over_) return std::nullopt;
+  if (inputs_.count() == 0) clock_.release_stamps_after(accepted_, now);
+  return clock_.take_tick(now);
+}
+
+up::Inputs Play::acknowledgement(Instant now) const {
+  const Views::Label& newest = views_.label(views_.newest());
+  return {.epoch = newest.epoch,
+          .frame = newest.number,
+          .held_ms = static_cast<std::uint8_t>(std::clamp<std::int64_t>(to_ms(now - frame_at_), 0, 255)),
+          .next_event = next_event_,
+          .first_open = inputs_.first()};
+}
+
+Duration Play::frame_patience() const {
+  return frame_gap_.limit(kUnheardMin, kOverdueMax) + (stride_ - 1) * rate_.period();
+}
+
+bool Play::is_hearing_overdue(Instant now) const {
+  return inputs_.heard_end() < inputs_.end() &&
+         now - inputs_[inputs_.heard_end()].sent >
+             hearing_delay_.limit(kUnheardMin, kUnheardMax) + (stride_ - 1) * rate_.period();
+}
+
+bool Play::is_verdict_overdue(Instant now) const {
+  return inputs_.count() > 0 &&
+         now - inputs_[inputs_.first()].sent >
+             verdict_delay_.limit(kOverdueMin, kOverdueMax) + (stride_ - 1) * rate_.period();
+}
+
+std::optional<tw_screen> Play::screen(Instant now) {
+  return views_.newest() == 0 ? std::nullopt : std::optional(views_.screen(now));
+}
+
+const void* Play::predict(void (*move)(void* view, const tw_input* input)) {
+  if (views_.newest() == 0) return nullptr;
+  const ByteView newest = views_.view(views_.newest());
+  predicted_.assign(newest.begin(), newest.end());
+  const Tick head = views_.label(views_.newest()).head;
+  for (InputSeq seq = inputs_.first(); move != nullptr && seq < inputs_.end(); ++seq) {
+    const Input& input = inputs_[seq].input;
+    // One that the authority has not heard will be rewound in, however old its stamp.
+    if (seq < inputs_.heard_end() && input.stamp <= head) continue;
+    tw_input step{.seq = seq.value, .player = player_, .size = input.bytes.size};
+    std::ranges::copy(input.bytes.data, step.bytes);
+    move(predicted_.data(), &step);
+  }
+  return predicted_.data();
+}
+
+void Play::add_stats(tw_client_stats& stats) const {
+  stats.frames = views_.newest();
+  stats.frames_missed = frames_missed_;
+  stats.open_inputs = inputs_.count();
+  stats.epoch = views_.label(views_.newest()).epoch.value;
+  stats.target_lead_us = static_cast<std::int32_t>(to_us(clock_.target_lead()));
+}
+
+}  // namespace tw::client

@@ -1,0 +1,84 @@
+// A joined player's exchange with the authority: inputs up, frames down. It knows nothing of paths.
+#pragma once
+
+#include <optional>
+
+#include "client/event_queue.h"
+#include "client/input_clock.h"
+#include "client/open_inputs.h"
+#include "client/views.h"
+#include "protocol/ticket.h"
+#include "protocol/up.h"
+
+namespace tw::client {
+
+class Play {
+ public:
+  Play(const Ticket& ticket, std::optional<Duration> fixed_lead);
+
+  /// Takes the Standing that accepts this client.
+  void start(const down::Standing& standing, Instant arrived, Duration rtt);
+  void take_frame(const down::Frame& frame, Instant arrived, Duration rtt);
+
+  std::optional<Tick> take_tick(Instant now);
+  [[nodiscard]] Instant next_tick_at() const { return over_ ? kNever : clock_.next_tick_at(); }
+  [[nodiscard]] OpenInputs& inputs() { return inputs_; }
+  /// The part of an Inputs message that acknowledges what came down.
+  [[nodiscard]] up::Inputs acknowledgement(Instant now) const;
+
+  /// The final tick is confirmed.
+  [[nodiscard]] bool is_over() const { return over_; }
+  /// And its view, every verdict and every match event have come.
+  [[nodiscard]] bool is_complete() const {
+    return has_final_view_ && !events_pending_ && inputs_.count() == 0;
+  }
+
+  /// When the newest frame arrived, and how long the next may take before something is wrong.
+  [[nodiscard]] Instant frame_at() const { return frame_at_; }
+  [[nodiscard]] Duration frame_patience() const;
+  /// The authority should have reported some input as heard by now.
+  [[nodiscard]] bool is_hearing_overdue(Instant now) const;
+  [[nodiscard]] bool is_verdict_overdue(Instant now) const;
+  [[nodiscard]] bool is_second_path_withdrawn() const { return one_path_; }
+  [[nodiscard]] Duration period() const { return rate_.period(); }
+
+  [[nodiscard]] EventQueue& events() { return events_; }
+  bool poll(tw_event& event) { return events_.poll(views_, event); }
+  std::optional<tw_screen> screen(Instant now);
+  const void* predict(void (*move)(void* view, const tw_input* input));
+  void add_stats(tw_client_stats& stats) const;
+
+ private:
+  void take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived);
+  void take_confirmed(const down::FrameBody& body, Instant arrived);
+  void take_hearing(const down::FrameTail& tail, Instant arrived);
+  void take_verdicts(const down::FrameTail& tail, Instant arrived);
+  void take_events(const down::EventBatch& batch, Instant arrived);
+
+  TickRate rate_;
+  PlayerIndex player_;
+  std::uint8_t stride_ = 1;
+  bool one_path_ = false;
+  bool over_ = false;
+  bool has_final_view_ = false;
+  bool events_pending_ = false;
+  std::optional<Tick> confirmed_;  ///< The newest given to the game.
+  Tick accepted_;                  ///< No stamp up to this can be used.
+  InputSeq next_lead_;             ///< Leads of earlier inputs have been taken.
+  EventNumber next_event_;
+  Instant frame_at_ = kLongAgo;
+  std::uint64_t frames_missed_ = 0;
+
+  Expectation frame_gap_;
+  Expectation hearing_delay_;
+  Expectation verdict_delay_;
+
+  EventQueue events_;
+  Views views_;
+  InputClock clock_;
+  OpenInputs inputs_;
+  std::vector<tw_verdict> earlier_verdicts_;
+  Bytes predicted_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,107 @@
+#include "client/uplink.h"
+
+namespace tw::client {
+namespace {
+
+/// Room for a run, after the longest that the rest of an Inputs can be.
+constexpr std::size_t kRunBytesMax = UpHeader::kPayloadBytesMax - 24;
+
+/// Trouble comes in bursts, so a second path stays in use for this long after the last sign of it.
+constexpr Duration kSecondPathHold = 1s;
+/// Any takeover is done by then. In a longer outage the standbys are sent less.
+constexpr Duration kAlarmFullRateFor = 2s;
+constexpr Duration kAlarmSlowGap = 100ms;
+/// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
+constexpr Duration kHandoffSettles = 250ms;
+
+}  // namespace
+
+void Uplink::update(Instant now) {
+  assess(now);
+  if (now < send_at_) return;
+  // A game with slow frames is about to submit, and that datagram will carry everything.
+  const bool input_is_near = std::exchange(sent_input_, false) && now >= play_.next_tick_at();
+  if (!input_is_near) send(now);
+  send_at_ = now + play_.period();
+}
+
+void Uplink::take_input(Instant now) {
+  if (now >= play_.next_tick_at()) {
+    send_at_ = now;
+    sent_input_ = false;
+    return;
+  }
+  send(now);
+  send_at_ = now + play_.period() * 3 / 2;
+  sent_input_ = true;
+}
+
+void Uplink::assess(Instant now) {
+  const Duration patience = play_.frame_patience();
+  const bool silent = now > play_.frame_at() + patience;
+  paths_.expect_frames(now, patience);
+
+  if (play_.is_hearing_overdue(now)) {
+    // With frames still coming, the fault is the way up and not the authority.
+    if (now < play_.frame_at() + play_.period() * 3 / 2) paths_.blame_primary(now);
+    unheard_at_ = now;
+  }
+  if (!silent && !play_.is_verdict_overdue(now)) {
+    alarmed_at_ = kNever;
+  } else if (alarmed_at_ == kNever) {
+    alarmed_at_ = now;
+    send_at_ = now;
+  }
+}
+
+bool Uplink::wants_second_path(Instant now) const {
+  if (play_.is_second_path_withdrawn()) return false;
+  return multipath_ == TW_MULTIPATH_ALWAYS ||
+         (multipath_ == TW_MULTIPATH_AUTO && now < unheard_at_ + kSecondPathHold);
+}
+
+void Uplink::send(Instant now) {
+  Path* const primary = paths_.primary();
+  if (primary == nullptr) return;
+  OpenInputs& open = play_.inputs();
+  open.mark_sent(now);
+
+  // What the authority has heard needs repeating only to its successor.
+  const bool steady = alarmed_at_ == kNever && now > paths_.authority_changed_at() + kHandoffSettles;
+  InputSeq from = steady ? open.heard_end() : open.first();
+  up::Inputs inputs = play_.acknowledgement(now);
+  do {
+    inputs.skipped = from < open.end() ? static_cast<std::uint8_t>(from - open.first()) : 0;
+    from = open.write_run(from, kRunBytesMax, run_);
+    inputs.run = run_;
+    inputs.primary = true;
+    primary->link.send(encode_into(payload_, up::Message{inputs}), now);
+    inputs.primary = false;
+    duplicate(inputs, now);
+  } while (from < open.end());
+}
+
+void Uplink::duplicate(const up::Inputs& inputs, Instant now) {
+  const bool to_seats =
+      alarmed_at_ != kNever && (now < alarmed_at_ + kAlarmFullRateFor || now == standbys_sent_at_ ||
+                                now >= standbys_sent_at_ + kAlarmSlowGap);
+  if (to_seats) standbys_sent_at_ = now;
+
+  const Path* second = wants_second_path(now) ? paths_.secondary(now) : nullptr;
+  // Most loss is in the first mile, which another relay does nothing for.
+  if (second != nullptr && multipath_ == TW_MULTIPATH_AUTO &&
+      second->link.via() == paths_.primary()->link.via()) {
+    second = nullptr;
+  }
+  if (!to_seats && second == nullptr) return;
+
+  const ByteView payload = encode_into(payload_, up::Message{inputs});
+  for (const auto& path : paths_.all()) {
+    if (path.get() == paths_.primary() || !path->link.is_open()) continue;
+    if (path.get() != second && !(to_seats && path->to_seat)) continue;
+    path->link.send(payload, now);
+    ++duplicates_;
+  }
+}
+
+}  // namespace tw::client

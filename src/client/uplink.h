@@ -1,0 +1,41 @@
+// Sends Inputs: one datagram a tick on the primary path while all is well, and more widely as it is not.
+#pragma once
+
+#include "client/paths.h"
+#include "client/play.h"
+
+namespace tw::client {
+
+class Uplink {
+ public:
+  Uplink(Paths& paths, Play& play, tw_multipath multipath)
+      : paths_(paths), play_(play), multipath_(multipath) {}
+
+  /// Looks for trouble, and sends if that or the lack of new inputs calls for it.
+  void update(Instant now);
+  /// An input was added. It leaves now, unless another is about to join it.
+  void take_input(Instant now);
+  [[nodiscard]] Instant next_update() const { return send_at_; }
+  [[nodiscard]] std::uint64_t duplicates() const { return duplicates_; }
+
+ private:
+  void assess(Instant now);
+  void send(Instant now);
+  /// Sends the same inputs on the paths other than the primary that deserve them.
+  void duplicate(const up::Inputs& inputs, Instant now);
+  [[nodiscard]] bool wants_second_path(Instant now) const;
+
+  Paths& paths_;
+  Play& play_;
+  tw_multipath multipath_;
+  bool sent_input_ = false;  ///< The last datagram left because of a new input.
+  Instant send_at_ = kLongAgo;
+  Instant unheard_at_ = kLongAgo;  ///< When inputs were last overdue at the authority.
+  Instant alarmed_at_ = kNever;    ///< Since when frames or verdicts have been overdue, if they are.
+  Instant standbys_sent_at_ = kLongAgo;
+  std::uint64_t duplicates_ = 0;
+  Bytes run_;
+  Bytes payload_;
+};
+
+}  // namespace tw::client
