@@ -1,0 +1,94 @@
+/* The bounds, and all that the model remembers. */
+
+#ifndef SEATS
+#define SEATS 3 /* That ever exist. */
+#endif
+#ifndef FOUNDERS
+#define FOUNDERS SEATS /* In the group at the start, led by seat 0 in epoch 1. */
+#endif
+#ifndef EPOCHS
+#define EPOCHS 3
+#endif
+#ifndef RECORDS
+#define RECORDS 2 /* Ordinary records and handoffs, over all epochs. Each epoch's first is extra. */
+#endif
+#ifndef CHANGES
+#define CHANGES 0 /* Seat changes, over all epochs. */
+#endif
+#ifndef W
+#define W 1
+#endif
+#ifndef JUMP
+#define JUMP 1 /* How far one record may move the head. */
+#endif
+#ifndef AHEAD
+#define AHEAD 1 /* How far past the head an input may be stamped. */
+#endif
+#ifndef INPUT
+#define INPUT 1 /* 0 leaves the input out. */
+#endif
+#ifndef EARLY_SEAL
+#define EARLY_SEAL 0 /* 1 lets a tick be sealed before its window closes. */
+#endif
+#ifndef CANDIDATES
+#define CANDIDATES 31 /* One bit for each seat that may stand. */
+#endif
+
+#define LOG_MAX (EPOCHS + RECORDS + CHANGES)
+#define NONE 0 /* No input: the first tick is 1. */
+
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define choose(into, low, high) select(into : (low) .. (high)); skip /* A loop may not end in a d_step. */
+#define bit_of(s) (1 << (s))
+#define has(set, s) (((set) >> (s)) & 1)
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
+#define is_majority(set, members) (2 * size((set) & (members)) > size(members))
+
+/* A record holds the match as it stands after it, so what it did is its difference from the last. */
+typedef Record {
+  unsigned epoch : 3;
+  unsigned members : 5;
+  unsigned head : 5;
+  unsigned sealed : 5;
+  unsigned input : 5; /* The tick at which the input is applied. */
+  unsigned handoff : 1
+}
+
+/* An epoch has one authority, whose log only grows. That log outlives it and stands for the network:
+ * any prefix is an append that may reach any seat at any later time, once, often or never. */
+typedef Office {
+  Record log[LOG_MAX];
+  byte length;
+  byte committed;
+  byte acked[SEATS]; /* The longest prefix that each seat has accepted; the authority hears later. */
+  byte granted;      /* The seats whose grant of the lease has not yet run out. */
+  bool released;     /* The authority has told the standbys that they need not wait for that. */
+  bool over
+}
+
+mtype = { STANDBY, CANDIDATE, AUTHORITY }
+
+typedef Seat {
+  mtype role = STANDBY;
+  byte epoch;
+  bool voted;
+  byte votes;      /* A candidate's supporters. */
+  byte last_epoch; /* Its log is the first `length` records of this epoch's. */
+  byte length
+}
+
+Office offices[EPOCHS];
+Seat seats[SEATS];
+byte records_left = RECORDS;
+byte changes_left = CHANGES;
+
+#define office(e) offices[(e) - 1]
+#define record(e, index) office(e).log[(index) - 1]
+#define last_record(s) record(seats[s].last_epoch, seats[s].length)
+#define own_office(s) office(seats[s].epoch)
+#define own_record(s, index) record(seats[s].epoch, index)
+
+/* Scratch inside one indivisible step. */
+hidden byte i;
+hidden byte set;

@@ -1,0 +1,101 @@
+/* One match's group of seats. README.md says what is modelled, and `check` runs it. */
+
+#include "state.pml"
+#include "promises.pml"
+#include "group.pml"
+#include "match.pml"
+
+#define leads(s) (seats[s].role == AUTHORITY)
+#define is_member(s) (seats[s].length > 0 && has(last_record(s).members, s))
+
+/* With -DGOAL=one of these, the search fails if it can get there. */
+#define THIRD_AUTHORITY_ACKNOWLEDGES (agreed_epoch == 3 && office(2).length > 0 && acknowledged != NONE)
+#define HEIR_REWINDS (agreed_epoch == 2 && record(2, 3).handoff && record(2, 3).input == NONE && acknowledged == 1)
+#define NEW_SEAT_LEADS (leads(3) && is_serving(3) && !has(last_committed(3).members, 0))
+
+/* Each option is one indivisible step. A seat that is dead, paused or cut off is one that is not chosen. */
+proctype seat(byte me) {
+  byte a, b;
+end:
+  do
+  :: atomic {
+      if
+      :: /* An append arrives. */
+        choose(a, 1, EPOCHS);
+        if
+        :: office(a).length > 0 && passes_fence(me, a) && !(leads(me) && seats[me].epoch == a) ->
+          choose(b, 1, office(a).length);
+          d_step { accept_append(me, a, b) }
+        :: else
+        fi
+
+      :: !leads(me) && is_member(me) && has(CANDIDATES, me) && seats[me].epoch < EPOCHS ->
+        d_step { stand(me) }
+
+      :: /* A request for a vote arrives. An authority that grants it steps down. */
+        choose(a, 0, SEATS - 1);
+        if
+        :: a != me && seats[a].role == CANDIDATE && has_vote(me, seats[a].epoch) && is_as_complete(a, me) ->
+          d_step { vote(me, a) }
+        :: else
+        fi
+
+      :: seats[me].role == CANDIDATE && is_majority(seats[me].votes, last_record(me).members) ->
+        d_step { take_office(me); resume(me) };
+        play(me, a)
+
+      :: leads(me) && records_left > 0 ->
+        choose(a, 0, JUMP);
+        d_step { records_left--; append(me); last_record(me).head = last_record(me).head + a };
+        play(me, a)
+
+      :: leads(me) && own_office(me).committed < seats[me].length ->
+        choose(a, own_office(me).committed + 1, seats[me].length);
+        d_step { try_commit(me, a) }
+
+      :: leads(me) && changes_left > 0 && may_change_seats(me) ->
+        choose(a, 0, SEATS - 1);
+        d_step { try_change_seat(me, a) }
+
+      :: leads(me) && records_left > 0 && is_serving(me) ->
+        d_step { records_left--; hand_off(me) }
+
+      :: leads(me) -> /* It has heard from no majority for a lease. */
+        d_step { step_down(me) }
+
+#ifdef SEAT_REOCCUPIED
+      :: !leads(me) -> /* Its relay restarts, and comes back to the same seat with nothing. */
+        d_step { wait_out_lease(me); enter_epoch(me, 0); seats[me].last_epoch = 0; seats[me].length = 0 }
+#endif
+      fi;
+      d_step {
+        publish();
+#ifdef GOAL
+        goal_is_never_reached = !(GOAL);
+        assert(goal_is_never_reached);
+#endif
+        a = 0;
+        b = 0
+      }
+    }
+  od
+}
+
+init {
+  byte s;
+  atomic {
+    record(1, 1).epoch = 1;
+    record(1, 1).members = bit_of(FOUNDERS) - 1;
+    office(1).length = 1;
+    office(1).committed = 1;
+    seats[0].role = AUTHORITY;
+    for (s : 0 .. SEATS - 1) { office(1).acked[s] = 1 }
+    for (s : 0 .. FOUNDERS - 1) {
+      seats[s].epoch = 1;
+      seats[s].voted = true;
+      seats[s].last_epoch = 1;
+      seats[s].length = 1
+    }
+    for (s : 0 .. SEATS - 1) { run seat(s) }
+  }
+}
