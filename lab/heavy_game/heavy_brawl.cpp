@@ -1,11 +1,16 @@
-// Skyline Brawl standing in for a costlier game. Options: "step_cost_us=N state_bytes=N".
+// Makes a game costlier. Options: "step_cost_us=N state_bytes=N module=PATH", each optional.
+// The path comes last and may hold spaces. Without one, the game is Skyline Brawl.
+#include <dlfcn.h>
+
 #include <charconv>
 #include <chrono>
+#include <cstdio>
+#include <filesystem>
 #include <span>
 #include <sstream>
 #include <string>
 
-#include "games/skyline_brawl/state.h"
+#include "games/skyline_brawl/brawl.h"
 
 namespace {
 
@@ -14,15 +19,17 @@ using Microseconds = std::chrono::duration<double, std::micro>;
 
 constexpr double kStepCostMaxUs = 20000;  // Much more would count as a hang.
 constexpr Microseconds kPreemptionMin{20};
+constexpr std::string_view kModuleKey = "module=";
 constexpr int kBallastWritesPerStep = 16;
 
 // Set once by tw_game_entry. Each set of options is loaded as a copy with its own globals.
+const tw_game* inner;
 tw_game heavy_table;
 Microseconds step_cost;
 
-/// What follows Brawl's own state.
+/// What follows the inner game's own state.
 std::span<std::uint8_t> ballast_of(void* state) {
-  return std::span(static_cast<std::uint8_t*>(state), heavy_table.state_bytes).subspan(sizeof(brawl::State));
+  return std::span(static_cast<std::uint8_t*>(state), heavy_table.state_bytes).subspan(inner->state_bytes);
 }
 
 /// Time in which the thread did not run does not count. The clock never reaches the state.
@@ -38,17 +45,17 @@ void burn(Microseconds left) {
 const char* init(void* state, const tw_setup* setup) {
   std::uint64_t dice = setup->seed;
   for (std::uint8_t& byte : ballast_of(state)) byte = static_cast<std::uint8_t>(brawl::draw(dice));
-  return brawl::table().init(state, setup);
+  return inner->init(state, setup);
 }
 
 std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   burn(step_cost);
   const std::span<std::uint8_t> ballast = ballast_of(state);
-  std::uint64_t dice = tick->number ^ static_cast<const brawl::State*>(state)->view.flying;
+  std::uint64_t dice = tick->number;
   for (int write = 0; write < kBallastWritesPerStep && !ballast.empty(); ++write) {
     ++ballast[brawl::draw(dice) % ballast.size()];
   }
-  return brawl::table().step(state, tick, events);
+  return inner->step(state, tick, events);
 }
 
 bool read_option(std::string_view option, std::string_view key, auto& number, auto most) {
@@ -58,12 +65,28 @@ bool read_option(std::string_view option, std::string_view key, auto& number, au
   return error == std::errc{} && end == last && number >= 0 && number <= most;
 }
 
+const tw_game* open_module(const std::filesystem::path& path) {
+  void* const library = dlopen((std::filesystem::path(".") / path).c_str(), RTLD_NOW | RTLD_LOCAL);
+  void* const entry = library != nullptr ? dlsym(library, "tw_game_entry") : nullptr;
+  if (entry != nullptr) return reinterpret_cast<decltype(&tw_game_entry)>(entry)("");
+  std::fprintf(stderr, "heavy-brawl: %s\n", dlerror());
+  return nullptr;
+}
+
 }  // namespace
 
 const tw_game* tw_game_entry(const char* options) {
+  const std::string text = options;
+  const std::size_t module_at = text.find(kModuleKey);
+  inner = module_at == std::string::npos ? &brawl::table()
+                                         : open_module(text.substr(module_at + kModuleKey.size()));
+  // The host can best say what is wrong with a table.
+  if (inner == nullptr || inner->abi != TW_GAME_ABI || inner->init == nullptr || inner->step == nullptr)
+    return inner;
+
   double step_cost_us = 0;
   int state_bytes = 0;
-  std::istringstream words(options);
+  std::istringstream words(text.substr(0, module_at));
   for (std::string option; words >> option;) {
     if (!read_option(option, "step_cost_us=", step_cost_us, kStepCostMaxUs) &&
         !read_option(option, "state_bytes=", state_bytes, int{TW_STATE_BYTES_MAX})) {
@@ -71,9 +94,9 @@ const tw_game* tw_game_entry(const char* options) {
     }
   }
   step_cost = Microseconds(step_cost_us);
-  heavy_table = brawl::table();
-  heavy_table.name = "heavy-brawl";
-  heavy_table.state_bytes = std::max<std::uint32_t>(heavy_table.state_bytes, state_bytes);
+  heavy_table = *inner;
+  if (module_at == std::string::npos) heavy_table.name = "heavy-brawl";
+  heavy_table.state_bytes = std::max<std::uint32_t>(inner->state_bytes, state_bytes);
   heavy_table.init = init;
   heavy_table.step = step;
   return &heavy_table;

@@ -1,2 +1,3 @@
 find_package(fmt REQUIRED GLOBAL)
-tidewater_component(game tw_crypto fmt::fmt ${CMAKE_DL_LIBS})
+find_package(Threads REQUIRED)
+tidewater_component(game tw_crypto fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})

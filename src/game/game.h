@@ -53,6 +53,9 @@ class Game {
   [[nodiscard]] std::optional<bool> is_over(ByteView state) const;
   [[nodiscard]] std::optional<std::string> outcome(ByteView state) const;
 
+  /// Why the last call that failed on this thread did so, such as "step divided by zero".
+  [[nodiscard]] static std::string last_failure();
+
  private:
   tw_game table_;
   GameVersion version_;

@@ -15,6 +15,7 @@
 #include <stdexcept>
 
 #include "crypto/keys.h"
+#include "game/guard.h"
 
 namespace tw {
 namespace {
@@ -131,7 +132,11 @@ void* open_copy(ByteView content, const std::string& label) {
 const tw_game& enter(void* library, const std::string& options) {
   const auto entry = reinterpret_cast<decltype(&tw_game_entry)>(dlsym(library, "tw_game_entry"));
   require(entry != nullptr, "it does not export tw_game_entry (define it after including tidewater/game.h)");
-  const tw_game* const table = entry(options.c_str());
+  const tw_game* table = nullptr;
+  // It may take as long as it likes over its assets: no match waits for it.
+  const bool returned = guarded(
+      "tw_game_entry", [&] { table = entry(options.c_str()); }, Deadline::kNone);
+  if (!returned) throw Refusal(Game::last_failure());
   require(table != nullptr, "it refused the options \"{}\"", options);
   validate(*table);
   return *table;

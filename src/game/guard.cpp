@@ -1,0 +1,213 @@
+#include "game/guard.h"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csetjmp>
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+#include <mutex>
+
+#include "base/check.h"
+#include "game/watchdog.h"
+
+namespace tw {
+namespace {
+
+constexpr std::array kSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, kPokeSignal};
+constexpr std::size_t kHandlerStackBytes = 256 * 1024;
+constexpr std::uintptr_t kNearStackBytes = 64 * 1024;
+
+/// What the handler saw before it jumped.
+struct Fault {
+  int signal;
+  std::uintptr_t address;
+  std::uintptr_t instruction;
+  std::uintptr_t stack;
+};
+
+/// Where the handler runs, since the game may have used up the thread's own stack.
+class HandlerStack {
+ public:
+  HandlerStack() {
+    stack_t present{};
+    TW_CHECK(sigaltstack(nullptr, &present) == 0);
+    if ((present.ss_flags & SS_DISABLE) == 0) return;
+    memory_ = mmap(nullptr, kHandlerStackBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const stack_t ours{.ss_sp = memory_, .ss_size = kHandlerStackBytes};
+    TW_CHECK(memory_ != MAP_FAILED && sigaltstack(&ours, nullptr) == 0);
+  }
+  HandlerStack(const HandlerStack&) = delete;
+  HandlerStack& operator=(const HandlerStack&) = delete;
+
+  ~HandlerStack() {
+    if (memory_ == nullptr) return;
+    const stack_t none{.ss_flags = SS_DISABLE};
+    sigaltstack(&none, nullptr);
+    munmap(memory_, kHandlerStackBytes);
+  }
+
+ private:
+  void* memory_ = nullptr;
+};
+
+/// One for each thread that calls games. It lies outside the stack that the game could overrun.
+struct Caller {
+  Caller();
+  ~Caller();
+
+  HandlerStack handler_stack;
+  WatchedThread watched;
+  std::atomic<bool> in_game = false;
+  sigjmp_buf landing{};
+  Fault fault{};
+};
+
+/// A plain pointer, which a signal handler may read on any thread.
+[[gnu::tls_model("initial-exec")]] constinit thread_local Caller* this_caller = nullptr;
+
+std::array<struct sigaction, NSIG> earlier_actions;
+
+void pass_on(int signal, siginfo_t* info, void* context) {
+  const struct sigaction& earlier = earlier_actions[signal];
+  if (earlier.sa_handler == SIG_DFL || earlier.sa_handler == SIG_IGN) {
+    std::signal(signal, SIG_DFL);
+    // Held until the handler returns, so that a core dump shows where it happened.
+    raise(signal);
+  } else if ((earlier.sa_flags & SA_SIGINFO) != 0) {
+    earlier.sa_sigaction(signal, info, context);
+  } else {
+    earlier.sa_handler(signal);
+  }
+}
+
+/// A fault or an abort(), as opposed to a signal from kill(), which any thread might have been handed.
+bool is_own_doing(const siginfo_t& info) {
+  return info.si_code > 0 || (info.si_code == SI_TKILL && info.si_pid == getpid());
+}
+
+void on_signal(int signal, siginfo_t* info, void* context) {
+  Caller* const caller = this_caller;
+  const bool in_game = caller != nullptr && caller->in_game.load(std::memory_order_relaxed);
+  if (WatchedThread::is_poke(*info)) {
+    if (!in_game || caller->watched.charge(*info) < kGameCallTimeMax) return;
+  } else if (!in_game || signal == kPokeSignal || !is_own_doing(*info)) {
+    pass_on(signal, info, context);
+    return;
+  }
+  caller->in_game.store(false, std::memory_order_relaxed);
+  const greg_t* const registers = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
+  caller->fault = {signal, reinterpret_cast<std::uintptr_t>(info->si_addr),
+                   static_cast<std::uintptr_t>(registers[REG_RIP]),
+                   static_cast<std::uintptr_t>(registers[REG_RSP])};
+  siglongjmp(caller->landing, 1);
+}
+
+sigset_t guarded_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : kSignals) sigaddset(&signals, signal);
+  return signals;
+}
+
+void install_handlers() {
+  struct sigaction action {};
+  action.sa_sigaction = on_signal;
+  action.sa_mask = guarded_signals();
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
+  for (const int signal : kSignals) TW_CHECK(sigaction(signal, &action, &earlier_actions[signal]) == 0);
+}
+
+void unblock_signals() {
+  const sigset_t signals = guarded_signals();
+  TW_CHECK(pthread_sigmask(SIG_UNBLOCK, &signals, nullptr) == 0);
+}
+
+Caller::Caller() {
+  static std::once_flag installed;
+  std::call_once(installed, install_handlers);
+  unblock_signals();
+  this_caller = this;
+}
+
+Caller::~Caller() {
+  this_caller = nullptr;
+}
+
+/// In the form that addr2line takes.
+std::string place_of(std::uintptr_t instruction) {
+  Dl_info library{};
+  if (dladdr(reinterpret_cast<void*>(instruction), &library) == 0) return "";
+  const std::filesystem::path path = library.dli_fname;
+  return fmt::format(" at {}+{:#x}",
+                     path.parent_path() == "/proc/self/fd" ? "module" : path.filename().string(),
+                     instruction - reinterpret_cast<std::uintptr_t>(library.dli_fbase));
+}
+
+std::string describe(const Fault& fault) {
+  const std::string place = place_of(fault.instruction);
+  switch (fault.signal) {
+    case kPokeSignal:
+      return fmt::format("did not return within {} ms{}", to_ms(kGameCallTimeMax), place);
+    case SIGABRT:
+      return "aborted";
+    case SIGFPE:
+      return "divided by zero or overflowed a division" + place;
+    case SIGILL:
+    case SIGTRAP:
+      return "hit a trap or an illegal instruction" + place;
+    default:
+      const bool near_stack = fault.address - fault.stack + kNearStackBytes < 2 * kNearStackBytes;
+      return (near_stack ? "overflowed the stack" : "made a bad memory access") + place;
+  }
+}
+
+void leave(Caller& caller) {
+  caller.in_game.store(false, std::memory_order_relaxed);
+  caller.watched.end_call();
+}
+
+[[gnu::cold]] bool fail(const char* name, const std::string& cause) {
+  guarded_call_failure() = fmt::format("{} {}", name, cause);
+  return false;
+}
+
+}  // namespace
+
+bool run_guarded(const char* name, void (*call)(const void*), const void* context, Deadline deadline) {
+  thread_local Caller caller;
+  // Saving the signal mask would be a system call. We know what the handler blocked.
+  if (sigsetjmp(caller.landing, 0) != 0) {
+    leave(caller);
+    unblock_signals();
+    return fail(name, describe(caller.fault));
+  }
+  if (deadline == Deadline::kEnforced) caller.watched.begin_call();
+  caller.in_game.store(true, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  try {
+    call(context);
+  } catch (const std::exception& exception) {
+    leave(caller);
+    return fail(name, fmt::format("threw an exception: {:.200}", exception.what()));
+  } catch (...) {
+    leave(caller);
+    return fail(name, "threw an exception");
+  }
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  leave(caller);
+  return true;
+}
+
+std::string& guarded_call_failure() {
+  thread_local std::string failure;
+  return failure;
+}
+
+}  // namespace tw

@@ -1,0 +1,38 @@
+// Calls into a game that come back even if the game crashes, throws or never returns.
+//
+// A signal handler jumps back to the start of the call. That is sound because a game's calls are pure:
+// one that is abandoned has changed nothing but the memory that it was given. The guard is no sandbox.
+// It cannot undo a stray write that did not fault, release a lock, or stop a call to exit().
+//
+// The first call installs the handlers and starts the watchdog's thread. A signal that no game caused
+// goes to the handler that was there before, or ends the process as it would have.
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+
+namespace tw {
+
+/// A call is abandoned when it has run, or slept, for this long. Time in which the thread was stopped
+/// or waiting for a core does not count. It is well under the shortest lease, so that the other matches
+/// of the thread keep their authority.
+inline constexpr Duration kGameCallTimeMax = 50ms;
+
+enum class Deadline : bool { kNone, kEnforced };
+
+/// `name` is a string literal. Returns whether the call returned.
+[[nodiscard]] bool run_guarded(const char* name, void (*call)(const void*), const void* context,
+                               Deadline deadline);
+
+/// Destructors inside `call` may never run.
+template <class Call>
+[[nodiscard]] bool guarded(const char* name, const Call& call, Deadline deadline = Deadline::kEnforced) {
+  const auto invoke = [](const void* context) { (*static_cast<const Call*>(context))(); };
+  return run_guarded(name, invoke, &call, deadline);
+}
+
+/// Why this thread's last failed call into a game failed.
+std::string& guarded_call_failure();
+
+}  // namespace tw

@@ -1,0 +1,107 @@
+#include "game/watchdog.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tw {
+namespace {
+
+/// A poke's value.
+enum Sighting : int { kRunnable = 0x7477'0001, kAsleep };
+
+/// Waiting for a lock or the like. Stopped, runnable and waiting for a page are other states.
+bool is_asleep(pid_t thread_id) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread_id)), line);
+  const std::size_t name_end = line.rfind(')');
+  return name_end != std::string::npos && line.compare(name_end, 3, ") S") == 0;
+}
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+class Watchdog {
+ public:
+  /// Never destroyed: threads may call games while the process exits.
+  static Watchdog& instance() {
+    static auto* const watchdog = new Watchdog;
+    return *watchdog;
+  }
+
+  void watch(const WatchedThread& thread) {
+    const std::scoped_lock lock(mutex_);
+    last_calls_[&thread] = WatchedThread::kNoCall;
+  }
+
+  void forget(const WatchedThread& thread) {
+    const std::scoped_lock lock(mutex_);
+    last_calls_.erase(&thread);
+  }
+
+ private:
+  /// Its thread is born deaf, so that it never takes a signal that the program is waiting for.
+  Watchdog() {
+    sigset_t all;
+    sigset_t before;
+    sigfillset(&all);
+    TW_CHECK(pthread_sigmask(SIG_SETMASK, &all, &before) == 0);
+    std::thread([this] { patrol(); }).detach();
+    TW_CHECK(pthread_sigmask(SIG_SETMASK, &before, nullptr) == 0);
+  }
+
+  [[noreturn]] void patrol() {
+    pthread_setname_np(pthread_self(), "game-watchdog");
+    for (;;) {
+      std::this_thread::sleep_for(kWatchPeriod);
+      const std::scoped_lock lock(mutex_);
+      for (auto& [thread, last_call] : last_calls_) {
+        const std::uint64_t call = thread->call_.load(std::memory_order_relaxed);
+        if (std::exchange(last_call, call) != call || call == WatchedThread::kNoCall) continue;
+        const sigval sighting{.sival_int = is_asleep(thread->thread_id_) ? kAsleep : kRunnable};
+        pthread_sigqueue(thread->thread_, kPokeSignal, sighting);
+      }
+    }
+  }
+
+  std::mutex mutex_;
+  std::map<const WatchedThread*, std::uint64_t> last_calls_;
+};
+
+WatchedThread::WatchedThread() : thread_(pthread_self()), thread_id_(gettid()) {
+  Watchdog::instance().watch(*this);
+}
+
+WatchedThread::~WatchedThread() {
+  Watchdog::instance().forget(*this);
+}
+
+bool WatchedThread::is_poke(const siginfo_t& info) {
+  return info.si_signo == kPokeSignal && info.si_code == SI_QUEUE && info.si_pid == getpid();
+}
+
+/// The CPU clock alone could be fooled: a virtual machine that is paused may charge the whole pause to
+/// whichever thread was running. But pokes that are not handled merge into one, so capping what each
+/// may add means that only a thread which really runs, period after period, builds up a charge.
+Duration WatchedThread::charge(const siginfo_t& poke) {
+  const Duration cpu = thread_cpu_time();
+  const Duration used = cpu - std::exchange(cpu_at_last_poke_, cpu);
+  const std::uint64_t call = call_.load(std::memory_order_relaxed);
+  if (std::exchange(charged_call_, call) != call || call == kNoCall) return charged_ = {};
+  return charged_ += poke.si_value.sival_int == kAsleep ? kWatchPeriod : std::min(used, 2 * kWatchPeriod);
+}
+
+}  // namespace tw

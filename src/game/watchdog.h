@@ -1,0 +1,55 @@
+// Tells a call that is stuck from one that is merely not being run.
+//
+// A watched thread numbers its calls, which costs two stores. The watchdog, one thread for the process,
+// looks at the numbers every kWatchPeriod and pokes a thread with a signal if it is still in the same
+// call. The verdict is the poked thread's own: it adds up the CPU time that it has really had.
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tw {
+
+inline constexpr Duration kWatchPeriod = 10ms;
+
+/// ThreadSanitizer holds back all but the signals of faults until the thread calls the C library, which
+/// a stuck one never does. This is the one among them that no game raises.
+inline constexpr int kPokeSignal = SIGSYS;
+
+/// Made, used and destroyed by the thread itself.
+class WatchedThread {
+ public:
+  WatchedThread();
+  WatchedThread(const WatchedThread&) = delete;
+  WatchedThread& operator=(const WatchedThread&) = delete;
+  ~WatchedThread();
+
+  void begin_call() { call_.store(++calls_made_, std::memory_order_relaxed); }
+  void end_call() { call_.store(kNoCall, std::memory_order_relaxed); }
+
+  /// These two are for the handler of kPokeSignal.
+  [[nodiscard]] static bool is_poke(const siginfo_t& info);
+  /// Returns the time that the present call is known to have taken.
+  Duration charge(const siginfo_t& poke);
+
+ private:
+  friend class Watchdog;
+  static constexpr std::uint64_t kNoCall = 0;
+
+  const pthread_t thread_;
+  const pid_t thread_id_;
+  std::atomic<std::uint64_t> call_ = kNoCall;
+  std::uint64_t calls_made_ = 0;
+
+  // The signal handler's.
+  std::uint64_t charged_call_ = kNoCall;
+  Duration charged_{};
+  Duration cpu_at_last_poke_{};
+};
+
+}  // namespace tw

@@ -1,0 +1,113 @@
+#include "game/module.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "games/skyline_brawl/brawl.h"
+
+namespace tw {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class Module : public testing::Test {
+ protected:
+  ~Module() override { fs::remove(path); }
+
+  /// In place, as cp does it.
+  void install(const char* module) const {
+    fs::copy_file(module, path, fs::copy_options::overwrite_existing);
+  }
+
+  const fs::path path = fs::path(testing::TempDir()) / ("my game " + std::to_string(getpid()) + ".so");
+};
+
+TEST_F(Module, VersionFollowsContentAndOptionsButNotThePath) {
+  install(FAULTY_MODULE);
+  const LoadedGame copy = load_game(path);
+  ASSERT_TRUE(copy.game) << copy.error;
+  EXPECT_EQ(copy.game, load_game(FAULTY_MODULE).game);
+  EXPECT_NE(copy.game->version(), load_game(path, "abort").game->version());
+  EXPECT_NE(copy.game->version(), load_game(BRAWL_MODULE).game->version());
+}
+
+TEST_F(Module, AnOldVersionPlaysOnWhenItsFileIsOverwritten) {
+  install(BRAWL_MODULE);
+  const LoadedGame before = load_game(path);
+  install(FAULTY_MODULE);
+  const LoadedGame after = load_game(path);
+  EXPECT_STREQ(before.game->table().name, "skyline-brawl");
+  EXPECT_STREQ(after.game->table().name, "faulty");
+  Bytes state;
+  EXPECT_EQ(before.game->init({.players = {{}}}, state), std::nullopt);
+}
+
+TEST_F(Module, EachSetOfOptionsHasItsOwnGlobals) {
+  const LoadedGame small = load_game(HEAVY_MODULE, "state_bytes=4096");
+  const LoadedGame large = load_game(HEAVY_MODULE, "step_cost_us=1.5 state_bytes=65536");
+  for (const auto& [game, bytes] : {std::pair(small.game, 4096), std::pair(large.game, 65536)}) {
+    Bytes state;
+    std::vector<tw_game_event> events;
+    ASSERT_EQ(game->init({.players = {{}}}, state), std::nullopt);
+    EXPECT_EQ(state.size(), bytes);
+    const std::uint8_t last = state.back();
+    for (std::uint32_t tick = 1; tick < 20000 && state.back() == last; ++tick) {
+      ASSERT_TRUE(game->step(state, {.number = tick}, events));
+    }
+    EXPECT_NE(state.back(), last) << "All of the state is live";
+  }
+}
+
+TEST_F(Module, TheHeavyGameWrapsAnyModule) {
+  const LoadedGame heavy = load_game(HEAVY_MODULE, "state_bytes=999 module=" FAULTY_MODULE);
+  ASSERT_TRUE(heavy.game) << heavy.error;
+  EXPECT_EQ(heavy.game->table().tick_rate, 30);
+  EXPECT_EQ(heavy.game->table().state_bytes, 999);
+  for (const char* options :
+       {"state_bytes=-1", "state_bytes=262145", "step_cost_us=x", "cost=1", "module=/"}) {
+    EXPECT_THAT(load_game(HEAVY_MODULE, options).error, HasSubstr("refused the options"));
+  }
+}
+
+TEST_F(Module, ABadFileIsRefusedWithItsPathAndTheCause) {
+  EXPECT_THAT(load_game(path).error, AllOf(HasSubstr(path), HasSubstr("No such file")));
+  EXPECT_THAT(load_game(testing::TempDir()).error, HasSubstr("Is a directory"));
+  std::ofstream(path) << "version https://git-lfs.github.com/spec/v1\n";
+  EXPECT_THAT(load_game(path).error, HasSubstr("not a shared library"));
+  EXPECT_THAT(load_game(NOT_A_GAME_MODULE).error, HasSubstr("does not export tw_game_entry"));
+  install(BRAWL_MODULE);
+  for (std::uintmax_t size = fs::file_size(path) - 1; size > 64; size /= 2) {
+    fs::resize_file(path, size);
+    EXPECT_THAT(load_game(path).error, HasSubstr("cut short"));
+  }
+}
+
+TEST_F(Module, ABadEntryIsRefusedWithTheCause) {
+  EXPECT_THAT(load_game(FAULTY_MODULE, "refuse").error, HasSubstr("refused the options \"refuse\""));
+  EXPECT_THAT(load_game(FAULTY_MODULE, "old-abi").error, HasSubstr("built for game ABI 0"));
+  EXPECT_THAT(load_game(FAULTY_MODULE, "entry-segfault").error, HasSubstr("tw_game_entry made a bad memory"));
+}
+
+TEST_F(Module, ABadTableIsRefusedWithItsField) {
+  const auto error_after = [](const auto& damage) {
+    tw_game table = brawl::table();
+    damage(table);
+    return adopt_game(table).error;
+  };
+  EXPECT_EQ(error_after([](tw_game& table) { table.bot = nullptr; }), "");
+  EXPECT_THAT(error_after([](tw_game& table) { table.struct_bytes = 8; }), HasSubstr("struct_bytes is 8"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.name = "Brawl"; }), HasSubstr("name must"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.name = nullptr; }), HasSubstr("name must"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.players_max = 33; }), HasSubstr("players_max is 33"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.tick_rate = 19; }), HasSubstr("from 20 to 128"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.state_bytes = 0; }), HasSubstr("state_bytes is 0"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.view_bytes = 16385; }), HasSubstr("view_bytes"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.view_scope = 3; }), HasSubstr("view_scope"));
+  EXPECT_THAT(error_after([](tw_game& table) { table.step = nullptr; }), HasSubstr("step is NULL"));
+}
+
+}  // namespace
+}  // namespace tw

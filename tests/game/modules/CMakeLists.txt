@@ -1,0 +1,16 @@
+# These crash on purpose, so they are built as a studio's module would be: without our sanitizers.
+foreach(module faulty not_a_game)
+  add_library(${module} MODULE ${module}.cpp)
+  set_target_properties(${module} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_include_directories(${module} PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  target_compile_options(${module} PRIVATE -fno-sanitize=all -Wno-uninitialized)
+endforeach()
+
+# Gives a test the modules' paths, as macros.
+add_library(test_modules INTERFACE)
+add_dependencies(test_modules faulty not_a_game skyline_brawl heavy_brawl)
+target_compile_definitions(test_modules INTERFACE
+  FAULTY_MODULE="$<TARGET_FILE:faulty>"
+  NOT_A_GAME_MODULE="$<TARGET_FILE:not_a_game>"
+  BRAWL_MODULE="$<TARGET_FILE:skyline_brawl>"
+  HEAVY_MODULE="$<TARGET_FILE:heavy_brawl>")

@@ -1,0 +1,1 @@
+// A shared library with no tw_game_entry.
