@@ -25,6 +25,7 @@ add_subdirectory(src/client)
 add_subdirectory(games/skyline_brawl)
 
 # The lab.
+add_subdirectory(lab/api_burst)
 add_subdirectory(lab/heavy_game)
 add_subdirectory(lab/shaping)
 add_subdirectory(lab/scenario)

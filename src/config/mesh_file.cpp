@@ -6,6 +6,11 @@
 
 namespace tw {
 
+std::string_view to_string(Scope scope) {
+  constexpr std::array kNames{"read", "matchmake", "operate"};
+  return kNames.at(static_cast<std::size_t>(scope));
+}
+
 bool is_loopback(const Address& address) {
   constexpr decltype(Address::ip) kLoopbackV6{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
   return address.is_v4() ? address.ip[12] == 127 : address.ip == kLoopbackV6;

@@ -17,6 +17,8 @@ inline constexpr std::size_t kRelayThreadsMax = 64;
 /// What a token may do. Each scope covers those before it.
 enum class Scope : std::uint8_t { kRead, kMatchmake, kOperate };
 
+std::string_view to_string(Scope scope);
+
 struct ScopedToken {
   std::string name;
   Scope scope = Scope::kRead;

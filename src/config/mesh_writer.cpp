@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <sstream>
@@ -67,7 +66,6 @@ bool write_and_close(int descriptor, std::string_view text) {
 }  // namespace
 
 std::string to_toml(const MeshFile& file) {
-  constexpr std::array kScopeNames{"read", "matchmake", "operate"};
   TomlText out;
   out.line("# A Tidewater mesh. Every relay gets the same copy. It holds secrets: keep it mode 0600.");
   out.put("version", std::int64_t{kMeshFileVersion});
@@ -77,7 +75,7 @@ std::string to_toml(const MeshFile& file) {
   for (const ScopedToken& token : file.tokens) {
     out.begin("tokens");
     out.put("name", token.name);
-    out.put("scope", kScopeNames.at(static_cast<std::size_t>(token.scope)));
+    out.put("scope", std::string(to_string(token.scope)));
     out.put("token", token.token);
   }
   for (const GameEntry& game : file.games) {

@@ -1,0 +1,54 @@
+#include "api/counters.h"
+
+namespace tw::api {
+
+std::vector<Counter> counters_of(const reply::Status& status) {
+  using Shard = ShardCounters;
+  const auto sum = [&](std::uint64_t Shard::*field) {
+    std::uint64_t value = 0;
+    for (const report::Load& load : status.shards) value += load.counters.*field;
+    return value;
+  };
+  const reply::Status::Counters& own = status.counters;
+  return {
+      {"ticks", "Ticks that came due in matches that it led.", sum(&Shard::ticks)},
+      {"late_ticks", "Ticks whose frames left over 4 ms late, or never.", sum(&Shard::late_ticks)},
+      {"gated_ticks", "Ticks whose frames waited for a standby.", sum(&Shard::gated_ticks)},
+      {"standby_steps", "Game steps taken as a standby.", sum(&Shard::standby_steps)},
+      {"player_datagrams_in", "Datagrams from players.", sum(&Shard::player_datagrams_in)},
+      {"player_datagrams_out", "Datagrams to players.", sum(&Shard::player_datagrams_out)},
+      {"player_bytes_out", "UDP payload to players.", sum(&Shard::player_bytes_out)},
+      {"trunk_bytes_out", "UDP payload to other relays.", sum(&Shard::trunk_bytes_out) + own.trunk_bytes_out},
+      {"bad_datagrams", "Datagrams dropped as malformed or forged.",
+       sum(&Shard::bad_datagrams) + own.bad_datagrams},
+      {"duplicate_datagrams", "Datagrams dropped as seen before.", sum(&Shard::duplicate_datagrams)},
+      {"throttled_datagrams", "Datagrams dropped for passing a rate.", sum(&Shard::throttled_datagrams)},
+      {"takeovers", "Matches taken over from a failed authority.", sum(&Shard::takeovers)},
+      {"handoffs", "Matches moved by a handoff.", sum(&Shard::handoffs)},
+      {"snapshots_sent", "Snapshots sent to new or lagging seats.", sum(&Shard::snapshots_sent)},
+      {"matches_created", "Matches created through its API.", own.matches_created},
+      {"matches_refused", "Creations that its API refused.", own.matches_refused},
+      {"matches_spilled", "Matches created away from their first choice of relay.", own.matches_spilled},
+      {"results_saved", "Results saved for matches that it led.", own.results_saved},
+      {"results_repaired", "Lost copies of results that were made again.", own.results_repaired},
+      {"store_failures", "Requests that its disk failed, or was too slow to take.", own.store_failures},
+      {"store_damages", "Times that it found its stored results corrupt.", own.store_damages},
+  };
+}
+
+decltype(ShardCounters::ticks_by_steps) ticks_by_steps(const reply::Status& status) {
+  decltype(ShardCounters::ticks_by_steps) ticks{};
+  for (const report::Load& load : status.shards) {
+    for (std::size_t steps = 0; steps < ticks.size(); ++steps)
+      ticks[steps] += load.counters.ticks_by_steps[steps];
+  }
+  return ticks;
+}
+
+std::uint64_t total(const reply::Status& status, std::uint32_t report::Load::*field) {
+  std::uint64_t value = 0;
+  for (const report::Load& load : status.shards) value += load.*field;
+  return value;
+}
+
+}  // namespace tw::api

@@ -1,0 +1,119 @@
+#include "api/creation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "api/http.h"
+#include "api/json_reader.h"
+
+namespace tw::api {
+namespace {
+
+constexpr double kRttMsMax = 60'000;
+/// A seed of our choosing survives a backend that holds JSON numbers as doubles.
+constexpr std::uint64_t kDrawnSeedsEnd = std::uint64_t{1} << 53;
+
+bool has_site(const Mesh& mesh, std::string_view name) {
+  return std::ranges::find(mesh.sites, name, &Site::name) != mesh.sites.end();
+}
+
+/// Either alphabet, padded or not: backends' libraries differ.
+std::optional<Bytes> from_any_base64(std::string text) {
+  std::ranges::replace(text, '+', '-');
+  std::ranges::replace(text, '/', '_');
+  text.erase(text.find_last_not_of("=\r\n") + 1);
+  return from_base64(text);
+}
+
+Bytes read_setup(const JsonObject& object, std::size_t bytes_max) {
+  if (object.find("setup_base64") == nullptr) {
+    const std::string text = object.text("setup", bytes_max);
+    return {text.begin(), text.end()};
+  }
+  if (object.find("setup") != nullptr) object.fail("setup_base64", "cannot be given together with setup");
+  std::optional<Bytes> bytes = from_any_base64(object.text("setup_base64", kBodyBytesMax));
+  if (!bytes || bytes->size() > bytes_max) {
+    object.fail("setup_base64", fmt::format("must be the base64 of up to {} bytes", bytes_max));
+  }
+  return std::move(*bytes);
+}
+
+std::map<std::string, std::uint16_t> read_round_trips(const JsonObject& player, const Mesh& mesh,
+                                                      std::set<std::string>& ignored_sites) {
+  const nlohmann::json* table = player.find("rtt_ms");
+  if (table == nullptr || !table->is_object()) {
+    player.fail("rtt_ms",
+                fmt::format(R"(must give round trips by site, as in {{"{}": 25}})", mesh.sites[0].name));
+  }
+  std::map<std::string, std::uint16_t> round_trips;
+  for (const auto& [site, value] : table->get_ref<const nlohmann::json::object_t&>()) {
+    if (value.is_null()) continue;
+    if (!value.is_number() || value.get<double>() < 0 || value.get<double>() > kRttMsMax) {
+      player.fail("rtt_ms." + excerpt(site), fmt::format("must be a number from 0 to {:.0f}", kRttMsMax));
+    }
+    if (has_site(mesh, site)) {
+      round_trips.emplace_hint(round_trips.end(), site, std::lround(value.get<double>()));
+    } else {
+      ignored_sites.insert(site);
+    }
+  }
+  if (round_trips.empty()) {
+    player.fail("rtt_ms", fmt::format("names no site of this mesh, such as \"{}\"", mesh.sites[0].name));
+  }
+  return round_trips;
+}
+
+std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameShelf& games) {
+  const std::string wanted = match.text("game", kNameBytesMax);
+  std::set<std::string_view> names;
+  for (const auto& game : games) {
+    if (wanted.empty() || wanted == game->table().name || wanted == to_hex(game->version())) return game;
+    names.insert(game->table().name);
+  }
+  match.fail("game",
+             fmt::format("\"{}\" is not hosted here; the games are {}", wanted, fmt::join(names, ", ")));
+}
+
+void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation) {
+  const tw_game& game = creation.game->table();
+  const nlohmann::json* list = match.find("players");
+  if (list == nullptr || !list->is_array() || list->empty() || list->size() > game.players_max) {
+    match.fail("players",
+               fmt::format("must be a list of 1 to {} players for {}", game.players_max, game.name));
+  }
+  for (const nlohmann::json& entry : *list) {
+    const JsonObject player(entry, fmt::format("players[{}]", creation.request.players.size()),
+                            {"name", "team", "setup", "setup_base64", "rtt_ms"});
+    creation.request.players.push_back(
+        {.name = player.text("name", kNameBytesMax),
+         .team = static_cast<std::uint8_t>(player.integer("team", TW_PLAYERS_MAX - 1).value_or(0)),
+         .setup = read_setup(player, TW_PLAYER_SETUP_BYTES_MAX),
+         .rtt_ms = read_round_trips(player, mesh, creation.ignored_sites)});
+  }
+}
+
+}  // namespace
+
+Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy) {
+  const nlohmann::json document = parse_body(body);
+  const JsonObject match(document, "",
+                         {"reference", "game", "seed", "setup", "setup_base64", "players", "pin"});
+  Creation creation{.game = choose_game(match, context.games)};
+  request::Create& request = creation.request;
+  request.reference = match.text("reference", kNameBytesMax);
+  request.game = to_hex(creation.game->version());
+  request.seed =
+      match.integer("seed", std::numeric_limits<std::uint64_t>::max()).value_or(entropy % kDrawnSeedsEnd);
+  request.setup = read_setup(match, TW_MATCH_SETUP_BYTES_MAX);
+  request.pin = match.text("pin", kNameBytesMax);
+  if (!request.pin.empty() && !has_site(context.mesh, request.pin)) {
+    match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", request.pin));
+  }
+  read_players(match, context.mesh, creation);
+  return creation;
+}
+
+}  // namespace tw::api

@@ -1,0 +1,20 @@
+// The body of POST /v1/matches.
+#pragma once
+
+#include <set>
+
+#include "api/context.h"
+#include "control/requests.h"
+
+namespace tw::api {
+
+struct Creation {
+  request::Create request;  ///< It names its game by version, and has a seed.
+  std::shared_ptr<const Game> game;
+  std::set<std::string> ignored_sites;
+};
+
+/// Throws BadRequest. `entropy` makes the seed if the body has none.
+Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy);
+
+}  // namespace tw::api

@@ -1,0 +1,105 @@
+#include "api/match_json.h"
+
+#include <array>
+
+namespace tw::api {
+namespace {
+
+constexpr std::array kReasonNames{"finished", "ended_by_backend", "expired",   "abandoned",
+                                  "too_long", "nondeterministic", "game_fault"};
+static_assert(kReasonNames.size() == static_cast<std::size_t>(EndReason::kLast) + 1);
+
+Json game_json(std::string_view name, const GameVersion& version) {
+  return {{"name", name}, {"version", to_hex(version)}};
+}
+
+Json seats_json(const std::vector<reply::Seat>& seats) {
+  Json list = Json::array();
+  for (const reply::Seat& seat : seats) list.push_back({{"relay", seat.relay}, {"site", seat.site}});
+  return list;
+}
+
+Json network_json(const PlayerFigures& figures) {
+  return {{"rtt_ms", figures.rtt_ms},
+          {"loss_permille", figures.loss_permille},
+          {"inputs", figures.inputs},
+          {"late_inputs", figures.late_inputs},
+          {"late_ticks", figures.late_ticks},
+          {"moved_inputs", figures.moved_inputs},
+          {"refused_inputs", figures.refused_inputs},
+          {"joins", figures.joins},
+          {"disconnects", figures.disconnects}};
+}
+
+/// Null unless it is JSON that every backend's parser will take once it is nested in ours.
+Json outcome_json(const std::string& text) {
+  constexpr int kDepthMax = 32;
+  bool too_deep = false;
+  const auto watch_depth = [&](int depth, Json::parse_event_t /*event*/, const Json& /*parsed*/) {
+    too_deep = too_deep || depth > kDepthMax;
+    return !too_deep;
+  };
+  Json outcome = Json::parse(text, watch_depth, false);
+  if (too_deep || outcome.is_discarded()) return nullptr;
+  return outcome;
+}
+
+}  // namespace
+
+Json echo_json(const Creation& creation) {
+  Json players = Json::array();
+  for (const request::Create::Player& player : creation.request.players) {
+    players.push_back({{"name", player.name}, {"team", player.team}});
+  }
+  return {{"reference", creation.request.reference},
+          {"game", game_json(creation.game->table().name, creation.game->version())},
+          {"seed", creation.request.seed.value_or(0)},
+          {"ignored_sites", creation.ignored_sites},
+          {"players", std::move(players)}};
+}
+
+Json created_json(const reply::Created& created, const Json& echo) {
+  Json json{{"match", to_string(created.match)},
+            {"seats", seats_json(created.seats)},
+            {"worst_rtt_ms", created.worst_rtt_ms},
+            {"whole", created.whole},
+            {"far_flung", created.far_flung}};
+  json.update(echo);
+  for (std::size_t i = 0; i < created.tickets.size(); ++i) {
+    json["players"][i]["ticket"] = ticket_to_text(created.tickets[i]);
+  }
+  return json;
+}
+
+Json live_json(const reply::Live& live) {
+  const Whereabouts& whereabouts = live.details.whereabouts;
+  Json players = Json::array();
+  for (const report::Details::Player& player : live.details.players) {
+    players.push_back(
+        {{"name", player.name}, {"present", player.present}, {"network", network_json(player.figures)}});
+  }
+  return {{"match", to_string(whereabouts.match)}, {"state", whereabouts.ending ? "ending" : "running"},
+          {"reference", live.details.reference},   {"epoch", whereabouts.epoch.value},
+          {"seats", seats_json(live.seats)},       {"whole", whereabouts.whole},
+          {"head", whereabouts.head.value},        {"confirmed", live.details.confirmed.value},
+          {"players", std::move(players)}};
+}
+
+Json result_json(const MatchResult& result) {
+  Json players = Json::array();
+  for (const MatchResult::Player& player : result.players) {
+    players.push_back(
+        {{"name", player.name}, {"team", player.team}, {"network", network_json(player.figures)}});
+  }
+  return {{"match", to_string(result.match)},
+          {"reference", result.reference},
+          {"game", game_json(result.game_name, result.game)},
+          {"seed", result.seed},
+          {"reason", kReasonNames.at(static_cast<std::size_t>(result.reason))},
+          {"final_tick", result.final_tick.value},
+          {"outcome", outcome_json(result.outcome)},
+          {"outcome_text", result.outcome},
+          {"players", std::move(players)}};
+}
+
+}  // namespace tw::api

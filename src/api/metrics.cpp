@@ -1,0 +1,135 @@
+#include "api/metrics.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "api/counters.h"
+
+namespace tw::api {
+namespace {
+
+/// No label's value needs escaping: sites, relays and games have no such character in their names.
+class Exposition {
+ public:
+  /// Starts a family, which the samples that follow belong to.
+  void family(std::string_view name, std::string_view type, std::string_view help) {
+    name_ = fmt::format("tidewater_{}", name);
+    fmt::format_to(std::back_inserter(text_), "# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
+  }
+
+  /// `rest` follows the family's name: a suffix, labels, both or neither.
+  void sample(std::string_view rest, auto value) {
+    fmt::format_to(std::back_inserter(text_), "{}{} {}\n", name_, rest, +value);
+  }
+
+  void gauge(std::string_view name, std::string_view help, auto value) {
+    family(name, "gauge", help);
+    sample("", value);
+  }
+
+  [[nodiscard]] std::string take() { return std::move(text_); }
+
+ private:
+  std::string name_;
+  std::string text_;
+};
+
+double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+void put_identity(Exposition& out, const reply::Status& status, const GameShelf& games) {
+  out.family("relay_info", "gauge", "Which relay this is.");
+  out.sample(fmt::format(R"({{relay="{}",site="{}",version="{}"}})", status.self.relay, status.self.site,
+                         TIDEWATER_VERSION),
+             1);
+  std::set<std::string> labels;  // The mesh file may list one version twice.
+  for (const auto& game : games) {
+    labels.insert(fmt::format(R"({{game="{}",version="{}"}})", game->table().name, to_hex(game->version())));
+  }
+  out.family("game_info", "gauge", "The game versions that it offers to new matches.");
+  for (const std::string& game : labels) out.sample(game, 1);
+}
+
+void put_state(Exposition& out, const reply::Status& status) {
+  out.gauge("uptime_seconds", "Since the process started.", to_seconds(status.uptime));
+  out.gauge("ready", "1 once it has heard from the mesh.", status.ready);
+  out.gauge("draining", "1 while it hands its matches over.", status.draining);
+  out.gauge("matches_leading", "Matches that it leads.", total(status, &report::Load::leading));
+  out.gauge("matches_standing_by", "Matches that it stands by for.",
+            total(status, &report::Load::standing_by));
+  out.gauge("matches_slowed", "Matches sent fewer frames than ticks.", total(status, &report::Load::slowed));
+  out.gauge("results_stored", "Results on its disk.", status.results_stored);
+  out.gauge("results_unsaved", "Its finished matches whose results are not yet on two sites.",
+            status.results_unsaved);
+  out.gauge("results_caught_up", "1 if it has every result that other relays held for it.", status.caught_up);
+  out.gauge("store_failing", "1 if the last write to its disk failed.", !status.store_trouble.empty());
+  out.family("thread_busy_ratio", "gauge", "The share of recent time that a match thread worked.");
+  for (std::size_t thread = 0; thread < status.shards.size(); ++thread) {
+    out.sample(fmt::format(R"({{thread="{}"}})", thread + 1), status.shards[thread].busy);
+  }
+}
+
+void put_steps(Exposition& out, const reply::Status& status) {
+  const auto ticks = ticks_by_steps(status);
+  std::uint64_t count = 0;
+  std::uint64_t sum = 0;
+  out.family("steps_per_tick", "histogram", "Game steps that a tick took. More than one is a rewind.");
+  for (std::size_t steps = 0; steps < ticks.size(); ++steps) {
+    count += ticks[steps];
+    sum += ticks[steps] * steps;
+    const bool is_last = steps + 1 == ticks.size();
+    out.sample(fmt::format(R"(_bucket{{le="{}"}})", is_last ? "+Inf" : std::to_string(steps)), count);
+  }
+  out.sample("_sum", sum);
+  out.sample("_count", count);
+}
+
+void put_sites(Exposition& out, const reply::Status& status) {
+  struct Summary {
+    std::uint64_t down = 0;
+    std::uint64_t room = 0;
+    std::optional<Duration> rtt;
+  };
+  std::map<std::string, Summary> sites;  // By label.
+  std::uint64_t disagreeing = 0;
+  for (const reply::Status::Peer& peer : status.peers) {
+    Summary& site = sites[fmt::format(R"({{peer_site="{}"}})", peer.seat.site)];
+    if (!peer.up) {
+      ++site.down;
+      continue;
+    }
+    site.room += peer.room;
+    if (peer.rtt) site.rtt = std::min(*peer.rtt, site.rtt.value_or(Duration::max()));
+    if (!peer.same_mesh) ++disagreeing;
+  }
+  out.gauge("peers_with_other_mesh", "Relays whose mesh file lists other sites or relays.", disagreeing);
+  out.family("site_relays_down", "gauge", "Relays of a site that it does not hear.");
+  for (const auto& [label, site] : sites) out.sample(label, site.down);
+  out.family("site_room", "gauge", "More matches that a site's relays offer to lead.");
+  for (const auto& [label, site] : sites) out.sample(label, site.room);
+  out.family("site_rtt_seconds", "gauge", "The round trip to the nearest relay of a site.");
+  for (const auto& [label, site] : sites) {
+    if (site.rtt) out.sample(label, to_seconds(*site.rtt));
+  }
+}
+
+}  // namespace
+
+std::string metrics_text(const reply::Status& status, const Context& context) {
+  Exposition out;
+  put_identity(out, status, context.games);
+  put_state(out, status);
+  for (const Counter& counter : counters_of(status)) {
+    out.family(fmt::format("{}_total", counter.name), "counter", counter.meaning);
+    out.sample("", counter.value);
+  }
+  put_steps(out, status);
+  put_sites(out, status);
+  return out.take();
+}
+
+}  // namespace tw::api

@@ -1,0 +1,118 @@
+#include "api/relay_json.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cmath>
+
+#include "api/counters.h"
+
+namespace tw::api {
+namespace {
+
+using report::Activity;
+
+constexpr std::array kActivityNames{"born",      "took_over", "inherited",      "handing_off", "stepped_down",
+                                    "seat_lost", "whole",     "nondeterminism", "game_fault",  "tally"};
+static_assert(kActivityNames.size() == static_cast<std::size_t>(Activity::Kind::kTally) + 1);
+
+double to_thousandths(double value) {
+  return std::round(value * 1000) / 1000;
+}
+
+Json threads_json(const std::vector<report::Load>& shards) {
+  Json list = Json::array();
+  for (const report::Load& load : shards) {
+    list.push_back(
+        {{"busy", to_thousandths(load.busy)}, {"leading", load.leading}, {"standing_by", load.standing_by}});
+  }
+  return list;
+}
+
+Json games_json(const GameShelf& games) {
+  Json list = Json::array();
+  for (const auto& game : games) {
+    list.push_back({{"name", game->table().name},
+                    {"version", to_hex(game->version())},
+                    {"players_max", game->table().players_max},
+                    {"tick_rate", game->table().tick_rate}});
+  }
+  return list;
+}
+
+Json peers_json(const reply::Status& status) {
+  Json list = Json::array();
+  for (const reply::Status::Peer& peer : status.peers) {
+    list.push_back({{"relay", peer.seat.relay},
+                    {"site", peer.seat.site},
+                    {"up", peer.up},
+                    {"draining", peer.draining},
+                    {"same_mesh", peer.same_mesh},
+                    {"rtt_ms", peer.rtt ? Json(static_cast<double>(to_us(*peer.rtt)) / 1000) : Json()},
+                    {"busy", to_thousandths(peer.busy)},
+                    {"leading", peer.leading},
+                    {"standing_by", peer.standing_by},
+                    {"room", peer.room}});
+  }
+  return list;
+}
+
+Json counters_json(const reply::Status& status) {
+  Json counters;
+  for (const Counter& counter : counters_of(status)) counters[std::string(counter.name)] = counter.value;
+  counters["ticks_by_steps"] = ticks_by_steps(status);
+  return counters;
+}
+
+/// Nothing here needs escaping: the mesh file allows no such character in a relay's name.
+void append_event(std::string& text, const Activity& event, const Mesh& mesh) {
+  const auto out = std::back_inserter(text);
+  fmt::format_to(out, R"({{"kind":"{}","at_us":{},"match":"{}","epoch":{})",
+                 kActivityNames.at(static_cast<std::size_t>(event.kind)), to_us(event.at.time_since_epoch()),
+                 to_string(event.match), event.epoch.value);
+  if (const Relay* other = mesh.find(event.other)) fmt::format_to(out, R"(,"other":"{}")", other->name);
+  if (event.kind == Activity::Kind::kTally) {
+    fmt::format_to(out, R"(,"ticks":{},"late_ticks":{},"gated_ticks":{},"deep_ticks":{})", event.ticks,
+                   event.late_ticks, event.gated_ticks, event.deep_ticks);
+  }
+  text += '}';
+}
+
+}  // namespace
+
+Json status_json(const reply::Status& status, const Context& context) {
+  return {{"relay", status.self.relay},
+          {"id", status.self.id},
+          {"site", status.self.site},
+          {"version", TIDEWATER_VERSION},
+          {"run", context.run},
+          {"now_us", to_us(status.now.time_since_epoch())},
+          {"uptime_us", to_us(status.uptime)},
+          {"ready", status.ready},
+          {"draining", status.draining},
+          {"leading", total(status, &report::Load::leading)},
+          {"standing_by", total(status, &report::Load::standing_by)},
+          {"slowed", total(status, &report::Load::slowed)},
+          {"results",
+           {{"stored", status.results_stored},
+            {"unsaved", status.results_unsaved},
+            {"caught_up", status.caught_up},
+            {"trouble", status.store_trouble}}},
+          {"threads", threads_json(status.shards)},
+          {"games", games_json(context.games)},
+          {"peers", peers_json(status)},
+          {"counters", counters_json(status)}};
+}
+
+std::string feed_text(const reply::Feed& feed, const Context& context) {
+  std::string text = fmt::format(R"({{"run":"{}","now_us":{},"next_cursor":{},"missed":{},"events":[)",
+                                 context.run, to_us(feed.now.time_since_epoch()), feed.next, feed.missed);
+  for (const Activity& event : feed.entries) {
+    if (text.back() != '[') text += ',';
+    append_event(text, event, context.mesh);
+  }
+  text += "]}\n";
+  return text;
+}
+
+}  // namespace tw::api

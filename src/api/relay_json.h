@@ -1,0 +1,14 @@
+// Replies about the relay itself, as docs/api.md spells them.
+#pragma once
+
+#include "api/context.h"
+#include "api/json.h"
+#include "control/requests.h"
+
+namespace tw::api {
+
+Json status_json(const reply::Status& status, const Context& context);
+/// Written straight to text: a busy relay's feed is the API's largest and most frequent reply.
+std::string feed_text(const reply::Feed& feed, const Context& context);
+
+}  // namespace tw::api

@@ -1,0 +1,265 @@
+#include "api/routes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <limits>
+
+#include "api/json_reader.h"
+#include "api/match_json.h"
+#include "api/metrics.h"
+#include "api/relay_json.h"
+
+namespace tw::api {
+namespace {
+
+using Outcome = std::variant<HttpResponse, Question>;
+
+constexpr std::uint32_t kFeedEventsMax = request::Feed{}.limit;
+
+/// A request that has passed screening.
+struct Call {
+  const HttpRequest& http;
+  const Context& context;
+  std::uint64_t entropy = 0;
+};
+
+HttpResponse with_header(HttpResponse response, std::string name, std::string value) {
+  response.headers.emplace_back(std::move(name), std::move(value));
+  return response;
+}
+
+HttpResponse come_back(const Error& error, std::string_view why, Duration after) {
+  const auto seconds = std::max(std::chrono::ceil<std::chrono::seconds>(after), 1s);
+  return with_header(error_response(error, why), "Retry-After", std::to_string(seconds.count()));
+}
+
+HttpResponse forbidden(std::string_view what, Scope needed) {
+  return error_response(kForbidden,
+                        fmt::format("{} needs a token with the scope \"{}\"", what, to_string(needed)));
+}
+
+/// What a reply means to a call that hoped for another.
+HttpResponse failure(const Reply& reply) {
+  return std::visit(
+      Overloaded{
+          [](const reply::Invalid& invalid) { return error_response(kRejected, invalid.why); },
+          [](const reply::Full& full) { return come_back(kNoRoom, "no site has room", full.retry_after); },
+          [](const reply::Unavailable& away) { return come_back(kUnavailable, away.why, away.retry_after); },
+          [](const reply::Running&) {
+            return come_back(kNotFinished, "the match has no saved result yet", 1s);
+          },
+          [](const reply::NoSuchMatch&) { return error_response(kNoSuchMatch, "there is no such match"); },
+          [](const reply::PresumedLost& lost) {
+            return error_response(kPresumedLost, fmt::format("no authority has reported the match for {} s",
+                                                             to_ms(lost.silent_for) / 1000));
+          },
+          [](const auto&) { return come_back(kUnavailable, "the mesh gave no answer to this call", 1s); }},
+      reply);
+}
+
+/// Each of `cases` renders one kind of reply that the call hopes for.
+Question ask(Request request, auto... cases) {
+  return {std::move(request),
+          [cases = Overloaded{std::move(cases)...}](const Reply& reply, const Context& context) {
+            const auto render = [&](const auto& kind) -> HttpResponse {
+              if constexpr (std::is_invocable_v<decltype(cases), decltype(kind), const Context&>) {
+                return cases(kind, context);
+              } else {
+                return failure(reply);
+              }
+            };
+            return std::visit(render, reply);
+          }};
+}
+
+/// The part of a path that names a match, or an empty view.
+std::string_view match_segment(std::string_view path) {
+  constexpr std::string_view kPrefix = "/v1/matches/";
+  if (!path.starts_with(kPrefix)) return {};
+  path.remove_prefix(kPrefix.size());
+  return path.substr(0, path.find('/'));
+}
+
+MatchId match_of(const Call& call) {
+  const std::optional<MatchId> match = parse_match_id(match_segment(call.http.path));
+  if (!match) throw BadRequest("a match id is 32 hexadecimal digits");
+  return *match;
+}
+
+/// A case for ask(): this kind of reply means that the match is in this state.
+template <class Kind>
+auto means_state(const MatchId& match, int status, std::string_view state) {
+  return [=](const Kind& /*reply*/, const Context& /*context*/) {
+    return json_response(status, {{"match", to_string(match)}, {"state", state}});
+  };
+}
+
+std::uint64_t parameter(const Call& call, const std::string& name, std::uint64_t max,
+                        std::uint64_t fallback) {
+  const auto found = call.http.query.find(name);
+  if (found == call.http.query.end()) return fallback;
+  const std::string& text = found->second;
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || end != text.data() + text.size() || value > max) {
+    throw BadRequest(fmt::format("{} must be an integer from 0 to {}", name, max));
+  }
+  return value;
+}
+
+Outcome create(const Call& call) {
+  Creation creation = read_creation(call.http.body, call.context, call.entropy);
+  if (!creation.request.pin.empty() &&
+      call.context.keyring.scope_of(call.http.authorization) != Scope::kOperate) {
+    return forbidden("pin", Scope::kOperate);
+  }
+  Json echo = echo_json(creation);
+  return ask(std::move(creation.request),
+             [echo = std::move(echo)](const reply::Created& created, const Context&) {
+               return json_response(201, created_json(created, echo));
+             });
+}
+
+Outcome look_up(const Call& call) {
+  const MatchId match = match_of(call);
+  return ask(
+      request::LookUp{match},
+      [](const reply::Live& live, const Context&) { return json_response(200, live_json(live)); },
+      means_state<reply::Saved>(match, 200, "saved"),
+      means_state<reply::PresumedLost>(match, 200, "presumed_lost"));
+}
+
+Outcome end(const Call& call) {
+  const MatchId match = match_of(call);
+  return ask(request::End{match}, means_state<reply::Ending>(match, 202, "ending"),
+             means_state<reply::Saved>(match, 200, "saved"));
+}
+
+Outcome read_result(const Call& call) {
+  return ask(request::ReadResult{match_of(call)}, [](const reply::Saved& saved, const Context&) {
+    return json_response(200, result_json(saved.result));
+  });
+}
+
+Outcome ping_ticket(const Call& /*call*/) {
+  return ask(request::PingTicket{}, [](const reply::PingTicket& ping, const Context&) {
+    return json_response(201, {{"ticket", ticket_to_text(ping.ticket)}});
+  });
+}
+
+Outcome status(const Call& /*call*/) {
+  return ask(request::Status{}, [](const reply::Status& state, const Context& context) {
+    return json_response(200, status_json(state, context));
+  });
+}
+
+Outcome metrics(const Call& /*call*/) {
+  return ask(request::Status{}, [](const reply::Status& state, const Context& context) {
+    return HttpResponse{.body = metrics_text(state, context),
+                        .content_type = std::string(kMetricsContentType)};
+  });
+}
+
+Outcome activity(const Call& call) {
+  const request::Feed wanted{
+      .cursor = parameter(call, "cursor", std::numeric_limits<std::uint64_t>::max(), 0),
+      .limit = static_cast<std::uint32_t>(parameter(call, "limit", kFeedEventsMax, kFeedEventsMax))};
+  return ask(wanted, [](const reply::Feed& feed, const Context& context) {
+    return HttpResponse{.body = feed_text(feed, context)};
+  });
+}
+
+Outcome drain(const Call& /*call*/) {
+  return ask(request::Drain{}, [](const reply::Status&, const Context&) {
+    return json_response(202, {{"draining", true}});
+  });
+}
+
+Outcome health(const Call& /*call*/) {
+  return json_response(200, {{"healthy", true}});
+}
+
+Outcome readiness(const Call& /*call*/) {
+  return ask(request::Status{}, [](const reply::Status& state, const Context&) {
+    if (state.draining) return error_response(kUnavailable, "the relay is draining");
+    if (!state.ready) return come_back(kUnavailable, "the relay has not yet heard from the mesh", 1s);
+    return json_response(200, {{"ready", true}});
+  });
+}
+
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  std::optional<Scope> scope;  ///< None if it needs no token.
+  Outcome (*handle)(const Call&);
+  std::array<std::string_view, 2> parameters;
+};
+
+constexpr std::array kRoutes{
+    Route{"POST", "/v1/matches", Scope::kMatchmake, create},
+    Route{"GET", "/v1/matches/ID", Scope::kRead, look_up},
+    Route{"POST", "/v1/matches/ID/end", Scope::kMatchmake, end},
+    Route{"GET", "/v1/matches/ID/result", Scope::kRead, read_result},
+    Route{"POST", "/v1/ping-tickets", Scope::kMatchmake, ping_ticket},
+    Route{"GET", "/v1/status", Scope::kRead, status},
+    Route{"GET", "/v1/activity", Scope::kRead, activity, {"cursor", "limit"}},
+    Route{"POST", "/v1/drain", Scope::kOperate, drain},
+    Route{"GET", "/metrics", Scope::kRead, metrics},
+    Route{"GET", "/healthz", std::nullopt, health},
+    Route{"GET", "/readyz", std::nullopt, readiness},
+};
+
+const Route* find_route(const std::string& path) {
+  std::string pattern = path;
+  if (const std::string_view match = match_segment(path); !match.empty()) {
+    pattern.replace(static_cast<std::size_t>(match.data() - path.data()), match.size(), "ID");
+  }
+  const auto* found = std::ranges::find(kRoutes, pattern, &Route::path);
+  return found == kRoutes.end() ? nullptr : found;
+}
+
+}  // namespace
+
+std::optional<HttpResponse> screen(const HttpRequest& request, const Context& context) {
+  const Route* route = find_route(request.path);
+  const std::optional<Scope> scope = context.keyring.scope_of(request.authorization);
+  if (route == nullptr)
+    return error_response(kNotFound, fmt::format("there is no path {}", excerpt(request.path)));
+  if (route->scope && !scope) {
+    const char* why = request.authorization.empty() ? "send the header Authorization: Bearer TOKEN"
+                                                    : "the bearer token is not one of the mesh file's";
+    return with_header(error_response(kUnauthorized, why), "WWW-Authenticate", "Bearer");
+  }
+  if (request.method != route->method && !(request.method == "HEAD" && route->method == "GET")) {
+    return with_header(
+        error_response(kMethodNotAllowed, fmt::format("{} takes {}", route->path, route->method)), "Allow",
+        std::string(route->method));
+  }
+  if (route->scope && scope < route->scope) return forbidden(route->path, *route->scope);
+  for (const auto& [name, value] : request.query) {
+    if (std::ranges::find(route->parameters, name) == route->parameters.end()) {
+      return error_response(kInvalidRequest,
+                            fmt::format("{} has no parameter \"{}\"", route->path, excerpt(name)));
+    }
+  }
+  return std::nullopt;
+}
+
+std::variant<HttpResponse, Question> route(const HttpRequest& request, const Context& context,
+                                           std::uint64_t entropy) {
+  if (std::optional<HttpResponse> refusal = screen(request, context)) return std::move(*refusal);
+  try {
+    return find_route(request.path)->handle({request, context, entropy});
+  } catch (const BadRequest& error) {
+    return error_response(kInvalidRequest, error.what());
+  }
+}
+
+HttpResponse body_too_large() {
+  return error_response(kTooLarge, fmt::format("a body may have up to {} bytes", kBodyBytesMax));
+}
+
+}  // namespace tw::api
