@@ -99,10 +99,9 @@ int run(int creations, Duration delay, int sites) {
     return 0;
   }
   SlowMesh mesh(delay);
-  const api::Server server(
-      {*Address::parse("127.0.0.1:0")},
-      std::make_shared<api::Context>(file, GameShelf{adopt_game(brawl::table()).game}, "run"),
-      [&](const Request& /*request*/, auto done) { mesh.ask(std::move(done)); });
+  const api::Context context{api::Keyring(file), file.mesh(), {adopt_game(brawl::table()).game}};
+  const api::Server server(*Address::parse("127.0.0.1:0"), std::make_shared<api::Context>(context),
+                           [&](const Request& /*request*/, auto done) { mesh.ask(std::move(done)); });
   port = server.port();
   if (write(channel[1], &port, sizeof port) != sizeof port) return 1;
   wait(nullptr);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "api/certificate.h"
 #include "config/mesh_file.h"
 #include "game/game.h"
 
@@ -29,13 +30,11 @@ class Keyring {
 };
 
 struct Context {
-  Context(const MeshFile& file, GameShelf shelf, std::string run_name)
-      : keyring(file), mesh(file.mesh()), games(std::move(shelf)), run(std::move(run_name)) {}
-
   Keyring keyring;
   Mesh mesh;
-  GameShelf games;  ///< At least one.
-  std::string run;  ///< Names this run of the process.
+  GameShelf games;                                 ///< At least one.
+  std::string run;                                 ///< Names this run of the process.
+  std::shared_ptr<const Certificate> certificate;  ///< None for plain HTTP.
 };
 
 }  // namespace tw::api

@@ -258,8 +258,4 @@ std::variant<HttpResponse, Question> route(const HttpRequest& request, const Con
   }
 }
 
-HttpResponse body_too_large() {
-  return error_response(kTooLarge, fmt::format("a body may have up to {} bytes", kBodyBytesMax));
-}
-
 }  // namespace tw::api

@@ -28,6 +28,4 @@ std::optional<HttpResponse> screen(const HttpRequest& request, const Context& co
 std::variant<HttpResponse, Question> route(const HttpRequest& request, const Context& context,
                                            std::uint64_t entropy);
 
-HttpResponse body_too_large();
-
 }  // namespace tw::api

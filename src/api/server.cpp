@@ -1,71 +1,130 @@
 #include "api/server.h"
 
-#include <httplib.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
 
-#include <future>
+#include <mutex>
+#include <thread>
 
+#include "api/daemon.h"
 #include "api/routes.h"
+#include "net/clock.h"
+#include "net/descriptor.h"
 
 namespace tw::api {
+namespace {
 
-/// A thread serves one connection at a time, and waits there for the relay's reply.
-class Server::Parts {
+constexpr Duration kFarewell = 200ms;
+
+/// All that other threads hand to the server's. It holds at most one reply for each connection.
+class Inbox {
  public:
-  static constexpr std::size_t kThreads = 2048;
+  struct Contents {
+    std::vector<std::pair<Daemon::RequestKey, Reply>> replies;
+    std::shared_ptr<const Context> context;
+    bool stop = false;
+  };
 
-  Parts(const Settings& settings, std::shared_ptr<const Context> context, Ask ask)
-      : context_(std::move(context)), ask_(std::move(ask)) {
-    http_.new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-    http_.set_tcp_nodelay(true).set_keep_alive_max_count(1'000'000).set_payload_max_length(kBodyBytesMax);
-    http_.set_socket_options([this](int socket) { listener_ = socket; });
-    const auto serve = [this](const httplib::Request& in, httplib::Response& out) {
-      const HttpResponse response = answer({in.method,
-                                            in.path,
-                                            {in.params.begin(), in.params.end()},
-                                            in.get_header_value("Authorization"),
-                                            in.body});
-      out.status = response.status;
-      for (const auto& [name, value] : response.headers) out.set_header(name, value);
-      out.set_content(response.body, response.content_type);
-    };
-    http_.Get(".*", serve).Post(".*", serve);
-    const std::string address = settings.address.to_string();
-    const std::string host = address.substr(0, address.rfind(':'));
-    port_ = settings.address.port;
-    if (port_ == 0 ? (port_ = http_.bind_to_any_port(host)) < 0 : !http_.bind_to_port(host, port_)) {
-      throw std::runtime_error("cannot listen on " + address);
-    }
-    listen(listener_, SOMAXCONN);  // The library was built with a backlog of 5.
-    thread_ = std::jthread([this] { http_.listen_after_bind(); });
-    while (!http_.is_running()) std::this_thread::yield();
+  void put(auto change) {
+    const std::scoped_lock lock(mutex_);
+    change(contents_);
+    if (!std::exchange(rung_, true)) eventfd_write(bell_.get(), 1);
   }
-  ~Parts() { http_.stop(); }
 
-  [[nodiscard]] std::uint16_t port() const { return static_cast<std::uint16_t>(port_); }
-  void use(std::shared_ptr<const Context> context) { context_ = std::move(context); }
+  Contents take() {
+    const std::scoped_lock lock(mutex_);
+    eventfd_t rings = 0;
+    if (std::exchange(rung_, false)) eventfd_read(bell_.get(), &rings);
+    return std::exchange(contents_, {});
+  }
+
+  /// Readable while there is something to take.
+  [[nodiscard]] int descriptor() const { return bell_.get(); }
 
  private:
-  HttpResponse answer(const HttpRequest& request) {
-    const std::shared_ptr<const Context> context = context_;
-    auto outcome = route(request, *context, Random(fresh_secret())());
-    if (auto* response = std::get_if<HttpResponse>(&outcome)) return std::move(*response);
-    auto& question = std::get<Question>(outcome);
-    const auto promise = std::make_shared<std::promise<Reply>>();
-    auto future = promise->get_future();
-    ask_(std::move(question.request), [promise](Reply reply) { promise->set_value(std::move(reply)); });
-    return question.render(future.get(), *context);
-  }
-
-  std::atomic<std::shared_ptr<const Context>> context_;
-  Ask ask_;
-  httplib::Server http_;
-  int listener_ = -1;
-  int port_ = 0;
-  std::jthread thread_;
+  net::Descriptor bell_{net::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
+  std::mutex mutex_;
+  Contents contents_;
+  bool rung_ = false;
 };
 
-Server::Server(const Settings& settings, std::shared_ptr<const Context> context, Ask ask)
-    : parts_(std::make_unique<Parts>(settings, std::move(context), std::move(ask))) {}
+}  // namespace
+
+class Server::Parts final : Daemon::Handler {
+ public:
+  Parts(const Address& address, std::shared_ptr<const Context> context, Ask ask)
+      : context_(std::move(context)),
+        ask_(std::move(ask)),
+        daemon_(address, context_->certificate, *this),
+        thread_([this] { serve(); }) {}
+
+  ~Parts() override {
+    inbox_->put([](Inbox::Contents& contents) { contents.stop = true; });
+  }
+
+  [[nodiscard]] std::uint16_t port() const { return daemon_.port(); }
+
+  void use(std::shared_ptr<const Context> context) {
+    inbox_->put([&](Inbox::Contents& contents) { contents.context = std::move(context); });
+  }
+
+ private:
+  void serve() {
+    pthread_setname_np(pthread_self(), "tw-api");
+    while (!stopping_) turn(daemon_.patience());
+    for (const auto& [key, render] : std::exchange(waiting_, {})) daemon_.respond(key, stopped());
+    const Instant deadline = net::now() + kFarewell;
+    do {
+      turn(1ms);
+    } while (daemon_.busy() && net::now() < deadline);
+  }
+
+  void turn(Duration patience) {
+    std::array<pollfd, 2> watched{{{daemon_.descriptor(), POLLIN}, {inbox_->descriptor(), POLLIN}}};
+    poll(watched.data(), watched.size(), static_cast<int>(to_ms(patience)));
+    Inbox::Contents mail = inbox_->take();
+    stopping_ = stopping_ || mail.stop;
+    if (mail.context) {
+      context_ = std::move(mail.context);
+      daemon_.use(context_->certificate);
+    }
+    for (const auto& [key, reply] : mail.replies) {
+      if (const auto waiter = waiting_.extract(key)) daemon_.respond(key, waiter.mapped()(reply, *context_));
+    }
+    daemon_.run();
+  }
+
+  Screening screen(const HttpRequest& head) override {
+    return {api::screen(head, *context_), context_->keyring.scope_of(head.authorization).has_value()};
+  }
+
+  std::optional<HttpResponse> handle(Daemon::RequestKey key, const HttpRequest& request) override {
+    if (stopping_) return stopped();
+    auto outcome = route(request, *context_, random_());
+    if (auto* response = std::get_if<HttpResponse>(&outcome)) return std::move(*response);
+    auto& question = std::get<Question>(outcome);
+    waiting_.emplace(key, std::move(question.render));
+    ask_(std::move(question.request), [inbox = inbox_, key](Reply reply) {
+      inbox->put([&](Inbox::Contents& contents) { contents.replies.emplace_back(key, std::move(reply)); });
+    });
+    return std::nullopt;
+  }
+
+  static HttpResponse stopped() { return error_response(kUnavailable, "the relay is stopping; ask another"); }
+
+  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  std::shared_ptr<const Context> context_;
+  Ask ask_;
+  Random random_{fresh_secret()};
+  std::unordered_map<Daemon::RequestKey, Render> waiting_;
+  bool stopping_ = false;
+  Daemon daemon_;
+  std::jthread thread_;  ///< Last, so that it is joined before the rest goes.
+};
+
+Server::Server(const Address& address, std::shared_ptr<const Context> context, Ask ask)
+    : parts_(std::make_unique<Parts>(address, std::move(context), std::move(ask))) {}
 
 Server::~Server() = default;
 

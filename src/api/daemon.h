@@ -1,0 +1,103 @@
+// HTTP and TLS, on libmicrohttpd. A request that waits for the mesh holds no thread.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "api/certificate.h"
+#include "api/http.h"
+#include "base/address.h"
+#include "base/time.h"
+
+struct MHD_Connection;
+struct MHD_Daemon;
+
+namespace tw::api {
+
+/// With fewer file descriptors than this needs, the bound is half of those.
+inline constexpr unsigned kConnectionsMax = 8192;
+inline constexpr std::size_t kHeadBytesMax = 16U << 10;
+inline constexpr std::chrono::seconds kIdleTimeout = 120s;
+
+/// One thread makes every call, and the handler is called only from run().
+class Daemon {
+ public:
+  /// Names a request until it is answered.
+  using RequestKey = std::uint64_t;
+
+  class Handler {
+   public:
+    struct Screening {
+      std::optional<HttpResponse> refusal;
+      bool has_token = false;  ///< If so, its connection is never closed to make room for another.
+    };
+
+    virtual ~Handler() = default;
+    /// When a request's head has come. A refused request's body is read and dropped.
+    virtual Screening screen(const HttpRequest& head) = 0;
+    /// Returns nothing in order to call Daemon::respond() later.
+    virtual std::optional<HttpResponse> handle(RequestKey key, const HttpRequest& request) = 0;
+  };
+
+  /// Plain HTTP without a certificate. Throws std::runtime_error if it cannot listen.
+  Daemon(const Address& address, std::shared_ptr<const Certificate> certificate, Handler& handler);
+  Daemon(const Daemon&) = delete;
+  /// Every request that the handler put off must have been responded to.
+  ~Daemon();
+
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+  /// Call run() when this is readable, after respond(), and after patience() at the latest.
+  [[nodiscard]] int descriptor() const;
+  [[nodiscard]] Duration patience() const;
+  /// Whether any request has been begun and not yet fully answered.
+  [[nodiscard]] bool busy() const { return !exchanges_.empty(); }
+
+  void run();
+  void respond(RequestKey key, HttpResponse response);
+  /// For connections from now on.
+  void use(std::shared_ptr<const Certificate> certificate) { certificate_ = std::move(certificate); }
+
+ private:
+  struct Callbacks;
+
+  /// A connection on which no valid token has been shown.
+  struct Stranger {
+    MHD_Connection* connection = nullptr;
+    Instant since;
+  };
+  struct Connection {
+    std::shared_ptr<const Certificate> certificate;  ///< Kept for as long as TLS refers to it.
+    std::optional<std::list<Stranger>::iterator> stranger;
+  };
+  struct Exchange {
+    RequestKey key = 0;
+    MHD_Connection* connection = nullptr;
+    HttpRequest request;
+    std::size_t body_bytes = 0;  ///< Kept or not.
+    std::optional<HttpResponse> response;
+  };
+
+  void opened(MHD_Connection* connection);
+  void closed(MHD_Connection* connection);
+  void unlist_stranger(MHD_Connection* connection);
+  void make_room();
+  Exchange& begin(MHD_Connection* connection, HttpRequest head);
+
+  Handler& handler_;
+  std::shared_ptr<const Certificate> certificate_;
+  unsigned connections_max_;
+  std::unordered_map<MHD_Connection*, Connection> connections_;
+  std::list<Stranger> strangers_;                       ///< The oldest first.
+  std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.
+  RequestKey next_key_ = 0;
+  std::uint16_t port_ = 0;
+  MHD_Daemon* daemon_ = nullptr;
+};
+
+/// For a body past kBodyBytesMax.
+HttpResponse body_too_large();
+
+}  // namespace tw::api
