@@ -73,6 +73,8 @@ class ControlPlane {
 
  private:
   class Parts;
+  Parts& at(Instant now);
+
   std::unique_ptr<Parts> parts_;
 };
 

@@ -31,7 +31,7 @@ struct Create {
   };
 
   std::string reference;
-  std::string game;                   ///< Its name. If empty, the first in the mesh file.
+  std::string game;  ///< Its name, or its version in hex. If empty, the first in the mesh file.
   std::optional<std::uint64_t> seed;  ///< Drawn at random if absent.
   Bytes setup;
   std::vector<Player> players;
@@ -99,6 +99,7 @@ struct Full {
 /// The request is at fault, and repeating it will not help.
 struct Invalid {
   std::string why;
+  bool by_game = false;  ///< The game refused the setup, in these words.
 };
 
 /// The relays that know cannot be reached, or are catching up.

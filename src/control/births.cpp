@@ -1,0 +1,119 @@
+#include "control/births.h"
+
+namespace tw::control {
+namespace {
+
+/// Enough to seat standbys across an ocean, after trying one that had just died.
+constexpr Duration kBirthTimeMax = 4s;
+/// Tickets wait this long for homes to note the match. Once two have, nobody can be told that there is no
+/// such match.
+constexpr Duration kWaitForHomes = 1s;
+
+}  // namespace
+
+std::size_t Births::sites_able_to_host(const GameVersion& game) const {
+  const MeshView& view = *watch_.view();
+  return std::ranges::count_if(view.site_relays, [&](const std::vector<const Relay*>& relays) {
+    return std::ranges::any_of(relays, [&](const Relay* relay) { return view.of(*relay).can_host(game); });
+  });
+}
+
+/// A relay that is alone may be the one that is cut off. It could neither save a result nor be replaced.
+std::size_t Births::seats_needed() const {
+  return std::min<std::size_t>(2, context_.mesh->group_size());
+}
+
+std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
+  if (context_.draining) return "is draining";
+  if (!watch_.view()->of(watch_.view()->me()).can_host(spec.game))
+    return "does not have that version of the game";
+  if (sites_able_to_host(spec.game) < seats_needed()) return "can reach no other site that has the game";
+  return std::nullopt;
+}
+
+/// Random among the lanes that are this port's, so that relays with other numbers of threads spread them too.
+MatchId Births::mint(PortIndex port) {
+  const unsigned threads = context_.me().threads;
+  const unsigned first = port - 1U;
+  MatchId match;
+  context_.random.fill(match.bytes);
+  match.bytes.back() =
+      static_cast<std::uint8_t>(first + threads * (context_.random() % ((255 - first) / threads + 1)));
+  return match;
+}
+
+void Births::on(RelayId from, Found found) {
+  const Offer offer{from, found.question};
+  if (const auto known = answers_.find(offer); known != answers_.end())
+    return context_.send(from, known->second);
+
+  Founding answer{.question = found.question};
+  if (auto why = excuse(found.spec)) {
+    // Just started, it has yet to hear from the others. The offer will come again.
+    if (watch_.has_tried_everyone() || context_.draining) answer.state = Founding::State::kUnable;
+    answer.why = std::move(*why);
+    return context_.send(from, answer);
+  }
+  const bool pinned = found.spec.pinned_site == context_.mesh->sites[context_.me().site].name;
+  const std::optional<PortIndex> port =
+      answers_.size() < kRememberedMax ? capacity_.admit(pinned) : std::nullopt;
+  if (!port) {
+    answer.state = Founding::State::kNoRoom;
+    return context_.send(from, answer);
+  }
+  const MatchId match = mint(*port);
+  under_way_.emplace(match, Birth{offer, *port, found.spec.game, context_.now});
+  answers_.emplace(offer, answer);
+  forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
+  context_.host.order(*port, order::Found{match, std::move(found.spec)});
+  context_.send(from, answer);
+}
+
+void Births::on(const report::Stillborn& stillborn) {
+  const auto state = context_.draining ? Founding::State::kUnable : Founding::State::kRejected;
+  conclude(stillborn.match, {.state = state, .why = stillborn.why});
+}
+
+void Births::on(const report::NotLeading& gone) {
+  conclude(gone.match, {.state = Founding::State::kUnable, .why = "lost the match as it was born"});
+}
+
+void Births::review(const MatchId& match) {
+  const auto found = under_way_.find(match);
+  if (found == under_way_.end()) return;
+  const Birth& birth = found->second;
+  const Duration age = context_.now - birth.started_at;
+
+  const Whereabouts* const whereabouts = leads_.whereabouts_of(match);
+  if (whereabouts != nullptr && whereabouts->seats.size() >= seats_needed()) {
+    const auto as_large_as_can_be = [&] {
+      const std::size_t able = sites_able_to_host(birth.game);
+      return able < context_.mesh->group_size() && whereabouts->seats.size() >= able;
+    };
+    if ((leads_.is_noted(match) || age >= kWaitForHomes) &&
+        (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())) {
+      conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
+    }
+  } else if (age >= kBirthTimeMax) {
+    context_.host.order(birth.port, order::End{match});
+    conclude(match, {.state = Founding::State::kUnable, .why = "could seat no standby"});
+  }
+}
+
+void Births::conclude(MatchId match, Founding answer) {
+  const auto birth = under_way_.extract(match);
+  if (birth.empty()) return;
+  const Offer& offer = birth.mapped().offer;
+  answer.question = offer.second;
+  context_.send(offer.first, answer);
+  if (const auto known = answers_.find(offer); known != answers_.end()) known->second = std::move(answer);
+}
+
+void Births::beat() {
+  for (auto birth = under_way_.begin(); birth != under_way_.end();) review((birth++)->first);
+  for (; !forget_at_.empty() && forget_at_.front().first <= context_.now; forget_at_.pop_front()) {
+    answers_.erase(forget_at_.front().second);
+  }
+}
+
+}  // namespace tw::control

@@ -1,0 +1,158 @@
+#include "control/capacity.h"
+
+#include <map>
+
+namespace tw::control {
+namespace {
+
+// Loads and costs are shares of one thread's time.
+
+/// What our own matches and a failed neighbour's may come to.
+constexpr double kBusyLimit = 0.85;
+/// Below this a relay takes its own players' matches whatever it holds in reserve: a certain detour for
+/// them is worse than a possible squeeze, which shedding would end.
+constexpr double kBusyAlwaysOpen = 0.5;
+constexpr double kBusyOverloaded = 0.92;
+constexpr double kBusyOverloadedIfSlowing = 0.75;
+/// Longer than the rush of a mass takeover, which ends by itself.
+constexpr Duration kOverloadTolerated = 3s;
+
+/// What polling costs a thread, however few matches it has.
+constexpr double kIdleBusy = 0.02;
+/// A standby's cost, as a share of an authority's.
+constexpr double kStandbyWeight = 0.3;
+/// Until there are matches to measure, and for those whose players have yet to come.
+constexpr double kGuessedCost = 0.002;
+constexpr double kGuessWeight = 2;
+
+// How much of each average one report replaces.
+constexpr double kBusySmoothing = 0.3;
+constexpr double kCostSmoothing = 0.06;
+constexpr double kNewbornFading = 0.01;
+
+constexpr Duration kSilenceOfDeafness = 2 * report::kLoadPeriod;
+/// With no match left, only a new one would show that the players are back.
+constexpr Duration kDeafnessMax = 5s;
+
+double weight_of(const report::Load& load) {
+  return load.leading + kStandbyWeight * load.standing_by;
+}
+
+}  // namespace
+
+Capacity::Capacity(const Context& context) : context_(context), lanes_(context.me().threads) {}
+
+void Capacity::on(PortIndex port, report::Load load) {
+  Lane& lane = lanes_.at(port - 1);
+  if (load.counters.player_datagrams_in != lane.last.counters.player_datagrams_in) {
+    player_heard_at_ = context_.now;
+    deaf_until_ = kLongAgo;
+  }
+  const double busy = std::clamp(load.busy, 0.0, 1.0);
+  lane.busy += kBusySmoothing * (busy - lane.busy);
+  lane.mean_work += kCostSmoothing * (std::max(0.0, busy - kIdleBusy) - lane.mean_work);
+  lane.mean_weight += kCostSmoothing * (weight_of(load) - lane.mean_weight);
+  lane.newborn = std::min<double>(lane.newborn * (1 - kNewbornFading), load.leading + lane.ordered);
+  const bool overloaded = lane.busy > (load.slowed > 0 ? kBusyOverloadedIfSlowing : kBusyOverloaded);
+  lane.overloaded_since = overloaded ? std::min(lane.overloaded_since, context_.now) : kNever;
+  lane.last = std::move(load);
+  lane.reported_at = context_.now;
+  lane.ordered = 0;
+}
+
+void Capacity::on_handoff() {
+  const Duration silence = context_.now - player_heard_at_;
+  if (silence >= kSilenceOfDeafness && silence < kDeafnessMax) deaf_until_ = context_.now + kDeafnessMax;
+}
+
+double Capacity::match_cost() const {
+  double work = kGuessedCost * kGuessWeight;
+  double weight = kGuessWeight;
+  double newborn = 0;
+  double leading = 1;
+  for (const Lane& lane : lanes_) {
+    work += lane.mean_work;
+    weight += lane.mean_weight;
+    newborn += lane.newborn;
+    leading += lane.last.leading + lane.ordered;
+  }
+  // A surge of empty matches looks cheap until its players arrive.
+  return std::max(work / weight, kGuessedCost * newborn / leading);
+}
+
+/// What it would add if the worst site for us failed, and we led every match that we are first heir to.
+double Capacity::reserve(double cost) const {
+  std::map<SiteIndex, std::uint32_t> inherited;
+  std::uint32_t worst = 0;
+  for (const Lane& lane : lanes_) {
+    for (const auto& [id, count] : lane.last.heir_to) {
+      if (const Relay* relay = context_.mesh->find(id))
+        worst = std::max(worst, inherited[relay->site] += count);
+    }
+  }
+  return worst * cost * (1 - kStandbyWeight);
+}
+
+double Capacity::committed(const Lane& lane, double cost) {
+  return std::max(lane.busy, kIdleBusy + cost * weight_of(lane.last)) + cost * lane.ordered;
+}
+
+RelayLoad Capacity::load() const {
+  const double cost = match_cost();
+  RelayLoad load;
+  double busy = 0;
+  double used = 0;
+  for (const Lane& lane : lanes_) {
+    load.leading += lane.last.leading + lane.ordered;
+    load.standing_by += lane.last.standing_by;
+    busy += lane.busy;
+    used += committed(lane, cost);
+  }
+  const auto threads = static_cast<double>(lanes_.size());
+  load.busy_permille = static_cast<std::uint16_t>(1000 * busy / threads);
+  if (context_.draining) return load;
+
+  const double spare = std::max(0.0, kBusyLimit * threads - used - reserve(cost));
+  const double open = std::max(spare, kBusyAlwaysOpen * threads - used);
+  load.spare_millicores = static_cast<std::uint32_t>(1000 * spare);
+  load.room = static_cast<std::uint32_t>(std::min(open / cost, 1e6));
+  // However dear the last matches were, an empty relay can try another.
+  if (load.leading == 0 && busy < kBusyAlwaysOpen * threads) load.room = std::max(load.room, 1U);
+  return load;
+}
+
+std::optional<PortIndex> Capacity::admit(bool pinned) {
+  if (!pinned && load().room == 0) return std::nullopt;
+  const double cost = match_cost();
+  // Counts, which are exact, decide among lanes that are all lightly loaded: there `busy` is mostly noise.
+  const auto lane = std::ranges::min_element(lanes_, {}, [&](const Lane& each) {
+    return std::max(each.busy - kBusyAlwaysOpen / 2, 0.0) + cost * (weight_of(each.last) + each.ordered);
+  });
+  ++lane->ordered;
+  ++lane->newborn;
+  return static_cast<PortIndex>(1 + (lane - lanes_.begin()));
+}
+
+std::bitset<256> Capacity::shedding() const {
+  std::bitset<256> ports;
+  for (std::size_t index = 0; index < lanes_.size(); ++index) {
+    ports[index + 1] = context_.now - lanes_[index].overloaded_since >= kOverloadTolerated;
+  }
+  return ports;
+}
+
+bool Capacity::is_empty(Instant since) const {
+  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
+    return lane.reported_at > since + report::kLoadPeriod &&
+           lane.last.leading + lane.last.standing_by + lane.ordered == 0;
+  });
+}
+
+std::vector<report::Load> Capacity::reports() const {
+  std::vector<report::Load> loads;
+  loads.reserve(lanes_.size());
+  for (const Lane& lane : lanes_) loads.push_back(lane.last);
+  return loads;
+}
+
+}  // namespace tw::control

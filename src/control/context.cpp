@@ -1,0 +1,92 @@
+#include "control/context.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace tw::control {
+namespace {
+
+constexpr std::uint8_t kResultVersion = 1;
+constexpr Duration kTroubleLogPeriod = 10s;
+
+}  // namespace
+
+Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> first_mesh,
+                 GameShelf first_games, ControlHost& its_host, Instant start)
+    : self(settings.self),
+      host(its_host),
+      mesh(std::move(first_mesh)),
+      games(std::move(first_games)),
+      homes(*mesh),
+      random(derive(settings.seed, "control")),
+      trunks(mesh, {self, kControlPort}, derive(settings.seed, "control trunks"), host),
+      now(start),
+      next_question_(random() >> 8) {
+  TW_CHECK(mesh->find(self) != nullptr);
+}
+
+void Context::send(RelayId to, const Message& message) {
+  if (to == self) {
+    to_self.push_back(message);
+  } else {
+    trunks.send({to, kControlPort}, encode_into(scratch_, kMessageVersion, message));
+  }
+}
+
+void Context::on_disk(store::Task task, Then then) {
+  if (jobs_.size() >= kJobsMax) {
+    ++counters.store_failures;
+    store::Failed failed{"the disk is too slow"};
+    note_write(failed);
+    then(std::move(failed));
+    return;
+  }
+  jobs_.push_back({next_job_, std::holds_alternative<store::Put>(task), std::move(then)});
+  host.store({next_job_++, std::move(task)});
+}
+
+void Context::finish(store::Outcome outcome) {
+  TW_CHECK(!jobs_.empty() && jobs_.front().number == outcome.number);
+  const Waiting job = std::move(jobs_.front());
+  jobs_.pop_front();
+  const bool failed = std::holds_alternative<store::Failed>(outcome.answer);
+  if (failed) ++counters.store_failures;
+  if (failed || job.writes) note_write(outcome.answer);
+  job.then(std::move(outcome.answer));
+}
+
+void Context::note_write(const store::Answer& answer) {
+  const auto* const failed = std::get_if<store::Failed>(&answer);
+  store_trouble_ = failed != nullptr ? failed->why : "";
+  if (failed == nullptr || now < trouble_logged_at_ + kTroubleLogPeriod) return;
+  trouble_logged_at_ = now;
+  host.log(ControlHost::Severity::kWarning, fmt::format("store_failed why=\"{}\"", failed->why));
+}
+
+std::string Context::name_of(RelayId id) const {
+  const Relay* const relay = mesh->find(id);
+  return relay != nullptr ? relay->name : fmt::format("#{}", static_cast<unsigned>(id));
+}
+
+std::vector<reply::Seat> Context::seats_of(std::span<const RelayId> ids) const {
+  std::vector<reply::Seat> seats;
+  seats.reserve(ids.size());
+  for (const RelayId id : ids) {
+    const Relay* const relay = mesh->find(id);
+    seats.push_back(relay != nullptr ? reply::Seat{id, relay->name, mesh->sites[relay->site].name}
+                                     : reply::Seat{id});
+  }
+  return seats;
+}
+
+Bytes pack_result(const MatchResult& result) {
+  return encode(kResultVersion, result);
+}
+
+std::optional<MatchResult> unpack_result(ByteView packed) {
+  if (packed.empty() || packed[0] != kResultVersion) return std::nullopt;
+  return decode<MatchResult>(packed.subspan(1));
+}
+
+}  // namespace tw::control

@@ -1,0 +1,72 @@
+// What the parts of the control plane share: the time, the mesh, and their ways to the network and disk.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "control/control_plane.h"
+#include "control/homes.h"
+#include "control/messages.h"
+#include "trunk/trunks.h"
+
+namespace tw::control {
+
+/// How often each part looks at its timers.
+inline constexpr Duration kBeat = 25ms;
+
+class Context {
+ public:
+  /// Beyond this many waiting jobs, new ones fail at once: a slow disk costs bounded memory.
+  static constexpr std::size_t kJobsMax = 8192;
+
+  using Then = std::function<void(store::Answer)>;
+
+  Context(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> first_mesh,
+          GameShelf first_games, ControlHost& its_host, Instant start);
+
+  /// One for ourselves waits in `to_self`.
+  void send(RelayId to, const Message& message);
+  /// `then` gets the answer later, or at once if the disk is too far behind.
+  void on_disk(store::Task task, Then then);
+  void finish(store::Outcome outcome);
+
+  [[nodiscard]] Question new_question() { return next_question_++; }
+  [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
+  [[nodiscard]] std::string name_of(RelayId id) const;
+  [[nodiscard]] std::vector<reply::Seat> seats_of(std::span<const RelayId> ids) const;
+  [[nodiscard]] const std::string& store_trouble() const { return store_trouble_; }
+
+  const RelayId self;
+  ControlHost& host;
+  std::shared_ptr<const Mesh> mesh;
+  GameShelf games;
+  Homes homes;
+  Random random;
+  Trunks trunks;
+  Instant now;
+  bool draining = false;
+  reply::Status::Counters counters;
+  std::deque<Message> to_self;
+
+ private:
+  struct Waiting {
+    std::uint64_t number = 0;
+    bool writes = false;
+    Then then;
+  };
+
+  void note_write(const store::Answer& answer);
+
+  Question next_question_;
+  Bytes scratch_;
+  std::deque<Waiting> jobs_;  ///< Outcomes come in this order.
+  std::uint64_t next_job_ = 1;
+  std::string store_trouble_;
+  Instant trouble_logged_at_ = kLongAgo;
+};
+
+/// The stored form of a result, which carries a version.
+Bytes pack_result(const MatchResult& result);
+std::optional<MatchResult> unpack_result(ByteView packed);
+
+}  // namespace tw::control

@@ -1,0 +1,202 @@
+#include "control/inquiries.h"
+
+#include "control/home.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kRepeatPeriod = 200ms;
+/// For a home that answers probes but not questions: its disk may be slow.
+constexpr Duration kWaitForEveryHome = 1s;
+/// Outlasts a takeover, and a restarted home's catching up if it missed little.
+constexpr Duration kInquiryTimeMax = 3s;
+constexpr Duration kRetryAfter = 1s;
+
+std::optional<down::Closed> closure_in(const Reply& reply) {
+  using Why = down::Closed::Why;
+  if (const auto* const saved = std::get_if<reply::Saved>(&reply)) {
+    return down::Closed{Why::kSaved, saved->result.reason, saved->result.final_tick, saved->result.outcome};
+  }
+  if (std::holds_alternative<reply::PresumedLost>(reply)) return down::Closed{Why::kPresumedLost};
+  if (std::holds_alternative<reply::NoSuchMatch>(reply)) return down::Closed{Why::kNoSuchMatch};
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Inquiries::start(RequestId id, Purpose purpose, const MatchId& match) {
+  if (open_.size() >= kOpenMax) {
+    return context_.host.reply(id, reply::Unavailable{"this relay has too many requests open", kRetryAfter});
+  }
+  open({.id = id, .purpose = purpose, .match = match});
+}
+
+void Inquiries::seek(const MatchId& match) {
+  if (seeking_.size() < kSeekingMax && seeking_.insert(match).second)
+    open({.purpose = Purpose::kSeek, .match = match});
+}
+
+void Inquiries::open(Inquiry inquiry) {
+  inquiry.started_at = context_.now;
+  ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
+}
+
+void Inquiries::ask(Open::iterator entry) {
+  Inquiry& inquiry = entry->second;
+  if (std::exchange(inquiry.layout, context_.homes.layout()) != context_.homes.layout()) inquiry.told.clear();
+  inquiry.ask_at = context_.now + kRepeatPeriod;
+  for (const RelayId home : context_.homes.of(inquiry.match)) {
+    context_.send(home, Ask{entry->first, inquiry.match, inquiry.layout});
+  }
+}
+
+void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat) {
+  Inquiry& inquiry = entry->second;
+  inquiry.visited = whereabouts.epoch;
+  for (const RelayId seat : whereabouts.seats) {
+    context_.send(seat, Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd});
+    if (!every_seat) return;
+  }
+}
+
+void Inquiries::on(RelayId from, Tell tell) {
+  const auto entry = open_.find(tell.question);
+  if (entry == open_.end() || !context_.homes.includes(slot_of(entry->second.match), from)) return;
+  Tell& known = entry->second.told[from];
+  if (tell.disk == Tell::Disk::kReading) {
+    known.whereabouts = std::move(tell.whereabouts);
+    known.silent_ms = tell.silent_ms;
+  } else {
+    known = std::move(tell);
+  }
+  judge(entry);
+}
+
+void Inquiries::on(RelayId /*from*/, Visited visited) {
+  const auto entry = open_.find(visited.question);
+  if (entry == open_.end()) return;
+  Inquiry& inquiry = entry->second;
+  if (inquiry.purpose == Purpose::kEnd) {
+    if (visited.live.whereabouts.ending) return finish(entry, reply::Ending{});
+    // The order takes effect at the next tick.
+    inquiry.ask_at = std::min(inquiry.ask_at, context_.now + kBeat);
+  } else if (inquiry.purpose == Purpose::kReadResult) {
+    // An authority may not have heard yet what a reader has already been told.
+    const Evidence evidence = weigh(inquiry);
+    if (!visited.live.whereabouts.ending || (evidence.complete && evidence.copy == nullptr)) {
+      return finish(entry, reply::Running{});
+    }
+    inquiry.ask_at = std::min(inquiry.ask_at, context_.now + 2 * kBeat);
+  } else {
+    std::vector<reply::Seat> seats = context_.seats_of(visited.live.whereabouts.seats);
+    finish(entry, reply::Live{std::move(visited.live), std::move(seats)});
+  }
+}
+
+Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
+  Evidence evidence;
+  std::size_t copies = 0;
+  const bool patient = context_.now < inquiry.started_at + kWaitForEveryHome;
+  for (const RelayId home : context_.homes.of(inquiry.match)) {
+    const auto found = inquiry.told.find(home);
+    const bool read = found != inquiry.told.end() && found->second.disk != Tell::Disk::kReading;
+    if (!read && patient && !watch_.is_lost(home)) evidence.complete = false;
+    if (found == inquiry.told.end()) continue;
+
+    const Tell& tell = found->second;
+    evidence.read += read ? 1 : 0;
+    evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
+    if (tell.disk == Tell::Disk::kHeld) {
+      evidence.copy = &tell.copy;
+      evidence.saved |= tell.copy.settled || ++copies >= context_.homes.copies_needed();
+    }
+    if (!tell.whereabouts) continue;
+    evidence.silent_for = std::min<Duration>(evidence.silent_for, std::chrono::milliseconds(tell.silent_ms));
+    const Whereabouts* const newest = evidence.whereabouts;
+    if (newest == nullptr || std::tie(tell.whereabouts->epoch, tell.whereabouts->revision) >
+                                 std::tie(newest->epoch, newest->revision)) {
+      evidence.whereabouts = &*tell.whereabouts;
+    }
+  }
+  return evidence;
+}
+
+void Inquiries::judge(Open::iterator entry) {
+  Inquiry& inquiry = entry->second;
+  const Evidence evidence = weigh(inquiry);
+  const std::size_t needed = context_.homes.copies_needed();
+
+  if (evidence.saved) {
+    std::optional<MatchResult> result = unpack_result(evidence.copy->result);
+    if (result) return finish(entry, reply::Saved{std::move(*result)});
+    return finish(entry,
+                  reply::Unavailable{"the result is in a newer format than this relay reads", kRetryAfter});
+  }
+  if (context_.now >= inquiry.started_at + kInquiryTimeMax) return give_up(entry, evidence);
+
+  const bool live = evidence.whereabouts != nullptr && evidence.silent_for < kLostAfter;
+  if (live && inquiry.purpose == Purpose::kSeek) {
+    // One home alone may have missed a takeover.
+    if (inquiry.told.size() < needed && !evidence.complete) return;
+    context_.host.order(context_.me().port_for(inquiry.match),
+                        order::Sighting{inquiry.match, *evidence.whereabouts});
+    return close(entry);
+  }
+  if (live) {
+    if (inquiry.visited < evidence.whereabouts->epoch) visit(entry, *evidence.whereabouts, false);
+    return;
+  }
+  if (evidence.copy != nullptr || !evidence.complete) return;
+  if (evidence.whereabouts != nullptr) {
+    if (evidence.read >= needed) finish(entry, reply::PresumedLost{evidence.silent_for});
+  } else if (evidence.absent + needed > context_.homes.of(inquiry.match).size()) {
+    // Too few homes are left over to have held a saved result.
+    finish(entry, reply::NoSuchMatch{});
+  }
+}
+
+void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
+  const bool live = evidence.whereabouts != nullptr && evidence.silent_for < kLostAfter;
+  const bool unsaved =
+      evidence.absent + context_.homes.copies_needed() > context_.homes.of(entry->second.match).size();
+  if (entry->second.purpose == Purpose::kReadResult && live && unsaved)
+    return finish(entry, reply::Running{});
+  const char* const why = evidence.copy != nullptr
+                              ? "the result is on one site, and no second one has taken it yet"
+                          : live ? "the match's authority does not answer"
+                                 : "too few of the match's homes are up and caught up to be sure";
+  finish(entry, reply::Unavailable{why, kRetryAfter});
+}
+
+void Inquiries::beat() {
+  for (auto next = open_.begin(); next != open_.end();) {
+    const auto entry = next++;
+    if (context_.now >= entry->second.ask_at) {
+      ask(entry);
+      const Evidence evidence = weigh(entry->second);
+      if (evidence.copy != nullptr) saver_.complete(*evidence.copy);
+      if (evidence.whereabouts != nullptr && entry->second.purpose != Purpose::kSeek) {
+        visit(entry, *evidence.whereabouts, true);
+      }
+    }
+    judge(entry);
+  }
+}
+
+void Inquiries::finish(Open::iterator entry, Reply reply) {
+  const Inquiry& inquiry = entry->second;
+  if (inquiry.purpose != Purpose::kSeek) {
+    context_.host.reply(inquiry.id, std::move(reply));
+  } else if (std::optional<down::Closed> closed = closure_in(reply)) {
+    context_.host.order(context_.me().port_for(inquiry.match),
+                        order::Sighting{inquiry.match, std::move(*closed)});
+  }
+  close(entry);
+}
+
+void Inquiries::close(Open::iterator entry) {
+  if (entry->second.purpose == Purpose::kSeek) seeking_.erase(entry->second.match);
+  open_.erase(entry);
+}
+
+}  // namespace tw::control

@@ -1,0 +1,72 @@
+// Finds out what became of a match, for a backend or for a player: asks its homes, then its authority.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/saver.h"
+
+namespace tw::control {
+
+class Inquiries {
+ public:
+  static constexpr std::size_t kOpenMax = 10'000;
+  /// Players get a share of their own, so that a crowd of them cannot lock the backend out.
+  static constexpr std::size_t kSeekingMax = 5'000;
+
+  enum class Purpose : std::uint8_t { kLookUp, kEnd, kReadResult, kSeek };
+
+  Inquiries(Context& context, const Watch& watch, Saver& saver)
+      : context_(context), watch_(watch), saver_(saver) {}
+
+  void start(RequestId id, Purpose purpose, const MatchId& match);
+  /// Answered to the shard, by order::Sighting.
+  void seek(const MatchId& match);
+
+  void on(RelayId from, Tell tell);
+  void on(RelayId from, Visited visited);
+  void beat();
+
+  [[nodiscard]] bool idle() const { return open_.size() == seeking_.size(); }
+
+ private:
+  struct Inquiry {
+    RequestId id = 0;
+    Purpose purpose = Purpose::kLookUp;
+    MatchId match;
+    Instant started_at;
+    Instant ask_at;
+    std::uint64_t layout = 0;
+    std::map<RelayId, Tell> told;
+    std::optional<Epoch> visited;  ///< The epoch whose seats were last visited.
+  };
+  using Open = std::map<Question, Inquiry>;
+
+  /// What the homes have said so far, taken together.
+  struct Evidence {
+    const store::Copy* copy = nullptr;
+    bool saved = false;
+    const Whereabouts* whereabouts = nullptr;  ///< The newest.
+    Duration silent_for = Duration::max();     ///< The least.
+    std::size_t read = 0;                      ///< Homes whose disks have answered.
+    std::size_t absent = 0;
+    bool complete = true;  ///< No home that may yet answer is worth waiting for.
+  };
+
+  void open(Inquiry inquiry);
+  void ask(Open::iterator entry);
+  void visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat);
+  [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
+  void judge(Open::iterator entry);
+  void give_up(Open::iterator entry, const Evidence& evidence);
+  void finish(Open::iterator entry, Reply reply);
+  void close(Open::iterator entry);
+
+  Context& context_;
+  const Watch& watch_;
+  Saver& saver_;
+  Open open_;
+  std::set<MatchId> seeking_;
+};
+
+}  // namespace tw::control

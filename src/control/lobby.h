@@ -1,0 +1,31 @@
+// A request for a match, checked, with every site ranked for its players. And the tickets that answer it.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/context.h"
+
+namespace tw::control {
+
+struct Lobby {
+  /// The spec carries this many sites: enough to find the match a good one through several failures.
+  static constexpr std::size_t kSpecSitesMax = 6;
+
+  MatchSpec spec;
+  std::shared_ptr<const Game> game;
+  std::vector<SiteLag> sites;  ///< All of them, the lowest worst-player lag first.
+};
+
+/// The lobby, or what is wrong with the request.
+std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameShelf& games,
+                                            const MeshView& view, Random& random);
+
+reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,
+                             const Context& context);
+
+/// Names one relay on each site.
+Ticket issue_ping_ticket(const MeshView& view, Random& random);
+
+}  // namespace tw::control

@@ -1,0 +1,255 @@
+// What control planes say to each other. Any message may be lost, late or repeated: whoever asks, asks again.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/store.h"
+#include "shard/exchange.h"
+
+namespace tw::control {
+
+/// Goes before each message. A release adds messages at the end of the variant, and raises this only
+/// when it changes one.
+inline constexpr std::uint8_t kMessageVersion = 1;
+
+/// Pairs an answer with its question. Each run of a relay counts from a random start.
+using Question = std::uint64_t;
+
+// ---- Watching ----
+
+struct News {
+  RelayId relay{};
+  bool up = false;
+
+  void fields(auto& io) { io(relay, up); }
+};
+
+/// What a relay says of itself, in every probe and echo.
+struct Beacon {
+  std::uint64_t run = 0;     ///< Differs for each run of the process.
+  std::uint64_t layout = 0;  ///< Homes::layout().
+  std::int64_t clock_us = 0;
+  bool draining = false;
+  bool deaf = false;  ///< Its players have stopped reaching it.
+  RelayLoad load;
+  std::vector<GameVersion> games;
+  std::vector<News> news;  ///< Only hints: a relay believes nothing but its own probes.
+
+  void fields(auto& io) { io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, deaf, load, games, news); }
+};
+
+/// The round trip to a site, which is named by one of its relays.
+struct Distance {
+  RelayId relay{};
+  std::uint16_t rtt_ms = 0;
+
+  void fields(auto& io) { io(relay, rtt_ms); }
+};
+
+struct Probe {
+  Beacon beacon;
+  bool wants_distances = false;
+
+  void fields(auto& io) { io(beacon, wants_distances); }
+};
+
+struct Echo {
+  Beacon beacon;
+  std::int64_t probe_clock_us = 0;
+  std::uint32_t held_us = 0;  ///< Since the probe arrived.
+  std::vector<Distance> distances;
+
+  void fields(auto& io) { io(beacon, probe_clock_us, held_us, distances); }
+};
+
+// ---- Creating a match ----
+
+struct Found {
+  Question question = 0;
+  MatchSpec spec;
+
+  void fields(auto& io) { io(question, spec); }
+};
+
+struct Founding {
+  enum class State : std::uint8_t {
+    kUnderWay,
+    kBorn,
+    kNoRoom,
+    kUnable,    ///< This relay cannot, but another might.
+    kRejected,  ///< By the game.
+    kLast = kRejected
+  };
+
+  Question question = 0;
+  State state = State::kUnderWay;
+  Whereabouts whereabouts;  ///< If it was born.
+  std::string why;          ///< If it was not.
+
+  void fields(auto& io) { io(question, state, whereabouts, why); }
+};
+
+// ---- Between an authority and the homes ----
+
+struct Announce {
+  Whereabouts whereabouts;
+  bool wants_note = false;
+
+  void fields(auto& io) {
+    io(whereabouts, wants_note);
+    io.require(!whereabouts.seats.empty());
+  }
+};
+
+struct Noted {
+  MatchId match;
+  Epoch epoch;
+  std::uint32_t revision = 0;
+
+  void fields(auto& io) { io(match, epoch, revision); }
+};
+
+struct Keep {
+  store::Copy copy;
+
+  void fields(auto& io) { io(copy); }
+};
+
+/// The copy is durable here, and we are one of the match's homes.
+struct Kept {
+  MatchId match;
+
+  void fields(auto& io) { io(match); }
+};
+
+struct Settled {
+  MatchId match;
+
+  void fields(auto& io) { io(match); }
+};
+
+// ---- Finding a match ----
+
+struct Ask {
+  Question question = 0;
+  MatchId match;
+  std::uint64_t layout = 0;
+
+  void fields(auto& io) { io(question, match, Fixed<8>(layout)); }
+};
+
+/// A home that knows where the match is says so at once, and again when its disk has answered.
+struct Tell {
+  enum class Disk : std::uint8_t {
+    kReading,
+    kUnsure,  ///< It found no copy, but may have lost or missed one.
+    kAbsent,
+    kHeld,
+    kLast = kHeld
+  };
+
+  Question question = 0;
+  Disk disk = Disk::kReading;
+  store::Copy copy;  ///< If it is held.
+  std::optional<Whereabouts> whereabouts;
+  std::uint32_t silent_ms = 0;  ///< Since an authority refreshed them.
+
+  void fields(auto& io) { io(question, disk, copy, whereabouts, silent_ms); }
+};
+
+/// To the seats. Only the authority answers.
+struct Visit {
+  Question question = 0;
+  MatchId match;
+  bool end = false;
+
+  void fields(auto& io) { io(question, match, end); }
+};
+
+struct Visited {
+  Question question = 0;
+  report::Details::Live live;
+
+  void fields(auto& io) { io(question, live); }
+};
+
+// ---- Repair: a home pulls what it lacks ----
+
+/// Of `span` slots from `first`, wrapping round: which do you hold for me?
+struct Survey {
+  Question question = 0;
+  std::uint64_t layout = 0;
+  Slot first = 0;
+  std::uint16_t span = 0;
+
+  void fields(auto& io) {
+    io(question, Fixed<8>(layout), first, span);
+    io.require(first < kSlotCount && span <= kSlotCount);
+  }
+};
+
+struct Surveyed {
+  Question question = 0;
+  std::uint16_t covered = 0;  ///< How much of the span this answers.
+  std::vector<store::SlotDigest> slots;
+
+  void fields(auto& io) { io(question, covered, slots); }
+};
+
+using PartDigests = std::array<Digest, IdRange::kParts>;
+
+struct Compare {
+  Question question = 0;
+  IdRange range;
+  PartDigests digests{};
+
+  void fields(auto& io) {
+    io(question, range, digests);
+    io.require(range.splits());
+  }
+};
+
+/// For each part that differs: all the ids held in it or, if they would not fit, its number.
+struct Compared {
+  Question question = 0;
+  std::vector<MatchId> ids;
+  std::vector<std::uint8_t> crowded_parts;
+
+  void fields(auto& io) { io(question, ids, crowded_parts); }
+};
+
+struct Fetch {
+  static constexpr std::size_t kIdsMax = 16;
+
+  Question question = 0;
+  std::vector<MatchId> ids;
+
+  void fields(auto& io) {
+    io(question, ids);
+    io.require(ids.size() <= kIdsMax);
+  }
+};
+
+struct Fetched {
+  Question question = 0;
+  std::vector<store::Copy> copies;
+  std::vector<MatchId> left_out;  ///< Held, but they did not fit.
+
+  void fields(auto& io) { io(question, copies, left_out); }
+};
+
+/// Everything that you held in these slots, of which you are not a home, is durable here.
+struct Absorbed {
+  std::uint64_t layout = 0;
+  std::vector<store::SlotDigest> slots;
+
+  void fields(auto& io) { io(Fixed<8>(layout), slots); }
+};
+
+using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
+                             Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed>;
+
+}  // namespace tw::control

@@ -1,0 +1,333 @@
+#include "control/watch.h"
+
+#include <fmt/format.h>
+
+namespace tw::control {
+namespace {
+
+constexpr std::size_t kNeighboursMax = 12;
+constexpr std::size_t kSiteMatesMax = 4;
+constexpr Duration kNeighbourPeriod = 100ms;
+constexpr Duration kChoosingPeriod = 1s;
+constexpr std::size_t kTurnsPerBeat = 2;
+constexpr Duration kTurnPeriodMin = 1s;
+constexpr std::size_t kChecksPerBeat = 50;
+
+constexpr Duration kRetryPeriod = 50ms;
+/// Beyond its round trip: time for five probes.
+constexpr Duration kSilenceFatal = 250ms;
+constexpr Duration kUnmeasuredTrip = 400ms;
+constexpr Duration kTripMax = 5s;
+
+constexpr std::size_t kRumoursMax = 8;
+constexpr Duration kRumourLife = 2s;
+
+/// How long a relay must have been back before matches move to it. It grows for one that keeps failing.
+constexpr Duration kProbation = 2s;
+constexpr Duration kProbationStep = 1s;
+constexpr int kProbationStepsMax = 3;
+constexpr Duration kReturnsRemembered = 60s;
+
+std::int64_t clock_us(Instant instant) {
+  return to_us(instant.time_since_epoch());
+}
+
+}  // namespace
+
+Watch::Watch(Context& context)
+    : context_(context),
+      run_(context.random()),
+      atlas_(context.mesh),
+      turn_(context.self),
+      beat_at_(context.now) {
+  mesh_changed();
+  publish({});
+}
+
+void Watch::mesh_changed() {
+  const Mesh& mesh = *context_.mesh;
+  const auto gone = [&](RelayId id) { return mesh.find(id) == nullptr; };
+  std::erase_if(records_, [&](const auto& entry) { return gone(entry.first); });
+  std::erase_if(unanswered_, [&](const auto& entry) { return gone(entry.first); });
+  std::erase_if(rumours_, [&](const Rumour& rumour) { return gone(rumour.relay); });
+  std::erase_if(to_check_, gone);
+  for (const Relay& relay : mesh.relays) {
+    if (relay.id != context_.self) records_.try_emplace(relay.id);
+  }
+  undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
+  atlas_.set_mesh(context_.mesh);
+
+  std::vector<GameVersion> games;
+  for (const auto& game : context_.games) games.push_back(game->version());
+  own_.games = std::make_shared<const std::vector<GameVersion>>(std::move(games));
+  own_.rtt = Duration{};
+  neighbours_.clear();
+  neighbours_chosen_at_ = kLongAgo;
+  tell_all();
+}
+
+void Watch::set_own(const RelayLoad& load, bool deaf) {
+  own_.load = load;
+  deaf_ = deaf;
+}
+
+void Watch::tell_all() {
+  for (const auto& [id, record] : records_) to_check_.insert(id);
+  outdated_ = true;
+}
+
+void Watch::check(RelayId id) {
+  if (records_.contains(id) && !unanswered_.contains(id)) to_check_.insert(id);
+}
+
+Beacon Watch::beacon() const {
+  Beacon beacon{.run = run_,
+                .layout = context_.homes.layout(),
+                .clock_us = clock_us(context_.now),
+                .draining = context_.draining,
+                .deaf = deaf_,
+                .load = own_.load,
+                .games = *own_.games};
+  for (const Rumour& rumour : rumours_)
+    beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
+  return beacon;
+}
+
+std::vector<Distance> Watch::distances() const {
+  std::vector<Distance> row;
+  for (const std::vector<const Relay*>& site : view_->site_relays) {
+    std::optional<Duration> least;
+    for (const Relay* relay : site) {
+      const RelayCondition& condition = view_->of(*relay);
+      if (condition.rtt && relay->site != view_->me().site)
+        least = std::min(least.value_or(kTripMax), *condition.rtt);
+    }
+    if (least) row.push_back({site.front()->id, static_cast<std::uint16_t>(to_ms(*least + 500us))});
+  }
+  return row;
+}
+
+void Watch::probe(RelayId id, Record& record) {
+  record.probed_at = context_.now;
+  const SiteIndex site = context_.mesh->find(id)->site;
+  context_.send(id, Probe{beacon(), site != context_.me().site && atlas_.is_stale(site, context_.now)});
+  // One that is down gets this probe alone, unless we were asked to check it.
+  if (record.condition.up) unanswered_.try_emplace(id, context_.now);
+}
+
+void Watch::on(RelayId from, const Probe& probe, Instant arrival) {
+  const auto record = records_.find(from);
+  if (record == records_.end()) return;
+  absorb(from, record->second, probe.beacon);
+  const auto held_us =
+      static_cast<std::uint32_t>(to_us(std::clamp<Duration>(context_.now - arrival, 0s, 1h)));
+  context_.send(from, Echo{beacon(), probe.beacon.clock_us, held_us,
+                           probe.wants_distances ? distances() : std::vector<Distance>{}});
+  // That we hear it does not show that it hears us.
+  if (!record->second.condition.up) check(from);
+}
+
+void Watch::on(RelayId from, const Echo& echo, Instant arrival) {
+  const auto found = records_.find(from);
+  const std::int64_t arrival_us = clock_us(arrival);
+  if (found == records_.end() || echo.probe_clock_us > clock_us(context_.now) ||
+      echo.probe_clock_us < arrival_us - to_us(kTripMax)) {
+    return;
+  }
+  Record& record = found->second;
+  absorb(from, record, echo.beacon);
+  unanswered_.erase(from);
+  if (!echo.distances.empty()) atlas_.learn(context_.mesh->find(from)->site, echo.distances, context_.now);
+
+  // The least of the last few: a queue or a stall only ever adds to a round trip.
+  const std::int64_t trip_us = std::max<std::int64_t>(0, arrival_us - echo.probe_clock_us - echo.held_us);
+  record.trips[record.trip_count++ % record.trips.size()] = std::chrono::microseconds(trip_us);
+  record.condition.rtt =
+      std::ranges::min(std::span(record.trips).first(std::min(record.trip_count, record.trips.size())));
+  if (!record.condition.up) came_back(from, record);
+}
+
+void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
+  if (beacon.run == record.run && beacon.clock_us < record.clock_us) return;
+  RelayCondition& condition = record.condition;
+  if (std::exchange(record.run, beacon.run) != beacon.run && condition.up) came_back(from, record);
+  record.clock_us = beacon.clock_us;
+  if (std::exchange(record.layout, beacon.layout) != beacon.layout && condition.up) {
+    returned_.push_back(from);
+    outdated_ = true;
+  }
+  if (std::exchange(condition.draining, beacon.draining) != beacon.draining) {
+    condition.since = context_.now;
+    outdated_ = true;
+  }
+  if (beacon.deaf) condition.steady_at = std::max(condition.steady_at, context_.now + kProbation);
+  condition.load = beacon.load;
+  if (!condition.games || *condition.games != beacon.games) {
+    condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);
+  }
+  for (const News& news : beacon.news) {
+    const auto subject = records_.find(news.relay);
+    if (subject != records_.end() && subject->second.condition.up != news.up) check(news.relay);
+  }
+}
+
+void Watch::came_back(RelayId id, Record& record) {
+  const Instant now = context_.now;
+  record.condition.up = true;
+  record.condition.since = now;
+  returned_.push_back(id);
+  outdated_ = true;
+  if (!std::exchange(record.decided, true)) {
+    --undecided_;
+    return;
+  }
+  record.recent_returns = now < record.returned_at + kReturnsRemembered ? record.recent_returns + 1 : 0;
+  record.returned_at = now;
+  record.condition.steady_at =
+      now + kProbation + kProbationStep * std::min(record.recent_returns, kProbationStepsMax);
+  spread_news_of(id);
+  context_.host.log(ControlHost::Severity::kInfo, fmt::format("peer_up relay={}", context_.name_of(id)));
+
+  // It may be we who were cut off.
+  if (now < lost_checked_at_ + kRumourLife) return;
+  lost_checked_at_ = now;
+  for (const auto& [other, its] : records_) {
+    if (!its.condition.up) check(other);
+  }
+}
+
+void Watch::went_away(RelayId id, Record& record) {
+  if (!std::exchange(record.decided, true)) --undecided_;
+  if (!std::exchange(record.condition.up, false)) return;
+  record.condition.since = context_.now;
+  outdated_ = true;
+  spread_news_of(id);
+  context_.host.log(ControlHost::Severity::kWarning, fmt::format("peer_down relay={}", context_.name_of(id)));
+
+  // It may be the whole site, which is more than the news can list.
+  const SiteIndex site = context_.mesh->find(id)->site;
+  for (const Relay& mate : context_.mesh->relays) {
+    if (mate.site == site && !is_lost(mate.id)) check(mate.id);
+  }
+}
+
+void Watch::spread_news_of(RelayId id) {
+  if (rumours_.size() == kRumoursMax) rumours_.pop_front();
+  rumours_.push_back({id, context_.now + kRumourLife});
+}
+
+void Watch::beat() {
+  const Instant now = context_.now;
+  // Time for which we were paused or starved is nobody else's silence.
+  if (const Duration stalled = now - std::exchange(beat_at_, now) - 2 * kBeat; stalled > 0s) {
+    for (auto& [id, since] : unanswered_) since += stalled;
+  }
+  while (!rumours_.empty() && rumours_.front().until <= now) rumours_.pop_front();
+  chase_unanswered();
+
+  for (std::size_t count = 0; count < kChecksPerBeat && !to_check_.empty(); ++count) {
+    // From our own id on, or a whole mesh that starts at once would all probe the same relay.
+    const auto next = to_check_.upper_bound(context_.self);
+    const RelayId id = to_check_.extract(next != to_check_.end() ? next : to_check_.begin()).value();
+    probe(id, records_.at(id));
+    unanswered_.try_emplace(id, now);
+  }
+  if (now >= neighbours_chosen_at_ + kChoosingPeriod) choose_neighbours();
+  if (now >= neighbours_probed_at_ + kNeighbourPeriod - kBeat / 2) {
+    neighbours_probed_at_ = now;
+    for (const RelayId id : neighbours_) probe(id, records_.at(id));
+  }
+  probe_in_turn();
+}
+
+void Watch::chase_unanswered() {
+  std::vector<RelayId> silent;
+  for (const auto& [id, since] : unanswered_) {
+    Record& record = records_.at(id);
+    const Duration waited = context_.now - since;
+    if (waited >= record.condition.rtt.value_or(kUnmeasuredTrip) + kSilenceFatal) {
+      silent.push_back(id);
+    } else if (waited >= record.condition.rtt.value_or(kRetryPeriod) + kBeat &&
+               context_.now >= record.probed_at + kRetryPeriod) {
+      probe(id, record);
+    }
+  }
+  for (const RelayId id : silent) {
+    unanswered_.erase(id);
+    went_away(id, records_.at(id));
+  }
+}
+
+void Watch::probe_in_turn() {
+  for (std::size_t count = 0; count < std::min(kTurnsPerBeat, records_.size()); ++count) {
+    auto next = records_.upper_bound(turn_);
+    if (next == records_.end()) next = records_.begin();
+    turn_ = next->first;
+    if (context_.now >= next->second.probed_at + kTurnPeriodMin) probe(turn_, next->second);
+  }
+}
+
+/// The next few relays of our own site, then one from each of the nearest sites, and round again if there
+/// are few. Each relay of a site starts from its own position, so that every relay is somebody's neighbour.
+void Watch::choose_neighbours() {
+  neighbours_chosen_at_ = context_.now;
+  const SiteIndex here = view_->me().site;
+  const std::vector<const Relay*>& mates = view_->site_relays[here];
+  const auto position =
+      static_cast<std::size_t>(std::ranges::find(mates, context_.self, &Relay::id) - mates.begin());
+  neighbours_.clear();
+  for (std::size_t step = 1; step < mates.size() && step <= kSiteMatesMax; ++step) {
+    neighbours_.push_back(mates[(position + step) % mates.size()]->id);
+  }
+
+  std::vector<SiteIndex> sites;
+  for (std::size_t site = 0; site < view_->site_relays.size(); ++site) {
+    if (site != here) sites.push_back(static_cast<SiteIndex>(site));
+  }
+  std::ranges::sort(sites, {}, [&](SiteIndex site) { return std::pair(view_->rtt_ms(here, site), site); });
+  for (std::size_t round = 0; round < kNeighboursMax; ++round) {
+    for (const SiteIndex site : sites) {
+      const std::vector<const Relay*>& relays = view_->site_relays[site];
+      if (neighbours_.size() == kNeighboursMax) return;
+      if (round < relays.size()) neighbours_.push_back(relays[(position + round) % relays.size()]->id);
+    }
+  }
+}
+
+void Watch::publish(const std::bitset<256>& shedding) {
+  auto view = std::make_shared<MeshView>(context_.mesh, context_.self);
+  own_.draining = context_.draining;
+  layouts_differ_ = false;
+  auto record = records_.begin();  // Both are in rising order of id.
+  for (std::size_t index = 0; index < view->relays.size(); ++index) {
+    if (context_.mesh->relays[index].id == context_.self) {
+      view->relays[index] = own_;
+      continue;
+    }
+    const Record& its = (record++)->second;
+    view->relays[index] = its.condition;
+    layouts_differ_ |= its.condition.up && its.layout != context_.homes.layout();
+  }
+  view->shedding = shedding;
+  view_ = view;
+  atlas_.learn(context_.me().site, distances(), context_.now);
+  atlas_.fill(*view, context_.me().site);
+  outdated_ = false;
+}
+
+bool Watch::is_lost(RelayId id) const {
+  const auto found = records_.find(id);
+  return found != records_.end() ? found->second.decided && !found->second.condition.up : id != context_.self;
+}
+
+bool Watch::shares_layout(RelayId id) const {
+  const auto found = records_.find(id);
+  return found != records_.end() ? found->second.layout == context_.homes.layout() : id == context_.self;
+}
+
+Duration Watch::patience_with(RelayId id) const {
+  const auto found = records_.find(id);
+  return 100ms + (found != records_.end() ? found->second.condition.rtt.value_or(100ms) : 0ms);
+}
+
+}  // namespace tw::control

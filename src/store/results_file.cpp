@@ -1,0 +1,239 @@
+#include "store/results_file.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+namespace tw {
+namespace {
+
+constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
+constexpr std::int64_t kFormatVersion = 1;
+
+/// Rows are appended in the order that they come, and only the small index is in the random order of ids.
+/// `slots` holds what repair compares, so that a start reads no results.
+constexpr const char* kSchema = R"(
+  CREATE TABLE results(id BLOB NOT NULL UNIQUE, settled INTEGER NOT NULL, checksum INTEGER NOT NULL,
+                       result BLOB NOT NULL);
+  CREATE TABLE slots(slot INTEGER PRIMARY KEY, count INTEGER NOT NULL, digest INTEGER NOT NULL);
+)";
+
+constexpr std::size_t kSalvagedPerCommit = 10'000;
+
+/// SQLite checks its own structure, but not the bytes in a row.
+std::int64_t checksum_of(const store::Copy& copy) {
+  const std::uint64_t seed = scatter(digest_of(copy.match), copy.settled ? 1 : 0);
+  return static_cast<std::int64_t>(XXH3_64bits_withSeed(copy.result.data(), copy.result.size(), seed));
+}
+
+std::optional<MatchId> id_in(const sqlite::Rows& rows, int column) {
+  return decode<MatchId>(rows.blob(column));
+}
+
+/// From the columns id, settled, checksum and result. Nothing if the row is damaged.
+std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
+  const std::optional<MatchId> match = id_in(rows, 0);
+  if (!match) return std::nullopt;
+  const ByteView result = rows.blob(3);
+  store::Copy copy{*match, Bytes(result.begin(), result.end()), rows.integer(1) != 0};
+  return checksum_of(copy) == rows.integer(2) ? std::optional(std::move(copy)) : std::nullopt;
+}
+
+bool writes(const store::Task& task) {
+  return std::holds_alternative<store::Put>(task) || std::holds_alternative<store::Settle>(task) ||
+         std::holds_alternative<store::Drop>(task);
+}
+
+[[noreturn]] void fail_as_corrupt(const char* why) {
+  throw sqlite::Error(SQLITE_CORRUPT, why);
+}
+
+}  // namespace
+
+ResultsFile::ResultsFile(const std::filesystem::path& file)
+    : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE), tallies_(kSlotCount) {
+  check_format();
+  for (sqlite::Rows rows = database_.query("SELECT slot, count, digest FROM slots"); rows.next();) {
+    const auto slot = static_cast<std::size_t>(rows.integer(0));
+    if (slot >= kSlotCount) fail_as_corrupt("a slot's number is out of range");
+    tallies_[slot] = {rows.integer(1), static_cast<Digest>(rows.integer(2))};
+  }
+  // A crash can leave a commit in the log, readable but never synced. This syncs it.
+  database_.run("PRAGMA wal_checkpoint(PASSIVE)");
+}
+
+void ResultsFile::check_format() {
+  const bool ours = database_.integer("PRAGMA application_id") == kApplicationId;
+  const std::int64_t version = database_.integer("PRAGMA user_version");
+  if (ours && version > kFormatVersion) {
+    throw TooNew(
+        fmt::format("its format is version {}, and this release reads up to {}", version, kFormatVersion));
+  }
+  const bool empty = database_.integer("SELECT count(*) FROM sqlite_schema") == 0;
+  if (!empty && !(ours && version == kFormatVersion)) fail_as_corrupt("it is not a file of results");
+
+  database_.run_script(
+      "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;"
+      "PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 16777216");
+  if (!empty) return;
+  database_.run_script(fmt::format("BEGIN; {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT",
+                                   kSchema, kApplicationId, kFormatVersion));
+}
+
+std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& jobs,
+                                                 const std::optional<store::Failed>& refusal) {
+  std::vector<store::Outcome> outcomes;
+  outcomes.reserve(jobs.size());
+  database_.run("BEGIN");
+  for (const store::Job& job : jobs) {
+    store::Answer answer = refusal && writes(job.task)
+                               ? store::Answer(*refusal)
+                               : std::visit([this](const auto& task) { return perform(task); }, job.task);
+    outcomes.push_back({job.number, std::move(answer), std::exchange(damaged_, false)});
+  }
+  database_.run("COMMIT");
+  return outcomes;
+}
+
+std::optional<store::Copy> ResultsFile::read(const MatchId& match) {
+  {
+    // By way of the rowid, so that a damaged index cannot pass one row off as another.
+    sqlite::Rows rows = database_.query(
+        "SELECT id, settled, checksum, result FROM results WHERE rowid = (SELECT rowid FROM results WHERE id "
+        "= ?)",
+        ByteView(match.bytes));
+    if (!rows.next()) return std::nullopt;
+    if (std::optional<store::Copy> copy = copy_in(rows); copy && copy->match == match) return copy;
+  }
+  cleanse(slot_of(match));
+  return std::nullopt;
+}
+
+/// Deletes the slot's damaged rows, and makes its tally true.
+void ResultsFile::cleanse(Slot slot) {
+  const IdRange range{slot};
+  Tally found;
+  std::vector<std::int64_t> rotten;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT id, settled, checksum, result, rowid FROM results WHERE id BETWEEN ? AND ?",
+           ByteView(range.first().bytes), ByteView(range.last().bytes));
+       rows.next();) {
+    if (const std::optional<store::Copy> copy = copy_in(rows)) {
+      found = {found.count + 1, found.digest ^ digest_of(copy->match)};
+    } else {
+      rotten.push_back(rows.integer(4));
+    }
+  }
+  if (rotten.empty() && found == tallies_[slot]) return;
+  damaged_ = true;
+  for (const std::int64_t row : rotten) database_.run("DELETE FROM results WHERE rowid = ?", row);
+  set_tally(slot, found);
+}
+
+void ResultsFile::set_tally(Slot slot, Tally tally) {
+  tallies_[slot] = tally;
+  database_.run("REPLACE INTO slots VALUES(?, ?, ?)", std::int64_t{slot}, tally.count,
+                static_cast<std::int64_t>(tally.digest));
+}
+
+store::Answer ResultsFile::perform(const store::Put& put) {
+  const store::Copy& copy = put.copy;
+  if (read(copy.match)) return copy.settled ? perform(store::Settle{copy.match}) : store::Done{};
+  database_.run("INSERT INTO results VALUES(?, ?, ?, ?)", ByteView(copy.match.bytes),
+                std::int64_t{copy.settled}, checksum_of(copy), ByteView(copy.result));
+  const Slot slot = slot_of(copy.match);
+  set_tally(slot, {tallies_[slot].count + 1, tallies_[slot].digest ^ digest_of(copy.match)});
+  return store::Done{};
+}
+
+store::Answer ResultsFile::perform(const store::Settle& settle) {
+  if (std::optional<store::Copy> copy = read(settle.match); copy && !copy->settled) {
+    copy->settled = true;
+    database_.run("UPDATE results SET settled = 1, checksum = ? WHERE id = ?", checksum_of(*copy),
+                  ByteView(settle.match.bytes));
+  }
+  return store::Done{};
+}
+
+store::Answer ResultsFile::perform(const store::Get& get) {
+  store::Copies found;
+  for (const MatchId& match : get.matches) {
+    if (std::optional<store::Copy> copy = read(match)) found.copies.push_back(std::move(*copy));
+  }
+  return found;
+}
+
+store::Answer ResultsFile::perform(const store::Summarize& /*summarize*/) {
+  store::Summary summary;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (tallies_[slot].count == 0) continue;
+    summary.count += static_cast<std::uint64_t>(tallies_[slot].count);
+    summary.slots.push_back({slot, tallies_[slot].digest});
+  }
+  return summary;
+}
+
+store::Answer ResultsFile::perform(const store::List& list) {
+  const MatchId first = list.range.first();
+  const MatchId last = list.range.last();
+  store::Ids held;
+  Tally found;
+  for (sqlite::Rows rows = database_.query("SELECT id FROM results WHERE id BETWEEN ? AND ? ORDER BY id",
+                                           ByteView(first.bytes), ByteView(last.bytes));
+       rows.next();) {
+    const std::optional<MatchId> id = id_in(rows, 0);
+    if (!id || *id < (held.ids.empty() ? first : held.ids.back()) || *id > last)
+      fail_as_corrupt("the index is out of order");
+    held.ids.push_back(*id);
+    found = {found.count + 1, found.digest ^ digest_of(*id)};
+  }
+  if (list.range.bits != kSlotBits || found == tallies_[list.range.slot()]) return held;
+  fail_as_corrupt("a slot does not match its tally");
+}
+
+store::Answer ResultsFile::perform(const store::Scrub& scrub) {
+  cleanse(scrub.slot);
+  return store::Done{};
+}
+
+store::Answer ResultsFile::perform(const store::Drop& drop) {
+  if (tallies_[drop.slot].digest != drop.digest) return store::Done{};
+  const IdRange range{drop.slot};
+  database_.run("DELETE FROM results WHERE id BETWEEN ? AND ?", ByteView(range.first().bytes),
+                ByteView(range.last().bytes));
+  set_tally(drop.slot, {});
+  return store::Done{};
+}
+
+std::size_t ResultsFile::salvage(const std::filesystem::path& wreck) {
+  std::size_t count = 0;
+  std::vector<store::Job> jobs;
+  const auto commit = [&] { count += execute(std::exchange(jobs, {}), std::nullopt).size(); };
+
+  // Past a bad page, rows can still be reached by number. The stride grows until one is.
+  std::int64_t after = 0;
+  std::int64_t stride = 1;
+  for (bool ended = false; !ended && stride < (std::int64_t{1} << 40);) {
+    try {
+      sqlite::Database database(wreck, SQLITE_OPEN_READONLY);
+      // Lets it read a file that is shorter than its header says.
+      database.run("PRAGMA writable_schema = ON");
+      sqlite::Rows rows =
+          database.query("SELECT id, settled, checksum, result, rowid FROM results WHERE rowid > ?", after);
+      while (jobs.size() < kSalvagedPerCommit && !(ended = !rows.next())) {
+        if (std::optional<store::Copy> copy = copy_in(rows)) {
+          jobs.push_back({0, store::Put{std::move(*copy)}});
+          after = std::max(after + 1, std::min(rows.integer(4), after + (std::int64_t{1} << 32)));
+          stride = 1;
+        }
+      }
+    } catch (const sqlite::Error&) {
+      after += stride;
+      stride += 1 + stride / 4;
+    }
+    if (jobs.size() == kSalvagedPerCommit) commit();
+  }
+  commit();
+  return count;
+}
+
+}  // namespace tw

@@ -1,0 +1,71 @@
+#include "store/sqlite.h"
+
+namespace tw::sqlite {
+namespace {
+
+/// For an operator's own reader, such as a backup.
+constexpr int kBusyTimeoutMs = 1000;
+
+void check(sqlite3* handle, int code) {
+  if (code != SQLITE_OK) throw Error(code, sqlite3_errmsg(handle));
+}
+
+}  // namespace
+
+bool Rows::next() {
+  const int code = sqlite3_step(statement_.get());
+  if (code != SQLITE_ROW && code != SQLITE_DONE) check(sqlite3_db_handle(statement_.get()), code);
+  return code == SQLITE_ROW;
+}
+
+ByteView Rows::blob(int column) const {
+  const auto* const data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_.get(), column));
+  return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), column))};
+}
+
+void Rows::bind(int index, std::int64_t value) {
+  check(sqlite3_db_handle(statement_.get()), sqlite3_bind_int64(statement_.get(), index, value));
+}
+
+void Rows::bind(int index, ByteView value) {
+  // A null pointer would bind NULL.
+  const void* const data = value.empty() ? static_cast<const void*>("") : value.data();
+  check(sqlite3_db_handle(statement_.get()),
+        sqlite3_bind_blob64(statement_.get(), index, data, value.size(), SQLITE_TRANSIENT));
+}
+
+Database::Database(const std::filesystem::path& file, int open_flags) {
+  sqlite3* handle = nullptr;
+  const int code = sqlite3_open_v2(file.c_str(), &handle, open_flags | SQLITE_OPEN_NOMUTEX, nullptr);
+  handle_.reset(handle);
+  check(handle, code);
+  check(handle, sqlite3_busy_timeout(handle, kBusyTimeoutMs));
+}
+
+sqlite3_stmt* Database::prepare(std::string_view sql) {
+  auto& statement = statements_[sql];
+  if (!statement) {
+    sqlite3_stmt* prepared = nullptr;
+    check(handle_.get(), sqlite3_prepare_v3(handle_.get(), sql.data(), static_cast<int>(sql.size()),
+                                            SQLITE_PREPARE_PERSISTENT, &prepared, nullptr));
+    statement.reset(prepared);
+  }
+  return statement.get();
+}
+
+void Database::run_script(const std::string& sql) {
+  check(handle_.get(), sqlite3_exec(handle_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+std::int64_t Database::integer(std::string_view sql) {
+  Rows rows = query(sql);
+  return rows.next() ? rows.integer(0) : 0;
+}
+
+bool Database::has_moved() const {
+  int moved = 0;
+  sqlite3_file_control(handle_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &moved);
+  return moved != 0;
+}
+
+}  // namespace tw::sqlite

@@ -1,0 +1,86 @@
+// Owning handles for SQLite. Every failure is thrown as an Error, which the store alone catches.
+#pragma once
+
+#include <sqlite3.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <stdexcept>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace tw::sqlite {
+
+class Error : public std::runtime_error {
+ public:
+  Error(int code, const std::string& message) : std::runtime_error(message), code_(code & 0xff) {}
+
+  /// A primary result code, such as SQLITE_FULL.
+  [[nodiscard]] int code() const { return code_; }
+
+ private:
+  int code_;
+};
+
+/// One run of a prepared statement.
+class Rows {
+ public:
+  explicit Rows(sqlite3_stmt* statement) : statement_(statement) {}
+
+  /// Moves to the next row, if there is one.
+  bool next();
+  [[nodiscard]] std::int64_t integer(int column) const {
+    return sqlite3_column_int64(statement_.get(), column);
+  }
+  /// Good until the next row.
+  [[nodiscard]] ByteView blob(int column) const;
+
+ private:
+  friend class Database;
+  struct Reset {
+    void operator()(sqlite3_stmt* statement) const { sqlite3_reset(statement); }
+  };
+
+  void bind(int index, std::int64_t value);
+  void bind(int index, ByteView value);
+
+  std::unique_ptr<sqlite3_stmt, Reset> statement_;
+};
+
+class Database {
+ public:
+  Database(const std::filesystem::path& file, int open_flags);
+
+  /// `sql` is a literal: it is prepared once, and remembered by its text.
+  Rows query(std::string_view sql, const auto&... values) {
+    Rows rows(prepare(sql));
+    [[maybe_unused]] int index = 0;
+    (rows.bind(++index, values), ...);
+    return rows;
+  }
+  void run(std::string_view sql, const auto&... values) {
+    for (Rows rows = query(sql, values...); rows.next();) {
+    }
+  }
+  void run_script(const std::string& sql);
+  /// The first column of the first row, or 0.
+  std::int64_t integer(std::string_view sql);
+
+  /// The file was deleted or replaced, so what we write to it will never be read.
+  [[nodiscard]] bool has_moved() const;
+
+ private:
+  struct Close {
+    void operator()(sqlite3* handle) const { sqlite3_close(handle); }
+    void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+  };
+
+  sqlite3_stmt* prepare(std::string_view sql);
+
+  std::unique_ptr<sqlite3, Close> handle_;
+  std::map<std::string_view, std::unique_ptr<sqlite3_stmt, Close>> statements_;
+};
+
+}  // namespace tw::sqlite
