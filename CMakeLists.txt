@@ -26,6 +26,7 @@ add_subdirectory(games/skyline_brawl)
 
 # The lab.
 add_subdirectory(lab/api_burst)
+add_subdirectory(lab/network)
 add_subdirectory(lab/heavy_game)
 add_subdirectory(lab/shaping)
 add_subdirectory(lab/scenario)

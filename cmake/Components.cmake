@@ -38,3 +38,18 @@ function(tidewater_tests name)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     ${properties})
 endfunction()
+
+# tidewater_embed_bpf(TARGET SOURCE) compiles a program for the kernel's BPF machine, and gives the
+# target's sources the path of the object as TW_BPF_OBJECT, to embed with .incbin.
+function(tidewater_embed_bpf target source)
+  find_program(TIDEWATER_BPF_COMPILER clang REQUIRED)
+  set(object ${CMAKE_CURRENT_BINARY_DIR}/${source}.o)
+  add_custom_command(OUTPUT ${object} DEPENDS ${source} DEPFILE ${object}.d
+    COMMAND ${TIDEWATER_BPF_COMPILER} -target bpf -O2 -g -Wall -Werror -ffreestanding
+      -ffile-prefix-map=${PROJECT_SOURCE_DIR}/= -fdebug-compilation-dir=.
+      -I${PROJECT_SOURCE_DIR}/src -I/usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+      -MD -MF ${object}.d -c ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${object})
+  get_target_property(sources ${target} SOURCES)
+  set_source_files_properties(${sources} PROPERTIES OBJECT_DEPENDS ${object})
+  target_compile_definitions(${target} PRIVATE TW_BPF_OBJECT="${object}")
+endfunction()

@@ -1,1 +1,2 @@
 tidewater_component(net tw_base)
+add_subdirectory(xdp)

@@ -30,15 +30,15 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   TW_CHECK(self != nullptr);
   // The control port comes first: a second copy of a running relay then fails before it touches anything.
   ControlThread::Setup setup{.self = settings.self,
-                             .mesh = mesh,
+                             .mesh = std::move(mesh),
                              .games = std::move(games),
                              .egress_bytes_per_s = settings.egress_bytes_per_s,
                              .control_port = net::open_socket_port(settings.bind)};
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
   setup.shard_ports = std::move(shards.ports);
   setup.store = open_store(settings.data);
-  spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name, mesh->sites[self->site].name,
-               self->threads, settings.bind.to_string(), shards.back_end);
+  spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
+               setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
   parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(setup));
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/socket_port.h"
+#include "net/xdp/xdp_port.h"
 
 namespace tw {
 namespace {
@@ -23,9 +24,16 @@ ShardPorts open_sockets(const Address& first, unsigned count) {
 }  // namespace
 
 ShardPorts open_shard_ports(const Address& first, unsigned count, const std::string& xdp_interface) {
-  ShardPorts opened = open_sockets(first, count);
-  if (!xdp_interface.empty()) opened.refusal = "this build has no AF_XDP back end";
-  return opened;
+  if (xdp_interface.empty()) return open_sockets(first, count);
+  try {
+    net::XdpPorts xdp = net::open_xdp_ports(xdp_interface, first, count);
+    return {std::move(xdp.ports), xdp.zero_copy ? "xdp-zero-copy" : "xdp-copy"};
+  } catch (const std::runtime_error& refusal) {
+    ShardPorts opened = open_sockets(first, count);
+    opened.refusal = refusal.what();
+    spdlog::error("xdp_refused using=sockets why=\"{}\"", opened.refusal);
+    return opened;
+  }
 }
 
 }  // namespace tw

@@ -14,7 +14,7 @@ struct ShardPorts {
   std::string refusal;  ///< Why AF_XDP could not be had.
 };
 
-/// Opens `count` ports from `first` up, and logs on which back end. A relay that is refused AF_XDP runs on
+/// Opens `count` ports from `first` up. A relay that is refused AF_XDP runs on
 /// sockets: it measures its own load, so it only offers the mesh less room.
 ShardPorts open_shard_ports(const Address& first, unsigned count, const std::string& xdp_interface);
 

@@ -1,0 +1,123 @@
+#include "lab/network/veth_network.h"
+
+#include <fmt/format.h>
+#include <net/if.h>
+
+#include <atomic>
+#include <filesystem>
+#include <fstream>
+
+#include "net/xdp/bpf_object.h"
+
+TW_EMBED_BPF(steer_object)
+
+namespace tw::lab {
+namespace {
+
+constexpr std::size_t kHostsMax = 255;
+constexpr Duration kModeration = 250us;
+
+/// A veth normally runs the receiver's stack on the sender's core, inside the sender's system call. With
+/// GRO on and TSO off it has a ring and a polling thread instead. The two timers moderate its wake-ups as
+/// a card moderates interrupts, and the qdisc holds packets while that small ring is full.
+std::string like_a_card(const std::string& interface) {
+  return fmt::format(R"(
+    ethtool -K {0} gro on tso off
+    ip link set {0} up
+    tc qdisc add dev {0} root pfifo limit 16384
+    echo 1 > /sys/class/net/{0}/threaded
+    echo 1 > /sys/class/net/{0}/napi_defer_hard_irqs
+    echo {1} > /sys/class/net/{0}/gro_flush_timeout
+  )",
+                     interface, kModeration.count());
+}
+
+void steer_by_port(const std::string& interface) {
+  const std::uint16_t first_port = VethNetwork::kPort + 1;
+  const net::BpfObject object = net::load_bpf(steer_object(), std::as_bytes(std::span(&first_port, 1)));
+  bpf_tc_hook hook{.sz = sizeof hook,
+                   .ifindex = static_cast<int>(if_nametoindex(interface.c_str())),
+                   .attach_point = BPF_TC_EGRESS};
+  bpf_tc_opts filter{.sz = sizeof filter,
+                     .prog_fd = bpf_program__fd(bpf_object__next_program(object.get(), nullptr))};
+  net::checked(bpf_tc_hook_create(&hook), "cannot steer " + interface);
+  net::checked(bpf_tc_attach(&hook, &filter), "cannot steer " + interface);
+}
+
+std::vector<pid_t> polling_threads(const std::string& interface) {
+  std::vector<pid_t> threads;
+  for (const auto& process : std::filesystem::directory_iterator("/proc")) {
+    std::string name;
+    std::getline(std::ifstream(process.path() / "comm"), name);
+    if (name.starts_with("napi/" + interface + "-")) threads.push_back(std::stoi(process.path().filename()));
+  }
+  if (threads.empty()) throw std::runtime_error("cannot see the kernel's threads for " + interface);
+  return threads;
+}
+
+}  // namespace
+
+VethNetwork::VethNetwork(const std::vector<unsigned>& queues) {
+  if (queues.size() > kHostsMax)
+    throw std::runtime_error(fmt::format("veth takes up to {} hosts", kHostsMax));
+  players_.run(R"(
+    ip link set lo up
+    ip address add 10.76.0.1/32 dev lo
+    ip address add fd76::1/128 dev lo
+    ip route add local 10.78.0.0/16 dev lo
+    echo 1 > /proc/sys/net/ipv4/ip_forward
+    echo 1 > /proc/sys/net/ipv6/conf/all/forwarding
+    echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad
+  )");
+  for (const unsigned count : queues) add_host(count);
+  players_.enter();
+}
+
+VethNetwork::~VethNetwork() {
+  home_.enter();
+}
+
+void VethNetwork::add_host(unsigned queues) {
+  // Kernel threads are found by their interface's name, so it is unique on the machine.
+  static std::atomic<unsigned> pairs_made{0};
+  const std::string stem = fmt::format("tw{:x}x{:x}", getpid(), pairs_made++);
+  const auto number = static_cast<std::uint8_t>(hosts_.size() + 1);
+  const Host& host =
+      hosts_.emplace_back(Host{.space = NetworkNamespace::make(),
+                               .interface = stem + "s",
+                               .players_interface = stem + "p",
+                               .ipv4 = Address::from_v4({10, 77, number, 2}, kPort),
+                               .ipv6 = *Address::parse(fmt::format("[fd77:{}::2]:{}", number, kPort))});
+  players_.run(fmt::format(R"(
+    ip link add {0} numrxqueues {2} numtxqueues {2} type veth \
+      peer name {1} numrxqueues {2} numtxqueues {2} netns /proc/{3}/fd/{4}
+    ip address add 10.77.{5}.1/24 dev {0}
+    ip address add fd77:{5}::1/64 dev {0} nodad
+  )",
+                           host.players_interface, host.interface, queues, getpid(), host.space.descriptor(),
+                           number) +
+               like_a_card(host.players_interface));
+  host.space.run(like_a_card(host.interface) + fmt::format(R"(
+    ip link set lo up
+    ip address add 10.77.{1}.2/24 dev {0}
+    ip address add fd77:{1}::2/64 dev {0} nodad
+    ip route add default via 10.77.{1}.1
+    ip route add default via fd77:{1}::1
+  )",
+                                                           host.interface, number));
+  if (queues > 1) players_.inside([&] { steer_by_port(host.players_interface); });
+}
+
+std::vector<pid_t> VethNetwork::receive_threads(std::size_t host) const {
+  return polling_threads(hosts_.at(host).interface);
+}
+
+std::vector<pid_t> VethNetwork::players_receive_threads() const {
+  std::vector<pid_t> threads;
+  for (const Host& host : hosts_) {
+    for (const pid_t thread : polling_threads(host.players_interface)) threads.push_back(thread);
+  }
+  return threads;
+}
+
+}  // namespace tw::lab

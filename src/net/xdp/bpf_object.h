@@ -1,0 +1,25 @@
+#pragma once
+
+#include <bpf/libbpf.h>
+
+#include <memory>
+
+#include "base/bytes.h"
+
+/// Defines `ByteView name()`: the object that tidewater_embed_bpf() compiled for this library.
+#define TW_EMBED_BPF(name)                                                                             \
+  extern "C" const std::uint8_t tw_##name##_begin[], tw_##name##_end[];                                \
+  asm(".pushsection .rodata\n.balign 8\ntw_" #name "_begin:\n.incbin \"" TW_BPF_OBJECT "\"\ntw_" #name \
+      "_end:\n.popsection");                                                                           \
+  static ::tw::ByteView name() {                                                                       \
+    return {&tw_##name##_begin[0], &tw_##name##_end[0]};                                               \
+  }
+
+namespace tw::net {
+
+using BpfObject = std::unique_ptr<bpf_object, decltype(&bpf_object__close)>;
+
+/// Loads an object into the kernel with `constants` as its read-only data. Throws std::system_error.
+BpfObject load_bpf(ByteView object, std::span<const std::byte> constants);
+
+}  // namespace tw::net

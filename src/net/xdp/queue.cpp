@@ -1,0 +1,215 @@
+#include "net/xdp/queue.h"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include "base/check.h"
+#include "net/clock.h"
+#include "net/descriptor.h"
+#include "net/xdp/packet.h"
+
+namespace tw::net {
+namespace {
+
+constexpr std::uint32_t kFrameBytes = 2048;
+/// Twenty milliseconds of a full shard's datagrams.
+constexpr std::uint32_t kReceiveFrames = 8192;
+constexpr std::uint32_t kSendFrames = 2048;
+constexpr std::size_t kMemoryBytes = std::size_t{kReceiveFrames + kSendFrames} * kFrameBytes;
+
+/// Packets that all began at the start of their frames would share a few cache sets.
+constexpr std::uint32_t kStaggerBytes = 64;
+constexpr std::uint32_t kStaggers = 8;
+static_assert(kStaggerBytes * (kStaggers - 1) + kIpv6HeadersBytes + kPayloadBytesMax <= kFrameBytes);
+
+/// The kernel frees a dead process's queue in the background, so a quick restart can find it still taken.
+constexpr Duration kBindPatience = 3s;
+
+/// libxdp returns its errors, negated.
+void check_xsk(int result, const std::string& what) {
+  if (result < 0) throw std::system_error(-result, std::generic_category(), what);
+}
+
+}  // namespace
+
+void Queue::Unmap::operator()(std::uint8_t* memory) const {
+  munmap(memory, kMemoryBytes);
+}
+
+Queue::Queue(const Interface& interface, std::uint32_t index) : in_ring_(kSendFrames) {
+  void* const memory =
+      mmap(nullptr, kMemoryBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  checked(memory == MAP_FAILED ? -1 : 0, "cannot map packet memory");
+  memory_.reset(static_cast<std::uint8_t*>(memory));
+  madvise(memory, kMemoryBytes, MADV_HUGEPAGE);
+  bind(interface, index);
+
+  for (std::uint64_t frame = 0; frame < kReceiveFrames; ++frame) {
+    const ByteSpan room(memory_.get() + frame * kFrameBytes, kFrameBytes);
+    return_to_kernel({&room, 1});
+  }
+  for (std::uint64_t frame = kReceiveFrames; frame < kReceiveFrames + kSendFrames; ++frame) {
+    free_frames_.push_back(frame * kFrameBytes + frame % kStaggers * kStaggerBytes);
+  }
+  lent_.reserve(kReceiveBatch);
+  waiting_.reserve(kSendBatch);
+}
+
+void Queue::bind(const Interface& interface, std::uint32_t index) {
+  // The kernel is slow to publish what it has taken from a ring, so ours have room for every frame twice.
+  const xsk_umem_config memory{
+      .fill_size = 2 * kReceiveFrames, .comp_size = kSendFrames, .frame_size = kFrameBytes};
+  // With neither XDP_COPY nor XDP_ZEROCOPY, the kernel uses the best that the driver has.
+  const xsk_socket_config rings{.rx_size = kReceiveFrames,
+                                .tx_size = 2 * kSendFrames,
+                                .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
+                                .bind_flags = XDP_USE_NEED_WAKEUP};
+  xsk_socket* socket = nullptr;
+  int result = 0;
+  for (const Instant give_up = now() + kBindPatience;; sleep_until(now() + 20ms)) {
+    xsk_umem* umem = nullptr;
+    umem_.reset();
+    check_xsk(xsk_umem__create(&umem, memory_.get(), kMemoryBytes, &fill_, &completed_, &memory),
+              "cannot register packet memory, which needs CAP_NET_RAW and CAP_IPC_LOCK");
+    umem_.reset(umem);
+    result = xsk_socket__create(&socket, interface.name.c_str(), index, umem, &received_, &transmit_, &rings);
+    if (result != -EBUSY || now() > give_up) break;
+  }
+  check_xsk(result, fmt::format("cannot use queue {} of {}{}", index, interface.name,
+                                result == -EINVAL ? ", which needs a queue for each thread" : ""));
+  socket_.reset(socket);
+
+  // Copied packets count against the send buffer until the device is done with them.
+  const int buffer_bytes = kSendFrames * kFrameBytes;
+  checked(setsockopt(descriptor(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof buffer_bytes),
+          "cannot size the AF_XDP send buffer");
+}
+
+bool Queue::zero_copy() const {
+  xdp_options options{};
+  socklen_t size = sizeof options;
+  getsockopt(descriptor(), SOL_XDP, XDP_OPTIONS, &options, &size);
+  return (options.flags & XDP_OPTIONS_ZEROCOPY) != 0;
+}
+
+PortCounters Queue::counters() const {
+  xdp_statistics statistics{};
+  socklen_t size = sizeof statistics;
+  getsockopt(descriptor(), SOL_XDP, XDP_STATISTICS, &statistics, &size);
+  PortCounters counters = counters_;
+  counters.overflowed = statistics.rx_dropped + statistics.rx_ring_full;
+  return counters;
+}
+
+std::span<const ByteSpan> Queue::receive() {
+  return_to_kernel(lent_);
+  lent_.clear();
+  std::uint32_t first = 0;
+  // The ring's cached view may be short, and a short batch has to mean that nothing else is waiting.
+  received_.cached_prod = __atomic_load_n(received_.producer, __ATOMIC_ACQUIRE);
+  const std::uint32_t count = xsk_ring_cons__peek(&received_, kReceiveBatch, &first);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    const xdp_desc* const packet = xsk_ring_cons__rx_desc(&received_, first + index);
+    lent_.emplace_back(memory_.get() + packet->addr, packet->len);
+    __builtin_prefetch(lent_.back().data(), 1);
+    __builtin_prefetch(lent_.back().data() + 64, 1);
+  }
+  xsk_ring_cons__release(&received_, count);
+  return lent_;
+}
+
+void Queue::return_to_kernel(std::span<const ByteSpan> packets) {
+  if (packets.empty()) return;
+  const auto count = static_cast<std::uint32_t>(packets.size());
+  std::uint32_t slot = 0;
+  TW_CHECK(xsk_ring_prod__reserve(&fill_, count, &slot) == count);
+  for (const ByteSpan packet : packets) *xsk_ring_prod__fill_addr(&fill_, slot++) = offset_of(packet);
+  xsk_ring_prod__submit(&fill_, count);
+  if (xsk_ring_prod__needs_wakeup(&fill_) != 0) recv(descriptor(), nullptr, 0, MSG_DONTWAIT);
+}
+
+ByteSpan Queue::allocate(std::size_t size) {
+  if (free_frames_.empty()) flush();
+  if (free_frames_.empty()) return {};
+  const ByteSpan room(memory_.get() + free_frames_.back(), size);
+  free_frames_.pop_back();
+  return room;
+}
+
+void Queue::send(ByteSpan packet, Instant not_after) {
+  waiting_.push_back({packet, not_after});
+  if (waiting_.size() == kSendBatch) flush();
+}
+
+void Queue::flush() {
+  submit();
+  // Goes on for as long as the device takes packets. What it does not take waits for the next flush.
+  for (std::uint32_t unread = unread_by_kernel(); unread > 0;) {
+    if (xsk_ring_prod__needs_wakeup(&transmit_) == 0) break;
+    spoil_expired();
+    // It ends at a packet that the device drops, which is then behind it.
+    if (::send(descriptor(), nullptr, 0, MSG_DONTWAIT) < 0 && errno == EBUSY) {
+      --counters_.sent;
+      ++counters_.unsent;
+    }
+    const std::uint32_t before = std::exchange(unread, unread_by_kernel());
+    if (unread == before) break;
+  }
+  reclaim();
+}
+
+void Queue::submit() {
+  if (waiting_.empty()) return;
+  const Instant leaving = now();
+  std::uint32_t count = 0;
+  for (const Outgoing& outgoing : waiting_) {
+    if (outgoing.not_after < leaving) {
+      free_frames_.push_back(offset_of(outgoing.packet));
+      ++counters_.expired;
+      continue;
+    }
+    std::uint32_t slot = 0;
+    TW_CHECK(xsk_ring_prod__reserve(&transmit_, 1, &slot) == 1);
+    *xsk_ring_prod__tx_desc(&transmit_, slot) = {.addr = offset_of(outgoing.packet),
+                                                 .len = static_cast<std::uint32_t>(outgoing.packet.size())};
+    in_ring_[slot % kSendFrames] = outgoing;
+    ++count;
+  }
+  xsk_ring_prod__submit(&transmit_, count);
+  counters_.sent += count;
+  waiting_.clear();
+}
+
+/// A packet cannot be taken out of the ring, but until the kernel reads it, it can be changed.
+void Queue::spoil_expired() {
+  const Instant leaving = now();
+  const std::uint32_t unread = unread_by_kernel();
+  for (std::uint32_t index = 0; index < unread; ++index) {
+    Outgoing& outgoing = in_ring_[(transmit_.cached_prod - unread + index) % kSendFrames];
+    if (outgoing.not_after >= leaving) continue;
+    spoil(outgoing.packet);
+    outgoing.not_after = kNever;
+    --counters_.sent;
+    ++counters_.expired;
+  }
+}
+
+void Queue::reclaim() {
+  std::uint32_t first = 0;
+  const std::uint32_t count = xsk_ring_cons__peek(&completed_, kSendFrames, &first);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    free_frames_.push_back(*xsk_ring_cons__comp_addr(&completed_, first + index));
+  }
+  xsk_ring_cons__release(&completed_, count);
+}
+
+std::uint32_t Queue::unread_by_kernel() const {
+  return transmit_.cached_prod - __atomic_load_n(transmit_.consumer, __ATOMIC_ACQUIRE);
+}
+
+std::uint64_t Queue::offset_of(ByteView packet) const {
+  return static_cast<std::uint64_t>(packet.data() - memory_.get());
+}
+
+}  // namespace tw::net

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <xdp/xsk.h>
+
+#include <memory>
+#include <vector>
+
+#include "net/port.h"
+#include "net/xdp/interface.h"
+
+namespace tw::net {
+
+/// An AF_XDP socket on one queue of an interface, with its rings and its packet memory. It moves whole
+/// Ethernet packets, without copying where the driver can.
+class Queue {
+ public:
+  /// What the kernel sends in one call when it copies.
+  static constexpr std::uint32_t kSendBatch = 32;
+  static constexpr std::uint32_t kReceiveBatch = 64;
+
+  /// Throws std::system_error.
+  Queue(const Interface& interface, std::uint32_t index);
+  Queue(const Queue&) = delete;
+  Queue& operator=(const Queue&) = delete;
+
+  [[nodiscard]] int descriptor() const { return xsk_socket__fd(socket_.get()); }
+  [[nodiscard]] bool zero_copy() const;
+  /// All but those of received datagrams, which only the caller can judge.
+  [[nodiscard]] PortCounters counters() const;
+
+  /// Up to kReceiveBatch packets. The next call takes their memory back.
+  std::span<const ByteSpan> receive();
+
+  /// Room for a packet, to be passed to send(). Empty if all of it is in flight.
+  ByteSpan allocate(std::size_t size);
+  /// The packet leaves at the next flush(), or later if the device is busy, but not after `not_after`.
+  void send(ByteSpan packet, Instant not_after);
+  void flush();
+
+ private:
+  struct Unmap {
+    void operator()(std::uint8_t* memory) const;
+  };
+  struct Outgoing {
+    ByteSpan packet;
+    Instant not_after;
+  };
+
+  void bind(const Interface& interface, std::uint32_t index);
+  void return_to_kernel(std::span<const ByteSpan> packets);
+  void submit();
+  void spoil_expired();
+  void reclaim();
+  [[nodiscard]] std::uint32_t unread_by_kernel() const;
+  [[nodiscard]] std::uint64_t offset_of(ByteView packet) const;
+
+  xsk_ring_prod fill_{};
+  xsk_ring_cons received_{};
+  xsk_ring_prod transmit_{};
+  xsk_ring_cons completed_{};
+  std::unique_ptr<std::uint8_t, Unmap> memory_;
+  std::unique_ptr<xsk_umem, decltype(&xsk_umem__delete)> umem_{nullptr, xsk_umem__delete};
+  std::unique_ptr<xsk_socket, decltype(&xsk_socket__delete)> socket_{nullptr, xsk_socket__delete};
+
+  std::vector<ByteSpan> lent_;
+  std::vector<std::uint64_t> free_frames_;  ///< A stack, so that a few frames stay in the cache.
+  std::vector<Outgoing> waiting_;
+  std::vector<Outgoing> in_ring_;  ///< By slot of the transmit ring.
+  PortCounters counters_;
+};
+
+}  // namespace tw::net

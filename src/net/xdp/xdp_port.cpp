@@ -1,0 +1,165 @@
+#include "net/xdp/xdp_port.h"
+
+#include <sys/epoll.h>
+
+#include "base/check.h"
+#include "net/clock.h"
+#include "net/socket_port.h"
+#include "net/xdp/diverter.h"
+#include "net/xdp/packet.h"
+#include "net/xdp/queue.h"
+#include "net/xdp/route_watcher.h"
+
+namespace tw::net {
+namespace {
+
+/// What the ports of one interface share. The last to close takes the program off.
+struct Attachment {
+  Attachment(const std::string& name, const Address& first)
+      : interface(Interface::find(name, first)), diverter(interface, first.port), routes(interface.index) {}
+
+  const Interface interface;
+  Diverter diverter;
+  RouteWatcher routes;
+};
+
+class XdpPort final : public Port {
+ public:
+  XdpPort(std::shared_ptr<Attachment> attachment, const Address& bind, std::uint32_t queue)
+      : attachment_(std::move(attachment)),
+        port_(bind.port),
+        kernel_(open_socket_port(bind)),
+        queue_(attachment_->interface, queue),
+        queue_heard_until_(now()) {
+    attachment_->diverter.add_socket(queue, queue_.descriptor());
+    attachment_->routes.update(hops_, hops_version_);
+    datagrams_.reserve(Queue::kReceiveBatch);
+  }
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
+    TW_CHECK(size <= kPayloadBytesMax);
+    send_filled();
+    const Interface& interface = attachment_->interface;
+    const std::optional<Address>& from = to.is_v4() ? interface.ipv4 : interface.ipv6;
+    const Mac* const hop = from ? hops_.find(to) : nullptr;
+    const std::size_t headers = headers_bytes(to);
+    const ByteSpan packet = hop != nullptr ? queue_.allocate(headers + size) : ByteSpan{};
+    if (packet.empty()) return kernel_->datagram(to, size, not_after);
+    filling_ = {{interface.mac, *hop, {from->ip, port_}, to}, packet, not_after};
+    return packet.subspan(headers);
+  }
+
+  void flush() override {
+    send_filled();
+    queue_.flush();
+    kernel_->flush();
+    attachment_->routes.update(hops_, hops_version_);
+  }
+
+  /// The queue and the socket take turns, so that a flood on one does not starve the other.
+  Batch receive() override {
+    const bool from_kernel = queue_more_ == kernel_more_ ? !last_from_kernel_ : kernel_more_;
+    if (!queue_more_ && !kernel_more_) queue_more_ = kernel_more_ = true;
+    last_from_kernel_ = from_kernel;
+    const std::span<const Datagram> datagrams = from_kernel ? receive_from_kernel() : receive_from_queue();
+    return {datagrams, std::min(queue_heard_until_, kernel_heard_until_), queue_more_ || kernel_more_};
+  }
+
+  [[nodiscard]] Address address() const override { return kernel_->address(); }
+
+  /// Made on demand: a watched socket costs the kernel a wake-up call for each batch.
+  [[nodiscard]] int descriptor() const override {
+    if (either_.get() >= 0) return either_.get();
+    either_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
+    for (const int socket : {queue_.descriptor(), kernel_->descriptor()}) {
+      epoll_event readable{.events = EPOLLIN};
+      epoll_ctl(either_.get(), EPOLL_CTL_ADD, socket, &readable);
+    }
+    return either_.get();
+  }
+
+  [[nodiscard]] PortCounters counters() const override {
+    PortCounters total = kernel_->counters();
+    total.received_by_kernel = total.received;
+    total.sent_by_kernel = total.sent;
+    total += queue_.counters();
+    total += counters_;
+    return total;
+  }
+
+  [[nodiscard]] bool zero_copy() const { return queue_.zero_copy(); }
+
+ private:
+  /// Its checksum has to wait until the caller has written the payload.
+  struct Filling {
+    Envelope envelope;
+    ByteSpan packet;
+    Instant not_after;
+  };
+
+  void send_filled() {
+    if (filling_.packet.empty()) return;
+    write_headers(filling_.envelope, filling_.packet);
+    queue_.send(std::exchange(filling_.packet, {}), filling_.not_after);
+  }
+
+  std::span<const Datagram> receive_from_kernel() {
+    const Batch batch = kernel_->receive();
+    kernel_more_ = batch.more;
+    kernel_heard_until_ = batch.heard_until;
+    return batch.datagrams;
+  }
+
+  std::span<const Datagram> receive_from_queue() {
+    const Instant asked = now();
+    const std::span<const ByteSpan> packets = queue_.receive();
+    const Instant taken = now();
+    datagrams_.clear();
+    for (const ByteSpan packet : packets) {
+      std::optional<Datagram> datagram = read_packet(packet);
+      if (!datagram) {
+        ++counters_.malformed;
+        continue;
+      }
+      // A packet is stamped a little before it shows in the ring.
+      queue_heard_until_ = datagram->arrival = std::clamp(datagram->arrival, queue_heard_until_, taken);
+      datagrams_.push_back(*datagram);
+    }
+    counters_.received += datagrams_.size();
+    queue_more_ = packets.size() == Queue::kReceiveBatch;
+    if (!queue_more_) queue_heard_until_ = std::max(queue_heard_until_, asked);
+    return datagrams_;
+  }
+
+  std::shared_ptr<Attachment> attachment_;
+  std::uint16_t port_;
+  std::unique_ptr<Port> kernel_;
+  Queue queue_;
+  mutable Descriptor either_;
+  NextHops hops_;
+  std::uint64_t hops_version_ = 0;
+  Filling filling_{};
+
+  std::vector<Datagram> datagrams_;
+  Instant queue_heard_until_;
+  Instant kernel_heard_until_ = kLongAgo;
+  bool queue_more_ = false;
+  bool kernel_more_ = false;
+  bool last_from_kernel_ = false;
+  PortCounters counters_;
+};
+
+}  // namespace
+
+XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count) {
+  const auto attachment = std::make_shared<Attachment>(interface, first);
+  XdpPorts opened;
+  for (unsigned queue = 0; queue < count; ++queue) {
+    auto port = std::make_unique<XdpPort>(attachment, first.plus_ports(queue), queue);
+    opened.zero_copy = port->zero_copy();
+    opened.ports.push_back(std::move(port));
+  }
+  return opened;
+}
+
+}  // namespace tw::net

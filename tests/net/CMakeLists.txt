@@ -1,0 +1,1 @@
+tidewater_tests(net tw_net)

@@ -1,0 +1,1 @@
+tidewater_tests(xdp tw_xdp tw_lab_network)

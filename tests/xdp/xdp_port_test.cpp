@@ -1,0 +1,239 @@
+// These run in network namespaces of their own, with the kernel's stack as the peer that judges our packets.
+#include "net/xdp/xdp_port.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "lab/network/veth_network.h"
+#include "net/socket_port.h"
+#include "net/xdp/route_watcher.h"
+#include "tests/net/port_testing.h"
+
+namespace tw::testing {
+namespace {
+
+using lab::VethNetwork;
+using ::testing::HasSubstr;
+
+constexpr unsigned kQueues = 3;
+constexpr Address kEveryAddress{.port = VethNetwork::kPort + 1};
+
+class Xdp : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    try {
+      lab::NetworkNamespace::make();
+    } catch (const std::system_error& error) {
+      GTEST_SKIP() << error.what();
+    }
+    network.emplace(std::vector{kQueues});
+    player = net::open_socket_port(VethNetwork::lab_ipv4());
+  }
+
+  const VethNetwork::Host& host() { return network->hosts()[0]; }
+  Address shard(unsigned index) { return host().ipv4.plus_ports(1 + index); }
+
+  std::vector<std::unique_ptr<net::Port>> open(const Address& first = kEveryAddress,
+                                               unsigned count = kQueues) {
+    return host().space.inside([&] { return net::open_xdp_ports(host().interface, first, count).ports; });
+  }
+
+  std::string refusal(const std::string& interface, const Address& first, unsigned count) {
+    try {
+      host().space.inside([&] { return net::open_xdp_ports(interface, first, count); });
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+    return "";
+  }
+
+  /// Sends until a datagram has gone by AF_XDP, or by the kernel, and arrived.
+  static void send_until(bool fast, net::Port& port, net::Port& peer) {
+    for (const Instant give_up = net::now() + kPatience; net::now() < give_up;) {
+      const std::uint64_t before = port.counters().sent_by_kernel;
+      send_now(port, peer.address(), pattern(3));
+      receive(peer, 1);
+      if ((port.counters().sent_by_kernel == before) == fast) return;
+      net::sleep_until(net::now() + 5ms);
+    }
+    FAIL() << "the path never changed";
+  }
+
+  void expect_nothing_attached() {
+    EXPECT_NO_THROW(
+        host().space.run(fmt::format("test -z \"$(ip link show {} | grep xdp)\"", host().interface)));
+  }
+
+  std::optional<VethNetwork> network;
+  std::unique_ptr<net::Port> player;
+};
+
+TEST_F(Xdp, EachQueueEchoesBothFamiliesWithoutTheKernel) {
+  const auto ports = open();
+  const auto player6 = net::open_socket_port(VethNetwork::lab_ipv6());
+  for (unsigned index = 0; index < kQueues; ++index) {
+    net::Port& port = *ports[index];
+    for (net::Port* const peer : {player.get(), player6.get()}) {
+      const Address server = (peer == player.get() ? host().ipv4 : host().ipv6).plus_ports(1 + index);
+      send_until(true, port, *peer);
+      const std::uint64_t sent_by_kernel = port.counters().sent_by_kernel;
+      for (const std::size_t size : {1UL, 2UL, 3UL, 61UL, 1200UL, net::kPayloadBytesMax}) {
+        const Instant before = net::now();
+        send_now(*peer, server, pattern(size));
+        const Received request = receive(port, 1)[0];
+        EXPECT_EQ(request.bytes, pattern(size));
+        EXPECT_EQ(request.from, peer->address());
+        EXPECT_GE(request.arrival, before);
+
+        send_now(port, request.from, pattern(size, 1));
+        const Received answer = receive(*peer, 1)[0];
+        EXPECT_EQ(answer.bytes, pattern(size, 1));
+        EXPECT_EQ(answer.from, server);
+      }
+      EXPECT_EQ(port.counters().sent_by_kernel, sent_by_kernel);
+    }
+    EXPECT_EQ(port.counters().received_by_kernel, 0U);
+  }
+}
+
+TEST_F(Xdp, FramesAreReusedAndNoneIsLost) {
+  const auto ports = open();
+  net::Port& port = *ports[0];
+  send_until(true, port, *player);
+  constexpr std::size_t kBurst = 100;
+  for (std::size_t round = 0; round < 200; ++round) {
+    for (std::size_t tag = 0; tag < kBurst; ++tag) player->send(shard(0), pattern(60, round + tag));
+    player->flush();
+    for (const Received& request : receive(port, kBurst)) port.send(request.from, request.bytes);
+    port.flush();
+    const std::vector<Received> answers = receive(*player, kBurst);
+    for (std::size_t tag = 0; tag < kBurst; ++tag) ASSERT_EQ(answers[tag].bytes, pattern(60, round + tag));
+  }
+}
+
+TEST_F(Xdp, ADatagramThatWaitedKeepsItsArrivalTime) {
+  const auto ports = open();
+  send_now(*player, shard(0), pattern(10));
+  pollfd waiting{.fd = ports[0]->descriptor(), .events = POLLIN};
+  ASSERT_EQ(poll(&waiting, 1, static_cast<int>(to_ms(kPatience))), 1);
+  const Instant queued = net::now();
+  EXPECT_LE(receive(*ports[0], 1)[0].arrival, queued);
+}
+
+TEST_F(Xdp, ADatagramPastItsDeadlineStays) {
+  const auto ports = open();
+  send_until(true, *ports[0], *player);
+  send_by(*ports[0], player->address(), pattern(50, 0), net::now());
+  send_by(*ports[0], player->address(), pattern(50, 1), kNever);
+  ports[0]->flush();
+  EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50, 1));
+  EXPECT_EQ(ports[0]->counters().expired, 1U);
+}
+
+TEST_F(Xdp, OtherPortsOtherQueuesAndLoopbackGoThroughTheKernel) {
+  const auto ports = open(shard(1), 1);  // On queue 0, while its datagrams are steered to queue 1.
+  const auto other = host().space.inside([&] { return net::open_socket_port(shard(0)); });
+  send_now(*player, shard(0), pattern(11));
+  EXPECT_EQ(receive(*other, 1)[0].bytes, pattern(11));
+
+  send_now(*player, shard(1), pattern(12));
+  EXPECT_EQ(receive(*ports[0], 1)[0].bytes, pattern(12));
+  send_now(*other, shard(1), pattern(13));
+  EXPECT_EQ(receive(*ports[0], 1)[0].bytes, pattern(13));
+  EXPECT_EQ(ports[0]->counters().received_by_kernel, 2U);
+
+  send_now(*ports[0], shard(0), pattern(14));
+  EXPECT_EQ(receive(*other, 1)[0].bytes, pattern(14));
+}
+
+TEST_F(Xdp, FollowsAGatewayThatChangesItsMacAddress) {
+  const auto ports = open();
+  send_until(true, *ports[0], *player);
+  // The host is not told. Once its entry is stale, only a datagram through the kernel makes it ask again.
+  network->players().run(fmt::format("ip link set {} address 02:00:00:00:00:99", host().players_interface));
+  host().space.run(fmt::format(R"(
+    echo 0 > /proc/sys/net/ipv4/neigh/{0}/delay_first_probe_time
+    echo 20 > /proc/sys/net/ipv4/neigh/{0}/retrans_time_ms
+    ip neighbour change 10.77.1.1 dev {0} nud stale
+  )",
+                               host().interface));
+  bool heard = false;
+  for (const Instant give_up = net::now() + kPatience; !heard && net::now() < give_up;) {
+    send_now(*ports[0], player->address(), pattern(3));
+    net::sleep_until(net::now() + 5ms);
+    player->receive_turn([&](const net::Datagram&) { heard = true; });
+  }
+  EXPECT_TRUE(heard);
+}
+
+TEST_F(Xdp, LeavesSendingToTheKernelUnderPolicyRouting) {
+  const auto ports = open();
+  send_until(true, *ports[0], *player);
+  host().space.run("ip rule add fwmark 7 table 100");
+  send_until(false, *ports[0], *player);
+  host().space.run("ip rule delete fwmark 7 table 100");
+  send_until(true, *ports[0], *player);
+}
+
+TEST_F(Xdp, NextHopsAreTheKernels) {
+  host().space.run(fmt::format(R"(
+    ip neighbour replace 10.77.1.1 dev {0} lladdr 02:00:00:00:00:01
+    ip neighbour replace 10.77.1.3 dev {0} lladdr 02:00:00:00:00:03
+    ip neighbour replace fd77:1::1 dev {0} lladdr 02:00:00:00:00:06
+    ip route add 192.0.2.0/24 via 10.77.1.3 metric 5
+    ip route add 192.0.2.0/24 via 10.77.1.1 metric 9
+    ip route add blackhole 192.0.2.128/25
+    ip route add 198.51.100.0/24 nexthop via 10.77.1.1 nexthop via 10.77.1.3
+  )",
+                               host().interface));
+  net::NextHops hops = host().space.inside(
+      [&] { return net::read_next_hops(net::Interface::find(host().interface, kEveryAddress).index); });
+  const auto last_byte = [&](std::string_view to) {
+    const net::Mac* const mac = hops.find(*Address::parse(to));
+    return mac != nullptr ? mac->back() : 0;
+  };
+  EXPECT_EQ(last_byte("203.0.113.9:1"), 1);
+  EXPECT_EQ(last_byte("[2001:db8::9]:1"), 6);
+  EXPECT_EQ(last_byte("10.77.1.3:1"), 3);
+  EXPECT_EQ(last_byte("192.0.2.1:1"), 3);
+  for (const char* none :
+       {"10.77.1.4:1", "192.0.2.200:1", "198.51.100.1:1", "127.0.0.1:1", "10.77.1.2:1", "[::1]:1"}) {
+    EXPECT_EQ(last_byte(none), 0) << none;
+  }
+}
+
+TEST_F(Xdp, ACrashLeavesNothingAttachedAndARestartWorksAtOnce) {
+  const pid_t child = fork();
+  if (child == 0) {
+    const auto ports = open();
+    raise(SIGKILL);
+  }
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  ASSERT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL);
+  {
+    const auto ports = open();
+    send_now(*player, shard(2), pattern(7));
+    EXPECT_EQ(receive(*ports[2], 1)[0].bytes, pattern(7));
+  }
+  expect_nothing_attached();
+}
+
+TEST_F(Xdp, ARefusalSaysWhyAndLeavesNothingAttached) {
+  EXPECT_THAT(refusal("absent0", kEveryAddress, 1), HasSubstr("no network interface named absent0"));
+  EXPECT_THAT(refusal("lo", kEveryAddress, 1), HasSubstr("not an Ethernet interface"));
+  EXPECT_THAT(refusal(host().interface, *Address::parse("127.0.0.1:7001"), 1), HasSubstr("has no address"));
+  EXPECT_THAT(refusal(host().interface, kEveryAddress, kQueues + 1), HasSubstr("a queue for each thread"));
+  expect_nothing_attached();
+
+  const auto ports = open();
+  EXPECT_THAT(refusal(host().interface, kEveryAddress.plus_ports(10), 1),
+              HasSubstr("already has an XDP program"));
+}
+
+}  // namespace
+}  // namespace tw::testing
