@@ -1,0 +1,1 @@
+tidewater_component(group tw_base)

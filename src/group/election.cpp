@@ -1,0 +1,156 @@
+// How an authority leaves office and the next is chosen.
+
+#include "base/check.h"
+#include "group/group.h"
+
+namespace tw {
+namespace {
+
+/// The pre-vote starts this long before the lease ends, so that its round trip adds nothing to an outage.
+constexpr Duration kCanvassAhead = 50ms;
+constexpr Duration kAskPeriodMin = 4ms;
+constexpr Duration kAskPeriodMax = 200ms;
+
+}  // namespace
+
+Instant Group::poll(const Moment& moment) {
+  if (const Leader* const leading = leader()) {
+    in_touch_at_ = moment.now;
+    if (!moment.silence_reached(leading->abandoned_at())) return kNever;
+    resign(std::nullopt, false, moment.now);
+  }
+  if (!log_.seating().has(self_) || log_.closed()) return moment.now + lease_;
+
+  const Instant stand_at = std::max(lease_end_ - kCanvassAhead, defer_until_);
+  if (std::holds_alternative<Follower>(role_)) {
+    if (!moment.silence_reached(stand_at)) return std::max(stand_at, moment.now + kAskPeriodMin);
+    stand(true, moment.now);
+  }
+  return campaign(moment.now);
+}
+
+void Group::resign(std::optional<SeatId> heir, bool lost_players, Instant now) {
+  TW_CHECK(leader() != nullptr);
+  resignation_ = {epoch_, heir, log_.last(), lost_players};
+  for (const Leader::Standby& standby : leader()->standbys()) courier_.send(standby.id, resignation_);
+  lease_ = leader()->lease();
+  lease_end_ = kLongAgo;
+  in_touch_at_ = now;
+  defer_until_ = now + (heir ? lease_ : kCanvassAhead);
+  role_.emplace<Follower>();
+}
+
+void Group::release_lease(Epoch epoch, Instant now) {
+  if (epoch > resignation_.epoch) resignation_ = {.epoch = epoch};
+  if (epoch >= last_authority_.epoch) lease_end_ = std::min(lease_end_, now);
+}
+
+void Group::hear_resignation(const seat::Resign& resign, Instant now) {
+  if (resign.epoch != epoch_ || leader() != nullptr) return;
+  release_lease(resign.epoch, now);
+  resignation_ = resign;
+  if (resign.heir == self_ && log_.seating().has(self_)) {
+    // If the last records are just behind this message, the campaign waits for them.
+    stand(true, now).heir = true;
+  } else if (resign.heir) {
+    defer_until_ = now + lease_;
+    role_.emplace<Follower>();
+  }
+}
+
+Group::Candidate& Group::stand(bool trial, Instant now) {
+  if (!trial) {
+    ++epoch_;
+    voted_for_ = self_;
+  }
+  // Rounds differ in length, to part candidates whom rank did not.
+  const Duration round = lease_ + lease_ * static_cast<std::int64_t>(jitter_() % 64) / 64;
+  return role_.emplace<Candidate>(Candidate{.trial = trial, .round_end = now + round, .supporters = {self_}});
+}
+
+Instant Group::campaign(Instant now) {
+  Candidate* candidate = &std::get<Candidate>(role_);
+  if (now >= candidate->round_end) candidate = &stand(true, now);
+
+  const auto has_majority = [&] { return candidate->supporters.size() >= log_.seating().majority(); };
+  if (candidate->trial && now >= lease_end_ &&
+      (has_majority() || (candidate->heir && log_.last() >= resignation_.last))) {
+    candidate = &stand(false, now);
+  }
+  if (!candidate->trial && has_majority()) {
+    in_touch_at_ = now;
+    role_.emplace<Leader>(self_, epoch_, log_, courier_, now);
+    return now;
+  }
+
+  if (now >= candidate->next_ask) {
+    const Duration adrift = now - std::max(in_touch_at_, lease_end_);
+    candidate->next_ask = now + std::clamp(adrift / 8, kAskPeriodMin, kAskPeriodMax);
+    const seat::VoteRequest request{.from = self_.token,
+                                    .epoch = candidate->trial ? epoch_ + 1 : epoch_,
+                                    .trial = candidate->trial,
+                                    .insists = candidate->heir || adrift > lease_,
+                                    .fit = condition.fit,
+                                    .released = resignation_.epoch,
+                                    .last_epoch = log_.epoch_at(log_.last()),
+                                    .last = log_.last(),
+                                    .revision = log_.seating().revision};
+    for (const SeatId seat : log_.seating().seats) {
+      if (seat != self_ && std::ranges::count(candidate->supporters, seat) == 0) courier_.send(seat, request);
+    }
+  }
+  return now < lease_end_ ? std::min(lease_end_, candidate->next_ask) : candidate->next_ask;
+}
+
+void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant now) {
+  const Seating& settled = log_.seating_at(log_.committed());
+  if (log_.closed() || (!settled.has(candidate) && settled.revision > request.revision)) {
+    courier_.send(candidate, seat::Dismiss{log_.closed() ? LogIndex{~0U} : log_.committed()});
+    return;
+  }
+  if (leader() != nullptr) return;
+  release_lease(request.released, now);
+  if (now < lease_end_ - (request.trial ? kCanvassAhead : Duration{})) return;
+
+  if (!request.trial && request.epoch > epoch_) enter_epoch(request.epoch, now);
+  const bool granted = deserves_vote(candidate, request);
+  if (granted) {
+    if (!request.trial) voted_for_ = candidate;
+    // Deferring to one that insists would let it, if it can send but not hear, hold us back for ever.
+    if (!request.trial || !request.insists) {
+      const Candidate* const own = std::get_if<Candidate>(&role_);
+      if (own == nullptr || own->trial) role_.emplace<Follower>();
+      defer_until_ = now + lease_;
+    }
+  }
+  courier_.send(candidate, seat::Vote{self_.token, granted ? request.epoch : epoch_, request.trial, granted});
+}
+
+bool Group::deserves_vote(SeatId candidate, const seat::VoteRequest& request) const {
+  const std::pair theirs{request.last_epoch, request.last};
+  const std::pair ours{log_.epoch_at(log_.last()), log_.last()};
+  if (theirs < ours) return false;
+  if (!request.trial) return request.epoch == epoch_ && voted_for_.value_or(candidate) == candidate;
+  if (request.epoch <= epoch_) return false;
+
+  const Seating& seating = log_.seating();
+  const bool we_are_better = theirs == ours && seating.has(self_) &&
+                             std::pair{!condition.fit || condition.leaving, seating.rank(self_)} <
+                                 std::pair{!request.fit, seating.rank(candidate)};
+  return request.insists || !we_are_better;
+}
+
+void Group::count(SeatId voter, const seat::Vote& vote, Instant now) {
+  Candidate* const candidate = std::get_if<Candidate>(&role_);
+  if (candidate == nullptr) return;
+  if (!vote.granted) {
+    if (vote.epoch > epoch_) enter_epoch(vote.epoch, now);
+    return;
+  }
+  if (vote.trial != candidate->trial || vote.epoch != (vote.trial ? epoch_ + 1 : epoch_)) return;
+  if (log_.seating().has(voter) && std::ranges::count(candidate->supporters, voter) == 0) {
+    candidate->supporters.push_back(voter);
+  }
+}
+
+}  // namespace tw

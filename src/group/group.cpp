@@ -1,0 +1,136 @@
+#include "group/group.h"
+
+#include "base/check.h"
+
+namespace tw {
+
+Group::Group(SeatId self, Courier& courier, Instant now)
+    : self_(self), courier_(courier), in_touch_at_(now), jitter_(static_cast<std::uint32_t>(self.token)) {}
+
+void Group::found(Instant now) {
+  epoch_ = Epoch{1};
+  voted_for_ = self_;
+  log_.restart_after(LogIndex{}, Epoch{}, Seating{.seats = {self_}});
+  role_.emplace<Leader>(self_, epoch_, log_, courier_, now);
+}
+
+std::optional<Snapshot> Group::receive(RelayId from, const seat::Message& message, Instant arrival,
+                                       Instant now) {
+  std::optional<Snapshot> snapshot;
+  const auto answer = [&](const auto& ack) {
+    if (ack.epoch > epoch_) enter_epoch(ack.epoch, now);
+    if (leader() != nullptr) leader()->receive(from, ack, arrival, now);
+  };
+  std::visit(Overloaded{
+                 [&](const seat::Append& append) {
+                   if (follow(from, append.heading, now)) accept(append, now);
+                 },
+                 [&](const seat::SnapshotPart& part) {
+                   if (follow(from, part.heading, now)) snapshot = accept(part, now);
+                 },
+                 [&](const seat::Ack& ack) { answer(ack); },
+                 [&](const seat::PartAck& ack) { answer(ack); },
+                 [&](const seat::VoteRequest& request) {
+                   consider({from, request.from}, request, now);
+                 },
+                 [&](const seat::Vote& vote) {
+                   count({from, vote.from}, vote, now);
+                 },
+                 [&](const seat::Resign& resign) { hear_resignation(resign, now); },
+                 [&](const seat::Dismiss& dismiss) {
+                   // One that is older than our seating is from before we were taken back.
+                   if (leader() == nullptr && log_.seating().revision <= dismiss.as_of) dismissed_ = true;
+                 },
+             },
+             message);
+  return snapshot;
+}
+
+/// The fence: whether the sender is an authority that we must obey.
+bool Group::follow(RelayId from, const seat::Heading& heading, Instant now) {
+  const bool known = heading.epoch == last_authority_.epoch && from == last_authority_.id.relay;
+  if (!known && !heading.introduces) return false;
+  const SeatId sender = known ? last_authority_.id : SeatId{from, heading.from};
+  if (heading.epoch < epoch_) {
+    courier_.send(sender, seat::Ack{.epoch = epoch_, .gap = true});
+    return false;
+  }
+  if (heading.epoch > epoch_) enter_epoch(heading.epoch, now);
+  if (leader() != nullptr) return false;
+
+  if (!known) lease_end_ = kLongAgo;  // A majority has let every earlier lease go.
+  last_authority_ = {sender, epoch_};
+  // What an authority sent before it resigned still completes our log, but holds back no election.
+  if (resignation_.epoch != epoch_) {
+    role_.emplace<Follower>();
+    in_touch_at_ = now;
+  }
+  return true;
+}
+
+void Group::accept(const seat::Append& append, Instant now) {
+  const auto answer = [&](bool gap, LogIndex index) {
+    courier_.send(last_authority_.id, seat::Ack{epoch_, append.heading.tag, gap, index, condition});
+  };
+  const auto promise = [&](Duration lease) {
+    if (resignation_.epoch != epoch_) lease_end_ = std::max(lease_end_, now + lease);
+  };
+  const auto agrees = [&](LogIndex index, Epoch epoch) {
+    return index <= log_.committed() || (index <= log_.last() && log_.epoch_at(index) == epoch);
+  };
+  if (log_.seating().seats.empty() || !agrees(append.previous, append.previous_epoch)) {
+    promise(lease_);
+    // Our last record may be of a dead epoch, but what is committed is in the authority's log too.
+    answer(true, log_.epoch_at(log_.last()) == epoch_ ? log_.last() : log_.committed());
+    return;
+  }
+
+  LogIndex index = append.previous;
+  for (Reader reader(append.records); !reader.empty();) {
+    const auto encoded = reader.read<ByteView>();
+    const std::optional<Record> record = decode<Record>(encoded);
+    if (!record) break;
+    if (!agrees(index + 1, record->epoch)) {
+      if (index < log_.last()) log_.truncate_from(index + 1);
+      if (!log_.append(*record, encoded)) break;
+    }
+    ++index;
+    lease_ = std::max(kLeaseMin, record->lease);
+    promise(lease_);
+  }
+  log_.commit_through(std::min({index, log_.last(), append.previous + append.committed_from_previous}));
+  answer(false, index);
+}
+
+std::optional<Snapshot> Group::accept(const seat::SnapshotPart& part, Instant now) {
+  if (resignation_.epoch != epoch_) lease_end_ = std::max(lease_end_, now + lease_);
+  courier_.send(last_authority_.id, seat::PartAck{epoch_, part.heading.tag, part.index, part.part});
+  std::optional<Snapshot> snapshot = incoming_.add(part);
+  if (!snapshot || snapshot->index < log_.base() || snapshot->seating.seats.empty()) return std::nullopt;
+
+  // Records past the snapshot may have been acknowledged, so they stay if they follow from it.
+  if (!log_.seating().seats.empty() && snapshot->index <= log_.last() &&
+      log_.epoch_at(snapshot->index) == snapshot->epoch) {
+    log_.commit_through(snapshot->index);
+  } else {
+    log_.restart_after(snapshot->index, snapshot->epoch, snapshot->seating);
+  }
+  return snapshot;
+}
+
+void Group::enter_epoch(Epoch epoch, Instant now) {
+  if (leader() != nullptr) resign(std::nullopt, false, now);
+  epoch_ = epoch;
+  voted_for_.reset();
+  role_.emplace<Follower>();
+}
+
+RelayId Group::authority(Instant now) const {
+  if (std::holds_alternative<Leader>(role_)) return self_.relay;
+  if (now < lease_end_) return last_authority_.id.relay;
+  const bool awaited =
+      resignation_.heir && resignation_.epoch >= last_authority_.epoch && now < in_touch_at_ + lease_;
+  return awaited ? resignation_.heir->relay : kNoRelay;
+}
+
+}  // namespace tw

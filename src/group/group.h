@@ -1,0 +1,114 @@
+// One seat's part in its match's replicated log: Raft, with pre-vote, ranks and a lease.
+//
+// Nothing here is written to disk. That is safe because a seat that loses its memory also loses its
+// name, and so never votes twice.
+#pragma once
+
+#include <optional>
+#include <random>
+#include <variant>
+
+#include "group/leader.h"
+
+namespace tw {
+
+/// The time, as a thread that may be running late must see it.
+struct Moment {
+  Instant now;
+  /// Everything that arrived before this has been read. Silence is judged against it.
+  Instant heard_until;
+  /// This thread was itself stalled lately. So, perhaps, were its peers: it waits before blaming them.
+  Instant patient_until = kLongAgo;
+
+  [[nodiscard]] bool silence_reached(Instant deadline) const {
+    return heard_until >= std::clamp(patient_until, deadline, deadline + kLeaseMin);
+  }
+};
+
+class Group {
+ public:
+  /// A seat with no state, waiting for a snapshot.
+  Group(SeatId self, Courier& courier, Instant now);
+
+  /// Becomes the authority of a new group of one.
+  void found(Instant now);
+
+  /// Returns a snapshot that the log now continues from, for the caller to adopt as its state.
+  std::optional<Snapshot> receive(RelayId from, const seat::Message& message, Instant arrival, Instant now);
+
+  /// Runs elections and deposes an authority that hears nobody. Returns when it next has work, unless
+  /// it leads: an authority calls this on every tick.
+  Instant poll(const Moment& moment);
+
+  /// Gives up office for good in this epoch, and releases the lease.
+  void resign(std::optional<SeatId> heir, bool lost_players, Instant now);
+
+  /// Null unless this seat is the authority.
+  [[nodiscard]] Leader* leader() { return std::get_if<Leader>(&role_); }
+  [[nodiscard]] SeatId self() const { return self_; }
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] Log& log() { return log_; }
+  [[nodiscard]] const Log& log() const { return log_; }
+
+  /// The last other seat that was seen to lead, and in which epoch.
+  struct Predecessor {
+    SeatId id;
+    Epoch epoch;
+  };
+  [[nodiscard]] const Predecessor& last_authority() const { return last_authority_; }
+  /// The newest resignation known, our own included.
+  [[nodiscard]] const seat::Resign& resignation() const { return resignation_; }
+  /// Where players' inputs should go: here, to a live authority, or to an heir. Else kNoRelay.
+  [[nodiscard]] RelayId authority(Instant now) const;
+  /// When it last led or heard from an authority.
+  [[nodiscard]] Instant in_touch_at() const { return in_touch_at_; }
+  [[nodiscard]] bool dismissed() const { return dismissed_; }
+
+  /// Kept up to date by the owner, and told to the authority.
+  seat::Condition condition;
+
+ private:
+  struct Follower {};
+  struct Candidate {
+    bool trial = true;
+    bool heir = false;
+    Instant round_end;
+    Instant next_ask = kLongAgo;
+    std::vector<SeatId> supporters{};  ///< Itself among them.
+  };
+
+  // group.cpp: following an authority.
+  bool follow(RelayId from, const seat::Heading& heading, Instant now);
+  void accept(const seat::Append& append, Instant now);
+  std::optional<Snapshot> accept(const seat::SnapshotPart& part, Instant now);
+  void enter_epoch(Epoch epoch, Instant now);
+
+  // election.cpp
+  void consider(SeatId candidate, const seat::VoteRequest& request, Instant now);
+  [[nodiscard]] bool deserves_vote(SeatId candidate, const seat::VoteRequest& request) const;
+  void count(SeatId voter, const seat::Vote& vote, Instant now);
+  void hear_resignation(const seat::Resign& resign, Instant now);
+  void release_lease(Epoch epoch, Instant now);
+  Candidate& stand(bool trial, Instant now);
+  Instant campaign(Instant now);
+
+  SeatId self_;
+  Courier& courier_;
+  Epoch epoch_;
+  std::optional<SeatId> voted_for_;  ///< In epoch_.
+  Log log_;
+  std::variant<Follower, Candidate, Leader> role_;
+
+  /// No vote is cast before this, not even for itself, unless last_authority_ resigns.
+  Instant lease_end_ = kLongAgo;
+  Duration lease_ = kLeaseMin;  ///< The last one asked for. It is also the length of a round.
+  Predecessor last_authority_;
+  Instant in_touch_at_;
+  Instant defer_until_ = kLongAgo;  ///< A better candidate is standing.
+  seat::Resign resignation_;
+  bool dismissed_ = false;
+  SnapshotReceiver incoming_;
+  std::minstd_rand jitter_;
+};
+
+}  // namespace tw

@@ -1,0 +1,209 @@
+#include "group/leader.h"
+
+#include <array>
+
+#include "base/check.h"
+
+namespace tw {
+namespace {
+
+constexpr std::size_t kAppendBytesMax = 4096;
+constexpr Duration kLeaseBeyondRoundTrip = 100ms;
+constexpr Duration kAnswerSlack = 10ms;
+constexpr Duration kReseedPeriod = 1s;
+constexpr std::uint8_t kTagCount = 128;
+
+/// Allows for a standby's clock running up to 3% faster than ours.
+constexpr Duration as_we_count_it(Duration lease) {
+  return lease - lease / 32;
+}
+
+}  // namespace
+
+Leader::Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now)
+    : self_(self), epoch_(epoch), log_(log), courier_(courier) {
+  for (const SeatId id : log.seating().seats) {
+    if (id != self) add_standby(id, now).member = true;
+  }
+}
+
+Leader::Standby& Leader::add_standby(SeatId id, Instant now) {
+  do {
+    next_tag_ = static_cast<std::uint8_t>((next_tag_ + 1) % kTagCount);
+  } while (std::ranges::count(standbys_, next_tag_, &Standby::tag) != 0);
+  standbys_.push_back({.id = id,
+                       .tag = next_tag_,
+                       .sent = log_.last(),
+                       .heard = now,
+                       .round_trip = courier_.round_trip(id.relay)});
+  return standbys_.back();
+}
+
+LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now) {
+  const Record record{epoch_, kind, lease(), payload};
+  // No standby can accept the record before now, however often it is sent.
+  TW_CHECK(log_.append(record, encode_into(encoded_, record), now + as_we_count_it(record.lease)));
+  last_append_ = now;
+  advance_commit();
+  for (Standby& standby : standbys_) replicate(standby, now);
+  return log_.last();
+}
+
+seat::Heading Leader::heading(const Standby& standby) const {
+  return {epoch_, standby.tag, !standby.answered, self_.token};
+}
+
+void Leader::replicate(Standby& standby, Instant now) {
+  if (standby.snapshot) {
+    standby.snapshot->pump(courier_, standby.id, heading(standby), 2 * standby.round_trip + kAnswerSlack,
+                           now);
+    return;
+  }
+  if (standby.sent < log_.base()) {
+    standby.needs_snapshot = true;
+    standby.sent = log_.last() - 1;  // It must still hear from us until the snapshot starts.
+  }
+  if (standby.sent >= log_.last() || standby.sent < log_.base()) return;
+
+  const Log::Run run = log_.run_from(standby.sent + 1, kAppendBytesMax);
+  courier_.send(standby.id,
+                seat::Append{heading(standby), standby.sent, log_.epoch_at(standby.sent),
+                             static_cast<std::int32_t>(log_.committed() - standby.sent), run.bytes});
+  standby.sent = run.last;
+  if (standby.timed <= standby.held) {
+    standby.timed = run.last;
+    standby.timed_from = now;
+  }
+}
+
+Leader::Standby* Leader::answering(RelayId from, Epoch epoch, std::uint8_t tag, Instant arrival) {
+  const auto found = std::ranges::find(standbys_, tag, &Standby::tag);
+  if (epoch != epoch_ || found == standbys_.end() || found->id.relay != from) return nullptr;
+  found->answered = true;
+  found->heard = std::max(found->heard, arrival);
+  return &*found;
+}
+
+void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instant now) {
+  Standby* const standby = answering(from, ack.epoch, ack.tag, arrival);
+  if (standby == nullptr || ack.index > log_.last()) return;
+  standby->condition = ack.condition;
+  if (!ack.condition.fit && now >= standby->may_reseed && !standby->snapshot) standby->needs_snapshot = true;
+
+  if (ack.gap) {
+    if (now < standby->may_rewind) return;
+    standby->may_rewind = now + standby->round_trip + kAnswerSlack;
+    standby->sent = std::max(standby->held, ack.index);
+    standby->timed = {};
+    replicate(*standby, now);
+    return;
+  }
+  if (ack.index <= standby->held) return;
+  if (standby->timed > standby->held && ack.index == standby->timed) {
+    const Duration sample =
+        std::clamp(arrival - standby->timed_from, Duration{}, 2 * standby->round_trip + 20ms);
+    standby->round_trip += (sample - standby->round_trip) / 8;
+  }
+  standby->held = ack.index;
+  standby->sent = std::max(standby->sent, ack.index);
+  if (ack.index > log_.base() && log_.epoch_at(ack.index) == epoch_) {
+    standby->lease_end = std::max(standby->lease_end, log_.lease_end(ack.index));
+  }
+  advance_commit();
+  replicate(*standby, now);
+}
+
+void Leader::receive(RelayId from, const seat::PartAck& ack, Instant arrival, Instant now) {
+  Standby* const standby = answering(from, ack.epoch, ack.tag, arrival);
+  if (standby == nullptr || !standby->snapshot) return;
+  standby->snapshot->acknowledge(ack);
+  if (!standby->snapshot->done()) return;
+  standby->sent = std::max(standby->held, standby->snapshot->index());
+  standby->snapshot.reset();
+  standby->may_reseed = now + kReseedPeriod;
+  standby->may_rewind = now + standby->round_trip + kAnswerSlack;
+  replicate(*standby, now);
+}
+
+template <class Value>
+Value Leader::majority_value(Value own, Value Standby::*field) const {
+  std::array<Value, kSeatsMax> values{own};
+  std::size_t count = 1;
+  for (const Standby& standby : standbys_) {
+    if (!standby.member) continue;
+    std::size_t at = count++;
+    for (; at > 0 && values[at - 1] < standby.*field; --at) values[at] = values[at - 1];
+    values[at] = standby.*field;
+  }
+  return values[count / 2];
+}
+
+void Leader::advance_commit() {
+  const LogIndex held = majority_value(log_.last(), &Standby::held);
+  // An earlier epoch's record is committed only by one of ours after it (Raft, section 5.4.2).
+  if (held <= log_.committed() || log_.epoch_at(held) != epoch_) return;
+  log_.commit_through(held);
+  if (removed_ && log_.seating().revision <= held) {
+    courier_.send(*std::exchange(removed_, std::nullopt), seat::Dismiss{held});
+  }
+}
+
+Instant Leader::lease_end() const {
+  return majority_value(kNever, &Standby::lease_end);
+}
+
+Instant Leader::abandoned_at() const {
+  return majority_value(kNever, &Standby::heard) + lease();
+}
+
+Duration Leader::lease() const {
+  Duration lease = kLeaseMin;
+  for (const Standby& standby : standbys_)
+    lease = std::max(lease, standby.round_trip + kLeaseBeyondRoundTrip);
+  // An epoch that never served may have had too short a lease for this network.
+  const std::int64_t unserved = epoch_ - log_.epoch_at(log_.committed()) - 1;
+  lease *= 1 << std::clamp<std::int64_t>(unserved, 0, 3);
+  return std::min(kLeaseMax, (lease + kLeaseUnit - 1ns) / kLeaseUnit * kLeaseUnit);
+}
+
+bool Leader::wants_snapshot() const {
+  return std::ranges::any_of(standbys_, &Standby::needs_snapshot);
+}
+
+void Leader::send_snapshot(const Snapshot& snapshot, Instant now) {
+  for (Standby& standby : standbys_) {
+    if (!std::exchange(standby.needs_snapshot, false)) continue;
+    standby.snapshot = std::make_unique<SnapshotSender>(snapshot);
+    replicate(standby, now);
+  }
+}
+
+bool Leader::is_caught_up(const Standby& standby) const {
+  return !standby.snapshot && standby.lease_end + standby.round_trip > last_append_ + lease() / 2;
+}
+
+void Leader::recruit(SeatId id, Instant now) {
+  if (id == self_ || std::ranges::count(standbys_, id, &Standby::id) != 0) return;
+  add_standby(id, now).needs_snapshot = true;
+}
+
+void Leader::drop_recruit(SeatId id) {
+  TW_CHECK(!log_.seating().has(id));
+  std::erase_if(standbys_, [&](const Standby& standby) { return standby.id == id; });
+  if (may_change_seats()) courier_.send(id, seat::Dismiss{log_.committed()});
+}
+
+void Leader::change_seats(const std::vector<SeatId>& seats, Instant now) {
+  TW_CHECK(may_change_seats() && std::ranges::count(seats, self_) == 1);
+  int changes = 0;
+  for (Standby& standby : standbys_) {
+    const bool member = std::ranges::count(seats, standby.id) != 0;
+    if (standby.member && !member) removed_ = standby.id;
+    changes += std::exchange(standby.member, member) != member ? 1 : 0;
+  }
+  TW_CHECK(changes <= 1);
+  std::erase_if(standbys_, [&](const Standby& standby) { return standby.id == removed_; });
+  append(Record::Kind::kSeats, encode(seats), now);
+}
+
+}  // namespace tw

@@ -1,0 +1,87 @@
+// The authority's side of replication: appends, commits, the lease, and changes of seats.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "group/log.h"
+#include "group/snapshot.h"
+
+namespace tw {
+
+/// Exists for one epoch, in the seat that won it.
+class Leader {
+ public:
+  /// A member of the seating, or a recruit that is catching up and does not vote yet.
+  struct Standby {
+    SeatId id;
+    std::uint8_t tag = 0;
+    bool member = false;
+    bool answered = false;  ///< In this epoch.
+    bool needs_snapshot = false;
+    seat::Condition condition;
+    LogIndex held;  ///< Its log is known to agree with ours up to here.
+    LogIndex sent;
+    Instant heard;                  ///< Starts as when we began to expect answers.
+    Instant lease_end = kLongAgo;   ///< It has promised not to vote until then, on our clock.
+    Instant may_rewind = kLongAgo;  ///< Several answers report one gap; only the first is acted on.
+    Instant may_reseed = kLongAgo;
+    Duration round_trip{};
+    LogIndex timed;  ///< The append whose round trip is being measured, if it is past `held`.
+    Instant timed_from;
+    std::unique_ptr<SnapshotSender> snapshot;
+  };
+
+  Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now);
+
+  /// Writes a record and sends it.
+  LogIndex append(Record::Kind kind, ByteView payload, Instant now);
+  void receive(RelayId from, const seat::Ack& ack, Instant arrival, Instant now);
+  void receive(RelayId from, const seat::PartAck& ack, Instant arrival, Instant now);
+
+  /// A record of this epoch is committed. Until then it may neither publish nor change seats.
+  [[nodiscard]] bool established() const { return log_.epoch_at(log_.committed()) == epoch_; }
+  /// No other seat can be elected before this instant.
+  [[nodiscard]] Instant lease_end() const;
+  /// When a majority will have been silent for a whole lease, unless it answers first.
+  [[nodiscard]] Instant abandoned_at() const;
+  [[nodiscard]] Duration lease() const;
+  [[nodiscard]] Instant last_append() const { return last_append_; }
+
+  [[nodiscard]] bool wants_snapshot() const;
+  void send_snapshot(const Snapshot& snapshot, Instant now);
+
+  [[nodiscard]] std::span<const Standby> standbys() const { return standbys_; }
+  /// Whether it held a record when its answer to that record could first have been expected.
+  [[nodiscard]] bool is_caught_up(const Standby& standby) const;
+  void recruit(SeatId id, Instant now);
+  void drop_recruit(SeatId id);
+  [[nodiscard]] bool may_change_seats() const {
+    return established() && log_.seating().revision <= log_.committed();
+  }
+  /// `seats` differs from the seating by one seat at most, and has us in it.
+  void change_seats(const std::vector<SeatId>& seats, Instant now);
+
+ private:
+  Standby& add_standby(SeatId id, Instant now);
+  Standby* answering(RelayId from, Epoch epoch, std::uint8_t tag, Instant arrival);
+  [[nodiscard]] seat::Heading heading(const Standby& standby) const;
+  void replicate(Standby& standby, Instant now);
+  void advance_commit();
+  /// The greatest value that a majority of the seating has reached, given our own.
+  template <class Value>
+  Value majority_value(Value own, Value Standby::*field) const;
+
+  SeatId self_;
+  Epoch epoch_;
+  Log& log_;
+  Courier& courier_;
+  std::vector<Standby> standbys_;
+  std::optional<SeatId> removed_;  ///< To be dismissed once its removal is committed.
+  std::uint8_t next_tag_ = 0;
+  Instant last_append_ = kLongAgo;
+  Bytes encoded_;
+};
+
+}  // namespace tw

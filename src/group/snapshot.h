@@ -1,0 +1,55 @@
+// A seat that is new, far behind or unfit is sent the committed state, in parts.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "group/messages.h"
+
+namespace tw {
+
+struct Snapshot {
+  LogIndex index;  ///< It stands for every record up to this one.
+  Epoch epoch;     ///< That record's.
+  Seating seating;
+  Bytes content;
+
+  void fields(auto& io) {
+    io(index, epoch, seating, content);
+    io.require(seating.seats.size() <= kSeatsMax && seating.revision <= index);
+  }
+};
+
+class SnapshotSender {
+ public:
+  explicit SnapshotSender(const Snapshot& snapshot);
+
+  /// Sends as much as the courier's budget allows. After the last part it waits for `patience`, then
+  /// goes over those that were not acknowledged.
+  void pump(Courier& courier, SeatId to, const seat::Heading& heading, Duration patience, Instant now);
+  void acknowledge(const seat::PartAck& ack);
+
+  [[nodiscard]] LogIndex index() const { return index_; }
+  [[nodiscard]] bool done() const { return missing_ == 0; }
+
+ private:
+  LogIndex index_;
+  Bytes bytes_;
+  std::vector<bool> acknowledged_;
+  std::size_t missing_;
+  std::size_t cursor_ = 0;
+  Instant resume_at_ = kLongAgo;
+};
+
+class SnapshotReceiver {
+ public:
+  /// The snapshot, if this was its last missing part.
+  std::optional<Snapshot> add(const seat::SnapshotPart& part);
+
+ private:
+  std::pair<Epoch, LogIndex> name_;
+  Bytes bytes_;
+  std::vector<bool> held_;
+};
+
+}  // namespace tw
