@@ -1,0 +1,94 @@
+// What a record says about its match: a Summary, then entries to the end. Each entry opens with one
+// byte, which holds its player and a Form.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "protocol/link.h"
+#include "protocol/terms.h"
+
+namespace tw {
+
+struct Summary {
+  Tick head;
+  Tick sealed;                   ///< Once this record's entries are in.
+  std::uint32_t state_hash = 0;  ///< Of the state at `sealed`.
+
+  void fields(auto& io) {
+    auto unsealed = static_cast<std::uint32_t>(head - sealed);
+    io(head, unsealed, Fixed<4>(state_hash));
+    io.require(unsealed <= head.value);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) sealed = head - std::int64_t{unsealed};
+  }
+};
+
+namespace entry {
+
+/// The low three bits of an entry's first byte. A *plain* input was applied at the tick after its
+/// player's last, and is as long as that one; only the prefix that differs is written.
+enum Form : std::uint8_t {
+  kOnTimePrefixMax = 5,  ///< Up to this: a plain input that was on time, and the length of its prefix.
+  kPlain = 6,            ///< A plain input. The next byte has its lateness and the length of its prefix.
+  kInFull = 7,           ///< An Entry follows.
+};
+inline constexpr unsigned kFormBits = 3;
+inline constexpr unsigned kFormMask = 7;
+static_assert(TW_PLAYERS_MAX << kFormBits == 256 && window_ticks(TW_TICK_RATE_MAX) < 32);
+
+/// The verdict on a player's next input.
+struct Judged {
+  Verdict verdict;
+  Tick stamp;
+  ByteView bytes;  ///< Empty if it was refused.
+
+  void fields(auto& io) {
+    io(verdict, stamp, bytes);
+    io.require(bytes.size() <= TW_INPUT_BYTES_MAX);
+  }
+};
+
+struct Joined {
+  ConnectionId connection{};
+  Tick tick;
+
+  void fields(auto& io) { io(Fixed<8>(connection), tick); }
+};
+
+struct Left {
+  bool timed_out = false;
+  Tick tick;
+
+  void fields(auto& io) { io(timed_out, tick); }
+};
+
+/// What only the authority can measure, logged so that any seat would write the same result.
+struct Measured {
+  std::uint32_t rtt_ms = 0;
+  std::uint32_t loss_permille = 0;
+
+  void fields(auto& io) { io(rtt_ms, loss_permille); }
+};
+
+/// Play goes on up to `final_tick`, and no further.
+struct Ending {
+  EndReason reason = EndReason::kFinished;
+  Tick final_tick;
+
+  void fields(auto& io) { io(reason, final_tick); }
+};
+
+/// The result is fixed: `ending.final_tick` is sealed, or the game can go no further.
+struct Concluded {
+  Ending ending;
+  std::string outcome;
+
+  void fields(auto& io) { io(ending, outcome); }
+};
+
+}  // namespace entry
+
+using Entry =
+    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded>;
+
+}  // namespace tw

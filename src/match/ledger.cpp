@@ -1,0 +1,252 @@
+#include "match/ledger.h"
+
+#include <limits>
+
+#include "protocol/input_coding.h"
+
+namespace tw {
+namespace {
+
+/// Longer than a player can be silent and stay in the match.
+constexpr std::uint32_t kEventsKeptSeconds = 10;
+constexpr std::size_t kEventsKeptMax = 1024;
+
+std::uint8_t opening(PlayerIndex player, unsigned form) {
+  return static_cast<std::uint8_t>(player << entry::kFormBits | form);
+}
+
+void count(PlayerFigures& figures, Verdict verdict) {
+  ++figures.inputs;
+  if (verdict.fate == Fate::kApplied) {
+    figures.late_inputs += verdict.late_ticks != 0 ? 1 : 0;
+    figures.late_ticks += verdict.late_ticks;
+  } else if (verdict.fate == Fate::kMoved) {
+    ++figures.moved_inputs;
+  } else if (verdict.fate != Fate::kMatchOver) {
+    ++figures.refused_inputs;
+  }
+}
+
+InputBytes input_bytes(ByteView view) {
+  InputBytes bytes{.size = static_cast<std::uint8_t>(view.size())};
+  std::ranges::copy(view, bytes.data.begin());
+  return bytes;
+}
+
+}  // namespace
+
+Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate)
+    : tick_rate_(tick_rate), players_(player_count), rulings_(player_count * kOpenInputsMax) {}
+
+void Ledger::write(PlayerIndex player, const Entry& entry, Bytes& entries) {
+  Writer{entries}(opening(player, entry::kInFull), entry);
+  TW_CHECK(apply(player, entry));
+}
+
+void Ledger::write(PlayerIndex player, Verdict verdict, const Input& input, Bytes& entries) {
+  Player& entrant = players_[player];
+  const std::optional<std::uint8_t> prefix = changed_prefix(entrant.last_bytes, input.bytes);
+  if (verdict.fate != Fate::kApplied || input.stamp != entrant.last_stamp + 1 || !prefix ||
+      *prefix > entry::kFormMask) {
+    write(player,
+          entry::Judged{verdict, input.stamp, is_accepted(verdict.fate) ? input.bytes.view() : ByteView{}},
+          entries);
+    return;
+  }
+  if (verdict.late_ticks == 0 && *prefix <= entry::kOnTimePrefixMax) {
+    entries.push_back(opening(player, *prefix));
+  } else {
+    entries.push_back(opening(player, entry::kPlain));
+    entries.push_back(static_cast<std::uint8_t>(verdict.late_ticks << entry::kFormBits | *prefix));
+  }
+  for (std::size_t at = 0; at < *prefix; ++at) entries.push_back(input.bytes.data[at]);
+  entrant.last_bytes = input.bytes;
+  TW_CHECK(apply_input(player, verdict, input.stamp));
+}
+
+bool Ledger::read(Reader& entries) {
+  while (!entries.empty()) {
+    const auto first = entries.read<std::uint8_t>();
+    const auto player = static_cast<PlayerIndex>(first >> entry::kFormBits);
+    const unsigned form = first & entry::kFormMask;
+    if (player >= players_.size()) return false;
+    if (form == entry::kInFull) {
+      const auto entry = entries.read<Entry>();
+      entries.require(entries.ok() && apply(player, entry));
+      continue;
+    }
+    const unsigned detail = form == entry::kPlain ? entries.read<std::uint8_t>() : form;
+    read_prefix(entries, detail & entry::kFormMask, players_[player].last_bytes);
+    entries.require(
+        apply_input(player, {Fate::kApplied, detail >> entry::kFormBits}, players_[player].last_stamp + 1));
+  }
+  return entries.ok();
+}
+
+bool Ledger::apply(PlayerIndex player, const Entry& entry) {
+  Player& entrant = players_[player];
+  return std::visit(Overloaded{
+                        [&](const entry::Judged& judged) {
+                          if (is_accepted(judged.verdict.fate))
+                            entrant.last_bytes = input_bytes(judged.bytes);
+                          return apply_input(player, judged.verdict, judged.stamp);
+                        },
+                        [&](const entry::Joined& joined) {
+                          if (std::exchange(entrant.connection, joined.connection) != joined.connection)
+                            ++entrant.generation;
+                          entrant.last_stamp = joined.tick - 1;
+                          return apply_presence(player, Presence::kPresent, joined.tick);
+                        },
+                        [&](const entry::Left& left) {
+                          return apply_presence(
+                              player, left.timed_out ? Presence::kTimedOut : Presence::kLeft, left.tick);
+                        },
+                        [&](const entry::Measured& measured) {
+                          entrant.figures.rtt_ms = measured.rtt_ms;
+                          entrant.figures.loss_permille = measured.loss_permille;
+                          return true;
+                        },
+                        [&](const entry::Ending& ending) {
+                          ending_ = ending;
+                          return true;
+                        },
+                        [&](const entry::Concluded& concluded) {
+                          ending_ = concluded.ending;
+                          outcome_ = concluded.outcome;
+                          return true;
+                        },
+                    },
+                    entry);
+}
+
+bool Ledger::apply_input(PlayerIndex player, Verdict verdict, Tick stamp) {
+  Player& entrant = players_[player];
+  const InputSeq seq = entrant.next_seq;
+  ++entrant.next_seq;
+  if (!outcome_) count(entrant.figures, verdict);
+  Ruling& ruling = rulings_[ruling_slot(player, seq)];
+  ruling = {.verdict = verdict};
+  if (!is_accepted(verdict.fate)) return true;
+
+  ruling.applied_at = verdict.fate == Fate::kMoved ? stamp + verdict.late_ticks : stamp;
+  entrant.last_stamp = stamp;
+  OpenTick* const open = open_tick(ruling.applied_at);
+  if (open == nullptr) return false;
+
+  std::vector<tw_input>& inputs = open->inputs;
+  std::size_t at = inputs.size();
+  inputs.emplace_back();
+  for (; at > 0 && inputs[at - 1].player > player; --at) inputs[at] = inputs[at - 1];
+  tw_input& input = inputs[at];
+  input.seq = seq.value;
+  input.late_ticks = static_cast<std::uint16_t>(
+      std::min<std::uint32_t>(verdict.late_ticks, std::numeric_limits<std::uint16_t>::max()));
+  input.player = player;
+  input.size = entrant.last_bytes.size;
+  std::memcpy(input.bytes, entrant.last_bytes.data.data(), sizeof input.bytes);
+  return true;
+}
+
+bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
+  Player& entrant = players_[player];
+  const bool joins = presence == Presence::kPresent;
+  const bool drops = presence == Presence::kTimedOut || (joins && entrant.presence == Presence::kPresent);
+  entrant.presence = presence;
+  entrant.presence_tick = tick;
+  // A player may still come back for its verdicts after the final tick, but the game is not told.
+  if (ending_ && tick > ending_->final_tick) return true;
+
+  entrant.figures.joins += joins ? 1 : 0;
+  entrant.figures.disconnects += drops ? 1 : 0;
+  OpenTick* const open = open_tick(tick);
+  if (open == nullptr) return false;
+  const tw_presence_kind kind = joins ? TW_JOINED : presence == Presence::kLeft ? TW_LEFT : TW_TIMED_OUT;
+  open->presence.push_back({player, static_cast<std::uint8_t>(kind)});
+  return true;
+}
+
+Ledger::OpenTick* Ledger::open_tick(Tick number) {
+  if (number <= sealed_ || number - sealed_ > kOpenTicksMax) return nullptr;
+  while (last_used() < number) {
+    OpenTick& added = open_.push_back();
+    added.presence.clear();
+    added.inputs.clear();
+  }
+  return &open_[number - sealed_ - 1];
+}
+
+tw_tick Ledger::tick(Tick number) const {
+  if (number > last_used()) return {.number = number.value};
+  const OpenTick& open = open_[number - sealed_ - 1];
+  return {number.value, static_cast<std::uint32_t>(open.presence.size()),
+          static_cast<std::uint32_t>(open.inputs.size()), open.presence.data(), open.inputs.data()};
+}
+
+void Ledger::seal_next(std::span<const tw_game_event> emitted) {
+  ++sealed_;
+  const EventNumber first = next_event_;
+  const auto add = [&](MatchEvent::Kind kind, PlayerIndex player, ByteView bytes, tw_audience audience) {
+    events_.push_back({{next_event_, sealed_, kind, player, {bytes.begin(), bytes.end()}}, audience});
+    ++next_event_;
+  };
+  if (open_.size() > 0) {
+    for (const tw_presence& presence : open_[0].presence) {
+      add(static_cast<MatchEvent::Kind>(presence.kind), presence.player, {}, {TW_SCOPE_EVERYONE});
+    }
+    open_.pop_front();
+  }
+  for (const tw_game_event& event : emitted)
+    add(MatchEvent::Kind::kGame, 0, {event.bytes, event.size}, event.audience);
+  if (next_event_ == first) return;
+
+  const Tick oldest = sealed_ - std::int64_t{kEventsKeptSeconds} * tick_rate_;
+  const auto within_bound =
+      events_.end() - static_cast<std::ptrdiff_t>(std::min(events_.size(), kEventsKeptMax));
+  events_.erase(events_.begin(), std::find_if(within_bound, events_.end(),
+                                              [&](const Event& kept) { return kept.event.tick >= oldest; }));
+}
+
+void Ledger::Player::fields(auto& io) {
+  io(presence, last_bytes.size, last_bytes.data, next_seq, last_stamp, Fixed<8>(connection), figures,
+     generation, presence_tick);
+  io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
+}
+
+void Ledger::fields(Writer& io) const {
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_, open_.size());
+  for (const OpenTick& open : open_.items()) {
+    io(open.presence.size(), open.inputs.size());
+    for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
+    for (const tw_input& input : open.inputs) {
+      io(input.seq, input.late_ticks, input.player, ByteView{input.bytes, input.size});
+    }
+  }
+}
+
+void Ledger::fields(Reader& io) {
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_);
+  const auto open_count = io.read<std::size_t>();
+  io.require(open_count <= kOpenTicksMax && rulings_.size() == players_.size() * kOpenInputsMax);
+  io.require(sealed_ <= head_ && head_ - sealed_ <= kOpenTicksMax && (ending_ || !outcome_));
+  while (io.ok() && open_.size() < open_count) {
+    OpenTick& open = open_.push_back();
+    const auto presence_count = io.read<std::size_t>();
+    const auto input_count = io.read<std::size_t>();
+    while (io.ok() && open.presence.size() < presence_count) {
+      tw_presence& presence = open.presence.emplace_back();
+      io(presence.player, presence.kind);
+      io.require(presence.player < players_.size() && presence.kind <= TW_TIMED_OUT);
+    }
+    while (io.ok() && open.inputs.size() < input_count) {
+      tw_input& input = open.inputs.emplace_back();
+      InputBytes bytes;
+      io(input.seq, input.late_ticks, input.player);
+      io.require(input.player < players_.size());
+      read_whole(io, bytes);
+      input.size = bytes.size;
+      std::ranges::copy(bytes.data, input.bytes);
+    }
+  }
+}
+
+}  // namespace tw

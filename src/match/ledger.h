@@ -1,0 +1,115 @@
+// All that a match's log amounts to, but for the game's own state.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/recycler.h"
+#include "match/entries.h"
+#include "mesh/match_spec.h"
+
+namespace tw {
+
+/// The authority writes entries into a ledger as it decides them, and standbys read the same entries
+/// into theirs.
+class Ledger {
+ public:
+  enum class Presence : std::uint8_t { kNeverJoined, kPresent, kLeft, kTimedOut, kLast = kTimedOut };
+
+  struct Ruling {
+    Tick applied_at;  ///< 0 if it was refused.
+    Verdict verdict;
+
+    void fields(auto& io) { io(applied_at, verdict); }
+  };
+
+  struct Player {
+    Presence presence = Presence::kNeverJoined;
+    InputBytes last_bytes;
+    InputSeq next_seq;
+    /// No input of this player's is accepted at or before this stamp, so those ticks need not wait for it.
+    Tick last_stamp;
+    ConnectionId connection{};
+    PlayerFigures figures;
+    std::uint32_t generation = 0;  ///< Counts its connections.
+    Tick presence_tick;            ///< Of its last join or leave.
+
+    void fields(auto& io);
+  };
+
+  struct Event {
+    MatchEvent event;
+    tw_audience audience{};
+
+    void fields(auto& io) { io(event, audience.scope, audience.index); }
+  };
+
+  /// No entry is for a tick further than this past the seal.
+  static constexpr std::int64_t kOpenTicksMax = 1024;
+
+  Ledger() = default;
+  Ledger(std::size_t player_count, std::uint32_t tick_rate);
+
+  /// Applies an entry, and appends it to a record's entries.
+  void write(PlayerIndex player, const Entry& entry, Bytes& entries);
+  /// The same for an input, by far the commonest entry.
+  void write(PlayerIndex player, Verdict verdict, const Input& input, Bytes& entries);
+  /// Applies a record's entries. False if they are malformed, and the ledger is then of no use.
+  [[nodiscard]] bool read(Reader& entries);
+
+  /// What the game is given for a tick past the seal. Good until the ledger changes.
+  [[nodiscard]] tw_tick tick(Tick number) const;
+  /// Seals the next tick, in which the game emitted these events.
+  void seal_next(std::span<const tw_game_event> emitted);
+  void reach(Tick head) { head_ = head; }
+
+  [[nodiscard]] Tick head() const { return head_; }
+  [[nodiscard]] Tick sealed() const { return sealed_; }
+  /// The newest tick that holds an entry, or the seal.
+  [[nodiscard]] Tick last_used() const { return sealed_ + static_cast<std::int64_t>(open_.size()); }
+  [[nodiscard]] std::span<const Player> players() const { return players_; }
+  /// For one of a player's last kOpenInputsMax inputs.
+  [[nodiscard]] const Ruling& ruling(PlayerIndex player, InputSeq seq) const {
+    return rulings_[ruling_slot(player, seq)];
+  }
+  /// The recent events of sealed ticks, in order, and the number that the next will have.
+  [[nodiscard]] std::span<const Event> events() const { return events_; }
+  [[nodiscard]] EventNumber next_event() const { return next_event_; }
+  [[nodiscard]] const std::optional<entry::Ending>& ending() const { return ending_; }
+  /// Present once the result is fixed.
+  [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
+
+  void fields(Writer& io) const;
+  void fields(Reader& io);
+
+ private:
+  struct OpenTick {
+    std::vector<tw_presence> presence;
+    std::vector<tw_input> inputs;
+  };
+
+  /// One seq's rulings lie together, because players advance in step.
+  [[nodiscard]] std::size_t ruling_slot(PlayerIndex player, InputSeq seq) const {
+    return seq.value % kOpenInputsMax * players_.size() + player;
+  }
+  [[nodiscard]] bool apply(PlayerIndex player, const Entry& entry);
+  /// If it was accepted, its bytes are already the player's last.
+  [[nodiscard]] bool apply_input(PlayerIndex player, Verdict verdict, Tick stamp);
+  [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
+  OpenTick* open_tick(Tick number);
+
+  std::uint32_t tick_rate_ = 0;
+  Tick head_;
+  Tick sealed_;
+  std::optional<entry::Ending> ending_;
+  std::vector<Player> players_;
+  std::vector<Ruling> rulings_;
+  Recycler<OpenTick> open_;  ///< From the tick after the seal.
+  EventNumber next_event_;
+  std::vector<Event> events_;
+  std::optional<std::string> outcome_;
+};
+
+}  // namespace tw

@@ -1,0 +1,195 @@
+#include "match/referee.h"
+
+namespace tw {
+namespace {
+
+/// Of an outage, no more than this is played through; the clock slips for the rest. Clients have at most
+/// kOpenInputsMax inputs to fill it with.
+constexpr std::int64_t kOutageTicksMax = 52;
+/// The head waits this far past the confirmed tick, which bounds the states held while commits stall.
+constexpr std::int64_t kUnconfirmedTicksMax = 320;
+constexpr std::size_t kDraftBytesMax = 48 * 1024;
+constexpr Duration kUnattendedMax = 60s;
+constexpr Duration kMatchLengthMax = 24h;
+
+static_assert(kOutageTicksMax > window_ticks(TW_TICK_RATE_MAX));
+static_assert(2 * kUnconfirmedTicksMax < Ledger::kOpenTicksMax);
+
+}  // namespace
+
+Referee::Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now)
+    : game_(game),
+      window_ticks_(window_ticks(game.table().tick_rate)),
+      clock_(clock),
+      ledger_(std::move(replica.ledger)),
+      rollback_(game, ledger_.sealed(), std::move(replica.state)),
+      gate_(window_ticks_),
+      fit_(replica.fit),
+      floor_(succession == Succession::kTakeover ? ledger_.head() : ledger_.sealed()),
+      last_attended_(ledger_.head()),
+      draft_{.touches = ledger_.sealed() + 1} {
+  // After a takeover, this is the furthest that the gate can have let the last authority publish.
+  const Tick earliest = ledger_.head() + (succession == Succession::kTakeover ? window_ticks_ + 1 : 0);
+  due_ = std::clamp(clock.tick_at(now), earliest, ledger_.head() + kOutageTicksMax);
+  if (due_ != clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
+
+  const std::optional<entry::Ending>& ending = ledger_.ending();
+  if (ending && ending->reason >= EndReason::kNondeterministic) fit_ = false;
+}
+
+bool Referee::has_room() const {
+  return fit_ && draft_.entries.size() < kDraftBytesMax;
+}
+
+Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) const {
+  const Tick final_tick = ledger_.ending() ? ledger_.ending()->final_tick : Tick{~0U};
+  const Tick due = clock_.tick_at(arrival);
+  // A relay that has been paused must not open ticks beyond those that it may simulate.
+  const Tick newest = std::max(due_, std::min(due, head_limit()));
+  if (input.stamp > final_tick) return {Fate::kMatchOver};
+  if (input.stamp <= ledger_.players()[player].last_stamp) return {Fate::kOutOfOrder};
+  if (input.stamp > newest + ahead_ticks_max(game_.table().tick_rate)) return {Fate::kTooFarAhead};
+
+  const auto late_ticks = [&](Tick by) {
+    return static_cast<std::uint32_t>(std::max<std::int64_t>(0, by + 1 - input.stamp));
+  };
+  if (input.stamp > std::max(floor_, ledger_.sealed()) && arrival < clock_.due(input.stamp) + kRewindWindow) {
+    return {Fate::kApplied, late_ticks(due)};
+  }
+  if (input.if_late == IfLate::kRefuse) return {Fate::kTooLate, late_ticks(newest)};
+  if (newest >= final_tick) return {Fate::kMatchOver};
+  return {Fate::kMoved, late_ticks(newest)};
+}
+
+void Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
+  const InputSeq seq = ledger_.players()[player].next_seq;
+  const Verdict verdict = judge(player, input, arrival);
+  ledger_.write(player, verdict, input, draft_.entries);
+  if (is_accepted(verdict.fate)) touch(ledger_.ruling(player, seq).applied_at);
+}
+
+void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival) {
+  admit(player, input, std::min(arrival, clock_.due(input.stamp) + kRewindWindow - 1ms));
+}
+
+Tick Referee::head_limit() const {
+  return (gate_.open() ? gate_.committed().sealed : floor_) + kUnconfirmedTicksMax;
+}
+
+void Referee::touch(Tick tick) {
+  rollback_.change(tick);
+  draft_.touches = std::min(draft_.touches, tick);
+}
+
+Tick Referee::next_presence_tick(PlayerIndex player) const {
+  const Ledger::Player& entrant = ledger_.players()[player];
+  return std::max({due_ + 1, entrant.last_stamp + 1, entrant.presence_tick});
+}
+
+void Referee::join(PlayerIndex player, ConnectionId connection) {
+  ledger_.write(player, entry::Joined{connection, next_presence_tick(player)}, draft_.entries);
+  draft_.seated |= 1U << player;
+}
+
+void Referee::leave(PlayerIndex player, bool timed_out) {
+  ledger_.write(player, entry::Left{timed_out, next_presence_tick(player)}, draft_.entries);
+  draft_.seated |= 1U << player;
+}
+
+void Referee::note(PlayerIndex player, entry::Measured measured) {
+  if (!ledger_.outcome()) ledger_.write(player, measured, draft_.entries);
+}
+
+void Referee::end(EndReason reason) {
+  if (ledger_.ending()) return;
+  ledger_.write(0, entry::Ending{reason, std::max(due_, ledger_.last_used())}, draft_.entries);
+}
+
+void Referee::abort(EndReason reason) {
+  fit_ = false;
+  if (!ledger_.outcome()) ledger_.write(0, entry::Concluded{{reason, ledger_.sealed()}}, draft_.entries);
+}
+
+Referee::Progress Referee::advance(Instant heard_until) {
+  const Tick first_wrong = rollback_.first_wrong();
+  const Tick old_head = ledger_.head();
+  if (fit_) {
+    due_ = std::max(due_, std::min(clock_.tick_at(heard_until), head_limit()));
+    simulate();
+  }
+  if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
+
+  const Summary summary{ledger_.head(), ledger_.sealed(), hash_state(rollback_.state(ledger_.sealed()))};
+  ByteView entries = draft_.entries;
+  return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong,
+          old_head + 1 - first_wrong};
+}
+
+void Referee::simulate() {
+  const Tick head = ledger_.ending() ? std::min(due_, ledger_.ending()->final_tick) : due_;
+  if (!rollback_.replay(ledger_, head)) return abort(EndReason::kGameFault);
+  ledger_.reach(head);
+
+  // A tick is sealed when its window closes, or sooner if no present player can still change it.
+  Tick passed = head;
+  for (const Ledger::Player& player : ledger_.players()) {
+    if (player.presence != Ledger::Presence::kPresent) continue;
+    passed = std::min(passed, player.last_stamp);
+    last_attended_ = head;
+  }
+  const Tick seal = std::min(head, std::max({passed, due_ - std::int64_t{window_ticks_}, floor_}));
+  if (seal <= ledger_.sealed() && !ledger_.ending()) return;
+  while (ledger_.sealed() < seal) ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
+  look_for_the_end();
+}
+
+/// Only sealed state is asked, because a rewind could undo the winning shot.
+void Referee::look_for_the_end() {
+  const ByteView sealed = rollback_.state(ledger_.sealed());
+  if (ledger_.ending()) {
+    if (ledger_.outcome() || ledger_.sealed() < ledger_.ending()->final_tick) return;
+    std::optional<std::string> outcome = game_.outcome(sealed);
+    if (!outcome) return abort(EndReason::kGameFault);
+    ledger_.write(0, entry::Concluded{*ledger_.ending(), *std::move(outcome)}, draft_.entries);
+    return;
+  }
+  const std::optional<bool> over = game_.is_over(sealed);
+  if (!over) return abort(EndReason::kGameFault);
+  if (*over) {
+    end(EndReason::kFinished);
+  } else if (ledger_.head() - last_attended_ > clock_.ticks_in(kUnattendedMax)) {
+    const bool attended =
+        std::ranges::any_of(ledger_.players(), [](const auto& player) { return player.generation > 0; });
+    end(attended ? EndReason::kAbandoned : EndReason::kExpired);
+  } else if (ledger_.head().value > clock_.ticks_in(kMatchLengthMax)) {
+    end(EndReason::kTooLong);
+  }
+}
+
+void Referee::written(LogIndex index) {
+  gate_.written(index, draft_.touches, draft_.seated, ledger_);
+  draft_.entries.clear();
+  draft_.touches = ledger_.head() + 1;
+  draft_.seated = 0;
+}
+
+bool Referee::commit_through(LogIndex index) {
+  if (!gate_.commit_through(index)) return false;
+  rollback_.forget_before(gate_.committed().sealed);
+  return true;
+}
+
+bool Referee::is_settled(PlayerIndex player) const {
+  std::uint32_t seated = draft_.seated;
+  for (const Gate::Mark& mark : gate_.pending()) seated |= mark.seated;
+  return gate_.open() && ((seated >> player) & 1) == 0;
+}
+
+void Referee::copy_to(Replica& replica) const {
+  TW_CHECK(draft_.entries.empty());
+  replica.ledger = ledger_;
+  replica.state = rollback_.state(ledger_.sealed());
+  replica.fit = fit_ || ledger_.outcome().has_value();
+}
+
+}  // namespace tw

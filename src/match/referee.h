@@ -1,0 +1,96 @@
+// The authority's decisions about a match: verdicts, rewinds, seals and the end.
+#pragma once
+
+#include "match/clock.h"
+#include "match/gate.h"
+#include "match/replica.h"
+#include "match/rollback.h"
+
+namespace tw {
+
+/// Runs ahead of the committed log, and is thrown away when its seat leaves office.
+///
+/// Decisions gather in a draft. Once a frame, advance() simulates them and closes the draft into a
+/// record's payload, which the caller must log and report with written() before anything else.
+class Referee {
+ public:
+  /// How the last authority left.
+  enum class Succession : std::uint8_t {
+    kOrderly,  ///< It published nothing past its last record. A birth counts.
+    kTakeover,
+  };
+
+  /// `replica` has every record in the log. `clock` is the last authority's, as well as it is known.
+  Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now);
+
+  /// Judges the player's next input, by when it arrived.
+  void admit(PlayerIndex player, const Input& input, Instant arrival);
+  /// The same for one that this seat kept as a standby: it has its own tick if that is still open.
+  void admit_kept(PlayerIndex player, const Input& input, Instant arrival);
+  /// If not, inputs are ignored until the next record, and their clients repeat them.
+  [[nodiscard]] bool has_room() const;
+
+  void join(PlayerIndex player, ConnectionId connection);
+  void leave(PlayerIndex player, bool timed_out);
+  void note(PlayerIndex player, entry::Measured measured);
+  void end(EndReason reason);
+  /// Ends the match at its seal. No further frame may be published.
+  void abort(EndReason reason);
+
+  struct Progress {
+    ByteView payload;
+    std::int64_t steps = 0;
+    std::int64_t replayed = 0;  ///< Of those, the ones that had been stepped before.
+  };
+  /// Every input that arrived before `heard_until` has been admitted.
+  Progress advance(Instant heard_until);
+  void written(LogIndex index);
+  /// Whether that was news.
+  bool commit_through(LogIndex index);
+
+  /// The earliest tick simulated again since the last call, if any.
+  std::optional<Tick> take_correction() { return std::exchange(corrected_from_, std::nullopt); }
+  /// The replica as of the record just written.
+  void copy_to(Replica& replica) const;
+
+  [[nodiscard]] const Game& game() const { return game_; }
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] const Gate& gate() const { return gate_; }
+  [[nodiscard]] const MatchClock& clock() const { return clock_; }
+  /// From the confirmed tick to the head.
+  [[nodiscard]] ByteView state(Tick tick) const { return rollback_.state(tick); }
+  /// The player's last join or leave is committed.
+  [[nodiscard]] bool is_settled(PlayerIndex player) const;
+  [[nodiscard]] bool aborted() const { return !fit_; }
+
+ private:
+  [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant arrival) const;
+  [[nodiscard]] Tick next_presence_tick(PlayerIndex player) const;
+  [[nodiscard]] Tick head_limit() const;
+  void touch(Tick tick);
+  void simulate();
+  void look_for_the_end();
+
+  const Game& game_;
+  std::uint32_t window_ticks_;
+  MatchClock clock_;
+  Ledger ledger_;
+  Rollback rollback_;
+  Gate gate_;
+  bool fit_;
+  /// Ticks up to here take no input, whatever the seal: an earlier authority may have shown them as past
+  /// the window.
+  Tick floor_;
+  Tick due_;  ///< The newest tick that is known to be due.
+  std::optional<Tick> corrected_from_;
+  Tick last_attended_;  ///< A player was present.
+
+  struct Draft {
+    Bytes entries;
+    Tick touches;
+    std::uint32_t seated = 0;
+  } draft_;
+  Bytes payload_;
+};
+
+}  // namespace tw

@@ -1,0 +1,46 @@
+#include "match/replica.h"
+
+#include <xxh_x86dispatch.h>
+
+namespace tw {
+
+std::uint32_t hash_state(ByteView state) {
+  return static_cast<std::uint32_t>(XXH3_64bits_dispatch(state.data(), state.size()));
+}
+
+std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload) {
+  Reader reader(payload);
+  const auto summary = reader.read<Summary>();
+  const std::int64_t steps = summary.sealed - ledger.sealed();
+  if (!ledger.read(reader) || steps < 0 || summary.head - ledger.sealed() > Ledger::kOpenTicksMax) {
+    return std::nullopt;
+  }
+  ledger.reach(summary.head);
+
+  std::vector<tw_game_event> emitted;
+  while (ledger.sealed() < summary.sealed) {
+    fit = fit && game.step(state, ledger.tick(ledger.sealed() + 1), emitted);
+    if (!fit) emitted.clear();
+    ledger.seal_next(emitted);
+  }
+  fit = fit && (steps == 0 || hash_state(state) == summary.state_hash);
+  return steps;
+}
+
+MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& game, const Ledger& ledger) {
+  MatchResult result{.match = match,
+                     .reference = spec.reference,
+                     .game_name = game.table().name,
+                     .game = spec.game,
+                     .seed = spec.setup.seed,
+                     .reason = ledger.ending()->reason,
+                     .final_tick = ledger.ending()->final_tick,
+                     .outcome = *ledger.outcome()};
+  for (std::size_t player = 0; player < ledger.players().size(); ++player) {
+    result.players.push_back(
+        {spec.player_names[player], spec.setup.players[player].team, ledger.players()[player].figures});
+  }
+  return result;
+}
+
+}  // namespace tw
