@@ -11,6 +11,10 @@ add_subdirectory(src/protocol)
 add_subdirectory(src/game)
 add_subdirectory(src/trunk)
 add_subdirectory(src/mesh)
+add_subdirectory(src/group)
+add_subdirectory(src/match)
+add_subdirectory(src/session)
+add_subdirectory(src/shard)
 add_subdirectory(src/control)
 
 # The shell around it.

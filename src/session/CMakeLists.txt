@@ -1,0 +1,1 @@
+tidewater_component(session tw_match)

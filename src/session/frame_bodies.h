@@ -1,0 +1,85 @@
+// Views, and the shared part of frames: encoded once for each audience and baseline.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "match/referee.h"
+#include "protocol/down.h"
+
+namespace tw {
+
+class FrameBodies {
+ public:
+  /// What a body depends on, beyond the frame itself.
+  struct Shape {
+    std::uint8_t audience = 0;
+    std::uint8_t baseline_age = 0;
+    std::uint8_t reference_age = 0;
+    std::uint8_t stride = 1;
+
+    bool operator==(const Shape&) const = default;
+  };
+
+  /// Buffers that all of a thread's matches use in turn, so that they stay in the cache.
+  struct Scratch {
+    struct Body {
+      Shape shape;
+      Bytes bytes;
+    };
+    std::array<Body, TW_PLAYERS_MAX> bodies;
+    std::array<Bytes, TW_PLAYERS_MAX> confirmed_views;
+    Bytes zeros;
+    Bytes head_delta;
+    Bytes confirmed_delta;
+    Bytes tail;
+    Bytes exceptions;
+  };
+
+  FrameBodies(const Referee& referee, const GameSetup& setup, Epoch epoch, Scratch& scratch);
+
+  /// Starts the next frame. `corrected_from` is the earliest tick simulated again since the last one.
+  void begin(Tick head, std::optional<Tick> corrected_from, bool one_path, Instant now);
+
+  /// The start of a down::Message for one player, who holds frame `acked` and has been sent every frame
+  /// from `unbroken_from` on. Good until the next frame. Nothing if the game failed.
+  [[nodiscard]] std::optional<ByteView> body(PlayerIndex player, FrameNumber acked, FrameNumber unbroken_from,
+                                             std::uint8_t stride);
+
+  [[nodiscard]] FrameNumber number() const { return frame_.number; }
+  [[nodiscard]] Tick head() const { return frame_.head; }
+  /// If it is still remembered.
+  [[nodiscard]] std::optional<Instant> sent_at(FrameNumber number) const;
+
+ private:
+  struct Past {
+    Tick head;
+    bool corrected = false;  ///< Its head has been simulated again since.
+    Instant sent;
+  };
+  struct Audience {
+    tw_audience who{};
+    Bytes views;  ///< The heads of the last kFramesRemembered frames.
+  };
+
+  [[nodiscard]] bool remembers(FrameNumber number) const;
+  Past& past(FrameNumber number) { return past_[number.value % kFramesRemembered]; }
+  ByteSpan view(std::uint8_t audience, FrameNumber number);
+  [[nodiscard]] bool encode_body(const Shape& shape, Bytes& out);
+
+  const Referee& referee_;
+  Scratch& scratch_;
+  std::size_t view_bytes_;
+  std::vector<Audience> audiences_;
+  std::array<std::uint8_t, TW_PLAYERS_MAX> audience_of_{};
+
+  down::FrameBody frame_;  ///< The fields that do not depend on a Shape.
+  FrameNumber reference_;  ///< The frame whose head is nearest to the confirmed tick.
+  std::size_t body_count_ = 0;
+  std::uint32_t head_viewed_ = 0;  ///< For this frame, one bit for each audience.
+  std::uint32_t confirmed_viewed_ = 0;
+  std::array<Past, kFramesRemembered> past_;
+};
+
+}  // namespace tw

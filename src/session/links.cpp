@@ -1,0 +1,117 @@
+#include "session/links.h"
+
+#include "protocol/down.h"
+
+namespace tw {
+namespace {
+
+constexpr Duration kUnprovenMax = 3s;
+constexpr Duration kChallengePeriod = 30ms;
+constexpr std::size_t kSweptPerCall = 8;
+
+}  // namespace
+
+void Links::welcome(const Hello& hello, const Secret& player_key, const Address& from, Room& room,
+                    std::vector<Link*>& siblings, Instant now) {
+  Link* link = nullptr;
+  Link* least_useful = nullptr;
+  std::size_t count = 0;
+  for (Link* const sibling : siblings) {
+    if (sibling->hello.player != hello.player) continue;
+    if (sibling->hello.nonce == hello.nonce && sibling->address == from) link = sibling;
+    if (count++ == 0 ||
+        std::pair{sibling->proven, sibling->heard} < std::pair{least_useful->proven, least_useful->heard}) {
+      least_useful = sibling;
+    }
+  }
+  if (link == nullptr) {
+    if (count >= kLinksPerPlayerMax) close(*least_useful, siblings);
+    link = open(hello, player_key, from, room, now);
+    if (link == nullptr) return;
+    siblings.push_back(link);
+  }
+  outlet_.send(from, write_welcome({link->hello.tag, link->handle, link->nonce}, link->hello, player_key));
+}
+
+void Links::pong(const Hello& hello, const Secret& player_key, const Address& from) {
+  outlet_.send(from, write_welcome({.tag = hello.tag}, hello, player_key));
+}
+
+Link* Links::open(const Hello& hello, const Secret& player_key, const Address& from, Room& room,
+                  Instant now) {
+  if (free_slots_.empty()) {
+    if (slots_.size() == kCountMax) return nullptr;
+    free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const std::uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+
+  // The handle's high bits are random, so that what is meant for the slot's last link rarely costs a
+  // decryption.
+  Welcome welcome{hello.tag, static_cast<std::uint32_t>(random_() * kCountMax + slot)};
+  random_.fill(welcome.nonce);
+  slots_[slot] = std::make_unique<Link>(Link{.room = &room,
+                                             .handle = welcome.handle,
+                                             .address = from,
+                                             .heard = now,
+                                             .hello = hello,
+                                             .opener = Opener(up_key(player_key, hello, welcome)),
+                                             .sealer = Sealer(down_key(player_key, hello, welcome)),
+                                             .nonce = welcome.nonce});
+  return slots_[slot].get();
+}
+
+void Links::challenge(Link& link, const Address& from, std::size_t received_bytes, Instant now) {
+  if (!link.move || link.move->to != from) link.move = {from, random_(), kLongAgo};
+  const ByteView message = encode_into(whole_, down::Message{down::Challenge{link.move->token}});
+  if (now < link.move->challenged + kChallengePeriod ||
+      DownHeader::datagram_bytes(message.size()) > received_bytes)
+    return;
+  link.move->challenged = now;
+  send_datagram(link, from, message, {}, kNever);
+}
+
+void Links::respond(Link& link, std::uint64_t token) {
+  if (link.move && link.move->token == token) link.address = std::exchange(link.move, std::nullopt)->to;
+}
+
+void Links::send(Link& link, ByteView first, ByteView second, Instant not_after) {
+  if (!link.proven) return;
+  if (first.size() + second.size() <= DownHeader::kPayloadBytesMax) {
+    return send_datagram(link, link.address, first, second, not_after);
+  }
+  if (first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
+  for_each_piece(
+      link.split_messages++, encode_into(whole_, Rest{first}, Rest{second}), [&](const Piece& piece) {
+        send_datagram(link, link.address, encode_into(piece_, down::Message{piece}), {}, not_after);
+      });
+}
+
+void Links::send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after) {
+  if (link.sealer.next_number() >= kLinkDatagramsMax) return;
+  const ByteSpan datagram =
+      outlet_.datagram(to, DownHeader::datagram_bytes(first.size() + second.size()), not_after);
+  std::ranges::copy(second, std::ranges::copy(first, &datagram[DownHeader::kBytes]).out);
+  DownHeader::seal(link.hello.tag, link.sealer, datagram);
+  ++datagrams_sent_;
+  bytes_sent_ += datagram.size();
+}
+
+Link* Links::next_idle(Instant heard_until) {
+  for (std::size_t looked = 0; looked < std::min(kSweptPerCall, slots_.size()); ++looked) {
+    swept_ = (swept_ + 1) % slots_.size();
+    Link* const link = slots_[swept_].get();
+    if (link != nullptr && heard_until - link->heard > (link->proven ? kLinkIdleMax : kUnprovenMax))
+      return link;
+  }
+  return nullptr;
+}
+
+void Links::close(Link& link, std::vector<Link*>& siblings) {
+  std::erase(siblings, &link);
+  free_slots_.push_back(link.handle % kCountMax);
+  slots_[free_slots_.back()].reset();
+}
+
+}  // namespace tw

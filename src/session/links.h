@@ -1,0 +1,86 @@
+// The relay's end of players' links (see protocol/link.h).
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/outlet.h"
+#include "base/token_bucket.h"
+#include "protocol/link.h"
+
+namespace tw {
+
+/// Whatever the shard keeps for one match.
+struct Room;
+
+struct Link {
+  Room* room = nullptr;
+  std::uint32_t handle = 0;
+  std::uint32_t split_messages = 0;
+  Address address;      ///< Proven by the handshake, or by a challenge since.
+  bool proven = false;  ///< Nothing but the Welcome is sent until a datagram has come up.
+  Instant heard;
+  TokenBucket datagrams;
+  Hello hello;
+  Opener opener;
+  Sealer sealer;
+  LinkNonce nonce{};
+
+  struct Move {
+    Address to;
+    std::uint64_t token = 0;
+    Instant challenged;
+  };
+  std::optional<Move> move;
+};
+
+class Links {
+ public:
+  static constexpr std::size_t kCountMax = 1 << 18;
+
+  Links(const Secret& seed, Outlet& outlet) : random_(seed), outlet_(outlet) {}
+
+  /// Answers an authentic Hello. `siblings` are the room's links, to which a new one may be added.
+  void welcome(const Hello& hello, const Secret& player_key, const Address& from, Room& room,
+               std::vector<Link*>& siblings, Instant now);
+  /// Answers the Hello of a ping ticket, and remembers nothing.
+  void pong(const Hello& hello, const Secret& player_key, const Address& from);
+
+  [[nodiscard]] Link* find(std::uint32_t handle) {
+    const std::size_t slot = handle % kCountMax;
+    Link* const link = slot < slots_.size() ? slots_[slot].get() : nullptr;
+    return link != nullptr && link->handle == handle ? link : nullptr;
+  }
+
+  /// An authentic datagram came from somewhere else. Frames stay where they are until the new address
+  /// answers, so a forged source cannot aim them at a stranger.
+  void challenge(Link& link, const Address& from, std::size_t received_bytes, Instant now);
+  static void respond(Link& link, std::uint64_t token);
+
+  /// Sends the message that is `first` followed by `second`.
+  void send(Link& link, ByteView first, ByteView second = {}, Instant not_after = kNever);
+
+  /// Looks at a few more links, and returns one that has been silent for too long.
+  [[nodiscard]] Link* next_idle(Instant heard_until);
+  void close(Link& link, std::vector<Link*>& siblings);
+
+  [[nodiscard]] std::uint64_t datagrams_sent() const { return datagrams_sent_; }
+  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  Link* open(const Hello& hello, const Secret& player_key, const Address& from, Room& room, Instant now);
+  void send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after);
+
+  Random random_;
+  Outlet& outlet_;
+  std::vector<std::unique_ptr<Link>> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::size_t swept_ = 0;
+  Bytes whole_;
+  Bytes piece_;
+  std::uint64_t datagrams_sent_ = 0;
+  std::uint64_t bytes_sent_ = 0;
+};
+
+}  // namespace tw

@@ -1,0 +1,203 @@
+#include "session/sessions.h"
+
+#include <limits>
+
+namespace tw {
+namespace {
+
+using Presence = Ledger::Presence;
+
+/// Frames move to another path when the one that the client chose has been silent for this long.
+constexpr Duration kPrimarySilenceMax = 60ms;
+
+}  // namespace
+
+Sessions::Sessions(Referee& referee, const MatchId& match, const GameSetup& setup, Epoch epoch,
+                   Downlink& downlink, FrameBodies::Scratch& scratch, Instant now)
+    : referee_(referee),
+      match_(match),
+      setup_(setup),
+      epoch_(epoch),
+      downlink_(downlink),
+      scratch_(scratch),
+      sessions_(setup.players.size(), Session{.heard = now}),
+      bodies_(referee, setup, epoch, scratch) {}
+
+void Sessions::receive(const Origin& origin, const up::Message& message) {
+  if (origin.player >= player_count() || origin.connection == ConnectionId{}) return;
+  std::visit(Overloaded{
+                 [&](const up::Inputs& inputs) { take_inputs(origin, inputs); },
+                 [&](const up::Join& request) { join(origin, request); },
+                 [&](const up::Leave& /*leave*/) { leave(origin); },
+                 [&](const up::Probe& probe) { tell(origin.path, down::Echo{probe.token}); },
+                 [](const auto& /*for the link's own relay*/) {},
+             },
+             message);
+}
+
+void Sessions::join(const Origin& origin, const up::Join& join) {
+  const Ledger::Player& player = entrant(origin.player);
+  Session& session = sessions_[origin.player];
+  const bool fresh = origin.connection != player.connection;
+  if (fresh && join.replaces != player.generation)
+    return send_standing(origin.player, origin.path, origin.arrival);
+
+  if (fresh || player.presence == Presence::kTimedOut) {
+    // One join at a time, which limits a player to one for each commit.
+    if (!referee_.has_room() || !referee_.is_settled(origin.player)) return;
+    referee_.join(origin.player, origin.connection);
+    if (fresh) session = {.meter = session.meter};
+  }
+  session.heard = std::max(session.heard, origin.arrival);
+  if (!session.streaming && (!session.awaits_standing || origin.path.direct())) session.path = origin.path;
+  session.awaits_standing = standing_awaited_ = true;
+}
+
+void Sessions::leave(const Origin& origin) {
+  const Ledger::Player& player = entrant(origin.player);
+  if (origin.connection != player.connection || player.presence == Presence::kLeft) {
+    return send_standing(origin.player, origin.path, origin.arrival);
+  }
+  if (!referee_.has_room()) return;
+  log_measurement(origin.player);
+  referee_.leave(origin.player, false);
+  Session& session = sessions_[origin.player];
+  session.path = origin.path;
+  session.awaits_standing = standing_awaited_ = true;
+}
+
+bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
+  const Ledger::Player& player = entrant(origin.player);
+  if (origin.connection != player.connection || player.presence == Presence::kLeft) {
+    send_standing(origin.player, origin.path, origin.arrival);
+    if (origin.connection != player.connection) return false;
+  }
+  // Only a datagram that others have overtaken can be outside the span.
+  if (message.first_open > player.next_seq || player.next_seq - message.first_open > kOpenInputsMax)
+    return false;
+
+  Session& session = sessions_[origin.player];
+  if (!std::exchange(session.streaming, true)) session.unbroken_from = bodies_.number() + 1;
+  session.heard = std::max(session.heard, origin.arrival);
+  if (message.primary) session.primary_heard = origin.arrival;
+  if (message.primary || origin.arrival - session.primary_heard > kPrimarySilenceMax)
+    session.path = origin.path;
+  if (origin.path.direct()) session.meter.count_datagram(origin.lost);
+
+  session.first_open = std::max(session.first_open, message.first_open);
+  session.next_event =
+      std::max(session.next_event, std::min(message.next_event, referee_.ledger().next_event()));
+  if (message.epoch == epoch_ && message.frame > session.acked) {
+    if (const std::optional<Instant> sent = bodies_.sent_at(message.frame)) {
+      session.acked = message.frame;
+      session.meter.time_round_trip(origin.arrival - *sent - message.held_ms * 1ms, origin.arrival);
+    }
+  }
+  if (player.presence == Presence::kTimedOut && referee_.has_room())
+    referee_.join(origin.player, origin.connection);
+  return player.presence == Presence::kPresent;
+}
+
+bool Sessions::may_admit(PlayerIndex player, Instant now) {
+  const Rate rate{2 * referee_.clock().tick_rate, std::int64_t{2} * kOpenInputsMax};
+  return referee_.has_room() && sessions_[player].inputs.take(rate, now);
+}
+
+void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
+  if (!take_acks(origin, message)) return;
+  const Ledger::Player& player = entrant(origin.player);
+  std::optional<Tick> newest;
+  for_each_input(message, [&](InputSeq seq, const Input& input) {
+    if (seq < player.next_seq) return true;
+    if (seq > player.next_seq || !may_admit(origin.player, origin.arrival)) return false;
+    referee_.admit(origin.player, input, origin.arrival);
+    newest = input.stamp;
+    return true;
+  });
+  if (!newest) return;
+  using Limits = std::numeric_limits<std::int16_t>;
+  const std::int64_t lead = (referee_.clock().due(*newest) - origin.arrival) / down::kLeadUnit;
+  sessions_[origin.player].lead =
+      static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Limits::min(), Limits::max()));
+}
+
+void Sessions::adopt(const KeptInputs& kept) {
+  const Origin& origin = kept.origin;
+  if (origin.player >= player_count() || entrant(origin.player).presence != Presence::kPresent) return;
+  if (!take_acks(origin, kept.acks)) return;
+  for (auto at = static_cast<std::size_t>(entrant(origin.player).next_seq - kept.acks.first_open);
+       at < kept.inputs.size() && may_admit(origin.player, origin.arrival); ++at) {
+    referee_.admit_kept(origin.player, kept.inputs[at].input, kept.inputs[at].arrival);
+  }
+}
+
+void Sessions::time_out(Instant heard_until) {
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    if (heard_until - sessions_[player].heard < kPlayerTimeout) continue;
+    sessions_[player].streaming = false;
+    if (entrant(player).presence != Presence::kPresent || !referee_.has_room()) continue;
+    log_measurement(player);
+    referee_.leave(player, true);
+  }
+}
+
+void Sessions::log_measurement(PlayerIndex player) {
+  if (const std::optional<entry::Measured> reading = sessions_[player].meter.reading())
+    referee_.note(player, *reading);
+}
+
+void Sessions::log_measurements() {
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    if (entrant(player).presence == Presence::kPresent) log_measurement(player);
+  }
+}
+
+void Sessions::answer_settled(Instant now) {
+  if (!std::exchange(standing_awaited_, false)) return;
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    Session& session = sessions_[player];
+    if (session.awaits_standing && referee_.is_settled(player)) {
+      session.awaits_standing = false;
+      send_standing(player, session.path, now);
+    }
+    standing_awaited_ = standing_awaited_ || session.awaits_standing;
+  }
+}
+
+void Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) {
+  if (!referee_.is_settled(player)) return;
+  const Ledger::Player& who = entrant(player);
+  const Tick due = referee_.clock().tick_at(now);
+  down::Standing standing{.epoch = epoch_,
+                          .generation = who.generation,
+                          .connection = who.connection,
+                          .left = who.presence == Presence::kLeft,
+                          .next_seq = referee_.gate().committed().next_seq[player],
+                          .first_tick = who.last_stamp + 1,
+                          .due = due,
+                          .due_for_us = static_cast<std::uint32_t>(
+                              std::max<std::int64_t>(0, to_us(now - referee_.clock().due(due))))};
+  for (InputSeq seq = who.next_seq - std::int64_t{kOpenInputsMax}; seq < standing.next_seq; ++seq) {
+    standing.earlier_verdicts.push_back(referee_.ledger().ruling(player, seq).verdict);
+  }
+  tell(path, standing);
+}
+
+Sessions::Attendance Sessions::attendance(Instant since) const {
+  Attendance attendance;
+  std::ptrdiff_t most = 0;
+  for (const Session& session : sessions_) {
+    if (!session.streaming || session.heard < since) continue;
+    ++attendance.count;
+    if (session.path.direct()) {
+      ++attendance.direct;
+      continue;
+    }
+    const auto alike =
+        std::ranges::count(sessions_, session.path.via, [](const Session& other) { return other.path.via; });
+    if (alike > std::exchange(most, std::max(most, alike))) attendance.commonest = session.path.via;
+  }
+  return attendance;
+}
+
+}  // namespace tw

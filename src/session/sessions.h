@@ -1,0 +1,92 @@
+// The authority's conversation with its players: what they send goes to the referee, and what the
+// referee has decided goes back in frames.
+#pragma once
+
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "session/connection_meter.h"
+#include "session/frame_bodies.h"
+#include "session/kept_inputs.h"
+
+namespace tw {
+
+class Sessions {
+ public:
+  Sessions(Referee& referee, const MatchId& match, const GameSetup& setup, Epoch epoch, Downlink& downlink,
+           FrameBodies::Scratch& scratch, Instant now);
+
+  // sessions.cpp: from players.
+  void receive(const Origin& origin, const up::Message& message);
+  void adopt(const KeptInputs& kept);
+  void time_out(Instant heard_until);
+  /// Logs what has been measured of each player's network.
+  void log_measurements();
+  /// Answers the joins and leaves that are now committed.
+  void answer_settled(Instant now);
+
+  // publishing.cpp: to players.
+  struct Terms {
+    Tick head;  ///< One that the gate allows.
+    std::uint8_t stride = 1;
+    bool one_path = false;
+    Instant lease_end;
+  };
+  /// Sends a frame to every player, and returns the bytes sent.
+  std::size_t publish(const Terms& terms, Instant now);
+  void tell_all(const down::Message& message, Instant now);
+  [[nodiscard]] Tick published() const { return bodies_.head(); }
+
+  /// The players heard since an instant.
+  struct Attendance {
+    std::size_t count = 0;
+    std::size_t direct = 0;        ///< Those whose frames pass through no other relay.
+    RelayId commonest = kNoRelay;  ///< The relay that most of the others' do.
+  };
+  [[nodiscard]] Attendance attendance(Instant since) const;
+
+ private:
+  struct Session {
+    bool streaming = false;  ///< Its client has said what it holds, so frames can be made for it.
+    bool awaits_standing = false;
+    Path path;
+    Instant heard;
+    Instant primary_heard = kLongAgo;
+    FrameNumber acked;
+    FrameNumber unbroken_from;  ///< It has been sent every frame since this one.
+    InputSeq first_open;
+    EventNumber next_event;
+    std::optional<std::int16_t> lead;
+    TokenBucket inputs;
+    ConnectionMeter meter;
+  };
+
+  void join(const Origin& origin, const up::Join& join);
+  void leave(const Origin& origin);
+  void take_inputs(const Origin& origin, const up::Inputs& message);
+  /// Whether the sender's inputs may be admitted.
+  bool take_acks(const Origin& origin, const up::Inputs& message);
+  [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
+  void send_standing(PlayerIndex player, const Path& path, Instant now);
+  void tell(const Path& path, const down::Message& message);
+  void log_measurement(PlayerIndex player);
+
+  [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head);
+  [[nodiscard]] std::optional<down::EventBatch> events_for(PlayerIndex player) const;
+  [[nodiscard]] const Ledger::Player& entrant(PlayerIndex player) const {
+    return referee_.ledger().players()[player];
+  }
+  [[nodiscard]] PlayerIndex player_count() const { return static_cast<PlayerIndex>(sessions_.size()); }
+
+  Referee& referee_;
+  const MatchId& match_;
+  const GameSetup& setup_;
+  Epoch epoch_;
+  Downlink& downlink_;
+  FrameBodies::Scratch& scratch_;
+  std::vector<Session> sessions_;
+  bool standing_awaited_ = false;  ///< By any of them.
+  FrameBodies bodies_;
+};
+
+}  // namespace tw

@@ -1,0 +1,156 @@
+#include "shard/authority.h"
+
+namespace tw {
+namespace {
+
+using Kind = report::Activity::Kind;
+
+/// A match that makes fewer records than this renews its lease with empty ones.
+constexpr Duration kHeartbeatPeriod = 30ms;
+constexpr std::int64_t kRecordsPerCheckpoint = 32;
+
+Kind accession_of(const Log& log) {
+  if (log.last() == LogIndex{}) return Kind::kBorn;
+  const bool handed_off = log.last() > log.base() && log.record(log.last()).kind == Record::Kind::kHandoff;
+  return handed_off ? Kind::kInherited : Kind::kTookOver;
+}
+
+}  // namespace
+
+Authority::Authority(Commons& commons, const Charter& charter, Group& group, Inheritance inheritance,
+                     Replica& committed, LogIndex& committed_index, const Moment& moment)
+    : commons_(commons),
+      charter_(charter),
+      group_(group),
+      epoch_(group.epoch()),
+      accession_(accession_of(group.log())),
+      predecessor_(group.log().epoch_at(group.log().last()) > group.last_authority().epoch
+                       ? group.self().relay
+                       : group.last_authority().id.relay),
+      referee_(*charter.game, std::move(inheritance.replica),
+               accession_ == Kind::kTookOver ? Referee::Succession::kTakeover : Referee::Succession::kOrderly,
+               inheritance.clock, moment.heard_until),
+      sessions_(referee_, charter.id, charter.spec.setup, epoch_, commons.post, commons.scratch, moment.now),
+      tally_(commons.counters, charter.id, epoch_, moment.now),
+      last_due_(referee_.clock().tick_at(moment.heard_until)),
+      last_frame_(last_due_),
+      committed_(committed),
+      committed_index_(committed_index),
+      steward_(commons, charter.id, charter.spec, group, moment.now),
+      next_measurements_(moment.now) {
+  for (const KeptInputs& kept : inheritance.kept) sessions_.adopt(kept);
+  write_record(moment);
+  take_commits(moment.now);
+}
+
+void Authority::leave_office(Instant now) {
+  tally_.report(commons_.host, now);
+  commons_.host.report(report::NotLeading{charter_.id});
+  if (!done_ && !group_.resignation().heir) announce(Kind::kSteppedDown, kNoRelay, now);
+}
+
+void Authority::tick(const Moment& moment) {
+  const Tick due = referee_.clock().tick_at(moment.heard_until);
+  if (due <= last_due_) return;
+  last_due_ = due;
+  if (due - last_frame_ >= pace.stride) {
+    make_frame(moment);
+  } else if (moment.now - leader().last_append() >= kHeartbeatPeriod) {
+    leader().append(Record::Kind::kPlay, {}, moment.now);
+  }
+  tally_.report_if_due(commons_.host, moment.now);
+  supply_snapshot(moment.now);
+  if (serving_since_ && moment.now >= next_duties_) attend_to_duties(moment);
+}
+
+void Authority::make_frame(const Moment& moment) {
+  const Tick first = std::exchange(last_frame_, last_due_) + 1;
+  const std::int64_t ticks = last_due_ + 1 - first;
+  const bool counts = serving_since_ && !referee_.aborted() && !referee_.ledger().ending();
+
+  sessions_.time_out(moment.heard_until);
+  const Referee::Progress progress = write_record(moment);
+  take_commits(moment.now);
+  publish(true);
+  pace.replayed_ticks += (static_cast<double>(progress.replayed) - pace.replayed_ticks) / 16;
+  if (!counts) return;
+
+  const MatchClock& clock = referee_.clock();
+  tally_.came_due(ticks);
+  tally_.stepped(ticks, progress.steps, progress.replayed);
+  tally_.late(ticks - 1, clock.due(first));
+  if (sessions_.published() == last_due_) {
+    commons_.departures.push_back({group_.self().token, clock.due(last_due_)});
+  } else if (referee_.gate().publishable(last_due_) < last_due_) {
+    tally_.gated(clock.due(last_due_));
+  } else {
+    tally_.late(1, clock.due(last_due_));
+  }
+}
+
+void Authority::charge(Duration cost) {
+  // One slow call may only have been preempted.
+  cost = std::min(cost, 4 * pace.frame_cost + 50us);
+  if (last_frame_ == last_due_) pace.frame_cost += (cost - pace.frame_cost) / 8;
+}
+
+Referee::Progress Authority::write_record(const Moment& moment) {
+  if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
+  const Referee::Progress progress = referee_.advance(moment.heard_until);
+  const LogIndex index = leader().append(Record::Kind::kPlay, progress.payload, moment.now);
+  referee_.written(index);
+  if (checkpoint_index_ == LogIndex{} && index - committed_index_ >= kRecordsPerCheckpoint) {
+    referee_.copy_to(checkpoint_);
+    checkpoint_index_ = index;
+  }
+  return progress;
+}
+
+void Authority::hear_standby(const Moment& moment) {
+  if (group_.log().committed() > referee_.gate().committed().index) {
+    take_commits(moment.now);
+    publish(false);
+  }
+  if (serving_since_ && steward_.busy()) {
+    steward_.review(moment);
+    report_whereabouts(moment.now);
+  }
+  supply_snapshot(moment.now);
+}
+
+void Authority::take_commits(Instant now) {
+  const LogIndex committed = group_.log().committed();
+  if (!referee_.commit_through(committed)) return;
+  if (checkpoint_index_ != LogIndex{} && checkpoint_index_ <= committed) {
+    std::swap(committed_, checkpoint_);
+    committed_index_ = std::exchange(checkpoint_index_, LogIndex{});
+  }
+  if (!serving_since_) begin_serving(now);
+  sessions_.answer_settled(now);
+}
+
+void Authority::publish(bool again) {
+  if (!referee_.gate().open() || referee_.aborted()) return;
+  const Tick head = referee_.gate().publishable(referee_.ledger().head());
+  // Once the head has stopped at the final tick, frames go on carrying verdicts and confirmations.
+  const bool repeats = again && referee_.ledger().ending() && head == referee_.ledger().ending()->final_tick;
+  if (head <= sessions_.published() && !repeats) return;
+
+  // The clock is read afresh: the thread may have been stopped for any time since the turn began.
+  const Instant now = commons_.host.now();
+  const Instant lease_end = leader().lease_end();
+  if (now >= lease_end) return;
+  const std::size_t bytes = sessions_.publish({head, pace.stride, commons_.one_path, lease_end}, now);
+  pace.frame_bytes += (static_cast<std::int64_t>(bytes) - pace.frame_bytes) / 8;
+}
+
+void Authority::supply_snapshot(Instant now) {
+  if (!leader().wants_snapshot() || !commons_.bulk.take(kBulkRate, now, kSnapshotPriceBytes)) return;
+  const Log& log = group_.log();
+  ++commons_.counters.snapshots_sent;
+  leader().send_snapshot({committed_index_, log.epoch_at(committed_index_), log.seating_at(committed_index_),
+                          encode(charter_.spec, committed_)},
+                         now);
+}
+
+}  // namespace tw

@@ -1,0 +1,126 @@
+// A seat in office. It sets the pace of everything that an authority does, and holds none of the rules.
+#pragma once
+
+#include "session/sessions.h"
+#include "shard/steward.h"
+#include "shard/tally.h"
+
+namespace tw {
+
+/// What is fixed about a match, as a seat holds it.
+struct Charter {
+  MatchId id;
+  MatchSpec spec;
+  std::shared_ptr<const Game> game;
+};
+
+/// What a match costs its shard for each tick, smoothed, and how the shard has chosen to pace it.
+struct Pace {
+  static constexpr std::uint8_t kStrideMax = 3;
+
+  Duration frame_cost{};
+  std::int64_t frame_bytes = 0;
+  double replayed_ticks = 0;
+  std::uint8_t stride = 1;  ///< A frame is made every so many ticks.
+
+  /// It rewinds far and often, so it waits for the matches that do not.
+  [[nodiscard]] bool stormy() const { return replayed_ticks > 2; }
+};
+
+class Authority {
+ public:
+  struct Inheritance {
+    Replica replica;  ///< With every record in the log.
+    MatchClock clock;
+    std::span<const KeptInputs> kept;
+  };
+
+  /// Writes the epoch's first record. It keeps `committed` and `committed_index` close behind the log's
+  /// commits, so that the seat can send snapshots, and be a standby again at any moment.
+  Authority(Commons& commons, const Charter& charter, Group& group, Inheritance inheritance,
+            Replica& committed, LogIndex& committed_index, const Moment& moment);
+
+  /// The last call.
+  void leave_office(Instant now);
+
+  void receive(const Origin& origin, const up::Message& message) { sessions_.receive(origin, message); }
+  void hear_reply(RelayId from, const between::Reply& reply, Instant now) {
+    steward_.hear_reply(from, reply, now);
+  }
+  /// After any answer from a standby.
+  void hear_standby(const Moment& moment);
+
+  /// Does what a due tick asks. This may resign: the caller must then look at the group.
+  void tick(const Moment& moment);
+  [[nodiscard]] Instant next_tick() const { return referee_.clock().due(last_due_ + 1); }
+  /// The frames of the tick that was due then have left, too late.
+  void left_late(Instant due) { tally_.late(1, due); }
+  /// What the last call of tick() took.
+  void charge(Duration cost);
+
+  void end() { referee_.end(EndReason::kEndedByBackend); }
+  void saved(Instant now);
+  /// The result is saved, and the players have had time to hear so.
+  [[nodiscard]] bool done() const { return done_; }
+
+  [[nodiscard]] const MatchClock& clock() const { return referee_.clock(); }
+  [[nodiscard]] report::Details::Live details() const;
+
+  Pace pace;
+
+ private:
+  [[nodiscard]] Leader& leader() const { return *group_.leader(); }
+
+  // authority.cpp: ticks and frames.
+  void make_frame(const Moment& moment);
+  Referee::Progress write_record(const Moment& moment);
+  void take_commits(Instant now);
+  /// Sends the newest head that the gate and the lease allow, unless it has gone already.
+  void publish(bool again);
+  void supply_snapshot(Instant now);
+
+  // duties.cpp: the slower business of office.
+  void begin_serving(Instant now);
+  void attend_to_duties(const Moment& moment);
+  void report_whereabouts(Instant now);
+  void see_to_the_end(Instant now);
+  void consider_leaving(Instant now);
+  [[nodiscard]] std::optional<RelayId> players_way_in(Instant now);
+  void hand_off(SeatId heir, bool lost_players, Instant now);
+  [[nodiscard]] Whereabouts whereabouts() const;
+  void announce(report::Activity::Kind kind, RelayId other, Instant now);
+
+  Commons& commons_;
+  const Charter& charter_;
+  Group& group_;
+  Epoch epoch_;
+  report::Activity::Kind accession_;
+  RelayId predecessor_;
+  Referee referee_;
+  Sessions sessions_;
+  Tally tally_;
+
+  Tick last_due_;    ///< The newest tick that tick() has seen due.
+  Tick last_frame_;  ///< And the newest for which it made a frame.
+  std::optional<Instant> serving_since_;
+
+  Replica& committed_;
+  LogIndex& committed_index_;
+  Replica checkpoint_;  ///< Becomes committed_ when checkpoint_index_ commits.
+  LogIndex checkpoint_index_;
+
+  Steward steward_;
+  Instant next_duties_ = kLongAgo;
+  Instant next_placement_ = kLongAgo;
+  Instant next_measurements_;
+  Instant next_refresh_ = kLongAgo;
+  Instant next_finished_ = kLongAgo;
+  Whereabouts reported_;
+  int routes_owed_ = 0;
+  bool measured_for_the_end_ = false;
+  std::optional<Instant> all_indirect_since_;
+  std::optional<Instant> saved_at_;
+  bool done_ = false;
+};
+
+}  // namespace tw

@@ -1,0 +1,148 @@
+#include "shard/doorway.h"
+
+#include <bit>
+
+#include "protocol/ticket.h"
+
+namespace tw {
+namespace {
+
+/// About a tenth of the thread's time.
+constexpr Rate kHandshakeRate{10'000, 400};
+/// A stalled line releases several seconds' datagrams at once.
+constexpr Rate kLinkRate{600, 400};
+constexpr Duration kSeekPeriod = 200ms;
+/// A little over the period of a client's keepalives.
+constexpr Duration kLinkFresh = 6500ms;
+constexpr Duration kLinkCountPeriod = 500ms;
+
+}  // namespace
+
+void Doorway::receive_hello(ByteView datagram, const Address& from, Instant arrival) {
+  ShardCounters& counters = commons_.counters;
+  const std::optional<Hello> hello = peek_hello(datagram);
+  const Secret key = hello ? player_key(commons_.mesh().secret, hello->match, hello->player) : Secret{};
+  if (!hello || !hello_is_authentic(datagram, key)) return void(++counters.bad_datagrams);
+  if (!handshakes_.take(kHandshakeRate, arrival)) return void(++counters.throttled_datagrams);
+  if (hello->player == kPingPlayer) return commons_.post.links.pong(*hello, key, from);
+  if (hello->player >= TW_PLAYERS_MAX) return void(++counters.bad_datagrams);
+
+  Room* const room = rooms_.find_or_add(hello->match);
+  if (room == nullptr) return void(++counters.throttled_datagrams);
+  commons_.post.links.welcome(*hello, key, from, *room, room->links, arrival);
+  rooms_.remove_if_empty(*room);
+}
+
+void Doorway::receive_up(ByteSpan datagram, const Address& from, Instant arrival) {
+  ShardCounters& counters = commons_.counters;
+  const std::optional<UpHeader> header = UpHeader::peek(datagram);
+  Link* const link = header ? commons_.post.links.find(header->link) : nullptr;
+  if (link == nullptr) return void(++counters.bad_datagrams);
+  if (link->opener.is_duplicate(header->number)) return void(++counters.duplicate_datagrams);
+
+  const auto lost = static_cast<std::int32_t>(
+      std::clamp<std::int64_t>(header->number - static_cast<std::int64_t>(link->opener.end()), -1, 1 << 16));
+  const std::optional<ByteView> payload = link->opener.open(header->number, datagram, UpHeader::kBytes);
+  const std::optional<up::Message> message = payload ? decode<up::Message>(*payload) : std::nullopt;
+  if (!message) return void(++counters.bad_datagrams);
+  if (!link->datagrams.take(kLinkRate, arrival)) return void(++counters.throttled_datagrams);
+  ++counters.player_datagrams_in;
+
+  link->heard = arrival;
+  if (!std::exchange(link->proven, true)) link->room->links_counted = kLongAgo;
+  if (const auto* const response = std::get_if<up::Response>(&*message))
+    return Links::respond(*link, response->token);
+  if (from != link->address && lost >= 0)
+    commons_.post.links.challenge(*link, from, datagram.size(), arrival);
+  if (const auto* const where = std::get_if<up::Where>(&*message))
+    return answer_where(*link, *where, arrival);
+
+  Seat* const seat = link->room->seat.get();
+  if (seat != nullptr) {
+    seat->receive({link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost},
+                  *message);
+  }
+  if (seat == nullptr || seat->authority() == nullptr) pass_on(*link, *payload, arrival);
+}
+
+void Doorway::receive_relayed(RelayId via, const between::Up& up, Instant arrival) {
+  const std::optional<up::Message> message = decode<up::Message>(up.message);
+  if (!message) return void(++commons_.counters.bad_datagrams);
+  Room* const room = rooms_.find(up.match);
+  if (room != nullptr && room->seat)
+    room->seat->receive({up.player, up.connection, {via, up.handle}, arrival}, *message);
+}
+
+void Doorway::answer_where(Link& link, const up::Where& where, Instant now) {
+  Room& room = *link.room;
+  if (where.epoch >= room.rumoured_epoch && where.authority != kNoRelay) {
+    room.rumoured_epoch = where.epoch;
+    room.rumoured_authority = where.authority;
+  }
+  if (room.seat && !room.seat->adrift(now)) return tell(link, room.seat->route(now));
+  seek(room, now);
+}
+
+void Doorway::pass_on(Link& link, ByteView message, Instant now) {
+  Room& room = *link.room;
+  const bool informed = room.seat && !room.seat->adrift(now);
+  const RelayId authority = informed ? room.seat->group().authority(now) : room.rumoured_authority;
+  if (authority != kNoRelay && authority != commons_.view->self) {
+    commons_.post.send(
+        authority, room.match,
+        between::Up{room.match, link.hello.player, link.hello.connection, link.handle, message});
+  } else if (!informed) {
+    seek(room, now);
+  }
+}
+
+void Doorway::seek(Room& room, Instant now) {
+  if (now - room.sought < kSeekPeriod) return;
+  room.sought = now;
+  commons_.host.report(report::Seeking{room.match});
+}
+
+void Doorway::relay_sighting(const order::Sighting& sighting) {
+  Room* const room = rooms_.find(sighting.match);
+  if (room == nullptr) return;
+  down::Message message;
+  if (const auto* const found = std::get_if<Whereabouts>(&sighting.answer)) {
+    if (found->seats.empty()) return;
+    if (found->epoch > room->rumoured_epoch || room->rumoured_authority == kNoRelay) {
+      room->rumoured_epoch = found->epoch;
+      room->rumoured_authority = found->seats.front();
+    }
+    message = commons_.route(room->match, found->epoch, found->revision, found->seats.front(), found->seats);
+  } else {
+    const auto& closed = std::get<down::Closed>(sighting.answer);
+    // The homes only presume, and while a seat waits for its majority the match may yet go on.
+    if (room->seat && closed.why != down::Closed::Why::kSaved) return;
+    message = closed;
+  }
+  for (Link* const link : room->links) tell(*link, message);
+}
+
+void Doorway::tell(Link& link, const down::Message& message) {
+  commons_.post.links.send(link, encode_into(encoded_, message));
+}
+
+void Doorway::sweep(Instant heard_until) {
+  if (heard_until - commons_.awake_since < kLinkFresh) return;
+  while (Link* const link = commons_.post.links.next_idle(heard_until)) {
+    Room& room = *link->room;
+    commons_.post.links.close(*link, room.links);
+    rooms_.remove_if_empty(room);
+  }
+}
+
+void Doorway::count_linked_players(Room& room, Instant now) {
+  if (now - room.links_counted < kLinkCountPeriod) return;
+  room.links_counted = now;
+  std::uint32_t players = 0;
+  for (const Link* const link : room.links) {
+    if (link->proven && now - link->heard < kLinkFresh) players |= 1U << link->hello.player;
+  }
+  room.seat->set_linked_players(static_cast<std::uint8_t>(std::popcount(players)));
+}
+
+}  // namespace tw

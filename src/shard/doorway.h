@@ -1,0 +1,36 @@
+// Where players' datagrams come in: handshakes, decryption, and the way on to the authority.
+#pragma once
+
+#include "shard/rooms.h"
+
+namespace tw {
+
+class Doorway {
+ public:
+  Doorway(Commons& commons, Rooms& rooms) : commons_(commons), rooms_(rooms) {}
+
+  void receive_hello(ByteView datagram, const Address& from, Instant arrival);
+  void receive_up(ByteSpan datagram, const Address& from, Instant arrival);
+  /// The same from a link that ends at another relay.
+  void receive_relayed(RelayId via, const between::Up& up, Instant arrival);
+
+  /// Tells the players who asked what the homes answered.
+  void relay_sighting(const order::Sighting& sighting);
+  /// Closes a few links that have fallen silent.
+  void sweep(Instant heard_until);
+  /// Tells a standby how many players could follow a handoff to it.
+  static void count_linked_players(Room& room, Instant now);
+
+ private:
+  void answer_where(Link& link, const up::Where& where, Instant now);
+  void pass_on(Link& link, ByteView message, Instant now);
+  void seek(Room& room, Instant now);
+  void tell(Link& link, const down::Message& message);
+
+  Commons& commons_;
+  Rooms& rooms_;
+  TokenBucket handshakes_;
+  Bytes encoded_;
+};
+
+}  // namespace tw

@@ -1,0 +1,45 @@
+// Measures a shard's load, and decides what to give up when there is too much of it.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "shard/rooms.h"
+
+namespace tw {
+
+/// Second paths go first, then the frame rate of the costliest matches. The control plane, told the
+/// load, refuses new matches and moves running ones.
+class Governor {
+ public:
+  Governor(Commons& commons, Rooms& rooms, std::uint64_t egress_bytes_per_s, Instant now)
+      : commons_(commons),
+        rooms_(rooms),
+        egress_budget_(static_cast<double>(egress_bytes_per_s)),
+        period_start_(now) {}
+
+  /// Reviews the load and reports it, once each report::kLoadPeriod.
+  void account(Duration slept, Instant now);
+
+  /// A clock for a new match. Light loads share few beats, which makes for fuller trunk datagrams, and
+  /// heavy ones spread over all.
+  [[nodiscard]] MatchClock clock_for_new_match(std::int64_t tick_rate, Instant now);
+
+ private:
+  void take_stock(report::Load& load);
+  /// `pressure` is the load as a share of what the shard may carry; `share` gives one match's part of it.
+  void set_strides(double pressure, const auto& share);
+
+  Commons& commons_;
+  Rooms& rooms_;
+  double egress_budget_;
+  Instant period_start_;
+  Duration slept_{};
+  std::uint64_t bytes_before_ = 0;
+  double busy_ = 0;
+  std::vector<Authority*> led_;
+  std::array<Duration, kBeatsPerCycle> beat_costs_{};
+  Duration typical_cost_{};
+};
+
+}  // namespace tw

@@ -1,0 +1,70 @@
+#include "shard/post.h"
+
+namespace tw {
+namespace {
+
+/// The most that a Down and one of its items add to the bytes that they carry.
+constexpr std::size_t kDownOverheadBytes = 32;
+
+}  // namespace
+
+Post::Post(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet)
+    : links(derive(seed, "links"), outlet),
+      trunks(mesh, self, derive(seed, "trunks"), outlet),
+      mesh_(std::move(mesh)) {}
+
+void Post::set_mesh(std::shared_ptr<const Mesh> mesh) {
+  trunks.set_mesh(mesh);
+  mesh_ = std::move(mesh);
+}
+
+void Post::send(RelayId to, const MatchId& match, const between::Message& message) {
+  if (const Relay* const relay = mesh_->find(to))
+    trunks.send({to, relay->port_for(match)}, encode_into(encoded_, message));
+}
+
+void Post::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
+  if (path.direct()) {
+    if (Link* const link = links.find(path.handle)) links.send(*link, shared, own, not_after);
+    return;
+  }
+  const auto takes_it = [&](const Bundle& bundle) {
+    return bundle.via == path.via &&
+           bundle.items.size() + shared.size() + own.size() + kDownOverheadBytes <= Trunks::kMessageBytesMax;
+  };
+  const std::span open = std::span(bundles_).first(bundle_count_);
+  const auto position = static_cast<std::size_t>(std::ranges::find_if(open, takes_it) - open.begin());
+  if (position == bundle_count_ && bundle_count_++ == bundles_.size()) bundles_.emplace_back();
+  Bundle& bundle = bundles_[position];
+  bundle.via = path.via;
+
+  const auto known = std::ranges::find(bundle.shared, shared.data(), &ByteView::data);
+  const bool repeats = known != bundle.shared.end();
+  const auto index = static_cast<std::uint8_t>(known - bundle.shared.begin());
+  if (!repeats) bundle.shared.push_back(shared);
+  Writer{bundle.items}(between::DownItem{path.handle, index, repeats ? ByteView{} : shared, own});
+}
+
+void Post::finish(const MatchId& match) {
+  for (Bundle& bundle : std::span(bundles_).first(std::exchange(bundle_count_, 0))) {
+    send(bundle.via, match, between::Down{match, bundle.items});
+    bundle.shared.clear();
+    bundle.items.clear();
+  }
+}
+
+bool Post::deliver(const between::Down& down) {
+  delivered_shared_.clear();
+  for (Reader reader(down.items); !reader.empty();) {
+    const auto item = reader.read<between::DownItem>();
+    if (!reader.ok() || item.shared_index > delivered_shared_.size()) return false;
+    if (item.shared_index == delivered_shared_.size()) delivered_shared_.push_back(item.shared);
+    Link* const link = links.find(item.handle);
+    if (link != nullptr && link->hello.match == down.match) {
+      links.send(*link, delivered_shared_[item.shared_index], item.own);
+    }
+  }
+  return true;
+}
+
+}  // namespace tw

@@ -1,0 +1,86 @@
+// All that a shard holds, by match: a seat, players' links, or both.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "shard/seat.h"
+
+namespace tw {
+
+struct Room {
+  MatchId match;
+  std::unique_ptr<Seat> seat;
+  Instant scheduled = kNever;  ///< When the seat is on the agenda for.
+  bool queued = false;         ///< It is waiting for spare time.
+  Instant links_counted = kLongAgo;
+  std::vector<Link*> links;
+
+  /// Where the players who come in here think that the authority is, or the homes said it was.
+  Epoch rumoured_epoch;
+  RelayId rumoured_authority = kNoRelay;
+  Instant sought = kLongAgo;
+};
+
+class Rooms {
+ public:
+  static constexpr std::size_t kCountMax = 1 << 16;
+
+  [[nodiscard]] Room* find(const MatchId& match) {
+    const auto found = by_match_.find(match);
+    return found != by_match_.end() ? &found->second : nullptr;
+  }
+  [[nodiscard]] Room* find(SeatToken token) {
+    const auto found = by_token_.find(token);
+    return found != by_token_.end() ? found->second : nullptr;
+  }
+
+  /// Null if there are too many.
+  [[nodiscard]] Room* find_or_add(const MatchId& match) {
+    if (by_match_.size() >= kCountMax) return find(match);
+    Room& room = by_match_[match];
+    room.match = match;
+    return &room;
+  }
+
+  Seat& add_seat(Room& room, Commons& commons, std::shared_ptr<const Game> game, Random& random,
+                 Instant now) {
+    SeatToken token{};
+    while (token == SeatToken{} || by_token_.contains(token))
+      token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
+    by_token_[token] = &room;
+    room.seat = std::make_unique<Seat>(commons, room.match, std::move(game), token, now);
+    return *room.seat;
+  }
+
+  /// The room may be gone afterwards.
+  void remove_seat(Room& room) {
+    by_token_.erase(room.seat->group().self().token);
+    room.seat.reset();
+    room.scheduled = kNever;
+    room.queued = false;
+    remove_if_empty(room);
+  }
+
+  void remove_if_empty(const Room& room) {
+    if (!room.seat && room.links.empty()) by_match_.erase(MatchId{room.match});
+  }
+
+  /// In the order of their ids, so that a simulation repeats.
+  void for_each_seat(const auto& visit) {
+    for (auto& [match, room] : by_match_) {
+      if (room.seat) visit(*room.seat);
+    }
+  }
+
+  [[nodiscard]] bool empty() const { return by_match_.empty(); }
+
+ private:
+  std::map<MatchId, Room> by_match_;
+  absl::flat_hash_map<SeatToken, Room*> by_token_;
+};
+
+}  // namespace tw

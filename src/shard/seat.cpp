@@ -1,0 +1,202 @@
+#include "shard/seat.h"
+
+namespace tw {
+namespace {
+
+/// Replaying several records at once pays for one trip to memory instead of several.
+constexpr std::int64_t kRecordsPerBatch = 8;
+/// A standby this far behind cannot keep up with its game, and asks to be replaced.
+constexpr std::int64_t kBacklogMax = 1024;
+/// Behind the replica, for standbys that lag. One that is further back gets a snapshot.
+constexpr std::int64_t kRecordsKept = 96;
+
+constexpr Duration kAdriftAfter = 1s;
+/// A group that is cut apart waits this long to come together.
+constexpr Duration kOrphanWait = 5min;
+constexpr Duration kRecruitWait = 10s;
+constexpr Duration kClosedWait = 500ms;
+/// For each record, so that the estimate follows a trunk that has become slower.
+constexpr Duration kClockCreep = 20us;
+
+}  // namespace
+
+Seat::Seat(Commons& commons, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
+           Instant now)
+    : commons_(commons),
+      group_({commons.view->self, token}, *this, now),
+      now_(now),
+      next_poll_(now),
+      clock_{now, game->table().tick_rate},
+      charter_{.id = match, .game = std::move(game)} {}
+
+void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment) {
+  now_ = moment.now;
+  charter_.spec = std::move(spec);
+  replica_ = {Ledger(charter_.spec.setup.players.size(), charter_.game->table().tick_rate), std::move(state)};
+  seeded_ = group_.condition.fit = true;
+  group_.found(moment.now);
+  authority_ = std::make_unique<Authority>(
+      commons_, charter_, group_, Authority::Inheritance{replica_, clock}, replica_, replayed_, moment);
+}
+
+void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment) {
+  if (broken_) return;
+  now_ = moment.now;
+  const LogIndex last = group_.log().last();
+  group_.condition.leaving = commons_.draining || group_.log().committed() - replayed_ > kBacklogMax;
+  if (const std::optional<Snapshot> snapshot = group_.receive(from, message, arrival, moment.now))
+    adopt(*snapshot);
+  leave_office_if_deposed();
+
+  if (authority_) {
+    authority_->hear_standby(moment);
+  } else if (std::holds_alternative<seat::Append>(message) && group_.authority(moment.now) == from) {
+    if (group_.log().last() != last) follow_clock(arrival);
+  } else if (!broken_) {
+    poll(moment);
+  }
+}
+
+void Seat::receive(const Origin& origin, const up::Message& message) {
+  if (authority_) return authority_->receive(origin, message);
+  const auto* const inputs = std::get_if<up::Inputs>(&message);
+  if (inputs == nullptr || origin.player >= replica_.ledger.players().size()) return;
+  kept_.resize(replica_.ledger.players().size());
+  kept_[origin.player].keep(origin, *inputs);
+}
+
+void Seat::adopt(const Snapshot& snapshot) {
+  if (seeded_ && replica_.fit && snapshot.index <= replayed_) return;
+  Reader reader(snapshot.content);
+  charter_.spec = reader.read<MatchSpec>();
+  replica_ = reader.read<Replica>();
+  broken_ = !reader.ok() || replica_.state.size() != charter_.game->table().state_bytes ||
+            replica_.ledger.players().size() != charter_.spec.setup.players.size() ||
+            charter_.spec.setup.players.size() > charter_.game->table().players_max;
+  replayed_ = snapshot.index;
+  seeded_ = true;
+  group_.condition.fit = replica_.fit;
+}
+
+/// A record is written when its head is due, so the earliest of their arrivals gives the clock.
+void Seat::follow_clock(Instant arrival) {
+  const Record record = group_.log().record(group_.log().last());
+  if (record.kind != Record::Kind::kPlay || record.payload.empty()) return;
+  const MatchClock seen = MatchClock::with(Reader(record.payload).read<Tick>(), arrival, clock_.tick_rate);
+  const bool fresh = std::exchange(clock_epoch_, record.epoch) != record.epoch;
+  clock_.origin = fresh ? seen.origin : std::min(seen.origin, clock_.origin + kClockCreep);
+}
+
+void Seat::run(const Moment& moment) {
+  if (broken_) return;
+  now_ = moment.now;
+  poll(moment);
+  if (!authority_) return;
+  authority_->tick(moment);
+  leave_office_if_deposed();
+  group_.log().cut_through(replayed_ - kRecordsKept);
+}
+
+void Seat::poll(const Moment& moment) {
+  const Instant next = group_.poll(moment);
+  leave_office_if_deposed();
+  if (authority_) return;
+  next_poll_ = on_the_beat(next);
+  if (group_.leader() != nullptr) take_office(moment);
+}
+
+void Seat::take_office(const Moment& moment) {
+  const Log& log = group_.log();
+  catch_up(log.committed() - replayed_);
+  Authority::Inheritance inheritance{replica_, clock_, kept_};
+  if (broken_ || !replay(inheritance.replica, replayed_, log.last())) return;
+
+  if (clock_epoch_ == group_.last_authority().epoch) {
+    constexpr Duration kHalfBeat = 1ms;
+    const Instant sent = clock_.origin - round_trip(group_.last_authority().id.relay) / 2;
+    // Any tick will do for the beat; the origin itself may be before this machine's clock began.
+    const Tick lately = clock_.tick_at(moment.now);
+    const Instant due = MatchClock{sent, clock_.tick_rate}.due(lately);
+    inheritance.clock = MatchClock::with(lately, on_the_beat(due - kHalfBeat), clock_.tick_rate);
+  }
+  authority_ = std::make_unique<Authority>(commons_, charter_, group_, std::move(inheritance), replica_,
+                                           replayed_, moment);
+  kept_ = {};
+}
+
+void Seat::leave_office_if_deposed() {
+  if (!authority_ || group_.leader() != nullptr) return;
+  clock_ = authority_->clock();
+  clock_epoch_ = group_.resignation().epoch;
+  authority_->leave_office(now_);
+  authority_.reset();
+  group_.condition.fit = replica_.fit;
+  next_poll_ = now_;
+}
+
+bool Seat::is_behind() const {
+  return !authority_ && !broken_ && group_.log().committed() - replayed_ >= kRecordsPerBatch;
+}
+
+void Seat::catch_up(std::int64_t records_max) {
+  if (authority_ || broken_) return;
+  const LogIndex through = std::min(group_.log().committed(), replayed_ + records_max);
+  const bool was_fit = replica_.fit;
+  if (!replay(replica_, replayed_, through)) return;
+  replayed_ = through;
+  group_.condition.fit = replica_.fit;
+  group_.log().cut_through(replayed_ - kRecordsKept);
+  if (was_fit && !replica_.fit) {
+    commons_.host.report(
+        report::Activity{report::Activity::Kind::kNondeterminism, now_, charter_.id, group_.epoch()});
+  }
+}
+
+bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {
+  for (LogIndex index = after + 1; index <= through && !broken_; ++index) {
+    const Record record = group_.log().record(index);
+    if (record.kind != Record::Kind::kPlay || record.payload.empty()) continue;
+    const std::optional<std::int64_t> steps = replica.replay(*charter_.game, record.payload);
+    commons_.counters.standby_steps += steps.value_or(0);
+    broken_ = !steps;
+  }
+  return !broken_;
+}
+
+down::Route Seat::route(Instant now) const {
+  const Seating& seating = group_.log().seating();
+  std::vector<RelayId> relays(seating.seats.size());
+  std::ranges::transform(seating.seats, relays.begin(), &SeatId::relay);
+  const bool resigned = group_.resignation().epoch == group_.epoch();
+  return commons_.route(charter_.id, group_.epoch(),
+                        (resigned ? group_.log().last() : seating.revision).value, group_.authority(now),
+                        relays);
+}
+
+bool Seat::adrift(Instant now) const {
+  return !seeded_ || now - group_.in_touch_at() > kAdriftAfter;
+}
+
+bool Seat::finished(Instant now) const {
+  if (broken_ || group_.dismissed()) return true;
+  if (authority_) return authority_->done();
+  const Log& log = group_.log();
+  const Duration wait = log.closed()                       ? kClosedWait
+                        : log.seating().has(group_.self()) ? kOrphanWait
+                                                           : kRecruitWait;
+  return now - std::max(group_.in_touch_at(), commons_.awake_since) > wait;
+}
+
+void Seat::send(SeatId to, const seat::Message& message) {
+  commons_.post.send(to.relay, charter_.id, between::ToSeat{to.token, message});
+}
+
+bool Seat::may_send_bulk(std::size_t bytes) {
+  return commons_.bulk.take(kBulkRate, now_, static_cast<std::int64_t>(bytes));
+}
+
+Duration Seat::round_trip(RelayId relay) const {
+  return round_trip_to(*commons_.view, relay);
+}
+
+}  // namespace tw

@@ -1,0 +1,76 @@
+// One replica of one match: its part in the group, its committed state, and its office if it has one.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "shard/authority.h"
+
+namespace tw {
+
+class Seat final : private Courier {
+ public:
+  /// A seat that waits for its first snapshot.
+  Seat(Commons& commons, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
+       Instant now);
+
+  /// Makes this the first authority of a new match.
+  void found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment);
+
+  void receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment);
+  /// An authority acts on it, and a standby keeps any inputs in it.
+  void receive(const Origin& origin, const up::Message& message);
+
+  /// Does what is due.
+  void run(const Moment& moment);
+  /// When run() is next needed.
+  [[nodiscard]] Instant next_run() const { return authority_ ? authority_->next_tick() : next_poll_; }
+
+  /// A standby replays in batches, when its shard has nothing more urgent.
+  [[nodiscard]] bool is_behind() const;
+  void catch_up(std::int64_t records_max);
+
+  /// Null unless it leads.
+  [[nodiscard]] Authority* authority() { return authority_.get(); }
+  [[nodiscard]] const Group& group() const { return group_; }
+  [[nodiscard]] const MatchId& match() const { return charter_.id; }
+  [[nodiscard]] down::Route route(Instant now) const;
+  /// It has heard from no authority for so long that the homes may know more than it does.
+  [[nodiscard]] bool adrift(Instant now) const;
+  /// It has no further use, and should be destroyed.
+  [[nodiscard]] bool finished(Instant now) const;
+
+  void set_linked_players(std::uint8_t count) { group_.condition.linked_players = count; }
+
+ private:
+  void send(SeatId to, const seat::Message& message) override;
+  bool may_send_bulk(std::size_t bytes) override;
+  [[nodiscard]] Duration round_trip(RelayId relay) const override;
+
+  void adopt(const Snapshot& snapshot);
+  void follow_clock(Instant arrival);
+  void poll(const Moment& moment);
+  void take_office(const Moment& moment);
+  void leave_office_if_deposed();
+  /// False if a record is malformed.
+  [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
+
+  Commons& commons_;
+  Group group_;
+  std::unique_ptr<Authority> authority_;  ///< While group_ has a leader.
+  Instant now_;                           ///< As of the call in progress.
+  Instant next_poll_;
+
+  /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.
+  MatchClock clock_;
+  Epoch clock_epoch_;
+
+  LogIndex replayed_;  ///< The last record in replica_. It is committed.
+  bool seeded_ = false;
+  bool broken_ = false;  ///< The log made no sense. The group will replace this seat.
+  Replica replica_;
+  std::vector<KeptInputs> kept_;
+  Charter charter_;
+};
+
+}  // namespace tw

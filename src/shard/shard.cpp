@@ -1,0 +1,294 @@
+#include "shard/shard.h"
+
+#include <deque>
+#include <queue>
+
+#include "shard/doorway.h"
+#include "shard/governor.h"
+
+namespace tw {
+namespace {
+
+/// Work that can wait runs for this long before the shard looks at its socket and its agenda again.
+constexpr Duration kSliceMax = 300us;
+constexpr std::int64_t kRecordsPerSlice = 16;
+/// Frames do not wait in the outlet for longer than this while others are made.
+constexpr Duration kFlushPeriod = 250us;
+constexpr Duration kStall = 40ms;
+constexpr Duration kPatienceAfterStall = 60ms;
+
+}  // namespace
+
+/// Each turn runs the calm matches whose ticks are due, in order of deadline. Matches that rewind a lot,
+/// and standbys' replays, share the time that is left.
+class Shard::Parts {
+ public:
+  Parts(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
+        ShardHost& host)
+      : commons_{host, view, std::move(games),
+                 Post(view->mesh, {view->self, settings.port}, settings.seed, host)},
+        random_(derive(settings.seed, "seats")),
+        doorway_(commons_, rooms_),
+        moment_{host.now(), host.now()},
+        governor_(commons_, rooms_, settings.egress_bytes_per_s, moment_.now) {}
+
+  void obey(Order order);
+  void receive(ByteSpan datagram, const Address& from, Instant arrival);
+  Instant run(Instant heard_until, Duration slept);
+
+ private:
+  struct Appointment {
+    Instant when;
+    SeatToken seat;
+
+    bool operator<(const Appointment& other) const {
+      return std::pair{when, seat} > std::pair{other.when, other.seat};
+    }
+  };
+
+  void read_clock();
+  void found(order::Found order);
+  void receive_trunk(ByteSpan datagram, Instant arrival);
+  void answer_invite(RelayId from, const between::Invite& invite);
+  Authority* authority_of(const MatchId& match);
+  void run_due();
+  void run_waiting();
+  void run_seat(Room& room);
+  /// After anything that a seat has done: puts it where it now belongs, or ends it.
+  void tend(Room& room);
+  void wait_for_spare_time(Room& room);
+  void flush();
+
+  Commons commons_;
+  Random random_;
+  Rooms rooms_;
+  Doorway doorway_;
+  Moment moment_;
+  Governor governor_;
+  std::priority_queue<Appointment> agenda_;  ///< An entry counts only if its room is still scheduled for it.
+  std::deque<SeatToken> waiting_;
+  Instant flushed_ = kLongAgo;
+};
+
+void Shard::Parts::read_clock() {
+  const Instant before = std::exchange(moment_.now, commons_.host.now());
+  if (moment_.now - before > kStall) moment_.patient_until = moment_.now + kPatienceAfterStall;
+  if (moment_.now - before > 1s) commons_.awake_since = moment_.now;
+}
+
+void Shard::Parts::obey(Order order) {
+  read_clock();
+  std::visit(
+      Overloaded{
+          [&](order::UseView& use) {
+            commons_.view = std::move(use.view);
+            commons_.post.set_mesh(commons_.view->mesh);
+          },
+          [&](order::UseGames& use) { commons_.games = std::move(use.games); },
+          [&](order::Found& birth) { found(std::move(birth)); },
+          [&](const order::End& end) {
+            if (Authority* const authority = authority_of(end.match)) authority->end();
+          },
+          [&](const order::Saved& saved) {
+            if (Authority* const authority = authority_of(saved.match)) authority->saved(moment_.now);
+          },
+          [&](const order::Sighting& sighting) { doorway_.relay_sighting(sighting); },
+          [&](const order::Drain& /*drain*/) { commons_.draining = true; },
+          [&](const order::Describe& describe) {
+            const Authority* const authority = authority_of(describe.match);
+            commons_.host.report(report::Details{
+                describe.request, authority != nullptr ? std::optional(authority->details()) : std::nullopt});
+          },
+      },
+      order);
+}
+
+Authority* Shard::Parts::authority_of(const MatchId& match) {
+  Room* const room = rooms_.find(match);
+  return room != nullptr && room->seat ? room->seat->authority() : nullptr;
+}
+
+void Shard::Parts::found(order::Found order) {
+  const auto refuse = [&](std::string why) {
+    commons_.host.report(report::Stillborn{order.match, std::move(why)});
+  };
+  std::shared_ptr<const Game> game = commons_.game(order.spec.game);
+  if (!game) return refuse("the relay does not have this version of the game");
+  Bytes state;
+  if (std::optional<std::string> complaint = game->init(order.spec.setup, state))
+    return refuse(*std::move(complaint));
+  Room* const room = rooms_.find_or_add(order.match);
+  if (room == nullptr || room->seat) return refuse("the relay has no room for the match");
+
+  const MatchClock clock = governor_.clock_for_new_match(game->table().tick_rate, moment_.now);
+  rooms_.add_seat(*room, commons_, std::move(game), random_, moment_.now)
+      .found(std::move(order.spec), std::move(state), clock, moment_);
+  tend(*room);
+}
+
+void Shard::Parts::receive(ByteSpan datagram, const Address& from, Instant arrival) {
+  switch (static_cast<DatagramType>(datagram.empty() ? 0 : datagram[0])) {
+    case DatagramType::kUp:
+      return doorway_.receive_up(datagram, from, arrival);
+    case DatagramType::kTrunk:
+      return receive_trunk(datagram, arrival);
+    case DatagramType::kHello:
+      return doorway_.receive_hello(datagram, from, arrival);
+    default:
+      ++commons_.counters.bad_datagrams;
+  }
+}
+
+void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
+  const std::optional<Trunks::Delivery> delivery = commons_.post.trunks.receive(datagram);
+  if (!delivery) return void(++commons_.counters.bad_datagrams);
+  read_clock();
+  const RelayId from = delivery->from.relay;
+  const auto handle = Overloaded{
+      [&](const between::ToSeat& envelope) {
+        Room* const room = rooms_.find(envelope.to);
+        if (room == nullptr) return;
+        room->seat->receive(from, envelope.message, arrival, moment_);
+        tend(*room);
+      },
+      [&](const between::Invite& invite) { answer_invite(from, invite); },
+      [&](const between::Reply& reply) {
+        Room* const room = rooms_.find(reply.to);
+        if (room != nullptr && room->seat->authority() != nullptr)
+          room->seat->authority()->hear_reply(from, reply, moment_.now);
+      },
+      [&](const between::Up& up) { doorway_.receive_relayed(from, up, arrival); },
+      [&](const between::Down& down) {
+        commons_.counters.bad_datagrams += commons_.post.deliver(down) ? 0 : 1;
+      },
+  };
+  for (const ByteView bytes : delivery->messages) {
+    if (const std::optional<between::Message> message = decode<between::Message>(bytes)) {
+      std::visit(handle, *message);
+    } else {
+      ++commons_.counters.bad_datagrams;
+    }
+  }
+}
+
+void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
+  between::Reply reply{.to = invite.from};
+  std::shared_ptr<const Game> game = commons_.game(invite.game);
+  Room* const room = game && !commons_.draining ? rooms_.find_or_add(invite.match) : nullptr;
+  if (room != nullptr) {
+    if (!room->seat) rooms_.add_seat(*room, commons_, std::move(game), random_, moment_.now);
+    reply.accepted = true;
+    reply.seat = room->seat->group().self().token;
+    tend(*room);
+  }
+  commons_.post.send(from, invite.match, reply);
+}
+
+Instant Shard::Parts::run(Instant heard_until, Duration slept) {
+  read_clock();
+  moment_.heard_until = std::max(moment_.heard_until, std::min(heard_until, moment_.now));
+  flushed_ = moment_.now;
+  run_due();
+  flush();
+  run_waiting();
+  doorway_.sweep(moment_.heard_until);
+  governor_.account(slept, moment_.now);
+
+  if (!waiting_.empty()) return moment_.now;
+  const Instant beat = on_the_beat(moment_.now + (rooms_.empty() ? 2ms : 1ns));
+  return agenda_.empty() ? beat : std::min(beat, agenda_.top().when);
+}
+
+void Shard::Parts::run_due() {
+  while (!agenda_.empty() && agenda_.top().when <= moment_.heard_until) {
+    const Appointment appointment = agenda_.top();
+    agenda_.pop();
+    Room* const room = rooms_.find(appointment.seat);
+    if (room == nullptr || room->scheduled != appointment.when) continue;
+    room->scheduled = kNever;
+    const Authority* const authority = room->seat->authority();
+    if (authority != nullptr && authority->pace.stormy()) {
+      wait_for_spare_time(*room);
+    } else {
+      run_seat(*room);
+    }
+  }
+}
+
+void Shard::Parts::run_waiting() {
+  if (waiting_.empty()) return;
+  const Instant slice_end = std::min(moment_.now + kSliceMax, on_the_beat(moment_.now));
+  do {
+    Room* const room = rooms_.find(waiting_.front());
+    waiting_.pop_front();
+    if (room == nullptr) continue;
+    room->queued = false;
+    room->seat->catch_up(kRecordsPerSlice);
+    run_seat(*room);
+  } while (!waiting_.empty() && moment_.now < slice_end);
+  flush();
+}
+
+void Shard::Parts::run_seat(Room& room) {
+  const Instant start = moment_.now;
+  room.seat->run(moment_);
+  read_clock();
+  if (Authority* const authority = room.seat->authority()) {
+    authority->charge(moment_.now - start);
+  } else {
+    Doorway::count_linked_players(room, moment_.now);
+  }
+  tend(room);
+  if (moment_.now - flushed_ > kFlushPeriod && !commons_.departures.empty()) flush();
+}
+
+void Shard::Parts::tend(Room& room) {
+  Seat& seat = *room.seat;
+  if (seat.finished(moment_.now)) {
+    if (seat.authority() != nullptr) seat.authority()->leave_office(moment_.now);
+    return rooms_.remove_seat(room);
+  }
+  if (seat.is_behind()) wait_for_spare_time(room);
+  // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
+  const Instant when = std::max(seat.next_run(), moment_.heard_until + 1ns);
+  if (when >= room.scheduled || (room.queued && seat.authority() != nullptr)) return;
+  room.scheduled = when;
+  agenda_.push({when, seat.group().self().token});
+}
+
+void Shard::Parts::wait_for_spare_time(Room& room) {
+  if (!std::exchange(room.queued, true)) waiting_.push_back(room.seat->group().self().token);
+}
+
+void Shard::Parts::flush() {
+  commons_.post.trunks.flush();
+  commons_.host.flush();
+  read_clock();
+  flushed_ = moment_.now;
+  for (const Commons::Departure& departure : commons_.departures) {
+    if (moment_.now - departure.due <= Tally::kLateAfter) continue;
+    Room* const room = rooms_.find(departure.seat);
+    if (room != nullptr && room->seat->authority() != nullptr)
+      room->seat->authority()->left_late(departure.due);
+  }
+  commons_.departures.clear();
+}
+
+Shard::Shard(const Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games, ShardHost& host)
+    : parts_(std::make_unique<Parts>(settings, view, std::move(games), host)) {}
+
+Shard::~Shard() = default;
+
+void Shard::obey(Order order) {
+  parts_->obey(std::move(order));
+}
+
+void Shard::receive(ByteSpan datagram, const Address& from, Instant arrival) {
+  parts_->receive(datagram, from, arrival);
+}
+
+Instant Shard::run(Instant heard_until, Duration slept) {
+  return parts_->run(heard_until, slept);
+}
+
+}  // namespace tw

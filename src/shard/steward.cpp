@@ -1,0 +1,206 @@
+#include "shard/steward.h"
+
+namespace tw {
+namespace {
+
+constexpr Duration kSilenceMin = 400ms;
+constexpr Duration kInviteResend = 40ms;
+constexpr Duration kInviteMax = 300ms;
+constexpr Duration kCatchUpMax = 20s;
+constexpr Duration kAvoidRefuser = 1s;
+constexpr Duration kSuccessionMax = 4s;
+
+}  // namespace
+
+Steward::Steward(Commons& commons, const MatchId& match, const MatchSpec& spec, Group& group, Instant now)
+    : commons_(commons), match_(match), spec_(spec), group_(group), heard_until_(now), recruited_(now) {}
+
+bool Steward::is_well(const Standby& standby) const {
+  // A recruit is asked nothing while its snapshot waits for its turn.
+  const Duration patience =
+      std::max(kSilenceMin, 2 * leader().lease()) * (standby.answered || standby.member ? 1 : 3);
+  return heard_until_ - standby.heard < patience && !standby.condition.leaving &&
+         commons_.mesh().find(standby.id.relay) != nullptr;
+}
+
+bool Steward::can_lead(const Standby& standby) const {
+  return standby.member && is_well(standby) && standby.condition.fit && leader().is_caught_up(standby);
+}
+
+bool Steward::shares_site(RelayId a, RelayId b) const {
+  const Relay* const first = commons_.mesh().find(a);
+  const Relay* const second = commons_.mesh().find(b);
+  return first != nullptr && second != nullptr && first->site == second->site;
+}
+
+Placing Steward::placing(Instant now) {
+  staying_.clear();
+  for (const Standby& standby : leader().standbys()) {
+    if (is_well(standby)) staying_.push_back(standby.id.relay);
+  }
+  for (const Invitation& invitation : invitations_) staying_.push_back(invitation.relay);
+  std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
+  avoiding_.clear();
+  for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
+  return {*commons_.view, match_, spec_, staying_, avoiding_, now};
+}
+
+void Steward::review(const Moment& moment) {
+  const Instant now = moment.now;
+  heard_until_ = moment.heard_until;
+  if (successor_ && now >= successor_->until) successor_.reset();
+  notice_losses(now);
+
+  const std::size_t wanted = commons_.mesh().group_size() - 1;
+  while (placing(now).standbys.size() < wanted) {
+    const std::optional<RelayId> relay = choose_standby(placing(now));
+    if (!relay) break;
+    invite(*relay, now);
+  }
+  send_invitations(now);
+  if (leader().may_change_seats()) change_seats(now);
+
+  const std::span<const Standby> standbys = leader().standbys();
+  const auto sound = static_cast<std::size_t>(std::ranges::count_if(standbys, [&](const Standby& standby) {
+    return standby.member && standby.answered && is_well(standby);
+  }));
+  const bool settled = leader().may_change_seats();
+  whole_ = sound >= wanted && (whole_ || settled);
+  busy_ = !settled || !std::ranges::all_of(standbys, &Standby::member);
+}
+
+void Steward::notice_losses(Instant now) {
+  std::optional<SeatId> failed_recruit;
+  for (const Standby& standby : leader().standbys()) {
+    if (!standby.member) {
+      if (!is_well(standby) || now - recruited_ > kCatchUpMax) failed_recruit = standby.id;
+    } else if (is_well(standby)) {
+      std::erase(mourned_, standby.id);
+    } else if (std::ranges::count(mourned_, standby.id) == 0) {
+      mourned_.push_back(standby.id);
+      commons_.host.report(
+          report::Activity{report::Activity::Kind::kSeatLost, now, match_, group_.epoch(), standby.id.relay});
+    }
+  }
+  if (failed_recruit) {
+    avoid(failed_recruit->relay, now + kAvoidRefuser);
+    leader().drop_recruit(*failed_recruit);
+  }
+  std::erase_if(mourned_, [&](SeatId id) { return !group_.log().seating().has(id); });
+  std::erase_if(invitations_, [&](const Invitation& invitation) {
+    if (heard_until_ < invitation.expires) return false;
+    avoid(invitation.relay, now + kAvoidRefuser);
+    return true;
+  });
+}
+
+void Steward::invite(RelayId relay, Instant now) {
+  invitations_.push_back({relay, now + kInviteMax + 2 * round_trip_to(*commons_.view, relay)});
+}
+
+void Steward::send_invitations(Instant now) {
+  for (Invitation& invitation : invitations_) {
+    if (now < invitation.resend) continue;
+    invitation.resend = now + kInviteResend + round_trip_to(*commons_.view, invitation.relay);
+    commons_.post.send(invitation.relay, match_, between::Invite{match_, group_.self().token, spec_.game});
+  }
+}
+
+void Steward::hear_reply(RelayId from, const between::Reply& reply, Instant now) {
+  if (std::erase_if(invitations_, [&](const Invitation& invitation) { return invitation.relay == from; }) ==
+      0)
+    return;
+  const SeatId seat{from, reply.seat};
+  if (!reply.accepted || group_.log().seating().has(seat)) return avoid(from, now + kAvoidRefuser);
+  leader().recruit(seat, now);
+  recruited_ = now;
+  busy_ = true;
+}
+
+void Steward::avoid(RelayId relay, Instant until) {
+  avoided_.push_back({relay, until});
+  if (successor_ && successor_->relay == relay) successor_.reset();
+}
+
+void Steward::change_seats(Instant now) {
+  const std::span<const Standby> standbys = leader().standbys();
+  const std::size_t size = group_.log().seating().seats.size();
+  // The seat that a successor displaces stays until the handoff, in case that never comes.
+  const std::size_t size_max = commons_.mesh().group_size() + (successor_ && mourned_.empty() ? 1 : 0);
+  if (size > size_max) {
+    std::vector<SeatId> seats = ranked_seats(nullptr, now);
+    seats.pop_back();
+    // While it is unknown who is alive, letting the wrong seat go could cost the majority.
+    const auto doubtful = [&](const Standby& standby) {
+      return standby.member && is_well(standby) && !leader().is_caught_up(standby) &&
+             std::ranges::count(seats, standby.id) != 0;
+    };
+    if (std::ranges::none_of(standbys, doubtful)) leader().change_seats(seats, now);
+    return;
+  }
+  const auto ready = std::ranges::find_if(standbys, [&](const Standby& standby) {
+    return !standby.member && is_well(standby) && leader().is_caught_up(standby);
+  });
+  if (ready != standbys.end() && size < kSeatsMax) leader().change_seats(ranked_seats(&*ready, now), now);
+}
+
+std::vector<SeatId> Steward::ranked_seats(const Standby* added, Instant now) {
+  const std::vector<RelayId> ranking = rank_standbys(placing(now));
+  std::vector<const Standby*> standbys;
+  for (const Standby& standby : leader().standbys()) {
+    if (standby.member || &standby == added) standbys.push_back(&standby);
+  }
+  std::ranges::stable_sort(standbys, {}, [&](const Standby* standby) {
+    return std::pair{!is_well(*standby), std::ranges::find(ranking, standby->id.relay) - ranking.begin()};
+  });
+
+  std::vector<SeatId> seats{group_.self()};
+  std::vector<SeatId> spare;
+  for (const Standby* const standby : standbys) {
+    const bool doubled =
+        std::ranges::any_of(seats, [&](SeatId seat) { return shares_site(seat.relay, standby->id.relay); });
+    (doubled || !is_well(*standby) ? spare : seats).push_back(standby->id);
+  }
+  seats.insert(seats.end(), spare.begin(), spare.end());
+  return seats;
+}
+
+void Steward::look_for_better(Instant now) {
+  if (successor_ || busy_ || !invitations_.empty()) return;
+  const Placing where = placing(now);
+  std::optional<RelayId> newcomer = better_authority(where);
+  if (newcomer) {
+    successor_ = {*newcomer, now + kSuccessionMax};
+  } else if (whole_) {
+    newcomer = better_standby(where);
+  }
+  if (newcomer && std::ranges::count(staying_, *newcomer) == 0) {
+    invite(*newcomer, now);
+    send_invitations(now);
+  }
+}
+
+std::optional<SeatId> Steward::ready_successor(std::size_t linked_players) const {
+  if (!successor_ || !leader().may_change_seats()) return std::nullopt;
+  for (const Standby& standby : leader().standbys()) {
+    if (standby.id.relay == successor_->relay && can_lead(standby) &&
+        standby.condition.linked_players >= linked_players) {
+      return standby.id;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SeatId> Steward::heir(Instant now, RelayId preferred) {
+  // An heir must be able to win with the seats that it knows.
+  if (!leader().may_change_seats()) return std::nullopt;
+  std::optional<SeatId> best;
+  for (const SeatId seat : ranked_seats(nullptr, now)) {
+    const auto standby = std::ranges::find(leader().standbys(), seat, &Standby::id);
+    if (standby == leader().standbys().end() || !can_lead(*standby)) continue;
+    if (!best || seat.relay == preferred) best = seat;
+  }
+  return best;
+}
+
+}  // namespace tw

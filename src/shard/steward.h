@@ -1,0 +1,78 @@
+// Keeps a group whole and well placed: replaces lost seats, and finds the heir when the match should move.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "group/group.h"
+#include "mesh/placement.h"
+#include "shard/commons.h"
+
+namespace tw {
+
+/// Works for one authority, and only once that is established.
+class Steward {
+ public:
+  Steward(Commons& commons, const MatchId& match, const MatchSpec& spec, Group& group, Instant now);
+
+  /// Takes at most one step toward the right seats. A seat is added before the one that it replaces goes.
+  void review(const Moment& moment);
+  void hear_reply(RelayId from, const between::Reply& reply, Instant now);
+  void avoid(RelayId relay, Instant until);
+
+  /// Asks placement whether the match or a standby should move, and starts on it.
+  void look_for_better(Instant now);
+  [[nodiscard]] bool has_successor() const { return successor_.has_value(); }
+  /// The better authority, once it has a seat and this many players have links to it.
+  [[nodiscard]] std::optional<SeatId> ready_successor(std::size_t linked_players) const;
+  /// The standby best able to lead at once, or the one at `preferred` if it is.
+  [[nodiscard]] std::optional<SeatId> heir(Instant now, RelayId preferred = kNoRelay);
+
+  /// The group is at full strength, every seat has answered, and that is committed.
+  [[nodiscard]] bool whole() const { return whole_; }
+  /// Something is under way, so every answer from a standby is worth a review.
+  [[nodiscard]] bool busy() const { return busy_; }
+
+ private:
+  using Standby = Leader::Standby;
+
+  struct Invitation {
+    RelayId relay{};
+    Instant expires;
+    Instant resend = kLongAgo;
+  };
+  struct Timed {
+    RelayId relay{};
+    Instant until;
+  };
+
+  [[nodiscard]] Leader& leader() const { return *group_.leader(); }
+  [[nodiscard]] bool is_well(const Standby& standby) const;
+  [[nodiscard]] bool can_lead(const Standby& standby) const;
+  [[nodiscard]] bool shares_site(RelayId a, RelayId b) const;
+  /// Also lists the well standbys, recruits and invitations included, in `staying_`.
+  [[nodiscard]] Placing placing(Instant now);
+  void notice_losses(Instant now);
+  void invite(RelayId relay, Instant now);
+  void send_invitations(Instant now);
+  void change_seats(Instant now);
+  /// Ourselves, then the members and `added`, best first. The last is the first to go.
+  [[nodiscard]] std::vector<SeatId> ranked_seats(const Standby* added, Instant now);
+
+  Commons& commons_;
+  const MatchId& match_;
+  const MatchSpec& spec_;
+  Group& group_;
+  Instant heard_until_;
+  bool whole_ = false;
+  bool busy_ = true;
+  std::vector<SeatId> mourned_;
+  std::vector<Invitation> invitations_;
+  std::vector<Timed> avoided_;
+  std::optional<Timed> successor_;
+  Instant recruited_;
+  std::vector<RelayId> staying_;
+  std::vector<RelayId> avoiding_;
+};
+
+}  // namespace tw
