@@ -22,6 +22,10 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
 add_compile_options(-Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion -Wno-missing-field-initializers)
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
+  # At -O3 these fire inside the standard library, on comparing vectors and on joining strings.
+  add_compile_options(-Wno-stringop-overread -Wno-restrict)
+endif()
 add_compile_options(-g1 -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 if(TIDEWATER_WERROR)
   add_compile_options(-Werror)

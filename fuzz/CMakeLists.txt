@@ -1,0 +1,18 @@
+add_custom_target(fuzzers)
+
+# fuzzer(NAME LIBRARY...) makes fuzz/bin/NAME from NAME.cpp.
+function(fuzzer name)
+  add_executable(${name}_fuzzer ${name}.cpp entry.cpp)
+  set_target_properties(${name}_fuzzer PROPERTIES
+    OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/bin)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${name}_fuzzer)
+endfunction()
+
+fuzzer(delta tw_protocol)
+fuzzer(down tw_protocol)
+fuzzer(link tw_protocol)
+fuzzer(ticket tw_protocol)
+fuzzer(trunk tw_trunk)
+fuzzer(up tw_protocol)

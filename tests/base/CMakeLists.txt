@@ -1,0 +1,1 @@
+tidewater_tests(base tw_base)

@@ -1,0 +1,1 @@
+tidewater_tests(crypto tw_crypto)

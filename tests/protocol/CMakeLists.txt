@@ -1,0 +1,1 @@
+tidewater_tests(protocol tw_protocol)

@@ -1,0 +1,1 @@
+tidewater_tests(trunk tw_trunk)

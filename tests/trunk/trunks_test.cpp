@@ -1,0 +1,184 @@
+#include "trunk/trunks.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "protocol/terms.h"
+#include "tests/base/dice.h"
+
+namespace tw {
+namespace {
+
+constexpr Peer kAlice{RelayId{1}, 1};
+constexpr Peer kBob{RelayId{2}, 2};
+constexpr Peer kCarol{RelayId{3}, 2};
+constexpr std::size_t kHeaderBytes = 17;
+
+std::shared_ptr<const Mesh> mesh_of(std::uint8_t relay_count, const Secret& secret = {1}) {
+  auto mesh = std::make_shared<Mesh>(Mesh{.secret = secret});
+  for (std::uint8_t id = 1; id <= relay_count; ++id) {
+    mesh->relays.push_back(
+        {.id = RelayId{id}, .threads = 2, .trunk_address = Address::from_v4({192, 0, 2, id}, 7000)});
+  }
+  return mesh;
+}
+
+/// One run of one port, with what it has sent.
+struct Port : Outlet {
+  explicit Port(Peer self, std::uint8_t run = 0) : trunks(mesh_of(3), self, Secret{run}, *this) {}
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant /*not_after*/) override {
+    EXPECT_LE(size, kDatagramBytesMax);
+    last_address = to;
+    return sent.emplace_back(size);
+  }
+
+  std::vector<Bytes> post(Peer to, const std::vector<Bytes>& messages) {
+    for (const Bytes& message : messages) trunks.send(to, message);
+    trunks.flush();
+    return std::exchange(sent, {});
+  }
+
+  std::vector<Bytes> take(std::vector<Bytes> datagrams) {
+    std::vector<Bytes> messages;
+    for (Bytes& bytes : datagrams) {
+      const std::optional<Trunks::Delivery> delivery = trunks.receive(bytes);
+      if (!delivery) continue;
+      last_sender = delivery->from;
+      for (const ByteView message : delivery->messages) messages.push_back(copy_of(message));
+    }
+    return messages;
+  }
+
+  Trunks trunks;
+  std::vector<Bytes> sent;
+  Address last_address;
+  Peer last_sender;
+};
+
+struct Trunk : testing::Test {
+  Port alice{kAlice};
+  Port bob{kBob};
+  const std::vector<Bytes> greeting{{1, 2, 3}};
+};
+
+TEST_F(Trunk, SmallMessagesShareADatagramToThePeersPort) {
+  const std::vector<Bytes> messages(20, Bytes(50, 7));
+  const std::vector<Bytes> datagrams = alice.post(kBob, messages);
+  ASSERT_EQ(datagrams.size(), 1U);
+  EXPECT_EQ(alice.last_address.to_string(), "192.0.2.2:7002");
+  EXPECT_EQ(alice.trunks.bytes_sent(), datagrams[0].size());
+  EXPECT_EQ(bob.take(datagrams), messages);
+  EXPECT_EQ(bob.last_sender, kAlice);
+  EXPECT_TRUE(alice.post(kBob, {}).empty());
+}
+
+TEST_F(Trunk, CarriesEverySizeAroundADatagramAndTheLargestInOrder) {
+  Dice dice(1);
+  std::vector<Bytes> messages{dice.bytes(Trunks::kMessageBytesMax)};
+  for (std::size_t size = 1100; size < 1250; ++size) {
+    messages.push_back(dice.bytes(size));
+    messages.push_back(dice.bytes(1 + dice.below(60)));
+  }
+  EXPECT_EQ(bob.take(alice.post(kBob, messages)), messages);
+}
+
+TEST_F(Trunk, ReorderingAndDuplicationLoseNothing) {
+  Dice dice(2);
+  for (int round = 0; round < 50; ++round) {
+    std::vector<Bytes> messages(15);
+    for (Bytes& message : messages) message = dice.bytes(8 + dice.below(3000));
+    std::vector<Bytes> datagrams = alice.post(kBob, messages);
+    for (int copy = 0; copy < 10; ++copy) datagrams.push_back(datagrams[dice.below(datagrams.size())]);
+    dice.shuffle(datagrams);
+    ASSERT_TRUE(std::ranges::is_permutation(bob.take(datagrams), messages));
+  }
+}
+
+TEST_F(Trunk, UnderLossAndSenderRestartsAMessageArrivesWholeAndOnceOrNotAtAll) {
+  Dice dice(3);
+  std::set<Bytes> unseen;
+  std::size_t arrived = 0;
+  std::vector<Bytes> in_flight;
+  for (std::uint8_t run = 0; run < 100; ++run) {
+    std::vector<Bytes> messages(20);
+    for (Bytes& message : messages) message = dice.bytes(8 + dice.any<std::uint16_t>() / 16);
+    unseen.insert(messages.begin(), messages.end());
+    std::vector<Bytes> delayed;
+    for (const Bytes& datagram : Port(kAlice, run).post(kBob, messages)) {
+      for (std::size_t copies = dice.below(3); copies > 0; --copies) {
+        (dice.chance(70) ? in_flight : delayed).push_back(datagram);
+      }
+    }
+    dice.shuffle(in_flight);
+    for (const Bytes& message : bob.take(std::exchange(in_flight, delayed))) {
+      ASSERT_EQ(unseen.erase(message), 1U);
+      ++arrived;
+    }
+  }
+  EXPECT_GT(arrived, 1000U);
+}
+
+TEST_F(Trunk, ARestartedReceiverNeedsNoHandshake) {
+  ASSERT_EQ(bob.take(alice.post(kBob, greeting)), greeting);
+  EXPECT_EQ(Port(kBob, 1).take(alice.post(kBob, greeting)), greeting);
+}
+
+// One plaintext under one key and nonce would give one ciphertext, whatever the header.
+TEST_F(Trunk, NoKeyAndNonceRepeatsAcrossPeersDirectionsRestartsOrReloads) {
+  const std::vector<Peer> peers{kAlice, kBob, kCarol, {kBob.relay, kControlPort}};
+  std::set<Bytes> ciphertexts;
+  const auto send_to_all = [&](Port& port) {
+    for (const Peer to : peers) {
+      const Bytes datagram = port.post(to, {Bytes(32)}).at(0);
+      EXPECT_TRUE(ciphertexts.insert(copy_of(ByteView{datagram}.subspan(kHeaderBytes, 32))).second);
+    }
+  };
+  for (std::uint8_t run = 0; run < 10; ++run) {
+    for (const Peer from : peers) {
+      Port port(from, run);
+      send_to_all(port);
+      send_to_all(port);
+      port.trunks.set_mesh(mesh_of(1));
+      port.trunks.set_mesh(mesh_of(3));
+      send_to_all(port);
+    }
+  }
+}
+
+TEST_F(Trunk, ADatagramIsGoodOnlyIntactAndAtItsOwnPort) {
+  const std::vector<Bytes> datagrams = alice.post(kBob, greeting);
+  for (const Peer other : {kAlice, kCarol, Peer{kBob.relay, 1}})
+    EXPECT_TRUE(Port(other).take(datagrams).empty());
+  for_each_damaged(datagrams[0], [&](Bytes& damaged) { EXPECT_FALSE(bob.trunks.receive(damaged)); });
+  EXPECT_EQ(bob.take(datagrams), greeting);
+
+  // Nor do datagrams that name other runs make it forget this one.
+  for_each_damaged(datagrams[0], [&](Bytes& damaged) { EXPECT_FALSE(bob.trunks.receive(damaged)); });
+  EXPECT_TRUE(bob.take(datagrams).empty());
+}
+
+TEST_F(Trunk, ARelayThatLeftTheMeshIsNeitherSentToNorHeard) {
+  const std::vector<Bytes> from_bob = bob.post(kAlice, greeting);
+  alice.trunks.send(kBob, greeting[0]);
+  alice.trunks.set_mesh(mesh_of(1));
+  EXPECT_EQ(bob.take(std::exchange(alice.sent, {})), greeting);
+  EXPECT_TRUE(alice.post(kBob, greeting).empty());
+  EXPECT_TRUE(alice.take(from_bob).empty());
+}
+
+TEST_F(Trunk, AReloadKeepsChannelsUnlessTheSecretChanged) {
+  const std::vector<Bytes> before = alice.post(kBob, greeting);
+  ASSERT_EQ(bob.take(before), greeting);
+  bob.trunks.set_mesh(mesh_of(4));
+  EXPECT_TRUE(bob.take(before).empty());
+
+  bob.trunks.set_mesh(mesh_of(4, Secret{2}));
+  EXPECT_TRUE(bob.take(alice.post(kBob, greeting)).empty());
+  alice.trunks.set_mesh(mesh_of(4, Secret{2}));
+  EXPECT_EQ(bob.take(alice.post(kBob, greeting)), greeting);
+}
+
+}  // namespace
+}  // namespace tw
