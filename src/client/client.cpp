@@ -8,7 +8,7 @@ static_assert(int{TW_END_GAME_FAULT} == static_cast<int>(EndReason::kLast));
 constexpr Duration kRequestGap = 100ms;
 constexpr unsigned kQuickRequests = 20;
 constexpr Duration kSlowRequestGap = 500ms;
-/// With no word from an authority for this long, every relay of the ticket is asked.
+/// With no word or no verdict from an authority for this long, every relay of the ticket is asked.
 constexpr Duration kSearchAfter = 500ms;
 constexpr Duration kUnreachableAfter = 120s;
 /// A relay that says the match is gone is believed once none has said otherwise for this long.
@@ -68,7 +68,7 @@ void Client::update(Instant now) {
 
   advance_phase(now);
   if (const std::optional<tw_close_cause> cause = cause_to_close(now)) return close(*cause, now);
-  paths_.set_searching(now >= alive_at_ + kSearchAfter);
+  paths_.set_searching(now >= std::min(alive_at_, uplink_.alarmed_at()) + kSearchAfter);
   paths_.update(now);
   if (is_exchanging()) {
     uplink_.update(now);

@@ -16,6 +16,8 @@ class Uplink {
   /// An input was added. It leaves now, unless another is about to join it.
   void take_input(Instant now);
   [[nodiscard]] Instant next_update() const { return send_at_; }
+  /// Since when frames or verdicts have been overdue; kNever if they are not.
+  [[nodiscard]] Instant alarmed_at() const { return alarmed_at_; }
   [[nodiscard]] std::uint64_t duplicates() const { return duplicates_; }
 
  private:
@@ -31,7 +33,7 @@ class Uplink {
   bool sent_input_ = false;  ///< The last datagram left because of a new input.
   Instant send_at_ = kLongAgo;
   Instant unheard_at_ = kLongAgo;  ///< When inputs were last overdue at the authority.
-  Instant alarmed_at_ = kNever;    ///< Since when frames or verdicts have been overdue, if they are.
+  Instant alarmed_at_ = kNever;
   Instant standbys_sent_at_ = kLongAgo;
   std::uint64_t duplicates_ = 0;
   Bytes run_;

@@ -1,0 +1,1 @@
+tidewater_tests(client tw_client tw_shaping)

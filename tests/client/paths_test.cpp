@@ -1,0 +1,206 @@
+#include <set>
+
+#include "tests/client/player.h"
+
+namespace tw::client::testing {
+namespace {
+
+const lab::Link kWired{.delay = 3ms, .jitter = 2ms};
+const lab::Link kCellular{.delay = 20ms, .jitter = 15ms, .loss_pct = 0.5};
+const lab::Link kBadWifi{
+    .delay = 6ms, .jitter = 20ms, .loss_pct = 5, .loss_burst = 8, .stall_every = 3s, .stall = 400ms};
+
+TEST(Failover, InputsFromTheOutageKeepTheirTick) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(2s);
+  EXPECT_EQ(mesh.relays[1].inputs_heard + mesh.relays[2].inputs_heard, 0U);
+  mesh.relays[0].up = false;
+  player.run(190ms);
+  mesh.promote(2, {2, 1});
+  player.run(1s);
+  EXPECT_EQ(player.share_on_tick(), 1);
+  EXPECT_LE(player.longest_wait, 250ms);
+  EXPECT_EQ(player.stats().via_relay, 3U);
+
+  const std::uint64_t duplicated = player.stats().datagrams_duplicated;
+  player.forget();
+  player.run(3s);
+  EXPECT_EQ(player.stats().datagrams_duplicated, duplicated);
+  EXPECT_EQ(player.share_late(), 0);
+}
+
+TEST(Failover, OverdueVerdictsGoToTheStandbysEvenWhileFramesArrive) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(2s);
+  mesh.match.commits = false;
+  player.run(100ms);
+  for (const std::size_t standby : {1, 2}) {
+    ASSERT_FALSE(mesh.relays[standby].kept.empty());
+    const auto message = decode<up::Message>(mesh.relays[standby].kept.front().first);
+    EXPECT_EQ(std::get<up::Inputs>(message.value()).skipped, 0);
+  }
+}
+
+TEST(Failover, FollowsAHandoffToARelayThatHadNoSeat) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(2s);
+  mesh.promote(3, {3, 1, 2});
+  player.run(1s);
+  EXPECT_EQ(player.stats().via_relay, 4U);
+  EXPECT_EQ(player.share_on_tick(), 1);
+}
+
+TEST(Failover, FindsTheMatchWhenAllItsFirstSeatsAreGone) {
+  FakeMesh mesh({});
+  mesh.relays[0].up = mesh.relays[1].up = mesh.relays[2].up = false;
+  mesh.promote(3, {3, 4});
+  Player player(mesh);
+  player.run(1s);
+  EXPECT_FALSE(player.frames.empty());
+  EXPECT_EQ(player.stats().via_relay, 4U);
+}
+
+TEST(Failover, DropsFramesOfAnOlderEpoch) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(1s);
+  mesh.promote(0, {0, 1, 2});
+  player.run(1s);
+  mesh.match.epoch = Epoch{1};
+  player.run(30ms);
+  player.forget();
+  player.run(1s);
+  EXPECT_TRUE(player.frames.empty());
+  EXPECT_TRUE(player.verdicts.empty());
+}
+
+TEST(Paths, PlaysThroughAStandbyWhileTheAuthorityIsCutOffAndThenReturns) {
+  for (const auto& [hears, reaches] : {std::pair{false, false}, {true, false}, {false, true}}) {
+    FakeMesh mesh({});
+    Player player(mesh);
+    player.run(2s);
+    mesh.relays[0].hears_player = hears;
+    mesh.relays[0].reaches_player = reaches;
+    player.run(10s);
+    EXPECT_NE(player.stats().via_relay, 1U);
+    EXPECT_LE(player.longest_wait, 150ms);
+    mesh.relays[0].hears_player = mesh.relays[0].reaches_player = true;
+    player.run(2s);
+    EXPECT_EQ(player.stats().via_relay, 1U);
+    EXPECT_EQ(player.share_on_tick(), 1);
+    EXPECT_LE(player.stats().path_changes, 3U);
+  }
+}
+
+TEST(Paths, TakesADetourOnlyIfItIsClearlyShorter) {
+  for (const auto& [direct, via_relay] : {std::pair{30ms, 4U}, {15ms, 1U}}) {
+    FakeMesh mesh({.distances = {direct, 40ms, 40ms, 9ms, 40ms}});
+    Player player(mesh);
+    player.run(70s);
+    EXPECT_EQ(player.stats().via_relay, via_relay);
+    EXPECT_LE(player.stats().path_changes, 1U);
+    EXPECT_EQ(player.share_on_tick(), 1);
+  }
+}
+
+TEST(Paths, PlayGoesOnFromANewAddress) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(2s);
+  ++player.endpoint->address;
+  player.run(2s);
+  EXPECT_EQ(player.share_on_tick(), 1);
+  EXPECT_LE(player.longest_wait, 70ms);
+}
+
+TEST(Paths, MovesToTheSecondInterfaceWhenTheFirstDies) {
+  for (const std::uint8_t multipath : Bytes{TW_MULTIPATH_AUTO, TW_MULTIPATH_NEVER}) {
+    FakeMesh mesh({.interfaces = {kWired, kCellular}});
+    Player player(mesh, {.multipath = multipath});
+    player.run(2s);
+    mesh.interface_up[0] = false;
+    player.run(30s);
+    EXPECT_EQ(player.stats().via_interface, 1U);
+    EXPECT_EQ(player.share_on_tick(), 1);
+    mesh.interface_up[0] = true;
+    player.run(60s);
+    EXPECT_EQ(player.stats().via_interface, 0U);
+  }
+}
+
+TEST(Paths, ASecondInterfaceRescuesABadFirst) {
+  FakeMesh mesh({.interfaces = {kBadWifi, kCellular}});
+  Player player(mesh);
+  player.run(120s);
+  EXPECT_GE(player.share_on_tick(), 0.995);
+}
+
+TEST(Paths, DuplicatesOnlyWhenAskedOrInTrouble) {
+  const auto duplicated = [](std::uint8_t multipath, bool withdrawn) {
+    FakeMesh mesh({.interfaces = {kWired, kCellular}});
+    mesh.match.one_path = withdrawn;
+    Player player(mesh, {.multipath = multipath});
+    player.run(10s);
+    return player.stats().datagrams_duplicated;
+  };
+  EXPECT_EQ(duplicated(TW_MULTIPATH_AUTO, false), 0U);
+  EXPECT_GE(duplicated(TW_MULTIPATH_ALWAYS, false), 590U);
+  EXPECT_LE(duplicated(TW_MULTIPATH_ALWAYS, true), 2U);
+}
+
+TEST(Paths, ASlowerFrameRateIsNotTrouble) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(2s);
+  mesh.match.stride = 3;
+  player.run(5s);
+  mesh.match.stride = 1;
+  player.run(5s);
+  EXPECT_EQ(player.stats().datagrams_duplicated, 0U);
+  EXPECT_EQ(player.stats().path_changes, 0U);
+}
+
+TEST(Links, NoKeyAndNumberRepeatAcrossARestartOrAReplayedWelcome) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(1s);
+  mesh.restart(0);
+  player.run(1s);
+  for (const Bytes& datagram : std::vector(mesh.sent_down)) player.endpoint->take(datagram);
+  player.run(1s);
+  EXPECT_EQ(player.stats().via_relay, 1U);
+  EXPECT_EQ(player.share_on_tick(), 1);
+
+  // Here a handle names one pair of keys.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> used;
+  for (const Bytes& datagram : mesh.sent_up) {
+    const std::optional<UpHeader> header = UpHeader::peek(datagram);
+    EXPECT_TRUE(!header || used.emplace(header->link, header->number).second);
+  }
+}
+
+TEST(Links, DamagedDatagramsAreCountedAndDropped) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(1s);
+  const std::vector<Bytes> samples{mesh.sent_down.front(), mesh.sent_down.back()};
+  std::uint64_t damaged = player.stats().datagrams_dropped;
+  for (const Bytes& sample : samples) {
+    for (std::size_t at = 0; at < sample.size(); ++at, damaged += 2) {
+      Bytes changed = sample;
+      changed[at] ^= 0x41;
+      player.endpoint->take(changed);
+      player.endpoint->take(ByteView{sample}.first(at));
+    }
+  }
+  player.endpoint->take(Bytes(9000, 0x13));
+  player.run(1s);
+  EXPECT_EQ(player.stats().datagrams_dropped, damaged + 1);
+  EXPECT_EQ(player.stats().frames_missed, 0U);
+}
+
+}  // namespace
+}  // namespace tw::client::testing
