@@ -23,6 +23,7 @@ add_subdirectory(src/api)
 add_subdirectory(src/store)
 add_subdirectory(src/net)
 add_subdirectory(src/relay)
+add_subdirectory(src/cli)
 
 # The client library and the games.
 add_subdirectory(src/client)

@@ -15,10 +15,6 @@ namespace {
 
 constexpr std::size_t kUrlBytesMax = 300;
 
-Answer failure(int status, std::string_view code, const std::string& message) {
-  return {status, {{"error", {{"code", code}, {"message", message}}}}};
-}
-
 std::string_view explain(httplib::Error error) {
   switch (error) {
     case httplib::Error::Connection:
@@ -43,12 +39,14 @@ bool is_api_error(const Json& body) {
 }
 
 Answer to_answer(const httplib::Result& result, const std::string& url) {
-  if (!result) return failure(0, "unreachable", fmt::format("{}: {}", url, explain(result.error())));
+  if (!result)
+    return Answer::failure(0, result.error() == httplib::Error::Connection ? "refused" : "unreachable",
+                           fmt::format("{}: {}", url, explain(result.error())));
   Answer answer{result->status, Json::parse(result->body, nullptr, false)};
   if (answer.ok() ? answer.body.is_object() : is_api_error(answer.body)) return answer;
   constexpr int kBadGateway = 502;
-  return failure(answer.ok() ? kBadGateway : answer.status, "not_a_relay",
-                 fmt::format("{} answered {}, but not as a relay does", url, answer.status));
+  return Answer::failure(answer.ok() ? kBadGateway : answer.status, "not_a_relay",
+                         fmt::format("{} answered {}, but not as a relay does", url, answer.status));
 }
 
 /// httplib takes any text that is not a URL for a host name.
@@ -62,6 +60,10 @@ std::string checked_url(std::string url) {
 }
 
 }  // namespace
+
+Answer Answer::failure(int status, std::string_view code, const std::string& message) {
+  return {status, {{"error", {{"code", code}, {"message", message}}}}};
+}
 
 std::string Answer::code() const {
   return ok() ? "" : body["error"]["code"].get<std::string>();

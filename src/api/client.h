@@ -17,8 +17,11 @@ namespace tw::api {
 
 /// An error always has the API's shape, even if the relay could not be reached.
 struct Answer {
-  int status = 0;  ///< 0 if no reply came; the code is then "unreachable", and the outcome unknown.
+  /// 0 if no reply came. The code is then "refused" if the connection was, or else "unreachable".
+  int status = 0;
   Json body;
+
+  static Answer failure(int status, std::string_view code, const std::string& message);
 
   [[nodiscard]] bool ok() const { return status / 100 == 2; }
   /// Both are empty if ok().

@@ -1,0 +1,109 @@
+#include "cli/findings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace tw::cli {
+namespace {
+
+using api::Json;
+
+/// Each finding once, however many relays saw it, in the order of the alphabet.
+using Findings = std::set<std::string>;
+
+std::string name_of(const Json& relay) {
+  return relay.at("relay").get<std::string>();
+}
+
+void check_file(const MeshFile& file, Findings& findings) {
+  if (file.sites.size() < 3) {
+    findings.insert(
+        fmt::format("the mesh has {} of the 3 sites that a match needs to outlive one", file.sites.size()));
+  } else if (file.sites.size() < file.seats) {
+    findings.insert(
+        fmt::format("seats is {}, but the mesh has only {} sites", file.seats, file.sites.size()));
+  }
+}
+
+void check_peers(const MeshFile& file, const Json& status, Findings& findings) {
+  std::set<std::string> known;
+  for (const Json& peer : status.at("peers")) {
+    known.insert(name_of(peer));
+    if (peer.at("up") == true && peer.at("room") == 0 && peer.at("draining") != true) {
+      findings.insert(fmt::format("{} has no room: all that it has left is kept for a neighbour's failure",
+                                  name_of(peer)));
+    }
+  }
+  const auto is_known = [&](const RelayEntry& relay) { return known.contains(relay.name); };
+  if (known.size() != file.relays.size() || !std::ranges::all_of(file.relays, is_known)) {
+    findings.insert(
+        fmt::format("{} runs with other relays than this file's; send it SIGHUP", name_of(status)));
+  }
+}
+
+/// A relay that none hears is down. One that some hear has a broken trunk.
+void check_trunks(const std::vector<Json>& statuses, Findings& findings) {
+  std::map<std::string, std::vector<std::string>> unheard_by;
+  for (const Json& status : statuses) {
+    for (const Json& peer : status.at("peers")) {
+      if (peer.at("up") != true) unheard_by[name_of(peer)].push_back(name_of(status));
+    }
+  }
+  for (const auto& [relay, listeners] : unheard_by) {
+    if (listeners.size() == statuses.size()) {
+      findings.insert(fmt::format("{} is down", relay));
+    } else {
+      findings.insert(fmt::format("{} is not heard by {}", relay, fmt::join(listeners, ", ")));
+    }
+  }
+}
+
+/// With no standby within a tick, late inputs hold frames back.
+void check_standby(const Json& status, Findings& findings) {
+  double tick_ms = 1000;
+  for (const Json& game : status.at("games"))
+    tick_ms = std::min(tick_ms, 1000 / game.at("tick_rate").get<double>());
+  const Json* nearest = nullptr;
+  for (const Json& peer : status.at("peers")) {
+    if (peer.at("site") == status.at("site") || peer.at("up") != true || peer.at("rtt_ms").is_null())
+      continue;
+    if (nearest == nullptr || peer.at("rtt_ms") < nearest->at("rtt_ms")) nearest = &peer;
+  }
+  if (nearest == nullptr || nearest->at("rtt_ms") <= tick_ms) return;
+  findings.insert(fmt::format("{} has no near standby: {} is {:.0f} ms from {}, and a tick lasts {:.1f} ms",
+                              status.at("site").get<std::string>(), name_of(*nearest),
+                              nearest->at("rtt_ms").get<double>(), name_of(status), tick_ms));
+}
+
+void check_disk(const Json& status, Findings& findings) {
+  const auto trouble = status.at("results").at("trouble").get<std::string>();
+  if (!trouble.empty()) findings.insert(fmt::format("{} cannot write results: {}", name_of(status), trouble));
+}
+
+void check_games(const std::vector<Json>& statuses, Findings& findings) {
+  for (const Json& status : statuses) {
+    if (status.at("games") == statuses.front().at("games")) continue;
+    findings.insert(
+        fmt::format("{} offers other game versions than {}", name_of(status), name_of(statuses.front())));
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector<Json>& statuses) {
+  Findings findings;
+  check_file(file, findings);
+  for (const Json& status : statuses) {
+    check_peers(file, status, findings);
+    check_standby(status, findings);
+    check_disk(status, findings);
+  }
+  check_trunks(statuses, findings);
+  check_games(statuses, findings);
+  return {findings.begin(), findings.end()};
+}
+
+}  // namespace tw::cli

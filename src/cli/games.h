@@ -1,0 +1,16 @@
+// The games that a mesh file names.
+#pragma once
+
+#include "config/mesh_file.h"
+#include "game/game.h"
+
+namespace tw::cli {
+
+/// Those of the file, or else Skyline Brawl. Throws if any cannot be loaded.
+GameShelf load_games(const MeshFile& file);
+
+/// `offered`, and then the latest of `hosted` that it dropped. Running matches keep their version, and
+/// still need relays that can seat them.
+GameShelf with_retired(GameShelf offered, const GameShelf& hosted);
+
+}  // namespace tw::cli

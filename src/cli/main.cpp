@@ -1,0 +1,142 @@
+// `tidewater`: the relay, and the operator's commands.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+
+namespace tw::cli {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadUsage = 2;
+
+/// Where the command line's values land. Only one command runs, so they share it.
+struct Arguments {
+  Target target;
+  NewMesh new_mesh;
+  std::string operand;
+  bool flag = false;
+};
+
+CLI::Option* add_mesh_option(CLI::App& command, Target& target) {
+  return command.add_option("--mesh", target.mesh, "The mesh file [mesh.toml]")
+      ->envname("TIDEWATER_MESH")
+      ->type_name("FILE");
+}
+
+void add_trust_option(CLI::App& command, Target& target) {
+  command.add_option("--ca-file", target.ca_file, "Whom to trust for https [the system's list]")
+      ->type_name("FILE");
+}
+
+/// A command that calls a relay's API.
+CLI::App& add_call(CLI::App& parent, const std::string& name, const std::string& description,
+                   Target& target) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_mesh_option(command, target);
+  auto* relay =
+      command.add_option("--relay", target.relay, "Which relay of the mesh file")->type_name("NAME");
+  command
+      .add_option("--api", target.url,
+                  "A relay's URL, with the token in TIDEWATER_TOKEN or else the mesh file")
+      ->type_name("URL")
+      ->excludes(relay);
+  add_trust_option(command, target);
+  return command;
+}
+
+void add_relay_commands(CLI::App& app, Arguments& args) {
+  CLI::App& relay =
+      *app.add_subcommand("relay", "Run a relay. SIGHUP reloads its mesh file, and SIGTERM drains it");
+  add_mesh_option(relay, args.target);
+  relay.add_option("--name", args.operand, "Which relay of the mesh file this is")
+      ->envname("TIDEWATER_RELAY")
+      ->required();
+  relay.callback([&] { run_relay(args.target.mesh, args.operand); });
+
+  CLI::App& status = add_call(app, "status", "Show a relay, and the mesh as it sees it", args.target);
+  status.add_flag("--json", args.flag, "Print the API's reply");
+  status.callback([&] { print_status(args.target, args.flag); });
+
+  CLI::App& leave = add_call(app, "drain", "Make a relay hand its matches over and exit", args.target);
+  leave.add_flag("--wait", args.flag, "Return once it has exited");
+  leave.callback([&] { drain(args.target, args.flag); });
+}
+
+void add_mesh_commands(CLI::App& app, Arguments& args) {
+  CLI::App& mesh = *app.add_subcommand("mesh", "Write or check a mesh file")->require_subcommand(1);
+
+  CLI::App& fresh =
+      *mesh.add_subcommand("new", "Write a mesh file with fresh secrets: a relay a site, on loopback");
+  fresh.add_option("file", args.new_mesh.path, "It must not exist")->required();
+  fresh.add_option("sites", args.new_mesh.sites, "Their names")->required()->delimiter(',');
+  fresh.add_option("--threads", args.new_mesh.threads, "For each relay [1]")
+      ->check(CLI::Range(1, int{kRelayThreadsMax}));
+  fresh.add_option("--port", args.new_mesh.first_port, "The first to use [7000]")
+      ->check(CLI::Range(1, 65535));
+  fresh.callback([&] { new_mesh(args.new_mesh); });
+
+  CLI::App& check =
+      *mesh.add_subcommand("check", "Name what is wrong with a mesh, or would be after a failure");
+  add_mesh_option(check, args.target);
+  add_trust_option(check, args.target);
+  check.add_flag("--offline", args.flag, "Check the file and its games, and ask no relay");
+  check.callback([&] {
+    if (!check_mesh(args.target, args.flag)) throw CLI::RuntimeError(kFailed);
+  });
+}
+
+void add_match_commands(CLI::App& app, Arguments& args) {
+  CLI::App& match = *app.add_subcommand("match", "Create, show or end a match, or read its result");
+  match.require_subcommand(1);
+
+  CLI::App& create = add_call(match, "create", "Create a match and print its tickets", args.target);
+  create.add_option("request", args.operand, "A file of JSON, or - for standard input")->required();
+  create.callback([&] { create_match(args.target, args.operand); });
+
+  const auto about_one = [&](const std::string& name, const std::string& description) -> CLI::App& {
+    CLI::App& command = add_call(match, name, description, args.target);
+    command.add_option("match", args.operand, "Its id")->required();
+    return command;
+  };
+  about_one("show", "Say where a match is").callback([&] { show_match(args.target, args.operand); });
+  about_one("end", "End a match").callback([&] { end_match(args.target, args.operand); });
+  CLI::App& result = about_one("result", "Print a match's saved result");
+  result.add_flag("--wait", args.flag, "Wait for the match to finish");
+  result.callback([&] { print_result(args.target, args.operand, args.flag); });
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Tidewater hosts real-time matches on a mesh of relays.", "tidewater");
+  app.set_version_flag("--version", TIDEWATER_VERSION);
+  app.require_subcommand(1);
+  app.failure_message(CLI::FailureMessage::help);
+  Arguments args;
+  add_relay_commands(app, args);
+  add_mesh_commands(app, args);
+  add_match_commands(app, args);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadUsage;
+  }
+  // Tickets that never reached their file are a failure.
+  if (std::fflush(stdout) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  return 0;
+}
+
+}  // namespace
+}  // namespace tw::cli
+
+int main(int argc, char** argv) {
+  try {
+    return tw::cli::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "tidewater: " << error.what() << '\n';
+    return tw::cli::kFailed;
+  }
+}

@@ -1,0 +1,89 @@
+// `tidewater mesh new` and `tidewater mesh check`.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/findings.h"
+#include "cli/games.h"
+
+namespace tw::cli {
+namespace {
+
+constexpr std::size_t kRelaysAskedAtOnce = 32;
+
+/// In the file's order.
+std::vector<api::Answer> ask_every_relay(const MeshFile& file, const Target& target) {
+  std::vector<api::Answer> answers(file.relays.size());
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> askers;
+  while (askers.size() < std::min(kRelaysAskedAtOnce, answers.size())) {
+    askers.emplace_back([&] {
+      for (std::size_t i = next++; i < answers.size(); i = next++)
+        answers[i] = status_of(file, file.relays[i], target);
+    });
+  }
+  askers.clear();
+  return answers;
+}
+
+std::vector<api::Json> gather_statuses(const MeshFile& file, const Target& target) {
+  std::vector<api::Json> statuses;
+  std::vector<api::Answer> answers = ask_every_relay(file, target);
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i].ok()) {
+      statuses.push_back(std::move(answers[i].body));
+    } else {
+      fmt::print("unknown: {} did not answer: {}\n", file.relays[i].name, answers[i].message());
+    }
+  }
+  if (statuses.empty()) throw std::runtime_error("no relay answered; --offline checks the file alone");
+  fmt::print("{} of {} relays answered\n", statuses.size(), answers.size());
+  return statuses;
+}
+
+}  // namespace
+
+void new_mesh(const NewMesh& wanted) {
+  // Round numbers are easier to read, and leave room to add threads.
+  const unsigned stride = (wanted.threads / 10 + 1) * 10;
+  if (wanted.first_port + stride * wanted.sites.size() > 65536) {
+    throw std::runtime_error(fmt::format("each relay takes {} ports, so these would pass 65535", stride));
+  }
+  MeshFile file = fresh_mesh_file();
+  file.sites = wanted.sites;
+  for (const std::string& site : wanted.sites) {
+    const auto port = static_cast<std::uint16_t>(wanted.first_port + stride * file.relays.size());
+    const Address address = Address::from_v4({127, 0, 0, 1}, port);
+    file.relays.push_back({.id = static_cast<RelayId>(file.relays.size() + 1),
+                           .name = site + "-1",
+                           .site = site,
+                           .threads = static_cast<std::uint8_t>(wanted.threads),
+                           .address = address,
+                           .trunk_address = address,
+                           .bind = address,
+                           .api = address});
+  }
+  write_mesh_file(file, wanted.path, IfExists::kFail);
+  fmt::print("Wrote {}. Start its relays with:\n", wanted.path.string());
+  for (const RelayEntry& relay : file.relays) {
+    fmt::print("  tidewater relay --mesh {} --name {}\n", wanted.path.string(), relay.name);
+  }
+}
+
+bool check_mesh(const Target& target, bool offline) {
+  const MeshFile file = read_mesh_file(target.mesh);
+  fmt::print("{} sites, {} relays, {} seats a match\n", file.sites.size(), file.relays.size(), file.seats);
+  if (offline) {
+    for (const auto& game : load_games(file))
+      fmt::print("game {} {}\n", game->table().name, to_hex(game->version()));
+  }
+  const std::vector<std::string> weaknesses =
+      find_weaknesses(file, offline ? std::vector<api::Json>{} : gather_statuses(file, target));
+  for (const std::string& weakness : weaknesses) fmt::print("problem: {}\n", weakness);
+  if (weaknesses.empty()) fmt::print("no problem found\n");
+  return weaknesses.empty();
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,145 @@
+// `tidewater relay`: joins a relay to its API, its mesh file, its log and its signals.
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "api/server.h"
+#include "cli/commands.h"
+#include "cli/games.h"
+#include "net/clock.h"
+#include "relay/relay.h"
+
+namespace tw::cli {
+namespace {
+
+constexpr std::size_t kLogLinesQueuedMax = 4096;
+/// How soon the process notices that a drain has ended.
+constexpr Duration kSignalPatience = 50ms;
+
+/// While it lives, the log goes to standard error from a thread of its own. If nobody reads it, lines
+/// are dropped and nothing waits.
+class Log {
+ public:
+  explicit Log(const std::string& relay) {
+    spdlog::init_thread_pool(kLogLinesQueuedMax, 1);
+    const auto logger = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(relay);
+    logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n %v", spdlog::pattern_time_type::utc);
+    spdlog::set_default_logger(logger);
+  }
+  Log(const Log&) = delete;
+  ~Log() { spdlog::shutdown(); }
+};
+
+/// Call it before any thread starts, so that all inherit the mask and only sigtimedwait sees these.
+sigset_t take_over_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // A log's reader that went away, or a file at its size limit, is an error to handle where it happens.
+  for (const int signal : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal, SIG_IGN));
+  return signals;
+}
+
+/// The usual soft limit of 1,024 is for programs that use select().
+void allow_many_connections() {
+  rlimit descriptors{};
+  if (getrlimit(RLIMIT_NOFILE, &descriptors) != 0) return;
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
+}
+
+RelayProcess::Settings settings_of(const RelayEntry& relay) {
+  constexpr double kBytesPerMbit = 125'000;
+  return {.self = relay.id,
+          .bind = relay.bind,
+          .data = relay.data,
+          .egress_bytes_per_s = static_cast<std::uint64_t>(relay.egress_mbit_s * kBytesPerMbit),
+          .xdp_interface = relay.xdp_interface};
+}
+
+class RunningRelay {
+ public:
+  RunningRelay(std::filesystem::path path, std::string name)
+      : path_(std::move(path)),
+        name_(std::move(name)),
+        file_(read_mesh_file(path_)),
+        context_(context_of(file_)),
+        hosted_(context_->games),
+        relay_(settings_of(*file_.find(name_)), {context_, &context_->mesh}, hosted_),
+        server_(file_.find(name_)->api, context_,
+                [this](Request request, auto done) { relay_.ask(std::move(request), std::move(done)); }) {
+    spdlog::info("serving api={} version={} run={}", file_.find(name_)->api_url(), TIDEWATER_VERSION, run_);
+  }
+
+  void run_until_stopped(const sigset_t& signals) {
+    const timespec patience = net::to_timespec(kSignalPatience);
+    bool asked_to_drain = false;
+    while (!relay_.wait_for(0s)) {
+      const int signal = sigtimedwait(&signals, nullptr, &patience);
+      if (signal == SIGHUP) reload();
+      if (signal != SIGTERM && signal != SIGINT) continue;
+      if (std::exchange(asked_to_drain, true) && signal == SIGINT) {
+        relay_.stop();
+      } else {
+        spdlog::info("draining advice=\"Ctrl-C stops at once, and standbys take over\"");
+        relay_.drain();
+      }
+    }
+  }
+
+ private:
+  /// Loads all that the file names, so that nothing can fail once the relay has taken it.
+  [[nodiscard]] std::shared_ptr<const api::Context> context_of(const MeshFile& file) const {
+    const std::optional<TlsFiles>& tls = relay_named(file, name_, path_).tls;
+    return std::make_shared<const api::Context>(
+        api::Context{.keyring = api::Keyring(file),
+                     .mesh = file.mesh(),
+                     .games = load_games(file),
+                     .run = run_,
+                     .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr});
+  }
+
+  /// All of the new file, or none of it.
+  void reload() try {
+    MeshFile file = read_mesh_file(path_);
+    std::shared_ptr<const api::Context> context = context_of(file);
+    if (const auto key = key_needing_restart(file_, file, name_)) {
+      throw std::runtime_error(fmt::format("a change of {} needs a restart", *key));
+    }
+    GameShelf hosted = with_retired(context->games, hosted_);
+    if (const auto refusal = relay_.reload({context, &context->mesh}, hosted))
+      throw std::runtime_error(*refusal);
+    server_.use(context);
+    file_ = std::move(file);
+    context_ = std::move(context);
+    hosted_ = std::move(hosted);
+    spdlog::info("reloaded sites={} relays={} games={} tokens={}", file_.sites.size(), file_.relays.size(),
+                 context_->games.size(), file_.tokens.size() + 1);
+  } catch (const std::exception& error) {
+    spdlog::error("reload_refused cause={}", api::to_text(error.what()));
+  }
+
+  std::filesystem::path path_;
+  std::string name_;
+  std::string run_ = to_hex(fresh_secret()).substr(0, 16);
+  MeshFile file_;
+  std::shared_ptr<const api::Context> context_;
+  GameShelf hosted_;
+  RelayProcess relay_;
+  api::Server server_;
+};
+
+}  // namespace
+
+void run_relay(const std::filesystem::path& mesh, const std::string& name) {
+  const sigset_t signals = take_over_signals();
+  allow_many_connections();
+  const Log log(name);
+  RunningRelay(mesh, name).run_until_stopped(signals);
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,99 @@
+// `tidewater status` and `tidewater drain`: one relay at a time.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/commands.h"
+
+namespace tw::cli {
+namespace {
+
+constexpr Duration kPollPeriod = 200ms;
+
+std::string text(const api::Json& object, const char* key) {
+  return object.at(key).get<std::string>();
+}
+
+std::uint64_t count(const api::Json& object, const char* key) {
+  return object.at(key).get<std::uint64_t>();
+}
+
+void print_summary(const api::Json& status) {
+  const api::Json& counters = status.at("counters");
+  const api::Json& results = status.at("results");
+  const std::uint64_t minutes = count(status, "uptime_us") / 60'000'000;
+  const char* state = status.at("ready") == true ? "ready" : "starting";
+  fmt::print("{} at {}: {}, up {} h {} min, version {}\n", text(status, "relay"), text(status, "site"),
+             status.at("draining") == true ? "draining" : state, minutes / 60, minutes % 60,
+             text(status, "version"));
+  fmt::print("  matches  {} leading, {} standing by, {} slowed; {} takeovers, {} handoffs\n",
+             count(status, "leading"), count(status, "standing_by"), count(status, "slowed"),
+             count(counters, "takeovers"), count(counters, "handoffs"));
+  fmt::print("  ticks    {} due, {} late, {} gated\n", count(counters, "ticks"),
+             count(counters, "late_ticks"), count(counters, "gated_ticks"));
+  fmt::print("  results  {} stored, {} waiting to be saved{}\n", count(results, "stored"),
+             count(results, "unsaved"), results.at("caught_up") == true ? "" : ", catching up");
+  if (!text(results, "trouble").empty()) fmt::print("  disk     FAILING: {}\n", text(results, "trouble"));
+  for (const api::Json& game : status.at("games")) {
+    fmt::print("  game     {} {}\n", text(game, "name"), text(game, "version"));
+  }
+}
+
+void print_peers(const api::Json& peers) {
+  std::size_t width = std::string_view("RELAY").size();
+  for (const api::Json& peer : peers)
+    width = std::max({width, text(peer, "relay").size(), text(peer, "site").size()});
+  fmt::print("\n{1:{0}}  {2:{0}}  STATE      RTT MS  BUSY  LEADING  STANDING BY    ROOM\n", width, "RELAY",
+             "SITE");
+  for (const api::Json& peer : peers) {
+    fmt::print("{1:{0}}  {2:{0}}  ", width, text(peer, "relay"), text(peer, "site"));
+    if (peer.at("up") != true) {
+      fmt::print("down\n");
+      continue;
+    }
+    const api::Json& rtt = peer.at("rtt_ms");
+    fmt::print("{:8}  {:>7}  {:3.0f}%  {:7}  {:11}  {:6}{}\n",
+               peer.at("draining") == true ? "draining" : "up",
+               rtt.is_null() ? "-" : fmt::format("{:.1f}", rtt.get<double>()),
+               100 * peer.at("busy").get<double>(), count(peer, "leading"), count(peer, "standing_by"),
+               count(peer, "room"), peer.at("same_mesh") == true ? "" : "  (another mesh file)");
+  }
+}
+
+/// Until the process that was drained is gone, even if another has taken its place.
+void await_exit(api::Client& client, const api::Json& run) {
+  for (;; std::this_thread::sleep_for(kPollPeriod)) {
+    const api::Answer status = client.status();
+    if (status.code() == "refused" || (status.ok() && status.body.at("run") != run)) return;
+    // Silence is no proof of an exit: the relay may be paused, or cut off from here.
+    if (status.status != 0 && status.code() != "unavailable") body_of(status);
+  }
+}
+
+}  // namespace
+
+void print_status(const Target& target, bool as_json) {
+  const api::Json status = body_of(connect(target).status());
+  if (as_json) {
+    fmt::print("{}\n", api::to_text(status, 2));
+    return;
+  }
+  print_summary(status);
+  print_peers(status.at("peers"));
+}
+
+void drain(const Target& target, bool wait) {
+  if (target.relay.empty() && target.url.empty())
+    throw std::runtime_error("say which relay, with --relay or --api");
+  api::Client client = connect(target);
+  const api::Json status = body_of(client.status());
+  body_of(client.drain());
+  fmt::print("{} is handing over {} matches\n", text(status, "relay"), count(status, "leading"));
+  if (!wait) return;
+  static_cast<void>(std::fflush(stdout));
+  await_exit(client, status.at("run"));
+  fmt::print("{} has exited\n", text(status, "relay"));
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,33 @@
+// Which relay a command talks to.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "api/client.h"
+#include "config/mesh_file.h"
+
+namespace tw::cli {
+
+struct Target {
+  std::filesystem::path mesh = "mesh.toml";
+  std::string relay;  ///< If this and `url` are empty, any relay of the mesh file will do.
+  std::string url;
+  std::filesystem::path ca_file;
+};
+
+/// Asks a relay of the file for its status. Relays on different machines may all have one loopback
+/// address for their APIs, so an answer from any other relay counts as none.
+api::Answer status_of(const MeshFile& file, const RelayEntry& relay, const Target& target);
+
+/// A client for the target, or for the first relay that answers and is not draining.
+api::Client connect(const Target& target);
+
+/// The body of a success. Throws the message of anything else.
+api::Json body_of(api::Answer answer);
+
+/// Throws if the file has no such relay.
+const RelayEntry& relay_named(const MeshFile& file, const std::string& name,
+                              const std::filesystem::path& path);
+
+}  // namespace tw::cli
