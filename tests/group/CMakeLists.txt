@@ -1,0 +1,1 @@
+tidewater_tests(group tw_group)

@@ -1,0 +1,1 @@
+tidewater_tests(match tw_match)

@@ -1,0 +1,176 @@
+#include "match/referee.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tests/match/summing_game.h"
+
+namespace tw {
+namespace {
+
+constexpr std::int64_t kWindow = window_ticks(60);
+
+/// Two players who joined for tick 1, an authority, and a standby that replays what it writes.
+class RefereeTest : public testing::Test {
+ protected:
+  RefereeTest() {
+    referee->join(0, ConnectionId{1});
+    referee->join(1, ConnectionId{2});
+  }
+
+  Referee::Progress frame(std::uint32_t tick, bool commit = true) {
+    const Referee::Progress progress = referee->advance(referee->clock().due(Tick{tick}));
+    EXPECT_TRUE(standby.replay(summing::game(), progress.payload));
+    referee->written(++index);
+    if (commit) referee->commit_through(index);
+    return progress;
+  }
+
+  void frames_through(std::uint32_t tick) {
+    while (referee->ledger().head().value < tick) frame(referee->ledger().head().value + 1);
+  }
+
+  Verdict send(PlayerIndex player, std::uint32_t stamp, Duration after_due, IfLate if_late = IfLate::kRefuse,
+               std::uint8_t byte = 1) {
+    const InputSeq seq = referee->ledger().players()[player].next_seq;
+    referee->admit(player, {Tick{stamp}, if_late, {1, {byte}}},
+                   referee->clock().due(Tick{stamp}) + after_due);
+    return referee->ledger().ruling(player, seq).verdict;
+  }
+
+  void succeed(Referee::Succession succession, Instant now) {
+    referee.emplace(summing::game(), standby, succession, clock, now);
+  }
+
+  MatchClock clock{Instant{1h}, 60};
+  Replica standby{Ledger(2, 60), Bytes(sizeof(summing::State))};
+  std::optional<Referee> referee{std::in_place, summing::game(), standby, Referee::Succession::kOrderly,
+                                 clock,         clock.origin};
+  LogIndex index;
+};
+
+TEST_F(RefereeTest, TheWindowClosesAtExactly150Milliseconds) {
+  frames_through(28);
+  EXPECT_EQ(send(0, 20, 150ms - 1us), (Verdict{Fate::kApplied, 9}));
+  EXPECT_EQ(send(1, 20, 150ms).fate, Fate::kTooLate);
+  EXPECT_EQ(send(1, 20, 151ms, IfLate::kMove), (Verdict{Fate::kMoved, 10}));
+  EXPECT_EQ(referee->ledger().ruling(1, InputSeq{1}).applied_at, Tick{30});
+}
+
+TEST_F(RefereeTest, ARefusedStampDoesNotCount) {
+  frames_through(5);
+  EXPECT_EQ(send(0, 500, -8200ms).fate, Fate::kTooFarAhead);
+  EXPECT_EQ(send(0, 8, -10ms), Verdict{});
+  EXPECT_EQ(send(0, 8, -9ms).fate, Fate::kOutOfOrder);
+}
+
+TEST_F(RefereeTest, AnyNumberOfLateInputsCostOneReplay) {
+  frames_through(28);
+  for (std::uint32_t stamp = 1; stamp <= 28; ++stamp)
+    send(0, stamp, clock.due(Tick{28}) + 1ms - clock.due(Tick{stamp}));
+  EXPECT_EQ(frame(29).steps, kWindow + 1);
+  EXPECT_EQ(summing::state_of(referee->state(Tick{29})).inputs, kWindow);
+  EXPECT_EQ(frame(30).steps, 1);
+}
+
+TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
+  send(0, 1, -1ms);
+  frame(1);
+  EXPECT_EQ(referee->ledger().sealed(), Tick{0});
+  send(1, 2, -1ms);
+  frame(2);
+  EXPECT_EQ(referee->ledger().sealed(), Tick{1});
+  frames_through(20);
+  EXPECT_EQ(referee->ledger().sealed(), Tick{20} - kWindow);
+}
+
+TEST_F(RefereeTest, TheGateHoldsAHeadWhileARecordBeforeItsWindowMayBeLost) {
+  frames_through(28);
+  send(0, 20, 140ms);
+  frame(29, false);
+  frame(30, false);
+  EXPECT_EQ(referee->gate().publishable(Tick{30}), Tick{29});
+  referee->commit_through(index - 1);
+  EXPECT_EQ(referee->gate().publishable(Tick{30}), Tick{30});
+}
+
+TEST_F(RefereeTest, ARecordTouchesEveryTickThatItJumps) {
+  frames_through(10);
+  frame(25, false);
+  EXPECT_EQ(referee->gate().publishable(Tick{25}), Tick{11} + kWindow);
+}
+
+TEST_F(RefereeTest, ASuccessorResumesPastAnyHeadThatCouldHaveBeenPublished) {
+  frames_through(30);
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{31}));
+  const Instant now = clock.due(Tick{31});
+  referee->admit_kept(0, {Tick{30}}, now);
+  referee->admit_kept(0, {Tick{31}}, now);
+  referee->advance(now);
+  EXPECT_EQ(referee->ledger().head(), Tick{31} + kWindow);
+  EXPECT_EQ(referee->ledger().ruling(0, InputSeq{0}).verdict.fate, Fate::kTooLate);
+  EXPECT_EQ(referee->ledger().ruling(0, InputSeq{1}).applied_at, Tick{31});
+}
+
+TEST_F(RefereeTest, AHandoffKeepsTheWindow) {
+  frames_through(30);
+  succeed(Referee::Succession::kOrderly, clock.due(Tick{30}));
+  EXPECT_EQ(send(0, 25, 90ms).fate, Fate::kApplied);
+}
+
+TEST_F(RefereeTest, AfterALongOutageTheClockSlips) {
+  frames_through(30);
+  succeed(Referee::Succession::kTakeover, clock.origin + 1min);
+  EXPECT_LT(referee->advance(clock.origin + 1min).steps, 30 + kOpenInputsMax);
+}
+
+TEST_F(RefereeTest, TheEndIsReadFromSealedStateAndWaitsForAcceptedInputs) {
+  frames_through(4);
+  send(0, 5, -1ms, IfLate::kRefuse, summing::kWinningShot);
+  frames_through(13);
+  EXPECT_FALSE(referee->ledger().ending());
+  send(1, 17, -60ms);
+  frame(14);
+  ASSERT_TRUE(referee->ledger().ending());
+  EXPECT_EQ(send(0, 16, -1ms).fate, Fate::kApplied);
+  EXPECT_EQ(send(0, 18, -20ms).fate, Fate::kMatchOver);
+  for (std::uint32_t tick = 15; tick < 30; ++tick) frame(tick);
+  EXPECT_EQ(standby.ledger.sealed(), Tick{17});
+  EXPECT_EQ(standby.ledger.outcome(), "1");
+  EXPECT_EQ(summing::state_of(standby.state).inputs, 3U);
+}
+
+TEST_F(RefereeTest, AStandbyWhoseStateDiffersKnowsIt) {
+  frames_through(12);
+  standby.state[0] ^= 1;
+  frame(13);
+  EXPECT_FALSE(standby.fit);
+}
+
+TEST_F(RefereeTest, AStandbyAndASnapshotAgreeWithTheAuthorityOnRandomPlay) {
+  std::mt19937 dice(7);
+  for (std::uint32_t tick = 1; tick < 3000; ++tick) {
+    for (std::uint32_t count = dice() % 4; count > 0; --count) {
+      const auto player = static_cast<PlayerIndex>(dice() % 2);
+      const Ledger::Player& entrant = referee->ledger().players()[player];
+      Input input{dice() % 4 == 0 ? Tick{tick} + 20 - static_cast<int>(dice() % 40) : entrant.last_stamp + 1,
+                  static_cast<IfLate>(dice() % 2), entrant.last_bytes};
+      if (dice() % 20 == 0) input.bytes = {static_cast<std::uint8_t>(dice() % (TW_INPUT_BYTES_MAX + 1))};
+      if (input.bytes.size > 0)
+        input.bytes.data[dice() % input.bytes.size] = static_cast<std::uint8_t>(dice() % 100);
+      referee->admit(player, input, clock.due(Tick{tick}) - 5ms);
+    }
+    if (dice() % 200 == 0) referee->join(0, ConnectionId{tick});
+    frame(tick);
+    if (tick % 50 == 0) standby = decode<Replica>(encode(standby)).value();
+  }
+  Replica authority;
+  referee->copy_to(authority);
+  EXPECT_TRUE(standby.fit);
+  EXPECT_GT(summing::state_of(standby.state).inputs, 1000U);
+  EXPECT_EQ(encode(standby), encode(authority));
+}
+
+}  // namespace
+}  // namespace tw
