@@ -1,5 +1,8 @@
 add_custom_target(fuzzers)
 
+add_library(tw_fuzz_mesh STATIC small_mesh.cpp)
+target_link_libraries(tw_fuzz_mesh PUBLIC tw_shard tw_skyline_brawl)
+
 # fuzzer(NAME LIBRARY...) makes fuzz/bin/NAME from NAME.cpp.
 function(fuzzer name)
   add_executable(${name}_fuzzer ${name}.cpp entry.cpp)
@@ -9,6 +12,11 @@ function(fuzzer name)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers ${name}_fuzzer)
 endfunction()
+
+fuzzer(client tw_client)
+fuzzer(control tw_fuzz_mesh tw_control tw_store)
+fuzzer(players tw_fuzz_mesh)
+fuzzer(seats tw_fuzz_mesh)
 
 fuzzer(delta tw_protocol)
 fuzzer(down tw_protocol)
