@@ -37,7 +37,7 @@ add_subdirectory(lab/shaping)
 add_subdirectory(lab/scenario)
 add_subdirectory(lab/history)
 add_subdirectory(lab/check)
-add_subdirectory(lab/sim/ledger)
+add_subdirectory(lab/sim/witness)
 
 tidewater_products()
 

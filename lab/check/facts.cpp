@@ -148,7 +148,8 @@ class DiaryReader {
 void keep_distinct(std::vector<Sight>& sights) {
   const auto identity = [](const Sight& s) { return std::tuple(s.tick, s.audience, s.view, s.epoch); };
   std::ranges::sort(sights, {}, [&](const Sight& s) { return std::pair(identity(s), s.at); });
-  sights.erase(std::ranges::unique(sights, {}, identity).begin(), sights.end());
+  const auto same = [&](const Sight& a, const Sight& b) { return identity(a) == identity(b); };
+  sights.erase(std::unique(sights.begin(), sights.end(), same), sights.end());
 }
 
 void compare_confirmed(const Facts& facts, Notebook& notebook) {

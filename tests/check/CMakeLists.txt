@@ -1,1 +1,1 @@
-tidewater_tests(check tw_check tw_ledger)
+tidewater_tests(check tw_check tw_witness)

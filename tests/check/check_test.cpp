@@ -5,7 +5,7 @@
 #include <functional>
 #include <sstream>
 
-#include "lab/sim/ledger/ledger.h"
+#include "lab/sim/witness/witness.h"
 
 namespace tw::check {
 namespace {
@@ -30,7 +30,7 @@ class Checker : public testing::Test {
   using Holds = std::function<bool(const tw_input&)>;
 
   Checker() {
-    match_.setup = {7, sim::ledger_setup({}), {kPlayers, GameSetup::Player{}}};
+    match_.setup = {7, sim::witness_setup({}), {kPlayers, GameSetup::Player{}}};
     for (std::uint8_t player = 0; player < kPlayers; ++player) play(player);
     const std::string outcome = game_->outcome(state_at(kLastTick, everything)).value_or("");
     match_.answers.push_back({due(300), ResultAnswer::Status::kSaved, {}, {kLastTick}, " " + outcome, 2});
@@ -117,7 +117,7 @@ class Checker : public testing::Test {
     EXPECT_THAT(all, HasSubstr(evidence));
   }
 
-  std::shared_ptr<const Game> game_ = sim::make_ledger_game({});
+  std::shared_ptr<const Game> game_ = sim::make_witness_game({});
   MatchHistory match_;
   std::array<std::vector<Line>, kPlayers> lines_;
 };

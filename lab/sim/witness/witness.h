@@ -9,7 +9,7 @@
 namespace tw::sim {
 
 /// The start of every state and view. What follows it is ballast.
-struct Ledger {
+struct Witness {
   static constexpr std::uint32_t kPlayersMax = 6;
   static constexpr std::uint32_t kTicksKept = 64;
   static constexpr std::uint32_t kInputsKept = 32;
@@ -38,16 +38,16 @@ struct Ledger {
 /// A player's digest after one more input.
 std::uint16_t next_digest(std::uint16_t digest, std::uint32_t tick, const tw_input& input);
 
-struct LedgerRules {
+struct WitnessRules {
   std::uint32_t tick_rate = 60;
   tw_scope view_scope = TW_SCOPE_EVERYONE;
   /// Changes all over every few ticks, and is in views: enough of it splits frames and snapshots.
   std::uint32_t ballast_bytes = 0;
 };
 
-std::shared_ptr<const Game> make_ledger_game(const LedgerRules& rules);
+std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);
 
 /// The match's blob of setup.
-Bytes ledger_setup(const LedgerRules& rules, std::uint32_t may_end_at = 0xffffffff);
+Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at = 0xffffffff);
 
 }  // namespace tw::sim

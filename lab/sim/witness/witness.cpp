@@ -1,4 +1,4 @@
-#include "lab/sim/ledger/ledger.h"
+#include "lab/sim/witness/witness.h"
 
 #include <fmt/format.h>
 
@@ -25,33 +25,33 @@ std::uint32_t mix(std::uint32_t hash, const tw_input& input) {
 }
 
 const char* init(void* state, const tw_setup* setup) {
-  auto& ledger = *static_cast<Ledger*>(state);
+  auto& witness = *static_cast<Witness*>(state);
   Reader reader({setup->blob.data, setup->blob.size});
-  reader(ledger.may_end_at, ledger.ballast_bytes);
-  ledger.chains[0] = static_cast<std::uint32_t>(setup->seed);
-  return reader.ok() ? nullptr : "the setup is not a ledger's";
+  reader(witness.may_end_at, witness.ballast_bytes);
+  witness.chains[0] = static_cast<std::uint32_t>(setup->seed);
+  return reader.ok() ? nullptr : "the setup is not a witness's";
 }
 
 std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
-  auto& ledger = *static_cast<Ledger*>(state);
-  std::uint32_t chain = mix(ledger.chain_at(ledger.tick), tick->number);
+  auto& witness = *static_cast<Witness*>(state);
+  std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number);
   for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
     chain = mix(chain, presence.player << 8 | presence.kind);
   }
   for (const tw_input& input : std::span(tick->inputs, tick->input_count)) {
     chain = mix(chain, input);
-    Ledger::Account& account = ledger.accounts[input.player];
-    const std::uint16_t digest = account.digests[account.applied % Ledger::kInputsKept];
-    account.digests[++account.applied % Ledger::kInputsKept] = next_digest(digest, tick->number, input);
+    Witness::Account& account = witness.accounts[input.player];
+    const std::uint16_t digest = account.digests[account.applied % Witness::kInputsKept];
+    account.digests[++account.applied % Witness::kInputsKept] = next_digest(digest, tick->number, input);
   }
-  ledger.chains[++ledger.tick % Ledger::kTicksKept] = chain;
-  if (ledger.ended_at == 0 && ledger.tick >= ledger.may_end_at && chain % 8 == 0) {
-    ledger.ended_at = ledger.tick;
-    ledger.ending_chain = chain;
+  witness.chains[++witness.tick % Witness::kTicksKept] = chain;
+  if (witness.ended_at == 0 && witness.tick >= witness.may_end_at && chain % 8 == 0) {
+    witness.ended_at = witness.tick;
+    witness.ending_chain = chain;
   }
-  if (ledger.tick % kTicksPerBallastChange == 0) {
-    std::memset(static_cast<std::uint8_t*>(state) + sizeof ledger, static_cast<std::uint8_t>(chain),
-                ledger.ballast_bytes);
+  if (witness.tick % kTicksPerBallastChange == 0) {
+    std::memset(static_cast<std::uint8_t*>(state) + sizeof witness, static_cast<std::uint8_t>(chain),
+                witness.ballast_bytes);
   }
   if (chain % 29 != 0) return 0;
   events[0] = {.audience = {static_cast<std::uint8_t>(chain / 29 % 3), 0}, .size = sizeof chain};
@@ -60,16 +60,16 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
 }
 
 void view(const void* state, tw_audience audience, void* out) {
-  std::memcpy(out, state, sizeof(Ledger) + static_cast<const Ledger*>(state)->ballast_bytes);
-  static_cast<Ledger*>(out)->audience = audience.index;
+  std::memcpy(out, state, sizeof(Witness) + static_cast<const Witness*>(state)->ballast_bytes);
+  static_cast<Witness*>(out)->audience = audience.index;
 }
 
 int result(const void* state, char* outcome, std::uint32_t* outcome_size) {
-  const auto& ledger = *static_cast<const Ledger*>(state);
-  const bool over = ledger.ended_at != 0;
+  const auto& witness = *static_cast<const Witness*>(state);
+  const bool over = witness.ended_at != 0;
   if (outcome != nullptr) {
-    const char* end = fmt::format_to(outcome, R"({{"ended_at":{},"chain":{}}})", ledger.ended_at,
-                                     over ? ledger.ending_chain : ledger.chain_at(ledger.tick));
+    const char* end = fmt::format_to(outcome, R"({{"ended_at":{},"chain":{}}})", witness.ended_at,
+                                     over ? witness.ending_chain : witness.chain_at(witness.tick));
     *outcome_size = static_cast<std::uint32_t>(end - outcome);
   }
   return over ? 1 : 0;
@@ -81,12 +81,12 @@ std::uint16_t next_digest(std::uint16_t digest, std::uint32_t tick, const tw_inp
   return static_cast<std::uint16_t>(mix(mix(digest, tick), input) >> 8);
 }
 
-std::shared_ptr<const Game> make_ledger_game(const LedgerRules& rules) {
-  const auto bytes = static_cast<std::uint32_t>(sizeof(Ledger) + rules.ballast_bytes);
+std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
+  const auto bytes = static_cast<std::uint32_t>(sizeof(Witness) + rules.ballast_bytes);
   const LoadedGame loaded = adopt_game({.abi = TW_GAME_ABI,
                                         .struct_bytes = sizeof(tw_game),
-                                        .name = "ledger",
-                                        .players_max = Ledger::kPlayersMax,
+                                        .name = "witness",
+                                        .players_max = Witness::kPlayersMax,
                                         .tick_rate = rules.tick_rate,
                                         .state_bytes = bytes,
                                         .view_bytes = bytes,
@@ -99,7 +99,7 @@ std::shared_ptr<const Game> make_ledger_game(const LedgerRules& rules) {
   return loaded.game;
 }
 
-Bytes ledger_setup(const LedgerRules& rules, std::uint32_t may_end_at) {
+Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at) {
   return encode(may_end_at, rules.ballast_bytes);
 }
 

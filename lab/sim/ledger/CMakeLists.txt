@@ -1,1 +1,0 @@
-tidewater_component(ledger tw_game)

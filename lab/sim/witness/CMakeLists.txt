@@ -1,0 +1,1 @@
+tidewater_component(witness tw_game)
