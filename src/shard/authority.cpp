@@ -111,7 +111,7 @@ void Authority::hear_standby(const Moment& moment) {
     take_commits(moment.now);
     publish(false);
   }
-  if (serving_since_ && steward_.busy()) {
+  if (serving_since_ && !saved_at_ && steward_.busy()) {
     steward_.review(moment);
     report_whereabouts(moment.now);
   }

@@ -115,7 +115,8 @@ struct NotLeading {
 
 struct Stillborn {
   MatchId match;
-  std::string why;  ///< For the backend: the game refused the setup, say.
+  std::string why;
+  bool by_game = false;  ///< The game refused the setup, so no other relay would do better.
 };
 
 /// The end of a match is confirmed. Repeated every second until order::Saved.

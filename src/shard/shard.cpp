@@ -109,14 +109,14 @@ Authority* Shard::Parts::authority_of(const MatchId& match) {
 }
 
 void Shard::Parts::found(order::Found order) {
-  const auto refuse = [&](std::string why) {
-    commons_.host.report(report::Stillborn{order.match, std::move(why)});
+  const auto refuse = [&](std::string why, bool by_game = false) {
+    commons_.host.report(report::Stillborn{order.match, std::move(why), by_game});
   };
   std::shared_ptr<const Game> game = commons_.game(order.spec.game);
   if (!game) return refuse("the relay does not have this version of the game");
   Bytes state;
   if (std::optional<std::string> complaint = game->init(order.spec.setup, state))
-    return refuse(*std::move(complaint));
+    return refuse(*std::move(complaint), true);
   Room* const room = rooms_.find_or_add(order.match);
   if (room == nullptr || room->seat) return refuse("the relay has no room for the match");
 
