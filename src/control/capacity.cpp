@@ -90,7 +90,8 @@ double Capacity::reserve(double cost) const {
         worst = std::max(worst, inherited[relay->site] += count);
     }
   }
-  return worst * cost * (1 - kStandbyWeight);
+  // The whole cost, though we stand by for them already: each needs a new standby, and we take our share.
+  return worst * cost;
 }
 
 double Capacity::committed(const Lane& lane, double cost) {
@@ -110,6 +111,7 @@ RelayLoad Capacity::load() const {
   }
   const auto threads = static_cast<double>(lanes_.size());
   load.busy_permille = static_cast<std::uint16_t>(1000 * busy / threads);
+  load.match_microcores = static_cast<std::uint32_t>(1e6 * cost);
   if (context_.draining) return load;
 
   const double spare = std::max(0.0, kBusyLimit * threads - used - reserve(cost));

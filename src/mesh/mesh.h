@@ -70,8 +70,9 @@ struct RelayLoad {
   std::uint32_t room = 0;           ///< How many more matches it offers to lead.
   /// What would be left of its threads after the worst failure next to it. Standbys go where there is some.
   std::uint32_t spare_millicores = 0;
+  std::uint32_t match_microcores = 0;  ///< What leading one match costs it.
 
-  void fields(auto& io) { io(leading, standing_by, busy_permille, room, spare_millicores); }
+  void fields(auto& io) { io(leading, standing_by, busy_permille, room, spare_millicores, match_microcores); }
 };
 
 struct RelayCondition {

@@ -21,6 +21,7 @@ constexpr double kCrowdedPenalty = 40;
 constexpr int kClearlyBetterMs = 5;
 /// A standby is half as likely to be first heir for each this much that it adds to the players' lag.
 constexpr double kHeirHalvingMs = 10;
+constexpr double kIdleWeight = 0.1;
 /// A better site that went away this lately may be restarting. Waiting for it saves a handoff.
 constexpr Duration kPatience = 5s;
 /// Loads are at most about this stale, so moves are rationed by it.
@@ -28,7 +29,7 @@ constexpr Duration kRationPeriod = 500ms;
 constexpr double kMovedShareMax = 0.5;
 constexpr double kShedShare = 0.05;
 /// Well below the load at which a relay sheds, so that a match does not go back and forth.
-constexpr std::uint16_t kWelcomingBusyPermille = 600;
+constexpr std::uint16_t kWelcomingBusyPermille = 700;
 
 constexpr double kUnfit = std::numeric_limits<double>::infinity();
 
@@ -92,8 +93,12 @@ class Placer {
   [[nodiscard]] RelayId least_useful_standby() const;
   [[nodiscard]] const Relay* leader_at(SiteIndex site, bool pinned) const;
   [[nodiscard]] const Relay* relief() const;
+  [[nodiscard]] double share_for(const Relay& leader) const;
   [[nodiscard]] bool our_turn(double share) const;
 
+  [[nodiscard]] double cores_below(int busy_permille, const Relay& relay) const {
+    return relay.threads * std::max(0, busy_permille - view_.of(relay).load.busy_permille) / 1000.0;
+  }
   [[nodiscard]] double race(const Relay& relay, double weight) const {
     return race_time(scatter(hash_, static_cast<std::uint64_t>(relay.id)), weight);
   }
@@ -187,21 +192,20 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
   return winner;
 }
 
-/// A whole site can fail, so heirs share by their sites' idle time. That leaves out what they hold in
-/// reserve, which the ranking itself moves: it would chase its own tail.
+/// A whole site can fail, so heirs share by what their sites can spare. Idle time counts a little too:
+/// when nobody can spare anything, or when the reserve is for the very matches that a drain is moving.
 double Placer::heir_time(RelayId id) const {
   const Relay* const relay = mesh_.find(id);
   if (relay == nullptr || !view_.of(*relay).well()) return kUnfit;
   if (mesh_.sites[relay->site].name == placing_.spec.pinned_site) return 0;
-  double idle_cores = 0.01;
+  double cores = 0.001;
   for (const Relay* mate : view_.site_relays[relay->site]) {
-    const RelayCondition& condition = view_.of(*mate);
-    if (condition.well())
-      idle_cores += mate->threads * std::max(0.0, 1 - condition.load.busy_permille / 1000.0);
+    if (!view_.of(*mate).well()) continue;
+    cores += view_.of(*mate).load.spare_millicores / 1000.0 + kIdleWeight * cores_below(1000, *mate);
   }
   const double halvings = std::clamp((lag_ms(relay->site) - lag_ms(me_.site)) / kHeirHalvingMs, -50.0, 50.0);
   // A race of its own: the standbys are the winners of the other one.
-  return race_time(scatter(~hash_, static_cast<std::uint64_t>(id)), idle_cores * std::exp2(-halvings));
+  return race_time(scatter(~hash_, static_cast<std::uint64_t>(id)), cores * std::exp2(-halvings));
 }
 
 /// The one that the group would miss least. A standby that should be leading comes last of all.
@@ -238,10 +242,22 @@ const Relay* Placer::leader_at(SiteIndex site, bool pinned) const {
   return winner;
 }
 
+/// Our neighbours are sending it matches too, on the strength of the same report. And a relay that has
+/// just started knows less than we do about what they cost.
+double Placer::share_for(const Relay& leader) const {
+  const RelayLoad& ours = view_.of(me_).load;
+  const double affordable =
+      1e6 * cores_below(kWelcomingBusyPermille + 100, leader) / (ours.match_microcores + 1);
+  return std::min<double>(view_.of(leader).load.room, affordable) / (2.0 * ours.leading + 1);
+}
+
+/// The best other site for the players, or the match would soon move again.
 const Relay* Placer::relief() const {
-  if (!view_.shedding[me_.port_for(placing_.match)] || !our_turn(kShedShare)) return nullptr;
-  for (const RelayId id : ranking()) {
-    if (const Relay* relay = mesh_.find(id); relay != nullptr && welcoming(*relay)) return relay;
+  if (!view_.shedding[me_.port_for(placing_.match)]) return nullptr;
+  for (const SiteLag& lag : placing_.spec.sites) {
+    const std::optional<SiteIndex> site = mesh_.find_site(lag.site);
+    const Relay* const leader = site && *site != me_.site ? leader_at(*site, false) : nullptr;
+    if (leader != nullptr) return our_turn(std::min(kShedShare, share_for(*leader))) ? leader : nullptr;
   }
   return nullptr;
 }
@@ -259,9 +275,7 @@ const Relay* Placer::better_authority() const {
     if (!site || !clearly_better(*site)) continue;
 
     if (const Relay* const leader = leader_at(*site, pinned)) {
-      // Our neighbours are sending it matches too, on the strength of the same report.
-      const double share = view_.of(*leader).load.room / (2.0 * view_.of(me_).load.leading + 1);
-      return our_turn(pinned ? 1 : share) ? leader : nullptr;
+      return our_turn(pinned ? 1 : share_for(*leader)) ? leader : nullptr;
     }
     const bool expected = std::ranges::any_of(view_.site_relays[*site], [&](const Relay* relay) {
       const RelayCondition& condition = view_.of(*relay);

@@ -29,7 +29,7 @@ std::vector<RelayId> rank_standbys(const Placing& placing);
 
 /// A relay, perhaps a standby, that serves these players clearly better than we do, has room, and has
 /// been well for long enough that the match will not flap. Or, while the match's thread is overloaded,
-/// a standby with room. Few matches get an answer at once, so that they do not swamp it.
+/// the next best with room. Few matches get an answer at once, so that they do not swamp it.
 std::optional<RelayId> better_authority(const Placing& placing);
 
 /// A relay that would make a clearly better standby than the worst of `standbys`.

@@ -1,0 +1,48 @@
+// A launch on a mock mesh: 48 sites, one of them with five times the mean load, which then fails and returns.
+#pragma once
+
+#include "lab/scenario/geography.h"
+
+namespace tw::lab {
+
+struct Launch {
+  std::size_t relays = 1000;
+  std::size_t matches = 120'000;
+  std::string hot_site = "frankfurt";
+  /// The hot site has this many times the relays of another.
+  std::size_t hot_site_size = 4;
+  /// What one thread could lead, with no standbys. Each relay has one thread.
+  double matches_per_thread = 600;
+  std::uint64_t seed = 1;
+};
+
+struct LaunchFigures {
+  Duration ready_after{};
+  Duration caught_up_after{};
+  /// For each relay and second, with no matches. Time is that of the logic, without the kernel's.
+  double idle_datagrams = 0;
+  double idle_bytes = 0;
+  double idle_cpu_share = 0;
+  double loaded_cpu_share = 0;
+
+  std::size_t refused = 0;
+  std::size_t spilled = 0;
+  /// The most that a relay of the hot site led, over their mean.
+  double imbalance = 0;
+  /// The greatest share of its thread that any relay was asked for. Over 1, it would be toppled.
+  double demand_before = 0;
+  double demand_peak = 0;
+
+  Duration noticed_by_all{};
+  std::size_t heir_sites = 0;
+  std::size_t lost = 0;
+  Duration whole_after{};
+  /// Of the hot site's matches, ten seconds after it returned.
+  double share_back = 0;
+  double handoffs_each = 0;
+  double demand_peak_on_return = 0;
+};
+
+LaunchFigures rehearse(const Launch& launch, Geography geography);
+
+}  // namespace tw::lab

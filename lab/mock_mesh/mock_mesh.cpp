@@ -1,0 +1,220 @@
+#include "lab/mock_mesh/mock_mesh.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "game/module.h"
+#include "games/skyline_brawl/brawl.h"
+
+namespace tw::lab {
+
+class MockMesh::Host : public ControlHost {
+ public:
+  Host(MockMesh& world, RelayId its_id, City its_city) : id(its_id), city(its_city), world_(world) {}
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant /*not_after*/) override {
+    return outbox_.emplace_back(to, Bytes(size)).second;
+  }
+
+  void flush() override {
+    for (auto& [to, bytes] : outbox_) world_.carry(*this, to, std::move(bytes));
+    outbox_.clear();
+  }
+
+  void order(PortIndex shard, Order order) override {
+    world_.at(world_.now_, [this, shard, its_run = run, order = std::move(order)] {
+      if (run == its_run) world_.shards_.obey(id, shard, order);
+    });
+  }
+
+  void store(store::Job job) override {
+    jobs_.push_back(std::move(job));
+    if (jobs_.size() > 1) return;
+    world_.visit(*this, world_.now_ + machine.disk_delay, [this](ControlPlane& plane) {
+      for (store::Outcome& outcome : machine.disk.execute(std::exchange(jobs_, {}))) {
+        plane.stored(std::move(outcome), world_.now_);
+      }
+    });
+  }
+
+  void reply(RequestId request, Reply reply) override {
+    const auto waiting = world_.waiting_.extract(request);
+    TW_CHECK(!waiting.empty());
+    world_.at(world_.now_, [then = waiting.mapped(), reply = std::move(reply)] { then(reply); });
+  }
+
+  void log(Severity /*severity*/, std::string_view /*line*/) override {}
+
+  void crash() {
+    machine.plane.reset();
+    jobs_.clear();
+    outbox_.clear();
+    wake_at = kLongAgo;
+    ++run;
+  }
+
+  const RelayId id;
+  const City city;
+  Machine machine;
+  std::uint64_t run = 0;
+  Instant wake_at = kLongAgo;
+
+ private:
+  MockMesh& world_;
+  std::vector<std::pair<Address, Bytes>> outbox_;
+  std::vector<store::Job> jobs_;
+};
+
+MockMesh::MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed, Geography geography)
+    : geography_(std::move(geography)), dice_(seed), games_{adopt_game(brawl::table()).game} {
+  rewrite_mesh(plan);
+}
+
+MockMesh::~MockMesh() = default;
+
+void MockMesh::rewrite_mesh(const std::vector<SitePlan>& plan) {
+  auto mesh = std::make_shared<Mesh>();
+  std::vector<RelayId> added;
+  for (const SitePlan& site : plan) {
+    const std::optional<City> city = geography_.find(site.city);
+    TW_CHECK(city.has_value());
+    for (std::size_t nth = 0; nth < site.relays; ++nth) {
+      const std::string name = fmt::format("{}-{}", site.city, nth);
+      const auto [entry, fresh] = ids_.try_emplace(name, static_cast<RelayId>(ids_.size() + 1));
+      const RelayId id = entry->second;
+      const Address address = Address::from_v4({10, 0, 0, 1}, static_cast<std::uint16_t>(id));
+      mesh->relays.push_back(
+          {id, name, static_cast<SiteIndex>(mesh->sites.size()), site.threads, address, address});
+      if (!fresh) continue;
+      hosts_[id] = std::make_unique<Host>(*this, id, *city);
+      machine(id).games = games_;
+      added.push_back(id);
+    }
+    mesh->sites.push_back({site.city});
+  }
+  std::ranges::sort(mesh->relays, {}, &Relay::id);
+  mesh_ = std::move(mesh);
+  for (const RelayId id : added) start(id);
+}
+
+MockMesh::Machine& MockMesh::machine(RelayId id) {
+  return hosts_.at(id)->machine;
+}
+
+RelayId MockMesh::relay_at(std::string_view city, std::size_t nth) const {
+  return ids_.at(fmt::format("{}-{}", city, nth));
+}
+
+bool MockMesh::in_touch(RelayId a, RelayId b) {
+  const auto open = [&](const Machine& each) {
+    return each.plane && now_ >= each.paused_until && (a == b || (!each.cut_off && !each.mute));
+  };
+  return open(machine(a)) && open(machine(b));
+}
+
+void MockMesh::kill(RelayId id) {
+  hosts_.at(id)->crash();
+  shards_.crash(id);
+}
+
+void MockMesh::start(RelayId id) {
+  Host& host = *hosts_.at(id);
+  Machine& its = host.machine;
+  TW_CHECK(!its.plane);
+  its.mesh = mesh_;
+  const ControlPlane::Settings settings{id, derive({}, "mock", dice_.next())};
+  // Each on a beat of its own.
+  its.plane =
+      std::make_unique<ControlPlane>(settings, mesh_, its.games, host, now_ - dice_.between(0ms, 25ms));
+  shards_.obey(id, 1, order::UseView{its.plane->view()});
+  visit(host, now_, [](ControlPlane&) {});
+}
+
+void MockMesh::reload(RelayId id) {
+  Machine& its = machine(id);
+  its.mesh = mesh_;
+  TW_CHECK(!its.plane->reload(mesh_, its.games, now_));
+}
+
+void MockMesh::at(Instant when, std::function<void()> event) {
+  events_.emplace(when, std::move(event));
+}
+
+void MockMesh::visit(Host& host, Instant when, std::function<void(ControlPlane&)> call) {
+  at(when, [this, &host, run = host.run, call = std::move(call)] {
+    Machine& its = host.machine;
+    if (host.run != run || !its.plane) return;
+    if (now_ < its.paused_until) return visit(host, its.paused_until, call);
+    const auto began = std::chrono::steady_clock::now();
+    call(*its.plane);
+    const Instant next = its.plane->run(now_);
+    its.cpu += std::chrono::steady_clock::now() - began;
+    if (std::exchange(host.wake_at, next) != next) visit(host, next, [](ControlPlane&) {});
+  });
+}
+
+void MockMesh::carry(Host& from, const Address& to, Bytes datagram) {
+  ++from.machine.datagrams_sent;
+  from.machine.bytes_sent += datagram.size();
+  Host& host = *hosts_.at(static_cast<RelayId>(to.port));
+  if (from.machine.cut_off || from.machine.mute || host.machine.cut_off || dice_.chance(loss)) return;
+  const Instant arrival = now_ + geography_.round_trip(from.city, host.city) / 2 + dice_.between(0ms, jitter);
+  visit(host, arrival, [this, arrival, datagram = std::move(datagram)](ControlPlane& plane) mutable {
+    plane.receive(datagram, arrival, now_);
+  });
+}
+
+void MockMesh::report(RelayId id, PortIndex port, Report report) {
+  visit(*hosts_.at(id), now_,
+        [this, port, report = std::move(report)](ControlPlane& plane) { plane.hear(port, report, now_); });
+}
+
+void MockMesh::run_for(Duration duration) {
+  const Instant end = now_ + duration;
+  while (true) {
+    const bool event_first = !events_.empty() && events_.begin()->first < shards_due_;
+    const Instant next = event_first ? events_.begin()->first : shards_due_;
+    if (next > end) break;
+    now_ = std::max(now_, next);
+    if (event_first) {
+      events_.extract(events_.begin()).mapped()();
+    } else {
+      shards_due_ = shards_.run();
+    }
+  }
+  now_ = end;
+}
+
+std::optional<Duration> MockMesh::run_until(const std::function<bool()>& done, Duration limit) {
+  const Instant began = now_;
+  while (!done()) {
+    if (now_ >= began + limit) return std::nullopt;
+    run_for(5ms);
+  }
+  return now_ - began;
+}
+
+void MockMesh::ask(RelayId via, Request request, std::function<void(Reply)> then) {
+  const RequestId id = next_request_++;
+  waiting_[id] = std::move(then);
+  visit(*hosts_.at(via), now_,
+        [this, id, request = std::move(request)](ControlPlane& plane) { plane.ask(id, request, now_); });
+}
+
+Reply MockMesh::ask(RelayId via, Request request) {
+  std::optional<Reply> answer;
+  ask(via, std::move(request), [&](Reply reply) { answer = std::move(reply); });
+  TW_CHECK(run_until([&] { return answer.has_value(); }, kRequestTimeout));
+  return std::move(*answer);
+}
+
+request::Create MockMesh::lobby_in(std::string_view city, std::size_t players) const {
+  request::Create::Player player;
+  for (const Site& site : mesh_->sites) {
+    const Duration rtt = geography_.round_trip(*geography_.find(city), *geography_.find(site.name));
+    player.rtt_ms[site.name] = static_cast<std::uint16_t>(6 + to_ms(rtt));
+  }
+  return {.reference = std::string(city), .players = std::vector(players, player)};
+}
+
+}  // namespace tw::lab

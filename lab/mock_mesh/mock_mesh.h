@@ -1,0 +1,102 @@
+// Real control planes on a fake network, disk and clock. Matches are only entries in a table (see
+// MockShards), so a thousand relays at launch load fit on one core.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "control/control_plane.h"
+#include "lab/mock_mesh/mock_shards.h"
+#include "lab/scenario/geography.h"
+#include "lab/shaping/dice.h"
+#include "store/memory_store.h"
+
+namespace tw::lab {
+
+class MockMesh {
+ public:
+  struct SitePlan {
+    std::string city;
+    std::size_t relays = 1;
+    std::uint8_t threads = 1;
+  };
+
+  /// One machine. Tests set its fields to inject faults.
+  struct Machine {
+    std::unique_ptr<ControlPlane> plane;  ///< Null while it is down.
+    std::shared_ptr<const Mesh> mesh;
+    GameShelf games;
+    MemoryStore disk;
+    Duration disk_delay = 2ms;
+    bool cut_off = false;  ///< From other relays, both ways.
+    bool mute = false;     ///< What it sends is lost.
+    Instant paused_until = kLongAgo;
+
+    std::uint64_t datagrams_sent = 0;
+    std::uint64_t bytes_sent = 0;
+    Duration cpu{};  ///< Real time spent in its control plane, the fake network's share included.
+  };
+
+  /// Starts every relay. Their ids count from 1, in the order of the plan.
+  explicit MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed = 1,
+                    Geography geography = Geography::modelled());
+  ~MockMesh();
+
+  [[nodiscard]] Instant now() const { return now_; }
+  [[nodiscard]] const Mesh& mesh() const { return *mesh_; }
+  [[nodiscard]] Machine& machine(RelayId id);
+  [[nodiscard]] MockShards& shards() { return shards_; }
+  [[nodiscard]] RelayId relay_at(std::string_view city, std::size_t nth = 0) const;
+  [[nodiscard]] const std::string& site_of(RelayId id) const {
+    return mesh_->sites[mesh_->find(id)->site].name;
+  }
+  /// Whether both are running and each can hear the other.
+  [[nodiscard]] bool in_touch(RelayId a, RelayId b);
+
+  void run_for(Duration duration);
+  /// Returns how long it took for `done` to hold, or nothing if it did not within `limit`.
+  std::optional<Duration> run_until(const std::function<bool()>& done, Duration limit);
+
+  void ask(RelayId via, Request request, std::function<void(Reply)> then);
+  /// Runs until the reply comes.
+  Reply ask(RelayId via, Request request);
+  /// A request for players who all live in one city.
+  [[nodiscard]] request::Create lobby_in(std::string_view city, std::size_t players = 2) const;
+
+  void kill(RelayId id);
+  void start(RelayId id);
+  /// Makes a new mesh file, in which relays keep their ids by name, and starts those that it adds. The
+  /// others load it when told to.
+  void rewrite_mesh(const std::vector<SitePlan>& plan);
+  void reload(RelayId id);
+  /// Passes a report from a relay's shard to its control plane.
+  void report(RelayId id, PortIndex port, Report report);
+
+  double loss = 0;
+  Duration jitter = 1ms;
+
+ private:
+  class Host;
+
+  void at(Instant when, std::function<void()> event);
+  /// Calls the relay's control plane at that time, unless this run of it has ended.
+  void visit(Host& host, Instant when, std::function<void(ControlPlane&)> call);
+  void carry(Host& from, const Address& to, Bytes datagram);
+
+  Geography geography_;
+  Dice dice_;
+  Instant now_{1h};
+  std::shared_ptr<const Mesh> mesh_;
+  GameShelf games_;
+  std::map<std::string, RelayId> ids_;
+  std::map<RelayId, std::unique_ptr<Host>> hosts_;
+  std::multimap<Instant, std::function<void()>> events_;
+  std::map<RequestId, std::function<void(Reply)>> waiting_;
+  RequestId next_request_ = 1;
+  MockShards shards_{*this};
+  Instant shards_due_ = now_;
+};
+
+}  // namespace tw::lab

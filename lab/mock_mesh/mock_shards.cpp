@@ -1,0 +1,205 @@
+#include "lab/mock_mesh/mock_shards.h"
+
+#include "base/check.h"
+#include "lab/mock_mesh/mock_mesh.h"
+#include "mesh/placement.h"
+
+namespace tw::lab {
+namespace {
+
+constexpr Duration kLease = 200ms;
+constexpr Duration kPlacingPeriod = 500ms;
+constexpr Duration kFinishedPeriod = 1s;
+constexpr double kIdleBusy = 0.02;
+
+}  // namespace
+
+MatchResult MockShards::result_of(const MatchId& match) {
+  return {.match = match, .reason = EndReason::kEndedByBackend, .outcome = to_string(match)};
+}
+
+void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
+  const auto led = [&](const MatchId& id) {
+    const auto found = matches_.find(id);
+    return found != matches_.end() && found->second.authority() == relay ? &found->second : nullptr;
+  };
+  std::visit(Overloaded{
+                 [&](const order::UseView& use) { relays_[relay].view = use.view; },
+                 [&](const order::UseGames&) {},
+                 [&](const order::Found& birth) { found(relay, port, birth); },
+                 [&](const order::End& end) {
+                   Match* const match = led(end.match);
+                   if (match != nullptr && !std::exchange(match->whereabouts.ending, true))
+                     match->reported_at = kLongAgo;
+                 },
+                 [&](const order::Saved& done) {
+                   saved_.insert(done.match);
+                   if (led(done.match) != nullptr) matches_.erase(done.match);
+                 },
+                 [&](const order::Sighting& sighting) { sightings_.push_back(sighting); },
+                 [&](const order::Drain&) { relays_[relay].draining = true; },
+                 [&](const order::Describe& describe) {
+                   report::Details details{describe.request};
+                   if (const Match* match = led(describe.match))
+                     details.live = {match->whereabouts, match->spec.reference};
+                   world_.report(relay, port, std::move(details));
+                 },
+             },
+             order);
+}
+
+void MockShards::found(RelayId relay, PortIndex port, const order::Found& order) {
+  TW_CHECK(relays_.at(relay).view->me().port_for(order.match) == port);
+  if (!order.spec.setup.blob.empty())
+    return world_.report(relay, port, report::Stillborn{order.match, "no such map"});
+  const Instant now = world_.now();
+  const auto [entry, fresh] = matches_.try_emplace(
+      order.match, Match{order.spec, {order.match, Epoch{1}, 0, {relay}}, now, now, now});
+  TW_CHECK(fresh);
+  tell(entry->second, report::Leading{entry->second.whereabouts});
+}
+
+void MockShards::crash(RelayId relay) {
+  relays_[relay] = {};
+  for (auto& [id, match] : matches_) std::ranges::replace(match.whereabouts.seats, relay, kNoRelay);
+}
+
+Instant MockShards::run() {
+  for (auto entry = matches_.begin(); entry != matches_.end();) {
+    entry = tend(entry->second) ? std::next(entry) : matches_.erase(entry);
+  }
+  report_loads();
+  return world_.now() + report::kLoadPeriod;
+}
+
+bool MockShards::tend(Match& match) {
+  Whereabouts& whereabouts = match.whereabouts;
+  const std::vector<RelayId>& seats = whereabouts.seats;
+  const Instant now = world_.now();
+  if (2 * static_cast<std::size_t>(std::ranges::count(seats, kNoRelay)) >= seats.size()) return false;
+
+  const auto has_majority = [&](RelayId leader) {
+    const auto follows = [&](RelayId seat) { return seat != kNoRelay && world_.in_touch(leader, seat); };
+    return leader != kNoRelay &&
+           2 * static_cast<std::size_t>(std::ranges::count_if(seats, follows)) > seats.size();
+  };
+  if (!has_majority(match.authority())) {
+    const auto heir = std::ranges::find_if(seats, has_majority);
+    if (heir == seats.end() || now < match.led_at + kLease) return true;
+    ++match.takeovers;
+    lead(match, *heir);
+  }
+  match.led_at = now;
+
+  const auto before = std::tuple(whereabouts.epoch, seats, whereabouts.whole);
+  place(match);
+  if (before != std::tie(whereabouts.epoch, seats, whereabouts.whole)) {
+    ++whereabouts.revision;
+    match.reported_at = kLongAgo;
+  }
+  if (now >= match.reported_at + (whereabouts.ending ? kFinishedPeriod : report::kRefreshPeriod)) {
+    match.reported_at = now;
+    tell(match, report::Leading{whereabouts});
+    if (whereabouts.ending) tell(match, report::Finished{result_of(whereabouts.match)});
+  }
+  return true;
+}
+
+void MockShards::lead(Match& match, RelayId successor) {
+  std::vector<RelayId>& seats = match.whereabouts.seats;
+  if (match.authority() != kNoRelay) tell(match, report::NotLeading{match.whereabouts.match});
+  std::iter_swap(seats.begin(), std::ranges::find(seats, successor));
+  ++match.whereabouts.epoch;
+  match.reported_at = kLongAgo;
+}
+
+/// One change at a time: a new seat, a handoff, or a seat let go.
+void MockShards::place(Match& match) {
+  std::vector<RelayId>& seats = match.whereabouts.seats;
+  const RelayId leader = match.authority();
+  const Host& host = relays_.at(leader);
+  const std::size_t wanted = host.view->mesh->group_size() - 1;
+  const auto willing = [&](RelayId id) {
+    return id != kNoRelay && world_.in_touch(leader, id) && !relays_.at(id).draining;
+  };
+  std::vector<RelayId> standbys;
+  std::copy_if(seats.begin() + 1, seats.end(), std::back_inserter(standbys), willing);
+  match.whereabouts.whole = standbys.size() >= wanted;
+  const bool due = world_.now() >= match.placed_at + kPlacingPeriod;
+  if (seats.size() == wanted + 1 && match.whereabouts.whole && !due && !host.draining) return;
+  if (due) match.placed_at = world_.now();
+
+  const auto placing = [&] {
+    return Placing{*host.view, match.whereabouts.match, match.spec, standbys, {}, world_.now()};
+  };
+  const auto seat = [&](std::optional<RelayId> id) {
+    if (!id || !willing(*id)) return false;
+    if (std::ranges::count(standbys, *id) == 0) standbys.push_back(*id);
+    if (std::ranges::count(seats, *id) == 0) seats.push_back(*id);
+    return true;
+  };
+  std::optional<RelayId> successor;
+  if (host.draining && !standbys.empty()) {
+    successor = rank_standbys(placing()).front();
+  } else if (standbys.size() < wanted) {
+    seat(choose_standby(placing()));
+  } else if (standbys.size() == wanted) {
+    successor = better_authority(placing());
+    if (!successor) seat(better_standby(placing()));
+  }
+  if (seat(successor)) {
+    ++match.handoffs;
+    return lead(match, *successor);
+  }
+
+  std::vector<RelayId> kept = rank_standbys(placing());
+  kept.resize(std::min(kept.size(), wanted));
+  kept.insert(kept.begin(), leader);
+  // A lost seat counts until it is replaced, but a draining one goes anyway.
+  for (const RelayId id : seats) {
+    if (kept.size() <= wanted && !willing(id) && id != leader && (id == kNoRelay || !relays_.at(id).draining))
+      kept.push_back(id);
+  }
+  // As in a real group, the order of succession changes only with the seats.
+  if (!std::ranges::is_permutation(kept, seats)) seats = std::move(kept);
+  match.whereabouts.whole = standbys.size() >= wanted;
+}
+
+void MockShards::tell(const Match& match, Report report) {
+  const PortIndex port = relays_.at(match.authority()).view->me().port_for(match.whereabouts.match);
+  world_.report(match.authority(), port, std::move(report));
+}
+
+void MockShards::report_loads() {
+  struct Tally {
+    report::Load load;
+    std::map<RelayId, std::uint32_t> heir_to;
+  };
+  std::unordered_map<RelayId, std::vector<Tally>> tallies;
+  for (const auto& [id, host] : relays_) {
+    if (host.view) tallies[id].resize(host.view->me().threads);
+  }
+  for (const auto& [id, match] : matches_) {
+    for (std::size_t rank = 0; rank < match.whereabouts.seats.size(); ++rank) {
+      const auto lanes = tallies.find(match.whereabouts.seats[rank]);
+      if (lanes == tallies.end()) continue;
+      Tally& tally = lanes->second[id.lane() % lanes->second.size()];
+      ++(rank == 0 ? tally.load.leading : tally.load.standing_by);
+      if (rank == 1) ++tally.heir_to[match.authority()];
+    }
+  }
+  for (const Relay& relay : world_.mesh().relays) {
+    double demand = 0;
+    PortIndex port = 0;
+    for (auto& [load, heir_to] : tallies[relay.id]) {
+      const double wanted = kIdleBusy + match_cost * load.leading + standby_cost * load.standing_by;
+      demand += wanted / relay.threads;
+      load.busy = std::min(1.0, wanted);
+      load.heir_to.assign(heir_to.begin(), heir_to.end());
+      world_.report(relay.id, ++port, std::move(load));
+    }
+    relays_[relay.id].demand = demand;
+  }
+}
+
+}  // namespace tw::lab

@@ -1,0 +1,69 @@
+// Stands in for the shards of every relay. A match is a list of seats that moves as the real placement
+// says, and costs its threads a fixed share of their time. Nobody plays.
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "shard/exchange.h"
+
+namespace tw::lab {
+
+class MockMesh;
+
+class MockShards {
+ public:
+  struct Match {
+    MatchSpec spec;
+    Whereabouts whereabouts;
+    Instant led_at;  ///< When its authority last had a majority.
+    Instant placed_at;
+    Instant reported_at;
+    int handoffs = 0;
+    int takeovers = 0;
+
+    [[nodiscard]] RelayId authority() const { return whereabouts.seats.front(); }
+  };
+
+  explicit MockShards(MockMesh& world) : world_(world) {}
+
+  void obey(RelayId relay, PortIndex port, const Order& order);
+  void crash(RelayId relay);
+  /// Returns when to call again.
+  Instant run();
+
+  /// A match leaves when it is saved, or when it has lost its majority for good.
+  [[nodiscard]] const std::map<MatchId, Match>& matches() const { return matches_; }
+  [[nodiscard]] const std::set<MatchId>& saved() const { return saved_; }
+  [[nodiscard]] const std::vector<order::Sighting>& sightings() const { return sightings_; }
+  /// As last reported. What the mean of its threads is asked to do, which may be over 1.
+  [[nodiscard]] double demand(RelayId relay) const { return relays_.at(relay).demand; }
+  [[nodiscard]] static MatchResult result_of(const MatchId& match);
+
+  double match_cost = 0.002;
+  double standby_cost = 0.0005;
+
+ private:
+  struct Host {
+    std::shared_ptr<const MeshView> view;
+    bool draining = false;
+    double demand = 0;
+  };
+
+  void found(RelayId relay, PortIndex port, const order::Found& order);
+  /// Returns whether the match lives on.
+  bool tend(Match& match);
+  void place(Match& match);
+  void lead(Match& match, RelayId successor);
+  void tell(const Match& match, Report report);
+  void report_loads();
+
+  MockMesh& world_;
+  std::unordered_map<RelayId, Host> relays_;
+  std::map<MatchId, Match> matches_;
+  std::set<MatchId> saved_;
+  std::vector<order::Sighting> sightings_;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,1 @@
+tidewater_tests(control tw_mock_mesh)

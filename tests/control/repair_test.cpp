@@ -1,0 +1,120 @@
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+class Repair : public testing::Test {
+ protected:
+  /// Puts results straight onto the disks of those homes that are up.
+  void plant(std::size_t count, const std::function<MatchId(std::uint64_t)>& name = numbered_match) {
+    const Homes homes(world.mesh());
+    for (std::size_t nth = 0; nth < count; ++nth) {
+      const MatchId match = planted.emplace_back(name(planted.size()));
+      const store::Job job{
+          0, store::Put{{match, control::pack_result(lab::MockShards::result_of(match)), true}}};
+      for (const RelayId home : homes.of(match)) {
+        if (world.machine(home).plane) world.machine(home).disk.execute({job});
+      }
+    }
+  }
+
+  bool every_home_has_its_copies() {
+    const Homes homes(world.mesh());
+    return std::ranges::all_of(planted, [&](const MatchId& match) {
+      return std::ranges::all_of(
+          homes.of(match), [&](RelayId home) { return world.machine(home).disk.copies().contains(match); });
+    });
+  }
+
+  bool catches_up(RelayId id, Duration limit) {
+    return world.run_until([&] { return world.status(id).caught_up; }, limit).has_value();
+  }
+
+  World world{europe(7)};
+  const RelayId paris = world.relay_at("paris");
+  std::vector<MatchId> planted;
+};
+
+TEST_F(Repair, RefillsAnEmptyDiskThroughLoss) {
+  plant(3000);
+  world.loss = 0.03;
+  world.restart(paris, {});
+  ASSERT_TRUE(catches_up(paris, 20s));
+  EXPECT_TRUE(every_home_has_its_copies());
+}
+
+TEST_F(Repair, BringsAnOldDiskUpToDate) {
+  plant(500);
+  const MemoryStore old = world.machine(paris).disk;
+  plant(500);
+  world.restart(paris, old);
+  ASSERT_TRUE(catches_up(paris, 5s));
+  EXPECT_TRUE(every_home_has_its_copies());
+}
+
+TEST_F(Repair, ReplacesACorruptCopyAndDoesNotVouchMeanwhile) {
+  plant(100);
+  MemoryStore& disk = world.machine(paris).disk;
+  disk.corrupt(MatchId{disk.copies().begin()->first});
+  ASSERT_TRUE(world.run_until([&] { return !world.status(paris).caught_up; }, 2s));
+  ASSERT_TRUE(catches_up(paris, 5s));
+  EXPECT_TRUE(every_home_has_its_copies());
+  EXPECT_EQ(world.status(paris).counters.store_damages, 1);
+}
+
+// One slot as full as each would be with 40 million results.
+TEST_F(Repair, CostsWhatIsMissingNotWhatIsStored) {
+  const Homes homes(world.mesh());
+  std::uint8_t first_byte = 0;
+  while (!homes.includes(static_cast<Slot>(first_byte << 4), paris)) ++first_byte;
+  const auto in_one_slot = [&](std::uint64_t number) {
+    MatchId match = numbered_match(number);
+    match.bytes[0] = first_byte;
+    match.bytes[1] &= 0x0f;
+    return match;
+  };
+  const auto bytes_sent = [&] {
+    std::uint64_t total = 0;
+    for (const Relay& relay : world.mesh().relays) total += world.machine(relay.id).bytes_sent;
+    return total;
+  };
+  plant(10'000, in_one_slot);
+  world.kill(paris);
+  plant(3, in_one_slot);
+  const std::uint64_t before = bytes_sent();
+  world.start(paris);
+  ASSERT_TRUE(catches_up(paris, 2s));
+  EXPECT_TRUE(every_home_has_its_copies());
+  EXPECT_LT(bytes_sent() - before, 10'000 * sizeof(MatchId) / 2);
+}
+
+TEST_F(Repair, CopiesFollowTheMeshFileAndNoneIsDeniedOnTheWay) {
+  plant(400);
+  const std::vector<Relay> old_relays = world.mesh().relays;
+  Plan plan = europe(6);
+  for (const char* city : {"berlin", "dublin", "barcelona", "brussels", "athens", "stockholm"})
+    plan.push_back({city, 2});
+  world.rewrite_mesh(plan);
+
+  std::size_t next = 0;
+  const auto read_a_few = [&] {
+    for (int count = 0; count < 40; ++count) {
+      world.ask(world.relay_at("berlin"), request::ReadResult{planted[next++ % planted.size()]},
+                [](const Reply& reply) { EXPECT_FALSE(is<reply::NoSuchMatch>(reply)); });
+    }
+    world.run_for(500ms);
+  };
+  for (const Relay& relay : old_relays) {
+    read_a_few();
+    if (world.mesh().find(relay.id) != nullptr) world.reload(relay.id);
+  }
+  world.kill(world.relay_at("warsaw"));
+  for (int round = 0; round < 10; ++round) read_a_few();
+
+  EXPECT_TRUE(every_home_has_its_copies());
+  for (const MatchId& match : planted) EXPECT_EQ(world.copies_of(match), kHomesMax);
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(paris, request::ReadResult{numbered_match(999)})));
+}
+
+}  // namespace
+}  // namespace tw::test

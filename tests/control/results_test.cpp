@@ -1,0 +1,208 @@
+#include "control/home.h"
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+TEST(Homes, AreOnDifferentSitesAndMoveLittleWhenOneIsAdded) {
+  Plan plan = europe(7);
+  plan[0].relays = 4;
+  MockMesh world(plan);
+  const Mesh before = world.mesh();
+  plan.insert(plan.begin(), {"stockholm"});
+  world.rewrite_mesh(plan);
+
+  const Homes old_homes(before);
+  const Homes new_homes(world.mesh());
+  EXPECT_NE(old_homes.layout(), new_homes.layout());
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    std::set<std::string> sites;
+    for (const RelayId home : new_homes.of(slot)) {
+      sites.insert(world.site_of(home));
+      EXPECT_TRUE(old_homes.includes(slot, home) || home == world.relay_at("stockholm"));
+    }
+    EXPECT_EQ(sites.size(), kHomesMax);
+  }
+}
+
+TEST(Inquiry, FollowsAMatchFromBirthToResultThroughAnyRelay) {
+  World world(europe(8));
+  const MatchId match = world.create("london").match;
+  const RelayId far = world.relay_at("warsaw");
+  EXPECT_EQ(std::get<reply::Live>(world.ask(far, request::LookUp{match})).details.reference, "london");
+  EXPECT_TRUE(is<reply::Running>(world.ask(far, request::ReadResult{match})));
+
+  world.kill(world.relay_at("london"));
+  EXPECT_EQ(std::get<reply::Live>(world.ask(far, request::LookUp{match})).details.whereabouts.epoch,
+            Epoch{2});
+  EXPECT_TRUE(is<reply::Ending>(world.ask(far, request::End{match})));
+  ASSERT_TRUE(world.is_saved_within(match, 1s));
+  EXPECT_EQ(std::get<reply::Saved>(world.ask(far, request::ReadResult{match})).result.outcome,
+            to_string(match));
+  EXPECT_TRUE(is<reply::Saved>(world.ask(far, request::LookUp{match})));
+  EXPECT_TRUE(is<reply::Saved>(world.ask(far, request::End{match})));
+}
+
+TEST(Inquiry, TellsAPlayerWhereItsMatchIsOrHowItEnded) {
+  World world(europe(8));
+  const MatchId live = world.create("london").match;
+  for (const MatchId& match : {live, world.play(), numbered_match(1)}) {
+    world.report(world.relay_at("madrid"), 1, report::Seeking{match});
+    world.run_for(300ms);
+  }
+  const auto& sightings = world.shards().sightings();
+  ASSERT_EQ(sightings.size(), 3);
+  EXPECT_EQ(std::get<Whereabouts>(sightings[0].answer).seats.front(), world.relay_at("london"));
+  EXPECT_EQ(std::get<down::Closed>(sightings[1].answer).why, down::Closed::Why::kSaved);
+  EXPECT_EQ(std::get<down::Closed>(sightings[2].answer).why, down::Closed::Why::kNoSuchMatch);
+}
+
+TEST(Inquiry, PresumesASilentMatchLostUntilItIsHeardAgain) {
+  World world(europe(8));
+  const reply::Created created = world.create("london");
+  for (const reply::Seat& seat : created.seats) world.machine(seat.id).cut_off = true;
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::LookUp{created.match})));
+  world.run_for(control::kLostAfter);
+  EXPECT_TRUE(is<reply::PresumedLost>(world.ask(world.any(), request::LookUp{created.match})));
+
+  for (const reply::Seat& seat : created.seats) world.machine(seat.id).cut_off = false;
+  world.run_for(500ms);
+  EXPECT_TRUE(is<reply::Live>(world.ask(world.any(), request::LookUp{created.match})));
+}
+
+TEST(Inquiry, RestartedHomesAreRemindedOfLiveMatches) {
+  World world(europe(8));
+  const reply::Created created = world.create("london");
+  for (const RelayId home : world.homes_of(created.match)) {
+    if (home != created.seats[0].id && home != created.seats[1].id) world.restart(home, {});
+  }
+  EXPECT_TRUE(is<reply::Live>(world.ask(world.relay_at("warsaw"), request::LookUp{created.match})));
+}
+
+TEST(NoSuchResult, NeedsAllHomesButOne) {
+  World world;
+  const request::ReadResult read{numbered_match(1)};
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(world.any(), read)));
+  world.kill(world.relay_at("milan"));
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(world.any(), read)));
+  world.kill(world.relay_at("paris"));
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), read)));
+}
+
+TEST(NoSuchResult, IsNotSaidWhileTheLastCopyIsOutOfReach) {
+  World world;
+  const MatchId match = numbered_match(1);
+  const std::vector<RelayId> homes = world.homes_of(match);
+  for (const int nth : {2, 3, 4}) world.machine(homes[nth]).cut_off = true;
+  world.finish(homes[0], match);
+  ASSERT_TRUE(world.is_saved_within(match, 1s));
+
+  world.kill(homes[1]);
+  world.restart(homes[0], {});
+  for (const int nth : {2, 3, 4}) world.machine(homes[nth]).cut_off = false;
+  world.run_for(5s);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[2], request::ReadResult{match})));
+  world.start(homes[1]);
+  EXPECT_TRUE(is<reply::Saved>(world.ask(homes[2], request::ReadResult{match})));
+}
+
+TEST(Saving, NeedsTwoSitesAndNoMore) {
+  World world(europe(8));
+  const MatchId match = numbered_match(1);
+  const std::vector<RelayId> homes = world.homes_of(match);
+  for (const int nth : {0, 1, 2, 3}) world.kill(homes[nth]);
+  world.finish(homes[4], match);
+  EXPECT_FALSE(world.is_saved_within(match, 1s));
+  EXPECT_EQ(world.status(homes[4]).results_unsaved, 1);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[4], request::ReadResult{match})));
+
+  world.start(homes[3]);
+  world.finish(homes[4], match);
+  EXPECT_TRUE(world.is_saved_within(match, 2s));
+  world.run_for(100ms);
+  world.kill(homes[3]);
+  EXPECT_TRUE(is<reply::Saved>(world.ask(homes[4], request::ReadResult{match})));
+}
+
+TEST(Saving, WorksOnSmallMeshes) {
+  for (const std::size_t sites : {1, 2, 3, 4}) {
+    World world(europe(sites));
+    const MatchId match = world.play();
+    EXPECT_EQ(world.copies_of(match), sites);
+    EXPECT_TRUE(is<reply::Saved>(world.ask(world.any(), request::ReadResult{match})));
+    EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(world.any(), request::ReadResult{numbered_match(1)})));
+  }
+}
+
+TEST(Saving, AFullDiskIsNoCopy) {
+  World world(europe(3));
+  for (const char* site : {"london", "paris"}) world.machine(world.relay_at(site)).disk.set_full(true);
+  const MatchId match = world.create("london").match;
+  world.ask(world.any(), request::End{match});
+  EXPECT_FALSE(world.is_saved_within(match, 10s));
+  EXPECT_TRUE(is<reply::Running>(world.ask(world.any(), request::ReadResult{match})));
+  EXPECT_EQ(world.status(world.relay_at("paris")).store_trouble, "the disk is full");
+
+  world.machine(world.relay_at("paris")).disk.set_full(false);
+  EXPECT_TRUE(world.is_saved_within(match, 2s));
+  world.machine(world.relay_at("london")).disk.set_full(false);
+  EXPECT_TRUE(world.run_until([&] { return world.copies_of(match) == 3; }, 20s));
+}
+
+TEST(Saving, ASlowDiskCostsOnlyTime) {
+  World world(europe(3));
+  for (const char* site : {"london", "paris"}) world.machine(world.relay_at(site)).disk_delay = 8s;
+  const MatchId match = world.create("london").match;
+  EXPECT_TRUE(is<reply::Ending>(world.ask(world.any(), request::End{match})));
+  EXPECT_TRUE(is<reply::Live>(world.ask(world.any(), request::LookUp{match})));
+  ASSERT_TRUE(world.is_saved_within(match, 20s));
+  EXPECT_GE(world.copies_of(match), 2);
+}
+
+TEST(Saving, AReaderCompletesAWriteThatReachedOneHome) {
+  World world;
+  const MatchId match = numbered_match(1);
+  const store::Copy copy{match, control::pack_result(lab::MockShards::result_of(match))};
+  world.machine(world.relay_at("milan")).disk.execute({{0, store::Put{copy}}});
+  EXPECT_TRUE(is<reply::Saved>(world.ask(world.any(), request::ReadResult{match})));
+  EXPECT_GE(world.copies_of(match), 2);
+}
+
+// Whatever happens, short of losing two disks before repair: "saved" means two copies, and is for good.
+TEST(Saving, NoAnswerIsWrongUnderRandomFaults) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(europe(3 + seed % 6), seed);
+    lab::Dice dice(seed);
+    world.loss = 0.05;
+    const auto some_relay = [&] { return world.mesh().relays[dice.below(world.mesh().relays.size())].id; };
+    const RelayId flaky_disk = some_relay();
+    std::set<MatchId> saved;
+    for (std::uint64_t step = 0; step < 100; ++step) {
+      const RelayId victim = some_relay();
+      MockMesh::Machine& machine = world.machine(victim);
+      machine.cut_off = dice.chance(0.2);
+      machine.mute = dice.chance(0.1);
+      machine.disk.set_full(dice.chance(0.2));
+      machine.disk_delay = dice.chance(0.2) ? 700ms : 2ms;
+      if (dice.chance(0.2)) world.restart(victim, victim == flaky_disk ? MemoryStore{} : machine.disk);
+      world.finish(some_relay(), numbered_match(step));
+      for (const MatchId& match : saved) {
+        if (!dice.chance(0.1)) continue;
+        world.ask(some_relay(), request::ReadResult{match}, [](const Reply& reply) {
+          EXPECT_TRUE(is<reply::Saved>(reply) || is<reply::Unavailable>(reply)) << reply.index();
+        });
+      }
+      world.run_for(dice.between(10ms, 400ms));
+      for (const MatchId& match : world.shards().saved()) {
+        const bool wiped = !world.machine(flaky_disk).disk.copies().contains(match);
+        EXPECT_GE(world.copies_of(match) + (wiped ? 1 : 0), 2);
+        saved.insert(match);
+      }
+    }
+    EXPECT_GT(saved.size(), 20);
+  }
+}
+
+}  // namespace
+}  // namespace tw::test

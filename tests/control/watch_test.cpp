@@ -1,0 +1,86 @@
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+TEST(Watch, MeasuresRoundTripsBetweenOtherSitesToo) {
+  World world({{"london"}, {"new-york"}, {"tokyo"}});
+  const auto geography = lab::Geography::modelled();
+  const auto view = world.machine(world.relay_at("london")).plane->view();
+  const auto truth = [&](const char* a, const char* b) {
+    return lab::in_ms(geography.round_trip(*geography.find(a), *geography.find(b)));
+  };
+  EXPECT_NEAR(view->rtt_ms(0, 1), truth("london", "new-york"), 3);
+  EXPECT_NEAR(view->rtt_ms(1, 2), truth("new-york", "tokyo"), 3);
+}
+
+TEST(Watch, NoticesADeadNeighbourAndItsReturn) {
+  World world;
+  const RelayId london = world.relay_at("london");
+  const RelayId paris = world.relay_at("paris");
+  world.kill(paris);
+  EXPECT_TRUE(world.run_until([&] { return !world.sees_up(london, paris); }, 450ms));
+  world.start(paris);
+  EXPECT_TRUE(world.run_until([&] { return world.sees_up(london, paris); }, 150ms));
+}
+
+TEST(Watch, ARelayThatOnlyHearsIsDown) {
+  World world;
+  world.machine(world.relay_at("paris")).mute = true;
+  world.run_for(500ms);
+  EXPECT_FALSE(world.sees_up(world.relay_at("london"), world.relay_at("paris")));
+  EXPECT_FALSE(world.sees_up(world.relay_at("paris"), world.relay_at("london")));
+}
+
+TEST(Watch, LossIsNotDeath) {
+  World world;
+  world.loss = 0.03;
+  EXPECT_FALSE(world.run_until(
+      [&] { return !world.sees_up(world.relay_at("london"), world.relay_at("milan")); }, 30s));
+}
+
+TEST(Watch, OurOwnPauseIsNobodyElsesSilence) {
+  World world;
+  const RelayId london = world.relay_at("london");
+  for (int pauses = 0; pauses < 10; ++pauses) {
+    world.machine(london).paused_until = world.now() + 2s;
+    EXPECT_FALSE(
+        world.run_until([&] { return !world.sees_up(london, world.relay_at("milan")); }, 2s + 515ms));
+  }
+}
+
+TEST(Watch, JunkIsCountedAndDropped) {
+  World world;
+  Bytes junk(100, 7);
+  world.machine(world.any()).plane->receive(junk, world.now(), world.now());
+  EXPECT_EQ(world.status(world.any()).counters.bad_datagrams, 1);
+}
+
+TEST(Reload, RefusesWhatNeedsARestart) {
+  World world;
+  ControlPlane& plane = *world.machine(world.relay_at("london")).plane;
+  auto mesh = std::make_shared<Mesh>(world.mesh());
+  mesh->relays.front().threads = 2;
+  EXPECT_THAT(plane.reload(mesh, {}, world.now()), testing::Optional(testing::HasSubstr("needs a restart")));
+  mesh->relays.erase(mesh->relays.begin());
+  EXPECT_THAT(plane.reload(mesh, {}, world.now()), testing::Optional(testing::HasSubstr("drain it instead")));
+  EXPECT_EQ(world.create("london").seats.front().site, "london");
+}
+
+TEST(Feed, IsBoundedAndSaysWhatWasMissed) {
+  World world(europe(1));
+  ControlPlane& plane = *world.machine(world.any()).plane;
+  for (std::uint32_t line = 0; line < 140'000; ++line)
+    plane.hear(1, report::Activity{.ticks = line}, world.now());
+
+  const auto first = std::get<reply::Feed>(world.ask(world.any(), request::Feed{0, 10}));
+  ASSERT_EQ(first.entries.size(), 10);
+  EXPECT_GT(first.missed, 0);
+  EXPECT_EQ(first.entries.front().ticks, first.missed);
+  const auto second = std::get<reply::Feed>(world.ask(world.any(), request::Feed{first.next, 1}));
+  EXPECT_EQ(second.missed, 0);
+  EXPECT_EQ(second.entries.at(0).ticks, first.entries.back().ticks + 1);
+}
+
+}  // namespace
+}  // namespace tw::test

@@ -1,0 +1,1 @@
+tidewater_tests(mesh tw_mesh)

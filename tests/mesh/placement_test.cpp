@@ -1,0 +1,147 @@
+#include "mesh/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "mesh/scatter.h"
+
+namespace tw {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+using testing::Pair;
+
+constexpr RelayId kUs{1};
+constexpr RelayId kEast{2};
+constexpr RelayId kWest{3};
+constexpr RelayId kMiddling{4};
+constexpr RelayId kFar{5};
+constexpr int kMatches = 1000;
+
+/// Five sites on a line, with a relay each, and every one idle.
+class Placement : public testing::Test {
+ protected:
+  static std::shared_ptr<const Mesh> make_mesh() {
+    auto mesh = std::make_shared<Mesh>();
+    for (const char* name : {"us", "east", "west", "middling", "far"}) {
+      mesh->relays.push_back(
+          {static_cast<RelayId>(mesh->sites.size() + 1), name, static_cast<SiteIndex>(mesh->sites.size())});
+      mesh->sites.push_back({name});
+    }
+    return mesh;
+  }
+
+  Placement() {
+    constexpr std::array kPositionsMs{0, 7, -8, 18, 160};
+    for (std::size_t a = 0; a < 5; ++a) {
+      view.relays[a].load = {.leading = 100, .room = 400, .spare_millicores = 800, .match_microcores = 1000};
+      for (std::size_t b = 0; b < 5; ++b) {
+        view.site_rtt_ms[a * 5 + b] = static_cast<std::uint16_t>(std::abs(kPositionsMs[a] - kPositionsMs[b]));
+      }
+    }
+  }
+
+  RelayCondition& condition(RelayId id) { return view.relays[static_cast<std::size_t>(id) - 1]; }
+
+  /// How many of many matches get each answer.
+  std::map<RelayId, int> poll(const std::function<std::optional<RelayId>(const Placing&)>& question,
+                              const std::vector<RelayId>& standbys, const std::vector<RelayId>& avoid = {}) {
+    std::map<RelayId, int> answers;
+    for (std::uint64_t number = 0; number < kMatches; ++number) {
+      MatchId match;
+      const std::uint64_t word = scatter(number);
+      std::memcpy(match.bytes.data(), &word, sizeof word);
+      if (const std::optional<RelayId> answer = question({view, match, spec, standbys, avoid, now}))
+        ++answers[*answer];
+    }
+    return answers;
+  }
+
+  static std::optional<RelayId> first_heir(const Placing& placing) { return rank_standbys(placing).front(); }
+  static std::optional<RelayId> let_go(const Placing& placing) { return rank_standbys(placing).back(); }
+  static auto about(int count) { return testing::AllOf(testing::Gt(count - 60), testing::Lt(count + 60)); }
+
+  MeshView view{make_mesh(), kUs};
+  MatchSpec spec{.sites = {{"us", {10}}, {"east", {17}}, {"west", {17}}, {"middling", {28}}}};
+  Instant now{1h};
+};
+
+TEST_F(Placement, NearRelaysShareStandbysByWhatTheyCanSpare) {
+  condition(kWest).load.spare_millicores = 200;
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kEast, about(800)), Pair(kWest, about(200))));
+}
+
+TEST_F(Placement, AStandbyIsNeverDeadDrainingAvoidedOrWithoutTheGame) {
+  condition(kEast).up = false;
+  condition(kWest).draining = true;
+  condition(kMiddling).games = std::make_shared<std::vector<GameVersion>>(1, GameVersion{1});
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kFar, kMatches)));
+  EXPECT_THAT(poll(choose_standby, {}, {kFar}), ElementsAre());
+  EXPECT_THAT(poll(choose_standby, {kFar}), ElementsAre());
+}
+
+TEST_F(Placement, ACrowdedRelayIsPassedOverButNotForAnOcean) {
+  condition(kWest).load.spare_millicores = 0;
+  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Key(kMiddling)));
+  condition(kMiddling).load.spare_millicores = 0;
+  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Key(kWest), Key(kMiddling)));
+}
+
+TEST_F(Placement, HeirsAreSpreadAndFavourThePlayers) {
+  EXPECT_THAT(poll(first_heir, {kEast, kWest}),
+              ElementsAre(Pair(kEast, about(500)), Pair(kWest, about(500))));
+  EXPECT_THAT(poll(first_heir, {kFar, kEast}), ElementsAre(Key(kEast)));
+  condition(kEast).draining = true;
+  EXPECT_THAT(poll(first_heir, {kEast, kFar}), ElementsAre(Key(kFar)));
+}
+
+TEST_F(Placement, TheFarthestIsLetGoUnlessItShouldLead) {
+  EXPECT_THAT(poll(let_go, {kFar, kEast, kWest}), ElementsAre(Key(kFar)));
+  spec.pinned_site = "far";
+  EXPECT_THAT(poll(let_go, {kFar, kEast, kWest}), ElementsAre(Key(kWest)));
+}
+
+TEST_F(Placement, OnlyAClearlyWorseStandbyIsReplaced) {
+  EXPECT_THAT(poll(better_standby, {kEast, kMiddling}), ElementsAre());
+  EXPECT_THAT(poll(better_standby, {kWest, kFar}), ElementsAre(Key(kEast)));
+}
+
+TEST_F(Placement, AMatchMovesOnlyForAClearGain) {
+  spec.sites = {{"east", {6}}, {"us", {10}}};
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());
+  spec.sites[0].rtt_ms = {5};
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Pair(kEast, about(500))));
+}
+
+TEST_F(Placement, MovesAreRationedByTheRoomThatIsLeft) {
+  spec.sites = {{"east", {3}}, {"us", {10}}};
+  condition(kUs).load.leading = kMatches;
+  condition(kEast).load.room = 20;
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Pair(kEast, testing::Le(20))));
+}
+
+TEST_F(Placement, AMatchWaitsForItsBestSiteRatherThanMoveTwice) {
+  spec.sites = {{"east", {3}}, {"west", {10}}, {"us", {20}}};
+  condition(kEast).up = false;
+  condition(kEast).since = now;
+  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre());
+  now += 6s;
+  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre(Key(kWest)));
+  condition(kEast).up = true;
+  condition(kEast).steady_at = now + 1s;
+  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre());
+  now += 1s;
+  EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre(Key(kEast)));
+}
+
+TEST_F(Placement, AnOverloadedThreadShedsAFewMatchesButNoPinnedOne) {
+  view.shedding.set(1);
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Pair(kEast, testing::Lt(100))));
+  spec.pinned_site = "us";
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());
+}
+
+}  // namespace
+}  // namespace tw

@@ -1,0 +1,1 @@
+tidewater_tests(store tw_store)

@@ -1,0 +1,243 @@
+#include "store/sqlite_store.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <random>
+
+#include "store/memory_store.h"
+#include "store/sqlite.h"
+
+namespace tw {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+/// Ids crowd into a few slots, so that ranges and digests hold several each.
+store::Copy copy_number(std::uint64_t number, bool settled = false) {
+  store::Copy copy{.settled = settled};
+  const std::array<std::uint64_t, 2> words{scatter(number), number};
+  std::memcpy(copy.match.bytes.data(), words.data(), sizeof words);
+  copy.match.bytes[0] = number % 2 == 0 ? 0x00 : 0xff;
+  const std::string text = "result " + std::to_string(number) + ";" + std::string(number % 600, 'x');
+  copy.result.assign(text.begin(), text.end());
+  return copy;
+}
+
+Bytes flatten(const store::Answer& answer) {
+  return std::visit(
+      Overloaded{[](const store::Failed& failed) { return encode(0, failed.why); },
+                 [](const store::Done&) { return encode(1); },
+                 [](const store::Copies& found) { return encode(2, found.copies); },
+                 [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
+                 [](const store::Ids& held) { return encode(4, held.ids); }},
+      answer);
+}
+
+class SqliteStore : public testing::Test {
+ protected:
+  SqliteStore() {
+    std::string name = testing::TempDir() + "tidewater-store-XXXXXX";
+    directory = ::mkdtemp(name.data());
+    file = directory / "results.db";
+    reopen();
+  }
+  ~SqliteStore() override { fs::remove_all(directory); }
+
+  void reopen() {
+    store.reset();
+    store = std::get<std::unique_ptr<Store>>(open_sqlite_store(directory));
+  }
+
+  store::Answer run(store::Task task) {
+    const store::Outcome outcome = store->execute({{7, std::move(task)}}).at(0);
+    damaged |= outcome.damaged;
+    return outcome.answer;
+  }
+
+  void fill(std::uint64_t count) {
+    std::vector<store::Job> jobs;
+    for (std::uint64_t number = 0; number < count; ++number)
+      jobs.push_back({number, store::Put{copy_number(number)}});
+    for (const store::Outcome& outcome : store->execute(jobs)) {
+      damaged |= outcome.damaged;
+      ASSERT_TRUE(std::holds_alternative<store::Done>(outcome.answer));
+    }
+  }
+
+  /// How many of the first `count` it gives back. None may be wrong.
+  std::uint64_t readable(std::uint64_t count) {
+    store::Get get;
+    for (std::uint64_t number = 0; number < count; ++number) get.matches.push_back(copy_number(number).match);
+    const auto found = std::get<store::Copies>(run(get));
+    for (const store::Copy& copy : found.copies) {
+      std::uint64_t number = 0;
+      std::memcpy(&number, copy.match.bytes.data() + 8, sizeof number);
+      EXPECT_EQ(copy.result, copy_number(number).result);
+    }
+    return found.copies.size();
+  }
+
+  void scrub() {
+    for (Slot slot = 0; slot < 16; ++slot) {
+      run(store::Scrub{slot});
+      run(store::Scrub{static_cast<Slot>(kSlotCount - 1 - slot)});
+    }
+  }
+
+  /// Closes the store, changes its file's bytes, and opens it again.
+  void tamper(const std::function<void(std::string&)>& change) {
+    store.reset();
+    std::string bytes(fs::file_size(file), 0);
+    std::ifstream(file, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+    change(bytes);
+    std::ofstream(file, std::ios::binary) << bytes;
+    reopen();
+  }
+
+  fs::path directory;
+  fs::path file;
+  std::unique_ptr<Store> store;
+  bool damaged = false;
+};
+
+TEST_F(SqliteStore, AgreesWithTheReferenceAcrossRestarts) {
+  MemoryStore reference;
+  std::mt19937_64 random(1);
+  const auto some_task = [&]() -> store::Task {
+    const store::Copy copy = copy_number(random() % 300, random() % 2 == 0);
+    const Slot slot = slot_of(copy.match);
+    switch (random() % 10) {
+      case 0:
+        return store::Settle{copy.match};
+      case 1:
+        return store::Get{{copy.match, copy_number(random() % 300).match}};
+      case 2:
+        return store::Summarize{};
+      case 3:
+        return store::List{{slot}};
+      case 4:
+        return store::List{IdRange{slot}.part(random() % IdRange::kParts)};
+      case 5:
+        return store::Scrub{slot};
+      case 6:
+        return store::Drop{slot, digest_of(copy.match)};
+      default:
+        return store::Put{copy};
+    }
+  };
+  for (int batch = 0; batch < 60; ++batch) {
+    std::vector<store::Job> jobs(50);
+    for (store::Job& job : jobs) job = {random(), some_task()};
+    const std::vector<store::Outcome> expected = reference.execute(jobs);
+    const std::vector<store::Outcome> got = store->execute(jobs);
+    ASSERT_EQ(got.size(), jobs.size());
+    for (std::size_t index = 0; index < jobs.size(); ++index) {
+      ASSERT_EQ(got[index].number, jobs[index].number);
+      ASSERT_FALSE(got[index].damaged);
+      ASSERT_EQ(flatten(got[index].answer), flatten(expected[index].answer)) << jobs[index].task.index();
+    }
+    if (batch % 20 == 0) reopen();
+  }
+}
+
+TEST_F(SqliteStore, AResultNeverChanges) {
+  fill(1);
+  store::Copy other = copy_number(0, true);
+  other.result = {1, 2, 3};
+  run(store::Put{other});
+  EXPECT_EQ(readable(1), 1);
+}
+
+TEST_F(SqliteStore, AFlippedBitCostsOneRowAndIsReported) {
+  fill(100);
+  tamper([](std::string& bytes) { bytes.at(bytes.rfind("result 42;") + 3) ^= 1; });
+  EXPECT_EQ(readable(100), 99);
+  EXPECT_TRUE(damaged);
+  EXPECT_EQ(std::get<store::Summary>(run(store::Summarize{})).count, 99);
+  fill(100);
+  EXPECT_EQ(readable(100), 100);
+}
+
+TEST_F(SqliteStore, AWreckIsSetAsideAndSalvaged) {
+  fill(2000);
+  tamper([](std::string& bytes) {
+    bytes.replace(bytes.rfind("result 700;") / 4096 * 4096, 4096, 4096, '\x55');
+  });
+  EXPECT_THAT(readable(2000), testing::AllOf(testing::Gt(1900), testing::Lt(2000)));
+  EXPECT_TRUE(damaged);
+  EXPECT_TRUE(fs::exists(directory / "results-corrupt-1.db"));
+}
+
+TEST_F(SqliteStore, AFileOfJunkIsSetAside) {
+  tamper([](std::string& bytes) { bytes.assign(10'000, 'j'); });
+  fill(10);
+  EXPECT_TRUE(damaged);
+  EXPECT_EQ(readable(10), 10);
+}
+
+TEST_F(SqliteStore, RandomDamageIsNeverSilentAndAlwaysHeals) {
+  for (std::uint64_t seed = 0; seed < 25; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    fill(300);
+    damaged = false;
+    tamper([&](std::string& bytes) {
+      for (std::uint64_t flips = 0; flips <= seed; ++flips)
+        bytes[100 + random() % (bytes.size() - 100)] ^= 0x10;
+      if (seed % 8 == 7) bytes.resize(bytes.size() / 2);
+    });
+    EXPECT_TRUE(readable(300) == 300 || damaged);
+    scrub();
+    fill(300);
+    EXPECT_EQ(readable(300), 300);
+    EXPECT_EQ(std::get<store::Summary>(run(store::Summarize{})).count, 300);
+  }
+}
+
+TEST_F(SqliteStore, NoticesThatItsFileWasDeleted) {
+  fill(10);
+  fs::remove(file);
+  run(store::Put{copy_number(0)});
+  EXPECT_TRUE(damaged);
+  reopen();
+  EXPECT_EQ(readable(10), 1);
+}
+
+TEST_F(SqliteStore, AFullDiskFailsWritesButNotReads) {
+  fill(100);
+  rlimit before{};
+  ::getrlimit(RLIMIT_FSIZE, &before);
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  const rlimit tight{fs::file_size(file.string() + "-wal") + 64 * 1024, before.rlim_max};
+  ::setrlimit(RLIMIT_FSIZE, &tight);
+  std::vector<store::Job> jobs{{0, store::Get{{copy_number(1).match}}}};
+  for (std::uint64_t number = 100; number < 2000; ++number)
+    jobs.push_back({number, store::Put{copy_number(number)}});
+  const std::vector<store::Outcome> outcomes = store->execute(jobs);
+  ::setrlimit(RLIMIT_FSIZE, &before);
+  std::signal(SIGXFSZ, handler);
+
+  EXPECT_EQ(std::get<store::Copies>(outcomes.front().answer).copies.size(), 1);
+  for (const store::Outcome& outcome : std::span(outcomes).subspan(1)) {
+    EXPECT_TRUE(std::holds_alternative<store::Failed>(outcome.answer));
+  }
+  EXPECT_EQ(readable(2000), 100);
+  EXPECT_FALSE(damaged);
+  fill(2000);
+}
+
+TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("another relay"));
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(file / "inside")),
+              HasSubstr("cannot keep results there"));
+  store.reset();
+  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 2");
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 2"));
+}
+
+}  // namespace
+}  // namespace tw
