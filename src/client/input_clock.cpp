@@ -1,6 +1,7 @@
 #include "client/input_clock.h"
 
 #include <span>
+#include <utility>
 
 #include "protocol/terms.h"
 
@@ -91,13 +92,19 @@ void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
   head_origin_ = kNever;
 }
 
-/// Follows the median and about the 97th percentile, each by nudges toward the sample.
+/// The usual delay follows the median, by nudges. A delay that the game's ordinary frame explains will come
+/// again, so the long one takes it at once; a hitch only nudges it.
 void InputClock::note_game_delay(Duration delay) {
   usual_game_delay_ += std::clamp<Duration>(delay - usual_game_delay_, -100us, 100us);
-  long_game_delay_ += std::clamp<Duration>(delay - long_game_delay_, -30us, 1ms);
+  const bool ordinary = frame_ <= usual_frame_ * 9 / 8 && delay <= frame_;
+  long_game_delay_ += std::clamp<Duration>(delay - long_game_delay_, -20us, ordinary ? kLeadMax : 500us);
 }
 
 std::optional<Tick> InputClock::take_tick(Instant now) {
+  if (now > asked_at_) {
+    frame_ = now - std::exchange(asked_at_, now);
+    usual_frame_ += std::clamp<Duration>(frame_ - usual_frame_, -500us, 500us);
+  }
   const Duration delay = now - next_tick_at();
   if (delay < Duration{}) return std::nullopt;
   note_game_delay(delay);

@@ -53,6 +53,10 @@ class InputClock {
   Instant origin_;       ///< The median of the samples.
   Duration jitter_{};    ///< How much earlier than that a bad sample is.
 
+  /// The time between the game's calls: the last, and the median.
+  Instant asked_at_ = kLongAgo;
+  Duration frame_{};
+  Duration usual_frame_{};
   /// How long after next_tick_at() the game gets round to asking: usually, and nearly at worst.
   Duration usual_game_delay_{};
   Duration long_game_delay_{};

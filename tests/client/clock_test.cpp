@@ -111,7 +111,7 @@ TEST(Clock, AllowsForTheGamesFrameRate) {
     player.run(30s);
     EXPECT_NEAR(static_cast<double>(player.verdicts.size()), 1800, 4);
     EXPECT_EQ(player.share_on_tick(), 1);
-    EXPECT_LE(player.share_late(), 0.05);
+    EXPECT_LE(player.share_late(), 0.01);
     EXPECT_LE(player.stats().datagrams_sent - sent, 1900U);
   }
 }

@@ -36,6 +36,7 @@ down::Standing FakeMatch::standing(Instant now) const {
 }
 
 void FakeMatch::take(const up::Inputs& inputs, Instant arrived, bool timed) {
+  if (inputs.first_open > next_seq()) return;
   if (inputs.epoch == epoch) acknowledged_.frame = std::max(acknowledged_.frame, inputs.frame);
   acknowledged_.first_open = std::max(acknowledged_.first_open, inputs.first_open);
   acknowledged_.next_event = std::max(acknowledged_.next_event, inputs.next_event);

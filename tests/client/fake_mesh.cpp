@@ -120,6 +120,7 @@ void FakeMesh::seal_down(Session& session, ByteView message, std::uint32_t addre
 }
 
 void FakeMesh::reply(const std::shared_ptr<Session>& session, Bytes message) {
+  if (garble) garble(message);
   at(now + (session->relay == authority ? 0s : setup.trunk),
      [this, session, bytes = std::move(message)] { seal_down(*session, bytes, session->address); });
 }

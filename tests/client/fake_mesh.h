@@ -65,7 +65,8 @@ class FakeMesh {
   std::vector<std::size_t> seats{0, 1, 2};
   std::array<bool, TW_INTERFACES_MAX> interface_up{true, true};
   bool saved = false;
-  std::vector<Bytes> sent_up;  ///< Every datagram, in order.
+  std::function<void(Bytes&)> garble;  ///< Changes what the authority says, before it is sealed.
+  std::vector<Bytes> sent_up;          ///< Every datagram, in order.
   std::vector<Bytes> sent_down;
 
  private:

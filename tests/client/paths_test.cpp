@@ -1,3 +1,4 @@
+#include <random>
 #include <set>
 
 #include "tests/client/player.h"
@@ -200,6 +201,25 @@ TEST(Links, DamagedDatagramsAreCountedAndDropped) {
   player.run(1s);
   EXPECT_EQ(player.stats().datagrams_dropped, damaged + 1);
   EXPECT_EQ(player.stats().frames_missed, 0U);
+}
+
+TEST(Links, NonsenseFromAnAuthenticRelayNeverCrashesOrStallsTheGame) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    FakeMesh mesh({.seed = seed});
+    std::mt19937_64 random(seed);
+    mesh.garble = [&](Bytes& message) {
+      while (random() % 3 == 0) message[random() % message.size()] = static_cast<std::uint8_t>(random());
+    };
+    mesh.match.announce(1, mesh.now);
+    Player player(mesh, {}, Player::Trust::kNothing);
+    tw_screen screen;
+    for (int frame = 0; frame < 100; ++frame, player.run(20ms)) {
+      if (tw_client_screen(player.client, player.clock_ns(), &screen) == 0) continue;
+      ASSERT_TRUE(screen.fraction >= 0 && screen.fraction <= 1) << seed;
+      ASSERT_NE(tw_client_predict(player.client, [](void*, const tw_input*) {}), nullptr);
+    }
+    EXPECT_LE(player.calls, 2000U) << seed;
+  }
 }
 
 }  // namespace

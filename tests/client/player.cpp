@@ -2,7 +2,7 @@
 
 namespace tw::client::testing {
 
-Player::Player(FakeMesh& mesh, tw_client_options options) : mesh_(mesh) {
+Player::Player(FakeMesh& mesh, tw_client_options options, Trust trust) : mesh_(mesh), trust_(trust) {
   const tw_transport transport{
       this, static_cast<std::uint32_t>(mesh.setup.interfaces.size()),
       [](void* self, std::uint32_t via, const tw_address* to, const std::uint8_t* data, std::uint32_t size) {
@@ -76,6 +76,7 @@ void Player::schedule() {
 
 void Player::check_view(const void* view, std::uint32_t tick) const {
   EXPECT_EQ(reinterpret_cast<std::uintptr_t>(view) % 16, 0U);
+  if (trust_ == Trust::kNothing) return;
   EXPECT_EQ(static_cast<const FakeView*>(view)->tick, tick);
   EXPECT_EQ(static_cast<const std::uint8_t*>(view)[mesh_.setup.view_bytes - 1], tick % 256);
 }
@@ -108,7 +109,8 @@ void Player::poll() {
         verdicts.push_back(event.verdict);
         break;
       case TW_EVENT_MATCH:
-        announced.push_back(event.match.bytes.data[0]);
+        announced.insert(announced.end(), event.match.bytes.data,
+                         event.match.bytes.data + event.match.bytes.size);
         break;
       case TW_EVENT_GAP:
         gaps.push_back(event.gap);

@@ -9,7 +9,10 @@ namespace tw::client::testing {
 
 class Player {
  public:
-  explicit Player(FakeMesh& mesh, tw_client_options options = {});
+  /// Whether the mesh is expected to tell the truth about views.
+  enum class Trust : std::uint8_t { kViews, kNothing };
+
+  explicit Player(FakeMesh& mesh, tw_client_options options = {}, Trust trust = Trust::kViews);
   Player(const Player&) = delete;
   Player& operator=(const Player&) = delete;
   ~Player();
@@ -58,6 +61,7 @@ class Player {
   void check_view(const void* view, std::uint32_t tick) const;
 
   FakeMesh& mesh_;
+  Trust trust_;
   std::shared_ptr<Instant> wake_at_ = std::make_shared<Instant>(kNever);
   bool paused_ = false;
   std::uint32_t next_verdict_ = 0;
