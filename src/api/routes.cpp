@@ -45,7 +45,9 @@ HttpResponse forbidden(std::string_view what, Scope needed) {
 HttpResponse failure(const Reply& reply) {
   return std::visit(
       Overloaded{
-          [](const reply::Invalid& invalid) { return error_response(kRejected, invalid.why); },
+          [](const reply::Invalid& invalid) {
+            return error_response(invalid.by_game ? kRejected : kInvalidRequest, invalid.why);
+          },
           [](const reply::Full& full) { return come_back(kNoRoom, "no site has room", full.retry_after); },
           [](const reply::Unavailable& away) { return come_back(kUnavailable, away.why, away.retry_after); },
           [](const reply::Running&) {

@@ -32,7 +32,10 @@ void check_peers(const MeshFile& file, const Json& status, Findings& findings) {
   std::set<std::string> known;
   for (const Json& peer : status.at("peers")) {
     known.insert(name_of(peer));
-    if (peer.at("up") == true && peer.at("room") == 0 && peer.at("draining") != true) {
+    if (peer.at("up") != true) continue;
+    if (peer.at("draining") == true) {
+      findings.insert(fmt::format("{} is draining", name_of(peer)));
+    } else if (peer.at("room") == 0) {
       findings.insert(fmt::format("{} has no room: all that it has left is kept for a neighbour's failure",
                                   name_of(peer)));
     }

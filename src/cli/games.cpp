@@ -1,7 +1,5 @@
 #include "cli/games.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <stdexcept>
 
@@ -12,14 +10,9 @@ namespace {
 
 constexpr std::size_t kRetiredGamesMax = 16;
 
+/// An install keeps the build's layout.
 std::filesystem::path find_skyline_brawl() {
-  const std::filesystem::path lib =
-      std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib";
-  for (const char* place : {"tidewater/skyline_brawl.so", "skyline_brawl.so"}) {  // Installed, or as built.
-    if (std::filesystem::exists(lib / place)) return lib / place;
-  }
-  throw std::runtime_error(fmt::format("the mesh file has no [[games]], and skyline_brawl.so is not in {}",
-                                       (lib / "tidewater").string()));
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib/skyline_brawl.so";
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+tidewater_tests(api tw_api tw_skyline_brawl)

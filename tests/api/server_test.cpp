@@ -1,0 +1,249 @@
+// The server and the client over loopback, with the test in the relay's place.
+#include "api/server.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "api/client.h"
+#include "api/http.h"
+#include "net/clock.h"
+#include "net/descriptor.h"
+#include "net/socket_address.h"
+#include "tests/api/fixtures.h"
+
+namespace tw::api {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+using testing::ThrowsMessage;
+
+Address loopback(std::uint16_t port) {
+  return Address::from_v4({127, 0, 0, 1}, port);
+}
+
+/// A connection on which the test writes HTTP itself.
+class RawConnection {
+ public:
+  explicit RawConnection(std::uint16_t port)
+      : socket_(net::checked(socket(AF_INET, SOCK_STREAM, 0), "socket")) {
+    const timeval patience{.tv_sec = 30};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+    const auto server = net::SocketAddress::of(loopback(port));
+    net::checked(connect(socket_.get(), &server.any, server.size()), "connect");
+  }
+
+  void write(std::string_view text) const { send(socket_.get(), text.data(), text.size(), MSG_NOSIGNAL); }
+
+  /// All that the server says until it closes.
+  [[nodiscard]] std::string read() const {
+    std::string text(1 << 16, '\0');
+    text.resize(std::max<ssize_t>(0, recv(socket_.get(), text.data(), text.size(), MSG_WAITALL)));
+    return text;
+  }
+
+ private:
+  net::Descriptor socket_;
+};
+
+std::string head(std::string_view line, std::string_view headers = "") {
+  return fmt::format("{} HTTP/1.1\r\nHost: relay\r\nConnection: close\r\nAuthorization: Bearer {}\r\n{}\r\n",
+                     line, kOperator, headers);
+}
+
+class ServerTest : public testing::Test {
+ protected:
+  using Done = std::function<void(Reply)>;
+
+  /// Status is answered at once. Other questions are kept for take_questions().
+  void start(const Context& context = test_context(), std::uint16_t port = 0) {
+    server_.emplace(loopback(port), std::make_shared<Context>(context),
+                    [this](const Request& request, Done done) {
+                      if (std::holds_alternative<request::Status>(request))
+                        return done(reply::Status{.ready = true});
+                      const std::scoped_lock lock(mutex_);
+                      questions_.push_back(std::move(done));
+                      asked_.notify_one();
+                    });
+  }
+
+  std::vector<Done> take_questions(std::size_t count) {
+    std::unique_lock lock(mutex_);
+    EXPECT_TRUE(asked_.wait_for(lock, 30s, [&] { return questions_.size() >= count; }));
+    return std::exchange(questions_, {});
+  }
+
+  Client client(const std::string& token = kOperator) {
+    return Client({.url = fmt::format("http://127.0.0.1:{}/", server_->port()), .token = token});
+  }
+
+  std::string exchange(const std::string& request) {
+    const RawConnection connection(server_->port());
+    connection.write(request);
+    return connection.read();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable asked_;
+  std::vector<Done> questions_;
+  std::optional<Server> server_;
+};
+
+TEST_F(ServerTest, WaitingRequestsHoldUpNobodyAndEachGetsItsOwnReply) {
+  constexpr std::size_t kWaiting = 300;
+  start();
+  std::vector<RawConnection> connections;
+  for (std::size_t i = 0; i < kWaiting; ++i) {
+    const std::string body = fmt::format(R"({{"reference": "lobby-{}", {})", i, kLobby.substr(1));
+    connections.emplace_back(server_->port())
+        .write(head("POST /v1/matches", fmt::format("Content-Length: {}\r\n", body.size())) + body);
+  }
+  const std::vector<Done> questions = take_questions(kWaiting);
+  EXPECT_TRUE(client().status().ok());
+  for (const Done& done : questions) done(reply::Created{});
+  for (std::size_t i = 0; i < kWaiting; ++i) {
+    EXPECT_THAT(connections[i].read(), HasSubstr(fmt::format(R"("reference":"lobby-{}")", i)));
+  }
+}
+
+TEST_F(ServerTest, RefusesLargeBodiesHoweverTheyAreSent) {
+  start();
+  Client backend = client();
+  EXPECT_EQ(backend.post("/v1/matches", std::string(kBodyBytesMax, ' ')).code(), "invalid_request");
+  EXPECT_EQ(backend.post("/v1/matches", std::string(kBodyBytesMax + 1, ' ')).code(), "too_large");
+  EXPECT_EQ(client("wrong").post("/v1/matches", std::string(kBodyBytesMax + 1, ' ')).code(), "unauthorized");
+  EXPECT_THAT(exchange(head("POST /v1/matches", "Content-Length: 99999999999\r\n")), HasSubstr("too_large"));
+  const std::string chunk = fmt::format("{:x}\r\n{}\r\n", kBodyBytesMax, std::string(kBodyBytesMax, ' '));
+  EXPECT_THAT(
+      exchange(head("POST /v1/matches", "Transfer-Encoding: chunked\r\n") + chunk + chunk + "0\r\n\r\n"),
+      HasSubstr("too_large"));
+  EXPECT_TRUE(backend.status().ok());
+}
+
+TEST_F(ServerTest, TakesAPostWithNoLengthAsCurlSendsIt) {
+  start();
+  const RawConnection connection(server_->port());
+  connection.write(head("POST /v1/drain"));
+  take_questions(1).at(0)(reply::Status{});
+  EXPECT_THAT(connection.read(), StartsWith("HTTP/1.1 202"));
+}
+
+TEST_F(ServerTest, OutlivesAClientThatLeavesBeforeItsReply) {
+  start();
+  RawConnection(server_->port()).write(head("POST /v1/ping-tickets"));
+  take_questions(1).at(0)(reply::PingTicket{});
+  EXPECT_TRUE(client().status().ok());
+}
+
+TEST_F(ServerTest, AnswersWhatIsOpenWhenItStopsAndFreesItsPort) {
+  start();
+  const std::uint16_t port = server_->port();
+  EXPECT_THAT([&] { Server(loopback(port), std::make_shared<Context>(test_context()), {}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr(fmt::format("{}: Address already in use", port))));
+  const RawConnection connection(port);
+  connection.write(head("POST /v1/ping-tickets"));
+  const std::vector<Done> questions = take_questions(1);
+  server_.reset();
+  EXPECT_THAT(connection.read(), HasSubstr("the relay is stopping"));
+  questions.at(0)(reply::PingTicket{});
+  start(test_context(), port);
+  EXPECT_TRUE(client().status().ok());
+}
+
+TEST_F(ServerTest, SilentConnectionsCannotKeepABackendOut) {
+  constexpr rlim_t kFewDescriptors = 64;
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{kFewDescriptors, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  start();
+  setrlimit(RLIMIT_NOFILE, &usual);
+
+  const RawConnection patient(server_->port());
+  patient.write(head("POST /v1/drain"));
+  const std::vector<Done> questions = take_questions(1);
+  std::vector<RawConnection> silent;
+  while (silent.size() < kFewDescriptors) silent.emplace_back(server_->port()).write("GET /heal");
+  EXPECT_TRUE(client().status().ok());
+  questions.at(0)(reply::Status{});
+  EXPECT_THAT(patient.read(), StartsWith("HTTP/1.1 202"));
+}
+
+TEST_F(ServerTest, ARevokedTokenStopsWorkingOnAnOpenConnection) {
+  start();
+  Client reader = client(kReader);
+  ASSERT_TRUE(reader.status().ok());
+  MeshFile file = test_mesh_file();
+  file.tokens[1].token = "next-token";
+  server_->use(std::make_shared<Context>(test_context(file)));
+  for (int turns = 0; turns < 100 && !client("next-token").status().ok(); ++turns)
+    net::sleep_until(net::now() + 10ms);
+  EXPECT_EQ(reader.status().code(), "unauthorized");
+}
+
+class TlsTest : public ServerTest {
+ protected:
+  void SetUp() override { std::filesystem::create_directories(folder_); }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  [[nodiscard]] TlsFiles self_signed(const std::string& name) const {
+    TlsFiles files{folder_ / (name + ".pem"), folder_ / (name + ".key")};
+    const std::string command = fmt::format(
+        "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj /CN={} "
+        "-addext subjectAltName=IP:127.0.0.1 -out '{}' -keyout '{}' 2>/dev/null",
+        name, files.certificate.string(), files.key.string());
+    EXPECT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+    return files;
+  }
+
+  static Context context_with(const TlsFiles& files) {
+    Context context = test_context();
+    context.certificate = std::make_shared<Certificate>(files);
+    return context;
+  }
+
+  Client trusting(const TlsFiles& files) {
+    return Client({.url = fmt::format("https://127.0.0.1:{}", server_->port()),
+                   .token = kOperator,
+                   .ca_file = files.certificate});
+  }
+
+  std::filesystem::path folder_ =
+      std::filesystem::path(testing::TempDir()) / fmt::format("api-tls-{}", getpid());
+};
+
+TEST_F(TlsTest, RenewsItsCertificateWithoutClosingAConnection) {
+  const TlsFiles first = self_signed("first");
+  const TlsFiles second = self_signed("second");
+  start(context_with(first));
+  Client connected = trusting(first);
+  EXPECT_TRUE(connected.status().ok());
+  EXPECT_THAT(trusting(second).status().message(), HasSubstr("not trusted"));
+  EXPECT_FALSE(client().status().ok()) << "it served plain HTTP";
+
+  server_->use(std::make_shared<Context>(context_with(second)));
+  EXPECT_TRUE(connected.status().ok());
+  EXPECT_TRUE(trusting(second).status().ok());
+}
+
+TEST_F(TlsTest, NamesABadCertificate) {
+  const TlsFiles first = self_signed("first");
+  const TlsFiles mixed{first.certificate, self_signed("second").key};
+  const TlsFiles keyless{first.certificate, folder_ / "absent.key"};
+  EXPECT_THAT([&] { Certificate{mixed}; }, ThrowsMessage<std::runtime_error>(HasSubstr("do not match")));
+  EXPECT_THAT([&] { Certificate{keyless}; },
+              ThrowsMessage<std::runtime_error>(HasSubstr("absent.key: No such file")));
+}
+
+TEST(Client, RefusesWhatHttpCannotCarry) {
+  EXPECT_THROW(Client({.url = "127.0.0.1:7080"}), std::invalid_argument);
+  EXPECT_THROW(Client({.url = "http://127.0.0.1:7080/v1"}), std::invalid_argument);
+  EXPECT_THROW(Client({.url = "http://127.0.0.1:7080", .token = "a\r\nX-Other: b"}), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace tw::api
