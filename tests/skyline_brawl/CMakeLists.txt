@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+tidewater_tests(skyline_brawl tw_skyline_brawl tw_protocol nlohmann_json::nlohmann_json)
