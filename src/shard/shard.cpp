@@ -274,7 +274,8 @@ void Shard::Parts::flush() {
   commons_.departures.clear();
 }
 
-Shard::Shard(const Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games, ShardHost& host)
+Shard::Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
+             ShardHost& host)
     : parts_(std::make_unique<Parts>(settings, view, std::move(games), host)) {}
 
 Shard::~Shard() = default;

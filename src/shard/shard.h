@@ -20,7 +20,8 @@ class Shard {
     std::uint64_t egress_bytes_per_s = 0;  ///< This shard's budget toward players; 0 for none.
   };
 
-  Shard(const Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games, ShardHost& host);
+  Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
+        ShardHost& host);
   ~Shard();
 
   void obey(Order order);
