@@ -1,40 +1,85 @@
-// Rehearses the control plane at launch scale, and prints what it measured.
+// Measures the control plane at launch scale.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
+#include "lab/mock_mesh/keeping.h"
 #include "lab/mock_mesh/launch.h"
 
-int main(int argc, char** argv) {
-  using namespace tw::lab;
-  Launch launch;
-  std::string table;
-  CLI::App app{"Real control planes, mock matches: fills a mesh, kills its busiest site, and brings it back"};
-  app.option_defaults()->always_capture_default();
-  app.add_option("--relays", launch.relays, "About 4 MB each at 1,000")->check(CLI::Range(60, 2000));
-  app.add_option("--matches", launch.matches)->check(CLI::Range(500, 1'000'000));
-  app.add_option("--hot-site-size", launch.hot_site_size, "Its relays, over another site's")
-      ->check(CLI::Range(1, 10));
-  app.add_option("--matches-per-thread", launch.matches_per_thread)->check(CLI::Range(10, 10'000));
-  app.add_option("--seed", launch.seed);
-  app.add_option("--rtt-table", table)->check(CLI::ExistingFile);
-  CLI11_PARSE(app, argc, argv);
+namespace tw::lab {
+namespace {
 
+void print(const LaunchFigures& got) {
+  fmt::print("start    ready after {:.1f} s, caught up after {:.1f} s\n", in_seconds(got.ready_after),
+             in_seconds(got.caught_up_after));
+  fmt::print("idle     {:.0f} datagrams and {:.0f} bytes sent a second, {:.2f}% of a core\n",
+             got.idle_datagrams, got.idle_bytes, 100 * got.idle_cpu_share);
+  fmt::print("loaded   {:.2f}% of a core; {} refused, {} spilled; imbalance {:.2f}; busiest {:.0f}%\n",
+             100 * got.loaded_cpu_share, got.refused, got.spilled, got.imbalance, 100 * got.demand_before);
+  fmt::print(
+      "failure  known to all in {:.1f} s; {} heir sites; {} lost; whole in {:.1f} s; busiest {:.0f}%\n",
+      in_seconds(got.noticed_by_all), got.heir_sites, got.lost, in_seconds(got.whole_after),
+      100 * got.demand_peak);
+  fmt::print("return   {:.1f}% back in 10 s, with {:.2f} handoffs each; busiest {:.0f}%\n",
+             100 * got.share_back, got.handoffs_each, 100 * got.demand_peak_on_return);
+}
+
+void print(const RepairFigures& got) {
+  for (const auto& [disk, refill] :
+       {std::pair("intact", got.intact), {"behind", got.behind}, {"empty", got.empty}}) {
+    fmt::print("{:8} caught up after {:.1f} s and {:.1f} MB\n", disk, in_seconds(refill.took),
+               static_cast<double>(refill.bytes) / 1e6);
+  }
+}
+
+void print(const StoreFigures& got) {
+  fmt::print("a second: {:.0f} single puts, {:.0f} grouped puts, {:.0f} gets\n", got.single_puts_per_s,
+             got.grouped_puts_per_s, got.gets_per_s);
+  fmt::print("{} bytes a result; opens in {:.1f} ms\n", got.bytes_per_result, in_ms(got.reopening));
+}
+
+int run(int argc, char** argv) {
+  CLI::App app{"Measures the control plane at launch scale"};
+  app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
+  std::string table;
+  app.add_option("--rtt-table", table)->check(CLI::ExistingFile);
+  const auto geography = [&] { return table.empty() ? Geography::modelled() : Geography::read(table); };
+
+  Launch launch;
+  CLI::App& rehearsal =
+      *app.add_subcommand("launch", "Fill a mock mesh, kill its busiest site, and bring it back");
+  rehearsal.add_option("--relays", launch.relays, "1,000 need about 5 GB")->check(CLI::Range(60, 2000));
+  rehearsal.add_option("--matches", launch.matches)->check(CLI::Range(500, 1'000'000));
+  rehearsal.add_option("--hot-site-size", launch.hot_site_size, "Its relays, over another site's")
+      ->check(CLI::Range(1, 10));
+  rehearsal.add_option("--matches-per-thread", launch.matches_per_thread)->check(CLI::Range(10, 10'000));
+  rehearsal.add_option("--seed", launch.seed);
+  rehearsal.callback([&] { print(rehearse(launch, geography())); });
+
+  std::size_t results = 1'000'000;
+  std::size_t missed = 4000;
+  CLI::App& repair =
+      *app.add_subcommand("repair", "Restart a mock relay with an intact, an old and an empty disk");
+  repair.add_option("--results", results, "A million need about 4 GB")->check(CLI::Range(1, 10'000'000));
+  repair.add_option("--missed", missed, "By the old disk")->check(CLI::Range(0, 1'000'000));
+  repair.callback([&] { print(measure_repair(results, missed, geography())); });
+
+  std::string directory;
+  CLI::App& store = *app.add_subcommand("store", "Time the real store");
+  store.add_option("directory", directory, "Made, and removed afterwards")->required();
+  store.add_option("--results", results)->check(CLI::Range(1, 1'000'000'000));
+  store.callback([&] { print(measure_store(results, directory)); });
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
+
+}  // namespace
+}  // namespace tw::lab
+
+int main(int argc, char** argv) {
   try {
-    const LaunchFigures got =
-        rehearse(launch, table.empty() ? Geography::modelled() : Geography::read(table));
-    fmt::print("start    ready after {:.1f} s, caught up after {:.1f} s\n", in_seconds(got.ready_after),
-               in_seconds(got.caught_up_after));
-    fmt::print("idle     {:.0f} datagrams and {:.0f} bytes sent a second, {:.2f}% of a core\n",
-               got.idle_datagrams, got.idle_bytes, 100 * got.idle_cpu_share);
-    fmt::print("loaded   {:.2f}% of a core; {} refused, {} spilled; imbalance {:.2f}; busiest {:.0f}%\n",
-               100 * got.loaded_cpu_share, got.refused, got.spilled, got.imbalance, 100 * got.demand_before);
-    fmt::print(
-        "failure  known to all in {:.1f} s; {} heir sites; {} lost; whole in {:.1f} s; busiest {:.0f}%\n",
-        in_seconds(got.noticed_by_all), got.heir_sites, got.lost, in_seconds(got.whole_after),
-        100 * got.demand_peak);
-    fmt::print("return   {:.1f}% back in 10 s, with {:.2f} handoffs each; busiest {:.0f}%\n",
-               100 * got.share_back, got.handoffs_each, 100 * got.demand_peak_on_return);
+    return tw::lab::run(argc, argv);
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());
     return 2;

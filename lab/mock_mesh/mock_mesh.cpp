@@ -136,6 +136,12 @@ void MockMesh::reload(RelayId id) {
   TW_CHECK(!its.plane->reload(mesh_, its.games, now_));
 }
 
+std::uint64_t MockMesh::bytes_sent() const {
+  std::uint64_t total = 0;
+  for (const auto& [id, host] : hosts_) total += host->machine.bytes_sent;
+  return total;
+}
+
 void MockMesh::at(Instant when, std::function<void()> event) {
   events_.emplace(when, std::move(event));
 }

@@ -15,6 +15,14 @@
 
 namespace tw::lab {
 
+/// An id that looks random.
+inline MatchId numbered_match(std::uint64_t number) {
+  MatchId match;
+  const std::array<std::uint64_t, 2> words{scatter(number), scatter(~number)};
+  std::memcpy(match.bytes.data(), words.data(), sizeof words);
+  return match;
+}
+
 class MockMesh {
  public:
   struct SitePlan {
@@ -71,6 +79,8 @@ class MockMesh {
   /// others load it when told to.
   void rewrite_mesh(const std::vector<SitePlan>& plan);
   void reload(RelayId id);
+  /// Over all relays, since the start.
+  [[nodiscard]] std::uint64_t bytes_sent() const;
   /// Passes a report from a relay's shard to its control plane.
   void report(RelayId id, PortIndex port, Report report);
 

@@ -51,7 +51,7 @@ void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
 void MockShards::found(RelayId relay, PortIndex port, const order::Found& order) {
   TW_CHECK(relays_.at(relay).view->me().port_for(order.match) == port);
   if (!order.spec.setup.blob.empty())
-    return world_.report(relay, port, report::Stillborn{order.match, "no such map"});
+    return world_.report(relay, port, report::Stillborn{order.match, "no such map", true});
   const Instant now = world_.now();
   const auto [entry, fresh] = matches_.try_emplace(
       order.match, Match{order.spec, {order.match, Epoch{1}, 0, {relay}}, now, now, now});

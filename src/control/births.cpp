@@ -24,10 +24,10 @@ std::size_t Births::seats_needed() const {
 }
 
 std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
-  if (context_.draining) return "is draining";
+  if (context_.draining) return "the relay is draining";
   if (!watch_.view()->of(watch_.view()->me()).can_host(spec.game))
-    return "does not have that version of the game";
-  if (sites_able_to_host(spec.game) < seats_needed()) return "can reach no other site that has the game";
+    return "the relay does not have this version of the game";
+  if (sites_able_to_host(spec.game) < seats_needed()) return "no other site that has the game can be reached";
   return std::nullopt;
 }
 
@@ -70,12 +70,12 @@ void Births::on(RelayId from, Found found) {
 }
 
 void Births::on(const report::Stillborn& stillborn) {
-  const auto state = context_.draining ? Founding::State::kUnable : Founding::State::kRejected;
+  const auto state = stillborn.by_game ? Founding::State::kRejected : Founding::State::kUnable;
   conclude(stillborn.match, {.state = state, .why = stillborn.why});
 }
 
 void Births::on(const report::NotLeading& gone) {
-  conclude(gone.match, {.state = Founding::State::kUnable, .why = "lost the match as it was born"});
+  conclude(gone.match, {.state = Founding::State::kUnable, .why = "the match moved as it was born"});
 }
 
 void Births::review(const MatchId& match) {
@@ -96,7 +96,7 @@ void Births::review(const MatchId& match) {
     }
   } else if (age >= kBirthTimeMax) {
     context_.host.order(birth.port, order::End{match});
-    conclude(match, {.state = Founding::State::kUnable, .why = "could seat no standby"});
+    conclude(match, {.state = Founding::State::kUnable, .why = "no standby could be seated"});
   }
 }
 

@@ -111,7 +111,7 @@ void Creations::on(RelayId from, const Founding& founding) {
       creation.met_full = true;
       break;
     case Founding::State::kUnable:
-      creation.last_excuse = fmt::format("{} {}", context_.name_of(from), founding.why);
+      creation.last_excuse = fmt::format("{}: {}", context_.name_of(from), founding.why);
       break;
   }
   creation.spilled = true;

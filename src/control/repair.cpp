@@ -187,7 +187,7 @@ void Repair::on(RelayId from, Fetched fetched) {
 }
 
 template <class Expected>
-void Repair::consult(Question question, store::Task task, std::function<void(Errand&, Expected&)> then) {
+void Repair::consult(Question question, store::Task&& task, std::function<void(Errand&, Expected&)> then) {
   context_.on_disk(std::move(task), [this, question, then = std::move(then)](store::Answer answer) {
     const auto errand = errands_.find(question);
     if (errand == errands_.end()) return;

@@ -56,7 +56,7 @@ class Repair {
   };
 
   template <class Expected>
-  void consult(Question question, store::Task task, std::function<void(Errand&, Expected&)> then);
+  void consult(Question question, store::Task&& task, std::function<void(Errand&, Expected&)> then);
   template <class Sent>
   std::optional<Sent> claim(RelayId from, Question question);
 

@@ -8,6 +8,7 @@
 namespace tw::test {
 
 using lab::MockMesh;
+using lab::numbered_match;
 using Plan = std::vector<MockMesh::SitePlan>;
 
 /// The first `count` of eight cities, with a relay each.
@@ -102,12 +103,5 @@ class World : public MockMesh {
     start(id);
   }
 };
-
-inline MatchId numbered_match(std::uint64_t number) {
-  MatchId match;
-  const std::array<std::uint64_t, 2> words{scatter(number), scatter(~number)};
-  std::memcpy(match.bytes.data(), words.data(), sizeof words);
-  return match;
-}
 
 }  // namespace tw::test

@@ -73,19 +73,14 @@ TEST_F(Repair, CostsWhatIsMissingNotWhatIsStored) {
     match.bytes[1] &= 0x0f;
     return match;
   };
-  const auto bytes_sent = [&] {
-    std::uint64_t total = 0;
-    for (const Relay& relay : world.mesh().relays) total += world.machine(relay.id).bytes_sent;
-    return total;
-  };
   plant(10'000, in_one_slot);
   world.kill(paris);
   plant(3, in_one_slot);
-  const std::uint64_t before = bytes_sent();
+  const std::uint64_t before = world.bytes_sent();
   world.start(paris);
   ASSERT_TRUE(catches_up(paris, 2s));
   EXPECT_TRUE(every_home_has_its_copies());
-  EXPECT_LT(bytes_sent() - before, 10'000 * sizeof(MatchId) / 2);
+  EXPECT_LT(world.bytes_sent() - before, 10'000 * sizeof(MatchId) / 2);
 }
 
 TEST_F(Repair, CopiesFollowTheMeshFileAndNoneIsDeniedOnTheWay) {
