@@ -39,6 +39,7 @@ add_subdirectory(lab/mock_mesh)
 add_subdirectory(lab/history)
 add_subdirectory(lab/check)
 add_subdirectory(lab/sim/witness)
+add_subdirectory(lab/sim)
 
 tidewater_products()
 

@@ -173,12 +173,13 @@ void doubt_unheard_events(Facts& facts, std::vector<std::pair<Tick, Tick>> known
   facts.doubts.emplace_back(next, kLastTick);
 }
 
-/// A frame carries the verdicts of all that its confirmed state holds, so an open input is not in that.
+/// A frame carries the verdicts of all that its confirmed state holds, but for those that wait behind a
+/// moved input. So an open input is in no tick much older than its client's last confirmed one.
 void doubt_open_inputs(Facts& facts) {
   for (const std::vector<InputFact>& inputs : facts.inputs) {
     for (const InputFact& input : inputs) {
       if (input.verdict) continue;
-      const Tick from = std::max(input.input.stamp, facts.stays[input.diary].confirmed + 1);
+      const Tick from = std::max(input.input.stamp, facts.stays[input.diary].confirmed - facts.window());
       facts.doubts.emplace_back(from, from + kDoubtSeconds * facts.tick_rate());
     }
   }

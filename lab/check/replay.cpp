@@ -10,7 +10,7 @@ tw_input as_game_input(const InputFact& fact, std::size_t player, std::size_t se
                  .late_ticks = static_cast<std::uint16_t>(std::min(fact.verdict->late_ticks, 0xffffU)),
                  .player = static_cast<std::uint8_t>(player),
                  .size = fact.input.bytes.size};
-  std::ranges::copy(fact.input.bytes.view(), input.bytes);
+  std::ranges::copy(fact.input.bytes.data, input.bytes);
   return input;
 }
 

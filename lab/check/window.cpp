@@ -53,7 +53,7 @@ class WindowCheck {
             !troubled(*input.delivered) && (input.verdict ? check_timely(input) : check_unanswered(input));
         ++notebook_.counts(checked).deliveries;
       }
-      if (input.accepted()) passed_ = std::max(passed_, input.landing());
+      if (input.accepted()) passed_ = std::max(passed_, input.input.stamp);
       ++seq_;
     }
   }
@@ -126,7 +126,7 @@ class WindowCheck {
   PlayerIndex player_;
   Notebook& notebook_;
   InputSeq seq_;
-  Tick passed_;  ///< The newest tick that has an input of this player.
+  Tick passed_;  ///< The newest stamp that was accepted.
 };
 
 }  // namespace

@@ -40,9 +40,10 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   }
   for (const tw_input& input : std::span(tick->inputs, tick->input_count)) {
     chain = mix(chain, input);
-    Witness::Account& account = witness.accounts[input.player];
-    const std::uint16_t digest = account.digests[account.applied % Witness::kInputsKept];
-    account.digests[++account.applied % Witness::kInputsKept] = next_digest(digest, tick->number, input);
+    Witness::Receipt& receipt = witness.receipts[input.player][input.seq % Witness::kInputsKept];
+    const auto seq = static_cast<std::uint16_t>(input.seq);
+    if (receipt.seq < seq) receipt = {seq};
+    if (receipt.seq == seq) receipt.marks += mark_of(tick->number, input);
   }
   witness.chains[++witness.tick % Witness::kTicksKept] = chain;
   if (witness.ended_at == 0 && witness.tick >= witness.may_end_at && chain % 8 == 0) {
@@ -77,8 +78,8 @@ int result(const void* state, char* outcome, std::uint32_t* outcome_size) {
 
 }  // namespace
 
-std::uint16_t next_digest(std::uint16_t digest, std::uint32_t tick, const tw_input& input) {
-  return static_cast<std::uint16_t>(mix(mix(digest, tick), input) >> 8);
+std::uint16_t mark_of(std::uint32_t tick, const tw_input& input) {
+  return static_cast<std::uint16_t>(mix(tick, input) >> 8 | 1);
 }
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {

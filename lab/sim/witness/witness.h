@@ -14,10 +14,10 @@ struct Witness {
   static constexpr std::uint32_t kTicksKept = 64;
   static constexpr std::uint32_t kInputsKept = 32;
 
-  struct Account {
-    std::uint32_t applied = 0;
-    /// By count of inputs: the digest of the first so many.
-    std::array<std::uint16_t, kInputsKept> digests{};
+  /// Of one input that was applied.
+  struct Receipt {
+    std::uint16_t seq = 0;
+    std::uint16_t marks = 0;  ///< The sum of mark_of for each time that it was.
   };
 
   std::uint32_t tick = 0;
@@ -30,13 +30,13 @@ struct Witness {
   std::uint32_t audience = 0;  ///< In a view.
   /// By tick: the hash of all that happened up to it.
   std::array<std::uint32_t, kTicksKept> chains{};
-  std::array<Account, kPlayersMax> accounts{};
+  /// By player, then by seq.
+  std::array<std::array<Receipt, kInputsKept>, kPlayersMax> receipts{};
 
   [[nodiscard]] std::uint32_t chain_at(std::uint32_t at) const { return chains[at % kTicksKept]; }
 };
 
-/// A player's digest after one more input.
-std::uint16_t next_digest(std::uint16_t digest, std::uint32_t tick, const tw_input& input);
+std::uint16_t mark_of(std::uint32_t tick, const tw_input& input);
 
 struct WitnessRules {
   std::uint32_t tick_rate = 60;

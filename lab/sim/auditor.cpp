@@ -1,0 +1,239 @@
+#include "lab/sim/auditor.h"
+
+#include "protocol/delta.h"
+#include "protocol/input_coding.h"
+
+namespace tw::sim {
+namespace {
+
+using check::Promise;
+
+/// Leads are reported in units, so a tick's due time is known no better than this.
+constexpr Duration kDueSlack = 2 * down::kLeadUnit;
+constexpr FrameNumber kAfterEveryFrame{0xffffffff};
+
+const Witness& witness_in(const Bytes& view) {
+  return *reinterpret_cast<const Witness*>(view.data());
+}
+
+}  // namespace
+
+Auditor::Auditor(const Timeline& timeline, Failures& failures, const Game& game, const GameSetup& setup)
+    : timeline_(timeline),
+      failures_(failures),
+      tick_rate_(game.table().tick_rate),
+      padded_view_bytes_(padded_view_bytes(game.table().view_bytes)),
+      players_(setup.players.size()) {
+  for (std::size_t index = 0; index < players_.size(); ++index) {
+    if (game.table().view_scope == TW_SCOPE_TEAM) players_[index].audience = setup.players[index].team;
+    if (game.table().view_scope == TW_SCOPE_PLAYER)
+      players_[index].audience = static_cast<PlayerIndex>(index);
+  }
+}
+
+void Auditor::leads(Node relay, Epoch epoch) {
+  std::optional<Node>& authority = reigns_[epoch].authority;
+  if (authority.value_or(relay) != relay)
+    failures_.add(Promise::kOneHistory, "epoch {} has two authorities", epoch);
+  authority = relay;
+}
+
+void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq, const Input& input) {
+  Player& player = players_[index];
+  if (seq.value < player.verdicts.size() || seq.value > player.inputs.size()) {
+    return failures_.add(Promise::kOnce, "player {} was given seq {} out of turn", index, seq);
+  }
+  player.inputs.resize(seq.value);
+  player.inputs.push_back({input, connection, timeline_.now()});
+}
+
+void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
+  if (reigns_.empty()) return;
+  const auto& [epoch, reign] = *reigns_.rbegin();
+  if (reign.authority != post.relay || reign.first_frame == kNever) return;
+  std::vector<Submission>& submissions = players_[link.player].inputs;
+  std::size_t seq = inputs.first_open.value + inputs.skipped;
+  if (seq > submissions.size()) return;
+  if (inputs.skipped > 0 && submissions[seq - 1].arrival.value_or(std::pair<Epoch, Instant>{}).first != epoch)
+    return;
+  Input input;
+  for (Reader reader(inputs.run); !reader.empty() && seq < submissions.size(); ++seq) {
+    read_input(reader, input);
+    Submission& submission = submissions[seq];
+    if (submission.connection != link.connection) return;
+    if (!submission.arrival || submission.arrival->first != epoch) submission.arrival = {epoch, post.clock};
+  }
+}
+
+void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& frame) {
+  const auto& [body, tail] = frame;
+  Reign& reign = reigns_[body.epoch];
+  const bool direct = reign.authority == post.relay;
+  reign.first_frame = std::min(reign.first_frame, timeline_.now());
+  saw_the_end_ |= body.final;
+
+  const std::vector<Submission>& inputs = players_[link.player].inputs;
+  if (const std::size_t heard = tail.first_verdict.value + tail.heard_count;
+      tail.lead && heard - 1 < inputs.size()) {
+    const Submission& last = inputs[heard - 1];
+    if (last.arrival && last.arrival->first == body.epoch) {
+      const Instant due = last.arrival->second + *tail.lead * down::kLeadUnit;
+      reign.origin = std::min(reign.origin, due - length_of(last.input.stamp));
+      reign.origin_is_tight |= last.input.stamp > body.head;
+    }
+  }
+  if (direct) reign.origin = std::min(reign.origin, post.clock - length_of(body.head));
+
+  std::array<Verdict, kOpenInputsMax> verdicts;
+  if (!down::read_verdicts(tail, verdicts)) return failures_.add("protocol", "malformed verdicts");
+  for (std::uint8_t i = 0; i < tail.verdict_count; ++i) {
+    told(link.player, tail.first_verdict + i, verdicts[i], {body.epoch, body.number}, body.head);
+  }
+  if (const Published* head = decode_head(link, body, direct)) {
+    check_holds_acknowledged(witness_in(head->view), {body.epoch, body.number}, direct);
+  }
+}
+
+void Auditor::sent_down(const Hello& link, const down::Standing& standing) {
+  Player& player = players_[link.player];
+  player.first_tick = std::max(player.first_tick, standing.first_tick);
+  InputSeq seq = standing.next_seq - static_cast<std::int64_t>(standing.earlier_verdicts.size());
+  for (const Verdict& verdict : standing.earlier_verdicts) {
+    told(link.player, std::exchange(seq, seq + 1), verdict, {standing.epoch, kAfterEveryFrame}, std::nullopt);
+  }
+}
+
+/// Nothing if another relay held the frame up until its baseline was forgotten.
+const Auditor::Published* Auditor::decode_head(const Hello& link, const down::FrameBody& body, bool direct) {
+  auto& ring = reigns_[body.epoch].frames[players_[link.player].audience];
+  Published& slot = ring[body.number.value % ring.size()];
+  if (slot.number > body.number) return nullptr;
+  if (slot.number == body.number) return &slot;
+
+  const Published& baseline = ring[(body.number - body.baseline_age).value % ring.size()];
+  if (body.baseline_age != 0 && baseline.number != body.number - body.baseline_age) return nullptr;
+  slot = {body.number, direct ? timeline_.now() : kLongAgo,
+          body.baseline_age != 0 ? baseline.view : Bytes(padded_view_bytes_)};
+  const Witness& head = witness_in(slot.view);
+  if (!apply_delta(body.head_delta, slot.view) || head.tick != body.head.value ||
+      head.audience != players_[link.player].audience) {
+    failures_.add("protocol", "frame {} of epoch {} is not head {} as player {} may see it", body.number,
+                  body.epoch, body.head, link.player);
+    return nullptr;
+  }
+  check_new_frame(link, body, head);
+  return &slot;
+}
+
+void Auditor::check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head) {
+  ++frames_checked_;
+  Reign& reign = reigns_[body.epoch];
+  reign.highest_head = std::max(reign.highest_head, body.head);
+  for (const auto& [epoch, other] : reigns_) {
+    if (epoch >= body.epoch || other.highest_head <= body.head) continue;
+    failures_.add(Promise::kOrder, "epoch {} published head {}, and epoch {} goes back to {}", epoch,
+                  other.highest_head, body.epoch, body.head);
+  }
+  settle(head, body.head - (window_ticks(tick_rate_) + 1), false);
+
+  const auto& ring = reign.frames[players_[link.player].audience];
+  const Published& reference = ring[(body.number - body.reference_age).value % ring.size()];
+  if (reference.number != body.number - body.reference_age) return;
+  scratch_ = reference.view;
+  if (!apply_delta(body.confirmed_delta, scratch_) || witness_in(scratch_).tick != body.confirmed.value) {
+    return failures_.add("protocol", "frame {} of epoch {} does not hold confirmed tick {}", body.number,
+                         body.epoch, body.confirmed);
+  }
+  settle(witness_in(scratch_), body.confirmed, true);
+}
+
+void Auditor::settle(const Witness& state, Tick through, bool confirmed) {
+  settled_.resize(std::max<std::size_t>(settled_.size(), through.value + 1));
+  for (Tick tick = Tick{state.tick} - (Witness::kTicksKept - 1); tick <= through; ++tick) {
+    std::optional<Settled>& settled = settled_[tick.value];
+    if (settled && settled->chain != state.chain_at(tick.value)) {
+      return settled->confirmed && confirmed
+                 ? failures_.add(Promise::kOneHistory, "tick {} was confirmed in two ways", tick)
+                 : failures_.add(Promise::kOrder, "tick {} changed after it had left the window", tick);
+    }
+    settled = Settled{state.chain_at(tick.value), confirmed || (settled && settled->confirmed)};
+  }
+}
+
+void Auditor::check_holds_acknowledged(const Witness& head, Position position, bool direct) {
+  const auto is_owed = [&](const Acknowledged& input) {
+    const bool earlier = input.with <= position || (direct && leases_trusted_ && input.at < timeline_.now());
+    return earlier && input.tick.value <= head.tick;
+  };
+  for (std::size_t index = 0; index < players_.size(); ++index) {
+    const std::span<const Acknowledged> all = players_[index].acknowledged;
+    // Older ones have left the view's receipts. Its chain answers for them.
+    for (const Acknowledged& input : all.last(std::min<std::size_t>(all.size(), 2 * Witness::kInputsKept))) {
+      const Witness::Receipt& receipt = head.receipts[index][input.seq.value % Witness::kInputsKept];
+      if (receipt.seq > input.seq.value || (receipt.seq == input.seq.value && receipt.marks == input.mark))
+        continue;
+      if (!is_owed(input)) continue;
+      return failures_.add(Promise::kOnce,
+                           "head {} of epoch {} does not have player {}'s seq {} once, at tick {}", head.tick,
+                           position.first, index, input.seq, input.tick);
+    }
+  }
+}
+
+void Auditor::told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with,
+                   std::optional<Tick> head) {
+  Player& player = players_[index];
+  if (seq.value < player.verdicts.size()) {
+    if (player.verdicts[seq.value] == verdict) return;
+    return failures_.add(Promise::kOnce, "the verdict of player {}'s seq {} changed", index, seq);
+  }
+  if (seq.value > player.verdicts.size() || seq.value >= player.inputs.size()) {
+    return failures_.add(Promise::kWindow, "player {} got the verdict of seq {} out of turn", index, seq);
+  }
+  player.verdicts.push_back(verdict);
+  check_window(index, seq, verdict, with.first);
+  if (!is_accepted(verdict.fate)) return;
+
+  const Input& input = player.inputs[seq.value].input;
+  const Tick tick = verdict.fate == Fate::kMoved ? input.stamp + verdict.late_ticks : input.stamp;
+  if (tick > head.value_or(tick)) {
+    failures_.add(Promise::kOnce, "player {}'s seq {} was acknowledged ahead of its state", index, seq);
+  }
+  tw_input applied{seq.value, static_cast<std::uint16_t>(std::min(verdict.late_ticks, 0xffffU)), index,
+                   input.bytes.size};
+  std::ranges::copy(input.bytes.data, applied.bytes);
+  player.acknowledged.push_back({seq, tick, mark_of(tick.value, applied), timeline_.now(), with});
+  player.first_tick = std::max(player.first_tick, input.stamp + 1);
+}
+
+void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch) {
+  const Player& player = players_[index];
+  const Submission& submission = player.inputs[seq.value];
+  const Reign& reign = reigns_[epoch];
+  // An input that is younger than the epoch which tells its verdict was decided in no other.
+  if (!submission.arrival || submission.arrival->first != epoch || submission.at <= reign.first_frame) return;
+  if (!reign.origin_is_tight) return;
+  ++arrivals_checked_;
+  const Tick stamp = submission.input.stamp;
+  const Duration lateness = submission.arrival->second - (reign.origin + length_of(stamp));
+  if (lateness >= kRewindWindow - kDueSlack) return;
+
+  const bool too_late = verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved;
+  const bool in_turn = stamp >= player.first_tick;
+  if (too_late || (verdict.fate == Fate::kOutOfOrder && in_turn)) {
+    failures_.add(Promise::kWindow, "player {}'s seq {} arrived {} us after tick {} was due, and got fate {}",
+                  index, seq, to_us(lateness), stamp, static_cast<int>(verdict.fate));
+  }
+}
+
+Instant Auditor::published_since(Epoch epoch, FrameNumber number) const {
+  if (const auto reign = reigns_.find(epoch); reign != reigns_.end() && leases_trusted_) {
+    for (const auto& [audience, ring] : reign->second.frames) {
+      const Published& frame = ring[number.value % ring.size()];
+      if (frame.number == number && frame.at != kLongAgo) return frame.at;
+    }
+  }
+  return Instant{};
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,113 @@
+// Holds one match to promises 1 to 4, from all that crosses its players' links and exactly when.
+#pragma once
+
+#include <map>
+
+#include "lab/sim/failures.h"
+#include "lab/sim/network.h"
+#include "lab/sim/witness/witness.h"
+#include "protocol/down.h"
+#include "protocol/up.h"
+
+namespace tw::sim {
+
+class Auditor {
+ public:
+  /// A relay as it sends or receives.
+  struct Post {
+    Node relay = 0;
+    Instant clock;  ///< Its own.
+  };
+
+  Auditor(const Timeline& timeline, Failures& failures, const Game& game, const GameSetup& setup);
+
+  /// A relay has begun to serve as an epoch's authority.
+  void leads(Node relay, Epoch epoch);
+  void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
+  void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
+  void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
+  void sent_down(const Hello& link, const down::Standing& standing);
+
+  /// A clock has jumped or stood still. Only the lease depends on clocks, so from now on a deposed
+  /// authority may publish stale provisional states. Everything else must still hold.
+  void distrust_leases() { leases_trusted_ = false; }
+
+  /// The earliest that a frame which a client has just got can have been published.
+  [[nodiscard]] Instant published_since(Epoch epoch, FrameNumber number) const;
+  [[nodiscard]] bool saw_the_end() const { return saw_the_end_; }
+  [[nodiscard]] std::uint64_t frames_checked() const { return frames_checked_; }
+  [[nodiscard]] std::uint64_t arrivals_checked() const { return arrivals_checked_; }
+
+ private:
+  using Position = std::pair<Epoch, FrameNumber>;
+
+  struct Published {
+    FrameNumber number;
+    Instant at = kLongAgo;  ///< Unless it was only ever seen on its way through another relay.
+    Bytes view;
+  };
+
+  struct Reign {
+    std::optional<Node> authority;
+    Instant first_frame = kNever;
+    Tick highest_head;
+    /// Tick 0 was due no later than this, on the authority's clock.
+    Instant origin = kNever;
+    bool origin_is_tight = false;
+    /// By audience, then by number.
+    std::map<std::uint8_t, std::array<Published, 2 * kFramesRemembered>> frames;
+  };
+
+  struct Submission {
+    Input input;
+    ConnectionId connection{};
+    Instant at;
+    /// When the newest authority had it and all before it, on that authority's clock.
+    std::optional<std::pair<Epoch, Instant>> arrival{};
+  };
+
+  struct Acknowledged {
+    InputSeq seq;
+    Tick tick;
+    std::uint16_t mark = 0;
+    Instant at;
+    Position with;
+  };
+
+  struct Player {
+    std::uint8_t audience = 0;
+    std::vector<Submission> inputs;
+    std::vector<Verdict> verdicts;
+    std::vector<Acknowledged> acknowledged;
+    Tick first_tick;  ///< The earliest stamp that is in order.
+  };
+
+  /// What a tick's chain must be in every state from now on.
+  struct Settled {
+    std::uint32_t chain = 0;
+    bool confirmed = false;
+  };
+
+  const Published* decode_head(const Hello& link, const down::FrameBody& body, bool direct);
+  void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
+  void settle(const Witness& state, Tick through, bool confirmed);
+  void check_holds_acknowledged(const Witness& head, Position position, bool direct);
+  void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);
+  void check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch);
+  [[nodiscard]] Duration length_of(Tick ticks) const { return Duration{1s} * ticks.value / tick_rate_; }
+
+  const Timeline& timeline_;
+  Failures& failures_;
+  std::uint32_t tick_rate_;
+  std::size_t padded_view_bytes_;
+  std::vector<Player> players_;
+  std::map<Epoch, Reign> reigns_;
+  std::vector<std::optional<Settled>> settled_;  ///< By tick.
+  Bytes scratch_;
+  bool leases_trusted_ = true;
+  bool saw_the_end_ = false;
+  std::uint64_t frames_checked_ = 0;
+  std::uint64_t arrivals_checked_ = 0;
+};
+
+}  // namespace tw::sim

@@ -1,0 +1,127 @@
+#include "lab/sim/chaos.h"
+
+#include "lab/sim/fixture.h"
+#include "lab/sim/storm.h"
+
+namespace tw::sim {
+namespace {
+
+using lab::Dice;
+
+template <class T>
+T one_of(Dice& dice, std::initializer_list<T> choices) {
+  return std::data(choices)[dice.below(choices.size())];
+}
+
+Place draw_place(Dice& dice, double extent_ms) {
+  return {extent_ms * dice.unit(), extent_ms * dice.unit()};
+}
+
+lab::Link draw_link(Dice& dice, double rough_share) {
+  if (!dice.chance(rough_share)) return {.jitter = one_of<Duration>(dice, {0ms, 200us, 1ms})};
+  return {.jitter = dice.between({}, 10ms),
+          .loss_pct = 5 * dice.unit(),
+          .loss_burst = one_of(dice, {0.0, 3.0}),
+          .reorder_pct = 3 * dice.unit(),
+          .duplicate_pct = 3 * dice.unit()};
+}
+
+Layout draw_layout(Dice& dice, double extent_ms) {
+  Layout layout{.seats = one_of<std::uint8_t>(dice, {3, 3, 3, 3, 5}),
+                .backbone = draw_link(dice, 0.25),
+                .drift_ppm_max = one_of(dice, {0, 50, 500}),
+                .rules = {one_of<std::uint32_t>(dice, {20, 20, 30, 30, 50, 60, 60, 128}),
+                          one_of(dice, {TW_SCOPE_EVERYONE, TW_SCOPE_TEAM, TW_SCOPE_PLAYER}),
+                          dice.chance(0.08) ? 2500U : 0U}};
+  layout.sites.resize(layout.seats + one_of(dice, {0, 1, 1, 2}));
+  for (Layout::Site& site : layout.sites) {
+    site = {draw_place(dice, extent_ms), static_cast<std::uint8_t>(dice.chance(0.1) ? 2 : 1),
+            static_cast<std::uint8_t>(dice.chance(0.15) ? 2 : 1)};
+  }
+  return layout;
+}
+
+Entrant draw_entrant(Dice& dice, const Place& near) {
+  const Place offset = draw_place(dice, one_of(dice, {0.0, 10.0, 60.0}));
+  return {.place = {near.x + offset.x, near.y + offset.y},
+          .access = draw_link(dice, 0.3),
+          .habits = {.interfaces = one_of<std::uint8_t>(dice, {1, 1, 1, 2}),
+                     .multipath = dice.chance(0.8) ? TW_MULTIPATH_AUTO
+                                                   : one_of(dice, {TW_MULTIPATH_ALWAYS, TW_MULTIPATH_NEVER}),
+                     .late_by = dice.chance(0.35)
+                                    ? one_of<Duration>(dice, {60ms, 135ms, 145ms, 149ms, 152ms, 200ms})
+                                    : 0ms,
+                     .idle_share = one_of(dice, {0.0, 0.0, 0.2}),
+                     .move_share = one_of(dice, {0.0, 0.1, 1.0}),
+                     .stray_share = dice.chance(0.1) ? 0.01 : 0,
+                     .input_bytes_max = one_of<std::uint8_t>(dice, {4, 4, TW_INPUT_BYTES_MAX}),
+                     .drift_ppm = one_of(dice, {0, -300, 300})},
+          .joins_after = dice.chance(0.2) ? dice.between({}, 2s) : 0ms};
+}
+
+MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
+  const Place& home = layout.sites[dice.below(layout.sites.size())].place;
+  MatchPlan plan;
+  for (int count = one_of(dice, {1, 2, 2, 2, 3, 3, 6}); count > 0; --count) {
+    plan.entrants.push_back(draw_entrant(dice, home));
+  }
+  if (dice.chance(0.3)) {
+    plan.may_end_at =
+        static_cast<std::uint32_t>(to_ms(dice.between({}, length)) * layout.rules.tick_rate / 1000);
+  }
+  if (dice.chance(0.1)) plan.pin = "a";
+  return plan;
+}
+
+/// Runs until every player has played since now, or until the watchdog has had time to say why not.
+void await_play(World& world) {
+  const Instant since = world.timeline.now() + 300ms;
+  const auto plays = [&](const std::unique_ptr<Player>& player) {
+    const Player::Experience& seen = player->experience();
+    return std::min(seen.last_confirmation, seen.last_verdict) > since ||
+           (!player->is_playing() && world.timeline.now() > since);
+  };
+  const auto all_play = [&](const std::unique_ptr<Fixture>& fixture) {
+    return fixture->is_created() && (std::ranges::all_of(fixture->players, plays) ||
+                                     (world.timeline.now() > since && !fixture->could_be_played()));
+  };
+  world.run_until([&] { return std::ranges::all_of(world.fixtures, all_play); },
+                  Watchdog::kRecoveryMax + 500ms);
+}
+
+}  // namespace
+
+RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
+  Dice dice(seed);
+  const Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
+  World world(layout, dice.next(), trace);
+  world.timeline.note("seed {}: {} relays on {} sites, groups of {}, {} Hz", seed, world.machines.size(),
+                      layout.sites.size(), layout.seats, layout.rules.tick_rate);
+  for (const auto& machine : world.machines) {
+    const Place place = world.place_of(machine->node());
+    world.timeline.note("{} is relay {}, at ({:.0f}, {:.0f})", machine->relay().name, machine->node() + 1,
+                        place.x, place.y);
+  }
+  world.run_for(dice.chance(0.1) ? 0ms : 500ms);
+
+  const Duration length = dice.between(2s, 5s);
+  for (int count = dice.chance(0.1) ? 2 : 1; count > 0; --count) world.host(draw_match(dice, layout, length));
+  Storm storm(world);
+  if (dice.chance(0.2)) {
+    await_play(world);
+    world.run_for(dice.between(500ms, 1s));
+    storm.strike_once();
+    world.run_for(Watchdog::kResumeMax + 300ms);
+  } else {
+    if (dice.chance(0.7)) await_play(world);
+    storm.rage_until(world.timeline.now() + length);
+    world.run_for(length);
+  }
+  // Faults that heal would hide a livelock, so the lasting ones stay while play must resume.
+  world.run_until([&] { return !world.has_passing_faults(); }, kForGood);
+  await_play(world);
+  world.conclude();
+  return {world.failures.lines(), world.tally, world.network.fingerprint()};
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,169 @@
+#include "lab/sim/faults.h"
+
+namespace tw::sim::fault {
+namespace {
+
+using Paths = std::vector<std::pair<Node, Node>>;
+
+/// Enough to reach any reading in a busy turn.
+constexpr std::size_t kReadingsMax = 40;
+
+std::string name_of(const World& world, Node node) {
+  return node < world.machines.size() ? world.mesh->relays[node].name : fmt::format("player node {}", node);
+}
+
+void note(
+    World& world, Node node, std::string_view what, Duration span, std::function<void()> undo = [] {}) {
+  world.begin_fault(fmt::format("{} {}", name_of(world, node), what), span, std::move(undo));
+}
+
+void add_paths(Paths& paths, Node node, Node peer, Way way) {
+  if (way != Way::kInOnly) paths.emplace_back(node, peer);
+  if (way != Way::kOutOnly) paths.emplace_back(peer, node);
+}
+
+Paths paths_of(const World& world, Node node, From from, Way way) {
+  Paths paths;
+  for (Node peer = 0; peer < world.network.node_count(); ++peer) {
+    const bool is_relay = peer < world.machines.size();
+    if (peer == node || !world.network.are_linked(node, peer)) continue;
+    if (from == From::kAll || is_relay == (from == From::kRelays)) add_paths(paths, node, peer, way);
+  }
+  return paths;
+}
+
+void cut_paths(World& world, const std::string& what, Way way, const Paths& paths, Duration span) {
+  constexpr std::array kWays{"", " (outward)", " (inward)"};
+  const auto set = [&world, paths](bool on) {
+    for (const auto& [from, to] : paths) world.network.cut(from, to, on);
+  };
+  set(true);
+  world.begin_fault(what + kWays.at(static_cast<std::size_t>(way)), span, [set] { set(false); });
+}
+
+}  // namespace
+
+void crash(World& world, Node relay, Duration span, Disk disk) {
+  if (disk == Disk::kEmpty) return crash_to(world, relay, span, {});
+  Machine& machine = *world.machines[relay];
+  machine.crash();
+  note(world, relay, "crashes", span, [&machine] { machine.start(); });
+}
+
+void crash_to(World& world, Node relay, Duration span, MemoryStore old) {
+  crash(world, relay, span);
+  MemoryStore& disk = world.machines[relay]->disk;
+  if (disk.copies().size() > old.copies().size()) ++world.disk_losses;
+  world.timeline.note("its disk goes from {} results to {}", disk.copies().size(), old.copies().size());
+  disk = std::move(old);
+  disk.set_full(false);
+}
+
+void drain(World& world, Node relay, Duration span) {
+  Machine& machine = *world.machines[relay];
+  machine.drain();
+  note(world, relay, "drains", span, [&machine] { machine.start(); });
+}
+
+void pause(World& world, Node relay, Duration span) {
+  world.machines[relay]->pause(span);
+  note(world, relay, "pauses", span);
+}
+
+void pause_inside(World& world, Node relay, Duration span, bool whole_process) {
+  Machine& machine = *world.machines[relay];
+  machine.pause_inside(static_cast<PortIndex>(1 + world.dice.below(machine.relay().threads)),
+                       static_cast<unsigned>(1 + world.dice.below(kReadingsMax)), span, whole_process);
+  note(world, relay, whole_process ? "is about to pause" : "is about to stall one shard", span);
+}
+
+void suspend(World& world, Node relay, Duration span) {
+  Machine& machine = *world.machines[relay];
+  world.distrust_leases();
+  machine.pause(span);
+  machine.clock.stand_still(world.timeline.now(), span);
+  note(world, relay, "is suspended with its clock", span);
+}
+
+void jump_clock(World& world, Node relay, Duration by) {
+  world.distrust_leases();
+  world.machines[relay]->clock.offset += by;
+  note(world, relay, fmt::format("has its clock jump by {} ms", to_ms(by)), {});
+}
+
+void isolate(World& world, Node node, Duration span, From from, Way way) {
+  constexpr std::array kFrom{"all", "relays", "players"};
+  cut_paths(
+      world,
+      fmt::format("{} is isolated from {}", name_of(world, node), kFrom.at(static_cast<std::size_t>(from))),
+      way, paths_of(world, node, from, way), span);
+}
+
+void cut(World& world, Node node, Node peer, Duration span, Way way) {
+  Paths paths;
+  add_paths(paths, node, peer, way);
+  cut_paths(world, fmt::format("{} is cut from {}", name_of(world, node), name_of(world, peer)), way, paths,
+            span);
+}
+
+void partition(World& world, NodeSet side, Duration span, Way way) {
+  Paths paths;
+  std::string names;
+  for (const auto& inside : world.machines) {
+    if ((side >> inside->node() & 1) == 0) continue;
+    names += inside->relay().name + " ";
+    for (const auto& outside : world.machines) {
+      if ((side >> outside->node() & 1) == 0) add_paths(paths, inside->node(), outside->node(), way);
+    }
+  }
+  cut_paths(world, "the side of " + names + "is parted from the rest", way, paths, span);
+}
+
+void degrade(World& world, Node node, const lab::Link& link, Duration span) {
+  const auto set = [&world, link, paths = paths_of(world, node, From::kAll, Way::kBoth)](bool on) {
+    for (const auto& [from, to] : paths) world.network.degrade(from, to, link, on);
+  };
+  set(true);
+  note(world, node,
+       fmt::format("gets a bad link: {}+{} ms, {:.0f}% lost", to_ms(link.delay), to_ms(link.jitter),
+                   link.loss_pct),
+       span, [set] { set(false); });
+}
+
+void fill_disk(World& world, Node relay, Duration span) {
+  Machine& machine = *world.machines[relay];
+  machine.disk.set_full(true);
+  note(world, relay, "has a full disk", span, [&machine] { machine.disk.set_full(false); });
+}
+
+void slow_disk(World& world, Node relay, Duration latency, Duration span) {
+  Machine& machine = *world.machines[relay];
+  machine.disk_latency = latency;
+  note(world, relay, "has a slow disk", span,
+       [&machine] { machine.disk_latency = Machine::kUsualDiskLatency; });
+}
+
+void corrupt_disk(World& world, Node relay) {
+  MemoryStore& disk = world.machines[relay]->disk;
+  if (disk.copies().empty()) return;
+  ++world.disk_losses;
+  disk.corrupt(MatchId{disk.copies().begin()->first});
+  note(world, relay, "has a result corrupted", {});
+}
+
+void restart(World& world, Player& player, Duration span) {
+  player.stop();
+  note(world, player.node(), "dies", span, [&player] { player.restart(); });
+}
+
+void rebind(World& world, Player& player) {
+  player.rebind();
+  note(world, player.node(), "gets a new address", {});
+}
+
+void freeze(World& world, Player& player, Duration span) {
+  player.freeze(span);
+  note(world, player.node(), "freezes", span);
+}
+
+}  // namespace tw::sim::fault

@@ -1,0 +1,44 @@
+// What can go wrong in a simulated world. Each fault begins at once and ends after `span`, which may be
+// kForGood unless it says otherwise.
+#pragma once
+
+#include "lab/sim/world.h"
+
+namespace tw::sim::fault {
+
+enum class Disk : std::uint8_t { kKept, kEmpty };
+enum class Way : std::uint8_t { kBoth, kOutOnly, kInOnly };
+enum class From : std::uint8_t { kAll, kRelays, kPlayers };
+
+/// The relay starts again after `span`.
+void crash(World& world, Node relay, Duration span, Disk disk = Disk::kKept);
+/// Likewise, with the disk as it was when `old` was copied.
+void crash_to(World& world, Node relay, Duration span, MemoryStore old);
+void drain(World& world, Node relay, Duration span);
+
+/// None of these three is for good.
+void pause(World& world, Node relay, Duration span);
+/// Stops a shard at some reading of the clock in its next few turns.
+void pause_inside(World& world, Node relay, Duration span, bool whole_process);
+/// A pause that the machine's clock does not count, as when a virtual machine is moved.
+void suspend(World& world, Node relay, Duration span);
+void jump_clock(World& world, Node relay, Duration by);
+
+/// These take a relay's node or a player's.
+void isolate(World& world, Node node, Duration span, From from = From::kAll, Way way = Way::kBoth);
+void cut(World& world, Node node, Node peer, Duration span, Way way = Way::kBoth);
+void degrade(World& world, Node node, const lab::Link& link, Duration span);
+/// Parts the relays in `side` from the other relays.
+void partition(World& world, NodeSet side, Duration span, Way way = Way::kBoth);
+
+void fill_disk(World& world, Node relay, Duration span);
+void slow_disk(World& world, Node relay, Duration latency, Duration span);
+void corrupt_disk(World& world, Node relay);
+
+/// The client dies, and another starts after `span`.
+void restart(World& world, Player& player, Duration span);
+void rebind(World& world, Player& player);
+/// Not for good.
+void freeze(World& world, Player& player, Duration span);
+
+}  // namespace tw::sim::fault

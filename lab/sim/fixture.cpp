@@ -1,0 +1,135 @@
+#include "lab/sim/fixture.h"
+
+#include "lab/check/check.h"
+
+namespace tw::sim {
+namespace {
+
+using Status = history::ResultAnswer::Status;
+
+/// Shorter than a slow creation, so that now and then two matches are made and one is never joined.
+constexpr Duration kBackendPatience = 2s;
+constexpr Duration kFollowUpPeriod = 100ms;
+
+}  // namespace
+
+Fixture::Fixture(World& world, MatchPlan plan) : world_(world), plan_(std::move(plan)) {
+  history_.setup = {world.dice.next(), witness_setup(world.layout.rules, plan_.may_end_at)};
+  for (const Entrant& entrant : plan_.entrants) {
+    history_.setup.players.push_back({static_cast<std::uint8_t>(players.size() % 2)});
+    players.push_back(std::make_unique<Player>(world.timeline, world.network,
+                                               world.links_from(entrant.place, entrant.access),
+                                               entrant.habits, world.dice.next()));
+  }
+  request();
+}
+
+Machine& Fixture::any_machine() {
+  return *world_.machines[world_.dice.below(world_.machines.size())];
+}
+
+void Fixture::request() {
+  if (is_created()) return;
+  request::Create create{.seed = history_.setup.seed, .setup = history_.setup.blob, .pin = plan_.pin};
+  for (const Entrant& entrant : plan_.entrants) {
+    const std::size_t index = create.players.size();
+    auto& player = create.players.emplace_back(
+        request::Create::Player{fmt::format("player {}", index), history_.setup.players[index].team});
+    for (std::size_t site = 0; site < world_.mesh->sites.size(); ++site) {
+      const Duration rtt = entrant.place.round_trip_to(world_.layout.sites[site].place);
+      player.rtt_ms[world_.mesh->sites[site].name] =
+          static_cast<std::uint16_t>(to_ms(rtt + entrant.access.base_round_trip()));
+    }
+  }
+  create.reference = "simulated";
+  any_machine().ask(std::move(create), [this](const Reply& reply) {
+    if (const auto* invalid = std::get_if<reply::Invalid>(&reply))
+      world_.failures.add("api", "{}", invalid->why);
+    if (const auto* created = std::get_if<reply::Created>(&reply); created && !is_created())
+      hand_out(*created);
+  });
+  world_.timeline.after(kBackendPatience, [this] { request(); });
+}
+
+void Fixture::hand_out(const reply::Created& created) {
+  world_.timeline.note("the backend has match {:02x}", created.match.bytes[0]);
+  history_.match = created.match;
+  auditor_.emplace(world_.timeline, world_.failures, *world_.game, history_.setup);
+  if (!world_.leases_trusted) auditor_->distrust_leases();
+  for (const auto& [epoch, node] : roll().authorities()) auditor_->leads(node, epoch);
+  watchdog_.emplace(world_, *this);
+  for (std::size_t i = 0; i < players.size(); ++i) {
+    world_.timeline.after(
+        plan_.entrants[i].joins_after,
+        [this, i, ticket = ticket_to_text(created.tickets.at(i))] { players[i]->join(ticket, auditor()); });
+  }
+  follow_up();
+}
+
+void Fixture::follow_up() {
+  if (ending_ && !ever_saved_) any_machine().ask(request::End{id()}, [](const Reply& /*reply*/) {});
+  if (ending_ || roll().newest().ending || world_.dice.chance(0.1)) {
+    any_machine().ask(request::ReadResult{id()}, [this, asked = world_.timeline.now(),
+                                                  saved = ever_saved_](const Reply& reply) {
+      record(asked, reply);
+      const bool denied = std::holds_alternative<reply::NoSuchMatch>(reply) ||
+                          std::holds_alternative<reply::PresumedLost>(reply);
+      if (!saved || !denied || world_.disk_losses > 1) return;
+      world_.failures.add(check::Promise::kSavedAndResumed, "the API denies a saved result");
+    });
+  }
+  world_.timeline.after(kFollowUpPeriod, [this] { follow_up(); });
+}
+
+void Fixture::record(Instant asked, const Reply& reply) {
+  const auto* saved = std::get_if<reply::Saved>(&reply);
+  if (saved == nullptr) return;
+  if (!ever_saved_) world_.timeline.note("the backend has the result of {:02x}", id().bytes[0]);
+  ever_saved_ = true;
+  result_ = saved->result;
+  history_.answers.push_back({asked, Status::kSaved, result_->reason, result_->final_tick, result_->outcome,
+                              static_cast<std::uint8_t>(world_.sites_that_stored(id()))});
+}
+
+bool Fixture::owes_result() const {
+  if (world_.disk_losses > 1 && world_.sites_that_stored(id()) > 0) return false;
+  return world_.sites_that_stored(id()) >= 2 + world_.disk_losses || watchdog_->group_survives();
+}
+
+std::optional<std::size_t> Fixture::player_left_waiting() const {
+  const auto found = std::ranges::find_if(players, &Player::is_playing);
+  if (found == players.end() || world_.disk_losses > 1) return std::nullopt;
+  return found - players.begin();
+}
+
+bool Fixture::is_settled() const {
+  return is_created() && (result_ ? !player_left_waiting() : !owes_result());
+}
+
+void Fixture::conclude() {
+  Failures& failures = world_.failures;
+  if (!is_created()) return failures.add("progress", "a healed mesh does not create a match");
+  if (!result_ && owes_result()) {
+    failures.add(check::Promise::kSavedAndResumed, "match {:02x} kept its majority, but has no result",
+                 id().bytes[0]);
+  } else if (const auto player = player_left_waiting(); result_ && player) {
+    failures.add("progress", "player {} of {:02x} is never told that the match is over", *player,
+                 id().bytes[0]);
+  }
+  for (const auto& player : players) {
+    player->stop();
+    history_.diaries.insert(history_.diaries.end(), player->diaries().begin(), player->diaries().end());
+  }
+  const check::Findings findings = check::check_match(history_, *world_.game);
+  for (const check::Violation& violation : findings.violations) {
+    failures.add(violation.promise, "in the diaries of {:02x}, {}", id().bytes[0], violation.evidence);
+  }
+  world_.tally += {.matches = 1,
+                   .saved = result_ ? 1U : 0U,
+                   .beyond_saving = result_ ? 0U : 1U,
+                   .frames = auditor().frames_checked(),
+                   .inputs = findings.checked.inputs,
+                   .arrivals = auditor().arrivals_checked()};
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,51 @@
+// Where a simulated mesh and its players are, and what they play.
+#pragma once
+
+#include <cmath>
+#include <string>
+#include <vector>
+
+#include "lab/shaping/link.h"
+#include "lab/sim/player.h"
+
+namespace tw::sim {
+
+/// A point on a plane whose unit is a millisecond of round trip.
+struct Place {
+  double x = 0;
+  double y = 0;
+
+  [[nodiscard]] Duration round_trip_to(const Place& other) const {
+    const double ms = std::sqrt((x - other.x) * (x - other.x) + (y - other.y) * (y - other.y));
+    return Duration{static_cast<std::int64_t>(ms * 1e6)};
+  }
+};
+
+struct Layout {
+  struct Site {
+    Place place;
+    std::uint8_t relays = 1;
+    std::uint8_t threads = 1;
+  };
+
+  std::vector<Site> sites;  ///< Named "a", "b" and so on. Their relays are "a1", "a2"...
+  std::uint8_t seats = 3;
+  lab::Link backbone;  ///< Added to the distance between relays.
+  std::int64_t drift_ppm_max = 0;
+  WitnessRules rules;
+};
+
+struct Entrant {
+  Place place;
+  lab::Link access{};
+  Habits habits{};
+  Duration joins_after{};  ///< Its ticket.
+};
+
+struct MatchPlan {
+  std::vector<Entrant> entrants;
+  std::uint32_t may_end_at = 0xffffffff;  ///< See Witness.
+  std::string pin{};
+};
+
+}  // namespace tw::sim

@@ -1,0 +1,295 @@
+#include "lab/sim/machine.h"
+
+#include "base/check.h"
+#include "shard/shard.h"
+
+namespace tw::sim {
+namespace {
+
+/// As in the real threads.
+constexpr Duration kSleepMax = 50ms;
+constexpr Duration kWakeLatencyMin = 20us;
+constexpr Duration kWakeLatencyMax = 120us;
+
+}  // namespace
+
+struct Machine::Process {
+  bool ended = false;
+  bool draining = false;
+  Instant paused_until = kLongAgo;
+  Instant any_thread_stopped_until = kLongAgo;
+  std::unique_ptr<ControlThread> control;
+  std::vector<std::unique_ptr<ShardThread>> shards;
+};
+
+/// A thread with one socket. Its work takes no time.
+class Machine::Thread {
+ public:
+  Thread(Machine& machine, Process& process, PortIndex port)
+      : machine_(machine), process_(process), timeline_(machine.around_.timeline), port_(port) {}
+  virtual ~Thread() = default;
+
+  bool queue(const Datagram& datagram) {
+    if (inbox_.size() >= machine_.socket_datagrams_max) return false;
+    inbox_.emplace_back(datagram, machine_.now());
+    return true;
+  }
+
+  void wake_after(Duration span) {
+    const Instant when = timeline_.now() + machine_.clock.true_span(std::clamp(span, 0ns, kSleepMax)) +
+                         machine_.dice_.between(kWakeLatencyMin, kWakeLatencyMax);
+    if (when < next_turn_) turn_at(when);
+  }
+
+ protected:
+  virtual void turn() = 0;
+
+  ByteSpan hold(const Address& to, std::size_t size, Instant not_after) {
+    TW_CHECK(size <= kDatagramBytesMax);
+    Datagram datagram{machine_.relay().address.plus_ports(port_), to, Bytes(size)};
+    return outbox_.emplace_back(std::move(datagram), not_after).first.bytes;
+  }
+
+  void send_held() {
+    for (auto& [datagram, not_after] : outbox_) {
+      if (!process_.ended && machine_.now() <= not_after) machine_.around_.network.send(std::move(datagram));
+    }
+    outbox_.clear();
+  }
+
+  /// Takes what is there now: more may come while `read` runs, if the thread is stopped inside it.
+  void read_inbox(const auto& read) {
+    reading_.swap(inbox_);
+    for (auto& [datagram, arrival] : reading_) read(datagram, arrival);
+    reading_.clear();
+  }
+
+  Machine& machine_;
+  Process& process_;
+  Timeline& timeline_;
+  PortIndex port_;
+
+ private:
+  void turn_at(Instant when) {
+    next_turn_ = when;
+    timeline_.at(when, [this] {
+      if (process_.ended || timeline_.now() != next_turn_) return;
+      if (timeline_.now() < process_.paused_until) return turn_at(process_.paused_until);
+      next_turn_ = kNever;
+      turn();
+    });
+  }
+
+  Instant next_turn_ = kNever;
+  std::vector<std::pair<Datagram, Instant>> inbox_;
+  std::vector<std::pair<Datagram, Instant>> reading_;
+  std::vector<std::pair<Datagram, Instant>> outbox_;
+};
+
+class Machine::ControlThread : public Thread, public ControlHost {
+ public:
+  ControlThread(Machine& machine, Process& process)
+      : Thread(machine, process, kControlPort),
+        plane_({machine.relay().id, draw_secret(machine.dice_)}, machine.around_.mesh, machine.around_.games,
+               *this, machine.now()) {}
+
+  [[nodiscard]] std::shared_ptr<const MeshView> view() const { return plane_.view(); }
+
+  void post(std::function<void(ControlPlane&, Instant)> errand) {
+    errands_.push_back(std::move(errand));
+    wake_after({});
+  }
+
+  void ask(Request request, std::function<void(const Reply&)> answer) {
+    const RequestId id = answers_.size();
+    answers_.push_back(std::move(answer));
+    post([id, asked = std::move(request)](ControlPlane& plane, Instant now) { plane.ask(id, asked, now); });
+  }
+
+  /// At a crash: some of the jobs in hand may have reached the disk.
+  void cut_writes_short() {
+    writing_.resize(machine_.dice_.below(writing_.size() + 1));
+    execute();
+  }
+
+ private:
+  void turn() override {
+    const Instant now = machine_.now();
+    read_inbox([&](Datagram& datagram, Instant arrival) { plane_.receive(datagram.bytes, arrival, now); });
+    for (const auto& errand : std::exchange(errands_, {})) errand(plane_, now);
+    const Instant next = plane_.run(now);
+    if (!plane_.drained()) return wake_after(next - now);
+    timeline_.note("{} has drained, and exits", machine_.relay().name);
+    machine_.crash();
+  }
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
+    return hold(to, size, not_after);
+  }
+  void flush() override { send_held(); }
+  void order(PortIndex shard, Order order) override;
+  void reply(RequestId id, Reply reply) override {
+    TW_CHECK(answers_.at(id) != nullptr);
+    timeline_.after(
+        {}, [answer = std::exchange(answers_[id], nullptr), given = std::move(reply)] { answer(given); });
+  }
+  void log(Severity /*severity*/, std::string_view line) override {
+    timeline_.note("{} logs: {}", machine_.relay().name, line);
+  }
+
+  void store(store::Job job) override {
+    writing_.push_back(std::move(job));
+    if (writing_.size() > 1) return;
+    timeline_.after(machine_.dice_.between({}, 2 * machine_.disk_latency), [this] {
+      if (process_.ended) return;
+      for (store::Outcome& outcome : execute()) {
+        post([done = std::move(outcome)](ControlPlane& plane, Instant now) { plane.stored(done, now); });
+      }
+    });
+  }
+
+  std::vector<store::Outcome> execute() {
+    const std::vector<store::Job> jobs = std::exchange(writing_, {});
+    std::vector<store::Outcome> outcomes = machine_.disk.execute(jobs);
+    for (const store::Job& job : jobs) {
+      const auto* put = std::get_if<store::Put>(&job.task);
+      if (put == nullptr || !machine_.disk.copies().contains(put->copy.match)) continue;
+      machine_.around_.observer.made_durable(machine_, put->copy);
+    }
+    return outcomes;
+  }
+
+  ControlPlane plane_;
+  std::vector<std::function<void(ControlPlane&, Instant)>> errands_;
+  std::vector<std::function<void(const Reply&)>> answers_;  ///< By RequestId.
+  std::vector<store::Job> writing_;
+};
+
+class Machine::ShardThread : public Thread, public ShardHost {
+ public:
+  struct Trap {
+    unsigned readings = 0;
+    Duration span{};
+    bool whole_process = false;
+  };
+
+  ShardThread(Machine& machine, Process& process, PortIndex port)
+      : Thread(machine, process, port),
+        shard_({port, draw_secret(machine.dice_)}, process.control->view(), machine.around_.games, *this) {}
+
+  void post(Order order) { orders_.push_back(std::move(order)); }
+  void set_trap(const Trap& trap) { trap_ = trap; }
+
+ private:
+  void turn() override {
+    const Duration slept = std::min(machine_.now() - finished_, meant_to_sleep_);
+    for (Order& order : std::exchange(orders_, {})) shard_.obey(std::move(order));
+    const Instant heard_until = machine_.now();
+    read_inbox([&](Datagram& datagram, Instant at) { shard_.receive(datagram.bytes, datagram.from, at); });
+    const Instant next = shard_.run(heard_until, slept);
+    finished_ = machine_.now();
+    meant_to_sleep_ = std::clamp(next - finished_, 0ns, kSleepMax);
+    wake_after(meant_to_sleep_);
+  }
+
+  /// The thread stops after it has read the clock, so what it gets is stale.
+  Instant now() override {
+    const Instant reading = machine_.now();
+    if (trap_.readings > 0 && --trap_.readings == 0) {
+      timeline_.note("{} stops inside shard {}", machine_.relay().name, port_);
+      const Instant until = timeline_.now() + trap_.span;
+      if (trap_.whole_process) machine_.pause(trap_.span);
+      process_.any_thread_stopped_until = std::max(process_.any_thread_stopped_until, until);
+      timeline_.run_until(until);
+    }
+    return reading;
+  }
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
+    return hold(to, size, not_after);
+  }
+  void flush() override { send_held(); }
+  void report(Report report) override {
+    if (process_.ended) return;
+    machine_.around_.observer.reported(machine_, report);
+    process_.control->post([port = port_, news = std::move(report)](ControlPlane& plane, Instant now) {
+      plane.hear(port, news, now);
+    });
+  }
+
+  Trap trap_;
+  std::vector<Order> orders_;
+  Instant finished_ = kLongAgo;
+  Duration meant_to_sleep_{};
+  Shard shard_;
+};
+
+void Machine::ControlThread::order(PortIndex shard, Order order) {
+  if (const auto* saved = std::get_if<order::Saved>(&order))
+    machine_.around_.observer.called_saved(saved->match);
+  process_.shards.at(shard - 1)->post(std::move(order));
+}
+
+Machine::Machine(Surroundings surroundings, Node node, std::uint64_t seed)
+    : around_(std::move(surroundings)), node_(node), dice_(seed) {}
+
+Machine::~Machine() = default;
+
+void Machine::start() {
+  if (is_running()) return;
+  around_.timeline.note("{} starts", relay().name);
+  started_at_ = around_.timeline.now();
+  process_ = processes_.emplace_back(std::make_unique<Process>()).get();
+  process_->control = std::make_unique<ControlThread>(*this, *process_);
+  process_->control->wake_after({});
+  for (PortIndex port = 1; port <= relay().threads; ++port) {
+    process_->shards.emplace_back(std::make_unique<ShardThread>(*this, *process_, port))->wake_after({});
+  }
+}
+
+void Machine::crash() {
+  if (!is_running()) return;
+  process_->control->cut_writes_short();
+  std::exchange(process_, nullptr)->ended = true;
+}
+
+void Machine::drain() {
+  if (!is_running()) return;
+  process_->draining = true;
+  process_->control->post([](ControlPlane& plane, Instant now) { plane.drain(now); });
+}
+
+void Machine::pause(Duration span) {
+  if (!is_running()) return;
+  process_->paused_until = std::max(process_->paused_until, around_.timeline.now() + span);
+  process_->any_thread_stopped_until = std::max(process_->any_thread_stopped_until, process_->paused_until);
+}
+
+void Machine::pause_inside(PortIndex port, unsigned readings, Duration span, bool whole_process) {
+  if (is_running()) process_->shards.at(port - 1)->set_trap({readings, span, whole_process});
+}
+
+void Machine::ask(Request request, std::function<void(const Reply&)> answer) {
+  if (is_running()) process_->control->ask(std::move(request), std::move(answer));
+}
+
+void Machine::arrive(Datagram datagram) {
+  if (!is_running()) return;
+  const auto port = static_cast<PortIndex>(datagram.to.port - relay().address.port);
+  if (port == kControlPort) {
+    process_->control->queue(datagram);
+    process_->control->wake_after({});
+  } else if (process_->shards.at(port - 1)->queue(datagram)) {
+    around_.observer.queued(*this, datagram);
+  }
+}
+
+bool Machine::is_working() const {
+  return is_running() && around_.timeline.now() >= process_->any_thread_stopped_until;
+}
+
+bool Machine::is_draining() const {
+  return is_running() && process_->draining;
+}
+
+}  // namespace tw::sim

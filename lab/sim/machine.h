@@ -1,0 +1,92 @@
+// A simulated machine that runs one relay: the production control plane and shards, in place of the
+// threads, sockets and disk that src/relay gives them.
+#pragma once
+
+#include <memory>
+
+#include "control/control_plane.h"
+#include "lab/sim/network.h"
+#include "store/memory_store.h"
+
+namespace tw::sim {
+
+class Machine;
+
+/// What the rest of the simulation may learn of a machine's doings.
+class MachineObserver {
+ public:
+  virtual ~MachineObserver() = default;
+
+  /// A shard's socket took the datagram, which the shard will read unless the machine crashes.
+  virtual void queued(const Machine& machine, const Datagram& datagram) = 0;
+  virtual void reported(const Machine& machine, const Report& report) = 0;
+  /// The machine's control plane told a shard that a result is saved.
+  virtual void called_saved(const MatchId& match) = 0;
+  virtual void made_durable(const Machine& machine, const store::Copy& copy) = 0;
+};
+
+class Machine : public Host {
+ public:
+  static constexpr Duration kUsualDiskLatency = 3ms;
+
+  struct Surroundings {
+    Timeline& timeline;
+    Network& network;
+    MachineObserver& observer;
+    std::shared_ptr<const Mesh> mesh;
+    GameShelf games;
+  };
+
+  /// It is node `node`, and relay `mesh->relays[node]`.
+  Machine(Surroundings surroundings, Node node, std::uint64_t seed);
+  ~Machine() override;
+
+  /// Does nothing if the process is running.
+  void start();
+  /// Writes that were not yet reported durable may or may not be.
+  void crash();
+  /// The process exits when it has drained.
+  void drain();
+  void pause(Duration span);
+  /// Stops a shard inside the `readings`-th reading of the clock from now, wherever in its code that is.
+  /// If `whole_process`, the other threads stop with it.
+  void pause_inside(PortIndex port, unsigned readings, Duration span, bool whole_process);
+
+  /// `answer` is never called if the process is not running, or ends first.
+  void ask(Request request, std::function<void(const Reply&)> answer);
+  void arrive(Datagram datagram) override;
+
+  [[nodiscard]] Node node() const { return node_; }
+  [[nodiscard]] const Relay& relay() const { return around_.mesh->relays[node_]; }
+  [[nodiscard]] bool is_running() const { return process_ != nullptr; }
+  /// Running, with no thread stopped.
+  [[nodiscard]] bool is_working() const;
+  [[nodiscard]] bool is_draining() const;
+  [[nodiscard]] Instant started_at() const { return started_at_; }
+  [[nodiscard]] Instant now() const { return clock.read(around_.timeline.now()); }
+
+  LocalClock clock;
+  MemoryStore disk;
+  Duration disk_latency = kUsualDiskLatency;
+  std::size_t socket_datagrams_max = 512;
+
+ private:
+  class Thread;
+  class ShardThread;
+  class ControlThread;
+  struct Process;
+
+  Surroundings around_;
+  Node node_;
+  lab::Dice dice_;
+  Instant started_at_ = kLongAgo;
+  /// The timeline may still hold appointments of a process that has ended, and the stack its calls.
+  std::vector<std::unique_ptr<Process>> processes_;
+  Process* process_ = nullptr;
+};
+
+inline Secret draw_secret(lab::Dice& dice) {
+  return derive({}, "simulated", dice.next());
+}
+
+}  // namespace tw::sim

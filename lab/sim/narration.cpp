@@ -1,0 +1,94 @@
+#include "lab/sim/narration.h"
+
+#include "lab/check/findings.h"
+
+namespace tw::sim {
+namespace {
+
+std::string describe(const report::Leading& leading) {
+  const Whereabouts& at = leading.whereabouts;
+  std::vector<int> seats;
+  for (const RelayId relay : at.seats) seats.push_back(static_cast<int>(relay));
+  return fmt::format("leads {:02x}: epoch {} revision {} seats {} head {}{}{}", at.match.bytes[0], at.epoch,
+                     at.revision, fmt::join(seats, ","), at.head, at.whole ? " whole" : "",
+                     at.ending ? " ending" : "");
+}
+
+std::string describe(const report::Activity& activity) {
+  constexpr std::array kKinds{"born",      "took over", "inherited",        "handing off", "stepped down",
+                              "seat lost", "whole",     "nondeterministic", "game fault"};
+  const auto kind = static_cast<std::size_t>(activity.kind);
+  if (kind >= kKinds.size()) return "";
+  return fmt::format("{:02x}: {}, epoch {}, other {}", activity.match.bytes[0], kKinds[kind], activity.epoch,
+                     static_cast<int>(activity.other));
+}
+
+std::string describe(const report::Finished& finished) {
+  return fmt::format("finished {:02x} at tick {}, reason {}", finished.result.match.bytes[0],
+                     finished.result.final_tick, static_cast<int>(finished.result.reason));
+}
+
+std::string describe(const report::NotLeading& report) {
+  return fmt::format("no longer leads {:02x}", report.match.bytes[0]);
+}
+
+std::string describe(const down::Frame& frame) {
+  const auto& [body, tail] = frame;
+  return fmt::format("frame {}.{} head {} confirmed {}{} verdicts {}+{} heard +{}{}", body.epoch, body.number,
+                     body.head, body.confirmed, body.final ? " final" : "", tail.first_verdict,
+                     tail.verdict_count, tail.heard_count, tail.exceptions.empty() ? "" : " with exceptions");
+}
+
+std::string describe(const down::Standing& standing) {
+  return fmt::format("standing: epoch {} generation {}{} next seq {} first tick {} due {}", standing.epoch,
+                     standing.generation, standing.left ? " left" : "", standing.next_seq,
+                     standing.first_tick, standing.due);
+}
+
+std::string describe(const down::Route& route) {
+  return fmt::format("route: epoch {} revision {} authority {} of {} seats", route.epoch, route.revision,
+                     static_cast<int>(route.authority), route.seats.size());
+}
+
+std::string describe(const down::Closed& closed) {
+  return fmt::format("closed: why {} at tick {}", static_cast<int>(closed.why), closed.final_tick);
+}
+
+std::string describe(const up::Inputs& inputs) {
+  return fmt::format("inputs from {}+{} ({} bytes) has frame {}.{}{}", inputs.first_open, inputs.skipped,
+                     inputs.run.size(), inputs.epoch, inputs.frame, inputs.primary ? " primary" : "");
+}
+
+/// A message with nothing worth telling goes by its name alone.
+template <class Variant, std::size_t N>
+std::string describe_any(const Variant& message, const std::array<const char*, N>& names) {
+  const auto words = [&](const auto& kind) -> std::string {
+    if constexpr (requires { describe(kind); }) return describe(kind);
+    return message.index() < N ? names[message.index()] : "";
+  };
+  return std::visit(words, message);
+}
+
+}  // namespace
+
+void narrate(const Timeline& timeline, std::string_view relay, const Report& report) {
+  if (!timeline.tracing()) return;
+  const std::string words = describe_any(report, std::array{"", "", "refuses a match", "", "seeks a match"});
+  if (!words.empty()) timeline.note("{} {}", relay, words);
+}
+
+void narrate(const Timeline& timeline, std::string_view relay, const Hello& link,
+             const down::Message& message) {
+  if (!timeline.tracing()) return;
+  timeline.note("| {} > {:02x}/{} {}", relay, link.match.bytes[0], link.player,
+                describe_any(message, std::array{"", "", "", "echo", "challenge"}));
+}
+
+void narrate(const Timeline& timeline, std::string_view relay, const Hello& link,
+             const up::Message& message) {
+  if (!timeline.tracing()) return;
+  timeline.note("| {} < {:02x}/{} {}", relay, link.match.bytes[0], link.player,
+                describe_any(message, std::array{"where", "join", "", "leave", "probe", "response"}));
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,82 @@
+// The simulated network: a shaped, one-way path from each node to each other, which faults can cut.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "lab/shaping/shaper.h"
+#include "lab/sim/timeline.h"
+
+namespace tw::sim {
+
+/// A machine. The relays come first, in the mesh's order.
+using Node = std::uint8_t;
+
+/// A node has an address on each of its interfaces.
+inline Address address_of(Node node, std::uint8_t interface, std::uint16_t port) {
+  return Address::from_v4({10, 0, node, interface}, port);
+}
+inline Node node_of(const Address& address) {
+  return address.ip[14];
+}
+
+struct Datagram {
+  Address from;
+  Address to;
+  Bytes bytes;
+};
+
+class Host {
+ public:
+  virtual ~Host() = default;
+  virtual void arrive(Datagram datagram) = 0;
+};
+
+class Network {
+ public:
+  Network(Timeline& timeline, std::uint64_t seed) : timeline_(timeline), dice_(seed) {}
+
+  /// `links[n]` leads to node `n`, and back. There is one for each relay that is attached so far.
+  Node attach(Host& host, const std::vector<lab::Link>& links);
+
+  void send(Datagram datagram);
+
+  /// Cuts and degradations nest: each ends with a call that has `on` false.
+  void cut(Node from, Node to, bool on) { path(from, to).cuts += on ? 1 : -1; }
+  void degrade(Node from, Node to, const lab::Link& link, bool on);
+
+  /// No fault affects either direction.
+  [[nodiscard]] bool is_clear(Node a, Node b) const;
+  [[nodiscard]] std::size_t node_count() const { return hosts_.size(); }
+  [[nodiscard]] bool are_linked(Node a, Node b) const { return paths_.contains({a, b}); }
+
+  /// Of every datagram sent so far, and its time. Two runs with the same one were the same run.
+  [[nodiscard]] std::uint64_t fingerprint() const { return fingerprint_; }
+
+  /// Sees each datagram as it is sent, whatever becomes of it.
+  std::function<void(const Datagram&)> on_send;
+
+ private:
+  struct Path {
+    lab::Shaper usual;
+    std::optional<lab::Shaper> degraded{};
+    int degradations = 0;
+    int cuts = 0;
+  };
+
+  Path& path(Node from, Node to) { return paths_.at({from, to}); }
+  lab::Shaper shaper_for(const lab::Link& link);
+  void deliver(Instant when, Datagram datagram);
+
+  Timeline& timeline_;
+  lab::Dice dice_;
+  std::vector<Host*> hosts_;
+  std::deque<lab::Link> links_;
+  std::map<std::pair<Node, Node>, Path> paths_;
+  std::uint64_t fingerprint_ = 0;
+};
+
+}  // namespace tw::sim

@@ -1,0 +1,104 @@
+#include "lab/sim/watchdog.h"
+
+#include "lab/sim/fixture.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr Duration kLookPeriod = 25ms;
+constexpr Duration kOrphanedAfter = 25s;
+/// Promise 5's second is for groups that are no wider than this.
+constexpr Duration kGroupRoundTripMax = 150ms;
+constexpr Duration kLately = 200ms;
+
+/// The last time by which the player had both a new confirmed tick and a useful verdict.
+Instant last_progress(const Player& player) {
+  const Player::Experience& seen = player.experience();
+  const bool punctual = player.habits().late_by == Duration{};
+  return std::min(seen.last_confirmation, punctual ? seen.last_acceptance : seen.last_verdict);
+}
+
+}  // namespace
+
+Watchdog::Watchdog(World& world, Fixture& fixture)
+    : world_(world),
+      fixture_(fixture),
+      could_play_since_(fixture.players.size(), kNever),
+      must_resume_(fixture.players.size()),
+      together_at_(world.timeline.now()) {
+  world_.timeline.after({}, [this] { look(); });
+}
+
+bool Watchdog::group_survives() const {
+  return !may_have_expired_ && fixture_.roll().is_majority(~NodeSet{0}, world_.machines);
+}
+
+bool Watchdog::majority_can_talk(std::optional<Node> also) const {
+  NodeSet able = 0;
+  for (const auto& machine : world_.machines) {
+    if (machine->is_working() && (!also || world_.network.is_clear(*also, machine->node())))
+      able |= 1U << machine->node();
+  }
+  able &= fixture_.roll().nodes();
+  const auto is_clique = [&](NodeSet nodes) {
+    for (Node a = 0; nodes >> a != 0; ++a) {
+      for (Node b = 0; b < a; ++b) {
+        if ((nodes >> a & nodes >> b & 1) != 0 && !world_.network.is_clear(a, b)) return false;
+      }
+    }
+    return true;
+  };
+  for (NodeSet nodes = able; nodes != 0; nodes = (nodes - 1) & able) {
+    if (fixture_.roll().is_majority(nodes, world_.machines) && is_clique(nodes)) return true;
+  }
+  return false;
+}
+
+bool Watchdog::is_fit_for_promise() const {
+  const Whereabouts& group = fixture_.roll().newest();
+  for (const RelayId a : group.seats) {
+    for (const RelayId b : group.seats) {
+      if (world_.place_of(node_of(a)).round_trip_to(world_.place_of(node_of(b))) > kGroupRoundTripMax)
+        return false;
+    }
+  }
+  return group.whole && world_.layout.backbone.loss_pct == 0;
+}
+
+void Watchdog::look() {
+  const Instant now = world_.timeline.now();
+  if (majority_can_talk(std::nullopt)) together_at_ = now;
+  may_have_expired_ |= together_at_ + kOrphanedAfter < now;
+
+  if (std::exchange(lone_fault_, world_.lone_fault_since()) != lone_fault_) {
+    for (std::size_t i = 0; i < must_resume_.size(); ++i) {
+      must_resume_[i] =
+          lone_fault_ && was_fit_ && last_progress(*fixture_.players[i]) + kLately > *lone_fault_;
+    }
+    world_.tally.lone_faults += std::ranges::count(must_resume_, true) > 0 ? 1 : 0;
+  }
+  was_fit_ = is_fit_for_promise();
+
+  const bool over = fixture_.is_ending() || fixture_.roll().newest().ending ||
+                    fixture_.auditor().saw_the_end() || world_.sites_that_stored(fixture_.id()) > 0;
+  for (std::size_t i = 0; i < fixture_.players.size(); ++i) {
+    const Player& player = *fixture_.players[i];
+    look_at(i, !over && !may_have_expired_ && player.is_playing() && majority_can_talk(player.node()));
+  }
+  world_.timeline.after(kLookPeriod, [this] { look(); });
+}
+
+void Watchdog::look_at(std::size_t index, bool is_served) {
+  const Instant now = world_.timeline.now();
+  Instant& since = could_play_since_[index];
+  since = is_served ? std::min(since, now) : kNever;
+  if (!is_served) must_resume_[index] = false;
+  const Duration waited = now - std::max(since, last_progress(*fixture_.players[index]));
+  if (!is_served || waited <= (must_resume_[index] ? kResumeMax : kRecoveryMax)) return;
+  world_.failures.add(must_resume_[index] ? check::name_of(check::Promise::kSavedAndResumed) : "progress",
+                      "player {} of {:02x} has not played for {} ms, though a majority can talk", index,
+                      fixture_.id().bytes[0], to_ms(waited));
+  since = now;
+}
+
+}  // namespace tw::sim

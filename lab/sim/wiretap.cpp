@@ -1,0 +1,85 @@
+#include "lab/sim/wiretap.h"
+
+#include "protocol/ticket.h"
+
+namespace tw::sim {
+
+void Wiretap::sent(const Datagram& datagram) {
+  switch (static_cast<DatagramType>(datagram.bytes.at(0))) {
+    case DatagramType::kHello: {
+      const Hello hello = peek_hello(datagram.bytes).value_or(Hello{});
+      std::vector<Hello>& known = hellos_[node_of(datagram.from)];
+      if (std::ranges::count(known, hello.nonce, &Hello::nonce) == 0) known.push_back(hello);
+      return;
+    }
+    case DatagramType::kWelcome:
+      return learn_keys(datagram);
+    case DatagramType::kDown:
+      return read_down(datagram);
+    default:
+      return;
+  }
+}
+
+void Wiretap::learn_keys(const Datagram& datagram) {
+  const std::vector<Hello>& hellos = hellos_[node_of(datagram.to)];
+  std::deque<Link>& links = links_[node_of(datagram.to)];
+  for (auto hello = hellos.rbegin(); hello != hellos.rend(); ++hello) {
+    const Secret key = player_key(mesh_secret_, hello->match, hello->player);
+    const std::optional<Welcome> welcome = read_welcome(datagram.bytes, *hello, key);
+    if (!welcome) continue;
+    // The same keys stay the same link, so that a number used twice under them is seen.
+    const bool known = std::ranges::any_of(links, [&](const Link& link) {
+      return link.hello.nonce == hello->nonce && link.welcome.nonce == welcome->nonce &&
+             link.welcome.handle == welcome->handle;
+    });
+    if (known) return;
+    links.push_back({*hello, datagram.from, *welcome, Opener(up_key(key, *hello, *welcome)),
+                     CipherKey(down_key(key, *hello, *welcome))});
+    return;
+  }
+  listener_.misbehaved("a Welcome answers no Hello");
+}
+
+void Wiretap::read_down(const Datagram& datagram) {
+  const std::optional<DownHeader> header = DownHeader::peek(datagram.bytes);
+  std::deque<Link>& links = links_[node_of(datagram.to)];
+  for (auto link = links.rbegin(); header && link != links.rend(); ++link) {
+    if (link->hello.tag != header->link || link->relay != datagram.from) continue;
+    opened_ = datagram.bytes;
+    if (!link->down.open(header->number, opened_, DownHeader::kBytes)) continue;
+    if (header->number < std::exchange(link->next_down_number, header->number + std::uint64_t{1})) {
+      listener_.misbehaved("a relay used a key and a nonce twice");
+    }
+    return pass_down(*link, ByteView{opened_}.first(opened_.size() - kTagBytes).subspan(DownHeader::kBytes));
+  }
+  listener_.misbehaved("a relay sent a player a datagram that none of its keys opens");
+}
+
+void Wiretap::pass_down(Link& link, ByteView payload) {
+  std::optional<down::Message> message = decode<down::Message>(payload);
+  if (const Piece* piece = message ? std::get_if<Piece>(&*message) : nullptr) {
+    const std::optional<ByteView> whole = link.assembler.add(*piece);
+    if (!whole) return;
+    message = decode<down::Message>(*whole);
+  }
+  if (!message) return listener_.misbehaved("a relay sent a player a malformed message");
+  listener_.sent_down(node_of(link.relay), link.hello, *message);
+}
+
+void Wiretap::queued(const Datagram& datagram) {
+  const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes);
+  if (!header) return;
+  std::deque<Link>& links = links_[node_of(datagram.from)];
+  for (auto link = links.rbegin(); link != links.rend(); ++link) {
+    if (link->welcome.handle != header->link || link->relay != datagram.to) continue;
+    opened_ = datagram.bytes;
+    const std::optional<ByteView> payload = link->up.open(header->number, opened_, UpHeader::kBytes);
+    if (!payload) continue;
+    const std::optional<up::Message> message = decode<up::Message>(*payload);
+    if (!message) return listener_.misbehaved("a client sent a malformed message");
+    return listener_.came_up(node_of(link->relay), link->hello, *message);
+  }
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,201 @@
+#include "lab/sim/world.h"
+
+#include <bit>
+
+#include "lab/sim/fixture.h"
+#include "lab/sim/narration.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr std::uint16_t kBasePort = 7000;
+constexpr Duration kCalmSpell = 2s;
+constexpr Duration kLookPeriod = 20ms;
+constexpr Duration kSavingMax = 20s;
+
+std::shared_ptr<const Mesh> mesh_of(const Layout& layout, const Secret& secret) {
+  Mesh mesh{secret, layout.seats};
+  for (const Layout::Site& site : layout.sites) {
+    const std::string name(1, static_cast<char>('a' + mesh.sites.size()));
+    for (int i = 1; i <= site.relays; ++i) {
+      const auto node = static_cast<Node>(mesh.relays.size());
+      mesh.relays.push_back({static_cast<RelayId>(node + 1), name + std::to_string(i),
+                             static_cast<SiteIndex>(mesh.sites.size()), site.threads,
+                             address_of(node, 0, kBasePort), address_of(node, 1, kBasePort)});
+    }
+    mesh.sites.push_back({name});
+  }
+  return std::make_shared<const Mesh>(std::move(mesh));
+}
+
+}  // namespace
+
+Tally& Tally::operator+=(const Tally& other) {
+  using Counts = std::array<std::uint64_t, sizeof(Tally) / sizeof(std::uint64_t)>;
+  auto sums = std::bit_cast<Counts>(*this);
+  std::ranges::transform(sums, std::bit_cast<Counts>(other), sums.begin(), std::plus{});
+  return *this = std::bit_cast<Tally>(sums);
+}
+
+World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
+    : layout(std::move(mesh_layout)),
+      timeline(trace),
+      dice(seed),
+      network(timeline, dice.next()),
+      game(make_witness_game(layout.rules)),
+      mesh(mesh_of(layout, draw_secret(dice))),
+      wiretap_(mesh->secret, *this) {
+  network.on_send = [this](const Datagram& datagram) { wiretap_.sent(datagram); };
+  for (std::size_t index = 0; index < mesh->relays.size(); ++index) {
+    const auto node = static_cast<Node>(index);
+    auto machine = std::make_unique<Machine>(Machine::Surroundings{timeline, network, *this, mesh, {game}},
+                                             node, dice.next());
+    machine->clock.offset = dice.between({}, 1000h);
+    machine->clock.drift_ppm =
+        static_cast<std::int64_t>(dice.below(2 * layout.drift_ppm_max + 1)) - layout.drift_ppm_max;
+    network.attach(*machine, links_from(place_of(node), layout.backbone));
+    machines.emplace_back(std::move(machine))->start();
+  }
+}
+
+World::~World() = default;
+
+std::vector<lab::Link> World::links_from(const Place& place, const lab::Link& added) const {
+  std::vector<lab::Link> links(machines.size(), added);
+  for (const auto& machine : machines)
+    links[machine->node()].delay += place.round_trip_to(place_of(machine->node())) / 2;
+  return links;
+}
+
+Fixture& World::host(MatchPlan plan) {
+  return *fixtures.emplace_back(std::make_unique<Fixture>(*this, std::move(plan)));
+}
+
+bool World::run_until(const std::function<bool()>& done, Duration limit) {
+  const Instant end = timeline.now() + limit;
+  while (!done() && timeline.now() < end) run_for(kLookPeriod);
+  return done();
+}
+
+void World::begin_fault(const std::string& what, Duration span, std::function<void()> undo) {
+  const Instant now = timeline.now();
+  timeline.note("FAULT {}, {}", what, span == kForGood ? "for good" : fmt::format("for {} ms", to_ms(span)));
+  ++tally.faults;
+  const bool lone = faults_in_force_++ == 0 && std::exchange(last_change_, now) + kCalmSpell <= now;
+  lone_fault_since_ = lone ? std::optional(now) : std::nullopt;
+  Fault& fault = faults_.emplace_back(Fault{what, span == kForGood, std::move(undo)});
+  if (!fault.lasting) timeline.after(span, [this, &fault] { end_fault(fault); });
+}
+
+void World::end_fault(Fault& fault) {
+  if (!fault.undo) return;
+  timeline.note("ENDED {}", fault.what);
+  --faults_in_force_;
+  last_change_ = timeline.now();
+  std::exchange(fault.undo, nullptr)();
+}
+
+void World::heal() {
+  for (Fault& fault : faults_) end_fault(fault);
+}
+
+bool World::has_passing_faults() const {
+  return std::ranges::any_of(faults_, [](const Fault& fault) { return fault.undo && !fault.lasting; });
+}
+
+void World::distrust_leases() {
+  leases_trusted = false;
+  for (const auto& fixture : fixtures) {
+    if (fixture->is_created()) fixture->auditor().distrust_leases();
+  }
+}
+
+void World::conclude() {
+  on_report = nullptr;
+  lone_fault_since_.reset();
+  heal();
+  for (const auto& fixture : fixtures) fixture->end();
+  const auto all_settled = [&] {
+    // A relay that was draining may exit only now.
+    for (const auto& machine : machines) machine->start();
+    return std::ranges::all_of(fixtures, &Fixture::is_settled);
+  };
+  run_until(all_settled, kSavingMax);
+  for (const auto& fixture : fixtures) fixture->conclude();
+  tally.simulated_ms = to_ms(timeline.now().time_since_epoch());
+}
+
+Fixture* World::fixture_of(const MatchId& match) {
+  for (const auto& fixture : fixtures) {
+    if (fixture->is_created() && fixture->id() == match) return fixture.get();
+  }
+  return nullptr;
+}
+
+std::size_t World::sites_that_stored(const MatchId& match) const {
+  const auto found = stored_.find(match);
+  return found == stored_.end() ? 0 : std::popcount(found->second.sites);
+}
+
+void World::queued(const Machine& /*machine*/, const Datagram& datagram) {
+  wiretap_.queued(datagram);
+}
+
+void World::reported(const Machine& machine, const Report& report) {
+  narrate(timeline, machine.relay().name, report);
+  if (const auto* leading = std::get_if<report::Leading>(&report)) {
+    const Whereabouts& whereabouts = leading->whereabouts;
+    rolls_[whereabouts.match].hear(whereabouts, machines, timeline.now());
+    if (Fixture* fixture = fixture_of(whereabouts.match))
+      fixture->auditor().leads(machine.node(), whereabouts.epoch);
+  }
+  if (const auto* activity = std::get_if<report::Activity>(&report)) {
+    using Kind = report::Activity::Kind;
+    tally.takeovers += activity->kind == Kind::kTookOver ? 1 : 0;
+    tally.handoffs += activity->kind == Kind::kInherited ? 1 : 0;
+    if (activity->kind == Kind::kNondeterminism || activity->kind == Kind::kGameFault) {
+      failures.add(check::Promise::kOneHistory, "{} blames a game that is sound", machine.relay().name);
+    }
+  }
+  if (on_report) on_report(machine.node(), report);
+}
+
+void World::called_saved(const MatchId& match) {
+  if (sites_that_stored(match) >= 2) return;
+  failures.add(check::Promise::kSavedAndResumed, "a result was called saved when {} sites had stored it",
+               sites_that_stored(match));
+}
+
+void World::made_durable(const Machine& machine, const store::Copy& copy) {
+  Stored& stored = stored_.try_emplace(copy.match, Stored{copy.result}).first->second;
+  if (stored.result != copy.result)
+    failures.add(check::Promise::kSavedAndResumed, "one match has two results");
+  stored.sites |= 1U << machine.relay().site;
+  timeline.note("{} has stored the result of {:02x}", machine.relay().name, copy.match.bytes[0]);
+}
+
+void World::sent_down(Node relay, const Hello& link, const down::Message& message) {
+  narrate(timeline, mesh->relays[relay].name, link, message);
+  Fixture* fixture = fixture_of(link.match);
+  if (fixture == nullptr) return;
+  Auditor& auditor = fixture->auditor();
+  std::visit(Overloaded{[&](const down::Frame& frame) {
+                          auditor.sent_down({relay, machines[relay]->now()}, link, frame);
+                        },
+                        [&](const down::Standing& standing) { auditor.sent_down(link, standing); },
+                        [&](const down::Closed& closed) {
+                          if (closed.why == down::Closed::Why::kSaved) called_saved(link.match);
+                        },
+                        [](const auto& /*other*/) {}},
+             message);
+}
+
+void World::came_up(Node relay, const Hello& link, const up::Message& message) {
+  narrate(timeline, mesh->relays[relay].name, link, message);
+  const auto* inputs = std::get_if<up::Inputs>(&message);
+  Fixture* fixture = fixture_of(link.match);
+  if (inputs != nullptr && fixture != nullptr)
+    fixture->auditor().came_up({relay, machines[relay]->now()}, link, *inputs);
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,113 @@
+// One simulated run: a mesh, its matches, and the faults that are in force.
+#pragma once
+
+#include <deque>
+
+#include "lab/sim/failures.h"
+#include "lab/sim/layout.h"
+#include "lab/sim/roll.h"
+#include "lab/sim/wiretap.h"
+
+namespace tw::sim {
+
+class Fixture;
+
+/// The span of a fault that only World::heal() ends.
+inline constexpr Duration kForGood = 1000h;
+
+/// What a run did and how much of it was checked. All are counts, so that runs can be summed.
+struct Tally {
+  std::uint64_t simulated_ms = 0;
+  std::uint64_t faults = 0;
+  std::uint64_t takeovers = 0;
+  std::uint64_t handoffs = 0;
+  std::uint64_t matches = 0;
+  std::uint64_t saved = 0;
+  std::uint64_t beyond_saving = 0;  ///< They lost a majority of their seats.
+  std::uint64_t frames = 0;
+  std::uint64_t inputs = 0;
+  std::uint64_t arrivals = 0;     ///< Inputs held to the window by their exact time of arrival.
+  std::uint64_t lone_faults = 0;  ///< After which play had to go on within a second.
+
+  Tally& operator+=(const Tally& other);
+};
+
+class World : MachineObserver, Wiretap::Listener {
+ public:
+  /// Starts every relay.
+  World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace = nullptr);
+  ~World() override;
+
+  /// The backend asks for a match, again and again until it gets one, and its players join.
+  Fixture& host(MatchPlan plan);
+
+  void run_for(Duration span) { timeline.run_until(timeline.now() + span); }
+  /// Returns whether `done` came true in time.
+  bool run_until(const std::function<bool()>& done, Duration limit);
+
+  /// Notes a fault that has just begun, and calls `undo` after `span`, or at heal() if that is sooner.
+  void begin_fault(const std::string& what, Duration span, std::function<void()> undo);
+  void heal();
+  /// Whether any fault is in force that will end by itself.
+  [[nodiscard]] bool has_passing_faults() const;
+  /// Heals everything, ends every match, waits for its result, and checks its history.
+  void conclude();
+
+  /// When the only fault in force began, if the mesh had been calm for a good while before it.
+  [[nodiscard]] std::optional<Instant> lone_fault_since() const { return lone_fault_since_; }
+  [[nodiscard]] const Roll& roll(const MatchId& match) { return rolls_[match]; }
+  /// On how many sites the result has been durable.
+  [[nodiscard]] std::size_t sites_that_stored(const MatchId& match) const;
+  [[nodiscard]] Place place_of(Node relay) const { return layout.sites[mesh->relays[relay].site].place; }
+  /// From a place to each relay that is attached so far.
+  [[nodiscard]] std::vector<lab::Link> links_from(const Place& place, const lab::Link& added) const;
+  void distrust_leases();
+
+  const Layout layout;
+  Timeline timeline;
+  lab::Dice dice;
+  Failures failures{timeline};
+  Network network;
+  const std::shared_ptr<const Game> game;
+  const std::shared_ptr<const Mesh> mesh;
+  Machines machines;
+  std::vector<std::unique_ptr<Fixture>> fixtures;
+  Tally tally;
+  /// Times that a disk lost what it had synced. A saved result must outlive one.
+  unsigned disk_losses = 0;
+  bool leases_trusted = true;
+  /// Lets faults strike at the moments that matter.
+  std::function<void(Node, const Report&)> on_report;
+
+ private:
+  struct Fault {
+    std::string what;
+    bool lasting = false;
+    std::function<void()> undo;
+  };
+  struct Stored {
+    Bytes result;
+    NodeSet sites = 0;
+  };
+
+  void queued(const Machine& machine, const Datagram& datagram) override;
+  void reported(const Machine& machine, const Report& report) override;
+  void called_saved(const MatchId& match) override;
+  void made_durable(const Machine& machine, const store::Copy& copy) override;
+  void sent_down(Node relay, const Hello& link, const down::Message& message) override;
+  void came_up(Node relay, const Hello& link, const up::Message& message) override;
+  void misbehaved(const std::string& what) override { failures.add("protocol", "{}", what); }
+
+  void end_fault(Fault& fault);
+  Fixture* fixture_of(const MatchId& match);
+
+  Wiretap wiretap_;
+  std::map<MatchId, Roll> rolls_;
+  std::map<MatchId, Stored> stored_;
+  std::deque<Fault> faults_;
+  std::size_t faults_in_force_ = 0;
+  Instant last_change_ = kLongAgo;
+  std::optional<Instant> lone_fault_since_;
+};
+
+}  // namespace tw::sim
