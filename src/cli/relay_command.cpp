@@ -58,7 +58,8 @@ RelayProcess::Settings settings_of(const RelayEntry& relay) {
           .bind = relay.bind,
           .data = relay.data,
           .egress_bytes_per_s = static_cast<std::uint64_t>(relay.egress_mbit_s * kBytesPerMbit),
-          .xdp_interface = relay.xdp_interface};
+          .xdp_interface = relay.xdp_interface,
+          .cpus = relay.cpus};
 }
 
 class RunningRelay {

@@ -36,6 +36,7 @@ ControlThread::ControlThread(Setup setup)
                                    .egress_bytes_per_s = (setup.egress_bytes_per_s + threads - 1) / threads};
     shards_.push_back(
         std::make_unique<ShardThread>(settings, plane_.view(), setup.games, std::move(port), doorbell_));
+    if (!setup.cpus.empty()) shards_.back()->pin(setup.cpus.at(shards_.size() - 1));
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }

@@ -21,6 +21,7 @@ class ControlThread final : private ControlHost {
     std::shared_ptr<const Mesh> mesh;
     GameShelf games;
     std::uint64_t egress_bytes_per_s = 0;
+    std::vector<int> cpus;
     std::unique_ptr<Store> store;
     std::unique_ptr<net::Port> control_port;
     std::vector<std::unique_ptr<net::Port>> shard_ports;

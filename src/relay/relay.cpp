@@ -33,6 +33,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
                              .mesh = std::move(mesh),
                              .games = std::move(games),
                              .egress_bytes_per_s = settings.egress_bytes_per_s,
+                             .cpus = settings.cpus,
                              .control_port = net::open_socket_port(settings.bind)};
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
   setup.shard_ports = std::move(shards.ports);

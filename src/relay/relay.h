@@ -22,6 +22,7 @@ class RelayProcess {
     std::filesystem::path data;
     std::uint64_t egress_bytes_per_s = 0;  ///< For the whole relay; 0 for no budget.
     std::string xdp_interface;             ///< Empty for sockets.
+    std::vector<int> cpus;                 ///< A core for each shard, or none to leave that to the kernel.
   };
 
   struct Io {

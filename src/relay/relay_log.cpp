@@ -38,14 +38,16 @@ Line line_for(Kind kind) {
 void RelayLog::note(const report::Activity& activity) {
   if (line_for(activity.kind).event == nullptr) return;
   Gathered& gathered = gathered_[{activity.kind, activity.other}];
-  if (gathered.count++ == 0) gathered.first = activity.match;
+  if (gathered.count == 0) gathered = {.first = activity.match, .epoch = activity.epoch};
+  ++gathered.count;
 }
 
 void RelayLog::write(const std::vector<net::PortCounters>& ports) {
   for (const auto& [key, gathered] : gathered_) {
     const auto [kind, other] = key;
     const Line line = line_for(kind);
-    spdlog::log(line.level, "{} matches={} first={}{}", line.event, gathered.count, to_string(gathered.first),
+    spdlog::log(line.level, "{} matches={} first_match={} epoch={}{}", line.event, gathered.count,
+                to_string(gathered.first), gathered.epoch.value,
                 other == kNoRelay ? "" : fmt::format(" other_relay={}", static_cast<unsigned>(other)));
   }
   gathered_.clear();

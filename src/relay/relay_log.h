@@ -20,6 +20,7 @@ class RelayLog {
   struct Gathered {
     std::uint64_t count = 0;
     MatchId first;
+    Epoch epoch;
   };
 
   /// By what happened, and which other relay it involved.

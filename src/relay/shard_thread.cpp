@@ -29,6 +29,15 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
   });
 }
 
+void ShardThread::pin(int cpu) {
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(cpu, &only);
+  if (const int error = pthread_setaffinity_np(thread_.native_handle(), sizeof only, &only); error != 0) {
+    throw std::system_error(error, std::generic_category(), fmt::format("cannot run on cpu {}", cpu));
+  }
+}
+
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
   while (!stop.stop_requested()) {

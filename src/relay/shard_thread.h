@@ -18,6 +18,9 @@ class ShardThread final : private ShardHost {
   ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games,
               std::unique_ptr<net::Port> port, net::Doorbell& control);
 
+  /// Throws std::system_error if the process may not use that core.
+  void pin(int cpu);
+
   /// The control plane's ends of the two channels.
   Channel<Order>& orders() { return orders_; }
   Channel<News>& news() { return news_; }

@@ -1,0 +1,1 @@
+tidewater_tests(relay LIVE tw_relay tw_skyline_brawl)
