@@ -9,6 +9,9 @@ constexpr Duration kBirthTimeMax = 4s;
 /// such match.
 constexpr Duration kWaitForHomes = 1s;
 
+/// An offer that waited through a pause of ours has gone elsewhere by now. If not, it will come again.
+constexpr Duration kOfferLife = 300ms;
+
 }  // namespace
 
 std::size_t Births::sites_able_to_host(const GameVersion& game) const {
@@ -42,7 +45,8 @@ MatchId Births::mint(PortIndex port) {
   return match;
 }
 
-void Births::on(RelayId from, Found found) {
+void Births::on(RelayId from, Found found, Instant arrival) {
+  if (context_.now >= arrival + kOfferLife) return;
   const Offer offer{from, found.question};
   if (const auto known = answers_.find(offer); known != answers_.end())
     return context_.send(from, known->second);

@@ -18,7 +18,7 @@ class Births {
   Births(Context& context, const Watch& watch, Capacity& capacity, const Leads& leads)
       : context_(context), watch_(watch), capacity_(capacity), leads_(leads) {}
 
-  void on(RelayId from, Found found);
+  void on(RelayId from, Found found, Instant arrival);
   void on(const report::Stillborn& stillborn);
   void on(const report::NotLeading& gone);
   /// Call when the match's whereabouts change, or a home notes them.

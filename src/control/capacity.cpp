@@ -30,10 +30,6 @@ constexpr double kBusySmoothing = 0.3;
 constexpr double kCostSmoothing = 0.06;
 constexpr double kNewbornFading = 0.01;
 
-constexpr Duration kSilenceOfDeafness = 2 * report::kLoadPeriod;
-/// With no match left, only a new one would show that the players are back.
-constexpr Duration kDeafnessMax = 5s;
-
 double weight_of(const report::Load& load) {
   return load.leading + kStandbyWeight * load.standing_by;
 }
@@ -44,10 +40,6 @@ Capacity::Capacity(const Context& context) : context_(context), lanes_(context.m
 
 void Capacity::on(PortIndex port, report::Load load) {
   Lane& lane = lanes_.at(port - 1);
-  if (load.counters.player_datagrams_in != lane.last.counters.player_datagrams_in) {
-    player_heard_at_ = context_.now;
-    deaf_until_ = kLongAgo;
-  }
   const double busy = std::clamp(load.busy, 0.0, 1.0);
   lane.busy += kBusySmoothing * (busy - lane.busy);
   lane.mean_work += kCostSmoothing * (std::max(0.0, busy - kIdleBusy) - lane.mean_work);
@@ -58,11 +50,6 @@ void Capacity::on(PortIndex port, report::Load load) {
   lane.last = std::move(load);
   lane.reported_at = context_.now;
   lane.ordered = 0;
-}
-
-void Capacity::on_handoff() {
-  const Duration silence = context_.now - player_heard_at_;
-  if (silence >= kSilenceOfDeafness && silence < kDeafnessMax) deaf_until_ = context_.now + kDeafnessMax;
 }
 
 double Capacity::match_cost() const {

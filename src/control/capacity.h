@@ -13,7 +13,6 @@ class Capacity {
   explicit Capacity(const Context& context);
 
   void on(PortIndex port, report::Load load);
-  void on_handoff();
 
   /// The least loaded thread, which is charged for one more match at once. Nothing if there is no room,
   /// unless the match is pinned here.
@@ -21,8 +20,6 @@ class Capacity {
 
   [[nodiscard]] RelayLoad load() const;
   [[nodiscard]] std::bitset<256> shedding() const;
-  /// We handed matches off when no player could be heard, and none has been since.
-  [[nodiscard]] bool is_deaf() const { return context_.now < deaf_until_; }
   /// Every thread has reported, well after `since`, that it holds no seat.
   [[nodiscard]] bool is_empty(Instant since) const;
   [[nodiscard]] std::vector<report::Load> reports() const;
@@ -45,8 +42,6 @@ class Capacity {
 
   const Context& context_;
   std::vector<Lane> lanes_;  ///< By port, from 1.
-  Instant player_heard_at_ = kLongAgo;
-  Instant deaf_until_ = kLongAgo;
 };
 
 }  // namespace tw::control

@@ -27,7 +27,7 @@ class ControlPlane::Parts {
   Parts(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games, ControlHost& host,
         Instant now)
       : context(settings, std::move(mesh), std::move(games), host, now), started_at_(now), beat_at_(now) {
-    watch.set_own(capacity_.load(), false);
+    watch.set_own(capacity_.load());
   }
 
   void deliver(RelayId from, Message& message, Instant arrival);
@@ -74,7 +74,7 @@ void ControlPlane::Parts::deliver(RelayId from, Message& message, Instant arriva
   std::visit(Overloaded{
                  [&](Probe& probe) { watch.on(from, probe, arrival); },
                  [&](Echo& echo) { watch.on(from, echo, arrival); },
-                 [&](Found& found) { births_.on(from, std::move(found)); },
+                 [&](Found& found) { births_.on(from, std::move(found), arrival); },
                  [&](Founding& founding) { creations_.on(from, founding); },
                  [&](Announce& announce) { home_.on(from, announce); },
                  [&](Noted& noted) {
@@ -123,10 +123,7 @@ void ControlPlane::Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Load& load) { capacity_.on(shard, std::move(load)); },
-                 [&](report::Activity& activity) {
-                   if (activity.kind == report::Activity::Kind::kHandingOff) capacity_.on_handoff();
-                   feed_.add(activity);
-                 },
+                 [&](report::Activity& activity) { feed_.add(activity); },
              },
              report);
 }
@@ -181,7 +178,7 @@ Instant ControlPlane::Parts::run() {
 }
 
 void ControlPlane::Parts::beat() {
-  watch.set_own(capacity_.load(), capacity_.is_deaf());
+  watch.set_own(capacity_.load());
   watch.beat();
   if (watch.view_is_outdated() || context.now >= published_at_ + kViewPeriod) publish();
   ready |= watch.has_tried_everyone();
@@ -262,7 +259,8 @@ reply::Status ControlPlane::Parts::status() const {
                             .leading = condition.load.leading,
                             .standing_by = condition.load.standing_by,
                             .busy = condition.load.busy_permille / 1000.0,
-                            .room = condition.load.room});
+                            .room = condition.load.room,
+                            .spare_millicores = condition.load.spare_millicores});
   }
   return status;
 }

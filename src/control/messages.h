@@ -33,12 +33,11 @@ struct Beacon {
   std::uint64_t layout = 0;  ///< Homes::layout().
   std::int64_t clock_us = 0;
   bool draining = false;
-  bool deaf = false;  ///< Its players have stopped reaching it.
   RelayLoad load;
   std::vector<GameVersion> games;
   std::vector<News> news;  ///< Only hints: a relay believes nothing but its own probes.
 
-  void fields(auto& io) { io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, deaf, load, games, news); }
+  void fields(auto& io) { io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, news); }
 };
 
 /// The round trip to a site, which is named by one of its relays.

@@ -145,8 +145,9 @@ struct Status {
     std::optional<Duration> rtt;
     std::uint32_t leading = 0;
     std::uint32_t standing_by = 0;
-    double busy = 0;         ///< The mean of its threads, from 0 to 1.
-    std::uint32_t room = 0;  ///< How many more matches it offers to lead.
+    double busy = 0;                     ///< The mean of its threads, from 0 to 1.
+    std::uint32_t room = 0;              ///< How many more matches it offers to lead.
+    std::uint32_t spare_millicores = 0;  ///< Left after the worst failure next to it.
   };
 
   /// Since the relay started.

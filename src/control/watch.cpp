@@ -66,11 +66,6 @@ void Watch::mesh_changed() {
   tell_all();
 }
 
-void Watch::set_own(const RelayLoad& load, bool deaf) {
-  own_.load = load;
-  deaf_ = deaf;
-}
-
 void Watch::tell_all() {
   for (const auto& [id, record] : records_) to_check_.insert(id);
   outdated_ = true;
@@ -85,7 +80,6 @@ Beacon Watch::beacon() const {
                 .layout = context_.homes.layout(),
                 .clock_us = clock_us(context_.now),
                 .draining = context_.draining,
-                .deaf = deaf_,
                 .load = own_.load,
                 .games = *own_.games};
   for (const Rumour& rumour : rumours_)
@@ -160,7 +154,6 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     condition.since = context_.now;
     outdated_ = true;
   }
-  if (beacon.deaf) condition.steady_at = std::max(condition.steady_at, context_.now + kProbation);
   condition.load = beacon.load;
   if (!condition.games || *condition.games != beacon.games) {
     condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);

@@ -20,7 +20,7 @@ class Watch {
 
   void mesh_changed();
   /// What our beacons say from now on.
-  void set_own(const RelayLoad& load, bool deaf);
+  void set_own(const RelayLoad& load) { own_.load = load; }
   /// Probes everybody soon, so that all hear of a change in us.
   void tell_all();
   /// Finds out whether a relay is still there.
@@ -81,7 +81,6 @@ class Watch {
   Context& context_;
   std::uint64_t run_;
   RelayCondition own_;
-  bool deaf_ = false;
   std::map<RelayId, Record> records_;  ///< Everybody but us.
   std::size_t undecided_ = 0;
   Atlas atlas_;

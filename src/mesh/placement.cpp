@@ -279,6 +279,7 @@ const Relay* Placer::better_authority() const {
     }
     const bool expected = std::ranges::any_of(view_.site_relays[*site], [&](const Relay* relay) {
       const RelayCondition& condition = view_.of(*relay);
+      if (condition.well() && std::ranges::count(placing_.avoid, relay->id) != 0) return true;
       return placing_.now < (condition.well() ? condition.steady_at : condition.since + kPatience);
     });
     if (expected) break;

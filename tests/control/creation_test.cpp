@@ -94,6 +94,14 @@ TEST(Creation, LossMakesNoSecondMatch) {
   EXPECT_EQ(world.shards().matches().size(), 200);
 }
 
+TEST(Creation, ARelayThatWakesFoundsNothingForOldOffers) {
+  World world;
+  world.machine(world.relay_at("london")).paused_until = world.now() + 2s;
+  EXPECT_TRUE(is<reply::Created>(world.ask(world.relay_at("milan"), world.lobby_in("london"))));
+  world.run_for(3s);
+  EXPECT_EQ(world.shards().matches().size(), 1);
+}
+
 TEST(Creation, MakesDoWithTwoSitesButNotWithOne) {
   World world(europe(3));
   world.kill(world.relay_at("paris"));
