@@ -38,8 +38,16 @@ add_subdirectory(lab/scenario)
 add_subdirectory(lab/mock_mesh)
 add_subdirectory(lab/history)
 add_subdirectory(lab/check)
+add_subdirectory(lab/mesh)
+add_subdirectory(lab/report)
+add_subdirectory(lab/bots)
+add_subdirectory(lab/trial)
 add_subdirectory(lab/sim/witness)
 add_subdirectory(lab/sim)
+
+find_package(CLI11 REQUIRED)
+add_executable(tidewater-lab lab/main.cpp)
+target_link_libraries(tidewater-lab PRIVATE tw_trial CLI11::CLI11)
 
 tidewater_products()
 

@@ -143,8 +143,11 @@ class ScenarioReader {
     plan.game_options = table.text("game_options", "");
     if (table.has("setup")) plan.setup = table.text("setup");
     if (table.has("players")) plan.players = table.integer("players", 1, TW_PLAYERS_MAX);
-    plan.step_cost_us = table.number("step_cost_us", 0, 100'000, 0);
+    plan.step_cost_us = table.number("step_cost_us", 0, 20'000, 0);
     plan.state_bytes = table.integer("state_bytes", 0, TW_STATE_BYTES_MAX, 0);
+    if (table.has("game_options") && (plan.step_cost_us > 0 || plan.state_bytes > 0)) {
+      table.fail("game_options", "cannot be given with step_cost_us or state_bytes");
+    }
   }
 
   void read_lobbies(const TomlTable& file) {

@@ -1,0 +1,1 @@
+tidewater_component(bots tw_client tw_history tw_lab_mesh)

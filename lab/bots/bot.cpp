@@ -1,0 +1,195 @@
+#include "lab/bots/bot.h"
+
+#include <algorithm>
+#include <cstring>
+#include <stdexcept>
+
+namespace tw::lab {
+namespace {
+
+constexpr double kOneShotShare = 0.02;
+/// Long enough to hear the verdict of every input that reached the authority.
+constexpr Duration kListenAfterLeaving = 3s;
+/// This many inputs of any size fit in one datagram.
+constexpr std::uint32_t kInputsInOneDatagram = 24;
+
+}  // namespace
+
+Bot::Bot(const Entrant& entrant, std::string ticket, const tw_game& game, Network& network, Instant now)
+    : kind_(*entrant.kind),
+      game_(game),
+      network_(network),
+      dice_(entrant.seed),
+      seed_(dice_.next()),
+      born_(now),
+      clock_rate_(1 + kind_.clock_drift_ppm * 1e-6 * (2 * dice_.unit() - 1)),
+      ticket_(std::move(ticket)),
+      transport_{.context = this,
+                 .interface_count = static_cast<std::uint32_t>(kind_.links.size()),
+                 .send = [](void* bot, std::uint32_t via, const tw_address* to, const std::uint8_t* data,
+                            std::uint32_t size) {
+                   static_cast<Bot*>(bot)->send(via, *to, {data, size});
+                 }} {
+  open(now);
+}
+
+void Bot::open(Instant now) {
+  std::array<std::uint64_t, TW_SEED_BYTES / 8> seed{};
+  std::ranges::generate(seed, [this] { return dice_.next(); });
+  const tw_client_options options{.ticket = ticket_.c_str(),
+                                  .transport = &transport_,
+                                  .seed = reinterpret_cast<const std::uint8_t*>(seed.data()),
+                                  .fixed_lead_us = -static_cast<std::int32_t>(to_us(kind_.late_by))};
+  tw_error error{};
+  client_.reset(tw_client_open(&options, &error));
+  if (!client_) throw std::runtime_error(std::string("a bot could not use its ticket: ") + error.message);
+  tw_match_info info{};
+  tw_client_info(client_.get(), &info);
+  player_ = info.player;
+  sessions_.push_back({.diary = history::Diary(player_), .started = now, .is_restart = !sessions_.empty()});
+  restart_at_ = kind_.reconnect_every > 0s ? now + dice_.exponential(kind_.reconnect_every) : kNever;
+}
+
+std::int64_t Bot::local_ns(Instant at) const {
+  return born_.time_since_epoch().count() +
+         std::llrint(static_cast<double>((at - born_).count()) * clock_rate_);
+}
+
+Instant Bot::next_act() const {
+  if (stopped()) return kNever;
+  const auto born_ns = static_cast<double>(born_.time_since_epoch().count());
+  const double after_ns =
+      (static_cast<double>(tw_client_next_call_ns(client_.get())) - born_ns) / clock_rate_;
+  // A microsecond more makes up for rounding between the two clocks.
+  const Instant call = born_ + Duration{std::llrint(std::clamp(after_ns, 0.0, 1e18))} + 1us;
+  return std::min({call, restart_at_, leave_at_, deaf_at_});
+}
+
+void Bot::act(Instant now) {
+  now_ = now;
+  if (now >= deaf_at_) stop(now);
+  if (stopped()) return;
+  if (now >= leave_at_) {
+    leave_at_ = kNever;
+    deaf_at_ = now + kListenAfterLeaving;
+    silent_ = true;
+    end_play(now, true);
+  }
+  if (now >= restart_at_) restart(now);
+
+  const std::int64_t local = local_ns(now);
+  tw_client_update(client_.get(), local);
+  poll(now, {});
+  while (!stopped()) {
+    const Tick stamp{tw_client_tick_to_stamp(client_.get(), local)};
+    if (stamp == Tick{}) break;
+    if (!silent_) submit(now, stamp);
+  }
+}
+
+void Bot::receive(Instant now, Instant sent, Instant arrived, ByteView datagram) {
+  if (stopped()) return;
+  tw_client_receive(client_.get(), local_ns(arrived), datagram.data(),
+                    static_cast<std::uint32_t>(datagram.size()));
+  poll(now, now - sent);
+}
+
+void Bot::delivered(Instant now, InputSeq through) {
+  if (!stopped()) sessions_.back().diary.write(now, history::Delivered{through});
+}
+
+void Bot::stop(Instant now) {
+  if (stopped()) return;
+  sessions_.back().diary.write(now, history::Stopped{});
+  end_play(now, false);
+  client_.reset();
+}
+
+void Bot::restart(Instant now) {
+  restart_at_ = kNever;
+  if (silent_ || saw_the_end_) return;
+  end_play(now, true);
+  stop(now);
+  network_.move();
+  open(now);
+}
+
+void Bot::end_play(Instant now, bool cut_short) {
+  Session& session = sessions_.back();
+  if (session.ended != kNever) return;
+  session.ended = now;
+  session.cut_short = cut_short;
+}
+
+void Bot::poll(Instant now, Duration age) {
+  Session& session = sessions_.back();
+  for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
+    session.diary.write_event(now, event, game_.view_bytes, age);
+    if (event.kind == TW_EVENT_LEAD) {
+      session.leads.push_back({static_cast<std::uint32_t>(to_ms(now - session.started)), event.lead.lead_us});
+    } else if (event.kind == TW_EVENT_JOINED) {
+      next_seq_ = {event.joined.next_seq};
+      if (!std::exchange(joined_, true) && kind_.leave_after) {
+        leave_at_ = now + dice_.between(kind_.leave_after->low, kind_.leave_after->high);
+      }
+    } else if (event.kind == TW_EVENT_CONFIRMED && event.confirmed.final != 0) {
+      saw_the_end_ = true;
+      end_play(now, false);
+    } else if (event.kind == TW_EVENT_CLOSED) {
+      saw_the_end_ |= event.closed.cause == TW_CLOSE_SAVED;
+      end_play(now, false);
+      return client_.reset();
+    }
+  }
+}
+
+void Bot::submit(Instant now, Tick stamp) {
+  const Input input{stamp, dice_.chance(kOneShotShare) ? IfLate::kMove : IfLate::kRefuse,
+                    choose_input(now, stamp)};
+  tw_client_stats stats{};
+  tw_client_get_stats(client_.get(), &stats);
+  if (stats.open_inputs < kInputsInOneDatagram && stats.via_relay == stats.authority) {
+    cargo_ = {static_cast<RelayId>(stats.authority), next_seq_};
+  }
+  InputSeq seq;
+  const tw_submit_status status =
+      tw_client_submit(client_.get(), local_ns(now), stamp.value, input.bytes.data.data(), input.bytes.size,
+                       input.if_late == IfLate::kMove ? TW_IF_LATE_MOVE : TW_IF_LATE_REFUSE, &seq.value);
+  cargo_ = {};
+  if (status != TW_SUBMITTED) return;
+  sessions_.back().diary.write(now, history::Submitted{seq, input});
+  next_seq_ = seq + 1;
+}
+
+InputBytes Bot::choose_input(Instant now, Tick stamp) {
+  InputBytes input;
+  tw_screen screen{};
+  if (game_.bot == nullptr) {
+    const std::uint64_t noise = dice_.next();
+    input.size = 4;
+    std::memcpy(input.data.data(), &noise, input.size);
+  } else if (tw_client_screen(client_.get(), local_ns(now), &screen) != 0) {
+    const tw_bot_turn turn{screen.to_view, screen.to_tick, stamp.value, player_, seed_, memory_.data()};
+    const std::uint32_t size = game_.bot(&turn, input.data.data());
+    input.size = static_cast<std::uint8_t>(std::min<std::uint32_t>(size, TW_INPUT_BYTES_MAX));
+  }
+  return input;
+}
+
+void Bot::send(std::uint32_t via, const tw_address& to, ByteView datagram) {
+  if (silent_) return;
+  traffic_at(now_).up_bytes += static_cast<std::uint32_t>(datagram.size());
+  Address address{.port = to.port};
+  std::ranges::copy(to.ip, address.ip.begin());
+  network_.send(via, address, datagram, std::exchange(cargo_, {}));
+}
+
+Session::Traffic& Bot::traffic_at(Instant now) {
+  Session& session = sessions_.back();
+  const auto period =
+      static_cast<std::size_t>(std::max(now - session.started, Duration{}) / Session::kTrafficPeriod);
+  if (period >= session.traffic.size()) session.traffic.resize(period + 1);
+  return session.traffic[period];
+}
+
+}  // namespace tw::lab

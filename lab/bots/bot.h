@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+
+#include "base/address.h"
+#include "lab/report/session.h"
+#include "lab/scenario/lineup.h"
+#include "lab/shaping/dice.h"
+
+namespace tw::lab {
+
+/// A player, on the public client library. It does no I/O: datagrams and time go in, and datagrams come out.
+class Bot {
+ public:
+  /// A datagram holds every open input up to `through`, and `authority` led the bot's newest frame.
+  struct Cargo {
+    RelayId authority = kNoRelay;
+    InputSeq through;
+  };
+
+  class Network {
+   public:
+    virtual ~Network() = default;
+    virtual void send(std::size_t via, const Address& to, ByteView datagram, Cargo cargo) = 0;
+    /// The bot has restarted: what it sends from now on comes from a new address.
+    virtual void move() = 0;
+  };
+
+  /// `game` and `network` outlive it. Throws std::runtime_error if the client refuses the ticket.
+  Bot(const Entrant& entrant, std::string ticket, const tw_game& game, Network& network, Instant now);
+  Bot(const Bot&) = delete;
+  Bot& operator=(const Bot&) = delete;
+
+  /// Nothing but receive() needs it to act() sooner than this.
+  [[nodiscard]] Instant next_act() const;
+  void act(Instant now);
+  /// The datagram left its relay at `sent`, and came out of the bot's link at `arrived`.
+  void receive(Instant now, Instant sent, Instant arrived, ByteView datagram);
+
+  /// Counts what a relay sent to it, whatever its link then does.
+  void count_down(Instant now, std::size_t bytes) {
+    traffic_at(now).down_bytes += static_cast<std::uint32_t>(bytes);
+  }
+  /// A datagram of the current session has been handed to the relay named in its cargo.
+  void delivered(Instant now, InputSeq through);
+  void restart_by(Instant at) { restart_at_ = std::min(restart_at_, at); }
+  void stop(Instant now);
+
+  [[nodiscard]] bool saw_the_end() const { return saw_the_end_; }
+  [[nodiscard]] bool stopped() const { return client_ == nullptr; }
+  std::vector<Session> take_sessions() { return std::move(sessions_); }
+
+ private:
+  struct CloseClient {
+    void operator()(tw_client* client) const { tw_client_close(client); }
+  };
+
+  void open(Instant now);
+  void restart(Instant now);
+  void end_play(Instant now, bool cut_short);
+  void poll(Instant now, Duration age);
+  void submit(Instant now, Tick stamp);
+  InputBytes choose_input(Instant now, Tick stamp);
+  void send(std::uint32_t via, const tw_address& to, ByteView datagram);
+  Session::Traffic& traffic_at(Instant now);
+
+  /// The bot's own clock, which drifts.
+  [[nodiscard]] std::int64_t local_ns(Instant at) const;
+
+  const PlayerKind& kind_;
+  const tw_game& game_;
+  Network& network_;
+  std::unique_ptr<tw_client, CloseClient> client_;
+  std::vector<Session> sessions_;
+  Dice dice_;
+  std::uint64_t seed_;
+  PlayerIndex player_ = 0;
+  Instant born_;
+  double clock_rate_;
+  Instant now_;  ///< For the transport's callback.
+  Instant restart_at_ = kNever;
+  Instant leave_at_ = kNever;
+  Instant deaf_at_ = kNever;
+  InputSeq next_seq_;
+  Cargo cargo_;
+  bool joined_ = false;
+  bool silent_ = false;
+  bool saw_the_end_ = false;
+  std::string ticket_;
+  tw_transport transport_;
+  alignas(8) std::array<std::uint8_t, TW_BOT_MEMORY_BYTES> memory_{};
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,247 @@
+#include "lab/bots/bot_thread.h"
+
+#include <algorithm>
+
+#include "lab/mesh/local_mesh.h"
+#include "lab/shaping/shaper.h"
+#include "net/clock.h"
+
+namespace tw::lab {
+namespace {
+
+/// With the kernel's default limit on buffers, one socket holds a few milliseconds for this many.
+constexpr std::size_t kBotsPerSocket = 256;
+constexpr std::size_t kHostCount = 1U << 16;
+constexpr Duration kSleepMax = 100ms;
+
+}  // namespace
+
+struct BotThread::Party {
+  MatchId match;
+  std::deque<std::unique_ptr<Player>> players;
+  bool over = false;
+};
+
+/// A bot and its links.
+class BotThread::Player final : public Bot::Network {
+ public:
+  struct Interface {
+    Shaper up;
+    Shaper down;
+    HostNumber host = 0;
+  };
+
+  Player(BotThread& thread, Party& its_party, const Entrant& entrant, std::string ticket, Instant now)
+      : party(its_party),
+        city(entrant.city),
+        bot(entrant, std::move(ticket), thread.setting_.game, *this, now),
+        thread_(thread) {
+    Dice dice(~entrant.seed);
+    for (const Link& link : entrant.kind->links) {
+      const Duration phase = draw_trace_phase(link, dice);
+      interfaces.push_back({{link, dice.next(), now, phase},
+                            {link, dice.next(), now, phase},
+                            thread.assign({this, interfaces.size()})});
+    }
+  }
+
+  ~Player() override {
+    for (const Interface& interface : interfaces) thread_.hosts_[interface.host] = {};
+  }
+
+  void send(std::size_t via, const Address& to, ByteView datagram, Bot::Cargo cargo) override {
+    const std::optional<RelayNumber> relay = thread_.finder_.at(to);
+    if (!relay) return;
+    Up label{interfaces[via].host, to, static_cast<std::uint16_t>(*relay)};
+    if (cargo.authority == id_of(*relay)) label.through = cargo.through;
+    for (const Instant at : interfaces[via].up.pass(acting_at)) {
+      if (!thread_.up_.push(at + thread_.distance(city, *relay), label, datagram)) ++thread_.figures_.dropped;
+    }
+  }
+
+  void move() override {
+    for (Interface& interface : interfaces) {
+      const HostNumber fresh = thread_.assign(thread_.hosts_[interface.host]);
+      thread_.hosts_[std::exchange(interface.host, fresh)] = {};
+    }
+  }
+
+  Party& party;
+  City city;
+  Instant alarm = kNever;
+  Instant acting_at;
+  std::vector<Interface> interfaces;
+  Bot bot;
+
+ private:
+  BotThread& thread_;
+};
+
+BotThread::BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host,
+                     Mailbox<Swarm::News>& news)
+    : setting_(setting),
+      finder_(setting.mesh),
+      deaf_(setting.mesh.relays.size()),
+      mute_(setting.mesh.relays.size()),
+      hosts_(kHostCount),
+      next_host_(first_host),
+      up_(net::now()),
+      down_(up_.next_release()),
+      alarms_(up_.next_release()),
+      news_(news) {
+  while (sockets_.size() <= bots / kBotsPerSocket) sockets_.emplace_back(setting.prefix);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+BotThread::~BotThread() = default;
+
+CarrierFigures BotThread::stop() {
+  thread_ = {};
+  for (const SharedSocket& socket : sockets_) figures_.dropped += socket.dropped();
+  return figures_;
+}
+
+void BotThread::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "lab-bots");
+  net::use_precise_timers();
+  try {
+    while (!stop.stop_requested()) turn();
+  } catch (...) {
+    news_.post({{}, std::current_exception()});
+  }
+  figures_.cpu_time = thread_cpu_time();
+}
+
+void BotThread::turn() {
+  const Instant due = up_.next_release();
+  net::sleep_until(due);
+  if (setting_.weather.refresh(outlook_)) obey_weather();
+  take_in();
+  down_.release([&](Instant at, const Down& label, ByteView bytes) {
+    Player* player = hosts_[label.to].player;
+    if (player == nullptr) return;
+    const Instant now = net::now();
+    player->bot.receive(now, label.sent, std::min(at, now), bytes);
+    attend(*player, now);
+  });
+  alarms_.release([&](Instant at, HostNumber host, ByteView /*none*/) {
+    Player* player = hosts_[host].player;
+    if (player == nullptr || player->alarm != at) return;
+    player->alarm = kNever;
+    player->acting_at = net::now();
+    player->bot.act(player->acting_at);
+    attend(*player, player->acting_at);
+  });
+  pass_up();
+  if (outlook_.timed) figures_.late_ms.add(in_ms(net::now() - due));
+
+  // Ten bots take a while to set up, so a surge of matches is taken one to a turn.
+  std::ranges::move(orders_.take(), std::back_inserter(backlog_));
+  for (bool joined = false; !joined && !backlog_.empty(); backlog_.pop_front()) {
+    auto& [match, order] = backlog_.front();
+    joined = std::holds_alternative<Swarm::Join>(order);
+    obey(match, order);
+  }
+}
+
+void BotThread::obey(const MatchId& match, Swarm::Order& order) {
+  const Instant now = net::now();
+  if (auto* join = std::get_if<Swarm::Join>(&order)) {
+    Party& party = *(parties_[match] = std::make_unique<Party>(Party{match}));
+    for (const Entrant& entrant : join->lineup.players) {
+      std::string& ticket = join->tickets.at(party.players.size());
+      party.players.push_back(std::make_unique<Player>(*this, party, entrant, std::move(ticket), now));
+      attend(*party.players.back(), now);
+    }
+    return;
+  }
+  const auto found = parties_.find(match);
+  if (found == parties_.end()) return;
+  auto& players = found->second->players;
+  if (const auto* restart = std::get_if<Swarm::Restart>(&order)) {
+    players[restart->player]->bot.restart_by(restart->at);
+    return attend(*players[restart->player], now);
+  }
+  for (const auto& player : players) player->bot.stop(now);
+  attend(*players.front(), now);
+}
+
+void BotThread::obey_weather() {
+  for (RelayNumber relay = 0; relay < deaf_.size(); ++relay) {
+    const auto& strikes = outlook_.strikes;
+    deaf_[relay] =
+        std::ranges::any_of(strikes, [&](const Strike& one) { return one.blocks_players_to(relay); });
+    mute_[relay] =
+        std::ranges::any_of(strikes, [&](const Strike& one) { return one.blocks_players_from(relay); });
+  }
+}
+
+void BotThread::take_in() {
+  for (SharedSocket& socket : sockets_) {
+    for (bool more = true; more;) {
+      const std::span<const SharedSocket::Datagram> batch = socket.receive();
+      more = batch.size() == SharedSocket::kBatch;
+      for (const SharedSocket::Datagram& datagram : batch) {
+        const auto [player, via] = hosts_[datagram.to];
+        const std::optional<RelayNumber> relay = finder_.at(datagram.from);
+        if (player == nullptr || !relay || mute_[*relay]) continue;
+        player->bot.count_down(datagram.arrival, datagram.bytes.size());
+        const Down label{datagram.to, datagram.arrival};
+        for (const Instant at : player->interfaces[via].down.pass(datagram.arrival)) {
+          if (!down_.push(at + distance(player->city, *relay), label, datagram.bytes)) ++figures_.dropped;
+        }
+      }
+    }
+  }
+}
+
+void BotThread::pass_up() {
+  up_.release([&](Instant /*due*/, const Up& label, ByteView bytes) {
+    if (deaf_[label.relay]) return;
+    sockets_[label.from % sockets_.size()].send(label.from, label.to, bytes);
+    if (label.through) deliveries_.emplace_back(label.from, *label.through);
+  });
+  for (SharedSocket& socket : sockets_) socket.flush();
+  // Read after the kernel has them, so that a slow lab never blames a relay.
+  const Instant now = net::now();
+  for (const auto& [host, through] : deliveries_) {
+    if (hosts_[host].player != nullptr) hosts_[host].player->bot.delivered(now, through);
+  }
+  deliveries_.clear();
+}
+
+void BotThread::attend(Player& player, Instant now) {
+  Party& party = player.party;
+  if (player.bot.saw_the_end() && !std::exchange(party.over, true))
+    news_.post({party.match, Swarm::Over{now}});
+  if (!player.bot.stopped()) {
+    // A line may release half a slot early, and a bot that is woken early has nothing to do.
+    const Instant alarm = std::clamp(player.bot.next_act(), now, now + kSleepMax) + kSlot / 2;
+    if (alarm < player.alarm) alarms_.push(player.alarm = alarm, player.interfaces.front().host);
+    return;
+  }
+  if (!std::ranges::all_of(party.players, [](const auto& other) { return other->bot.stopped(); })) return;
+  Swarm::Gone gone;
+  for (const auto& other : party.players) {
+    std::ranges::move(other->bot.take_sessions(), std::back_inserter(gone.sessions));
+  }
+  const MatchId match = party.match;
+  news_.post({match, std::move(gone)});
+  parties_.erase(match);
+}
+
+HostNumber BotThread::assign(Host host) {
+  for (std::size_t tries = 0; tries < kHostCount; ++tries) {
+    const HostNumber number = next_host_++;
+    if (hosts_[number].player != nullptr) continue;
+    hosts_[number] = host;
+    return number;
+  }
+  throw std::runtime_error("too many bots for this machine: a thread has addresses for 65,536");
+}
+
+Duration BotThread::distance(City city, RelayNumber relay) const {
+  return setting_.scenario.geography.round_trip(city, setting_.scenario.city_of(relay)) / 2;
+}
+
+}  // namespace tw::lab

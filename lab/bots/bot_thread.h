@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <thread>
+#include <unordered_map>
+
+#include "lab/bots/bot.h"
+#include "lab/bots/shared_socket.h"
+#include "lab/bots/swarm.h"
+#include "lab/shaping/delay_line.h"
+
+namespace tw::lab {
+
+/// Runs some bots and their access links. A bot costs nothing until a datagram or its own timer is due.
+class BotThread {
+ public:
+  /// Its bots take addresses in rotation from `first_host`.
+  BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host,
+            Mailbox<Swarm::News>& news);
+  ~BotThread();
+
+  void post(const MatchId& match, Swarm::Order order) { orders_.post({match, std::move(order)}); }
+  CarrierFigures stop();
+
+ private:
+  class Player;
+  struct Party;
+
+  /// What is behind an address. One that is not in use has no player.
+  struct Host {
+    Player* player = nullptr;
+    std::size_t via = 0;
+  };
+
+  struct Up {
+    HostNumber from;
+    Address to;
+    std::uint16_t relay;
+    std::optional<InputSeq> through;  ///< If it takes the bot's open inputs straight to the authority.
+  };
+  struct Down {
+    HostNumber to;
+    Instant sent;
+  };
+
+  void run(const std::stop_token& stop);
+  void turn();
+  void obey(const MatchId& match, Swarm::Order& order);
+  void obey_weather();
+  void take_in();
+  void pass_up();
+  /// Follows up anything that a bot did.
+  void attend(Player& player, Instant now);
+  HostNumber assign(Host host);
+  [[nodiscard]] Duration distance(City city, RelayNumber relay) const;
+
+  Swarm::Setting setting_;
+  RelayFinder finder_;
+  Weather::Outlook outlook_;
+  std::vector<bool> deaf_;  ///< By relay: whether what players send to it is lost,
+  std::vector<bool> mute_;  ///< and what it sends to them.
+  std::deque<SharedSocket> sockets_;
+  std::vector<Host> hosts_;
+  HostNumber next_host_;
+  DelayLine<Up> up_;
+  DelayLine<Down> down_;
+  DelayLine<HostNumber> alarms_;
+  std::vector<std::pair<HostNumber, InputSeq>> deliveries_;
+  std::unordered_map<MatchId, std::unique_ptr<Party>> parties_;
+  Mailbox<std::pair<MatchId, Swarm::Order>> orders_;
+  std::deque<std::pair<MatchId, Swarm::Order>> backlog_;
+  Mailbox<Swarm::News>& news_;
+  CarrierFigures figures_;
+  std::jthread thread_;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <span>
+#include <vector>
+
+#include "net/arrival_clock.h"
+#include "net/descriptor.h"
+#include "net/socket_address.h"
+#include "protocol/terms.h"
+
+namespace tw::lab {
+
+/// The last two bytes of an address in the bots' /16.
+using HostNumber = std::uint16_t;
+
+/// One UDP socket that many bots share, each under an IP address of its own. A relay sees as many peers
+/// as there are bots, while the lab needs few descriptors and moves datagrams in batches.
+class SharedSocket {
+ public:
+  static constexpr std::size_t kBatch = 32;
+
+  struct Datagram {
+    ByteView bytes;
+    Address from;
+    HostNumber to = 0;
+    Instant arrival;
+  };
+
+  explicit SharedSocket(const Address& prefix);
+
+  /// Queues a datagram, and flushes if that fills a batch.
+  void send(HostNumber from, const Address& to, ByteView bytes);
+  void flush();
+  /// Good until the next call. More may be waiting if there are kBatch.
+  std::span<const Datagram> receive();
+
+  /// Those that the kernel would not send, or had no room to keep.
+  [[nodiscard]] std::uint64_t dropped() const;
+
+ private:
+  struct Slot {
+    net::SocketAddress peer;
+    iovec part;
+    alignas(cmsghdr)
+        std::array<std::uint8_t, CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(timespec))> notes;
+    std::array<std::uint8_t, kDatagramBytesMax> bytes;
+
+    msghdr header(std::size_t size, std::size_t notes_size);
+  };
+
+  Datagram unpack(std::size_t index);
+
+  net::Descriptor socket_;
+  std::uint32_t prefix_;  ///< In host order.
+  net::ArrivalClock clock_;
+  std::vector<Slot> out_slots_{kBatch};
+  std::vector<Slot> in_slots_{kBatch};
+  std::vector<mmsghdr> out_;
+  std::vector<mmsghdr> in_{kBatch};
+  std::vector<Datagram> received_;
+  std::uint64_t unsent_ = 0;
+};
+
+}  // namespace tw::lab

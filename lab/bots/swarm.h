@@ -1,0 +1,67 @@
+#pragma once
+
+#include <exception>
+#include <memory>
+#include <variant>
+
+#include "lab/mesh/carrier.h"
+#include "lab/mesh/mailbox.h"
+#include "lab/mesh/weather.h"
+#include "lab/report/session.h"
+#include "lab/scenario/lineup.h"
+
+namespace tw::lab {
+
+class BotThread;
+
+/// All the bots of a trial, behind their shaped links. The bots of one match share a thread.
+class Swarm {
+ public:
+  /// All that is referred to outlives the swarm.
+  struct Setting {
+    const Scenario& scenario;
+    const MeshFile& mesh;
+    const Weather& weather;
+    const tw_game& game;
+    Address prefix;
+  };
+
+  struct Join {
+    Lineup lineup;
+    std::vector<std::string> tickets;
+  };
+  struct Restart {
+    PlayerIndex player = 0;
+    Instant at;
+  };
+  struct Dismiss {};
+  using Order = std::variant<Join, Restart, Dismiss>;
+
+  /// The first of a match's bots has seen its end.
+  struct Over {
+    Instant at;
+  };
+  /// The last has stopped.
+  struct Gone {
+    std::vector<Session> sessions;
+  };
+  struct News {
+    MatchId match;
+    std::variant<Over, Gone, std::exception_ptr> what;
+  };
+
+  /// `bots` is about how many there will be at the most.
+  Swarm(const Setting& setting, std::size_t bots);
+  ~Swarm();
+
+  /// An order for a match whose bots are gone is ignored.
+  void order(const MatchId& match, Order order);
+  std::vector<News> take_news() { return news_.take(); }
+  CarrierFigures stop();
+
+ private:
+  Mailbox<News> news_;
+  std::vector<std::unique_ptr<BotThread>> threads_;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,93 @@
+// tidewater-lab. docs/lab.md describes its commands.
+#include <CLI/CLI.hpp>
+
+#include "lab/check/check.h"
+#include "lab/trial/trial.h"
+
+namespace tw::lab {
+namespace {
+
+constexpr int kPromiseBroken = 1;
+constexpr int kCouldNotRun = 2;
+
+constexpr std::string_view kDefaultMesh = R"(
+seed = 1
+duration_s = 1
+mesh.sites = ["london", "amsterdam", "paris", "frankfurt", "milan"]
+matches.concurrent = 0
+[[players]]
+)";
+
+struct MeshArguments {
+  std::string scenario;
+  std::string out;
+  std::string rtt_table;
+
+  [[nodiscard]] Scenario read() const {
+    Geography geography = rtt_table.empty() ? Geography::modelled() : Geography::read(rtt_table);
+    if (scenario.empty()) return parse_scenario(kDefaultMesh, "the default mesh", std::move(geography));
+    return read_scenario(scenario, std::move(geography));
+  }
+};
+
+std::shared_ptr<MeshArguments> add_mesh_arguments(CLI::App& command) {
+  auto arguments = std::make_shared<MeshArguments>();
+  command.add_option("scenario", arguments->scenario, "A scenario's TOML file")->check(CLI::ExistingFile);
+  command.add_option("--out", arguments->out, "The folder for all that it writes")->required();
+  command
+      .add_option("--rtt-table", arguments->rtt_table,
+                  "Round trips between cities, in place of the distance model")
+      ->check(CLI::ExistingFile);
+  return arguments;
+}
+
+void add_trial(CLI::App& app, int& status) {
+  CLI::App* command = app.add_subcommand("trial", "Play a scenario on a real mesh, and check the promises");
+  command->callback([&status, arguments = add_mesh_arguments(*command)] {
+    const api::Json report = run_trial(arguments->read(), {.out = arguments->out});
+    status = report.at("violations").empty() ? 0 : kPromiseBroken;
+  });
+  command->get_option("scenario")->required();
+}
+
+void add_up(CLI::App& app) {
+  CLI::App* command =
+      app.add_subcommand("up", "Run a scenario's mesh, or five European sites, until stopped");
+  command->callback(
+      [arguments = add_mesh_arguments(*command)] { run_mesh(arguments->read(), {.out = arguments->out}); });
+}
+
+void add_check(CLI::App& app, int& status) {
+  CLI::App* command = app.add_subcommand("check", "Check a trial's recorded history again");
+  const auto dir = std::make_shared<std::string>();
+  command->add_option("dir", *dir, "The trial's --out folder")->required();
+  command->callback([&status, dir] { status = check::run_check(*dir, std::cout); });
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Trials, checks and benchmarks for Tidewater.", "tidewater-lab");
+  app.footer("Exit status: 0 if no promise was broken, 1 if one was, 2 if it could not run.");
+  app.require_subcommand(1);
+  int status = 0;
+  add_trial(app, status);
+  add_up(app);
+  add_check(app, status);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kCouldNotRun;
+  }
+  return status;
+}
+
+}  // namespace
+}  // namespace tw::lab
+
+int main(int argc, char** argv) {
+  try {
+    return tw::lab::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "tidewater-lab: " << error.what() << '\n';
+    return tw::lab::kCouldNotRun;
+  }
+}

@@ -1,0 +1,1 @@
+tidewater_component(lab_mesh tw_api tw_net tw_scenario)

@@ -1,0 +1,36 @@
+#include "lab/mesh/carrier.h"
+
+#include <sched.h>
+
+#include "net/clock.h"
+
+namespace tw::lab {
+
+CarrierFigures& CarrierFigures::operator+=(const CarrierFigures& other) {
+  late_ms += other.late_ms;
+  dropped += other.dropped;
+  bytes += other.bytes;
+  cpu_time += other.cpu_time;
+  return *this;
+}
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return net::to_duration(time);
+}
+
+std::size_t core_count() {
+  cpu_set_t allowed{};
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
+RelayFinder::RelayFinder(const MeshFile& file) {
+  for (RelayNumber relay = 0; relay < file.relays.size(); ++relay) {
+    const RelayEntry& entry = file.relays[relay];
+    for (unsigned above = 0; above <= entry.threads; ++above)
+      relays_[key_of(entry.address.plus_ports(above))] = relay;
+  }
+}
+
+}  // namespace tw::lab

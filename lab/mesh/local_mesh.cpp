@@ -1,0 +1,193 @@
+#include "lab/mesh/local_mesh.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+namespace tw::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+net::Descriptor lock_folder(const fs::path& dir) {
+  fs::create_directories(dir);
+  net::Descriptor fd(net::checked(open(dir.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + dir.string()));
+  if (flock(fd.get(), LOCK_EX | LOCK_NB) < 0)
+    throw std::runtime_error("another lab is using " + dir.string());
+  return fd;
+}
+
+/// A large mesh takes more than the usual soft limit of 1,024.
+void allow_many_files() {
+  rlimit limit{};
+  net::checked(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on open files");
+  limit.rlim_cur = limit.rlim_max;
+  net::checked(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on open files");
+}
+
+/// A file may vanish meanwhile. The copy is then what a crash at that moment might have left.
+void copy_disk(const fs::path& from, const fs::path& to) {
+  fs::remove_all(to);
+  fs::create_directories(to);
+  for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
+    std::error_code error;
+    fs::copy(entry, to / entry.path().filename(), fs::copy_options::recursive, error);
+    if (error && error != std::errc::no_such_file_or_directory)
+      throw fs::filesystem_error("copy", entry, error);
+  }
+}
+
+}  // namespace
+
+GameEntry game_for(const Scenario& scenario, const Venue& venue, StepCost cost) {
+  const MatchPlan& plan = scenario.matches;
+  const fs::path games = (fs::absolute(venue.programs_folder()) / "../lib").lexically_normal();
+  if (plan.step_cost_us == 0 && plan.state_bytes == 0) {
+    return {plan.game.empty() ? games / "skyline_brawl.so" : plan.game, plan.game_options};
+  }
+  std::string options = fmt::format("step_cost_us={} state_bytes={}",
+                                    cost == StepCost::kBurned ? plan.step_cost_us : 0, plan.state_bytes);
+  if (!plan.game.empty()) options += " module=" + plan.game.string();
+  return {games / "heavy_brawl.so", options};
+}
+
+LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir)
+    : venue_(std::move(venue)),
+      dir_(fs::absolute(dir)),
+      dir_lock_(lock_folder(dir_)),
+      file_(fresh_mesh_file()),
+      relays_(scenario.relays.size()) {
+  allow_many_files();
+  file_.seats = static_cast<std::uint8_t>(scenario.seats);
+  file_.games = {game_for(scenario, venue_, StepCost::kBurned)};
+  for (SiteNumber site = 0; site < scenario.sites.size(); ++site)
+    file_.sites.push_back(scenario.site_name(site));
+  for (RelayNumber number = 0; number < relays_.size(); ++number) add_relay(scenario, number);
+  write_mesh_file(file_, dir_ / "mesh.toml", IfExists::kReplace);
+  for (RelayNumber number = 0; number < relays_.size(); ++number) {
+    fs::remove_all(folder_of(number));
+    fs::create_directories(file_.relays[number].data);
+  }
+}
+
+void LocalMesh::add_relay(const Scenario& scenario, RelayNumber number) {
+  const Venue::Host host = venue_.host(number);
+  const std::size_t ports = scenario.threads_per_relay + 1;
+  RelayEntry& entry = file_.relays.emplace_back();
+  entry.id = id_of(number);
+  entry.name = scenario.relays[number].name;
+  entry.site = scenario.site_name(scenario.relays[number].site);
+  entry.threads = static_cast<std::uint8_t>(scenario.threads_per_relay);
+  entry.cpus = host.cpus;
+  entry.address = entry.bind = {host.ip.ip, host.ip.port != 0 ? host.ip.port : ports_.udp(ports)};
+  entry.trunk_address = {venue_.lab_ip.ip, ports_.udp(ports)};
+  entry.api = {host.ip.ip, ports_.tcp()};
+  entry.api_plain_http = !is_loopback(entry.api);
+  entry.data = folder_of(number) / "data";
+  entry.xdp_interface = host.xdp_interface;
+}
+
+fs::path LocalMesh::folder_of(RelayNumber relay) const {
+  return dir_ / "relays" / file_.relays[relay].name;
+}
+
+fs::path LocalMesh::log_of(RelayNumber relay) const {
+  return folder_of(relay) / "log";
+}
+
+void LocalMesh::start_all() {
+  for (RelayNumber number = 0; number < relays_.size(); ++number) start(number);
+}
+
+void LocalMesh::kill_all() {
+  for (Relay& relay : relays_) {
+    if (relay.process) relay.process->signal(SIGKILL);
+  }
+  for (Relay& relay : relays_) {
+    if (relay.process) relay.process->kill();
+  }
+}
+
+void LocalMesh::start(RelayNumber number) {
+  Relay& relay = relays_[number];
+  const RelayEntry& entry = file_.relays[number];
+  if (relay.next_disk == Fault::Disk::kEmpty) fs::remove_all(entry.data);
+  if (relay.next_disk == Fault::Disk::kOld) copy_disk(folder_of(number) / "old-data", entry.data);
+  if (relay.process) relay.earlier_cpu_time += relay.process->cpu_time();
+  relay.process =
+      std::make_unique<Child>(std::vector<std::string>{venue_.programs_folder() / "tidewater", "relay",
+                                                       "--mesh", dir_ / "mesh.toml", "--name", entry.name},
+                              log_of(number), venue_.host(number).netns_fd);
+  if (relay.pauses > 0) relay.process->signal(SIGSTOP);
+  relay.told_to_end = relay.crashed = false;
+  relay.next_disk = Fault::Disk::kKeep;
+}
+
+void LocalMesh::apply(const Strike& strike) {
+  for (const RelayNumber number : strike.targets) {
+    Relay& relay = relays_[number];
+    if (strike.fault->kind == Fault::Kind::kPause) {
+      ++relay.pauses;
+      relay.process->signal(SIGSTOP);
+      continue;
+    }
+    peak_rss_mib(number);
+    // A second SIGTERM would cut the drain short.
+    if (strike.fault->kind == Fault::Kind::kKill) relay.process->signal(SIGKILL);
+    if (strike.fault->kind == Fault::Kind::kDrain && !relay.told_to_end) relay.process->signal(SIGTERM);
+    ++relay.stops;
+    relay.told_to_end = true;
+    if (strike.fault->disk != Fault::Disk::kKeep) relay.next_disk = strike.fault->disk;
+  }
+}
+
+void LocalMesh::undo(const Strike& strike) {
+  for (const RelayNumber number : strike.targets) {
+    Relay& relay = relays_[number];
+    if (strike.fault->kind != Fault::Kind::kPause) {
+      --relay.stops;
+    } else if (--relay.pauses == 0) {
+      relay.process->signal(SIGCONT);
+    }
+  }
+}
+
+void LocalMesh::remember_disks() {
+  for (RelayNumber number = 0; number < relays_.size(); ++number) {
+    copy_disk(file_.relays[number].data, folder_of(number) / "old-data");
+  }
+}
+
+std::vector<std::string> LocalMesh::tend() {
+  std::vector<std::string> crashes;
+  for (RelayNumber number = 0; number < relays_.size(); ++number) {
+    Relay& relay = relays_[number];
+    const std::optional<std::string>& ending = relay.process->ending();
+    if (!ending) continue;
+    if (relay.told_to_end) {
+      if (relay.stops == 0) start(number);
+    } else if (!std::exchange(relay.crashed, true)) {
+      crashes.push_back(
+          fmt::format("{} {}; see {}", file_.relays[number].name, *ending, log_of(number).string()));
+    }
+  }
+  return crashes;
+}
+
+bool LocalMesh::is_running(RelayNumber relay) const {
+  return !relays_[relay].told_to_end && !relays_[relay].crashed && relays_[relay].pauses == 0;
+}
+
+Duration LocalMesh::cpu_time(RelayNumber relay) const {
+  return relays_[relay].earlier_cpu_time + relays_[relay].process->cpu_time();
+}
+
+double LocalMesh::peak_rss_mib(RelayNumber relay) {
+  double& peak = relays_[relay].peak_rss_mib;
+  return peak = std::max(peak, relays_[relay].process->peak_rss_mib());
+}
+
+}  // namespace tw::lab

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+
+#include "config/mesh_file.h"
+#include "lab/mesh/child.h"
+#include "lab/mesh/port_claims.h"
+#include "lab/mesh/venue.h"
+#include "lab/scenario/strike.h"
+
+namespace tw::lab {
+
+enum class StepCost : std::uint8_t { kBurned, kWaived };
+
+/// The module and options that give the game that a scenario asks for.
+GameEntry game_for(const Scenario& scenario, const Venue& venue, StepCost cost);
+
+/// Relays are numbered in the mesh file from 1, in the scenario's order.
+constexpr RelayId id_of(RelayNumber relay) {
+  return static_cast<RelayId>(relay + 1);
+}
+
+/// A scenario's relays, each a process of the shipped program with its own folder under DIR/relays.
+/// Their trunk addresses belong to the TrunkProxy. All calls come from one thread, which outlives them.
+class LocalMesh {
+ public:
+  /// Takes the folder, clears what an earlier run left there and writes the mesh file. Starts nothing.
+  LocalMesh(const Scenario& scenario, Venue venue, const std::filesystem::path& dir);
+
+  [[nodiscard]] const MeshFile& file() const { return file_; }
+  [[nodiscard]] std::filesystem::path log_of(RelayNumber relay) const;
+  [[nodiscard]] pid_t pid_of(RelayNumber relay) const { return relays_[relay].process->pid(); }
+
+  void start_all();
+  void kill_all();
+
+  /// For kills, pauses and drains. They may overlap: a relay runs again when the last is undone.
+  void apply(const Strike& strike);
+  void undo(const Strike& strike);
+  /// Copies each relay's disk, for a fault that will bring the old one back.
+  void remember_disks();
+
+  /// Restarts the relays that are due to. Returns a line for each that has ended without being told to.
+  std::vector<std::string> tend();
+  [[nodiscard]] bool is_running(RelayNumber relay) const;
+
+  /// Both are over all the relay's runs.
+  [[nodiscard]] Duration cpu_time(RelayNumber relay) const;
+  double peak_rss_mib(RelayNumber relay);
+
+ private:
+  struct Relay {
+    std::unique_ptr<Child> process;
+    int stops = 0;
+    int pauses = 0;
+    bool told_to_end = false;
+    bool crashed = false;
+    Fault::Disk next_disk = Fault::Disk::kKeep;
+    Duration earlier_cpu_time{};
+    double peak_rss_mib = 0;
+  };
+
+  void add_relay(const Scenario& scenario, RelayNumber number);
+  void start(RelayNumber number);
+  [[nodiscard]] std::filesystem::path folder_of(RelayNumber relay) const;
+
+  Venue venue_;
+  std::filesystem::path dir_;
+  net::Descriptor dir_lock_;
+  PortClaims ports_;
+  MeshFile file_;
+  std::vector<Relay> relays_;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+
+namespace tw::lab {
+
+/// Where a mesh runs. The defaults put everything on loopback. Addresses are IPv4.
+struct Venue {
+  struct Host {
+    Address ip = Address::from_v4({127, 0, 0, 1}, 0);  ///< With port 0, free ones are found.
+    int netns_fd = -1;          ///< The network namespace that the relay enters, if any.
+    std::string xdp_interface;  ///< Empty for sockets.
+    std::vector<int> cpus;      ///< One for each thread, or none.
+  };
+
+  /// Holds `tidewater`, with the games in ../lib. Empty for the running program's own folder.
+  std::filesystem::path programs;
+  Address lab_ip = Address::from_v4({127, 0, 0, 1}, 0);
+  /// A /16 that is local to the lab and that relays can reach. Each bot takes an address in it.
+  Address bots_prefix = Address::from_v4({127, 64, 0, 0}, 0);
+  std::vector<Host> hosts;  ///< One for each relay, or none.
+
+  [[nodiscard]] Host host(std::size_t relay) const { return hosts.empty() ? Host{} : hosts.at(relay); }
+  [[nodiscard]] std::filesystem::path programs_folder() const {
+    return programs.empty() ? std::filesystem::read_symlink("/proc/self/exe").parent_path() : programs;
+  }
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,1 @@
+tidewater_component(report tw_api tw_history tw_scenario)

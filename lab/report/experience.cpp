@@ -1,0 +1,56 @@
+#include "lab/report/experience.h"
+
+#include <algorithm>
+
+namespace tw::lab {
+
+Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
+  in_match.until = session.ended;
+  InputSeq first_seq;
+  std::size_t unconfirmed = 0;
+  session.diary.read([&](Instant at, const history::Entry& entry) {
+    const auto on_submit = [&](const history::Submitted& submitted) {
+      if (inputs.empty()) first_seq = submitted.seq;
+      inputs.push_back({at, submitted.input.stamp});
+    };
+    const auto on_verdict = [&](const history::Judged& judged) {
+      const std::int64_t index = judged.seq - first_seq;
+      if (index < 0 || index >= std::ssize(inputs)) return;
+      inputs[index].judged = at;
+      inputs[index].on_tick = judged.verdict.fate == Fate::kApplied;
+      verdicts.push_back(at);
+    };
+    const auto on_confirmed = [&](const history::Confirmed& confirmed) {
+      confirmations.push_back(at);
+      while (unconfirmed < inputs.size() && inputs[unconfirmed].stamp <= confirmed.tick) {
+        inputs[unconfirmed++].confirmed = at;
+      }
+    };
+    std::visit(Overloaded{on_submit, on_verdict, on_confirmed,
+                          [&](const history::Joined& /*joined*/) { in_match.from = at; },
+                          [&](const history::Provisional& /*frame*/) { frames.push_back(at); },
+                          [](const auto& /*other*/) {}},
+               entry);
+  });
+  std::erase_if(inputs, [&](const Input& input) {
+    return (final_tick && input.stamp > *final_tick) || (session.cut_short && input.judged > session.ended);
+  });
+}
+
+Interval Experience::gap(const Interval& around) const {
+  return std::ranges::max(verdict_wait(around), longest_wait(confirmations, around), {}, &Interval::length);
+}
+
+Interval Experience::longest_wait(const std::vector<Instant>& news, const Interval& around) const {
+  Interval longest{};
+  auto next = std::ranges::lower_bound(news, around.from);
+  Instant since = next == news.begin() ? in_match.from : *std::prev(next);
+  while (since <= around.until && since < in_match.until) {
+    const Interval wait{since, next == news.end() ? in_match.until : std::min(*next++, in_match.until)};
+    if (wait.until >= around.from && wait.length() > longest.length()) longest = wait;
+    since = wait.until;
+  }
+  return longest;
+}
+
+}  // namespace tw::lab

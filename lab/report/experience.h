@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "lab/report/match_record.h"
+
+namespace tw::lab {
+
+/// One session's diary, sorted into what became of each input and when news came.
+struct Experience {
+  struct Input {
+    Instant submitted;
+    Tick stamp;
+    Instant judged = kNever;
+    Instant confirmed = kNever;
+    bool on_tick = false;
+  };
+
+  /// Inputs stamped after `final_tick` are left out, as are those open when the session was cut short.
+  Experience(const Session& session, std::optional<Tick> final_tick);
+
+  /// The longest that it waited for a verdict, among the waits that overlap `around`.
+  [[nodiscard]] Interval verdict_wait(const Interval& around) const { return longest_wait(verdicts, around); }
+  /// Likewise for a verdict or a confirmed tick, whichever was longer.
+  [[nodiscard]] Interval gap(const Interval& around) const;
+
+  Interval in_match{kNever, kNever};
+  std::vector<Input> inputs;
+  std::vector<Instant> frames;
+  std::vector<Instant> verdicts;
+  std::vector<Instant> confirmations;
+
+ private:
+  [[nodiscard]] Interval longest_wait(const std::vector<Instant>& news, const Interval& around) const;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,77 @@
+// The sums from which a report is made. Each match gives its own, and they add up.
+#pragma once
+
+#include <map>
+
+#include "lab/report/story.h"
+#include "lab/shaping/distribution.h"
+
+namespace tw::lab {
+
+/// The kind of player for whom gaps are measured, and whom the service level is strictest about.
+inline constexpr std::string_view kWired = "wired";
+
+struct Share {
+  std::uint64_t part = 0;
+  std::uint64_t whole = 0;
+
+  void add(bool in_part) { *this += {in_part ? 1U : 0U, 1}; }
+  void operator+=(const Share& other) { *this = {part + other.part, whole + other.whole}; }
+  [[nodiscard]] double pct(double if_empty) const {
+    return whole == 0 ? if_empty : 100.0 * static_cast<double>(part) / static_cast<double>(whole);
+  }
+};
+
+struct KindFigures {
+  std::uint64_t sessions = 0;
+  Share on_tick;
+  std::uint64_t frames = 0;
+  Duration in_match{};
+  std::uint64_t up_bytes = 0;
+  std::uint64_t down_bytes = 0;
+  Duration metered{};
+  Distribution lead_ms;
+  Distribution ack_extra_ms;
+  Distribution confirm_extra_ms;
+  Distribution rejoin_ms;
+
+  void operator+=(const KindFigures& other);
+};
+
+struct FrameFigures {
+  Share on_time;
+  Share calm_on_time;
+  Share gated;
+
+  void operator+=(const FrameFigures& other);
+};
+
+struct FailoverFigures {
+  std::uint64_t takeovers = 0;
+  std::uint64_t handoffs = 0;
+  std::uint64_t unprovoked = 0;
+  Distribution gap_ms;
+  Distribution handoff_gap_ms;
+  Distribution handoff_verdict_gap_ms;
+  Distribution regroup_ms;
+  Distribution handoffs_per_match;
+  Share outage_on_tick;
+
+  void operator+=(const FailoverFigures& other);
+};
+
+struct Figures {
+  std::map<std::string, KindFigures> players;  ///< By the name of their kind.
+  std::map<RelayNumber, FrameFigures> frames;
+  FailoverFigures failover;
+  Distribution start_ms;
+  Distribution regret_ms;
+  Distribution regret_with_room_ms;
+  Duration match_time{};
+
+  void operator+=(const Figures& other);
+};
+
+Figures measure_match(const MatchRecord& record, const Story& story, const Circumstances& circumstances);
+
+}  // namespace tw::lab

@@ -1,0 +1,52 @@
+// All that a trial gathers about one match.
+#pragma once
+
+#include "lab/history/history.h"
+#include "lab/report/session.h"
+#include "lab/scenario/lineup.h"
+#include "lab/scenario/observations.h"
+#include "lab/scenario/strike.h"
+
+namespace tw::lab {
+
+struct Interval {
+  Instant from;
+  Instant until;
+
+  [[nodiscard]] bool contains(Instant at) const { return from <= at && at < until; }
+  [[nodiscard]] Duration length() const { return std::max(until - from, Duration{}); }
+  [[nodiscard]] Interval within(const Interval& other) const {
+    return {std::max(from, other.from), std::min(until, other.until)};
+  }
+};
+
+/// A match's seats as the API gave them, the authority first.
+struct SeatReading {
+  Instant at;
+  std::vector<RelayNumber> seats;
+};
+
+struct MatchRecord {
+  MatchId match;
+  Lineup lineup;
+  GameSetup setup;
+  Instant requested;
+  Interval live{{}, kNever};  ///< From its tickets until its end.
+  bool far_flung = false;
+  std::vector<double> site_busy;  ///< When it was requested.
+  /// The surge that asked for it, and the faults that made its players reconnect.
+  std::vector<const Fault*> own_faults;
+  std::vector<SeatReading> readings;  ///< The first is from its creation.
+  std::vector<Activity> activity;
+  std::vector<Session> sessions;
+  std::vector<history::ResultAnswer> answers;
+};
+
+/// The trial around a match.
+struct Circumstances {
+  const Scenario& scenario;
+  Interval timed;
+  std::vector<Strike> strikes;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,209 @@
+#include "lab/report/story.h"
+
+namespace tw::lab {
+namespace {
+
+using Kind = Activity::Kind;
+
+constexpr Duration kLeftOutAfterFault = 1s;
+constexpr Duration kLeftOutAfterHandoff = 100ms;
+/// How long after a fault is undone a takeover or a lost seat may still be its doing.
+constexpr Duration kAftermath = 2s;
+
+bool hits_authority(const Strike& strike, RelayNumber authority) {
+  return strike.stops(authority) || strike.isolates(authority);
+}
+
+}  // namespace
+
+Story::Story(const MatchRecord& record, const Circumstances& circumstances)
+    : record_(record), around_(circumstances) {
+  std::ranges::copy_if(record.activity, std::back_inserter(events_),
+                       [](const Activity& event) { return event.kind != Kind::kTally; });
+  std::ranges::stable_sort(events_, {}, &Activity::at);
+  follow_seats();
+  find_pauses();
+}
+
+void Story::follow_seats() {
+  const std::vector<RelayNumber>& first = record_.readings.at(0).seats;
+  seatings_.push_back({{record_.requested, kNever}, first.at(0), {first.begin() + 1, first.end()}});
+  for (const Activity& event : events_) {
+    follow(event);
+    // A reading is made a little after the event that called for it, so only its standbys are taken.
+    const auto reading = std::ranges::find(record_.readings, event.at, &SeatReading::at);
+    if (reading == record_.readings.end()) continue;
+    Seating& seating = reseat(event.at);
+    seating.standbys = reading->seats;
+    std::erase(seating.standbys, seating.authority);
+  }
+  seatings_.back().during.until = std::max(record_.live.until, seatings_.back().during.from);
+}
+
+void Story::follow(const Activity& event) {
+  if (event.kind == Kind::kHandingOff) handing_off_ = event.at;
+  if (event.kind == Kind::kSeatLost && event.other) std::erase(reseat(event.at).standbys, *event.other);
+  if (event.kind != Kind::kTookOver && event.kind != Kind::kInherited) return;
+
+  if (event.kind == Kind::kTookOver) {
+    takeovers_.push_back({event.at, provocation(event)});
+  } else {
+    handoffs_.push_back({handing_off_.value_or(event.at), event.at});
+  }
+  handing_off_.reset();
+  Seating& seating = reseat(event.at);
+  seating.standbys.push_back(std::exchange(seating.authority, event.relay));
+  std::erase(seating.standbys, event.relay);
+}
+
+Story::Seating& Story::reseat(Instant at) {
+  Seating next = seatings_.back();
+  next.during.from = seatings_.back().during.until = std::max(at, next.during.from);
+  return seatings_.emplace_back(std::move(next));
+}
+
+const Story::Seating& Story::seating_at(Instant at) const {
+  const auto found =
+      std::ranges::find_if(seatings_, [&](const Seating& one) { return at < one.during.until; });
+  return found == seatings_.end() ? seatings_.back() : *found;
+}
+
+std::optional<Instant> Story::provocation(const Activity& takeover) const {
+  const Seating& before = seatings_.back();
+  const RelayNumber deposed = takeover.other.value_or(before.authority);
+  std::vector<RelayNumber> followers = before.standbys;
+  followers.push_back(before.authority);
+  std::erase(followers, deposed);
+  const std::size_t needed = (followers.size() + 1) / 2;
+
+  for (const Strike& strike : around_.strikes) {
+    if (!strike.overlaps(takeover.at - kAftermath, takeover.at)) continue;
+    std::erase_if(followers, [&](RelayNumber follower) { return strike.parts(deposed, follower); });
+    if (followers.size() < needed || strike.stops(deposed)) return std::max(strike.from, before.during.from);
+  }
+  return std::nullopt;
+}
+
+std::vector<Instant> Story::blows() const {
+  std::vector<Instant> times;
+  for (const Strike& strike : around_.strikes) {
+    if (strike.fault->kind == Fault::Kind::kDrain || !record_.live.contains(strike.from)) continue;
+    if (hits_authority(strike, seating_at(strike.from).authority)) times.push_back(strike.from);
+  }
+  return times;
+}
+
+std::vector<Duration> Story::regroupings() const {
+  std::vector<Duration> times;
+  Instant broken = kNever;
+  Instant whole = record_.requested;
+  const auto note = [&](Instant until) {
+    const std::size_t seats = std::min(around_.scenario.seats, around_.scenario.sites.size());
+    if (untouched_sites({broken, until}).size() >= seats) times.push_back(until - broken);
+  };
+  for (const Activity& event : events_) {
+    if (event.kind == Kind::kWhole) {
+      if (broken != kNever) note(event.at);
+      broken = kNever;
+      whole = event.at;
+    } else if (event.kind == Kind::kTookOver || event.kind == Kind::kSeatLost) {
+      broken = std::min(broken, event.at);
+      // The seat was lost when the fault began, not when that was noticed.
+      for (const Strike& strike : around_.strikes) {
+        const bool recent = strike.from > std::max(whole, event.at - kAftermath);
+        if (recent && event.other && strike.touches(*event.other)) broken = std::min(broken, strike.from);
+      }
+    }
+  }
+  // A match that ended first says nothing, unless it had already waited too long.
+  if (record_.live.until - broken > kAftermath) note(record_.live.until);
+  return times;
+}
+
+std::vector<SiteNumber> Story::untouched_sites(const Interval& interval) const {
+  std::vector<bool> touched(around_.scenario.sites.size());
+  for (const Strike& strike : around_.strikes) {
+    if (!strike.overlaps(interval.from, interval.until)) continue;
+    for (RelayNumber relay = 0; relay < around_.scenario.relays.size(); ++relay) {
+      if (strike.touches(relay)) touched[around_.scenario.relays[relay].site] = true;
+    }
+  }
+  std::vector<SiteNumber> sites;
+  for (SiteNumber site = 0; site < touched.size(); ++site) {
+    if (!touched[site]) sites.push_back(site);
+  }
+  return sites;
+}
+
+/// A fault of the trunks between two places concerns a match only if it has a seat at each.
+bool Story::concerns(const Strike& strike, const Interval& interval) const {
+  if (std::ranges::count(record_.own_faults, strike.fault) > 0) return true;
+  return std::ranges::any_of(seatings_, [&](const Seating& seating) {
+    if (seating.during.within(interval).length() == 0s) return false;
+    const auto is_target = [&](RelayNumber relay) { return strike.touches(relay) && strike.aims_at(relay); };
+    const auto is_peer = [&](RelayNumber relay) { return std::ranges::count(strike.peers, relay) > 0; };
+    return seating.any_seat(is_target) && (strike.peers.empty() || seating.any_seat(is_peer));
+  });
+}
+
+void Story::find_pauses() {
+  std::vector<Interval> pauses;
+  for (const Strike& strike : around_.strikes) {
+    const Interval onset{strike.from, strike.from + kLeftOutAfterFault};
+    const Interval undoing{strike.until, strike.until + kLeftOutAfterFault};
+    if (concerns(strike, onset)) pauses.push_back(onset);
+    if (concerns(strike, {onset.from, undoing.until})) pauses.push_back(undoing);
+  }
+  for (const Interval& handoff : handoffs_)
+    pauses.push_back({handoff.from, handoff.from + kLeftOutAfterHandoff});
+  std::ranges::sort(pauses, {}, &Interval::from);
+  for (const Interval& pause : pauses) {
+    if (left_out_.empty() || left_out_.back().until < pause.from) left_out_.push_back(pause);
+    left_out_.back().until = std::max(left_out_.back().until, pause.until);
+  }
+}
+
+bool Story::counts(Instant at) const {
+  return around_.timed.contains(at) &&
+         std::ranges::none_of(left_out_, [&](const Interval& pause) { return pause.contains(at); });
+}
+
+Duration Story::counted_part(const Interval& interval) const {
+  const Interval timed = interval.within(around_.timed);
+  Duration length = timed.length();
+  for (const Interval& pause : left_out_) length -= pause.within(timed).length();
+  return length;
+}
+
+/// Only if the group was whole, and nothing else befell its standbys or any relay that might replace one.
+bool Story::must_resume(const Strike& strike) const {
+  const Seating& seating = seating_at(strike.from);
+  if (record_.far_flung || !record_.live.contains(strike.from) ||
+      !hits_authority(strike, seating.authority)) {
+    return false;
+  }
+  const auto is_sound = [&](RelayNumber standby) {
+    return std::ranges::none_of(around_.strikes, [&](const Strike& other) {
+      return other.overlaps(strike.from - kAftermath, strike.from + kAftermath) && other.touches(standby);
+    });
+  };
+  const std::size_t majority = (seating.standbys.size() + 1) / 2 + 1;
+  return static_cast<std::size_t>(std::ranges::count_if(seating.standbys, is_sound)) >= majority;
+}
+
+std::vector<history::Trouble> Story::troubles() const {
+  std::vector<history::Trouble> troubles;
+  for (const Strike& strike : around_.strikes) {
+    if (must_resume(strike)) troubles.push_back({strike.from, strike.from + kAftermath, true});
+    for (const Seating& seating : seatings_) {
+      const Interval both = seating.during.within({strike.from, strike.until + kLeftOutAfterFault});
+      if (both.length() == 0s) continue;
+      if (seating.any_seat([&](RelayNumber relay) { return strike.touches(relay); })) {
+        troubles.push_back({both.from, both.until});
+      }
+    }
+  }
+  return troubles;
+}
+
+}  // namespace tw::lab

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+
+#include "lab/report/match_record.h"
+
+namespace tw::lab {
+
+/// What happened to one match, pieced together from its relays' feeds and the lab's own faults.
+class Story {
+ public:
+  struct Seating {
+    Interval during;
+    RelayNumber authority = 0;
+    std::vector<RelayNumber> standbys;
+
+    [[nodiscard]] bool any_seat(auto&& test) const {
+      return test(authority) || std::ranges::any_of(standbys, test);
+    }
+  };
+
+  struct Takeover {
+    Instant served;
+    /// When a fault stopped the old authority or cut it off from its majority, if one did.
+    std::optional<Instant> provoked;
+  };
+
+  /// Both must outlive it.
+  Story(const MatchRecord& record, const Circumstances& circumstances);
+
+  [[nodiscard]] const Seating& seating_at(Instant at) const;
+  [[nodiscard]] const std::vector<Takeover>& takeovers() const { return takeovers_; }
+  /// Each from its beginning until the heir served.
+  [[nodiscard]] const std::vector<Interval>& handoffs() const { return handoffs_; }
+  /// When the authority was killed, paused or isolated.
+  [[nodiscard]] std::vector<Instant> blows() const;
+  /// From the loss of a seat until the group was whole, where a site was free.
+  [[nodiscard]] std::vector<Duration> regroupings() const;
+
+  /// Whether a moment counts toward the figures for frames and players.
+  [[nodiscard]] bool counts(Instant at) const;
+  [[nodiscard]] Duration counted_part(const Interval& interval) const;
+
+  /// For the checker.
+  [[nodiscard]] std::vector<history::Trouble> troubles() const;
+
+  /// The sites that no fault touched at any time in the interval.
+  [[nodiscard]] std::vector<SiteNumber> untouched_sites(const Interval& interval) const;
+
+ private:
+  void follow_seats();
+  void follow(const Activity& event);
+  void find_pauses();
+  Seating& reseat(Instant at);
+  [[nodiscard]] std::optional<Instant> provocation(const Activity& takeover) const;
+  [[nodiscard]] bool concerns(const Strike& strike, const Interval& interval) const;
+  [[nodiscard]] bool must_resume(const Strike& strike) const;
+
+  const MatchRecord& record_;
+  const Circumstances& around_;
+  std::vector<Activity> events_;  ///< In order of time, without tallies.
+  std::vector<Seating> seatings_;
+  std::vector<Takeover> takeovers_;
+  std::vector<Interval> handoffs_;
+  std::optional<Instant> handing_off_;
+  std::vector<Interval> left_out_;  ///< In order, and apart.
+};
+
+}  // namespace tw::lab

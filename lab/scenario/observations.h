@@ -1,0 +1,54 @@
+// What relays say of themselves through their API.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "lab/scenario/scenario.h"
+
+namespace tw::lab {
+
+/// A line of a relay's activity feed. docs/api.md explains the kinds.
+struct Activity {
+  enum class Kind : std::uint8_t {
+    kBorn,
+    kTookOver,
+    kInherited,
+    kHandingOff,
+    kSteppedDown,
+    kSeatLost,
+    kWhole,
+    kNondeterminism,
+    kGameFault,
+    kTally,
+  };
+
+  RelayNumber relay = 0;
+  Kind kind = Kind::kBorn;
+  Instant at;
+  MatchId match;
+  Epoch epoch;
+  std::optional<RelayNumber> other;
+  std::uint32_t ticks = 0;
+  std::uint32_t late_ticks = 0;
+  std::uint32_t gated_ticks = 0;
+  std::uint32_t deep_ticks = 0;
+};
+
+struct RelayStatus {
+  RelayNumber relay = 0;
+  Instant at;
+  bool ready = false;
+  std::size_t peers_down = 0;
+  std::string xdp_refusal;  ///< Why it uses sockets, if it was asked for AF_XDP.
+  std::size_t leading = 0;
+  double busy = 0;  ///< The mean of its threads.
+  /// The rest are increases since its last status.
+  std::map<std::string, std::uint64_t> counters;
+  std::vector<std::uint64_t> ticks_by_steps;
+  std::uint64_t activity_missed = 0;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,82 @@
+#include "lab/trial/api_forms.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tw::lab {
+namespace {
+
+EndReason parse_reason(const std::string& name) {
+  constexpr std::array<std::string_view, 7> kNames{"finished", "ended_by_backend", "expired",   "abandoned",
+                                                   "too_long", "nondeterministic", "game_fault"};
+  static_assert(kNames.size() == static_cast<std::size_t>(EndReason::kLast) + 1);
+  const auto* const found = std::ranges::find(kNames, name);
+  if (found == kNames.end()) throw std::runtime_error("a result has the unknown reason " + name);
+  return static_cast<EndReason>(found - kNames.begin());
+}
+
+}  // namespace
+
+bool ends_by_itself(const Scenario& scenario) {
+  return scenario.matches.game.empty() && !scenario.matches.setup;
+}
+
+GameSetup setup_for(const Scenario& scenario, const Lineup& lineup) {
+  std::string text = scenario.matches.setup.value_or("");
+  if (ends_by_itself(scenario)) {
+    // No trial sees the end of a match that outlasts it, and a limit of 0 would be none.
+    const Duration length = std::min(lineup.length, scenario.warmup + scenario.duration + 1min);
+    text = fmt::format("time_limit_s={:.2f} score_limit=0", in_seconds(std::max<Duration>(length, 50ms)));
+  }
+  GameSetup setup{.seed = lineup.seed, .blob = {text.begin(), text.end()}};
+  for (std::size_t player = 0; player < lineup.players.size(); ++player) {
+    setup.players.push_back({.team = static_cast<std::uint8_t>(player % 2)});
+  }
+  return setup;
+}
+
+api::Json creation_request(const Scenario& scenario, const MatchRecord& record) {
+  constexpr double kRoundTripMsMax = 60'000;
+  api::Json request{{"reference", fmt::format("trial-{}", record.setup.seed)},
+                    {"seed", record.setup.seed},
+                    {"setup", text_of(record.setup.blob)}};
+  if (scenario.matches.pin) request["pin"] = scenario.site_name(*scenario.matches.pin);
+  api::Json& players = request["players"];
+  for (const Entrant& player : record.lineup.players) {
+    api::Json round_trips;
+    for (SiteNumber site = 0; site < scenario.sites.size(); ++site) {
+      const double tenths = std::round(10 * in_ms(base_round_trip(scenario, player, site)));
+      round_trips[scenario.site_name(site)] = std::min(tenths / 10, kRoundTripMsMax);
+    }
+    players.push_back({{"name", fmt::format("{}-{}", player.kind->name, players.size())},
+                       {"team", record.setup.players[players.size()].team},
+                       {"rtt_ms", std::move(round_trips)}});
+  }
+  return request;
+}
+
+std::vector<RelayNumber> seats_in(const Scenario& scenario, const api::Json& reply) {
+  std::vector<RelayNumber> seats;
+  for (const api::Json& seat : reply.value("seats", api::Json::array())) {
+    if (const auto relay = scenario.find_relay(seat.value("relay", ""))) seats.push_back(*relay);
+  }
+  return seats;
+}
+
+history::ResultAnswer read_result_answer(const api::Answer& answer, Instant asked) {
+  using enum history::ResultAnswer::Status;
+  if (answer.ok()) {
+    return {asked,
+            kSaved,
+            parse_reason(answer.body.at("reason")),
+            {answer.body.at("final_tick")},
+            answer.body.at("outcome_text")};
+  }
+  const std::string code = answer.code();
+  if (code == "not_finished") return {asked, kRunning};
+  if (code == "presumed_lost") return {asked, kPresumedLost};
+  return {asked, code == "no_such_match" ? kNoSuchResult : kUnavailable};
+}
+
+}  // namespace tw::lab

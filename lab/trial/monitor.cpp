@@ -1,0 +1,92 @@
+#include "lab/trial/monitor.h"
+
+#include <numeric>
+
+namespace tw::lab {
+
+Monitor::Monitor(const Circumstances& circumstances, Rig& rig, TrialTotals& totals)
+    : around_(circumstances),
+      rig_(rig),
+      totals_(totals),
+      dice_(circumstances.scenario.seed + 1),
+      latest_(circumstances.scenario.relays.size(), {.at = circumstances.timed.from, .ready = true}) {
+  totals_.relays.resize(latest_.size());
+}
+
+void Monitor::poll(Instant now) {
+  for (RelayStatus& status : rig_.mail.statuses.take()) note(std::move(status));
+  std::ranges::move(rig_.mesh.tend(), std::back_inserter(totals_.mishaps));
+  if (now < next_weighing_) return;
+  next_weighing_ = now + 500ms;
+  for (RelayNumber relay = 0; relay < latest_.size(); ++relay) {
+    totals_.relays[relay].peak_rss_mib = rig_.mesh.peak_rss_mib(relay);
+  }
+}
+
+void Monitor::note(RelayStatus status) {
+  RelayFigures& relay = totals_.relays[status.relay];
+  relay.most_led = std::max(relay.most_led, status.leading);
+  if (status.activity_missed > 0 && !std::exchange(feed_overflowed_, true)) {
+    totals_.mishaps.push_back("the lab fell behind the activity feed of " +
+                              around_.scenario.relays[status.relay].name);
+  }
+  if (around_.timed.contains(status.at)) {
+    for (const auto& [name, count] : status.counters) relay.counters[name] += count;
+    for (std::size_t steps = 0; steps < status.ticks_by_steps.size(); ++steps) {
+      totals_.steps_per_tick.add(static_cast<double>(steps), status.ticks_by_steps[steps]);
+    }
+  }
+  latest_[status.relay] = std::move(status);
+}
+
+void Monitor::start_timing() {
+  for (RelayNumber relay = 0; relay < latest_.size(); ++relay)
+    totals_.relays[relay].cpu_time -= rig_.mesh.cpu_time(relay);
+}
+
+void Monitor::stop_timing() {
+  for (RelayNumber relay = 0; relay < latest_.size(); ++relay)
+    totals_.relays[relay].cpu_time += rig_.mesh.cpu_time(relay);
+}
+
+std::vector<RelayNumber> Monitor::healthy() const {
+  std::vector<RelayNumber> all(latest_.size());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<RelayNumber> well = all;
+  std::erase_if(well, [&](RelayNumber relay) {
+    const auto ails = [&](const Strike& strike) {
+      return (strike.stops(relay) || strike.isolates(relay)) && latest_[relay].at < strike.until;
+    };
+    return !latest_[relay].ready || !rig_.mesh.is_running(relay) ||
+           std::ranges::any_of(around_.strikes, ails);
+  });
+  return well.empty() ? all : well;
+}
+
+RelayNumber Monitor::any_healthy() {
+  const std::vector<RelayNumber> relays = healthy();
+  return relays[dice_.below(relays.size())];
+}
+
+RelayNumber Monitor::healthy_near(City city) {
+  const Scenario& scenario = around_.scenario;
+  const auto distance = [&](RelayNumber relay) {
+    return scenario.geography.round_trip(city, scenario.city_of(relay));
+  };
+  std::vector<RelayNumber> relays = healthy();
+  const Duration least = distance(std::ranges::min(relays, {}, distance));
+  std::erase_if(relays, [&](RelayNumber relay) { return distance(relay) > least; });
+  return relays[dice_.below(relays.size())];
+}
+
+std::vector<double> Monitor::busy_by_site() const {
+  std::vector<double> busy(around_.scenario.sites.size());
+  std::vector<int> relays(busy.size());
+  for (RelayNumber relay = 0; relay < latest_.size(); ++relay) {
+    const SiteNumber site = around_.scenario.relays[relay].site;
+    busy[site] += (latest_[relay].busy - busy[site]) / ++relays[site];
+  }
+  return busy;
+}
+
+}  // namespace tw::lab

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "lab/mesh/rig.h"
+#include "lab/report/report.h"
+#include "lab/shaping/dice.h"
+
+namespace tw::lab {
+
+/// Follows the relays as wholes: their health, their load and what they cost.
+class Monitor {
+ public:
+  Monitor(const Circumstances& circumstances, Rig& rig, TrialTotals& totals);
+
+  void poll(Instant now);
+  void start_timing();
+  void stop_timing();
+
+  /// The relays that a backend's health checks would pass, or all of them if none would.
+  [[nodiscard]] std::vector<RelayNumber> healthy() const;
+  RelayNumber any_healthy();
+  /// One of the healthy relays that are nearest to a city.
+  RelayNumber healthy_near(City city);
+
+  [[nodiscard]] std::vector<double> busy_by_site() const;
+
+ private:
+  void note(RelayStatus status);
+
+  const Circumstances& around_;
+  Rig& rig_;
+  TrialTotals& totals_;
+  Dice dice_;
+  std::vector<RelayStatus> latest_;
+  Instant next_weighing_;
+  bool feed_overflowed_ = false;
+};
+
+}  // namespace tw::lab

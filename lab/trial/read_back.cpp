@@ -1,0 +1,49 @@
+#include "lab/trial/read_back.h"
+
+#include "lab/trial/api_forms.h"
+#include "net/clock.h"
+
+namespace tw::lab {
+namespace {
+
+constexpr Duration kRetryPause = 300ms;
+/// A home that has just restarted answers "unavailable" until it has caught up.
+constexpr Duration kPatience = 8s;
+
+}  // namespace
+
+ReadBack::ReadBack(const std::vector<MatchId>& matches, Backend& backend, Monitor& monitor, Archive& archive)
+    : backend_(backend),
+      monitor_(monitor),
+      archive_(archive),
+      open_(matches.size()),
+      progressed_(net::now()) {
+  for (const MatchId& match : matches) due_.emplace(progressed_, Reading{match});
+}
+
+void ReadBack::poll(Instant now) {
+  while (!due_.empty() && due_.begin()->first <= now)
+    ask(std::move(due_.extract(due_.begin()).mapped()), now);
+}
+
+void ReadBack::ask(Reading reading, Instant now) {
+  const MatchId match = reading.match;
+  backend_.call(
+      Backend::Queue::kChanges, monitor_.any_healthy(),
+      [match](api::Client& client) { return client.result(match); },
+      [this, reading = std::move(reading), now](const api::Answer& answer) mutable {
+        const Instant answered = net::now();
+        reading.answers.push_back(read_result_answer(answer, now));
+        if (answer.ok()) {
+          ++saved_;
+          progressed_ = answered;
+        } else if (answer.status / 100 != 4 && answered - progressed_ < kPatience) {
+          due_.emplace(answered + kRetryPause, std::move(reading));
+          return;
+        }
+        archive_.amend(reading.match, std::move(reading.answers));
+        --open_;
+      });
+}
+
+}  // namespace tw::lab

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "lab/trial/archive.h"
+#include "lab/trial/backend.h"
+#include "lab/trial/monitor.h"
+
+namespace tw::lab {
+
+/// Reads every result once more, through any relay, after all the faults have done their worst.
+class ReadBack {
+ public:
+  ReadBack(const std::vector<MatchId>& matches, Backend& backend, Monitor& monitor, Archive& archive);
+
+  void poll(Instant now);
+  [[nodiscard]] bool done() const { return open_ == 0; }
+  [[nodiscard]] std::size_t saved() const { return saved_; }
+
+ private:
+  struct Reading {
+    MatchId match;
+    std::vector<history::ResultAnswer> answers;
+  };
+
+  void ask(Reading reading, Instant now);
+
+  Backend& backend_;
+  Monitor& monitor_;
+  Archive& archive_;
+  std::multimap<Instant, Reading> due_;
+  std::size_t open_;
+  std::size_t saved_ = 0;
+  Instant progressed_;
+};
+
+}  // namespace tw::lab

@@ -1,0 +1,192 @@
+#include "lab/trial/trial.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "game/module.h"
+#include "lab/check/check.h"
+#include "lab/history/files.h"
+#include "lab/trial/injector.h"
+#include "lab/trial/read_back.h"
+#include "net/clock.h"
+
+namespace tw::lab {
+namespace {
+
+constexpr Duration kTurn = 4ms;
+/// Winding down gives up when no match has been saved for this long.
+constexpr Duration kPatience = 15s;
+/// Lateness of the lab's own, at the 99th percentile, that would show in the players' figures.
+constexpr double kLabLateMsMax = 4;
+
+/// The game for the bots and the checker. They have no need to burn a heavy game's CPU.
+struct LabGame {
+  LabGame(const Scenario& scenario, const Venue& venue)
+      : entry(game_for(scenario, venue, StepCost::kWaived)) {
+    LoadedGame loaded = load_game(entry.path, entry.options);
+    if (!loaded.game) throw std::runtime_error(loaded.error);
+    game = std::move(loaded.game);
+    players = players_per_match(scenario, game->table().players_max);
+  }
+
+  GameEntry entry;
+  std::shared_ptr<const Game> game;
+  std::size_t players = 0;
+};
+
+std::size_t most_matches(const Scenario& scenario) {
+  return std::accumulate(scenario.faults.begin(), scenario.faults.end(), scenario.matches.concurrent,
+                         [](std::size_t sum, const Fault& fault) { return sum + fault.matches; });
+}
+
+api::Json lab_json(const CarrierFigures& bots, const CarrierFigures& trunks) {
+  api::Json lab{{"kept_up", true}};
+  for (const auto& [name, figures] : {std::pair{"bots", &bots}, {"trunks", &trunks}}) {
+    lab[name] = {{"late_ms", to_json(figures->late_ms)},
+                 {"dropped", figures->dropped},
+                 {"cpu_seconds", in_seconds(figures->cpu_time)}};
+    if (figures->dropped > 0 || figures->late_ms.quantile(0.99) > kLabLateMsMax) lab["kept_up"] = false;
+  }
+  return lab;
+}
+
+class Trial {
+ public:
+  Trial(const Scenario& scenario, const TrialOptions& options)
+      : scenario_(scenario),
+        options_(options),
+        log_(*options.log),
+        game_(scenario, options.venue),
+        rig_(scenario, options.venue, options.out),
+        swarm_({scenario, rig_.mesh.file(), rig_.weather, game_.game->table(), options.venue.bots_prefix},
+               most_matches(scenario) * game_.players),
+        around_{scenario, timed_from(net::now() + scenario.warmup)},
+        totals_{.tick_rate = game_.game->table().tick_rate},
+        monitor_(around_, rig_, totals_),
+        archive_(around_, options.out),
+        backend_(rig_.mesh.file()),
+        matchmaker_({around_, backend_, monitor_, swarm_, archive_, totals_}, game_.players),
+        injector_(around_, rig_, matchmaker_, log_) {}
+
+  /// The relays go first, so that no call to one is left waiting.
+  ~Trial() { rig_.mesh.kill_all(); }
+
+  api::Json run() {
+    history::begin_history(options_.out, {game_.entry.path, game_.entry.options, game_.game->version()});
+    play();
+    wind_down();
+    const CarrierFigures bots = swarm_.stop();
+    read_back();
+    rig_.mesh.kill_all();
+    const CarrierFigures trunks = rig_.proxy.stop();
+    totals_.trunk_bytes = trunks.bytes;
+
+    log_ << "Checking what the players saw.\n" << std::flush;
+    const nlohmann::json findings = check::check_trial(options_.out);
+    api::Json report = make_report(around_, archive_.figures(), totals_, findings);
+    report["lab"] = lab_json(bots, trunks);
+    return report;
+  }
+
+ private:
+  [[nodiscard]] Interval timed_from(Instant start) const { return {start, start + scenario_.duration}; }
+
+  void play() {
+    turn_until([&] { return net::now() + kTurn >= around_.timed.from; });
+    if (std::ranges::count(scenario_.faults, Fault::Disk::kOld, &Fault::disk) > 0) rig_.mesh.remember_disks();
+    net::sleep_until(around_.timed.from);
+    monitor_.start_timing();
+    if (options_.on_timing) options_.on_timing(true);
+    turn_until([&] { return net::now() >= around_.timed.until; });
+    monitor_.stop_timing();
+    if (options_.on_timing) options_.on_timing(false);
+  }
+
+  void wind_down() {
+    injector_.poll(net::now());
+    injector_.relent(net::now());
+    log_ << "Ending the matches that are still running.\n" << std::flush;
+    matchmaker_.wind_down();
+    archive_.hasten();
+    Instant progressed = net::now();
+    std::size_t saved = 0;
+    turn_until([&] {
+      if (std::exchange(saved, matchmaker_.progress().saved) != matchmaker_.progress().saved)
+        progressed = net::now();
+      if (net::now() - progressed > kPatience) matchmaker_.give_up();
+      return matchmaker_.done() && archive_.idle();
+    });
+  }
+
+  void read_back() {
+    ReadBack reading(matchmaker_.created(), backend_, monitor_, archive_);
+    turn_until([&] {
+      reading.poll(net::now());
+      return reading.done() && archive_.idle();
+    });
+    totals_.saved = reading.saved();
+  }
+
+  void turn_until(auto&& done) {
+    while (!done()) {
+      const Instant now = net::now();
+      injector_.poll(now);
+      for (const Activity& event : rig_.mail.activity.take()) matchmaker_.hear(event);
+      monitor_.poll(now);
+      backend_.poll();
+      matchmaker_.poll(net::now());
+      archive_.poll();
+      if (now >= next_progress_ && now < around_.timed.until) show_progress(now);
+      net::sleep_until(now + kTurn);
+    }
+  }
+
+  void show_progress(Instant now) {
+    constexpr std::size_t kRelaysShownMax = 5;
+    const Duration period = scenario_.duration > 2min ? 10s : 1s;
+    const Duration elapsed = now - around_.timed.from;
+    next_progress_ = now + period - (elapsed % period + period) % period;
+
+    const Matchmaker::Progress& progress = matchmaker_.progress();
+    std::string line =
+        fmt::format("{:6.1f} s  {} live, {} saved, {} taken over, {} handed off |", in_seconds(elapsed),
+                    progress.live, progress.saved, progress.takeovers, progress.handoffs);
+    std::vector<std::size_t> led = matchmaker_.led_by_relay();
+    for (std::size_t shown = 0; shown < kRelaysShownMax; ++shown) {
+      const auto most = std::ranges::max_element(led);
+      if (*most == 0) break;
+      line += fmt::format(" {} {}", scenario_.relays[most - led.begin()].name, std::exchange(*most, 0));
+    }
+    log_ << line << '\n' << std::flush;
+  }
+
+  const Scenario& scenario_;
+  const TrialOptions& options_;
+  std::ostream& log_;
+  LabGame game_;
+  Rig rig_;
+  Swarm swarm_;
+  Circumstances around_;
+  TrialTotals totals_;
+  Monitor monitor_;
+  Archive archive_;
+  Backend backend_;
+  Matchmaker matchmaker_;
+  Injector injector_;
+  Instant next_progress_;
+};
+
+}  // namespace
+
+api::Json run_trial(const Scenario& scenario, const TrialOptions& options) {
+  *options.log << fmt::format("Starting {} relays at {} sites. Times are from the end of the warm-up.\n",
+                              scenario.relays.size(), scenario.sites.size())
+               << std::flush;
+  api::Json report = Trial(scenario, options).run();
+  write_whole_file(options.out / "report.json", api::to_text(report, 2) + "\n");
+  print_summary(report, *options.log);
+  return report;
+}
+
+}  // namespace tw::lab

@@ -1,0 +1,28 @@
+// `tidewater-lab trial` and `up`, as calls.
+#pragma once
+
+#include <functional>
+#include <iostream>
+
+#include "api/json.h"
+#include "lab/mesh/venue.h"
+#include "lab/scenario/scenario.h"
+
+namespace tw::lab {
+
+struct TrialOptions {
+  std::filesystem::path out;
+  Venue venue;
+  std::ostream* log = &std::cout;  ///< For progress and the summary.
+  /// Called with true as the timed part starts, and with false as it ends.
+  std::function<void(bool)> on_timing;
+};
+
+/// Returns what it wrote to report.json. Throws if the trial could not run. No process outlives the call.
+api::Json run_trial(const Scenario& scenario, const TrialOptions& options);
+
+/// Runs the scenario's mesh, with no bots and no faults, until SIGINT, SIGTERM or SIGHUP. Call it before
+/// the process has other threads.
+void run_mesh(const Scenario& scenario, const TrialOptions& options);
+
+}  // namespace tw::lab
