@@ -145,6 +145,19 @@ void Auditor::check_new_frame(const Hello& link, const down::FrameBody& body, co
                          body.epoch, body.confirmed);
   }
   settle(witness_in(scratch_), body.confirmed, true);
+  check_joins(witness_in(scratch_));
+}
+
+void Auditor::check_joins(const Witness& confirmed) {
+  for (std::size_t index = 0; index < players_.size(); ++index) {
+    std::optional<Tick>& stamp = players_[index].awaits_join;
+    if (!stamp) continue;
+    const bool joined = confirmed.joined_at[index] > stamp->value;
+    if (!joined && Tick{confirmed.tick} <= *stamp + tick_rate_) continue;
+    if (!joined)
+      failures_.add(Promise::kWindow, "player {}'s stamp {} was in order, and refused", index, *stamp);
+    stamp.reset();
+  }
 }
 
 void Auditor::settle(const Witness& state, Tick through, bool confirmed) {
@@ -207,7 +220,7 @@ void Auditor::told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Posi
 }
 
 void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch) {
-  const Player& player = players_[index];
+  Player& player = players_[index];
   const Submission& submission = player.inputs[seq.value];
   const Reign& reign = reigns_[epoch];
   // An input that is younger than the epoch which tells its verdict was decided in no other.
@@ -218,11 +231,10 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   const Duration lateness = submission.arrival->second - (reign.origin + length_of(stamp));
   if (lateness >= kRewindWindow - kDueSlack) return;
 
-  const bool too_late = verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved;
-  const bool in_turn = stamp >= player.first_tick;
-  if (too_late || (verdict.fate == Fate::kOutOfOrder && in_turn)) {
-    failures_.add(Promise::kWindow, "player {}'s seq {} arrived {} us after tick {} was due, and got fate {}",
-                  index, seq, to_us(lateness), stamp, static_cast<int>(verdict.fate));
+  if (verdict.fate == Fate::kOutOfOrder && stamp >= player.first_tick) player.awaits_join = stamp;
+  if (verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved) {
+    failures_.add(Promise::kWindow, "player {}'s seq {} arrived {} us after tick {} was due, and was {}",
+                  index, seq, to_us(lateness), stamp, verdict.fate == Fate::kMoved ? "moved" : "refused");
   }
 }
 

@@ -79,7 +79,10 @@ class Auditor {
     std::vector<Submission> inputs;
     std::vector<Verdict> verdicts;
     std::vector<Acknowledged> acknowledged;
-    Tick first_tick;  ///< The earliest stamp that is in order.
+    Tick first_tick;  ///< The earliest stamp that is in order, as far as the player was told.
+    /// A stamp that was refused as out of order. Only a join after it can make that right, which a
+    /// player who timed out makes unawares.
+    std::optional<Tick> awaits_join;
   };
 
   /// What a tick's chain must be in every state from now on.
@@ -90,6 +93,7 @@ class Auditor {
 
   const Published* decode_head(const Hello& link, const down::FrameBody& body, bool direct);
   void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
+  void check_joins(const Witness& confirmed);
   void settle(const Witness& state, Tick through, bool confirmed);
   void check_holds_acknowledged(const Witness& head, Position position, bool direct);
   void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);

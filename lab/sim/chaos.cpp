@@ -66,8 +66,8 @@ MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
     plan.entrants.push_back(draw_entrant(dice, home));
   }
   if (dice.chance(0.3)) {
-    plan.may_end_at =
-        static_cast<std::uint32_t>(to_ms(dice.between({}, length)) * layout.rules.tick_rate / 1000);
+    plan.may_end_at = static_cast<std::uint32_t>(to_ms(dice.between(1500ms, length + 500ms)) *
+                                                 layout.rules.tick_rate / 1000);
   }
   if (dice.chance(0.1)) plan.pin = "a";
   return plan;

@@ -59,6 +59,26 @@ std::string describe(const up::Inputs& inputs) {
                      inputs.run.size(), inputs.epoch, inputs.frame, inputs.primary ? " primary" : "");
 }
 
+std::string describe(const seat::Append& append) {
+  return fmt::format("append in epoch {} after {}.{}, committed {} ({} bytes)", append.heading.epoch,
+                     append.previous_epoch, append.previous, append.previous + append.committed_from_previous,
+                     append.records.size());
+}
+
+std::string describe(const seat::Ack& ack) {
+  return fmt::format("{} in epoch {} at {}", ack.gap ? "gap" : "ack", ack.epoch, ack.index);
+}
+
+std::string describe(const seat::VoteRequest& request) {
+  return fmt::format("asks for a {} in epoch {}, with {}.{}{}", request.trial ? "pre-vote" : "vote",
+                     request.epoch, request.last_epoch, request.last, request.insists ? ", and insists" : "");
+}
+
+std::string describe(const seat::Vote& vote) {
+  return fmt::format("{} a {} in epoch {}", vote.granted ? "grants" : "refuses",
+                     vote.trial ? "pre-vote" : "vote", vote.epoch);
+}
+
 /// A message with nothing worth telling goes by its name alone.
 template <class Variant, std::size_t N>
 std::string describe_any(const Variant& message, const std::array<const char*, N>& names) {
@@ -89,6 +109,18 @@ void narrate(const Timeline& timeline, std::string_view relay, const Hello& link
   if (!timeline.tracing()) return;
   timeline.note("| {} < {:02x}/{} {}", relay, link.match.bytes[0], link.player,
                 describe_any(message, std::array{"where", "join", "", "leave", "probe", "response"}));
+}
+
+void narrate(const Timeline& timeline, std::string_view from, std::string_view to,
+             const between::Message& message) {
+  if (!timeline.tracing()) return;
+  const auto* to_seat = std::get_if<between::ToSeat>(&message);
+  timeline.note(
+      "= {} > {} {}", from, to,
+      to_seat != nullptr
+          ? describe_any(to_seat->message,
+                         std::array{"", "", "snapshot", "has snapshot", "", "", "resigns", "dismisses"})
+          : describe_any(message, std::array{"", "invites", "replies", "passes up", "passes down"}));
 }
 
 }  // namespace tw::sim

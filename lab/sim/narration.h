@@ -1,9 +1,10 @@
-// The lines of a trace that tell what relays report and what crosses players' links.
+// The lines of a trace that tell what relays report and what crosses links and trunks.
 #pragma once
 
 #include "lab/sim/timeline.h"
 #include "protocol/up.h"
 #include "shard/exchange.h"
+#include "shard/messages.h"
 
 namespace tw::sim {
 
@@ -12,5 +13,9 @@ void narrate(const Timeline& timeline, std::string_view relay, const Report& rep
 void narrate(const Timeline& timeline, std::string_view relay, const Hello& link,
              const down::Message& message);
 void narrate(const Timeline& timeline, std::string_view relay, const Hello& link, const up::Message& message);
+
+/// These start with an equals sign.
+void narrate(const Timeline& timeline, std::string_view from, std::string_view to,
+             const between::Message& message);
 
 }  // namespace tw::sim

@@ -1,56 +1,71 @@
 #include "lab/sim/roll.h"
 
 namespace tw::sim {
-namespace {
-
-/// A recruit's last answer may be this old when it is seated. A younger process may not be the recruit.
-constexpr Duration kAnswerAgeMax = 400ms;
-
-}  // namespace
-
-void Roll::hear(const Whereabouts& whereabouts, const Machines& machines, Instant now) {
-  authorities_.emplace(whereabouts.epoch, node_of(whereabouts.seats.at(0)));
-  const auto age = [](const Whereabouts& of) { return std::pair(of.epoch, of.revision); };
-  if (age(whereabouts) < age(newest_)) return;
-
-  if (age(whereabouts) != age(newest_)) {
-    Seating seating;
-    for (const RelayId relay : whereabouts.seats) {
-      const Node node = node_of(relay);
-      const Instant started = machines[node]->started_at();
-      const auto before = std::ranges::find(current_, node, &Seat::node);
-      if (seating.empty()) {
-        seating.push_back({node, started});
-      } else if (before != current_.end()) {
-        seating.push_back(*before);
-      } else {
-        seating.push_back({node, started + kAnswerAgeMax < now ? started : kLongAgo});
-      }
-    }
-    previous_ = std::exchange(current_, seating);
-  }
-  if (whereabouts.whole) previous_ = current_;
-  newest_ = whereabouts;
-}
 
 bool Roll::is_majority(NodeSet nodes, const Machines& machines) const {
-  const auto holds = [&](const Seating& seating) {
-    const auto held = std::ranges::count_if(seating, [&](const Seat& seat) {
-      const Machine& machine = *machines[seat.node];
-      return (nodes >> seat.node & 1) != 0 && machine.is_running() &&
-             machine.started_at() == seat.process_started;
-    });
-    return 2 * held > std::ssize(seating);
+  const auto counts = [&](const Seat& seat) {
+    const Machine& machine = *machines[seat.node];
+    return (nodes >> seat.node & 1) != 0 && machine.is_running() &&
+           machine.started_at() == seat.process_started;
   };
-  return holds(current_) && (previous_.empty() || holds(previous_));
+  return !seatings_.empty() && std::ranges::all_of(seatings_, [&](const auto& seating) {
+    return 2 * std::ranges::count_if(seating.second, counts) > std::ssize(seating.second);
+  });
 }
 
 NodeSet Roll::nodes() const {
   NodeSet nodes = 0;
-  for (const Seating* seating : {&current_, &previous_}) {
-    for (const Seat& seat : *seating) nodes |= 1U << seat.node;
+  for (const auto& [written, seats] : seatings_) {
+    for (const Seat& seat : seats) nodes |= 1U << seat.node;
   }
   return nodes;
+}
+
+void Rolls::hear(const Machine& authority, const Whereabouts& whereabouts) {
+  Roll& roll = rolls_[whereabouts.match];
+  roll.authorities_.emplace(whereabouts.epoch, authority.node());
+  if (whereabouts.epoch < roll.newest_.epoch) return;
+  roll.newest_ = whereabouts;
+  if (whereabouts.revision == 0)
+    roll.seatings_[{Epoch{1}, {}}] = {{authority.node(), authority.started_at()}};
+
+  // An authority that serves has settled the fate of every earlier epoch's proposals.
+  std::optional<std::pair<Epoch, LogIndex>> committed;
+  for (const auto& [written, seats] : roll.seatings_) {
+    if (written.second.value == whereabouts.revision && written.first <= whereabouts.epoch)
+      committed = written;
+  }
+  std::erase_if(roll.seatings_, [&](const auto& seating) {
+    return seating.first != committed &&
+           seating.first <= std::pair(whereabouts.epoch, LogIndex{whereabouts.revision});
+  });
+}
+
+void Rolls::overhear(const Machine& sender, const between::Message& message) {
+  const Roll::Seat seat{sender.node(), sender.started_at()};
+  if (const auto* invite = std::get_if<between::Invite>(&message)) {
+    holders_.try_emplace(invite->from, Holder{invite->match, seat});
+  } else if (const auto* reply = std::get_if<between::Reply>(&message); reply != nullptr && reply->accepted) {
+    holders_.try_emplace(reply->seat, Holder{holders_.at(reply->to).match, seat});
+  } else if (const auto* to_seat = std::get_if<between::ToSeat>(&message)) {
+    const auto* append = std::get_if<seat::Append>(&to_seat->message);
+    if (append != nullptr) overhear(holders_.at(to_seat->to).match, *append);
+  }
+}
+
+void Rolls::overhear(const MatchId& match, const seat::Append& append) {
+  LogIndex index = append.previous;
+  for (Reader records(append.records); !records.empty();) {
+    const auto record = Reader(records.read<ByteView>()).read<Record>();
+    ++index;
+    if (record.kind != Record::Kind::kSeats) continue;
+    Roll& roll = rolls_[match];
+    if (std::pair(record.epoch, index.value) <= std::pair(roll.newest_.epoch, roll.newest_.revision))
+      continue;
+    std::vector<Roll::Seat>& seats = roll.seatings_[{record.epoch, index}] = {};
+    for (const SeatId id : Reader(record.payload).read<std::vector<SeatId>>())
+      seats.push_back(holders_.at(id.token).seat);
+  }
 }
 
 }  // namespace tw::sim

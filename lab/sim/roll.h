@@ -1,11 +1,12 @@
-// Which machines hold a match's seats, going by what its authorities report. It is used to decide when
-// play must go on, so it errs toward taking a seat for lost.
+// Which processes hold a match's seats, as overheard on trunks and reported by its authorities. It only
+// decides when play must go on: no check of safety depends on it.
 #pragma once
 
 #include <map>
 #include <memory>
 
 #include "lab/sim/machine.h"
+#include "shard/messages.h"
 
 namespace tw::sim {
 
@@ -13,10 +14,12 @@ using Machines = std::vector<std::unique_ptr<Machine>>;
 /// One bit for each relay's node.
 using NodeSet = std::uint32_t;
 
+inline Node node_of(RelayId relay) {
+  return static_cast<Node>(static_cast<int>(relay) - 1);
+}
+
 class Roll {
  public:
-  void hear(const Whereabouts& whereabouts, const Machines& machines, Instant now);
-
   /// Whether the seats that still exist among `nodes` are a majority of every seating that may be in force.
   [[nodiscard]] bool is_majority(NodeSet nodes, const Machines& machines) const;
   /// The relays of those seatings.
@@ -27,21 +30,35 @@ class Roll {
   [[nodiscard]] const std::map<Epoch, Node>& authorities() const { return authorities_; }
 
  private:
+  friend class Rolls;
   struct Seat {
     Node node = 0;
-    Instant process_started;  ///< Of the process that has it. kLongAgo if that is not known.
+    Instant process_started;
   };
-  using Seating = std::vector<Seat>;
 
   Whereabouts newest_;
-  /// A change is reported before it is committed, so the one before it counts too, until the group is whole.
-  Seating current_;
-  Seating previous_;
+  /// By epoch and record: the one that is committed, and then those proposed since.
+  std::map<std::pair<Epoch, LogIndex>, std::vector<Seat>> seatings_;
   std::map<Epoch, Node> authorities_;
 };
 
-inline Node node_of(RelayId relay) {
-  return static_cast<Node>(static_cast<int>(relay) - 1);
-}
+class Rolls {
+ public:
+  void hear(const Machine& authority, const Whereabouts& whereabouts);
+  void overhear(const Machine& sender, const between::Message& message);
+
+  const Roll& of(const MatchId& match) { return rolls_[match]; }
+
+ private:
+  struct Holder {
+    MatchId match;
+    Roll::Seat seat;
+  };
+
+  void overhear(const MatchId& match, const seat::Append& append);
+
+  std::map<MatchId, Roll> rolls_;
+  std::map<SeatToken, Holder> holders_;
+};
 
 }  // namespace tw::sim

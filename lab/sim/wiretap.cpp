@@ -16,8 +16,26 @@ void Wiretap::sent(const Datagram& datagram) {
       return learn_keys(datagram);
     case DatagramType::kDown:
       return read_down(datagram);
+    case DatagramType::kTrunk:
+      return read_trunk(datagram);
     default:
       return;
+  }
+}
+
+void Wiretap::read_trunk(const Datagram& datagram) {
+  const Relay& receiver = mesh_->relays.at(node_of(datagram.to));
+  const Peer to{receiver.id, static_cast<PortIndex>(datagram.to.port - receiver.trunk_address.port)};
+  if (to.port == kControlPort) return;
+  opened_ = datagram.bytes;
+  const auto delivery = trunks_.try_emplace(to, mesh_, to, Secret{}, static_cast<Outlet&>(*this))
+                            .first->second.receive(opened_);
+  if (!delivery)
+    return listener_.misbehaved("a trunk's datagram does not open, or repeats a key and a nonce");
+  for (const ByteView bytes : delivery->messages) {
+    const std::optional<between::Message> message = decode<between::Message>(bytes);
+    if (!message) return listener_.misbehaved("a shard sent another a malformed message");
+    listener_.sent_between(node_of(datagram.from), node_of(datagram.to), *message);
   }
 }
 
@@ -25,7 +43,7 @@ void Wiretap::learn_keys(const Datagram& datagram) {
   const std::vector<Hello>& hellos = hellos_[node_of(datagram.to)];
   std::deque<Link>& links = links_[node_of(datagram.to)];
   for (auto hello = hellos.rbegin(); hello != hellos.rend(); ++hello) {
-    const Secret key = player_key(mesh_secret_, hello->match, hello->player);
+    const Secret key = player_key(mesh_->secret, hello->match, hello->player);
     const std::optional<Welcome> welcome = read_welcome(datagram.bytes, *hello, key);
     if (!welcome) continue;
     // The same keys stay the same link, so that a number used twice under them is seen.

@@ -1,5 +1,5 @@
-// Reads everything that passes between players and relays, with keys of its own making. It sees frames
-// that are lost too, and it shares no decoding of them with the client library.
+// Reads everything that passes between players and shards, and between shards, with keys of its own
+// making. It sees frames that are lost too, and it uses no part of the client library.
 #pragma once
 
 #include <deque>
@@ -9,10 +9,12 @@
 #include "protocol/down.h"
 #include "protocol/link.h"
 #include "protocol/up.h"
+#include "shard/messages.h"
+#include "trunk/trunks.h"
 
 namespace tw::sim {
 
-class Wiretap {
+class Wiretap : Outlet {
  public:
   class Listener {
    public:
@@ -20,11 +22,13 @@ class Wiretap {
     virtual void sent_down(Node relay, const Hello& link, const down::Message& message) = 0;
     /// Once for each datagram, however often the network repeats it.
     virtual void came_up(Node relay, const Hello& link, const up::Message& message) = 0;
+    virtual void sent_between(Node from, Node to, const between::Message& message) = 0;
     /// A datagram that no correct relay or client sends.
     virtual void misbehaved(const std::string& what) = 0;
   };
 
-  Wiretap(const Secret& mesh_secret, Listener& listener) : mesh_secret_(mesh_secret), listener_(listener) {}
+  Wiretap(std::shared_ptr<const Mesh> mesh, Listener& listener)
+      : mesh_(std::move(mesh)), listener_(listener) {}
 
   void sent(const Datagram& datagram);
   /// A relay's socket took it.
@@ -41,15 +45,22 @@ class Wiretap {
     Assembler assembler{};
   };
 
+  /// For the trunks, which only listen.
+  ByteSpan datagram(const Address& /*to*/, std::size_t /*size*/, Instant /*not_after*/) override {
+    return {};
+  }
+
+  void read_trunk(const Datagram& datagram);
   void learn_keys(const Datagram& welcome);
   void read_down(const Datagram& datagram);
   void pass_down(Link& link, ByteView payload);
 
-  Secret mesh_secret_;
+  std::shared_ptr<const Mesh> mesh_;
   Listener& listener_;
   /// By the player's node, oldest first.
   std::map<Node, std::vector<Hello>> hellos_;
   std::map<Node, std::deque<Link>> links_;
+  std::map<Peer, Trunks> trunks_;  ///< By receiver.
   Bytes opened_;
 };
 

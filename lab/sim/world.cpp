@@ -44,7 +44,7 @@ World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
       network(timeline, dice.next()),
       game(make_witness_game(layout.rules)),
       mesh(mesh_of(layout, draw_secret(dice))),
-      wiretap_(mesh->secret, *this) {
+      wiretap_(mesh, *this) {
   network.on_send = [this](const Datagram& datagram) { wiretap_.sent(datagram); };
   for (std::size_t index = 0; index < mesh->relays.size(); ++index) {
     const auto node = static_cast<Node>(index);
@@ -145,7 +145,7 @@ void World::reported(const Machine& machine, const Report& report) {
   narrate(timeline, machine.relay().name, report);
   if (const auto* leading = std::get_if<report::Leading>(&report)) {
     const Whereabouts& whereabouts = leading->whereabouts;
-    rolls_[whereabouts.match].hear(whereabouts, machines, timeline.now());
+    rolls_.hear(machine, whereabouts);
     if (Fixture* fixture = fixture_of(whereabouts.match))
       fixture->auditor().leads(machine.node(), whereabouts.epoch);
   }
@@ -188,6 +188,11 @@ void World::sent_down(Node relay, const Hello& link, const down::Message& messag
                         },
                         [](const auto& /*other*/) {}},
              message);
+}
+
+void World::sent_between(Node from, Node to, const between::Message& message) {
+  narrate(timeline, mesh->relays[from].name, mesh->relays[to].name, message);
+  rolls_.overhear(*machines[from], message);
 }
 
 void World::came_up(Node relay, const Hello& link, const up::Message& message) {

@@ -55,7 +55,7 @@ class World : MachineObserver, Wiretap::Listener {
 
   /// When the only fault in force began, if the mesh had been calm for a good while before it.
   [[nodiscard]] std::optional<Instant> lone_fault_since() const { return lone_fault_since_; }
-  [[nodiscard]] const Roll& roll(const MatchId& match) { return rolls_[match]; }
+  [[nodiscard]] const Roll& roll(const MatchId& match) { return rolls_.of(match); }
   /// On how many sites the result has been durable.
   [[nodiscard]] std::size_t sites_that_stored(const MatchId& match) const;
   [[nodiscard]] Place place_of(Node relay) const { return layout.sites[mesh->relays[relay].site].place; }
@@ -96,13 +96,14 @@ class World : MachineObserver, Wiretap::Listener {
   void made_durable(const Machine& machine, const store::Copy& copy) override;
   void sent_down(Node relay, const Hello& link, const down::Message& message) override;
   void came_up(Node relay, const Hello& link, const up::Message& message) override;
+  void sent_between(Node from, Node to, const between::Message& message) override;
   void misbehaved(const std::string& what) override { failures.add("protocol", "{}", what); }
 
   void end_fault(Fault& fault);
   Fixture* fixture_of(const MatchId& match);
 
   Wiretap wiretap_;
-  std::map<MatchId, Roll> rolls_;
+  Rolls rolls_;
   std::map<MatchId, Stored> stored_;
   std::deque<Fault> faults_;
   std::size_t faults_in_force_ = 0;

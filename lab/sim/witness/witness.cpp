@@ -37,6 +37,7 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number);
   for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
     chain = mix(chain, presence.player << 8 | presence.kind);
+    if (presence.kind == TW_JOINED) witness.joined_at[presence.player] = tick->number;
   }
   for (const tw_input& input : std::span(tick->inputs, tick->input_count)) {
     chain = mix(chain, input);

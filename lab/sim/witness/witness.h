@@ -30,7 +30,8 @@ struct Witness {
   std::uint32_t audience = 0;  ///< In a view.
   /// By tick: the hash of all that happened up to it.
   std::array<std::uint32_t, kTicksKept> chains{};
-  /// By player, then by seq.
+  std::array<std::uint32_t, kPlayersMax> joined_at{};  ///< The latest time, by player.
+                                                       /// By player, then by seq.
   std::array<std::array<Receipt, kInputsKept>, kPlayersMax> receipts{};
 
   [[nodiscard]] std::uint32_t chain_at(std::uint32_t at) const { return chains[at % kTicksKept]; }
