@@ -58,15 +58,4 @@ bool CipherKey::open(std::uint64_t number, ByteSpan datagram, std::size_t header
   return crypto_verify_16(tag.data(), datagram.last(kTagBytes).data()) == 0;
 }
 
-std::optional<ByteView> Opener::open(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) {
-  if (is_duplicate(number) || !key_.open(number, datagram, header_bytes)) return std::nullopt;
-  if (number >= end_) {
-    const std::uint64_t shift = number + 1 - end_;
-    seen_ = shift >= 64 ? 0 : seen_ << shift;
-    end_ = number + 1;
-  }
-  seen_ |= std::uint64_t{1} << (end_ - 1 - number);
-  return datagram.subspan(header_bytes, datagram.size() - header_bytes - kTagBytes);
-}
-
 }  // namespace tw

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 
@@ -43,29 +44,44 @@ class Sealer {
   CipherKey key_;
 };
 
-/// Accepts each number once, and none that is 64 or more behind the newest.
-class Opener {
+/// Accepts each number once, and none that is `Window` or more behind the newest.
+template <std::size_t Window>
+class WindowedOpener {
  public:
-  explicit Opener(const Secret& secret) : key_(secret) {}
+  static constexpr std::uint64_t kWindow = Window;
+
+  explicit WindowedOpener(const Secret& secret) : key_(secret) {}
 
   [[nodiscard]] bool is_duplicate(std::uint64_t number) const {
-    if (number >= end_) return false;
-    const std::uint64_t age = end_ - 1 - number;
-    return age >= 64 || ((seen_ >> age) & 1) != 0;
+    return number < end_ && (end_ - number > Window || seen_[number % Window]);
   }
 
   /// Decrypts in place and returns the payload. A duplicate is refused before any decryption, and a
   /// number counts as seen only once it is authenticated.
   [[nodiscard]] std::optional<ByteView> open(std::uint64_t number, ByteSpan datagram,
-                                             std::size_t header_bytes);
+                                             std::size_t header_bytes) {
+    if (is_duplicate(number) || !key_.open(number, datagram, header_bytes)) return std::nullopt;
+    if (number >= end_ + Window) {
+      seen_.reset();
+      end_ = number;
+    }
+    for (; end_ <= number; ++end_) seen_[end_ % Window] = false;
+    seen_[number % Window] = true;
+    return datagram.subspan(header_bytes, datagram.size() - header_bytes - kTagBytes);
+  }
 
   /// One past the greatest number accepted.
   [[nodiscard]] std::uint64_t end() const { return end_; }
 
  private:
   std::uint64_t end_ = 0;
-  std::uint64_t seen_ = 0;  ///< Bit n: number `end_ - 1 - n` was accepted.
+  std::bitset<Window> seen_;  ///< A ring, of the numbers just before end_.
   CipherKey key_;
 };
+
+/// A second of a player's datagrams.
+using Opener = WindowedOpener<64>;
+/// Lets a datagram be overtaken by 40 ms even on a trunk that carries 100,000 a second.
+using TrunkOpener = WindowedOpener<4096>;
 
 }  // namespace tw

@@ -7,7 +7,10 @@ namespace tw {
 
 std::optional<ByteView> Assembler::add(const Piece& piece) {
   Partial& partial = partials_[piece.message % partials_.size()];
-  if (piece.message < partial.message) return std::nullopt;
+  // The count of messages wraps on a trunk that lives long enough.
+  const bool superseded =
+      partial.count != 0 && static_cast<std::int32_t>(piece.message - partial.message) < 0;
+  if (superseded) return std::nullopt;
   if (piece.message != partial.message || piece.count != partial.count) {
     partial.message = piece.message;
     partial.count = piece.count;

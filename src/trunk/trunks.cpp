@@ -51,7 +51,7 @@ struct Trunks::Outbound {
 
 struct Trunks::Inbound {
   std::uint64_t run;
-  Opener opener;
+  TrunkOpener opener;
   Assembler assembler{};
 };
 
@@ -129,7 +129,7 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram) {
     payload = channel->opener.open(header.number, datagram, Header::kBytes);
   } else {
     // Nothing is remembered of a run until one of its datagrams is authenticated.
-    Opener opener(channel_key(*mesh_, header.from, self_, header.run));
+    TrunkOpener opener(channel_key(*mesh_, header.from, self_, header.run));
     payload = opener.open(header.number, datagram, Header::kBytes);
     if (!payload) return std::nullopt;
     auto& runs = inbound_[key_of(header.from)];

@@ -20,7 +20,8 @@ struct Peer {
 };
 
 /// Messages for one peer share datagrams, and one too large for a datagram spans several. A message
-/// arrives whole or not at all, at most once, and perhaps out of order.
+/// arrives whole or not at all, and perhaps out of order. Duplicates are dropped, but one that was
+/// recorded can arrive again after either end has restarted, so each must be harmless when it is late.
 ///
 /// There is no handshake. Each channel's key comes from the mesh secret, both its ends and a random
 /// number that the sender draws when it opens the channel, so a restart never repeats a key and nonce.

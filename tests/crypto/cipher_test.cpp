@@ -19,11 +19,11 @@ Bytes sealed(std::uint64_t number, const Bytes& payload = {1, 2, 3}) {
   return datagram;
 }
 
-bool opens(Opener& opener, std::uint64_t number, Bytes datagram) {
+bool opens(auto& opener, std::uint64_t number, Bytes datagram) {
   return opener.open(number, datagram, kHeaderBytes).has_value();
 }
 
-bool opens(Opener& opener, std::uint64_t number) {
+bool opens(auto& opener, std::uint64_t number) {
   return opens(opener, number, sealed(number));
 }
 
@@ -82,11 +82,16 @@ TEST(ReplayWindow, ADuplicateIsNotDecrypted) {
   EXPECT_EQ(again, sealed(3));
 }
 
-TEST(ReplayWindow, AgreesWithRememberingEveryNumberAcrossEachWidthOfCounter) {
-  constexpr std::uint64_t kWindow = 64;
-  for (const unsigned width : {12, 16, 32, 40}) {
+template <class T>
+class EitherReplayWindow : public testing::Test {};
+using Openers = testing::Types<Opener, TrunkOpener>;
+TYPED_TEST_SUITE(EitherReplayWindow, Openers);
+
+TYPED_TEST(EitherReplayWindow, AgreesWithRememberingEveryNumberAcrossEachWidthOfCounter) {
+  constexpr std::uint64_t kWindow = TypeParam::kWindow;
+  for (const unsigned width : {16, 24, 32, 40}) {
     Dice dice(width);
-    Opener opener(kKey);
+    TypeParam opener(kKey);
     std::set<std::uint64_t> accepted;
     std::uint64_t newest = (std::uint64_t{1} << width) - 2 * kWindow;
     for (int round = 0; round < 3000; ++round) {

@@ -43,7 +43,7 @@ TEST(Pieces, AMessageAtAnyBoundaryComesBackOnceInAnyOrder) {
 TEST(Pieces, InterleavedMessagesArriveWholeOrNotAtAll) {
   Dice dice(2);
   Assembler assembler;
-  std::uint32_t number = 0;
+  std::uint32_t number = 0xffffff03;  // It wraps half way.
   for (int round = 0; round < 30; ++round) {
     std::array<Bytes, 16> messages;
     std::vector<Bytes> complete;

@@ -96,6 +96,14 @@ TEST_F(Trunk, ReorderingAndDuplicationLoseNothing) {
   }
 }
 
+TEST_F(Trunk, ADatagramOvertakenByThousandsStillArrivesOnce) {
+  const std::vector<Bytes> held = alice.post(kBob, greeting);
+  const std::vector<Bytes> bulk(4000, Bytes(1000));
+  ASSERT_EQ(bob.take(alice.post(kBob, bulk)).size(), bulk.size());
+  EXPECT_EQ(bob.take(held), greeting);
+  EXPECT_TRUE(bob.take(held).empty());
+}
+
 TEST_F(Trunk, UnderLossAndSenderRestartsAMessageArrivesWholeAndOnceOrNotAtAll) {
   Dice dice(3);
   std::set<Bytes> unseen;
