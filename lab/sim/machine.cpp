@@ -195,12 +195,12 @@ class Machine::ShardThread : public Thread, public ShardHost {
   /// The thread stops after it has read the clock, so what it gets is stale.
   Instant now() override {
     const Instant reading = machine_.now();
-    if (trap_.readings > 0 && --trap_.readings == 0) {
+    if (trap_.readings > 0 && timeline_.may_suspend() && --trap_.readings == 0) {
       timeline_.note("{} stops inside shard {}", machine_.relay().name, port_);
       const Instant until = timeline_.now() + trap_.span;
       if (trap_.whole_process) machine_.pause(trap_.span);
       process_.any_thread_stopped_until = std::max(process_.any_thread_stopped_until, until);
-      timeline_.run_until(until);
+      timeline_.suspend_action_until(until);
     }
     return reading;
   }

@@ -28,6 +28,12 @@ void Timeline::run_until(Instant end) {
   now_ = std::max(now_, end);
 }
 
+void Timeline::suspend_action_until(Instant end) {
+  suspended_ = true;
+  run_until(end);
+  suspended_ = false;
+}
+
 std::string Timeline::stamp() const {
   return fmt::format("{:.4f}", std::chrono::duration<double>(now_.time_since_epoch()).count());
 }

@@ -24,8 +24,11 @@ class Timeline {
   void at(Instant when, std::function<void()> action);
   void after(Duration wait, std::function<void()> action) { at(now_ + wait, std::move(action)); }
 
-  /// An action may call this too. That is how a thread stops in mid-call while the world goes on.
   void run_until(Instant end);
+  /// For an action to call: it stops there, in mid-call, while the world goes on until `end`. One action
+  /// at a time can, because a second would keep the first on the stack beyond its time.
+  void suspend_action_until(Instant end);
+  [[nodiscard]] bool may_suspend() const { return !suspended_; }
 
   [[nodiscard]] bool tracing() const { return trace_ != nullptr; }
   template <class... Args>
@@ -45,6 +48,7 @@ class Timeline {
 
   std::ostream* trace_;
   Instant now_{};
+bool suspended_ = false;
   std::uint64_t added_ = 0;
   std::vector<Appointment> heap_;
   std::vector<std::function<void()>> actions_;
