@@ -47,7 +47,7 @@ add_subdirectory(lab/sim)
 
 find_package(CLI11 REQUIRED)
 add_executable(tidewater-lab lab/main.cpp)
-target_link_libraries(tidewater-lab PRIVATE tw_trial CLI11::CLI11)
+target_link_libraries(tidewater-lab PRIVATE tw_trial tw_sim CLI11::CLI11)
 
 tidewater_products()
 

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/check/check.h"
+#include "lab/sim/sweep.h"
 #include "lab/trial/trial.h"
 
 namespace tw::lab {
@@ -64,6 +65,22 @@ void add_check(CLI::App& app, int& status) {
   command->callback([&status, dir] { status = check::run_check(*dir, std::cout); });
 }
 
+void add_sim(CLI::App& app, int& status) {
+  CLI::App* command = app.add_subcommand("sim", "Run relays and clients on a simulated network, with faults");
+  const auto sweep = std::make_shared<sim::Sweep>();
+  command->add_option("--seed", sweep->first_seed, "The first seed")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command->add_option("--seeds", sweep->count, "How many to run")
+      ->check(CLI::Range(1, INT_MAX))
+      ->capture_default_str();
+  command->add_option("--workers", sweep->workers, "Processes; by default one for each core")
+      ->check(CLI::Range(1, 256));
+  command->add_flag("--trace", sweep->trace, "Print every fault, report and message");
+  command->add_flag("--stop-at-failure", sweep->stop_at_failure, "Start no seed after one has failed");
+  command->callback([&status, sweep] { status = sim::run_sweep(*sweep, std::cout); });
+}
+
 int run(int argc, char** argv) {
   CLI::App app("Trials, checks and benchmarks for Tidewater.", "tidewater-lab");
   app.footer("Exit status: 0 if no promise was broken, 1 if one was, 2 if it could not run.");
@@ -72,6 +89,7 @@ int run(int argc, char** argv) {
   add_trial(app, status);
   add_up(app);
   add_check(app, status);
+  add_sim(app, status);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -48,7 +48,7 @@ class Timeline {
 
   std::ostream* trace_;
   Instant now_{};
-bool suspended_ = false;
+  bool suspended_ = false;
   std::uint64_t added_ = 0;
   std::vector<Appointment> heap_;
   std::vector<std::function<void()>> actions_;

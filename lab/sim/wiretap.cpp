@@ -4,7 +4,7 @@
 
 namespace tw::sim {
 
-void Wiretap::sent(const Datagram& datagram) {
+void Wiretap::sent(const Datagram& datagram, Instant now) {
   switch (static_cast<DatagramType>(datagram.bytes.at(0))) {
     case DatagramType::kHello: {
       const Hello hello = peek_hello(datagram.bytes).value_or(Hello{});
@@ -13,7 +13,7 @@ void Wiretap::sent(const Datagram& datagram) {
       return;
     }
     case DatagramType::kWelcome:
-      return learn_keys(datagram);
+      return learn_keys(datagram, now);
     case DatagramType::kDown:
       return read_down(datagram);
     case DatagramType::kTrunk:
@@ -39,7 +39,7 @@ void Wiretap::read_trunk(const Datagram& datagram) {
   }
 }
 
-void Wiretap::learn_keys(const Datagram& datagram) {
+void Wiretap::learn_keys(const Datagram& datagram, Instant now) {
   const std::vector<Hello>& hellos = hellos_[node_of(datagram.to)];
   std::deque<Link>& links = links_[node_of(datagram.to)];
   for (auto hello = hellos.rbegin(); hello != hellos.rend(); ++hello) {
@@ -52,7 +52,7 @@ void Wiretap::learn_keys(const Datagram& datagram) {
              link.welcome.handle == welcome->handle;
     });
     if (known) return;
-    links.push_back({*hello, datagram.from, *welcome, Opener(up_key(key, *hello, *welcome)),
+    links.push_back({*hello, datagram.from, *welcome, now, Opener(up_key(key, *hello, *welcome)),
                      CipherKey(down_key(key, *hello, *welcome))});
     return;
   }
@@ -85,12 +85,13 @@ void Wiretap::pass_down(Link& link, ByteView payload) {
   listener_.sent_down(node_of(link.relay), link.hello, *message);
 }
 
-void Wiretap::queued(const Datagram& datagram) {
+void Wiretap::queued(const Datagram& datagram, Instant process_started) {
   const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes);
   if (!header) return;
   std::deque<Link>& links = links_[node_of(datagram.from)];
   for (auto link = links.rbegin(); link != links.rend(); ++link) {
-    if (link->welcome.handle != header->link || link->relay != datagram.to) continue;
+    if (link->welcome.handle != header->link || link->relay != datagram.to || link->made < process_started)
+      continue;
     opened_ = datagram.bytes;
     const std::optional<ByteView> payload = link->up.open(header->number, opened_, UpHeader::kBytes);
     if (!payload) continue;

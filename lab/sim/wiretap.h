@@ -30,15 +30,16 @@ class Wiretap : Outlet {
   Wiretap(std::shared_ptr<const Mesh> mesh, Listener& listener)
       : mesh_(std::move(mesh)), listener_(listener) {}
 
-  void sent(const Datagram& datagram);
-  /// A relay's socket took it.
-  void queued(const Datagram& datagram);
+  void sent(const Datagram& datagram, Instant now);
+  /// A relay's socket took it. The relay knows no link that is older than its process.
+  void queued(const Datagram& datagram, Instant process_started);
 
  private:
   struct Link {
     Hello hello;
     Address relay;
     Welcome welcome;
+    Instant made;
     Opener up;
     CipherKey down;
     std::uint64_t next_down_number = 0;
@@ -51,7 +52,7 @@ class Wiretap : Outlet {
   }
 
   void read_trunk(const Datagram& datagram);
-  void learn_keys(const Datagram& welcome);
+  void learn_keys(const Datagram& datagram, Instant now);
   void read_down(const Datagram& datagram);
   void pass_down(Link& link, ByteView payload);
 

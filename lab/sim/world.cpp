@@ -45,7 +45,7 @@ World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
       game(make_witness_game(layout.rules)),
       mesh(mesh_of(layout, draw_secret(dice))),
       wiretap_(mesh, *this) {
-  network.on_send = [this](const Datagram& datagram) { wiretap_.sent(datagram); };
+  network.on_send = [this](const Datagram& datagram) { wiretap_.sent(datagram, timeline.now()); };
   for (std::size_t index = 0; index < mesh->relays.size(); ++index) {
     const auto node = static_cast<Node>(index);
     auto machine = std::make_unique<Machine>(Machine::Surroundings{timeline, network, *this, mesh, {game}},
@@ -137,8 +137,8 @@ std::size_t World::sites_that_stored(const MatchId& match) const {
   return found == stored_.end() ? 0 : std::popcount(found->second.sites);
 }
 
-void World::queued(const Machine& /*machine*/, const Datagram& datagram) {
-  wiretap_.queued(datagram);
+void World::queued(const Machine& machine, const Datagram& datagram) {
+  wiretap_.queued(datagram, machine.started_at());
 }
 
 void World::reported(const Machine& machine, const Report& report) {
