@@ -19,11 +19,12 @@ constexpr Duration kOverloadTolerated = 3s;
 
 /// What polling costs a thread, however few matches it has.
 constexpr double kIdleBusy = 0.02;
+/// How far off that may be. On a thread with few matches, it would swamp their cost.
+constexpr double kBusyNoise = 0.02;
 /// A standby's cost, as a share of an authority's.
 constexpr double kStandbyWeight = 0.3;
 /// Until there are matches to measure, and for those whose players have yet to come.
 constexpr double kGuessedCost = 0.002;
-constexpr double kGuessWeight = 2;
 
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
@@ -53,8 +54,8 @@ void Capacity::on(PortIndex port, report::Load load) {
 }
 
 double Capacity::match_cost() const {
-  double work = kGuessedCost * kGuessWeight;
-  double weight = kGuessWeight;
+  double work = 0;
+  double weight = 0;
   double newborn = 0;
   double leading = 1;
   for (const Lane& lane : lanes_) {
@@ -63,8 +64,12 @@ double Capacity::match_cost() const {
     newborn += lane.newborn;
     leading += lane.last.leading + lane.ordered;
   }
+  // The guess, bent only as far as the measurements demand.
+  const double noise = kBusyNoise * static_cast<double>(lanes_.size());
+  weight = std::max(weight, 1.0);
+  const double cost = std::clamp(kGuessedCost, (work - noise) / weight, (work + noise) / weight);
   // A surge of empty matches looks cheap until its players arrive.
-  return std::max(work / weight, kGuessedCost * newborn / leading);
+  return std::max(cost, kGuessedCost * newborn / leading);
 }
 
 /// What it would add if the worst site for us failed, and we led every match that we are first heir to.

@@ -28,6 +28,8 @@ constexpr Duration kPatience = 5s;
 constexpr Duration kRationPeriod = 500ms;
 constexpr double kMovedShareMax = 0.5;
 constexpr double kShedShare = 0.05;
+/// What a relay must be able to spare, for each thread, before a standby that is well enough moves to it.
+constexpr std::uint32_t kInvitingMillicores = 100;
 /// Well below the load at which a relay sheds, so that a match does not go back and forth.
 constexpr std::uint16_t kWelcomingBusyPermille = 700;
 
@@ -96,6 +98,9 @@ class Placer {
   [[nodiscard]] double share_for(const Relay& leader) const;
   [[nodiscard]] bool our_turn(double share) const;
 
+  [[nodiscard]] double crowding(const Relay& relay) const {
+    return view_.of(relay).load.spare_millicores == 0 ? kCrowdedPenalty : 0;
+  }
   [[nodiscard]] double cores_below(int busy_permille, const Relay& relay) const {
     return relay.threads * std::max(0, busy_permille - view_.of(relay).load.busy_permille) / 1000.0;
   }
@@ -166,7 +171,9 @@ bool Placer::our_turn(double share) const {
 /// one that was idlest. Only a group in need takes a relay that is crowded or newly back.
 const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
   const auto fit = [&](const Relay& relay) {
-    return in_need ? usable(relay) : steady(relay) && view_.of(relay).load.spare_millicores > 0;
+    return in_need ? usable(relay)
+                   : steady(relay) &&
+                         view_.of(relay).load.spare_millicores >= kInvitingMillicores * relay.threads;
   };
   const auto for_each_candidate = [&](const double& limit, const auto& visit) {
     for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
@@ -175,7 +182,7 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
       const double cost = spread(others.with(site));
       if (cost > limit) continue;
       for (const Relay* relay : view_.site_relays[site]) {
-        const double penalty = view_.of(*relay).load.spare_millicores == 0 ? kCrowdedPenalty : 0;
+        const double penalty = crowding(*relay);
         if (cost + penalty <= limit && fit(*relay)) visit(*relay, cost + penalty);
       }
     }
@@ -216,7 +223,7 @@ RelayId Placer::least_useful_standby() const {
     const SiteSet rest = sites_of(mesh_, placing_.standbys, id);
     const bool doubled = relay->site == me_.site || rest.contains(relay->site);
     const int rank = doubled ? 1 : clearly_better(relay->site) ? 3 : 2;
-    return std::tuple(rank, rank == 3 ? -lag_ms(relay->site) : spread(rest),
+    return std::tuple(rank, rank == 3 ? -lag_ms(relay->site) : spread(rest) - crowding(*relay),
                       -view_.rtt_ms(me_.site, relay->site));
   });
 }
@@ -287,16 +294,19 @@ const Relay* Placer::better_authority() const {
   return relief();
 }
 
+/// Also how a relay gets its reserve back when the loads around it have grown.
 const Relay* Placer::better_standby() const {
-  if (placing_.standbys.empty()) return nullptr;
-  const double worth_it = kSpreadWorthAMove * spread(sites_of(mesh_, placing_.standbys));
-  if (worth_it < spread({}) || !our_turn(kMovedShareMax / 2)) return nullptr;
-
+  if (placing_.standbys.empty() || !our_turn(kMovedShareMax / 2)) return nullptr;
   const Relay* const leaving = mesh_.find(least_useful_standby());
   if (leaving == nullptr || clearly_better(leaving->site)) return nullptr;
+  const double present = spread(sites_of(mesh_, placing_.standbys));
+  const double worth_it = kSpreadWorthAMove * (present + (our_turn(kShedShare) ? crowding(*leaving) : 0));
+  if (worth_it < spread({})) return nullptr;
+
   const SiteSet staying = sites_of(mesh_, placing_.standbys, leaving->id);
   const Relay* const joining = standby_beside(staying, false);
-  return joining != nullptr && spread(staying.with(joining->site)) <= worth_it ? joining : nullptr;
+  if (joining == nullptr || spread(staying.with(joining->site)) > worth_it) return nullptr;
+  return our_turn(share_for(*joining)) ? joining : nullptr;
 }
 
 std::optional<RelayId> id_of(const Relay* relay) {

@@ -108,6 +108,12 @@ TEST_F(Placement, OnlyAClearlyWorseStandbyIsReplaced) {
   EXPECT_THAT(poll(better_standby, {kWest, kFar}), ElementsAre(Key(kEast)));
 }
 
+TEST_F(Placement, StandbysTrickleOffARelayWithNoReserve) {
+  condition(kWest).load.spare_millicores = 0;
+  EXPECT_THAT(poll(better_standby, {kEast, kWest}), ElementsAre(Pair(kMiddling, testing::Lt(100))));
+  EXPECT_THAT(poll(let_go, {kEast, kWest, kMiddling}), ElementsAre(Key(kWest)));
+}
+
 TEST_F(Placement, AMatchMovesOnlyForAClearGain) {
   spec.sites = {{"east", {6}}, {"us", {10}}};
   EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());
