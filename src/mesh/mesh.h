@@ -81,7 +81,7 @@ struct RelayCondition {
   Instant since = kLongAgo;      ///< When it last came, went or began to drain.
   Instant steady_at = kLongAgo;  ///< From then on, running matches may move to it.
   std::optional<Duration> rtt;
-  RelayLoad load{.room = 1, .spare_millicores = 1};
+  RelayLoad load{.room = 1, .spare_millicores = 1000};
   std::shared_ptr<const std::vector<GameVersion>> games;  ///< Null if it has not said.
 
   [[nodiscard]] bool well() const { return up && !draining; }

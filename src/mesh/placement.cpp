@@ -16,6 +16,8 @@ constexpr double kSpreadTolerance = 1.1;
 constexpr double kSpreadWorthAMove = 0.8;
 /// What we give, in spread, to keep a standby off a site that could not take the match over.
 constexpr double kCrowdedPenalty = 40;
+/// A relay begins to count as crowded when it can spare less than this of each thread.
+constexpr double kAmpleMillicores = 150;
 
 /// A site serves players clearly better if their worst round trip is this much shorter.
 constexpr int kClearlyBetterMs = 5;
@@ -28,8 +30,6 @@ constexpr Duration kPatience = 5s;
 constexpr Duration kRationPeriod = 500ms;
 constexpr double kMovedShareMax = 0.5;
 constexpr double kShedShare = 0.05;
-/// What a relay must be able to spare, for each thread, before a standby that is well enough moves to it.
-constexpr std::uint32_t kInvitingMillicores = 100;
 /// Well below the load at which a relay sheds, so that a match does not go back and forth.
 constexpr std::uint16_t kWelcomingBusyPermille = 700;
 
@@ -98,9 +98,7 @@ class Placer {
   [[nodiscard]] double share_for(const Relay& leader) const;
   [[nodiscard]] bool our_turn(double share) const;
 
-  [[nodiscard]] double crowding(const Relay& relay) const {
-    return view_.of(relay).load.spare_millicores == 0 ? kCrowdedPenalty : 0;
-  }
+  [[nodiscard]] double crowding(const Relay& relay) const;
   [[nodiscard]] double cores_below(int busy_permille, const Relay& relay) const {
     return relay.threads * std::max(0, busy_permille - view_.of(relay).load.busy_permille) / 1000.0;
   }
@@ -161,6 +159,15 @@ bool Placer::welcoming(const Relay& relay) const {
   return steady(relay) && load.room > 0 && load.busy_permille <= kWelcomingBusyPermille;
 }
 
+/// It rises by degrees: after a failure every group chooses at once, before any load is reported again.
+double Placer::crowding(const Relay& relay) const {
+  const RelayLoad& load = view_.of(relay).load;
+  const double shortfall = std::max(0.0, 1 - load.spare_millicores / (kAmpleMillicores * relay.threads));
+  const double excess =
+      std::max(0, load.busy_permille - kWelcomingBusyPermille) / (1000.0 - kWelcomingBusyPermille);
+  return kCrowdedPenalty * (shortfall + excess);
+}
+
 /// True for about this share of matches, and for others in the next period.
 bool Placer::our_turn(double share) const {
   const auto period = static_cast<std::uint64_t>(placing_.now.time_since_epoch() / kRationPeriod);
@@ -171,9 +178,7 @@ bool Placer::our_turn(double share) const {
 /// one that was idlest. Only a group in need takes a relay that is crowded or newly back.
 const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
   const auto fit = [&](const Relay& relay) {
-    return in_need ? usable(relay)
-                   : steady(relay) &&
-                         view_.of(relay).load.spare_millicores >= kInvitingMillicores * relay.threads;
+    return in_need ? usable(relay) : steady(relay) && crowding(relay) == 0;
   };
   const auto for_each_candidate = [&](const double& limit, const auto& visit) {
     for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
@@ -300,7 +305,8 @@ const Relay* Placer::better_standby() const {
   const Relay* const leaving = mesh_.find(least_useful_standby());
   if (leaving == nullptr || clearly_better(leaving->site)) return nullptr;
   const double present = spread(sites_of(mesh_, placing_.standbys));
-  const double worth_it = kSpreadWorthAMove * (present + (our_turn(kShedShare) ? crowding(*leaving) : 0));
+  const bool evicted = view_.of(*leaving).load.spare_millicores == 0 && our_turn(kShedShare);
+  const double worth_it = kSpreadWorthAMove * (present + (evicted ? crowding(*leaving) : 0));
   if (worth_it < spread({})) return nullptr;
 
   const SiteSet staying = sites_of(mesh_, placing_.standbys, leaving->id);
