@@ -1,0 +1,84 @@
+// The reasoning behind placement.h, for one match at one moment. Only src/mesh includes this.
+#pragma once
+
+#include <limits>
+
+#include "mesh/placement.h"
+#include "mesh/scatter.h"
+
+namespace tw::placer {
+
+inline constexpr double kMovedShareMax = 0.5;
+/// For moves that relieve a relay, which need only outpace the growth of its load.
+inline constexpr double kShedShare = 0.05;
+/// Well below the load at which a relay sheds, so that a match does not go back and forth.
+inline constexpr std::uint16_t kWelcomingBusyPermille = 700;
+inline constexpr double kUnfit = std::numeric_limits<double>::infinity();
+
+/// The sites of a group's standbys, with no allocation.
+class SiteSet {
+ public:
+  static constexpr std::size_t kSitesMax = 8;
+
+  [[nodiscard]] SiteSet with(SiteIndex site) const {
+    SiteSet more = *this;
+    if (count_ < kSitesMax) more.sites_[more.count_++] = site;
+    return more;
+  }
+  [[nodiscard]] std::span<const SiteIndex> all() const { return {sites_.data(), count_}; }
+  [[nodiscard]] bool contains(SiteIndex site) const { return std::ranges::count(all(), site) != 0; }
+
+ private:
+  std::array<SiteIndex, kSitesMax> sites_{};
+  std::size_t count_ = 0;
+};
+
+SiteSet sites_of(const Mesh& mesh, std::span<const RelayId> relays, RelayId but = kNoRelay);
+/// The longest round trip among the sites.
+int diameter_ms(const MeshView& view, const SiteSet& sites);
+
+class Placer {
+ public:
+  explicit Placer(const Placing& placing)
+      : placing_(placing),
+        view_(placing.view),
+        mesh_(*view_.mesh),
+        me_(view_.me()),
+        hash_(std::hash<MatchId>{}(placing.match)) {}
+
+  [[nodiscard]] const Relay* standby_beside(const SiteSet& others, bool in_need) const;
+  [[nodiscard]] std::vector<RelayId> ranking() const;
+  [[nodiscard]] const Relay* better_authority() const;
+  [[nodiscard]] const Relay* better_standby() const;
+
+ private:
+  [[nodiscard]] double spread(const SiteSet& standbys) const;
+  [[nodiscard]] double crowding(const Relay& relay) const;
+  [[nodiscard]] double heir_time(RelayId id) const;
+  [[nodiscard]] RelayId least_useful_standby() const;
+
+  [[nodiscard]] bool welcoming(const Relay& relay) const;
+  [[nodiscard]] const Relay* leader_at(SiteIndex site, bool pinned) const;
+  [[nodiscard]] const Relay* relief() const;
+
+  [[nodiscard]] int lag_ms(SiteIndex site) const;
+  [[nodiscard]] bool clearly_better(SiteIndex site) const;
+  [[nodiscard]] bool usable(const Relay& relay) const;
+  [[nodiscard]] bool steady(const Relay& relay) const;
+  [[nodiscard]] double share_for(const Relay& target) const;
+  [[nodiscard]] bool our_turn(double share) const;
+  [[nodiscard]] double cores_below(int busy_permille, const Relay& relay) const {
+    return relay.threads * std::max(0, busy_permille - view_.of(relay).load.busy_permille) / 1000.0;
+  }
+  [[nodiscard]] double race(const Relay& relay, double weight) const {
+    return race_time(scatter(hash_, static_cast<std::uint64_t>(relay.id)), weight);
+  }
+
+  const Placing& placing_;
+  const MeshView& view_;
+  const Mesh& mesh_;
+  const Relay& me_;
+  std::uint64_t hash_;
+};
+
+}  // namespace tw::placer

@@ -1,0 +1,131 @@
+// Where standbys go, in which order they succeed, and when one is replaced.
+#include "mesh/placer.h"
+
+namespace tw::placer {
+namespace {
+
+/// Below these, nearer is no better: the gate never holds a frame, and a takeover is as quick as it gets.
+constexpr double kNearEnoughMs = 12;
+constexpr double kCloseEnoughMs = 16;
+/// Sites within this factor of the least spread share the standbys.
+constexpr double kSpreadTolerance = 1.1;
+/// Replacing a standby must gain more than that tolerance, or a fair choice would be undone.
+constexpr double kSpreadWorthAMove = 0.8;
+/// What we give, in spread, to keep a standby off a site that could not take the match over.
+constexpr double kCrowdedPenalty = 40;
+/// A relay begins to count as crowded when it can spare less than this of each thread.
+constexpr double kAmpleMillicores = 150;
+/// A standby is half as likely to be first heir for each this much that it adds to the players' lag.
+constexpr double kHeirHalvingMs = 10;
+constexpr double kIdleWeight = 0.1;
+
+}  // namespace
+
+/// What a group's shape costs, in milliseconds. Every commit waits for the standby that completes a
+/// majority, so that one counts double. Only a takeover waits for the longest link.
+double Placer::spread(const SiteSet& standbys) const {
+  std::array<std::uint16_t, SiteSet::kSitesMax> trips{};
+  const std::span<std::uint16_t> used(trips.data(), standbys.all().size());
+  std::ranges::transform(standbys.all(), used.begin(),
+                         [&](SiteIndex site) { return view_.rtt_ms(me_.site, site); });
+  const std::size_t needed = std::min(used.size(), mesh_.group_size() / 2);
+  double commit_ms = kNearEnoughMs;
+  if (needed > 0) {
+    std::ranges::nth_element(used, used.begin() + static_cast<std::ptrdiff_t>(needed) - 1);
+    commit_ms = std::max<double>(commit_ms, used[needed - 1]);
+  }
+  return 2 * commit_ms + std::max<double>(kCloseEnoughMs, diameter_ms(view_, standbys.with(me_.site)));
+}
+
+/// It rises by degrees: after a failure every group chooses at once, before any load is reported again.
+double Placer::crowding(const Relay& relay) const {
+  const RelayLoad& load = view_.of(relay).load;
+  const double shortfall = std::max(0.0, 1 - load.spare_millicores / (kAmpleMillicores * relay.threads));
+  const double excess =
+      std::max(0, load.busy_permille - kWelcomingBusyPermille) / (1000.0 - kWelcomingBusyPermille);
+  return kCrowdedPenalty * (shortfall + excess);
+}
+
+/// Relays share the matches in proportion to what they can spare, so a stale load sends no herd to the
+/// one that was idlest. Only a group in need takes a relay that is crowded or newly back.
+const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
+  const auto fit = [&](const Relay& relay) {
+    return in_need ? usable(relay) : steady(relay) && crowding(relay) == 0;
+  };
+  const auto for_each_candidate = [&](const double& limit, const auto& visit) {
+    for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
+      const auto site = static_cast<SiteIndex>(index);
+      if (site == me_.site || others.contains(site)) continue;
+      const double cost = spread(others.with(site));
+      if (cost > limit) continue;
+      for (const Relay* relay : view_.site_relays[site]) {
+        const double penalty = crowding(*relay);
+        if (cost + penalty <= limit && fit(*relay)) visit(*relay, cost + penalty);
+      }
+    }
+  };
+
+  double least = kUnfit;
+  for_each_candidate(least, [&](const Relay&, double cost) { least = cost; });
+  const Relay* winner = nullptr;
+  double best_time = kUnfit;
+  for_each_candidate(least * kSpreadTolerance, [&](const Relay& relay, double) {
+    const double time = race(relay, view_.of(relay).load.spare_millicores + 1.0);
+    if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
+  });
+  return winner;
+}
+
+/// A whole site can fail, so heirs share by what their sites can spare. Idle time counts a little too:
+/// when nobody can spare anything, or when the reserve is for the very matches that a drain is moving.
+double Placer::heir_time(RelayId id) const {
+  const Relay* const relay = mesh_.find(id);
+  if (relay == nullptr || !view_.of(*relay).well()) return kUnfit;
+  if (mesh_.sites[relay->site].name == placing_.spec.pinned_site) return 0;
+  double cores = 0.001;
+  for (const Relay* mate : view_.site_relays[relay->site]) {
+    if (!view_.of(*mate).well()) continue;
+    cores += view_.of(*mate).load.spare_millicores / 1000.0 + kIdleWeight * cores_below(1000, *mate);
+  }
+  const double halvings = std::clamp((lag_ms(relay->site) - lag_ms(me_.site)) / kHeirHalvingMs, -50.0, 50.0);
+  // A race of its own: the standbys are the winners of the other one.
+  return race_time(scatter(~hash_, static_cast<std::uint64_t>(id)), cores * std::exp2(-halvings));
+}
+
+/// The one that the group would miss least. A standby that should be leading comes last of all.
+RelayId Placer::least_useful_standby() const {
+  return std::ranges::min(placing_.standbys, {}, [&](RelayId id) {
+    const Relay* const relay = mesh_.find(id);
+    if (relay == nullptr || !view_.of(*relay).well()) return std::tuple(0, 0.0, 0);
+    const SiteSet rest = sites_of(mesh_, placing_.standbys, id);
+    const bool doubled = relay->site == me_.site || rest.contains(relay->site);
+    const int rank = doubled ? 1 : clearly_better(relay->site) ? 3 : 2;
+    return std::tuple(rank, rank == 3 ? -lag_ms(relay->site) : spread(rest) - crowding(*relay),
+                      -view_.rtt_ms(me_.site, relay->site));
+  });
+}
+
+std::vector<RelayId> Placer::ranking() const {
+  std::vector<RelayId> ranked(placing_.standbys.begin(), placing_.standbys.end());
+  const RelayId surplus = ranked.size() >= mesh_.group_size() ? least_useful_standby() : kNoRelay;
+  std::ranges::sort(ranked, {}, [&](RelayId id) { return std::tuple(id == surplus, heir_time(id), id); });
+  return ranked;
+}
+
+/// Also how a relay gets its reserve back when the loads around it have grown.
+const Relay* Placer::better_standby() const {
+  if (placing_.standbys.empty() || !our_turn(kMovedShareMax / 2)) return nullptr;
+  const Relay* const leaving = mesh_.find(least_useful_standby());
+  if (leaving == nullptr || clearly_better(leaving->site)) return nullptr;
+  const double present = spread(sites_of(mesh_, placing_.standbys));
+  const bool evicted = view_.of(*leaving).load.spare_millicores == 0 && our_turn(kShedShare);
+  const double worth_it = kSpreadWorthAMove * (present + (evicted ? crowding(*leaving) : 0));
+  if (worth_it < spread({})) return nullptr;
+
+  const SiteSet staying = sites_of(mesh_, placing_.standbys, leaving->id);
+  const Relay* const joining = standby_beside(staying, false);
+  if (joining == nullptr || spread(staying.with(joining->site)) > worth_it) return nullptr;
+  return our_turn(share_for(*joining)) ? joining : nullptr;
+}
+
+}  // namespace tw::placer
