@@ -55,7 +55,7 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
       continue;
     }
     const std::pair rank(full,
-                         -1.0 * condition.load.room);
+                         race_time(context_.random(), pinned ? relay->threads : condition.load.room + 1.0));
     if (winner == nullptr || rank < best) std::tie(winner, best) = std::pair(relay, rank);
   }
   if (winner != nullptr && best.first) ++creation.long_shots;

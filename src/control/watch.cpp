@@ -82,6 +82,8 @@ Beacon Watch::beacon() const {
                 .draining = context_.draining,
                 .load = own_.load,
                 .games = *own_.games};
+  for (const Rumour& rumour : rumours_)
+    beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
   return beacon;
 }
 

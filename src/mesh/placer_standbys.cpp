@@ -70,7 +70,7 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
   const Relay* winner = nullptr;
   double best_time = kUnfit;
   for_each_candidate(least * kSpreadTolerance, [&](const Relay& relay, double) {
-    const double time = -1.0 * view_.of(relay).load.spare_millicores;
+    const double time = race(relay, view_.of(relay).load.spare_millicores + 1.0);
     if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
   });
   return winner;
