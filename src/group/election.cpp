@@ -18,6 +18,9 @@ Instant Group::poll(const Moment& moment) {
     in_touch_at_ = moment.now;
     if (!moment.silence_reached(leading->abandoned_at())) return kNever;
     resign(std::nullopt, false, moment.now);
+    // It has been out of touch for a lease already, so it insists: it may be deaf, and nobody should defer to
+    // it.
+    in_touch_at_ = moment.now - lease_;
   }
   if (!log_.seating().has(self_) || log_.closed()) return moment.now + lease_;
 

@@ -57,6 +57,9 @@ bool Group::follow(RelayId from, const seat::Heading& heading, Instant now) {
   }
   if (heading.epoch > epoch_) enter_epoch(heading.epoch, now);
   if (leader() != nullptr) return false;
+  // An authority that wakes too late is as good as deposed. Its records would only make our log longer
+  // than that of the candidate whom we have just backed, and cost a second election.
+  if (known && resignation_.epoch != epoch_ && now >= lease_end_ && now < defer_until_) return false;
 
   if (!known) lease_end_ = kLongAgo;  // A majority has let every earlier lease go.
   last_authority_ = {sender, epoch_};

@@ -36,6 +36,14 @@ TEST(Takeover, NeedsOneElectionWithFarStandbysOrFiveSeats) {
   }
 }
 
+TEST(Takeover, DoesNotWaitForADeafAuthorityThatStandsAgain) {
+  Table table(3, 50ms);
+  table.cut(2, 1);
+  table.cut(3, 1);
+  EXPECT_LT(table.run_until_replaced(1), 700ms);
+  EXPECT_EQ(table[table.serving().at(0)].epoch(), Epoch{2});
+}
+
 TEST(Takeover, GoesToTheMostCompleteLogWhateverItsRank) {
   Table table(3);
   table.cut(1, 2);
