@@ -15,7 +15,8 @@ using Omitted = std::vector<const Landed*>;
 
 /// A frame may have been published this much before the time that its recorder worked out.
 constexpr Duration kPublicationSlack = 100ms;
-constexpr std::size_t kBorderlineInputsMax = 5;
+/// Beyond so many, they are tried only one at a time.
+constexpr int kBorderlinePlayersMax = 7;
 /// Bounds the work on a match whose views cannot be explained.
 constexpr std::uint64_t kStepsPerTick = 64;
 constexpr std::uint64_t kStepsAtFirst = 100'000;
@@ -103,8 +104,23 @@ class Inquiry {
     return replay_.view_without(omitted, frame_.audience) == frame_.view;
   }
 
-  /// Leaving out an input that made no difference proves nothing.
-  bool convicts(const Omitted& omitted) { return explains(omitted) && !explains(without_duties(omitted)); }
+  /// Not if the same view also comes of holding the inputs in question, with any number of that player's
+  /// later ones. A view may show only where a player aims now, say, and not how it got there.
+  bool convicts(const Omitted& omitted) {
+    if (!explains(omitted)) return false;
+    const Omitted lawful = without_duties(omitted);
+    if (explains(lawful)) return false;
+    std::uint32_t accused = 0;
+    for (const Landed* input : omitted) accused |= duty(*input) ? 1U << input->input.player : 0;
+    return std::ranges::none_of(lawful, [&](const Landed* last) {
+      if (((accused >> last->input.player) & 1) == 0) return false;
+      Omitted fewer = lawful;
+      std::erase_if(fewer, [&](const Landed* input) {
+        return input->input.player == last->input.player && input->input.seq <= last->input.seq;
+      });
+      return explains(fewer);
+    });
+  }
 
   /// A frame is made a moment after its tick is due, so it may hold some inputs that came in the next.
   /// Those of one player came together, as a rule.
@@ -114,16 +130,22 @@ class Inquiry {
     for (const Landed* input : late) {
       if (arrival(*input) == cutoff + 1) players |= 1U << input->input.player;
     }
-    if (static_cast<std::size_t>(std::popcount(players)) > kBorderlineInputsMax) players = 0;
-    std::uint32_t present = 0;
-    do {
+    const auto explains_with = [&](std::uint32_t present) {
       Omitted omitted = late;
       std::erase_if(omitted, [&](const Landed* input) {
         return arrival(*input) == cutoff + 1 && ((present >> input->input.player) & 1) != 0;
       });
-      if (explains(omitted)) return true;
-      present = (present - players) & players;  // The next subset.
-    } while (present != 0);
+      return explains(omitted);
+    };
+    if (explains_with(0)) return true;
+    if (std::popcount(players) > kBorderlinePlayersMax) {
+      for (; players != 0; players &= players - 1) {
+        if (explains_with(1U << std::countr_zero(players))) return true;
+      }
+    }
+    for (std::uint32_t present = players; present != 0; present = (present - 1) & players) {
+      if (explains_with(present)) return true;
+    }
     return false;
   }
 

@@ -35,8 +35,8 @@ void check_saving(const Facts& facts, Notebook& notebook) {
     if (answer.status == Status::kSaved && answer.sites && *answer.sites < 2) {
       notebook.broken(Promise::kSavedAndResumed, "it was called saved while {} sites had it", *answer.sites);
     }
-    const bool denied = answer.status == Status::kNoSuchResult || answer.status == Status::kPresumedLost;
-    if (denied && answer.asked > known_saved) {
+    // "Presumed lost" is no denial: it is all that the far side of a partition can say.
+    if (answer.status == Status::kNoSuchResult && answer.asked > known_saved) {
       notebook.broken(Promise::kSavedAndResumed, "the API denied the result {} ms after it was called saved",
                       to_ms(answer.asked - first.at));
     }
