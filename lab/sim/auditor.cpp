@@ -54,14 +54,14 @@ void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inp
   std::vector<Submission>& submissions = players_[link.player].inputs;
   std::size_t seq = inputs.first_open.value + inputs.skipped;
   if (seq > submissions.size()) return;
-  if (inputs.skipped > 0 && submissions[seq - 1].arrival.value_or(std::pair<Epoch, Instant>{}).first != epoch)
-    return;
+  if (inputs.skipped > 0 && submissions[seq - 1].arrival.value_or(Arrival{}).epoch != epoch) return;
   Input input;
   for (Reader reader(inputs.run); !reader.empty() && seq < submissions.size(); ++seq) {
     read_input(reader, input);
     Submission& submission = submissions[seq];
     if (submission.connection != link.connection) return;
-    if (!submission.arrival || submission.arrival->first != epoch) submission.arrival = {epoch, post.clock};
+    if (!submission.arrival || submission.arrival->epoch != epoch)
+      submission.arrival = {epoch, post.clock, &link};
   }
 }
 
@@ -71,13 +71,14 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
   const bool direct = reign.authority == post.relay;
   reign.first_frame = std::min(reign.first_frame, timeline_.now());
   saw_the_end_ |= body.final;
+  link_used_[&link] = post.clock;
 
   const std::vector<Submission>& inputs = players_[link.player].inputs;
   if (const std::size_t heard = tail.first_verdict.value + tail.heard_count;
       tail.lead && heard - 1 < inputs.size()) {
     const Submission& last = inputs[heard - 1];
-    if (last.arrival && last.arrival->first == body.epoch) {
-      const Instant due = last.arrival->second + *tail.lead * down::kLeadUnit;
+    if (last.arrival && last.arrival->epoch == body.epoch) {
+      const Instant due = last.arrival->clock + *tail.lead * down::kLeadUnit;
       reign.origin = std::min(reign.origin, due - length_of(last.input.stamp));
       reign.origin_is_tight |= last.input.stamp > body.head;
     }
@@ -224,11 +225,11 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   const Submission& submission = player.inputs[seq.value];
   const Reign& reign = reigns_[epoch];
   // An input that is younger than the epoch which tells its verdict was decided in no other.
-  if (!submission.arrival || submission.arrival->first != epoch || submission.at <= reign.first_frame) return;
-  if (!reign.origin_is_tight) return;
+  if (!submission.arrival || submission.arrival->epoch != epoch || submission.at <= reign.first_frame) return;
+  if (!reign.origin_is_tight || link_used_[submission.arrival->link] < submission.arrival->clock) return;
   ++arrivals_checked_;
   const Tick stamp = submission.input.stamp;
-  const Duration lateness = submission.arrival->second - (reign.origin + length_of(stamp));
+  const Duration lateness = submission.arrival->clock - (reign.origin + length_of(stamp));
   if (lateness >= kRewindWindow - kDueSlack) return;
 
   if (verdict.fate == Fate::kOutOfOrder && stamp >= player.first_tick) player.awaits_join = stamp;

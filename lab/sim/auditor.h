@@ -58,12 +58,19 @@ class Auditor {
     std::map<std::uint8_t, std::array<Published, 2 * kFramesRemembered>> frames;
   };
 
+  /// Of an input and all before it, at the newest authority.
+  struct Arrival {
+    Epoch epoch;
+    Instant clock;  ///< The authority's.
+    const Hello* link = nullptr;
+  };
+
   struct Submission {
     Input input;
     ConnectionId connection{};
     Instant at;
-    /// When the newest authority had it and all before it, on that authority's clock.
-    std::optional<std::pair<Epoch, Instant>> arrival{};
+
+    std::optional<Arrival> arrival{};
   };
 
   struct Acknowledged {
@@ -107,6 +114,8 @@ class Auditor {
   std::vector<Player> players_;
   std::map<Epoch, Reign> reigns_;
   std::vector<std::optional<Settled>> settled_;  ///< By tick.
+  /// When each link last carried a frame, on its relay's clock. One that has not may have been forgotten.
+  std::map<const Hello*, Instant> link_used_;
   Bytes scratch_;
   bool leases_trusted_ = true;
   bool saw_the_end_ = false;

@@ -128,6 +128,7 @@ void degrade(World& world, Node node, const lab::Link& link, Duration span) {
        fmt::format("gets a bad link: {}+{} ms, {:.0f}% lost", to_ms(link.delay), to_ms(link.jitter),
                    link.loss_pct),
        span, [set] { set(false); });
+  world.excuse_fault();
 }
 
 void fill_disk(World& world, Node relay, Duration span) {

@@ -16,6 +16,7 @@ namespace tw::sim {
 
 class Wiretap : Outlet {
  public:
+  /// A `link` stays at one address for the whole run.
   class Listener {
    public:
     virtual ~Listener() = default;

@@ -115,9 +115,13 @@ void World::conclude() {
   lone_fault_since_.reset();
   heal();
   for (const auto& fixture : fixtures) fixture->end();
+  const Instant patience_end = timeline.now() + kSavingMax / 2;
   const auto all_settled = [&] {
-    // A relay that was draining may exit only now.
-    for (const auto& machine : machines) machine->start();
+    for (const auto& machine : machines) {
+      // Relays that all drain at once have nowhere to hand their matches, and an operator would give up.
+      if (machine->is_draining() && timeline.now() > patience_end) machine->crash();
+      machine->start();
+    }
     return std::ranges::all_of(fixtures, &Fixture::is_settled);
   };
   run_until(all_settled, kSavingMax);
