@@ -1,7 +1,9 @@
 // tidewater-lab. docs/lab.md describes its commands.
 #include <CLI/CLI.hpp>
 
+#include "lab/bench/bench.h"
 #include "lab/check/check.h"
+#include "lab/network/veth_network.h"
 #include "lab/sim/sweep.h"
 #include "lab/trial/trial.h"
 
@@ -44,8 +46,16 @@ std::shared_ptr<MeshArguments> add_mesh_arguments(CLI::App& command) {
 
 void add_trial(CLI::App& app, int& status) {
   CLI::App* command = app.add_subcommand("trial", "Play a scenario on a real mesh, and check the promises");
-  command->callback([&status, arguments = add_mesh_arguments(*command)] {
-    const api::Json report = run_trial(arguments->read(), {.out = arguments->out});
+  const auto io = std::make_shared<std::string>("sockets");
+  command->add_option("--io", *io, "xdp gives each relay a network namespace and a veth, and needs root")
+      ->check(CLI::IsMember({"sockets", "xdp"}));
+  command->callback([&status, io, arguments = add_mesh_arguments(*command)] {
+    const Scenario scenario = arguments->read();
+    std::optional<VethNetwork> network;
+    if (*io == "xdp")
+      network.emplace(std::vector(scenario.relays.size(), static_cast<unsigned>(scenario.threads_per_relay)));
+    const api::Json report =
+        run_trial(scenario, {.out = arguments->out, .venue = network ? network->venue() : Venue{}});
     status = report.at("violations").empty() ? 0 : kPromiseBroken;
   });
   command->get_option("scenario")->required();
@@ -81,6 +91,21 @@ void add_sim(CLI::App& app, int& status) {
   command->callback([&status, sweep] { status = sim::run_sweep(*sweep, std::cout); });
 }
 
+void add_bench(CLI::App& app, int& status) {
+  CLI::App* command =
+      app.add_subcommand("bench", "Measure matches per core, beside ENet and bare packet I/O");
+  const auto options = std::make_shared<bench::BenchOptions>();
+  command->option_defaults()->always_capture_default();
+  command->add_option("--json", options->json, "The file for the medians and every run")->required();
+  command->add_option("--medium", options->media, "veth needs root")->check(CLI::IsMember(options->media));
+  command->add_option("--rounds", options->rounds, "Runs in each median")->check(CLI::Range(1, 99));
+  command->add_option("--seconds", options->seconds, "Timed in each run")->check(CLI::Range(1, 600));
+  command->add_option("--matches-max", options->matches_max, "On each server; 0 to suit the machine")
+      ->check(CLI::Range(0, 2000));
+  command->callback(
+      [&status, options] { status = bench::run_bench(*options, std::cout) ? 0 : kCouldNotRun; });
+}
+
 int run(int argc, char** argv) {
   CLI::App app("Trials, checks and benchmarks for Tidewater.", "tidewater-lab");
   app.footer("Exit status: 0 if no promise was broken, 1 if one was, 2 if it could not run.");
@@ -89,6 +114,7 @@ int run(int argc, char** argv) {
   add_trial(app, status);
   add_up(app);
   add_check(app, status);
+  add_bench(app, status);
   add_sim(app, status);
   try {
     app.parse(argc, argv);

@@ -108,6 +108,15 @@ void VethNetwork::add_host(unsigned queues) {
   if (queues > 1) players_.inside([&] { steer_by_port(host.players_interface); });
 }
 
+Venue VethNetwork::venue() const {
+  Venue venue{.lab_ip = lab_ipv4(), .bots_prefix = bots_prefix()};
+  for (const Host& host : hosts_) {
+    venue.hosts.push_back(
+        {.ip = host.ipv4, .netns_fd = host.space.descriptor(), .xdp_interface = host.interface});
+  }
+  return venue;
+}
+
 std::vector<pid_t> VethNetwork::receive_threads(std::size_t host) const {
   return polling_threads(hosts_.at(host).interface);
 }

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "lab/mesh/venue.h"
 #include "lab/network/namespace.h"
 
 namespace tw::lab {
@@ -34,6 +35,9 @@ class VethNetwork {
 
   [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
   [[nodiscard]] const NetworkNamespace& players() const { return players_; }
+
+  /// For a mesh with a relay on each host, receiving by AF_XDP.
+  [[nodiscard]] Venue venue() const;
 
   /// Addresses in the players' namespace, which every host can reach.
   static Address lab_ipv4() { return Address::from_v4({10, 76, 0, 1}, 0); }

@@ -1,0 +1,135 @@
+#include "lab/bench/baseline.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "net/clock.h"
+
+namespace tw::bench {
+namespace {
+
+/// A relay's own period.
+constexpr Duration kTurn = 2ms;
+constexpr Duration kWarmUp = 1500ms;
+constexpr std::size_t kGroupsPerCrowd = 10;
+constexpr double kDeliveredMin = 0.99;
+
+/// Runs a Side on its own thread.
+class Runner {
+ public:
+  /// Returns once `make` has, and throws what it throws.
+  Runner(std::size_t groups, std::function<std::unique_ptr<Side>()> make) {
+    std::packaged_task<std::unique_ptr<Side>()> making(std::move(make));
+    auto made = making.get_future();
+    std::promise<Side*> starting;
+    thread_ = std::jthread([this, groups, making = std::move(making),
+                            start = starting.get_future()](const std::stop_token& stop) mutable {
+      making();
+      if (Side* const side = start.get()) run(*side, groups, stop);
+    });
+    try {
+      side_ = made.get();
+    } catch (...) {
+      starting.set_value(nullptr);
+      throw;
+    }
+    starting.set_value(side_.get());
+  }
+
+  [[nodiscard]] std::uint64_t datagrams_heard() const { return heard_; }
+
+  Duration cpu_time() {
+    clockid_t clock{};
+    pthread_getcpuclockid(thread_.native_handle(), &clock);
+    timespec time{};
+    clock_gettime(clock, &time);
+    return net::to_duration(time);
+  }
+
+ private:
+  void run(Side& side, std::size_t groups, const std::stop_token& stop) {
+    net::use_precise_timers();
+    const Duration spacing = Duration{1s} / (kTickRate * static_cast<std::int64_t>(groups));
+    Instant due = net::now();
+    for (std::size_t group = 0; !stop.stop_requested();) {
+      const Instant turn = net::now();
+      // One that falls a whole tick behind skips it, and so fails to deliver.
+      due = std::max(due, turn - Duration{1s} / kTickRate);
+      side.begin_turn();
+      for (; due <= turn; due += spacing, group = (group + 1) % groups) side.tick(group);
+      side.end_turn();
+      heard_.store(side.datagrams_heard, std::memory_order_relaxed);
+      net::sleep_until(turn + kTurn);
+    }
+  }
+
+  std::unique_ptr<Side> side_;
+  std::atomic<std::uint64_t> heard_{0};
+  std::jthread thread_;
+};
+
+struct Totals {
+  Instant at = net::now();
+  Duration server_cpu{};
+  Duration receive_cpu{};
+  std::uint64_t heard_up = 0;
+  std::uint64_t heard_down = 0;
+
+  Totals(const Stage& stage, std::deque<Runner>& servers, const std::deque<Runner>& crowds)
+      : receive_cpu(stage.receive_cpu_time()) {
+    for (Runner& server : servers) {
+      server_cpu += server.cpu_time();
+      heard_up += server.datagrams_heard();
+    }
+    for (const Runner& crowd : crowds) heard_down += crowd.datagrams_heard();
+  }
+};
+
+Measurement compare(const Totals& start, const Totals& end, std::size_t matches) {
+  using Seconds = std::chrono::duration<double>;
+  const double match_seconds = static_cast<double>(matches) * Seconds(end.at - start.at).count();
+  const Seconds receive_cpu = end.receive_cpu - start.receive_cpu;
+  const Seconds cpu = end.server_cpu - start.server_cpu + receive_cpu;
+  const double datagrams = match_seconds * kPlayersPerMatch * kTickRate;
+  const double up = static_cast<double>(end.heard_up - start.heard_up) / datagrams;
+  const double down = static_cast<double>(end.heard_down - start.heard_down) / datagrams;
+  return {.matches_per_core = match_seconds / cpu.count(),
+          .receive_share = receive_cpu / cpu,
+          .held = std::min(up, down) >= kDeliveredMin,
+          .remark = fmt::format("delivered {:.1f}% up, {:.1f}% down", 100 * up, 100 * down)};
+}
+
+}  // namespace
+
+Measurement run_baseline(const Contender& contender, const Stage& stage, const Traffic& traffic,
+                         Duration duration) {
+  const lab::Venue& venue = stage.venue();
+  const std::size_t groups = traffic.matches / kMatchesPerGroup;
+  std::deque<Runner> servers;
+  std::deque<Runner> crowds;
+  for (std::size_t host = 0; host < venue.hosts.size(); ++host) {
+    std::vector<Address> addresses;
+    servers.emplace_back(groups, [&] {
+      stage.become_server(host);
+      std::unique_ptr<Server> server = contender.server(venue.hosts[host], traffic);
+      for (std::size_t group = 0; group < groups; ++group) addresses.push_back(server->address(group));
+      return server;
+    });
+    for (std::size_t first = 0; first < groups; first += kGroupsPerCrowd) {
+      const auto own = std::span(addresses).subspan(first, std::min(kGroupsPerCrowd, groups - first));
+      const Contender::Crowd crowd{
+          {own.begin(), own.end()}, first, venue.bots_prefix, 1 + (host * groups + first) * kPlayersPerGroup};
+      crowds.emplace_back(own.size(), [&] { return contender.players(crowd, traffic); });
+    }
+  }
+  net::sleep_until(net::now() + kWarmUp);
+  const Totals start(stage, servers, crowds);
+  net::sleep_until(start.at + duration);
+  return compare(start, Totals(stage, servers, crowds), traffic.matches * venue.hosts.size());
+}
+
+}  // namespace tw::bench

@@ -1,0 +1,64 @@
+// The contenders that Tidewater is compared with, and the harness that they share.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "lab/bench/measurement.h"
+#include "lab/bench/stage.h"
+
+namespace tw::bench {
+
+inline constexpr std::size_t kPlayersPerMatch = 10;
+inline constexpr std::int64_t kTickRate = 60;
+
+struct Traffic {
+  std::size_t matches = 0;  ///< On each server. A multiple of kMatchesPerGroup.
+  DatagramSizes sizes;
+};
+
+/// Matches are ticked in groups of this many, which for ENet share a host.
+inline constexpr std::size_t kMatchesPerGroup = 5;
+inline constexpr std::size_t kPlayersPerGroup = kMatchesPerGroup * kPlayersPerMatch;
+
+/// A server, or some of its players. It has a thread to itself.
+class Side {
+ public:
+  virtual ~Side() = default;
+
+  /// Called on each wake-up, before and after the ticks that are due.
+  virtual void begin_turn() {}
+  virtual void end_turn() {}
+  /// Called kTickRate times a second for each of its groups, which are spread over the tick.
+  virtual void tick(std::size_t group) = 0;
+
+  std::uint64_t datagrams_heard = 0;
+};
+
+class Server : public Side {
+ public:
+  [[nodiscard]] virtual Address address(std::size_t group) const = 0;
+};
+
+struct Contender {
+  /// Some groups of one server's players.
+  struct Crowd {
+    std::vector<Address> servers;  ///< For each group.
+    std::size_t first_group = 0;   ///< Its number on that server.
+    Address prefix;                ///< A /16 in which each player may take an address,
+    std::size_t first_host = 0;    ///< from this one up.
+  };
+
+  std::function<std::unique_ptr<Server>(const lab::Venue::Host&, const Traffic&)> server;
+  std::function<std::unique_ptr<Side>(const Crowd&, const Traffic&)> players;
+};
+
+/// Only receives and sends, through Tidewater's own ports: by AF_XDP if the host has an interface for it.
+Contender floor_contender();
+/// Steps Skyline Brawl once a tick, with no rollback, replication or encryption.
+Contender enet_contender();
+
+Measurement run_baseline(const Contender& contender, const Stage& stage, const Traffic& traffic,
+                         Duration duration);
+
+}  // namespace tw::bench

@@ -1,0 +1,24 @@
+// `tidewater-lab bench`: Tidewater beside its baselines, in matches per core.
+#pragma once
+
+#include <filesystem>
+#include <ostream>
+#include <string>
+#include <vector>
+
+namespace tw::bench {
+
+struct BenchOptions {
+  std::filesystem::path json;
+  std::vector<std::string> media{"loopback", "veth"};
+  std::size_t rounds = 3;
+  std::size_t seconds = 8;  ///< Timed, in each run.
+  /// On each server. 0 for as many as this machine's other cores can play.
+  std::size_t matches_max = 0;
+};
+
+/// Writes the file, in which a figure that could not be had is null, and says whether it has them all.
+/// Throws if a contender cannot run.
+bool run_bench(const BenchOptions& options, std::ostream& log);
+
+}  // namespace tw::bench

@@ -1,0 +1,28 @@
+// Who runs where, and how much CPU they used.
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tw::bench {
+
+/// The cores that the process may use, split between the two sides of the link.
+struct Cores {
+  std::vector<int> servers;  ///< One for each, which also does the kernel's receiving for it.
+  std::vector<int> players;
+
+  /// A machine that is too small to keep them apart shares its cores.
+  static Cores split(std::size_t servers);
+};
+
+/// Confines a thread, and those that it starts later. 0 is the calling thread.
+void pin(pid_t thread, std::span<const int> cores);
+
+/// The time that these threads have spent on a core, by the scheduler's own count.
+Duration cpu_time(std::span<const pid_t> threads);
+
+}  // namespace tw::bench

@@ -1,0 +1,91 @@
+#include <cstring>
+
+#include "lab/bench/baseline.h"
+#include "lab/bots/shared_socket.h"
+#include "net/socket_port.h"
+#include "net/xdp/xdp_port.h"
+
+namespace tw::bench {
+namespace {
+
+/// Opens each datagram from a player: its position among the server's.
+using PlayerNumber = std::uint32_t;
+
+std::unique_ptr<net::Port> open_port(const lab::Venue::Host& host) {
+  if (host.xdp_interface.empty()) return net::open_socket_port(host.ip);
+  return std::move(net::open_xdp_ports(host.xdp_interface, host.ip.plus_ports(1), 1).ports.front());
+}
+
+class FloorServer final : public Server {
+ public:
+  FloorServer(const lab::Venue::Host& host, const Traffic& traffic)
+      : port_(open_port(host)),
+        players_(traffic.matches * kPlayersPerMatch),
+        state_(traffic.sizes.down_bytes) {}
+
+  [[nodiscard]] Address address(std::size_t /*group*/) const override { return port_->address(); }
+
+  void begin_turn() override {
+    port_->receive_turn([&](const net::Datagram& datagram) {
+      PlayerNumber player = 0;
+      if (datagram.bytes.size() < sizeof player) return;
+      std::memcpy(&player, datagram.bytes.data(), sizeof player);
+      if (player < players_.size()) players_[player] = datagram.from;
+      ++datagrams_heard;
+    });
+  }
+
+  void tick(std::size_t group) override {
+    for (const Address& player : std::span(players_).subspan(group * kPlayersPerGroup, kPlayersPerGroup)) {
+      if (player.port != 0) port_->send(player, state_);
+    }
+  }
+
+  void end_turn() override { port_->flush(); }
+
+ private:
+  std::unique_ptr<net::Port> port_;
+  std::vector<Address> players_;
+  Bytes state_;
+};
+
+/// They share a socket as the lab's bots do. That matters on loopback, where a sender pays for delivery.
+class FloorPlayers final : public Side {
+ public:
+  FloorPlayers(Contender::Crowd crowd, const Traffic& traffic)
+      : crowd_(std::move(crowd)),
+        socket_(crowd_.prefix),
+        input_(std::max(traffic.sizes.up_bytes, sizeof(PlayerNumber))) {}
+
+  void begin_turn() override {
+    for (std::size_t count = lab::SharedSocket::kBatch; count == lab::SharedSocket::kBatch;) {
+      count = socket_.receive().size();
+      datagrams_heard += count;
+    }
+  }
+
+  void tick(std::size_t group) override {
+    for (std::size_t own = group * kPlayersPerGroup; own < (group + 1) * kPlayersPerGroup; ++own) {
+      const auto player = static_cast<PlayerNumber>(crowd_.first_group * kPlayersPerGroup + own);
+      std::memcpy(input_.data(), &player, sizeof player);
+      socket_.send(static_cast<lab::HostNumber>(crowd_.first_host + own), crowd_.servers[group], input_);
+    }
+  }
+
+  void end_turn() override { socket_.flush(); }
+
+ private:
+  Contender::Crowd crowd_;
+  lab::SharedSocket socket_;
+  Bytes input_;
+};
+
+}  // namespace
+
+Contender floor_contender() {
+  return {
+      [](const auto& host, const auto& traffic) { return std::make_unique<FloorServer>(host, traffic); },
+      [](const auto& crowd, const auto& traffic) { return std::make_unique<FloorPlayers>(crowd, traffic); }};
+}
+
+}  // namespace tw::bench

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+namespace tw::bench {
+
+/// Mean UDP payloads to and from a player.
+struct DatagramSizes {
+  std::size_t up_bytes = 0;
+  std::size_t down_bytes = 0;
+};
+
+/// One run of one contender.
+struct Measurement {
+  double matches_per_core = 0;
+  double receive_share = 0;  ///< Of the CPU time, that of the kernel's receiving threads.
+  /// Tidewater met its service level, or a baseline delivered 99% of its datagrams each way.
+  bool held = false;
+  std::string remark;
+};
+
+}  // namespace tw::bench

@@ -1,0 +1,84 @@
+#include "lab/bench/mesh_contender.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <sstream>
+
+#include "lab/trial/trial.h"
+
+namespace tw::bench {
+namespace {
+
+/// The links, players and match lengths of scenarios/failover.toml, without its faults.
+constexpr std::string_view kScenario = R"(
+seed = 13
+duration_s = 1
+warmup_s = 5
+
+[mesh]
+sites = ["london", "amsterdam", "paris"]
+backbone = { jitter_ms = 1, loss_pct = 0.05 }
+
+[matches]
+concurrent = 1
+length_s = [15, 60]
+
+[[players]]
+name = "wired"
+share = 0.5
+link = { delay_ms = 3, jitter_ms = 2, loss_pct = 0.05 }
+clock_drift_ppm = 40
+
+[[players]]
+name = "wifi"
+share = 0.42
+link = { delay_ms = 6, jitter_ms = 12, loss_pct = 0.5, loss_burst = 2, reorder_pct = 0.2, stall_every_s = 45, stall_ms = 110 }
+clock_drift_ppm = 80
+
+[[players]]
+name = "mobile"
+share = 0.08
+link = { delay_ms = 18, jitter_ms = 35, loss_pct = 1.5, loss_burst = 4, duplicate_pct = 1, stall_every_s = 12, stall_ms = 220 }
+clock_drift_ppm = 150
+)";
+
+std::size_t mean_bytes(const lab::Scenario& scenario, const api::Json& report, const char* rate) {
+  double bytes_per_s = 0;
+  for (const lab::PlayerKind& kind : scenario.players) {
+    bytes_per_s += kind.share * report.at("players").at(kind.name).at(rate).get<double>();
+  }
+  return static_cast<std::size_t>(std::lround(bytes_per_s / report.at("tick_rate").get<double>()));
+}
+
+}  // namespace
+
+MeshMeasurement run_tidewater(const Stage& stage, std::size_t matches, Duration duration,
+                              const std::filesystem::path& out) {
+  lab::Scenario scenario = lab::parse_scenario(kScenario, "the benchmark", lab::Geography::modelled());
+  scenario.matches.concurrent = matches * kServers;
+  scenario.duration = duration;
+
+  std::ostringstream log;
+  Duration receive_cpu{};
+  const auto on_timing = [&](bool starting) {
+    receive_cpu = starting ? stage.receive_cpu_time() : stage.receive_cpu_time() - receive_cpu;
+  };
+  const api::Json report = lab::run_trial(scenario, {out, stage.venue(), &log, on_timing});
+  if (!report.at("violations").empty()) {
+    throw std::runtime_error("a promise was broken: see " + (out / "report.json").string());
+  }
+
+  const double receive_seconds = std::chrono::duration<double>(receive_cpu).count();
+  const double cpu_seconds = report.at("cost").at("cpu_seconds").get<double>() + receive_seconds;
+  const auto missed = report.at("missed").get<std::vector<std::string>>();
+  return {{.matches_per_core = report.at("cost").at("match_seconds").get<double>() / cpu_seconds,
+           .receive_share = receive_seconds / cpu_seconds,
+           .held = missed.empty(),
+           .remark = missed.empty() ? fmt::format("{:.3f}% of frames on time",
+                                                  report.at("frames").at("on_time_pct").get<double>())
+                                    : fmt::format("{}", fmt::join(missed, "; "))},
+          {mean_bytes(scenario, report, "up_bytes_per_s"), mean_bytes(scenario, report, "down_bytes_per_s")}};
+}
+
+}  // namespace tw::bench

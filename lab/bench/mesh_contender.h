@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "lab/bench/measurement.h"
+#include "lab/bench/stage.h"
+
+namespace tw::bench {
+
+/// Three sites are the fewest that give every match its two standbys.
+inline constexpr std::size_t kServers = 3;
+
+struct MeshMeasurement {
+  Measurement measurement;
+  DatagramSizes sizes;
+};
+
+/// Runs a whole trial, checker included, on a stage of kServers. `matches` is for each of them.
+/// It leaves the trial's files in `out`. Throws if a promise was broken.
+MeshMeasurement run_tidewater(const Stage& stage, std::size_t matches, Duration duration,
+                              const std::filesystem::path& out);
+
+}  // namespace tw::bench

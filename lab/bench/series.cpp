@@ -1,0 +1,30 @@
+#include "lab/bench/series.h"
+
+#include <algorithm>
+
+namespace tw::bench {
+
+bool Series::add(const Measurement& measurement) {
+  const bool sizing = runs_.empty();
+  runs_.push_back({matches_, !sizing && measurement.held, measurement});
+  if (!sizing && !measurement.held) ceiling_ = matches_ * 3 / 4;
+  aim(kBusy * measurement.matches_per_core);
+  return runs_.back().counts;
+}
+
+void Series::aim(double matches) {
+  const std::size_t wanted = std::min(static_cast<std::size_t>(matches), ceiling_);
+  matches_ = std::max(wanted / kMatchesMin * kMatchesMin, kMatchesMin);
+}
+
+std::optional<double> Series::median() const {
+  std::vector<double> figures;
+  for (const Run& run : runs_) {
+    if (run.counts) figures.push_back(run.measurement.matches_per_core);
+  }
+  if (figures.empty()) return std::nullopt;
+  std::ranges::sort(figures);
+  return (figures[(figures.size() - 1) / 2] + figures[figures.size() / 2]) / 2;
+}
+
+}  // namespace tw::bench

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lab/bench/measurement.h"
+
+namespace tw::bench {
+
+/// One contender's runs on one medium, and the load for its next.
+///
+/// A server's fixed costs make it look worse the less it has to do, so the first run is a light one that
+/// only sizes the rest. From then on the load aims to keep a core kBusy, and falls after a run that fails.
+class Series {
+ public:
+  static constexpr double kBusy = 0.6;
+  static constexpr std::size_t kMatchesMin = 5;
+
+  struct Run {
+    std::size_t matches = 0;
+    bool counts = false;
+    Measurement measurement;
+  };
+
+  /// Loads are matches on each server, in multiples of kMatchesMin, and never over `matches_max`.
+  explicit Series(std::size_t matches_max) : ceiling_(matches_max) { aim(kFirstMatches); }
+
+  [[nodiscard]] std::size_t matches() const { return matches_; }
+  [[nodiscard]] const std::vector<Run>& runs() const { return runs_; }
+
+  /// Takes a run at matches(), and says whether it counts.
+  bool add(const Measurement& measurement);
+  /// Of the runs that count.
+  [[nodiscard]] std::optional<double> median() const;
+
+ private:
+  static constexpr double kFirstMatches = 50;
+
+  void aim(double matches);
+
+  std::size_t ceiling_;
+  std::size_t matches_ = 0;
+  std::vector<Run> runs_;
+};
+
+}  // namespace tw::bench

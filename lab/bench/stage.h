@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "lab/bench/cores.h"
+#include "lab/mesh/venue.h"
+#include "lab/network/veth_network.h"
+
+namespace tw::bench {
+
+enum class Medium : std::uint8_t { kLoopback, kVeth };
+
+/// The hosts, links and cores on which every contender runs. While it exists, the calling thread is on
+/// the players' cores, and in their namespace.
+class Stage {
+ public:
+  Stage(Medium medium, std::size_t servers);
+  Stage(const Stage&) = delete;
+  Stage& operator=(const Stage&) = delete;
+  ~Stage();
+
+  [[nodiscard]] const Cores& cores() const { return cores_; }
+  /// Over veth, each host names its interface for AF_XDP.
+  [[nodiscard]] const lab::Venue& venue() const { return venue_; }
+
+  /// Moves the calling thread to a server's core and namespace.
+  void become_server(std::size_t server) const;
+
+  /// What the kernel has spent on receiving for the servers, outside their own threads.
+  [[nodiscard]] Duration receive_cpu_time() const { return cpu_time(receive_threads_); }
+
+ private:
+  Cores cores_;
+  std::optional<lab::VethNetwork> network_;
+  lab::Venue venue_;
+  std::vector<pid_t> receive_threads_;
+};
+
+}  // namespace tw::bench

@@ -1,0 +1,1 @@
+tidewater_tests(bench tw_bench)
