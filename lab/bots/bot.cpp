@@ -87,11 +87,11 @@ void Bot::act(Instant now) {
   }
 }
 
-void Bot::receive(Instant now, Instant sent, Instant arrived, ByteView datagram) {
+void Bot::receive(Instant sent, Instant arrived, ByteView datagram) {
   if (stopped()) return;
   tw_client_receive(client_.get(), local_ns(arrived), datagram.data(),
                     static_cast<std::uint32_t>(datagram.size()));
-  poll(now, now - sent);
+  poll(arrived, arrived - sent);
 }
 
 void Bot::delivered(Instant now, InputSeq through) {

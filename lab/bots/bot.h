@@ -34,8 +34,9 @@ class Bot {
   /// Nothing but receive() needs it to act() sooner than this.
   [[nodiscard]] Instant next_act() const;
   void act(Instant now);
-  /// The datagram left its relay at `sent`, and came out of the bot's link at `arrived`.
-  void receive(Instant now, Instant sent, Instant arrived, ByteView datagram);
+  /// The datagram left its relay at `sent`, and came out of the bot's link at `arrived`. The diary goes by
+  /// those times, so a lab that is slow to hand it over makes no relay look slow.
+  void receive(Instant sent, Instant arrived, ByteView datagram);
 
   /// Counts what a relay sent to it, whatever its link then does.
   void count_down(Instant now, std::size_t bytes) {

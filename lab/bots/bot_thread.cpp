@@ -116,15 +116,16 @@ void BotThread::turn() {
   const Instant due = up_.next_release();
   net::sleep_until(due);
   if (setting_.weather.refresh(outlook_)) obey_weather();
+  // A thread that is behind does all its overdue slots in one turn, where each bot acts only once.
+  const Instant start = net::now();
   take_in();
-  down_.release([&](Instant at, const Down& label, ByteView bytes) {
+  down_.release(start, [&](Instant at, const Down& label, ByteView bytes) {
     Player* player = hosts_[label.to].player;
     if (player == nullptr) return;
-    const Instant now = net::now();
-    player->bot.receive(now, label.sent, std::min(at, now), bytes);
-    attend(*player, now);
+    player->bot.receive(label.sent, std::min(at, start), bytes);
+    attend(*player, start);
   });
-  alarms_.release([&](Instant at, HostNumber host, ByteView /*none*/) {
+  alarms_.release(start, [&](Instant at, HostNumber host, ByteView /*none*/) {
     Player* player = hosts_[host].player;
     if (player == nullptr || player->alarm != at) return;
     player->alarm = kNever;
@@ -132,8 +133,8 @@ void BotThread::turn() {
     player->bot.act(player->acting_at);
     attend(*player, player->acting_at);
   });
-  pass_up();
-  if (outlook_.timed) figures_.late_ms.add(in_ms(net::now() - due));
+  pass_up(start);
+  if (outlook_.timed) figures_.note_turn(due, up_.next_release());
 
   // Ten bots take a while to set up, so a surge of matches is taken one to a turn.
   std::ranges::move(orders_.take(), std::back_inserter(backlog_));
@@ -195,8 +196,8 @@ void BotThread::take_in() {
   }
 }
 
-void BotThread::pass_up() {
-  up_.release([&](Instant /*due*/, const Up& label, ByteView bytes) {
+void BotThread::pass_up(Instant until) {
+  up_.release(until, [&](Instant /*due*/, const Up& label, ByteView bytes) {
     if (deaf_[label.relay]) return;
     sockets_[label.from % sockets_.size()].send(label.from, label.to, bytes);
     if (label.through) deliveries_.emplace_back(label.from, *label.through);

@@ -48,7 +48,7 @@ class BotThread {
   void obey(const MatchId& match, Swarm::Order& order);
   void obey_weather();
   void take_in();
-  void pass_up();
+  void pass_up(Instant until);
   /// Follows up anything that a bot did.
   void attend(Player& player, Instant now);
   HostNumber assign(Host host);

@@ -2,9 +2,15 @@
 
 #include <sched.h>
 
+#include "lab/shaping/delay_line.h"
 #include "net/clock.h"
 
 namespace tw::lab {
+
+void CarrierFigures::note_turn(Instant first, Instant next) {
+  const Instant now = net::now();
+  for (Instant slot = first; slot < next; slot += kSlot) late_ms.add(in_ms(now - slot));
+}
 
 CarrierFigures& CarrierFigures::operator+=(const CarrierFigures& other) {
   late_ms += other.late_ms;

@@ -18,6 +18,8 @@ struct CarrierFigures {
   std::uint64_t bytes = 0;    ///< UDP payload taken from relays.
   Duration cpu_time{};
 
+  /// The slots from `first` up to `next` have just been done.
+  void note_turn(Instant first, Instant next);
   CarrierFigures& operator+=(const CarrierFigures& other);
 };
 

@@ -79,7 +79,7 @@ class TrunkProxy::Lane {
       if (weather_.refresh(outlook_)) obey_weather();
       take_in();
       pass_on();
-      if (outlook_.timed) figures_.late_ms.add(in_ms(net::now() - due));
+      if (outlook_.timed) figures_.note_turn(due, line_.next_release());
     }
     figures_.cpu_time = thread_cpu_time();
   }
@@ -129,7 +129,7 @@ class TrunkProxy::Lane {
   }
 
   void pass_on() {
-    line_.release([&](Instant /*due*/, std::size_t door, ByteView bytes) {
+    line_.release(net::now(), [&](Instant /*due*/, std::size_t door, ByteView bytes) {
       doors_[door].port->send(doors_[door].onward, bytes);
       doors_[door].unflushed = true;
     });

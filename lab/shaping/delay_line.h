@@ -35,8 +35,14 @@ class DelayLine {
   /// When the next slot is to be released.
   [[nodiscard]] Instant next_release() const { return Instant{next_ * kSlot}; }
 
-  /// Calls `take(due, label, bytes)` for each packet of the next slot, in the order pushed. It may push.
-  void release(auto&& take) {
+  /// Calls `take(due, label, bytes)` for the packets of every slot that is due, in the order pushed within
+  /// a slot. It may push.
+  void release(Instant now, auto&& take) {
+    while (next_release() <= now) release_slot(take);
+  }
+
+ private:
+  void release_slot(auto& take) {
     const std::int64_t current = next_++;
     std::swap(leaving_, slots_[static_cast<std::size_t>(current) % kSlots]);
     bytes_held_ -= leaving_.bytes.size();
@@ -54,7 +60,6 @@ class DelayLine {
     leaving_.bytes.clear();
   }
 
- private:
   static constexpr std::size_t kSlots = 256;
 
   struct Entry {

@@ -16,7 +16,7 @@ TEST(DelayLine, ReleasesEachPacketOnceWithinHalfASlotHoweverFarOff) {
   }
   std::vector<int> releases(5000);
   for (Instant now = kStart; now <= kStart + 3s; now = line.next_release()) {
-    line.release([&](Instant due, int packet, ByteView bytes) {
+    line.release(now, [&](Instant due, int packet, ByteView bytes) {
       EXPECT_LE(std::chrono::abs(due - now), kSlot / 2);
       EXPECT_EQ(text_of(bytes), std::to_string(packet));
       ++releases[packet];
@@ -29,7 +29,7 @@ TEST(DelayLine, WhatIsOverdueLeavesWithTheNextSlot) {
   DelayLine<int> line(Instant{100s});
   line.push(Instant{1s}, 7);
   int released = 0;
-  line.release([&](Instant, int label, ByteView) { released = label; });
+  line.release(Instant{100s}, [&](Instant, int label, ByteView) { released = label; });
   EXPECT_EQ(released, 7);
 }
 
