@@ -4,6 +4,11 @@ project(Tidewater VERSION 0.1.0 LANGUAGES C CXX)
 include(cmake/Settings.cmake)
 include(cmake/Components.cmake)
 
+if(TIDEWATER_SDK_ONLY)
+  include(cmake/Sdk.cmake)
+  return()
+endif()
+
 # Logic: no sockets, disks, threads or clocks. Lowest layer first.
 add_subdirectory(src/base)
 add_subdirectory(src/crypto)
@@ -52,6 +57,8 @@ add_executable(tidewater-lab lab/main.cpp)
 target_link_libraries(tidewater-lab PRIVATE tw_bench tw_trial tw_sim CLI11::CLI11)
 
 tidewater_products()
+include(cmake/Sdk.cmake)
+include(cmake/Install.cmake)
 
 if(TIDEWATER_TESTS)
   enable_testing()

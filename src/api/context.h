@@ -1,6 +1,7 @@
-// What the API knows without asking the relay. A reload replaces it whole.
+// What the API knows without asking the relay. Each reload replaces it whole.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 #include "api/certificate.h"
 #include "config/mesh_file.h"
 #include "game/game.h"
+#include "net/port.h"
 
 namespace tw::api {
 
@@ -29,12 +31,21 @@ class Keyring {
   std::vector<Key> keys_;
 };
 
+/// What the shell counts, below the control plane.
+struct Network {
+  std::string back_end;
+  net::PortCounters counters;  ///< Of all the shards' ports.
+};
+
 struct Context {
   Keyring keyring;
   Mesh mesh;
   GameShelf games;                                 ///< At least one.
   std::string run;                                 ///< Names this run of the process.
   std::shared_ptr<const Certificate> certificate;  ///< None for plain HTTP.
+  std::uint64_t reloads = 0;                       ///< Tried, whether or not they were taken.
+  std::string reload_refusal;                      ///< Why the last was not. Empty if it was.
+  std::function<Network()> network = [] { return Network{}; };
 };
 
 }  // namespace tw::api

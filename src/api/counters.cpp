@@ -2,7 +2,7 @@
 
 namespace tw::api {
 
-std::vector<Counter> counters_of(const reply::Status& status) {
+std::vector<Counter> counters_of(const reply::Status& status, const net::PortCounters& ports) {
   using Shard = ShardCounters;
   const auto sum = [&](std::uint64_t Shard::*field) {
     std::uint64_t value = 0;
@@ -23,6 +23,9 @@ std::vector<Counter> counters_of(const reply::Status& status) {
        sum(&Shard::bad_datagrams) + own.bad_datagrams},
       {"duplicate_datagrams", "Datagrams dropped as seen before.", sum(&Shard::duplicate_datagrams)},
       {"throttled_datagrams", "Datagrams dropped for passing a rate.", sum(&Shard::throttled_datagrams)},
+      {"overflowed_datagrams", "Datagrams that the kernel dropped from a full receive queue.",
+       ports.overflowed},
+      {"unsent_datagrams", "Datagrams that the kernel refused to send.", ports.unsent},
       {"takeovers", "Matches taken over from a failed authority.", sum(&Shard::takeovers)},
       {"handoffs", "Matches moved by a handoff.", sum(&Shard::handoffs)},
       {"snapshots_sent", "Snapshots sent to new or lagging seats.", sum(&Shard::snapshots_sent)},

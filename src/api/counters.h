@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/requests.h"
+#include "net/port.h"
 
 namespace tw::api {
 
@@ -15,7 +16,7 @@ struct Counter {
 };
 
 /// Each is summed over the relay's shards and its control plane.
-std::vector<Counter> counters_of(const reply::Status& status);
+std::vector<Counter> counters_of(const reply::Status& status, const net::PortCounters& ports);
 decltype(ShardCounters::ticks_by_steps) ticks_by_steps(const reply::Status& status);
 
 /// Sums one field over the shards.

@@ -123,7 +123,9 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   Exposition out;
   put_identity(out, status, context.games);
   put_state(out, status);
-  for (const Counter& counter : counters_of(status)) {
+  out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",
+            !context.reload_refusal.empty());
+  for (const Counter& counter : counters_of(status, context.network().counters)) {
     out.family(fmt::format("{}_total", counter.name), "counter", counter.meaning);
     out.sample("", counter.value);
   }

@@ -57,9 +57,10 @@ Json peers_json(const reply::Status& status) {
   return list;
 }
 
-Json counters_json(const reply::Status& status) {
+Json counters_json(const reply::Status& status, const net::PortCounters& ports) {
   Json counters;
-  for (const Counter& counter : counters_of(status)) counters[std::string(counter.name)] = counter.value;
+  for (const Counter& counter : counters_of(status, ports))
+    counters[std::string(counter.name)] = counter.value;
   counters["ticks_by_steps"] = ticks_by_steps(status);
   return counters;
 }
@@ -81,6 +82,7 @@ void append_event(std::string& text, const Activity& event, const Mesh& mesh) {
 }  // namespace
 
 Json status_json(const reply::Status& status, const Context& context) {
+  const Network network = context.network();
   return {{"relay", status.self.relay},
           {"id", status.self.id},
           {"site", status.self.site},
@@ -90,6 +92,9 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"uptime_us", to_us(status.uptime)},
           {"ready", status.ready},
           {"draining", status.draining},
+          {"io", network.back_end},
+          {"reloads", context.reloads},
+          {"reload_refusal", context.reload_refusal},
           {"leading", total(status, &report::Load::leading)},
           {"standing_by", total(status, &report::Load::standing_by)},
           {"slowed", total(status, &report::Load::slowed)},
@@ -101,7 +106,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"threads", threads_json(status.shards)},
           {"games", games_json(context.games)},
           {"peers", peers_json(status)},
-          {"counters", counters_json(status)}};
+          {"counters", counters_json(status, network.counters)}};
 }
 
 std::string feed_text(const reply::Feed& feed, const Context& context) {

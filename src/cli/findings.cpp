@@ -81,7 +81,10 @@ void check_standby(const Json& status, Findings& findings) {
                               nearest->at("rtt_ms").get<double>(), name_of(status), tick_ms));
 }
 
-void check_disk(const Json& status, Findings& findings) {
+void check_complaints(const Json& status, Findings& findings) {
+  const auto refusal = status.at("reload_refusal").get<std::string>();
+  if (!refusal.empty())
+    findings.insert(fmt::format("{} refused its mesh file: {}", name_of(status), refusal));
   const auto trouble = status.at("results").at("trouble").get<std::string>();
   if (!trouble.empty()) findings.insert(fmt::format("{} cannot write results: {}", name_of(status), trouble));
 }
@@ -102,7 +105,7 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
   for (const Json& status : statuses) {
     check_peers(file, status, findings);
     check_standby(status, findings);
-    check_disk(status, findings);
+    check_complaints(status, findings);
   }
   check_trunks(statuses, findings);
   check_games(statuses, findings);

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "game/check/check.h"
 
 namespace tw::cli {
 namespace {
@@ -15,6 +16,7 @@ constexpr int kBadUsage = 2;
 struct Arguments {
   Target target;
   NewMesh new_mesh;
+  GameCheckRequest game_check;
   std::string operand;
   bool flag = false;
 };
@@ -107,6 +109,22 @@ void add_match_commands(CLI::App& app, Arguments& args) {
   result.callback([&] { print_result(args.target, args.operand, args.flag); });
 }
 
+void add_game_commands(CLI::App& app, GameCheckRequest& request) {
+  CLI::App& game = *app.add_subcommand("game", "Check a game module")->require_subcommand(1);
+  CLI::App& check = *game.add_subcommand("check", "Find nondeterminism, and measure cost, without a network");
+  check.add_option("module", request.module, "The game's shared library")->required();
+  check.add_option("--options", request.options, "As in the mesh file");
+  check.add_option("--setup", request.setup, "The match's blob, as text");
+  check.add_option("--player-setup", request.player_setup, "Every player's blob, as text");
+  check.add_option("--players", request.players, "[the game's most]");
+  check.add_option("--teams", request.teams, "Players are dealt to them in turn")->capture_default_str();
+  check.add_option("--ticks", request.ticks, "For each kind of player")->capture_default_str();
+  check.add_option("--seed", request.seed)->capture_default_str();
+  check.callback([&] {
+    if (const int status = run_game_check(request, std::cout); status != 0) throw CLI::RuntimeError(status);
+  });
+}
+
 int run(int argc, char** argv) {
   CLI::App app("Tidewater hosts real-time matches on a mesh of relays.", "tidewater");
   app.set_version_flag("--version", TIDEWATER_VERSION);
@@ -116,6 +134,7 @@ int run(int argc, char** argv) {
   add_relay_commands(app, args);
   add_mesh_commands(app, args);
   add_match_commands(app, args);
+  add_game_commands(app, args.game_check);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

@@ -62,6 +62,12 @@ RelayProcess::Settings settings_of(const RelayEntry& relay) {
           .cpus = relay.cpus};
 }
 
+api::Network network_of(const RelayProcess::Io& io) {
+  api::Network network{.back_end = io.back_end};
+  for (const net::PortCounters& port : io.shards) network.counters += port;
+  return network;
+}
+
 class RunningRelay {
  public:
   RunningRelay(std::filesystem::path path, std::string name)
@@ -69,9 +75,9 @@ class RunningRelay {
         name_(std::move(name)),
         file_(read_mesh_file(path_)),
         context_(context_of(file_)),
-        hosted_(context_->games),
-        relay_(settings_of(*file_.find(name_)), {context_, &context_->mesh}, hosted_),
-        server_(file_.find(name_)->api, context_,
+        hosted_(context_.games),
+        relay_(settings_of(*file_.find(name_)), std::make_shared<const Mesh>(context_.mesh), hosted_),
+        server_(file_.find(name_)->api, std::make_shared<const api::Context>(context_),
                 [this](Request request, auto done) { relay_.ask(std::move(request), std::move(done)); }) {
     spdlog::info("serving api={} version={} run={}", file_.find(name_)->api_url(), TIDEWATER_VERSION, run_);
   }
@@ -94,41 +100,50 @@ class RunningRelay {
 
  private:
   /// Loads all that the file names, so that nothing can fail once the relay has taken it.
-  [[nodiscard]] std::shared_ptr<const api::Context> context_of(const MeshFile& file) const {
+  [[nodiscard]] api::Context context_of(const MeshFile& file) const {
     const std::optional<TlsFiles>& tls = relay_named(file, name_, path_).tls;
-    return std::make_shared<const api::Context>(
-        api::Context{.keyring = api::Keyring(file),
-                     .mesh = file.mesh(),
-                     .games = load_games(file),
-                     .run = run_,
-                     .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr});
+    return {.keyring = api::Keyring(file),
+            .mesh = file.mesh(),
+            .games = load_games(file),
+            .run = run_,
+            .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr,
+            .network = [this] { return network_of(relay_.io()); }};
   }
 
-  /// All of the new file, or none of it.
-  void reload() try {
-    MeshFile file = read_mesh_file(path_);
-    std::shared_ptr<const api::Context> context = context_of(file);
+  void reload() {
+    const std::uint64_t reloads = context_.reloads + 1;
+    try {
+      take_up(read_mesh_file(path_));
+      spdlog::info("reloaded sites={} relays={} games={} tokens={}", file_.sites.size(), file_.relays.size(),
+                   context_.games.size(), file_.tokens.size() + 1);
+    } catch (const std::exception& error) {
+      context_.reload_refusal = error.what();
+      spdlog::error("reload_refused cause={}", api::to_text(context_.reload_refusal));
+    }
+    context_.reloads = reloads;
+    server_.use(std::make_shared<const api::Context>(context_));
+  }
+
+  /// All of the file, or else it throws and has changed nothing.
+  void take_up(MeshFile file) {
+    api::Context context = context_of(file);
     if (const auto key = key_needing_restart(file_, file, name_)) {
       throw std::runtime_error(fmt::format("a change of {} needs a restart", *key));
     }
-    GameShelf hosted = with_retired(context->games, hosted_);
-    if (const auto refusal = relay_.reload({context, &context->mesh}, hosted))
+    GameShelf hosted = with_retired(context.games, hosted_);
+    if (const auto refusal = relay_.reload(std::make_shared<const Mesh>(context.mesh), hosted)) {
       throw std::runtime_error(*refusal);
-    server_.use(context);
+    }
     file_ = std::move(file);
     context_ = std::move(context);
     hosted_ = std::move(hosted);
-    spdlog::info("reloaded sites={} relays={} games={} tokens={}", file_.sites.size(), file_.relays.size(),
-                 context_->games.size(), file_.tokens.size() + 1);
-  } catch (const std::exception& error) {
-    spdlog::error("reload_refused cause={}", api::to_text(error.what()));
   }
 
   std::filesystem::path path_;
   std::string name_;
   std::string run_ = to_hex(fresh_secret()).substr(0, 16);
   MeshFile file_;
-  std::shared_ptr<const api::Context> context_;
+  api::Context context_;
   GameShelf hosted_;
   RelayProcess relay_;
   api::Server server_;

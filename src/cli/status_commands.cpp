@@ -35,6 +35,8 @@ void print_summary(const api::Json& status) {
   fmt::print("  results  {} stored, {} waiting to be saved{}\n", count(results, "stored"),
              count(results, "unsaved"), results.at("caught_up") == true ? "" : ", catching up");
   if (!text(results, "trouble").empty()) fmt::print("  disk     FAILING: {}\n", text(results, "trouble"));
+  if (!text(status, "reload_refusal").empty())
+    fmt::print("  reload   REFUSED: {}\n", text(status, "reload_refusal"));
   for (const api::Json& game : status.at("games")) {
     fmt::print("  game     {} {}\n", text(game, "name"), text(game, "version"));
   }

@@ -1,0 +1,75 @@
+# Prometheus alert rules, for relays scraped as the job "tidewater". docs/operations.md says what to do.
+groups:
+  - name: tidewater
+    rules:
+      - alert: TidewaterRelayDown
+        expr: up{job="tidewater"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: TidewaterSiteUnheard
+        # Only by some relays: one that is down for all is the alert above.
+        expr: max by (peer_site) (tidewater_site_relays_down) > min by (peer_site) (tidewater_site_relays_down)
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Some relays cannot hear a relay at {{ $labels.peer_site }}"}
+
+      - alert: TidewaterTicksLate
+        expr: rate(tidewater_late_ticks_total[5m]) / rate(tidewater_ticks_total[5m]) > 0.001
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is late for {{ $value | humanizePercentage }} of ticks"}
+
+      - alert: TidewaterTicksGated
+        expr: rate(tidewater_gated_ticks_total[5m]) / rate(tidewater_ticks_total[5m]) > 0.005
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} holds frames back for its standbys"}
+
+      - alert: TidewaterFramesSlowed
+        expr: tidewater_matches_slowed > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has cut the frame rate of {{ $value }} matches"}
+
+      - alert: TidewaterSiteFull
+        expr: max by (peer_site) (tidewater_site_room) == 0 and max by (peer_site) (tidewater_site_relays_down) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.peer_site }} has no room, so its matches go to farther sites"}
+
+      - alert: TidewaterMatchesRefused
+        expr: sum(rate(tidewater_matches_refused_total[2m])) / sum(rate(tidewater_matches_created_total[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "The mesh is refusing new matches"}
+
+      - alert: TidewaterRepeatedTakeovers
+        # One failure shows in at most two of these minutes.
+        expr: count_over_time((increase(tidewater_takeovers_total[1m]) > 0)[15m:1m]) > 3
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} keeps taking matches over"}
+
+      - alert: TidewaterResultsUnsaved
+        expr: min_over_time(tidewater_results_unsaved[5m]) > 0 and rate(tidewater_results_saved_total[5m]) == 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot get {{ $value }} results onto two sites"}
+
+      - alert: TidewaterStoreFailing
+        expr: tidewater_store_failing == 1 or increase(tidewater_store_damages_total[30m]) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, failing or corrupt"}
+
+      - alert: TidewaterDatagramsOverflow
+        expr: rate(tidewater_overflowed_datagrams_total[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The kernel of {{ $labels.instance }} is dropping datagrams"}
+
+      - alert: TidewaterMeshFileStale
+        expr: tidewater_reload_refused == 1 or tidewater_peers_with_other_mesh > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} or its peers run with an old mesh file"}

@@ -1,0 +1,5 @@
+# A sanitized client library would need its runtime in the studio's program too.
+if(NOT TIDEWATER_SANITIZE)
+  add_test(NAME install.ServesAStudioOutsideTheCheckout
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR})
+endif()
