@@ -52,7 +52,8 @@ Json peers_json(const reply::Status& status) {
                     {"busy", to_thousandths(peer.busy)},
                     {"leading", peer.leading},
                     {"standing_by", peer.standing_by},
-                    {"room", peer.room}});
+                    {"room", peer.room},
+                    {"spare_cores", peer.spare_millicores / 1000.0}});
   }
   return list;
 }

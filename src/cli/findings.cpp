@@ -35,9 +35,8 @@ void check_peers(const MeshFile& file, const Json& status, Findings& findings) {
     if (peer.at("up") != true) continue;
     if (peer.at("draining") == true) {
       findings.insert(fmt::format("{} is draining", name_of(peer)));
-    } else if (peer.at("room") == 0) {
-      findings.insert(fmt::format("{} has no room: all that it has left is kept for a neighbour's failure",
-                                  name_of(peer)));
+    } else if (peer.at("spare_cores") == 0) {
+      findings.insert(fmt::format("{} has no room for the worst failure next to it", name_of(peer)));
     }
   }
   const auto is_known = [&](const RelayEntry& relay) { return known.contains(relay.name); };

@@ -20,8 +20,11 @@ class FindingsTest : public testing::Test {
     for (const std::string& site : file_.sites) {
       file_.relays.push_back(
           {.id = static_cast<RelayId>(peers.size() + 1), .name = site + "-1", .site = site});
-      peers.push_back(
-          {.seat = {{}, site + "-1", site}, .up = true, .same_mesh = true, .rtt = 5ms, .room = 100});
+      peers.push_back({.seat = {{}, site + "-1", site},
+                       .up = true,
+                       .same_mesh = true,
+                       .rtt = 5ms,
+                       .spare_millicores = 400});
     }
     const api::Context context{.keyring = api::Keyring(file_), .games = {load_game(HEAVY_BRAWL).game}};
     for (const auto& peer : peers)
@@ -46,7 +49,7 @@ TEST_F(FindingsTest, NamesASiteWithNoNearStandby) {
 }
 
 TEST_F(FindingsTest, NamesARelayWithNoRoomOnce) {
-  for (api::Json& status : statuses_) status["peers"][1]["room"] = 0;
+  for (api::Json& status : statuses_) status["peers"][1]["spare_cores"] = 0.0;
   EXPECT_THAT(findings(), ElementsAre(HasSubstr("oslo-1 has no room")));
 }
 
