@@ -181,7 +181,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         },
                         [&](const down::Route& route) {
                           located_at_ = arrived;
-                          paths_.take_route(route, arrived);
+                          paths_.take_route(*path, route, arrived);
                         },
                         [&](const down::Standing& standing) { take_standing(standing, *path, arrived); },
                         [&](const down::Echo& echo) { paths_.take_echo(*path, echo, arrived); },

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kGreetingGap = 200ms;
 constexpr unsigned kQuickGreetings = 10;
 constexpr Duration kSlowGreetingGap = 1s;
-constexpr Duration kPatienceMin = 300ms;
+constexpr Duration kPatienceBeyondRtts = 50ms;
 constexpr Duration kPatienceMax = 1s;
 
 }  // namespace
@@ -30,7 +30,7 @@ void Link::start_over() {
 }
 
 Duration Link::patience() const {
-  return std::clamp(3 * rtt_, kPatienceMin, kPatienceMax);
+  return std::min(2 * rtt_ + kPatienceBeyondRtts, kPatienceMax);
 }
 
 Instant Link::update(Instant now) {

@@ -26,6 +26,8 @@ class Link {
   [[nodiscard]] std::uint32_t via() const { return via_; }
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] bool is_open() const { return sealer_.has_value(); }
+  /// It is open, but a question has gone unanswered.
+  [[nodiscard]] bool is_doubted() const { return is_open() && greetings_ > 0; }
   /// To the relay, as the handshake measured it.
   [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Instant sent_at() const { return sent_at_; }
@@ -36,7 +38,7 @@ class Link {
 
   /// Dropped unless the link is open.
   void send(ByteView payload, Instant now);
-  /// Notes that what was just sent deserves an answer.
+  /// Notes that what was just sent should be answered by this relay itself.
   void expect_answer(Instant now) { asked_at_ = std::min(asked_at_, now); }
 
   enum class Welcomed : std::uint8_t { kNo, kAgain, kOpened };

@@ -34,7 +34,7 @@ Duration Paths::cost(const Path& path, Instant now) const {
     total += kDetourCost + path.rtt.spread();
     if (path.rtt.count() < kProbesToTrust) total += kUnmeasuredCost;
   }
-  if (path.suspect) total += kSuspectCost;
+  if (path.suspect || path.link.is_doubted()) total += kSuspectCost;
   return &path == primary_ ? total - kChangeCost : total;
 }
 
@@ -79,7 +79,8 @@ void Paths::expect_frames(Instant now, Duration patience) {
   primary_->suspect = true;
   primary_->suspected_at = now;
   primary_->frame_at = now;
-  primary_->link.expect_answer(now);
+  // The cause may be that the relay has forgotten the link.
+  if (!primary_->link.is_doubted()) primary_->asked_where_at = kLongAgo;
   choose_primary(now);
   wake();
 }

@@ -54,6 +54,7 @@ void Paths::run_upkeep(Instant now) {
   arrange_links(now);
   next_update_ = is_surveying(now) ? survey_at_ + kSurveyLength : survey_at_;
   for (const auto& path : paths_) next_update_ = std::min(next_update_, keep_up(*path, now));
+  if (primary_ != nullptr && primary_->link.is_doubted()) choose_primary(now);
 }
 
 void Paths::arrange_links(Instant now) {
@@ -98,23 +99,23 @@ void Paths::ensure_path(RelayId relay, const Address& address, std::uint32_t via
 Instant Paths::keep_up(Path& path, Instant now) {
   if (!path.link.is_open()) return path.link.update(now);
   if (path.challenge) {
-    path.link.send(encode_into(scratch_, up::Message{up::Response{*path.challenge}}), now);
+    send(path, up::Response{*path.challenge}, now);
     path.challenge.reset();
   }
   if (now >= where_due(path)) {
-    ask(path, up::Where{route_.epoch, route_.authority}, now);
+    send(path, up::Where{route_.epoch, route_.authority}, now);
+    path.link.expect_answer(now);
     path.asked_where_at = now;
   }
   if (now >= probe_due(path, now)) {
-    ask(path, up::Probe{token_of(now)}, now);
+    send(path, up::Probe{token_of(now)}, now);
     path.probed_at = now;
   }
   return std::min({path.link.update(now), where_due(path), probe_due(path, now)});
 }
 
-void Paths::ask(Path& path, const up::Message& message, Instant now) {
+void Paths::send(Path& path, const up::Message& message, Instant now) {
   path.link.send(encode_into(scratch_, message), now);
-  path.link.expect_answer(now);
 }
 
 Instant Paths::where_due(const Path& path) const {
@@ -146,12 +147,17 @@ bool Paths::take_welcome(Path& path, ByteView datagram, Instant arrived) {
   return true;
 }
 
-void Paths::take_route(const down::Route& route, Instant arrived) {
+void Paths::take_route(const Path& from, const down::Route& route, Instant arrived) {
   // A relay in the midst of an election knows nothing that helps, and its epoch may never get an authority.
   if (route.authority == kNoRelay || route.seats.empty()) return;
   if (std::tie(route.epoch, route.revision) <= std::tie(route_.epoch, route_.revision)) return;
+  const bool is_first = route_.epoch == Epoch{};
   const RelayId before = std::exchange(route_, route).authority;
   wake();
+  // A relay that restarted and took a new seat looks the same in a Route, but has forgotten its links.
+  for (const auto& path : paths_) {
+    if (!is_first && path.get() != &from) path->asked_where_at = kLongAgo;
+  }
   if (route_.authority == before) return;
 
   authority_changed_at_ = arrived;

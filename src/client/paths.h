@@ -59,7 +59,7 @@ class Paths {
   [[nodiscard]] Duration rtt(const Path& path) const;
 
   bool take_welcome(Path& path, ByteView datagram, Instant arrived);
-  void take_route(const down::Route& route, Instant arrived);
+  void take_route(const Path& from, const down::Route& route, Instant arrived);
   void take_echo(Path& path, const down::Echo& echo, Instant arrived);
   void take_challenge(Path& path, const down::Challenge& challenge);
   void take_frame(Path& path, Epoch epoch, Instant arrived);
@@ -82,7 +82,7 @@ class Paths {
   Instant keep_up(Path& path, Instant now);
   [[nodiscard]] Instant probe_due(const Path& path, Instant now) const;
   [[nodiscard]] Instant where_due(const Path& path) const;
-  void ask(Path& path, const up::Message& message, Instant now);
+  void send(Path& path, const up::Message& message, Instant now);
   void wake() { next_update_ = kLongAgo; }
 
   void choose_primary(Instant now);

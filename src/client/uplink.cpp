@@ -8,9 +8,9 @@ constexpr std::size_t kRunBytesMax = UpHeader::kPayloadBytesMax - 24;
 
 /// Trouble comes in bursts, so a second path stays in use for this long after the last sign of it.
 constexpr Duration kSecondPathHold = 1s;
-/// Any takeover is done by then. In a longer outage the standbys are sent less.
-constexpr Duration kAlarmFullRateFor = 2s;
-constexpr Duration kAlarmSlowGap = 100ms;
+/// In an alarm the other seats get inputs in batches. An input that a standby keeps is in time whenever it
+/// came, and a relay that is merely slow must not be sent three times the traffic for it.
+constexpr Duration kSeatsGap = 40ms;
 /// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
 constexpr Duration kHandoffSettles = 250ms;
 
@@ -45,6 +45,10 @@ void Uplink::assess(Instant now) {
     // With frames still coming, the fault is the way up and not the authority.
     if (now < play_.frame_at() + play_.period() * 3 / 2) paths_.blame_primary(now);
     unheard_at_ = now;
+  }
+  if (std::exchange(authority_, paths_.authority()) != paths_.authority()) {
+    send_at_ = now;
+    sent_input_ = false;
   }
   if (!silent && !play_.is_verdict_overdue(now)) {
     alarmed_at_ = kNever;
@@ -82,10 +86,8 @@ void Uplink::send(Instant now) {
 }
 
 void Uplink::duplicate(const up::Inputs& inputs, Instant now) {
-  const bool to_seats =
-      alarmed_at_ != kNever && (now < alarmed_at_ + kAlarmFullRateFor || now == standbys_sent_at_ ||
-                                now >= standbys_sent_at_ + kAlarmSlowGap);
-  if (to_seats) standbys_sent_at_ = now;
+  const bool to_seats = alarmed_at_ != kNever && (now == seats_sent_at_ || now >= seats_sent_at_ + kSeatsGap);
+  if (to_seats) seats_sent_at_ = now;
 
   const Path* second = wants_second_path(now) ? paths_.secondary(now) : nullptr;
   // Most loss is in the first mile, which another relay does nothing for.

@@ -30,11 +30,12 @@ class Uplink {
   Paths& paths_;
   Play& play_;
   tw_multipath multipath_;
+  RelayId authority_{};
   bool sent_input_ = false;  ///< The last datagram left because of a new input.
   Instant send_at_ = kLongAgo;
   Instant unheard_at_ = kLongAgo;  ///< When inputs were last overdue at the authority.
   Instant alarmed_at_ = kNever;
-  Instant standbys_sent_at_ = kLongAgo;
+  Instant seats_sent_at_ = kLongAgo;
   std::uint64_t duplicates_ = 0;
   Bytes run_;
   Bytes payload_;

@@ -68,20 +68,25 @@ void FakeMesh::tick() {
 }
 
 down::Route FakeMesh::route() const {
-  down::Route route{match.epoch, 0, address_of(authority).relay};
+  down::Route route{match.epoch, revision_, address_of(authority).relay};
   for (const std::size_t seat : seats) route.seats.push_back(address_of(seat));
   return route;
 }
 
 void FakeMesh::promote(std::size_t relay, std::vector<std::size_t> new_seats) {
   authority = relay;
-  seats = std::move(new_seats);
   match.start_epoch();
   primary_ = last_heard_ = nullptr;
   for (const auto& [payload, arrived] : std::exchange(relays[relay].kept, {})) {
     match.take(std::get<up::Inputs>(decode<up::Message>(payload).value()), arrived, false);
   }
-  for (const auto& session : relays[relay].sessions) reply(session, encode(down::Message{route()}));
+  reseat(std::move(new_seats));
+}
+
+void FakeMesh::reseat(std::vector<std::size_t> new_seats) {
+  seats = std::move(new_seats);
+  ++revision_;
+  for (const auto& session : relays[authority].sessions) reply(session, encode(down::Message{route()}));
 }
 
 void FakeMesh::send(const std::shared_ptr<Endpoint>& from, std::uint32_t via, const Address& to,

@@ -55,6 +55,8 @@ class FakeMesh {
 
   /// Makes a relay the authority of a new epoch, with what it kept as a standby.
   void promote(std::size_t relay, std::vector<std::size_t> new_seats);
+  /// Changes the seats within an epoch.
+  void reseat(std::vector<std::size_t> new_seats);
   void restart(std::size_t relay) { relays[relay].sessions.clear(); }
 
   Conditions setup;
@@ -83,6 +85,7 @@ class FakeMesh {
   Secret key_{7};
   Random random_{Secret{9}};
   std::uint32_t next_handle_ = 0;
+  std::uint32_t revision_ = 0;
   std::multimap<Instant, std::function<void()>> agenda_;
   std::vector<lab::Shaper> up_;
   std::vector<lab::Shaper> down_;

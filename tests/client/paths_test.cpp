@@ -31,6 +31,21 @@ TEST(Failover, InputsFromTheOutageKeepTheirTick) {
   EXPECT_EQ(player.share_late(), 0);
 }
 
+TEST(Failover, AStandbyThatRestartedAndWasSeatedAgainCanTakeOver) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(1s);
+  mesh.restart(1);
+  mesh.reseat({0, 1, 2});
+  player.run(200ms);
+  mesh.relays[0].up = false;
+  player.run(190ms);
+  mesh.promote(1, {1, 2});
+  player.run(1s);
+  EXPECT_EQ(player.share_on_tick(), 1);
+  EXPECT_LE(player.longest_wait, 250ms);
+}
+
 TEST(Failover, OverdueVerdictsGoToTheStandbysEvenWhileFramesArrive) {
   FakeMesh mesh({});
   Player player(mesh);
