@@ -143,7 +143,8 @@ std::uint64_t MockMesh::bytes_sent() const {
 }
 
 void MockMesh::at(Instant when, std::function<void()> event) {
-  events_.emplace(when, std::move(event));
+  events_.push_back({when, events_made_++, std::move(event)});
+  std::push_heap(events_.begin(), events_.end());
 }
 
 void MockMesh::visit(Host& host, Instant when, std::function<void(ControlPlane&)> call) {
@@ -178,12 +179,15 @@ void MockMesh::report(RelayId id, PortIndex port, Report report) {
 void MockMesh::run_for(Duration duration) {
   const Instant end = now_ + duration;
   while (true) {
-    const bool event_first = !events_.empty() && events_.begin()->first < shards_due_;
-    const Instant next = event_first ? events_.begin()->first : shards_due_;
+    const bool event_first = !events_.empty() && events_.front().when < shards_due_;
+    const Instant next = event_first ? events_.front().when : shards_due_;
     if (next > end) break;
     now_ = std::max(now_, next);
     if (event_first) {
-      events_.extract(events_.begin()).mapped()();
+      std::pop_heap(events_.begin(), events_.end());
+      const std::function<void()> happen = std::move(events_.back().happen);
+      events_.pop_back();
+      happen();
     } else {
       shards_due_ = shards_.run();
     }

@@ -90,6 +90,16 @@ class MockMesh {
  private:
   class Host;
 
+  struct Event {
+    Instant when;
+    std::uint64_t number = 0;
+    std::function<void()> happen;
+
+    bool operator<(const Event& other) const {
+      return std::tie(other.when, other.number) < std::tie(when, number);
+    }
+  };
+
   void at(Instant when, std::function<void()> event);
   /// Calls the relay's control plane at that time, unless this run of it has ended.
   void visit(Host& host, Instant when, std::function<void(ControlPlane&)> call);
@@ -102,7 +112,8 @@ class MockMesh {
   GameShelf games_;
   std::map<std::string, RelayId> ids_;
   std::map<RelayId, std::unique_ptr<Host>> hosts_;
-  std::multimap<Instant, std::function<void()>> events_;
+  std::vector<Event> events_;  ///< A heap, the earliest first.
+  std::uint64_t events_made_ = 0;
   std::map<RequestId, std::function<void(Reply)>> waiting_;
   RequestId next_request_ = 1;
   MockShards shards_{*this};

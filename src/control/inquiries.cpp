@@ -148,7 +148,12 @@ void Inquiries::judge(Open::iterator entry) {
   }
   if (evidence.copy != nullptr || !evidence.complete) return;
   if (evidence.whereabouts != nullptr) {
-    if (evidence.read >= needed) finish(entry, reply::PresumedLost{evidence.silent_for});
+    // A minority may be the side that is cut off. It waits longer, and never tells a player, who would go for
+    // good.
+    const bool majority = 2 * evidence.read > context_.homes.of(inquiry.match).size();
+    const bool overdue = evidence.read >= needed && evidence.silent_for >= 2 * kLostAfter;
+    if (majority || (overdue && inquiry.purpose != Purpose::kSeek))
+      finish(entry, reply::PresumedLost{evidence.silent_for});
   } else if (evidence.absent + needed > context_.homes.of(inquiry.match).size()) {
     // Too few homes are left over to have held a saved result.
     finish(entry, reply::NoSuchMatch{});

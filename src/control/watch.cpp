@@ -87,7 +87,7 @@ Beacon Watch::beacon() const {
   return beacon;
 }
 
-std::vector<Distance> Watch::distances() const {
+std::vector<Distance> Watch::measure_distances() const {
   std::vector<Distance> row;
   for (const std::vector<const Relay*>& site : view_->site_relays) {
     std::optional<Duration> least;
@@ -116,7 +116,7 @@ void Watch::on(RelayId from, const Probe& probe, Instant arrival) {
   const auto held_us =
       static_cast<std::uint32_t>(to_us(std::clamp<Duration>(context_.now - arrival, 0s, 1h)));
   context_.send(from, Echo{beacon(), probe.beacon.clock_us, held_us,
-                           probe.wants_distances ? distances() : std::vector<Distance>{}});
+                           probe.wants_distances ? distances_ : std::vector<Distance>{}});
   // That we hear it does not show that it hears us.
   if (!record->second.condition.up) check(from);
 }
@@ -155,6 +155,7 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     outdated_ = true;
   }
   condition.load = beacon.load;
+  if (beacon.load.is_pressed() && !beacon.draining) condition.pressed_at = context_.now;
   if (!condition.games || *condition.games != beacon.games) {
     condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);
   }
@@ -303,7 +304,8 @@ void Watch::publish(const std::bitset<256>& shedding) {
   }
   view->shedding = shedding;
   view_ = view;
-  atlas_.learn(context_.me().site, distances(), context_.now);
+  distances_ = measure_distances();
+  atlas_.learn(context_.me().site, distances_, context_.now);
   atlas_.fill(*view, context_.me().site);
   outdated_ = false;
 }

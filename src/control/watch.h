@@ -68,7 +68,7 @@ class Watch {
   };
 
   [[nodiscard]] Beacon beacon() const;
-  [[nodiscard]] std::vector<Distance> distances() const;
+  [[nodiscard]] std::vector<Distance> measure_distances() const;
   void probe(RelayId id, Record& record);
   void absorb(RelayId from, Record& record, const Beacon& beacon);
   void came_back(RelayId id, Record& record);
@@ -84,6 +84,7 @@ class Watch {
   std::map<RelayId, Record> records_;  ///< Everybody but us.
   std::size_t undecided_ = 0;
   Atlas atlas_;
+  std::vector<Distance> distances_;  ///< From here, as of the last view.
 
   std::vector<RelayId> neighbours_;
   RelayId turn_;                           ///< The last that was probed in turn.

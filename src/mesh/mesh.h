@@ -64,6 +64,8 @@ struct Mesh {
 
 /// What a relay last said of its load.
 struct RelayLoad {
+  static constexpr std::uint16_t kPressedPermille = 700;
+
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint16_t busy_permille = 0;  ///< The mean of its threads.
@@ -72,14 +74,18 @@ struct RelayLoad {
   std::uint32_t spare_millicores = 0;
   std::uint32_t match_microcores = 0;  ///< What leading one match costs it.
 
+  /// Well short of the load at which it sheds, so that a match does not go back and forth.
+  [[nodiscard]] bool is_pressed() const { return room == 0 || busy_permille > kPressedPermille; }
+
   void fields(auto& io) { io(leading, standing_by, busy_permille, room, spare_millicores, match_microcores); }
 };
 
 struct RelayCondition {
   bool up = true;
   bool draining = false;
-  Instant since = kLongAgo;      ///< When it last came, went or began to drain.
-  Instant steady_at = kLongAgo;  ///< From then on, running matches may move to it.
+  Instant since = kLongAgo;       ///< When it last came, went or began to drain.
+  Instant steady_at = kLongAgo;   ///< From then on, running matches may move to it.
+  Instant pressed_at = kLongAgo;  ///< When its load was last seen to be pressed.
   std::optional<Duration> rtt;
   RelayLoad load{.room = 1, .spare_millicores = 1000};
   std::shared_ptr<const std::vector<GameVersion>> games;  ///< Null if it has not said.

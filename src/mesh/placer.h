@@ -11,8 +11,6 @@ namespace tw::placer {
 inline constexpr double kMovedShareMax = 0.5;
 /// For moves that relieve a relay, which need only outpace the growth of its load.
 inline constexpr double kShedShare = 0.05;
-/// Well below the load at which a relay sheds, so that a match does not go back and forth.
-inline constexpr std::uint16_t kWelcomingBusyPermille = 700;
 inline constexpr double kUnfit = std::numeric_limits<double>::infinity();
 
 /// The sites of a group's standbys, with no allocation.

@@ -6,12 +6,13 @@ namespace {
 
 /// A better site that went away this lately may be restarting. Waiting for it saves a handoff.
 constexpr Duration kPatience = 5s;
+/// A relay on a busy host has room one moment and none the next. Moving matches to it only adds work.
+constexpr Duration kRespite = 5s;
 
 }  // namespace
 
 bool Placer::welcoming(const Relay& relay) const {
-  const RelayLoad& load = view_.of(relay).load;
-  return steady(relay) && load.room > 0 && load.busy_permille <= kWelcomingBusyPermille;
+  return steady(relay) && placing_.now >= view_.of(relay).pressed_at + kRespite;
 }
 
 /// A group has one seat on a site, so if it has one there already, it is that relay or none.

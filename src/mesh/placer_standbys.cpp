@@ -42,7 +42,7 @@ double Placer::crowding(const Relay& relay) const {
   const RelayLoad& load = view_.of(relay).load;
   const double shortfall = std::max(0.0, 1 - load.spare_millicores / (kAmpleMillicores * relay.threads));
   const double excess =
-      std::max(0, load.busy_permille - kWelcomingBusyPermille) / (1000.0 - kWelcomingBusyPermille);
+      std::max(0, load.busy_permille - RelayLoad::kPressedPermille) / (1000.0 - RelayLoad::kPressedPermille);
   return kCrowdedPenalty * (shortfall + excess);
 }
 

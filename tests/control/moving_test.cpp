@@ -48,6 +48,22 @@ TEST(Shedding, RelievesAnOverloadedRelayAndThenStops) {
   EXPECT_TRUE(world.run_until([&] { return world.led_at("london") == 100; }, 10s));
 }
 
+TEST(Handback, WaitsForARelayWhoseLoadKeepsSpiking) {
+  World world;
+  world.kill(world.relay_at("london"));
+  world.surge("london", 50);
+  world.start(world.relay_at("london"));
+  for (int spikes = 0; spikes < 10; ++spikes) {
+    for (int reports = 0; reports < 40; ++reports) {
+      world.report(world.relay_at("london"), 1, report::Load{.busy = 1});
+      world.run_for(10ms);
+    }
+    world.run_for(1500ms);
+  }
+  EXPECT_EQ(most_handoffs(world), 0);
+  EXPECT_TRUE(world.run_until([&] { return world.led_at("london") == 50; }, 10s));
+}
+
 TEST(Drain, EndsOnlyWhenEverySeatIsGone) {
   World world;
   world.surge("london", 50);

@@ -70,6 +70,19 @@ TEST(Inquiry, PresumesASilentMatchLostUntilItIsHeardAgain) {
   EXPECT_TRUE(is<reply::Live>(world.ask(world.any(), request::LookUp{created.match})));
 }
 
+TEST(Inquiry, AMinorityOfHomesIsSlowToPresumeAndTellsNoPlayer) {
+  World world;
+  const reply::Created created = world.create("london");
+  for (const reply::Seat& seat : created.seats) world.kill(seat.id);
+  world.run_for(control::kLostAfter);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::LookUp{created.match})));
+  world.run_for(control::kLostAfter);
+  EXPECT_TRUE(is<reply::PresumedLost>(world.ask(world.any(), request::LookUp{created.match})));
+  world.report(world.any(), 1, report::Seeking{created.match});
+  world.run_for(5s);
+  EXPECT_THAT(world.shards().sightings(), testing::IsEmpty());
+}
+
 TEST(Inquiry, RestartedHomesAreRemindedOfLiveMatches) {
   World world(europe(8));
   const reply::Created created = world.create("london");
