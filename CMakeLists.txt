@@ -57,6 +57,7 @@ add_executable(tidewater-lab lab/main.cpp)
 target_link_libraries(tidewater-lab PRIVATE tw_bench tw_trial tw_sim CLI11::CLI11)
 
 tidewater_products()
+add_dependencies(products tidewater-lab)
 include(cmake/Sdk.cmake)
 include(cmake/Install.cmake)
 

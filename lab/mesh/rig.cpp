@@ -39,6 +39,7 @@ void Rig::await_readiness() {
   while (std::ranges::any_of(latest, lags) && net::now() < deadline) {
     net::sleep_until(net::now() + 20ms);
     for (RelayStatus& status : mail.statuses.take()) latest[status.relay] = std::move(status);
+    mail.throw_any_error();
     const std::vector<std::string> crashes = mesh.tend();
     for (RelayNumber relay = 0; relay < latest.size(); ++relay) {
       if (mesh.is_running(relay)) continue;
@@ -47,8 +48,9 @@ void Rig::await_readiness() {
   }
   // On a backbone that is bad enough, some peer is always in doubt. That is for the trial to show.
   for (RelayNumber relay = 0; relay < latest.size(); ++relay) {
-    if (!latest[relay].xdp_refusal.empty())
-      throw std::runtime_error("AF_XDP was refused: " + latest[relay].xdp_refusal);
+    if (latest[relay].uses_sockets && !mesh.file().relays[relay].xdp_interface.empty()) {
+      throw std::runtime_error("AF_XDP was refused; see " + mesh.log_of(relay).string());
+    }
     if (latest[relay].ready) continue;
     throw std::runtime_error(fmt::format("{} was not ready after {} s; see {}",
                                          mesh.file().relays[relay].name, in_seconds(kStartMax),

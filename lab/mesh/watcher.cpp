@@ -34,8 +34,12 @@ void Watcher::hurry() {
 void Watcher::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "lab-watcher");
   while (!stop.stop_requested()) {
-    read_activity();
-    read_status();
+    try {
+      read_activity();
+      read_status();
+    } catch (const api::Json::exception& error) {
+      return mail_.errors.post(std::string("a relay's reply is not as this lab expects: ") + error.what());
+    }
     std::unique_lock lock(mutex_);
     wake_.wait_for(lock, stop, kPeriod, [this] { return hurried_; });
     hurried_ = false;
@@ -66,17 +70,13 @@ void Watcher::read_status() {
                      .ready = body.at("ready"),
                      .leading = body.at("leading"),
                      .activity_missed = std::exchange(missed_, 0)};
-  const api::Json refusal = body.value("io", api::Json::object()).value("refusal", api::Json());
-  if (refusal.is_string()) status.xdp_refusal = refusal;
+  status.uses_sockets = body.at("io") == "sockets";
   for (const api::Json& peer : body.at("peers")) status.peers_down += peer.at("up") == true ? 0 : 1;
   for (const api::Json& thread : body.at("threads")) {
     status.busy += thread.at("busy").get<double>() / static_cast<double>(body.at("threads").size());
   }
-  for (const char* group : {"counters", "io"}) {
-    if (!body.contains(group)) continue;
-    for (const auto& item : body.at(group).items()) {
-      if (item.value().is_number_unsigned()) status.counters[item.key()] = increase(item.key(), item.value());
-    }
+  for (const auto& item : body.at("counters").items()) {
+    if (item.value().is_number_unsigned()) status.counters[item.key()] = increase(item.key(), item.value());
   }
   for (const api::Json& total : body.at("counters").at("ticks_by_steps")) {
     status.ticks_by_steps.push_back(increase(std::to_string(status.ticks_by_steps.size()), total));

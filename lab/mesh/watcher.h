@@ -20,6 +20,12 @@ class Watcher {
   struct Mail {
     Mailbox<RelayStatus> statuses;
     Mailbox<Activity> activity;
+    Mailbox<std::string> errors;
+
+    void throw_any_error() {
+      const std::vector<std::string> all = errors.take();
+      if (!all.empty()) throw std::runtime_error(all.front());
+    }
   };
 
   Watcher(const Scenario& scenario, const MeshFile& file, RelayNumber relay, Mail& mail);

@@ -42,7 +42,7 @@ struct RelayStatus {
   Instant at;
   bool ready = false;
   std::size_t peers_down = 0;
-  std::string xdp_refusal;  ///< Why it uses sockets, if it was asked for AF_XDP.
+  bool uses_sockets = false;
   std::size_t leading = 0;
   double busy = 0;  ///< The mean of its threads.
   /// The rest are increases since its last status.

@@ -14,6 +14,7 @@ Monitor::Monitor(const Circumstances& circumstances, Rig& rig, TrialTotals& tota
 }
 
 void Monitor::poll(Instant now) {
+  rig_.mail.throw_any_error();
   for (RelayStatus& status : rig_.mail.statuses.take()) note(std::move(status));
   std::ranges::move(rig_.mesh.tend(), std::back_inserter(totals_.mishaps));
   if (now < next_weighing_) return;
