@@ -173,14 +173,17 @@ void doubt_unheard_events(Facts& facts, std::vector<std::pair<Tick, Tick>> known
   facts.doubts.emplace_back(next, kLastTick);
 }
 
-/// A frame carries the verdicts of all that its confirmed state holds, but for those that wait behind a
-/// moved input. So an open input is in no tick much older than its client's last confirmed one.
+/// A frame carries the verdicts of all that its confirmed state holds, so an open input is not in that.
+/// But a moved input can land past the head, and then holds back the verdicts of those after it.
 void doubt_open_inputs(Facts& facts) {
   for (const std::vector<InputFact>& inputs : facts.inputs) {
+    bool held_back = false;
     for (const InputFact& input : inputs) {
       if (input.verdict) continue;
-      const Tick from = std::max(input.input.stamp, facts.stays[input.diary].confirmed - facts.window());
-      facts.doubts.emplace_back(from, from + kDoubtSeconds * facts.tick_rate());
+      const Tick unconfirmed = std::max(input.input.stamp, facts.stays[input.diary].confirmed + 1);
+      facts.doubts.emplace_back(held_back ? input.input.stamp : unconfirmed,
+                                unconfirmed + kDoubtSeconds * facts.tick_rate());
+      held_back |= input.input.if_late == IfLate::kMove;
     }
   }
 }

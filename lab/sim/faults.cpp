@@ -117,6 +117,7 @@ void partition(World& world, NodeSet side, Duration span, Way way) {
     }
   }
   cut_paths(world, "the side of " + names + "is parted from the rest", way, paths, span);
+  world.excuse_fault();
 }
 
 void degrade(World& world, Node node, const lab::Link& link, Duration span) {

@@ -14,7 +14,7 @@ constexpr Duration kFollowUpPeriod = 100ms;
 }  // namespace
 
 Fixture::Fixture(World& world, MatchPlan plan) : world_(world), plan_(std::move(plan)) {
-  history_.setup = {world.dice.next(), witness_setup(world.layout.rules, plan_.may_end_at)};
+  history_.setup = {world.dice.next(), witness_setup(world.layout.rules, plan_.may_end_at, plan_.fails_at)};
   for (const Entrant& entrant : plan_.entrants) {
     history_.setup.players.push_back({static_cast<std::uint8_t>(players.size() % 2)});
     players.push_back(std::make_unique<Player>(world.timeline, world.network,

@@ -11,6 +11,7 @@ class Fixture {
  public:
   Fixture(World& world, MatchPlan plan);
 
+  [[nodiscard]] const MatchPlan& plan() const { return plan_; }
   [[nodiscard]] bool is_created() const { return auditor_.has_value(); }
   /// These need it to be created.
   [[nodiscard]] const MatchId& id() const { return history_.match; }

@@ -45,6 +45,7 @@ struct Entrant {
 struct MatchPlan {
   std::vector<Entrant> entrants;
   std::uint32_t may_end_at = 0xffffffff;  ///< See Witness.
+  std::uint32_t fails_at = 0;             ///< Likewise.
   std::string pin{};
 };
 

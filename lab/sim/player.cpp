@@ -159,6 +159,7 @@ void Player::note(const tw_event& event) {
     experience_.last_verdict = now;
     if (event.verdict.fate == TW_FATE_APPLIED) {
       ++experience_.on_tick;
+      experience_.rewound += event.verdict.late_ticks > 0 ? 1 : 0;
       experience_.last_acceptance = now;
     }
   }

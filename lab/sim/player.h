@@ -30,6 +30,7 @@ class Player : public Host {
     Duration longest_gap{};  ///< Between confirmations, in one client.
     std::uint32_t frames = 0;
     std::uint32_t on_tick = 0;
+    std::uint32_t rewound = 0;  ///< Of those, the ones that came after their tick was due.
     std::uint32_t verdicts = 0;
     std::optional<tw_close_cause> closed;
   };

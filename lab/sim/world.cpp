@@ -157,7 +157,9 @@ void World::reported(const Machine& machine, const Report& report) {
     using Kind = report::Activity::Kind;
     tally.takeovers += activity->kind == Kind::kTookOver ? 1 : 0;
     tally.handoffs += activity->kind == Kind::kInherited ? 1 : 0;
-    if (activity->kind == Kind::kNondeterminism || activity->kind == Kind::kGameFault) {
+    const Fixture* fixture = fixture_of(activity->match);
+    const bool sound = fixture == nullptr || fixture->plan().fails_at == 0;
+    if (sound && (activity->kind == Kind::kNondeterminism || activity->kind == Kind::kGameFault)) {
       failures.add(check::Promise::kOneHistory, "{} blames a game that is sound", machine.relay().name);
     }
   }

@@ -27,13 +27,14 @@ std::uint32_t mix(std::uint32_t hash, const tw_input& input) {
 const char* init(void* state, const tw_setup* setup) {
   auto& witness = *static_cast<Witness*>(state);
   Reader reader({setup->blob.data, setup->blob.size});
-  reader(witness.may_end_at, witness.ballast_bytes);
+  reader(witness.may_end_at, witness.fails_at, witness.ballast_bytes);
   witness.chains[0] = static_cast<std::uint32_t>(setup->seed);
   return reader.ok() ? nullptr : "the setup is not a witness's";
 }
 
 std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   auto& witness = *static_cast<Witness*>(state);
+  if (tick->number == witness.fails_at) return TW_EVENTS_PER_TICK_MAX + 1;
   std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number);
   for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
     chain = mix(chain, presence.player << 8 | presence.kind);
@@ -101,8 +102,8 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
   return loaded.game;
 }
 
-Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at) {
-  return encode(may_end_at, rules.ballast_bytes);
+Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at, std::uint32_t fails_at) {
+  return encode(may_end_at, fails_at, rules.ballast_bytes);
 }
 
 }  // namespace tw::sim

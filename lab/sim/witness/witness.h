@@ -24,6 +24,7 @@ struct Witness {
   /// From this tick on, the match ends on any tick with one chance in eight. Which one depends on every
   /// input so far, so a rewind can undo the end.
   std::uint32_t may_end_at = 0;
+  std::uint32_t fails_at = 0;  ///< Stepping this tick breaks a limit of game.h.
   std::uint32_t ended_at = 0;
   std::uint32_t ending_chain = 0;
   std::uint32_t ballast_bytes = 0;
@@ -49,6 +50,7 @@ struct WitnessRules {
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);
 
 /// The match's blob of setup.
-Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at = 0xffffffff);
+Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at = 0xffffffff,
+                    std::uint32_t fails_at = 0);
 
 }  // namespace tw::sim

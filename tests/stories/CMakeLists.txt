@@ -1,0 +1,1 @@
+tidewater_tests(stories tw_sim)

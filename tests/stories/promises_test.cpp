@@ -1,0 +1,189 @@
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(Once, AnAuthorityThatWakesFromAPausePublishesNothingStale) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(3));
+    const Node sleeper = match.authority();
+    fault::pause_inside(story, sleeper, 400ms, true);
+    story.run_for(1s);
+    EXPECT_NE(match.authority(), sleeper);
+    story.conclude();
+  }
+}
+
+TEST(Once, ARestartedClientLearnsWhatBecameOfItsOpenInputs) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  fault::isolate(story, match.players[0]->node(), 300ms, fault::From::kAll, fault::Way::kInOnly);
+  story.run_for(250ms);
+  fault::restart(story, *match.players[0], 100ms);
+  story.run_for(1s);
+  const std::uint32_t heard =
+      match.players[0]->experience().verdicts + match.players[1]->experience().verdicts;
+  story.conclude();
+  // The replay gets past the restart only if the new client was told the fate of every input of the old.
+  EXPECT_GE(story.tally.inputs, heard + 15);
+}
+
+TEST(Window, AnInputAtItsEdgeKeepsItsTickAndOneBeyondIsRefused) {
+  Story story;
+  MatchPlan plan = wired(2);
+  plan.entrants[0].habits.late_by = 140ms;
+  plan.entrants[1].habits.late_by = 160ms;
+  Fixture& match = story.play(plan);
+  story.expect_smooth_play(*match.players[0]);
+  const Player::Experience beyond = story.during(1s, *match.players[1]);
+  EXPECT_GE(beyond.verdicts, 59);
+  EXPECT_EQ(beyond.on_tick, 0);
+  story.conclude();
+}
+
+TEST(Window, InputsFromDuringAnOutageKeepTheirTicks) {
+  Story story;
+  Fixture& match = story.play(wired(4));
+  fault::crash(story, match.authority(), kForGood);
+  const Player::Experience outage = story.during(1s, *match.players[0]);
+  EXPECT_GE(outage.verdicts, 58);
+  EXPECT_EQ(outage.on_tick, outage.verdicts);
+  story.conclude();
+}
+
+TEST(OneHistory, AGroupCutApartWaitsAndNeverForks) {
+  Story story;
+  Fixture& match = story.play(wired(3));
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  for (const RelayId seat : seats) fault::isolate(story, node_of(seat), 3s, fault::From::kRelays);
+  story.run_for(500ms);
+  EXPECT_EQ(story.during(2s, *match.players[0]).frames, 0);
+  story.run_for(3s);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
+TEST(Order, OneLatePlayerDoesNotHoldUpEverybodysFrames) {
+  Story story(far_flung());
+  MatchPlan plan = wired(2);
+  plan.entrants[1].habits.late_by = 200ms;
+  Fixture& match = story.play(plan);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
+TEST(Order, NoTickOutsideTheWindowChangesWhenAnAuthorityFailsAfterAJump) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story(far_flung(), seed);
+    Fixture& match = story.play(wired(2));
+    const Node authority = match.authority();
+    fault::isolate(story, authority, kForGood, fault::From::kRelays, fault::Way::kOutOnly);
+    fault::pause(story, authority, story.dice.between(50ms, 190ms));
+    story.run_for(1500ms);
+    EXPECT_NE(match.authority(), authority);
+    story.conclude();
+  }
+}
+
+TEST(Resumed, WithinAQuarterOfASecondInOneRegion) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(3));
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(2s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 250ms);
+    EXPECT_TRUE(match.roll().newest().whole);
+    story.conclude();
+  }
+}
+
+TEST(Resumed, WithinASecondWithStandbysFarApart) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story(far_flung(), seed);
+    Fixture& match = story.play(wired(2));
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(1500ms);
+    EXPECT_EQ(story.tally.takeovers, 1);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 1s);
+    story.conclude();
+  }
+}
+
+TEST(Resumed, AGroupOfFiveOutlivesTwoSitesAtOnce) {
+  Layout layout = region();
+  layout.seats = 5;
+  Story story(layout);
+  Fixture& match = story.play(wired(2));
+  fault::crash(story, node_of(match.roll().newest().seats[1]), kForGood);
+  fault::crash(story, match.authority(), kForGood);
+  story.run_for(1s);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
+TEST(Resumed, ADrainCostsPlayersUnderATenthOfASecond) {
+  Story story;
+  Fixture& match = story.play(wired(3));
+  const Node leaver = match.authority();
+  fault::drain(story, leaver, kForGood);
+  story.run_for(2s);
+  EXPECT_FALSE(story.machines[leaver]->is_running());
+  EXPECT_EQ(story.tally.takeovers, 0);
+  EXPECT_LE(match.players[0]->experience().longest_gap, 100ms);
+  story.conclude();
+}
+
+TEST(Resumed, AClientFindsItsMatchWhenAllThreeFirstRelaysAreGone) {
+  Layout layout = region();
+  layout.sites.push_back({{20, 2}});
+  Story story(layout);
+  Fixture& match = story.play(wired(2));
+  fault::restart(story, *match.players[0], 5s);
+  for (const RelayId seat : std::vector(match.roll().newest().seats)) {
+    fault::crash(story, node_of(seat), kForGood);
+    story.run_for(1500ms);
+  }
+  story.run_for(2s);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
+TEST(Saved, IsNotSaidWhileOnlyOneDiskHasRoom) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  for (Node relay = 1; relay < story.machines.size(); ++relay) fault::fill_disk(story, relay, kForGood);
+  match.end();
+  story.run_for(5s);
+  EXPECT_EQ(story.sites_that_stored(match.id()), 1);
+  EXPECT_FALSE(match.result());
+  story.conclude();
+  EXPECT_TRUE(match.result());
+}
+
+TEST(Saved, ByASuccessorIfTheAuthorityDiesAsItFinishes) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  story.on_report = [&](Node relay, const Report& report) {
+    if (!std::holds_alternative<report::Finished>(report) || story.tally.faults > 0) return;
+    story.timeline.after({}, [&story, relay] { fault::crash(story, relay, kForGood, fault::Disk::kEmpty); });
+  };
+  match.end();
+  EXPECT_TRUE(story.run_until([&] { return match.result().has_value(); }, 3s));
+  EXPECT_EQ(story.tally.takeovers, 1);
+  story.conclude();
+}
+
+TEST(Saved, OutlivesEveryDiskIfTheyAreLostOneByOne) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  story.conclude();
+  for (const auto& machine : story.machines) {
+    fault::crash(story, machine->node(), 100ms, fault::Disk::kEmpty);
+    story.run_for(2s);
+    EXPECT_TRUE(machine->disk.copies().contains(match.id()));
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim

@@ -1,0 +1,32 @@
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "lab/sim/chaos.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(Seeds, KeepEveryPromise) {
+  Tally sum;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const RunOutcome outcome = run_seed(seed);
+    EXPECT_THAT(outcome.failures, testing::IsEmpty()) << "seed " << seed;
+    sum += outcome.tally;
+  }
+  EXPECT_GT(sum.takeovers, 10);
+  EXPECT_GT(sum.arrivals, 1000);
+}
+
+TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    std::ostringstream trace;
+    const std::uint64_t fingerprint = run_seed(seed).fingerprint;
+    EXPECT_NE(run_seed(seed + 1).fingerprint, fingerprint);
+    EXPECT_EQ(run_seed(seed, &trace).fingerprint, fingerprint);
+    EXPECT_THAT(trace.str(), testing::HasSubstr("born"));
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
