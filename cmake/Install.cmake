@@ -4,9 +4,6 @@
 # layout and bin has links into it.
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/links)
 foreach(program tidewater tidewater-lab)
-  if(NOT TARGET ${program})
-    continue()
-  endif()
   install(TARGETS ${program} DESTINATION lib/tidewater/bin COMPONENT relay)
   file(CREATE_LINK ../lib/tidewater/bin/${program} ${PROJECT_BINARY_DIR}/links/${program} SYMBOLIC)
   install(FILES ${PROJECT_BINARY_DIR}/links/${program} DESTINATION bin COMPONENT relay)
@@ -23,6 +20,7 @@ install(FILES deploy/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-tidewater.co
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Tidewater project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Hosts real-time matches on a mesh of relays")
+set(CPACK_STRIP_FILES ON)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -3,12 +3,20 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 namespace tw::api {
 namespace {
 
 using nlohmann::json;
+
+/// Languages with one type of number may write 1 as 1.0. Past 2^53 such a number may have been rounded.
+bool is_natural(const json& value) {
+  if (!value.is_number_float()) return value.is_number_unsigned();
+  const auto number = value.get<double>();
+  return number >= 0 && number < 0x1p53 && number == std::floor(number);
+}
 
 /// Watches a body as it is parsed, and throws at the first thing too many.
 class Limits {
@@ -93,7 +101,7 @@ std::string JsonObject::text(std::string_view key, std::size_t bytes_max) const 
 std::optional<std::uint64_t> JsonObject::integer(std::string_view key, std::uint64_t max) const {
   const json* value = find(key);
   if (value == nullptr) return std::nullopt;
-  if (!value->is_number_unsigned() || value->get<std::uint64_t>() > max) {
+  if (!is_natural(*value) || value->get<std::uint64_t>() > max) {
     fail(key, fmt::format("must be an integer from 0 to {}", max));
   }
   return value->get<std::uint64_t>();

@@ -81,8 +81,9 @@ std::string read_name(const TomlTable& table, std::string_view key) {
   std::string name = table.text(key);
   if (name.empty() || name.size() > kMeshNameBytesMax || !std::ranges::all_of(name, is_allowed) ||
       name.front() == '.') {
-    table.fail(key, fmt::format("must be 1 to {} letters, digits, '-', '_' or '.', and not start with '.'",
-                                kMeshNameBytesMax));
+    table.fail(key,
+               fmt::format("must be 1 to {} ASCII letters, digits, '-', '_' or '.', and not start with '.'",
+                           kMeshNameBytesMax));
   }
   return name;
 }

@@ -66,6 +66,7 @@ TEST(Creation, TakesBodiesAsBackendsWriteThem) {
   EXPECT_EQ(complaint_about("\xEF\xBB\xBF" + kLobby + "\r\n"), "");
   EXPECT_EQ(complaint_about(match_with(R"("seed": null, "pin": null, "setup": null, "setup_base64": "")")),
             "");
+  EXPECT_EQ(read(match_with(R"("seed": 42.0)")).request.seed, 42U);
   EXPECT_THAT(read(match_with(R"("setup_base64": "-_8")")).request.setup, ElementsAre(0xfb, 0xff));
 }
 
@@ -92,6 +93,7 @@ TEST(Creation, NamesEachMistake) {
       {match_with(R"("seed": 1e999)"), "overflow"},
       {match_with(R"("sead": 1)"), "sead is an unknown key"},
       {match_with(R"("seed": 1, "seed": 2)"), "\"seed\" is repeated"},
+      {match_with(R"("seed": 1.5)"), "seed must be an integer from 0"},
       {match_with(R"("seed": -1)"), "seed must be an integer from 0"},
       {match_with(R"("seed": 18446744073709551616)"), "seed must be an integer from 0"},
       {match_with(R"("game": "chess")"), "\"chess\" is not hosted here; the games are skyline-brawl"},

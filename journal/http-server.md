@@ -1,0 +1,60 @@
+# The API's HTTP server
+
+## The problem
+
+A launch brings bursts of 2,000 creations, and a backend may send them all to one relay. A creation is
+answered only once its standbys are seated, a few round trips later, so nearly all 2,000 are open at once.
+The relay has a core to spare for this, and none of it may delay a tick.
+
+## What was tried
+
+The routes are logic without I/O, so the two servers ran the same code. `lab/api_burst` opens 2,000
+connections at once, sends a creation on each (ten players who measured 48 sites: 9.8 kB), keeps them open,
+and stands in for the mesh with a 200 ms delay: `build/lab/api_burst/api_burst 2000 200 48`. The machine has
+32 cores and was shared. Ranges are of three runs.
+
+| Server | Created | Slowest | CPU a creation | Peak memory |
+|---|---|---|---|---|
+| cpp-httplib, 512 threads (commit 64c5396; one run) | 1,536 | timed out at 15 s | 8.2 ms | 65 MiB |
+| cpp-httplib, 2,048 threads | 2,000 | 351-375 ms | 0.89-0.98 ms | 147 MiB |
+| The same, server and clients on two cores | 2,000 | 1,143-1,283 ms | 1.00-1.12 ms | 126-159 MiB |
+| libmicrohttpd, one thread (commit e57c059) | 2,000 | 999-1,056 ms | 0.44-0.47 ms | 45 MiB |
+| The same, on two cores | 2,000 | 1,028-1,088 ms | 0.43-0.45 ms | 45 MiB |
+
+The first guess was that cpp-httplib with a large pool would do, since 512 threads pass 2,000 waits of 200 ms
+in under a second. It was wrong because a thread belongs to a connection, not to a request: backends that keep
+connections open, as they should, starve those that come next. Each idle connection also polls, and 512 of
+them burned about a core.
+
+With a thread for every possible connection it is the quickest of all on an empty 32-core machine, but only by
+running on every core at once, and on a relay those cores have ticks due. Held to two cores it is no quicker,
+for over twice the CPU. The event loop won: its cost stays on one core whatever backends do, and a waiting
+request is an entry in a table. cpp-httplib stays as the client, where blocking is what callers want.
+
+Most of what is left grows with the body: with 5 sites (1.3 kB) a creation costs 0.18 ms.
+
+## On real relays
+
+Four relays of four threads on loopback, with 2,000 creations on 2,000 new connections to one of them:
+
+| | Last ticket | The API thread's CPU |
+|---|---|---|
+| Plain HTTP, three runs | 0.67-0.75 s | 0.34-0.37 s |
+| TLS, two runs | 6.5-6.6 s | 5.5-5.7 s |
+
+A full handshake cost 2.6 ms, with a P-256 certificate and a client that asked for P-384 key exchange. So
+over TLS the burst meets its 2 s only on connections that are already open, or spread over four or more
+relays. More API threads would mend that by taking cores from ticks, so the manual says to keep connections open.
+
+## Smaller decisions
+
+- **Connections without a token lose their place only when all places are taken.** A fixed deadline would cut
+  health checks that keep a connection open, and the library's own timeout is reset by every byte.
+- **A refused body is read and dropped, up to 4 MiB.** Closing on a client that is still sending resets the
+  connection, and it may never see the 401 or the 413.
+- **Each connection is given the certificate of the moment**, in place of the library's single one, so a
+  renewal needs no new listener and closes nothing.
+- **Bodies are bounded by count as well as by size.** nlohmann's checking parser scans a list each time that one
+  of its objects closes, and 256 KiB holds 87,000 empty objects.
+- **`variants` of a request** showed that `"team": 1.0` was refused. Whole numbers with a point are now taken,
+  below 2^53, where they cannot have been rounded. No variant of a request or a mesh file was misread.
