@@ -1,5 +1,7 @@
 #include "lab/bots/bot_thread.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "lab/mesh/local_mesh.h"
@@ -13,6 +15,15 @@ namespace {
 constexpr std::size_t kBotsPerSocket = 256;
 constexpr std::size_t kHostCount = 1U << 16;
 constexpr Duration kSleepMax = 100ms;
+/// A Player's own fields, which come before its Bot.
+constexpr std::size_t kPlayerHotBytes = 320;
+
+void prefetch(const void* object, std::size_t size) {
+  constexpr std::size_t kCacheLine = 64;
+  if (object == nullptr) return;
+  for (std::size_t at = 0; at < size; at += kCacheLine)
+    __builtin_prefetch(static_cast<const char*>(object) + at);
+}
 
 }  // namespace
 
@@ -66,11 +77,28 @@ class BotThread::Player final : public Bot::Network {
     }
   }
 
+  /// Like a game's loop, a bot reads a steady stream of frames just before it stamps a tick, with the times
+  /// at which they came. Its memory is then fetched once a tick, and that fetching is most of its cost.
+  Instant when_to_read(RelayNumber relay, Instant arrived) {
+    constexpr std::uint32_t kSteadyAfter = 8;
+    constexpr Duration kWaitMax = 17ms;
+    streak = relay == last_relay && arrived - last_arrived < 3 * kWaitMax ? streak + 1 : 0;
+    const bool in_order = arrived >= last_arrived;
+    last_relay = relay;
+    last_arrived = std::max(last_arrived, arrived);
+    return in_order && streak >= kSteadyAfter && alarm - arrived < kWaitMax ? std::max(alarm, arrived)
+                                                                            : arrived;
+  }
+
   Party& party;
   City city;
+  std::uint32_t streak = 0;
+  RelayNumber last_relay = 0;
+  Instant last_arrived;
   Instant alarm = kNever;
   Instant acting_at;
-  std::vector<Interface> interfaces;
+  std::size_t uncounted_bytes = 0;
+  absl::InlinedVector<Interface, TW_INTERFACES_MAX> interfaces;
   Bot bot;
 
  private:
@@ -119,10 +147,11 @@ void BotThread::turn() {
   // A thread that is behind does all its overdue slots in one turn, where each bot acts only once.
   const Instant start = net::now();
   take_in();
-  down_.release(start, [&](Instant at, const Down& label, ByteView bytes) {
+  down_.release(start, [&](Instant /*due*/, const Down& label, ByteView bytes) {
     Player* player = hosts_[label.to].player;
     if (player == nullptr) return;
-    player->bot.receive(label.sent, std::min(at, start), bytes);
+    player->bot.count_down(label.sent, std::exchange(player->uncounted_bytes, 0));
+    player->bot.receive(label.sent, std::min(label.arrived, start), bytes);
     attend(*player, start);
   });
   alarms_.release(start, [&](Instant at, HostNumber host, ByteView /*none*/) {
@@ -183,16 +212,21 @@ void BotThread::take_in() {
       const std::span<const SharedSocket::Datagram> batch = socket.receive();
       more = batch.size() == SharedSocket::kBatch;
       for (const SharedSocket::Datagram& datagram : batch) {
-        const auto [player, via] = hosts_[datagram.to];
-        const std::optional<RelayNumber> relay = finder_.at(datagram.from);
-        if (player == nullptr || !relay || mute_[*relay]) continue;
-        player->bot.count_down(datagram.arrival, datagram.bytes.size());
-        const Down label{datagram.to, datagram.arrival};
-        for (const Instant at : player->interfaces[via].down.pass(datagram.arrival)) {
-          if (!down_.push(at + distance(player->city, *relay), label, datagram.bytes)) ++figures_.dropped;
-        }
+        prefetch(hosts_[datagram.to].player, kPlayerHotBytes);
       }
+      for (const SharedSocket::Datagram& datagram : batch) admit(datagram);
     }
+  }
+}
+
+void BotThread::admit(const SharedSocket::Datagram& datagram) {
+  const auto [player, via] = hosts_[datagram.to];
+  const std::optional<RelayNumber> relay = finder_.at(datagram.from);
+  if (player == nullptr || !relay || mute_[*relay]) return;
+  player->uncounted_bytes += datagram.bytes.size();
+  for (const Instant at : player->interfaces[via].down.pass(datagram.arrival)) {
+    const Down label{datagram.to, datagram.arrival, at + distance(player->city, *relay)};
+    if (!down_.push(player->when_to_read(*relay, label.arrived), label, datagram.bytes)) ++figures_.dropped;
   }
 }
 

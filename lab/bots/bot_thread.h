@@ -41,6 +41,7 @@ class BotThread {
   struct Down {
     HostNumber to;
     Instant sent;
+    Instant arrived;
   };
 
   void run(const std::stop_token& stop);
@@ -48,6 +49,7 @@ class BotThread {
   void obey(const MatchId& match, Swarm::Order& order);
   void obey_weather();
   void take_in();
+  void admit(const SharedSocket::Datagram& datagram);
   void pass_up(Instant until);
   /// Follows up anything that a bot did.
   void attend(Player& player, Instant now);

@@ -16,6 +16,7 @@ net::Descriptor open_socket() {
     net::checked(setsockopt(fd.get(), level, name, &value, sizeof value), what);
   };
   set(IPPROTO_IP, IP_PKTINFO, 1);
+  set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);  // Spares the kernel choosing an id for each datagram.
   set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set(SOL_SOCKET, SO_RCVBUF, kBufferBytes);
   set(SOL_SOCKET, SO_SNDBUF, kBufferBytes);

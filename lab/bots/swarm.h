@@ -56,11 +56,13 @@ class Swarm {
 
   /// An order for a match whose bots are gone is ignored.
   void order(const MatchId& match, Order order);
-  std::vector<News> take_news() { return news_.take(); }
+  std::vector<News> take_news();
   CarrierFigures stop();
 
  private:
   Mailbox<News> news_;
+  std::unordered_map<MatchId, std::size_t> thread_of_;
+  std::vector<std::size_t> matches_by_thread_;
   std::vector<std::unique_ptr<BotThread>> threads_;
 };
 
