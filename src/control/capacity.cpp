@@ -21,8 +21,6 @@ constexpr Duration kOverloadTolerated = 3s;
 constexpr double kIdleBusy = 0.02;
 /// How far off that may be. On a thread with few matches, it would swamp their cost.
 constexpr double kBusyNoise = 0.02;
-/// A standby's cost, as a share of an authority's.
-constexpr double kStandbyWeight = 0.3;
 /// Until there are matches to measure, and for those whose players have yet to come.
 constexpr double kGuessedCost = 0.002;
 
@@ -32,7 +30,7 @@ constexpr double kCostSmoothing = 0.06;
 constexpr double kNewbornFading = 0.01;
 
 double weight_of(const report::Load& load) {
-  return load.leading + kStandbyWeight * load.standing_by;
+  return load.leading + RelayLoad::kStandbyWeight * load.standing_by;
 }
 
 }  // namespace

@@ -307,6 +307,7 @@ void Watch::publish(const std::bitset<256>& shedding) {
   distances_ = measure_distances();
   atlas_.learn(context_.me().site, distances_, context_.now);
   atlas_.fill(*view, context_.me().site);
+  view->foresee_influx(context_.now);
   outdated_ = false;
 }
 

@@ -65,6 +65,8 @@ struct Mesh {
 /// What a relay last said of its load.
 struct RelayLoad {
   static constexpr std::uint16_t kPressedPermille = 700;
+  /// A standby's cost, as a share of an authority's.
+  static constexpr double kStandbyWeight = 0.3;
 
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
@@ -109,8 +111,13 @@ struct MeshView {
   std::vector<RelayCondition> relays;                  ///< In the order of Mesh::relays.
   std::vector<std::vector<const Relay*>> site_relays;  ///< In the order of Mesh::sites.
   std::vector<std::uint16_t> site_rtt_ms;              ///< A row for each site.
+  /// By site: what each of its relays would take on, if every seat just lost near it were replaced there.
+  std::vector<double> influx_millicores;
   /// Bit `n`: our port `n` has been overloaded for so long that it should hand matches off.
   std::bitset<256> shedding;
+
+  /// Works out `influx_millicores` from the other fields.
+  void foresee_influx(Instant now);
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }

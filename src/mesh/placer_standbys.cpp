@@ -37,13 +37,16 @@ double Placer::spread(const SiteSet& standbys) const {
   return 2 * commit_ms + std::max<double>(kCloseEnoughMs, diameter_ms(view_, standbys.with(me_.site)));
 }
 
-/// It rises by degrees: after a failure every group chooses at once, before any load is reported again.
+/// After a failure every group chooses at once, before any load is reported again. So each match reckons
+/// as if a random part of that crowd had got there first, and a relay gets about as many as it can take.
 double Placer::crowding(const Relay& relay) const {
   const RelayLoad& load = view_.of(relay).load;
-  const double shortfall = std::max(0.0, 1 - load.spare_millicores / (kAmpleMillicores * relay.threads));
-  const double excess =
-      std::max(0, load.busy_permille - RelayLoad::kPressedPermille) / (1000.0 - RelayLoad::kPressedPermille);
-  return kCrowdedPenalty * (shortfall + excess);
+  const double ahead = fraction_of(scatter(hash_)) * view_.influx_millicores[relay.site];
+  const double shortfall =
+      1 - std::max(0.0, load.spare_millicores - ahead) / (kAmpleMillicores * relay.threads);
+  const double excess = (load.busy_permille + ahead / relay.threads - RelayLoad::kPressedPermille) /
+                        (1000.0 - RelayLoad::kPressedPermille);
+  return kCrowdedPenalty * (std::max(0.0, shortfall) + std::clamp(excess, 0.0, 2.0));
 }
 
 /// Relays share the matches in proportion to what they can spare, so a stale load sends no herd to the
@@ -76,17 +79,17 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
   return winner;
 }
 
-/// A whole site can fail, so heirs share by what their sites can spare. Idle time counts a little too:
-/// when nobody can spare anything, or when the reserve is for the very matches that a drain is moving.
+/// A whole site can fail, so heirs share by what they can spare, times their sites' size. Idle time counts a
+/// little too: when nobody can spare anything, or when the reserve is for the very matches that a drain is
+/// moving.
 double Placer::heir_time(RelayId id) const {
   const Relay* const relay = mesh_.find(id);
   if (relay == nullptr || !view_.of(*relay).well()) return kUnfit;
   if (mesh_.sites[relay->site].name == placing_.spec.pinned_site) return 0;
-  double cores = 0.001;
-  for (const Relay* mate : view_.site_relays[relay->site]) {
-    if (!view_.of(*mate).well()) continue;
-    cores += view_.of(*mate).load.spare_millicores / 1000.0 + kIdleWeight * cores_below(1000, *mate);
-  }
+  const auto mates = std::ranges::count_if(view_.site_relays[relay->site],
+                                           [&](const Relay* mate) { return view_.of(*mate).well(); });
+  const double cores = static_cast<double>(mates) * (view_.of(*relay).load.spare_millicores / 1000.0 +
+                                                     kIdleWeight * cores_below(1000, *relay) + 0.001);
   const double halvings = std::clamp((lag_ms(relay->site) - lag_ms(me_.site)) / kHeirHalvingMs, -50.0, 50.0);
   // A race of its own: the standbys are the winners of the other one.
   return race_time(scatter(~hash_, static_cast<std::uint64_t>(id)), cores * std::exp2(-halvings));

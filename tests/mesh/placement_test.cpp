@@ -89,6 +89,15 @@ TEST_F(Placement, ACrowdedRelayIsPassedOverButNotForAnOcean) {
   EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Key(kWest), Key(kMiddling)));
 }
 
+TEST_F(Placement, SeatsLostAtOnceDoNotAllFallOnTheNearestRelay) {
+  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = kMatches, .match_microcores = 5000}};
+  condition(kMiddling).load.spare_millicores = 100'000;
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Key(kWest)));
+  view.foresee_influx(now);
+  // It can spare 800 of the 1,500 millicores that they cost.
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kWest, about(480)), Key(kMiddling)));
+}
+
 TEST_F(Placement, HeirsAreSpreadAndFavourThePlayers) {
   EXPECT_THAT(poll(first_heir, {kEast, kWest}),
               ElementsAre(Pair(kEast, about(500)), Pair(kWest, about(500))));
