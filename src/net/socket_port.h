@@ -7,6 +7,9 @@
 
 namespace tw::net {
 
+/// The most datagrams that the kernel hands over as one.
+inline constexpr std::size_t kCoalescedMax = 128;
+
 struct SocketOptions {
   /// For each direction. Without CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and wmem_max.
   int buffer_bytes = 8 << 20;

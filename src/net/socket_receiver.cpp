@@ -7,9 +7,8 @@
 namespace tw::net {
 namespace {
 
-/// The kernel's own limits on what it coalesces.
+/// The kernel's own limit on what it coalesces.
 constexpr std::size_t kRunBytesMax = 64 * 1024;
-constexpr std::size_t kRunDatagramsMax = 128;
 /// Keeps the buffers' first bytes, which are all that most datagrams touch, in different cache sets.
 constexpr std::size_t kStaggerBytes = 192;
 
@@ -24,7 +23,7 @@ SocketReceiver::SocketReceiver(int socket, const SocketOptions& options, PortCou
   const std::size_t buffer_bytes = options.coalesce ? kRunBytesMax : kPayloadBytesMax;
   const std::size_t stride = buffer_bytes + kStaggerBytes;
   buffers_ = std::make_unique_for_overwrite<std::uint8_t[]>(stride * options.batch);
-  datagrams_.reserve(options.batch * (options.coalesce ? kRunDatagramsMax : 1));
+  datagrams_.reserve(options.batch * (options.coalesce ? kCoalescedMax : 1));
   for (std::size_t index = 0; index < options.batch; ++index) {
     slots_[index].buffer = {&buffers_[index * stride], buffer_bytes};
     arm(index);
@@ -79,7 +78,7 @@ void SocketReceiver::unpack(std::size_t index, Instant now) {
     }
   }
   if ((header.msg_flags & MSG_TRUNC) != 0 || datagram_bytes == 0 || datagram_bytes > kPayloadBytesMax ||
-      run.size() > datagram_bytes * kRunDatagramsMax) {
+      run.size() > datagram_bytes * kCoalescedMax) {
     ++counters_.malformed;
     return;
   }

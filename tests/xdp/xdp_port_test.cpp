@@ -150,6 +150,28 @@ TEST_F(Xdp, OtherPortsOtherQueuesAndLoopbackGoThroughTheKernel) {
   EXPECT_EQ(receive(*other, 1)[0].bytes, pattern(14));
 }
 
+TEST_F(Xdp, AFloodOnTheQueueNeitherStarvesTheSocketNorStopsTime) {
+  const auto ports = open();
+  net::Port& port = *ports[0];
+  const auto local = host().space.inside([&] { return net::open_socket_port({host().ipv4.ip, 0}); });
+  const auto marker = host().space.inside([&] { return net::open_socket_port(shard(kQueues)); });
+  send_until(true, port, *player);
+  const Instant start = net::now();
+  for (int count = 0; count < 1000; ++count) send_now(*player, shard(0), pattern(8));
+  // One more through the same queue, which arrives when all those have.
+  send_now(*player, marker->address(), pattern(1));
+  receive(*marker, 1);
+
+  ASSERT_TRUE(port.receive().more);
+  const Instant heard_until = port.receive().heard_until;
+  send_now(*local, shard(0), pattern(9));
+  const net::Port::Batch batch = port.receive();
+  ASSERT_TRUE(batch.more);
+  EXPECT_EQ(std::ranges::count(batch.datagrams, local->address(), &net::Datagram::from), 1);
+  EXPECT_GE(heard_until, start);
+  EXPECT_GT(batch.heard_until, heard_until);
+}
+
 TEST_F(Xdp, FollowsAGatewayThatChangesItsMacAddress) {
   const auto ports = open();
   send_until(true, *ports[0], *player);

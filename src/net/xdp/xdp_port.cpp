@@ -33,7 +33,7 @@ class XdpPort final : public Port {
         queue_heard_until_(now()) {
     attachment_->diverter.add_socket(queue, queue_.descriptor());
     attachment_->routes.update(hops_, hops_version_);
-    datagrams_.reserve(Queue::kReceiveBatch);
+    datagrams_.reserve(Queue::kReceiveBatch + SocketOptions{}.batch * kCoalescedMax);
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
@@ -56,13 +56,12 @@ class XdpPort final : public Port {
     attachment_->routes.update(hops_, hops_version_);
   }
 
-  /// The queue and the socket take turns, so that a flood on one does not starve the other.
+  /// Each batch draws on both sources, so that a flood on one neither starves the other nor stops time.
   Batch receive() override {
-    const bool from_kernel = queue_more_ == kernel_more_ ? !last_from_kernel_ : kernel_more_;
-    if (!queue_more_ && !kernel_more_) queue_more_ = kernel_more_ = true;
-    last_from_kernel_ = from_kernel;
-    const std::span<const Datagram> datagrams = from_kernel ? receive_from_kernel() : receive_from_queue();
-    return {datagrams, std::min(queue_heard_until_, kernel_heard_until_), queue_more_ || kernel_more_};
+    const Batch slow = kernel_->receive();
+    datagrams_.assign(slow.datagrams.begin(), slow.datagrams.end());
+    const bool more = receive_from_queue();
+    return {datagrams_, std::min(queue_heard_until_, slow.heard_until), more || slow.more};
   }
 
   [[nodiscard]] Address address() const override { return kernel_->address(); }
@@ -103,18 +102,11 @@ class XdpPort final : public Port {
     queue_.send(std::exchange(filling_.packet, {}), filling_.not_after);
   }
 
-  std::span<const Datagram> receive_from_kernel() {
-    const Batch batch = kernel_->receive();
-    kernel_more_ = batch.more;
-    kernel_heard_until_ = batch.heard_until;
-    return batch.datagrams;
-  }
-
-  std::span<const Datagram> receive_from_queue() {
+  /// Says whether more may be waiting.
+  bool receive_from_queue() {
     const Instant asked = now();
     const std::span<const ByteSpan> packets = queue_.receive();
     const Instant taken = now();
-    datagrams_.clear();
     for (const ByteSpan packet : packets) {
       std::optional<Datagram> datagram = read_packet(packet);
       if (!datagram) {
@@ -124,11 +116,11 @@ class XdpPort final : public Port {
       // A packet is stamped a little before it shows in the ring.
       queue_heard_until_ = datagram->arrival = std::clamp(datagram->arrival, queue_heard_until_, taken);
       datagrams_.push_back(*datagram);
+      ++counters_.received;
     }
-    counters_.received += datagrams_.size();
-    queue_more_ = packets.size() == Queue::kReceiveBatch;
-    if (!queue_more_) queue_heard_until_ = std::max(queue_heard_until_, asked);
-    return datagrams_;
+    if (packets.size() == Queue::kReceiveBatch) return true;
+    queue_heard_until_ = std::max(queue_heard_until_, asked);
+    return false;
   }
 
   std::shared_ptr<Attachment> attachment_;
@@ -142,10 +134,6 @@ class XdpPort final : public Port {
 
   std::vector<Datagram> datagrams_;
   Instant queue_heard_until_;
-  Instant kernel_heard_until_ = kLongAgo;
-  bool queue_more_ = false;
-  bool kernel_more_ = false;
-  bool last_from_kernel_ = false;
   PortCounters counters_;
 };
 
