@@ -4,6 +4,7 @@
 #include <net/if.h>
 
 #include <atomic>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 
@@ -35,11 +36,15 @@ std::string like_a_card(const std::string& interface) {
 void steer_by_port(const std::string& interface) {
   const std::uint16_t first_port = VethNetwork::kPort + 1;
   const net::BpfObject object = net::load_bpf(steer_object(), std::as_bytes(std::span(&first_port, 1)));
-  bpf_tc_hook hook{.sz = sizeof hook,
-                   .ifindex = static_cast<int>(if_nametoindex(interface.c_str())),
-                   .attach_point = BPF_TC_EGRESS};
-  bpf_tc_opts filter{.sz = sizeof filter,
-                     .prog_fd = bpf_program__fd(bpf_object__next_program(object.get(), nullptr))};
+  bpf_tc_hook hook;
+  std::memset(&hook, 0, sizeof hook);  // libbpf refuses padding that is not zero.
+  hook.sz = sizeof hook;
+  hook.ifindex = static_cast<int>(if_nametoindex(interface.c_str()));
+  hook.attach_point = BPF_TC_EGRESS;
+  bpf_tc_opts filter;
+  std::memset(&filter, 0, sizeof filter);
+  filter.sz = sizeof filter;
+  filter.prog_fd = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
   net::checked(bpf_tc_hook_create(&hook), "cannot steer " + interface);
   net::checked(bpf_tc_attach(&hook, &filter), "cannot steer " + interface);
 }

@@ -24,7 +24,7 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
     pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
     net::use_precise_timers();
     // Built here, so that its memory comes from this thread's arena and NUMA node.
-    Shard shard(settings, std::move(view), std::move(games), *this);
+    Shard shard(settings, view, std::move(games), *this);
     run(shard, stop);
   });
 }
