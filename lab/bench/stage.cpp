@@ -1,5 +1,7 @@
 #include "lab/bench/stage.h"
 
+#include "net/clock.h"
+
 namespace tw::bench {
 
 Stage::Stage(Medium medium, std::size_t servers) : cores_(Cores::split(servers)) {
@@ -27,6 +29,7 @@ Stage::~Stage() {
 
 void Stage::become_server(std::size_t server) const {
   pin(0, {&cores_.servers[server], 1});
+  net::raise_priority();  // As a relay's shards do.
   if (network_) network_->hosts()[server].space.enter();
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
+#include <sys/resource.h>
 
 #include <atomic>
 #include <cstring>
@@ -49,20 +50,25 @@ void steer_by_port(const std::string& interface) {
   net::checked(bpf_tc_attach(&hook, &filter), "cannot steer " + interface);
 }
 
-std::vector<pid_t> polling_threads(const std::string& interface) {
+/// Of every interface whose name starts so. A container sees none.
+std::vector<pid_t> polling_threads(const std::string& prefix) {
   std::vector<pid_t> threads;
   for (const auto& process : std::filesystem::directory_iterator("/proc")) {
     std::string name;
     std::getline(std::ifstream(process.path() / "comm"), name);
-    if (name.starts_with("napi/" + interface + "-")) threads.push_back(std::stoi(process.path().filename()));
+    if (name.starts_with("napi/" + prefix)) threads.push_back(std::stoi(process.path().filename()));
   }
-  if (threads.empty()) throw std::runtime_error("cannot see the kernel's threads for " + interface);
   return threads;
+}
+
+std::string unique_stem() {
+  static std::atomic<std::uint8_t> networks_made{0};
+  return fmt::format("tw{:06x}{:02x}", getpid(), networks_made++);
 }
 
 }  // namespace
 
-VethNetwork::VethNetwork(const std::vector<unsigned>& queues) {
+VethNetwork::VethNetwork(const std::vector<unsigned>& queues) : stem_(unique_stem()) {
   if (queues.size() > kHostsMax)
     throw std::runtime_error(fmt::format("veth takes up to {} hosts", kHostsMax));
   players_.run(R"(
@@ -75,6 +81,9 @@ VethNetwork::VethNetwork(const std::vector<unsigned>& queues) {
     echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad
   )");
   for (const unsigned count : queues) add_host(count);
+  // They stand in for interrupts, which wait for no thread.
+  for (const pid_t thread : polling_threads(stem_))
+    setpriority(PRIO_PROCESS, static_cast<id_t>(thread), PRIO_MIN);
   players_.enter();
 }
 
@@ -83,14 +92,11 @@ VethNetwork::~VethNetwork() {
 }
 
 void VethNetwork::add_host(unsigned queues) {
-  // Kernel threads are found by their interface's name, so it is unique on the machine.
-  static std::atomic<unsigned> pairs_made{0};
-  const std::string stem = fmt::format("tw{:x}x{:x}", getpid(), pairs_made++);
   const auto number = static_cast<std::uint8_t>(hosts_.size() + 1);
   const Host& host =
       hosts_.emplace_back(Host{.space = NetworkNamespace::make(),
-                               .interface = stem + "s",
-                               .players_interface = stem + "p",
+                               .interface = fmt::format("{}s{:x}", stem_, number),
+                               .players_interface = fmt::format("{}p{:x}", stem_, number),
                                .ipv4 = Address::from_v4({10, 77, number, 2}, kPort),
                                .ipv6 = *Address::parse(fmt::format("[fd77:{}::2]:{}", number, kPort))});
   players_.run(fmt::format(R"(
@@ -123,15 +129,14 @@ Venue VethNetwork::venue() const {
 }
 
 std::vector<pid_t> VethNetwork::receive_threads(std::size_t host) const {
-  return polling_threads(hosts_.at(host).interface);
+  const std::string& interface = hosts_.at(host).interface;
+  std::vector<pid_t> threads = polling_threads(interface + "-");
+  if (threads.empty()) throw std::runtime_error("cannot see the kernel's threads for " + interface);
+  return threads;
 }
 
 std::vector<pid_t> VethNetwork::players_receive_threads() const {
-  std::vector<pid_t> threads;
-  for (const Host& host : hosts_) {
-    for (const pid_t thread : polling_threads(host.players_interface)) threads.push_back(thread);
-  }
-  return threads;
+  return polling_threads(stem_ + "p");
 }
 
 }  // namespace tw::lab

@@ -53,6 +53,7 @@ class VethNetwork {
  private:
   void add_host(unsigned queues);
 
+  std::string stem_;  ///< Of the interfaces' names, by which their kernel threads are found.
   NetworkNamespace home_ = NetworkNamespace::current();
   NetworkNamespace players_ = NetworkNamespace::make();
   std::vector<Host> hosts_;

@@ -1,6 +1,7 @@
 #include "net/clock.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <cerrno>
 
@@ -17,6 +18,12 @@ void sleep_until(Instant deadline) {
   const timespec time = to_timespec(deadline.time_since_epoch());
   while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr) == EINTR) {
   }
+}
+
+void raise_priority() {
+  constexpr int kNiceSteps = 10;
+  // On Linux these mean the calling thread alone.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - kNiceSteps);
 }
 
 void use_precise_timers() {

@@ -15,6 +15,9 @@ void sleep_until(Instant deadline);
 /// Asks the kernel not to delay this thread's wake-ups in order to group them with others.
 void use_precise_timers();
 
+/// Puts this thread ahead of ordinary ones that want its core, if the process has CAP_SYS_NICE or the limit.
+void raise_priority();
+
 constexpr Duration to_duration(const timespec& time) {
   return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
 }

@@ -23,6 +23,7 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
                           games = std::move(games)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
     net::use_precise_timers();
+    net::raise_priority();
     // Built here, so that its memory comes from this thread's arena and NUMA node.
     Shard shard(settings, view, std::move(games), *this);
     run(shard, stop);
