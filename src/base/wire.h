@@ -63,7 +63,9 @@ class Writer {
   static constexpr bool kReading = false;
 
   explicit Writer(Bytes& out) : out_(out), at_(out.data() + out.size()), end_(at_) {}
-  ~Writer() { out_.resize(size()); }
+  ~Writer() {
+    if (trims_) out_.resize(size());
+  }
   Writer(const Writer&) = delete;
   Writer& operator=(const Writer&) = delete;
 
@@ -79,17 +81,23 @@ class Writer {
   [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(at_ - out_.data()); }
 
  private:
+  friend class Encoder;
+
+  struct Overwrite {};
+  Writer(Bytes& out, Overwrite /*tag*/) : out_(out), at_(out.data()), end_(at_ + out.size()), trims_(false) {}
+
   std::uint8_t* claim(std::size_t count) {
-    if (static_cast<std::size_t>(end_ - at_) < count) grow(count);
+    if (static_cast<std::size_t>(end_ - at_) < count) [[unlikely]] {
+      const std::size_t used = size();
+      grow(out_, used + count);
+      at_ = out_.data() + used;
+      end_ = out_.data() + out_.size();
+    }
     return std::exchange(at_, at_ + count);
   }
 
-  [[gnu::noinline]] void grow(std::size_t count) {
-    const std::size_t used = size();
-    out_.resize(used + count + 64);
-    at_ = out_.data() + used;
-    end_ = out_.data() + out_.size();
-  }
+  /// Static, so that a writer's address is never taken and its cursor can stay in a register.
+  [[gnu::noinline]] static void grow(Bytes& out, std::size_t size) { out.resize(size + 64); }
 
   void varint(std::uint64_t value) {
     for (; value >= 0x80; value >>= 7) *claim(1) = static_cast<std::uint8_t>(value | 0x80);
@@ -151,6 +159,21 @@ class Writer {
   Bytes& out_;
   std::uint8_t* at_;
   std::uint8_t* end_;
+  bool trims_ = true;
+};
+
+/// Encodes one message after another in one buffer, for paths where even resizing it shows.
+class Encoder {
+ public:
+  /// Good until the next call.
+  [[gnu::flatten]] ByteView operator()(const auto&... values) {
+    Writer writer(buffer_, Writer::Overwrite{});
+    writer(values...);
+    return {buffer_.data(), writer.size()};
+  }
+
+ private:
+  Bytes buffer_;
 };
 
 /// Reads untrusted bytes. After the first error everything reads as zero and ok() stays false.
@@ -171,8 +194,10 @@ class Reader {
   }
 
   ByteView raw(std::size_t count) {
-    require(count <= in_.size());
-    if (!ok_) return {};
+    if (count > in_.size()) [[unlikely]] {
+      require(false);
+      return {};
+    }
     return std::exchange(in_, in_.subspan(count)).first(count);
   }
 
@@ -188,8 +213,11 @@ class Reader {
 
  private:
   std::uint8_t byte() {
-    const ByteView one = raw(1);
-    return one.empty() ? 0 : one[0];
+    if (in_.empty()) [[unlikely]] {
+      ok_ = false;
+      return 0;
+    }
+    return std::exchange(in_, in_.subspan(1))[0];
   }
 
   std::uint64_t varint() {
@@ -289,7 +317,7 @@ Bytes encode(const auto&... values) {
 
 /// Decodes a whole message: bytes left over are an error.
 template <class T>
-std::optional<T> decode(ByteView bytes) {
+[[gnu::flatten]] std::optional<T> decode(ByteView bytes) {
   std::optional<T> value(std::in_place);
   Reader reader(bytes);
   reader(*value);

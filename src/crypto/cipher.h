@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "crypto/keys.h"
 
 namespace tw {
@@ -23,6 +24,12 @@ class CipherKey {
   void seal(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
   [[nodiscard]] bool open(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
 
+  /// What a short message reads: the round keys, and the lowest powers of the hash key, which come last.
+  void prefetch() const {
+    prefetch_bytes(schedule_.data(), 176);
+    prefetch_bytes(&schedule_[864], 144);
+  }
+
  private:
   alignas(64) std::array<std::uint8_t, 1024> schedule_;
 };
@@ -37,6 +44,11 @@ class Sealer {
   /// `datagram` is a header, a payload and room for the tag. The payload is encrypted in place.
   void seal(ByteSpan datagram, std::size_t header_bytes) {
     key_.seal(next_number_++, datagram, header_bytes);
+  }
+
+  void prefetch() const {
+    prefetch_object(next_number_);
+    key_.prefetch();
   }
 
  private:
@@ -72,6 +84,11 @@ class WindowedOpener {
 
   /// One past the greatest number accepted.
   [[nodiscard]] std::uint64_t end() const { return end_; }
+
+  void prefetch() const {
+    prefetch_object(end_);
+    key_.prefetch();
+  }
 
  private:
   std::uint64_t end_ = 0;

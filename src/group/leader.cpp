@@ -10,6 +10,10 @@ namespace {
 constexpr std::size_t kAppendBytesMax = 4096;
 constexpr Duration kLeaseBeyondRoundTrip = 100ms;
 constexpr Duration kAnswerSlack = 10ms;
+constexpr Duration kPairedWithin = 22ms;
+/// An answer within this is in time for the next tick.
+constexpr Duration kNearEnough = 14ms;
+constexpr Duration kOverdueAfter = 4ms;
 constexpr Duration kReseedPeriod = 1s;
 constexpr std::uint8_t kTagCount = 128;
 
@@ -42,11 +46,32 @@ Leader::Standby& Leader::add_standby(SeatId id, Instant now) {
 LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now) {
   const Record record{epoch_, kind, lease(), payload};
   // No standby can accept the record before now, however often it is sent.
-  TW_CHECK(log_.append(record, encode_into(encoded_, record), now + as_we_count_it(record.lease)));
+  TW_CHECK(log_.append(record, encoder_(record), now + as_we_count_it(record.lease)));
+  const bool routine = kind == Record::Kind::kPlay && now - last_append_ < kPairedWithin;
   last_append_ = now;
   advance_commit();
-  for (Standby& standby : standbys_) replicate(standby, now);
+  for (Standby& standby : standbys_) {
+    if (!routine || !can_wait(standby, now)) replicate(standby, now);
+  }
   return log_.last();
+}
+
+/// A standby that no commit is waiting for gets its records two at a time. The first heir never does, or
+/// a longer log would overrule its rank.
+bool Leader::can_wait(const Standby& standby, Instant now) const {
+  const Seating& seating = log_.seating();
+  const SeatId first_heir = seating.seats.front() != self_ ? seating.seats.front()
+                                                           : seating.seats[seating.seats.size() > 1 ? 1 : 0];
+  if (!standby.member || standby.sent + 1 != log_.last() || standby.id == first_heir || !established())
+    return false;
+  const auto prompt = std::ranges::count_if(standbys_, [&](const Standby& other) {
+    const bool near = other.id == first_heir ? other.round_trip <= std::max(standby.round_trip, kNearEnough)
+                                             : other.round_trip < standby.round_trip;
+    const bool overdue =
+        other.timed > other.held && now - other.timed_from > other.round_trip + kOverdueAfter;
+    return other.member && other.answered && near && !overdue;
+  });
+  return static_cast<std::size_t>(prompt) + 1 >= seating.majority();
 }
 
 seat::Heading Leader::heading(const Standby& standby) const {
@@ -110,7 +135,7 @@ void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instan
     standby->lease_end = std::max(standby->lease_end, log_.lease_end(ack.index));
   }
   advance_commit();
-  replicate(*standby, now);
+  if (standby->sent + 1 < log_.last()) replicate(*standby, now);
 }
 
 void Leader::receive(RelayId from, const seat::PartAck& ack, Instant arrival, Instant now) {

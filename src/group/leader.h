@@ -49,6 +49,8 @@ class Leader {
   [[nodiscard]] Duration lease() const;
   [[nodiscard]] Instant last_append() const { return last_append_; }
 
+  void prefetch() const { prefetch_elements(standbys_); }
+
   [[nodiscard]] bool wants_snapshot() const;
   void send_snapshot(const Snapshot& snapshot, Instant now);
 
@@ -68,6 +70,7 @@ class Leader {
   Standby* answering(RelayId from, Epoch epoch, std::uint8_t tag, Instant arrival);
   [[nodiscard]] seat::Heading heading(const Standby& standby) const;
   void replicate(Standby& standby, Instant now);
+  [[nodiscard]] bool can_wait(const Standby& standby, Instant now) const;
   void advance_commit();
   /// The greatest value that a majority of the seating has reached, given our own.
   template <class Value>
@@ -81,7 +84,7 @@ class Leader {
   std::optional<SeatId> removed_;  ///< To be dismissed once its removal is committed.
   std::uint8_t next_tag_ = 0;
   Instant last_append_ = kLongAgo;
-  Bytes encoded_;
+  Encoder encoder_;
 };
 
 }  // namespace tw

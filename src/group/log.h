@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "group/record.h"
 
 namespace tw {
@@ -41,6 +42,13 @@ class Log {
   [[nodiscard]] const Seating& seating_at(LogIndex index) const;
   /// Whether it has ever held a kClosed record. That needs no commit: it is written only once true.
   [[nodiscard]] bool closed() const { return closed_; }
+
+  /// What the next append will touch.
+  void prefetch() const {
+    if (!slots_.empty()) prefetch_bytes(&slots_.back(), sizeof(Slot));
+    if (!bytes_.empty()) prefetch_bytes(&bytes_.back(), 1);
+    prefetch_object(seatings_.back());
+  }
 
  private:
   struct Slot {

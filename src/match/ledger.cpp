@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/prefetch.h"
 #include "protocol/input_coding.h"
 
 namespace tw {
@@ -204,6 +205,15 @@ void Ledger::seal_next(std::span<const tw_game_event> emitted) {
       events_.end() - static_cast<std::ptrdiff_t>(std::min(events_.size(), kEventsKeptMax));
   events_.erase(events_.begin(), std::find_if(within_bound, events_.end(),
                                               [&](const Event& kept) { return kept.event.tick >= oldest; }));
+}
+
+void Ledger::prefetch() const {
+  prefetch_elements(players_);
+  prefetch_elements(open_.items());
+  // From the oldest that a healthy player has yet to acknowledge.
+  const InputSeq next = players_.front().next_seq;
+  for (InputSeq seq = next - 2; seq <= next; ++seq)
+    prefetch_bytes(&ruling(0, seq), players_.size() * sizeof(Ruling));
 }
 
 void Ledger::Player::fields(auto& io) {

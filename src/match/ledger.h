@@ -81,6 +81,9 @@ class Ledger {
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
 
+  /// What a tick's entries will touch.
+  void prefetch() const;
+
   void fields(Writer& io) const;
   void fields(Reader& io);
 

@@ -53,6 +53,12 @@ class Referee {
   /// The replica as of the record just written.
   void copy_to(Replica& replica) const;
 
+  void prefetch() const {
+    prefetch_elements(gate_.pending());
+    ledger_.prefetch();
+    rollback_.prefetch();
+  }
+
   [[nodiscard]] const Game& game() const { return game_; }
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] const Gate& gate() const { return gate_; }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "game/game.h"
 #include "match/ledger.h"
 
@@ -30,6 +31,12 @@ class Rollback {
       if (!game_.step(next.state, ledger.tick(first_wrong()), next.emitted)) return false;
     }
     return true;
+  }
+
+  /// The state that the next step starts from, unless it is so large that it streams anyway.
+  void prefetch() const {
+    const Bytes& newest = saved_[saved_.size() - 1].state;
+    prefetch_bytes(newest.data(), std::min<std::size_t>(newest.size(), 2048));
   }
 
   void forget_before(Tick tick) {

@@ -5,6 +5,7 @@
 namespace tw {
 namespace {
 
+constexpr std::size_t kPrefetchedViewBytesMax = 2048;
 constexpr std::uint8_t kFrameMessage = 0;
 static_assert(std::is_same_v<std::variant_alternative_t<kFrameMessage, down::Message>, down::Frame>);
 
@@ -47,6 +48,15 @@ ByteSpan FrameBodies::view(std::uint8_t audience, FrameNumber number) {
                                                       view_bytes_);
 }
 
+void FrameBodies::prefetch() {
+  if (view_bytes_ * audiences_.size() > kPrefetchedViewBytesMax) return;
+  for (std::size_t audience = 0; audience < audiences_.size(); ++audience) {
+    for (FrameNumber number = frame_.number - 1; number <= frame_.number + 1; ++number) {
+      prefetch_elements(view(static_cast<std::uint8_t>(audience), number));
+    }
+  }
+}
+
 void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from, bool one_path, Instant now) {
   TW_CHECK(head >= frame_.head);
   const Tick corrected = corrected_from.value_or(frame_.head + 1);
@@ -81,10 +91,11 @@ std::optional<ByteView> FrameBodies::body(PlayerIndex player, FrameNumber acked,
   }
   Scratch::Body& made = scratch_.bodies[body_count_++];
   made.shape = shape;
-  return encode_body(shape, made.bytes) ? std::optional<ByteView>(made.bytes) : std::nullopt;
+  return encode_body(made) ? std::optional<ByteView>(made.bytes) : std::nullopt;
 }
 
-bool FrameBodies::encode_body(const Shape& shape, Bytes& out) {
+bool FrameBodies::encode_body(Scratch::Body& made) {
+  const Shape& shape = made.shape;
   const Game& game = referee_.game();
   const tw_audience who = audiences_[shape.audience].who;
   const ByteSpan head_view = view(shape.audience, frame_.number);
@@ -110,7 +121,7 @@ bool FrameBodies::encode_body(const Shape& shape, Bytes& out) {
     }
     body.confirmed_delta = write_delta(view(shape.audience, reference), confirmed, scratch_.confirmed_delta);
   }
-  encode_into(out, kFrameMessage, body);
+  made.bytes = made.encoder(kFrameMessage, body);
   return true;
 }
 

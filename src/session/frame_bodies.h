@@ -26,14 +26,15 @@ class FrameBodies {
   struct Scratch {
     struct Body {
       Shape shape;
-      Bytes bytes;
+      Encoder encoder;
+      ByteView bytes;
     };
     std::array<Body, TW_PLAYERS_MAX> bodies;
     std::array<Bytes, TW_PLAYERS_MAX> confirmed_views;
     Bytes zeros;
     Bytes head_delta;
     Bytes confirmed_delta;
-    Bytes tail;
+    Encoder tail;
     Bytes exceptions;
   };
 
@@ -46,6 +47,9 @@ class FrameBodies {
   /// from `unbroken_from` on. Good until the next frame. Nothing if the game failed.
   [[nodiscard]] std::optional<ByteView> body(PlayerIndex player, FrameNumber acked, FrameNumber unbroken_from,
                                              std::uint8_t stride);
+
+  /// The views that the next frame will write and, most likely, compare.
+  void prefetch();
 
   [[nodiscard]] FrameNumber number() const { return frame_.number; }
   [[nodiscard]] Tick head() const { return frame_.head; }
@@ -66,7 +70,7 @@ class FrameBodies {
   [[nodiscard]] bool remembers(FrameNumber number) const;
   Past& past(FrameNumber number) { return past_[number.value % kFramesRemembered]; }
   ByteSpan view(std::uint8_t audience, FrameNumber number);
-  [[nodiscard]] bool encode_body(const Shape& shape, Bytes& out);
+  [[nodiscard]] bool encode_body(Scratch::Body& made);
 
   const Referee& referee_;
   Scratch& scratch_;

@@ -7,25 +7,33 @@ namespace {
 
 constexpr Duration kUnprovenMax = 3s;
 constexpr Duration kChallengePeriod = 30ms;
-constexpr std::size_t kSweptPerCall = 8;
+constexpr std::size_t kSweptPerCall = 4;
+
+/// If the player has all the links that it may, the one to close. The link in use stays, so that a
+/// replayed Hello cannot cut a player off, and so do the newcomer's own, which may not be proven yet.
+Link* displaced_by(const Hello& hello, const std::vector<Link*>& siblings) {
+  std::vector<Link*> own;
+  std::ranges::copy_if(siblings, std::back_inserter(own),
+                       [&](const Link* link) { return link->hello.player == hello.player; });
+  if (own.size() < kLinksPerPlayerMax) return nullptr;
+  const auto liveliness = [](const Link* link) { return std::pair{link->proven, link->heard}; };
+  const Link* const in_use = std::ranges::max(own, {}, liveliness);
+  return std::ranges::min(own, {}, [&](const Link* link) {
+    return std::tuple{link == in_use, link->hello.connection == hello.connection, liveliness(link)};
+  });
+}
 
 }  // namespace
 
 void Links::welcome(const Hello& hello, const Secret& player_key, const Address& from, Room& room,
                     std::vector<Link*>& siblings, Instant now) {
-  Link* link = nullptr;
-  Link* least_useful = nullptr;
-  std::size_t count = 0;
-  for (Link* const sibling : siblings) {
-    if (sibling->hello.player != hello.player) continue;
-    if (sibling->hello.nonce == hello.nonce && sibling->address == from) link = sibling;
-    if (count++ == 0 ||
-        std::pair{sibling->proven, sibling->heard} < std::pair{least_useful->proven, least_useful->heard}) {
-      least_useful = sibling;
-    }
-  }
+  const auto repeated = std::ranges::find_if(siblings, [&](const Link* sibling) {
+    return sibling->hello.player == hello.player && sibling->hello.nonce == hello.nonce &&
+           sibling->address == from;
+  });
+  Link* link = repeated != siblings.end() ? *repeated : nullptr;
   if (link == nullptr) {
-    if (count >= kLinksPerPlayerMax) close(*least_useful, siblings);
+    if (Link* const surplus = displaced_by(hello, siblings)) close(*surplus, siblings);
     link = open(hello, player_key, from, room, now);
     if (link == nullptr) return;
     siblings.push_back(link);
@@ -51,15 +59,16 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
   // decryption.
   Welcome welcome{hello.tag, static_cast<std::uint32_t>(random_() * kCountMax + slot)};
   random_.fill(welcome.nonce);
-  slots_[slot] = std::make_unique<Link>(Link{.room = &room,
-                                             .handle = welcome.handle,
-                                             .address = from,
-                                             .heard = now,
-                                             .hello = hello,
-                                             .opener = Opener(up_key(player_key, hello, welcome)),
-                                             .sealer = Sealer(down_key(player_key, hello, welcome)),
-                                             .nonce = welcome.nonce});
-  return slots_[slot].get();
+  auto link = std::make_unique<Link>(Link{.room = &room,
+                                          .handle = welcome.handle,
+                                          .address = from,
+                                          .heard = now,
+                                          .hello = hello,
+                                          .opener = Opener(up_key(player_key, hello, welcome)),
+                                          .sealer = Sealer(down_key(player_key, hello, welcome)),
+                                          .nonce = welcome.nonce});
+  slots_[slot] = {std::move(link), &room, welcome.handle, hello.player};
+  return slots_[slot].link.get();
 }
 
 void Links::challenge(Link& link, const Address& from, std::size_t received_bytes, Instant now) {
@@ -101,7 +110,7 @@ void Links::send_datagram(Link& link, const Address& to, ByteView first, ByteVie
 Link* Links::next_idle(Instant heard_until) {
   for (std::size_t looked = 0; looked < std::min(kSweptPerCall, slots_.size()); ++looked) {
     swept_ = (swept_ + 1) % slots_.size();
-    Link* const link = slots_[swept_].get();
+    Link* const link = slots_[swept_].link.get();
     if (link != nullptr && heard_until - link->heard > (link->proven ? kLinkIdleMax : kUnprovenMax))
       return link;
   }
@@ -111,7 +120,7 @@ Link* Links::next_idle(Instant heard_until) {
 void Links::close(Link& link, std::vector<Link*>& siblings) {
   std::erase(siblings, &link);
   free_slots_.push_back(link.handle % kCountMax);
-  slots_[free_slots_.back()].reset();
+  slots_[free_slots_.back()] = {};
 }
 
 }  // namespace tw

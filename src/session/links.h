@@ -33,6 +33,12 @@ struct Link {
     Instant challenged;
   };
   std::optional<Move> move;
+
+  void prefetch() const {
+    prefetch_bytes(this, offsetof(Link, hello) + sizeof hello);
+    opener.prefetch();
+    sealer.prefetch();
+  }
 };
 
 class Links {
@@ -47,10 +53,22 @@ class Links {
   /// Answers the Hello of a ping ticket, and remembers nothing.
   void pong(const Hello& hello, const Secret& player_key, const Address& from);
 
-  [[nodiscard]] Link* find(std::uint32_t handle) {
-    const std::size_t slot = handle % kCountMax;
-    Link* const link = slot < slots_.size() ? slots_[slot].get() : nullptr;
-    return link != nullptr && link->handle == handle ? link : nullptr;
+  /// Enough to sort a datagram by, without a trip to its link.
+  struct Slot {
+    std::unique_ptr<Link> link;
+    Room* room = nullptr;
+    std::uint32_t handle = 0;
+    PlayerIndex player = 0;
+  };
+
+  [[nodiscard]] const Slot* slot_of(std::uint32_t handle) const {
+    const std::size_t index = handle % kCountMax;
+    return index < slots_.size() && slots_[index].link && slots_[index].handle == handle ? &slots_[index]
+                                                                                         : nullptr;
+  }
+  [[nodiscard]] Link* find(std::uint32_t handle) const {
+    const Slot* const slot = slot_of(handle);
+    return slot != nullptr ? slot->link.get() : nullptr;
   }
 
   /// An authentic datagram came from somewhere else. Frames stay where they are until the new address
@@ -74,7 +92,7 @@ class Links {
 
   Random random_;
   Outlet& outlet_;
-  std::vector<std::unique_ptr<Link>> slots_;
+  std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_slots_;
   std::size_t swept_ = 0;
   Bytes whole_;

@@ -53,8 +53,7 @@ ByteView Sessions::encode_tail(PlayerIndex player, Tick head) {
     if (ruling.verdict != Verdict{})
       Writer{scratch_.exceptions}(down::VerdictException{count, ruling.verdict});
   }
-  return encode_into(
-      scratch_.tail,
+  return scratch_.tail(
       down::FrameTail{.first_verdict = session.first_open,
                       .verdict_count = count,
                       .exceptions = scratch_.exceptions,
@@ -80,12 +79,12 @@ std::optional<down::EventBatch> Sessions::events_for(PlayerIndex player) const {
 }
 
 void Sessions::tell(const Path& path, const down::Message& message) {
-  downlink_.send(path, encode_into(scratch_.tail, message), {}, kNever);
+  downlink_.send(path, scratch_.tail(message), {}, kNever);
   downlink_.finish(match_);
 }
 
 void Sessions::tell_all(const down::Message& message, Instant now) {
-  const ByteView bytes = encode_into(scratch_.tail, message);
+  const ByteView bytes = scratch_.tail(message);
   for (const Session& session : sessions_) {
     if (session.streaming && now - session.heard < kPlayerTimeout)
       downlink_.send(session.path, bytes, {}, kNever);

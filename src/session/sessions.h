@@ -37,6 +37,13 @@ class Sessions {
   void tell_all(const down::Message& message, Instant now);
   [[nodiscard]] Tick published() const { return bodies_.head(); }
 
+  [[nodiscard]] bool awaits_commit() const { return standing_awaited_; }
+
+  void prefetch() {
+    prefetch_elements(sessions_);
+    bodies_.prefetch();
+  }
+
   /// The players heard since an instant.
   struct Attendance {
     std::size_t count = 0;

@@ -7,7 +7,7 @@ using Kind = report::Activity::Kind;
 
 /// A match that makes fewer records than this renews its lease with empty ones.
 constexpr Duration kHeartbeatPeriod = 30ms;
-constexpr std::int64_t kRecordsPerCheckpoint = 32;
+constexpr std::int64_t kRecordsPerCheckpoint = 64;
 
 Kind accession_of(const Log& log) {
   if (log.last() == LogIndex{}) return Kind::kBorn;
@@ -116,6 +116,11 @@ void Authority::hear_standby(const Moment& moment) {
     report_whereabouts(moment.now);
   }
   supply_snapshot(moment.now);
+}
+
+bool Authority::at_ease() const {
+  return serving_since_ && sessions_.published() == referee_.ledger().head() && !sessions_.awaits_commit() &&
+         !steward_.busy();
 }
 
 void Authority::take_commits(Instant now) {

@@ -46,6 +46,7 @@ class Authority {
   void receive(const Origin& origin, const up::Message& message) { sessions_.receive(origin, message); }
   void hear_reply(RelayId from, const between::Reply& reply, Instant now) {
     steward_.hear_reply(from, reply, now);
+    supply_snapshot(now);
   }
   /// After any answer from a standby.
   void hear_standby(const Moment& moment);
@@ -57,6 +58,13 @@ class Authority {
   void left_late(Instant due) { tally_.late(1, due); }
   /// What the last call of tick() took.
   void charge(Duration cost);
+
+  /// Nothing that a player or a standby can say would make it act before its next tick.
+  [[nodiscard]] bool at_ease() const;
+  void prefetch() {
+    sessions_.prefetch();
+    referee_.prefetch();
+  }
 
   void end() { referee_.end(EndReason::kEndedByBackend); }
   void saved(Instant now);

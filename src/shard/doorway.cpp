@@ -11,6 +11,8 @@ namespace {
 constexpr Rate kHandshakeRate{10'000, 400};
 /// A stalled line releases several seconds' datagrams at once.
 constexpr Rate kLinkRate{600, 400};
+/// Only up::Inputs is longer than this, and the rest want an answer at once.
+constexpr std::size_t kUrgentBytesMax = 9;
 constexpr Duration kSeekPeriod = 200ms;
 /// A little over the period of a client's keepalives.
 constexpr Duration kLinkFresh = 6500ms;
@@ -34,6 +36,27 @@ void Doorway::receive_hello(ByteView datagram, const Address& from, Instant arri
 }
 
 void Doorway::receive_up(ByteSpan datagram, const Address& from, Instant arrival) {
+  const std::optional<UpHeader> header = UpHeader::peek(datagram);
+  const Links::Slot* const slot = header ? commons_.post.links.slot_of(header->link) : nullptr;
+  if (slot == nullptr) return void(++commons_.counters.bad_datagrams);
+  if (datagram.size() > UpHeader::datagram_bytes(kUrgentBytesMax) &&
+      slot->room->inbox.put({.arrival = arrival, .from = from, .player = slot->player}, datagram)) {
+    return;
+  }
+  empty_inbox(*slot->room);
+  open_up(datagram, from, arrival);
+}
+
+void Doorway::empty_inbox(Room& room) {
+  if (room.inbox.empty()) return;
+  room.inbox.drain([&](const Inbox::Label& label, ByteSpan letter) {
+    if (label.relay == kNoRelay) return open_up(letter, label.from, label.arrival);
+    const std::optional<between::Message> message = decode<between::Message>(letter);
+    room.seat->receive(label.relay, std::get<between::ToSeat>(*message).message, label.arrival, moment_);
+  });
+}
+
+void Doorway::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   ShardCounters& counters = commons_.counters;
   const std::optional<UpHeader> header = UpHeader::peek(datagram);
   Link* const link = header ? commons_.post.links.find(header->link) : nullptr;
@@ -69,8 +92,9 @@ void Doorway::receive_relayed(RelayId via, const between::Up& up, Instant arriva
   const std::optional<up::Message> message = decode<up::Message>(up.message);
   if (!message) return void(++commons_.counters.bad_datagrams);
   Room* const room = rooms_.find(up.match);
-  if (room != nullptr && room->seat)
-    room->seat->receive({up.player, up.connection, {via, up.handle}, arrival}, *message);
+  if (room == nullptr || !room->seat) return;
+  empty_inbox(*room);
+  room->seat->receive({up.player, up.connection, {via, up.handle}, arrival}, *message);
 }
 
 void Doorway::answer_where(Link& link, const up::Where& where, Instant now) {

@@ -7,12 +7,16 @@ namespace tw {
 
 class Doorway {
  public:
-  Doorway(Commons& commons, Rooms& rooms) : commons_(commons), rooms_(rooms) {}
+  Doorway(Commons& commons, Rooms& rooms, const Moment& moment)
+      : commons_(commons), rooms_(rooms), moment_(moment) {}
 
   void receive_hello(ByteView datagram, const Address& from, Instant arrival);
   void receive_up(ByteSpan datagram, const Address& from, Instant arrival);
   /// The same from a link that ends at another relay.
   void receive_relayed(RelayId via, const between::Up& up, Instant arrival);
+
+  /// Comes before anything else that is done with the room's seat, so that arrivals keep their order.
+  void empty_inbox(Room& room);
 
   /// Tells the players who asked what the homes answered.
   void relay_sighting(const order::Sighting& sighting);
@@ -22,6 +26,7 @@ class Doorway {
   static void count_linked_players(Room& room, Instant now);
 
  private:
+  void open_up(ByteSpan datagram, const Address& from, Instant arrival);
   void answer_where(Link& link, const up::Where& where, Instant now);
   void pass_on(Link& link, ByteView message, Instant now);
   void seek(Room& room, Instant now);
@@ -29,6 +34,7 @@ class Doorway {
 
   Commons& commons_;
   Rooms& rooms_;
+  const Moment& moment_;
   TokenBucket handshakes_;
   Bytes encoded_;
 };

@@ -19,8 +19,17 @@ void Post::set_mesh(std::shared_ptr<const Mesh> mesh) {
 }
 
 void Post::send(RelayId to, const MatchId& match, const between::Message& message) {
-  if (const Relay* const relay = mesh_->find(to))
-    trunks.send({to, relay->port_for(match)}, encode_into(encoded_, message));
+  send_encoded(to, match, encoder_(message));
+}
+
+void Post::send(SeatId to, const MatchId& match, const seat::Message& message) {
+  // A between::ToSeat, without copying the message into one.
+  static_assert(std::is_same_v<std::variant_alternative_t<0, between::Message>, between::ToSeat>);
+  send_encoded(to.relay, match, encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(to.token), message));
+}
+
+void Post::send_encoded(RelayId to, const MatchId& match, ByteView message) {
+  if (const Relay* const relay = mesh_->find(to)) trunks.send({to, relay->port_for(match)}, message);
 }
 
 void Post::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {

@@ -19,6 +19,8 @@ class Post final : public Downlink {
   /// To the shard that serves the match at another relay.
   void send(RelayId to, const MatchId& match, const between::Message& message);
 
+  void send(SeatId to, const MatchId& match, const seat::Message& message);
+
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
 
@@ -36,11 +38,13 @@ class Post final : public Downlink {
     Bytes items;
   };
 
+  void send_encoded(RelayId to, const MatchId& match, ByteView message);
+
   std::shared_ptr<const Mesh> mesh_;
   std::vector<Bundle> bundles_;  ///< Those past bundle_count_ are spare.
   std::size_t bundle_count_ = 0;
   std::vector<ByteView> delivered_shared_;
-  Bytes encoded_;
+  Encoder encoder_;
 };
 
 }  // namespace tw

@@ -7,22 +7,34 @@
 #include <memory>
 #include <vector>
 
+#include "shard/inbox.h"
 #include "shard/seat.h"
 
 namespace tw {
 
 struct Room {
-  MatchId match;
+  Inbox inbox;
   std::unique_ptr<Seat> seat;
   Instant scheduled = kNever;  ///< When the seat is on the agenda for.
+  bool stormy = false;         ///< As its authority last was.
   bool queued = false;         ///< It is waiting for spare time.
   Instant links_counted = kLongAgo;
+  MatchId match;
   std::vector<Link*> links;
 
   /// Where the players who come in here think that the authority is, or the homes said it was.
   Epoch rumoured_epoch;
   RelayId rumoured_authority = kNoRelay;
   Instant sought = kLongAgo;
+
+  /// All that its authority's tick will touch, in the order that the addresses become known.
+  void prefetch_for_tick() const {
+    inbox.prefetch();
+    prefetch_elements(links);
+    seat->prefetch_log();
+    for (const Link* const link : links) link->prefetch();
+    seat->authority()->prefetch();
+  }
 };
 
 class Rooms {
@@ -60,6 +72,7 @@ class Rooms {
   void remove_seat(Room& room) {
     by_token_.erase(room.seat->group().self().token);
     room.seat.reset();
+    room.inbox = {};
     room.scheduled = kNever;
     room.queued = false;
     remove_if_empty(room);

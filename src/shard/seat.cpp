@@ -4,7 +4,7 @@ namespace tw {
 namespace {
 
 /// Replaying several records at once pays for one trip to memory instead of several.
-constexpr std::int64_t kRecordsPerBatch = 8;
+constexpr std::int64_t kRecordsPerBatch = 16;
 /// A standby this far behind cannot keep up with its game, and asks to be replaced.
 constexpr std::int64_t kBacklogMax = 1024;
 /// Behind the replica, for standbys that lag. One that is further back gets a snapshot.
@@ -23,6 +23,7 @@ constexpr Duration kClockCreep = 20us;
 Seat::Seat(Commons& commons, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
            Instant now)
     : commons_(commons),
+      match_(match),
       group_({commons.view->self, token}, *this, now),
       now_(now),
       next_poll_(now),
@@ -142,6 +143,10 @@ void Seat::catch_up(std::int64_t records_max) {
   if (authority_ || broken_) return;
   const LogIndex through = std::min(group_.log().committed(), replayed_ + records_max);
   const bool was_fit = replica_.fit;
+  if (through > replayed_) {
+    prefetch_elements(replica_.state);
+    replica_.ledger.prefetch();
+  }
   if (!replay(replica_, replayed_, through)) return;
   replayed_ = through;
   group_.condition.fit = replica_.fit;
@@ -163,6 +168,13 @@ bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {
   return !broken_;
 }
 
+void Seat::prefetch_log() {
+  group_.log().prefetch();
+  if (!authority_) return;
+  group_.leader()->prefetch();
+  prefetch_object(*authority_);
+}
+
 down::Route Seat::route(Instant now) const {
   const Seating& seating = group_.log().seating();
   std::vector<RelayId> relays(seating.seats.size());
@@ -180,15 +192,17 @@ bool Seat::adrift(Instant now) const {
 bool Seat::finished(Instant now) const {
   if (broken_ || group_.dismissed()) return true;
   if (authority_) return authority_->done();
+  const Duration silence = now - std::max(group_.in_touch_at(), commons_.awake_since);
+  if (silence <= kClosedWait) return false;
   const Log& log = group_.log();
   const Duration wait = log.closed()                       ? kClosedWait
                         : log.seating().has(group_.self()) ? kOrphanWait
                                                            : kRecruitWait;
-  return now - std::max(group_.in_touch_at(), commons_.awake_since) > wait;
+  return silence > wait;
 }
 
 void Seat::send(SeatId to, const seat::Message& message) {
-  commons_.post.send(to.relay, charter_.id, between::ToSeat{to.token, message});
+  commons_.post.send(to, match_, message);
 }
 
 bool Seat::may_send_bulk(std::size_t bytes) {

@@ -33,12 +33,18 @@ class Seat final : private Courier {
   /// Null unless it leads.
   [[nodiscard]] Authority* authority() { return authority_.get(); }
   [[nodiscard]] const Group& group() const { return group_; }
-  [[nodiscard]] const MatchId& match() const { return charter_.id; }
+  [[nodiscard]] const MatchId& match() const { return match_; }
   [[nodiscard]] down::Route route(Instant now) const;
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
+
+  /// In two rounds, since the first finds the addresses for the second.
+  void prefetch_self() const {
+    prefetch_bytes(this, reinterpret_cast<const char*>(&replica_) - reinterpret_cast<const char*>(this));
+  }
+  void prefetch_log();
 
   void set_linked_players(std::uint8_t count) { group_.condition.linked_players = count; }
 
@@ -56,6 +62,7 @@ class Seat final : private Courier {
   [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
 
   Commons& commons_;
+  MatchId match_;
   Group group_;
   std::unique_ptr<Authority> authority_;  ///< While group_ has a leader.
   Instant now_;                           ///< As of the call in progress.

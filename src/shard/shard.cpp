@@ -11,7 +11,7 @@ namespace {
 
 /// Work that can wait runs for this long before the shard looks at its socket and its agenda again.
 constexpr Duration kSliceMax = 300us;
-constexpr std::int64_t kRecordsPerSlice = 16;
+constexpr std::int64_t kRecordsPerSlice = 24;
 /// Frames do not wait in the outlet for longer than this while others are made.
 constexpr Duration kFlushPeriod = 250us;
 constexpr Duration kStall = 40ms;
@@ -28,8 +28,8 @@ class Shard::Parts {
       : commons_{host, view, std::move(games),
                  Post(view->mesh, {view->self, settings.port}, settings.seed, host)},
         random_(derive(settings.seed, "seats")),
-        doorway_(commons_, rooms_),
         moment_{host.now(), host.now()},
+        doorway_(commons_, rooms_, moment_),
         governor_(commons_, rooms_, settings.egress_bytes_per_s, moment_.now) {}
 
   void obey(Order order);
@@ -46,9 +46,17 @@ class Shard::Parts {
     }
   };
 
+  /// One message in a trunk's datagram.
+  struct Letter {
+    ByteView bytes;
+    between::Message message;
+    Room* room;  ///< Only a hint.
+  };
+
   void read_clock();
   void found(order::Found order);
   void receive_trunk(ByteSpan datagram, Instant arrival);
+  void handle(RelayId from, const Letter& letter, Instant arrival);
   void answer_invite(RelayId from, const between::Invite& invite);
   Authority* authority_of(const MatchId& match);
   void run_due();
@@ -58,15 +66,17 @@ class Shard::Parts {
   void tend(Room& room);
   void wait_for_spare_time(Room& room);
   void flush();
+  void flush_frames();
 
   Commons commons_;
   Random random_;
   Rooms rooms_;
-  Doorway doorway_;
   Moment moment_;
+  Doorway doorway_;
   Governor governor_;
   std::priority_queue<Appointment> agenda_;  ///< An entry counts only if its room is still scheduled for it.
   std::deque<SeatToken> waiting_;
+  std::vector<Letter> letters_;
   Instant flushed_ = kLongAgo;
 };
 
@@ -143,32 +153,55 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   const std::optional<Trunks::Delivery> delivery = commons_.post.trunks.receive(datagram);
   if (!delivery) return void(++commons_.counters.bad_datagrams);
   read_clock();
-  const RelayId from = delivery->from.relay;
-  const auto handle = Overloaded{
-      [&](const between::ToSeat& envelope) {
-        Room* const room = rooms_.find(envelope.to);
-        if (room == nullptr) return;
-        room->seat->receive(from, envelope.message, arrival, moment_);
-        tend(*room);
-      },
-      [&](const between::Invite& invite) { answer_invite(from, invite); },
-      [&](const between::Reply& reply) {
-        Room* const room = rooms_.find(reply.to);
-        if (room != nullptr && room->seat->authority() != nullptr)
-          room->seat->authority()->hear_reply(from, reply, moment_.now);
-      },
-      [&](const between::Up& up) { doorway_.receive_relayed(from, up, arrival); },
-      [&](const between::Down& down) {
-        commons_.counters.bad_datagrams += commons_.post.deliver(down) ? 0 : 1;
-      },
-  };
+
+  // Each pass asks for the memory that the next will need, for all the datagram's matches at once.
+  letters_.clear();
   for (const ByteView bytes : delivery->messages) {
-    if (const std::optional<between::Message> message = decode<between::Message>(bytes)) {
-      std::visit(handle, *message);
-    } else {
+    const std::optional<between::Message> message = decode<between::Message>(bytes);
+    if (!message) {
       ++commons_.counters.bad_datagrams;
+      continue;
     }
+    const auto* const envelope = std::get_if<between::ToSeat>(&*message);
+    Room* const room = envelope != nullptr ? rooms_.find(envelope->to) : nullptr;
+    if (room != nullptr) prefetch_object(*room);
+    letters_.push_back({bytes, *message, room});
   }
+  for (const Letter& letter : letters_) {
+    if (letter.room != nullptr && !letter.room->inbox.open) letter.room->seat->prefetch_self();
+  }
+  for (const Letter& letter : letters_) {
+    if (letter.room != nullptr && !letter.room->inbox.open) letter.room->seat->prefetch_log();
+  }
+  for (const Letter& letter : letters_) handle(delivery->from.relay, letter, arrival);
+}
+
+void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
+  std::visit(Overloaded{
+                 [&](const between::ToSeat& envelope) {
+                   Room* const room = rooms_.find(envelope.to);  // An earlier letter may have ended the seat.
+                   if (room == nullptr) return;
+                   const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
+                   if (ack != nullptr && !ack->gap &&
+                       room->inbox.put({.arrival = arrival, .relay = from}, letter.bytes))
+                     return;
+                   doorway_.empty_inbox(*room);
+                   room->seat->receive(from, envelope.message, arrival, moment_);
+                   tend(*room);
+                 },
+                 [&](const between::Invite& invite) { answer_invite(from, invite); },
+                 [&](const between::Reply& reply) {
+                   Room* const room = rooms_.find(reply.to);
+                   if (room == nullptr || room->seat->authority() == nullptr) return;
+                   room->seat->authority()->hear_reply(from, reply, moment_.now);
+                   tend(*room);
+                 },
+                 [&](const between::Up& up) { doorway_.receive_relayed(from, up, arrival); },
+                 [&](const between::Down& down) {
+                   commons_.counters.bad_datagrams += commons_.post.deliver(down) ? 0 : 1;
+                 },
+             },
+             letter.message);
 }
 
 void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
@@ -206,8 +239,9 @@ void Shard::Parts::run_due() {
     Room* const room = rooms_.find(appointment.seat);
     if (room == nullptr || room->scheduled != appointment.when) continue;
     room->scheduled = kNever;
+    room->seat->prefetch_self();
     const Authority* const authority = room->seat->authority();
-    if (authority != nullptr && authority->pace.stormy()) {
+    if (authority != nullptr && room->stormy) {
       wait_for_spare_time(*room);
     } else {
       run_seat(*room);
@@ -231,15 +265,18 @@ void Shard::Parts::run_waiting() {
 
 void Shard::Parts::run_seat(Room& room) {
   const Instant start = moment_.now;
+  if (room.seat->authority() != nullptr) room.prefetch_for_tick();
+  doorway_.empty_inbox(room);
   room.seat->run(moment_);
   read_clock();
   if (Authority* const authority = room.seat->authority()) {
     authority->charge(moment_.now - start);
+    room.stormy = authority->pace.stormy();
   } else {
     Doorway::count_linked_players(room, moment_.now);
   }
   tend(room);
-  if (moment_.now - flushed_ > kFlushPeriod && !commons_.departures.empty()) flush();
+  if (moment_.now - flushed_ > kFlushPeriod && !commons_.departures.empty()) flush_frames();
 }
 
 void Shard::Parts::tend(Room& room) {
@@ -248,6 +285,7 @@ void Shard::Parts::tend(Room& room) {
     if (seat.authority() != nullptr) seat.authority()->leave_office(moment_.now);
     return rooms_.remove_seat(room);
   }
+  room.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
   if (seat.is_behind()) wait_for_spare_time(room);
   // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
   const Instant when = std::max(seat.next_run(), moment_.heard_until + 1ns);
@@ -262,6 +300,11 @@ void Shard::Parts::wait_for_spare_time(Room& room) {
 
 void Shard::Parts::flush() {
   commons_.post.trunks.flush();
+  flush_frames();
+}
+
+/// Trunks wait for the end of the beat's work, so that their datagrams are full.
+void Shard::Parts::flush_frames() {
   commons_.host.flush();
   read_clock();
   flushed_ = moment_.now;

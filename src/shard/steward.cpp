@@ -8,6 +8,7 @@ constexpr Duration kInviteResend = 40ms;
 constexpr Duration kInviteMax = 300ms;
 constexpr Duration kCatchUpMax = 20s;
 constexpr Duration kAvoidRefuser = 1s;
+constexpr Duration kReplacementWait = 1200ms;
 constexpr Duration kSuccessionMax = 4s;
 
 }  // namespace
@@ -65,6 +66,8 @@ void Steward::review(const Moment& moment) {
     return standby.member && standby.answered && is_well(standby);
   }));
   const bool settled = leader().may_change_seats();
+  if (settled && staying_.size() == sound && sound + 1 >= group_.log().seating().majority())
+    release_leavers(now);
   whole_ = sound >= wanted && (whole_ || settled);
   busy_ = !settled || !std::ranges::all_of(standbys, &Standby::member);
 }
@@ -78,6 +81,7 @@ void Steward::notice_losses(Instant now) {
       std::erase(mourned_, standby.id);
     } else if (std::ranges::count(mourned_, standby.id) == 0) {
       mourned_.push_back(standby.id);
+      short_since_ = now;
       commons_.host.report(
           report::Activity{report::Activity::Kind::kSeatLost, now, match_, group_.epoch(), standby.id.relay});
     }
@@ -92,6 +96,16 @@ void Steward::notice_losses(Instant now) {
     avoid(invitation.relay, now + kAvoidRefuser);
     return true;
   });
+}
+
+/// No relay can replace a seat whose own is draining, and the others are a majority without it. It may go,
+/// and stays in the seating as a dead seat would.
+void Steward::release_leavers(Instant now) {
+  for (const Standby& standby : leader().standbys()) {
+    if (!standby.member || !standby.condition.leaving || now - standby.heard > kSilenceMin) continue;
+    if (now - short_since_ > kReplacementWait)
+      commons_.post.send(standby.id, match_, seat::Dismiss{group_.log().committed()});
+  }
 }
 
 void Steward::invite(RelayId relay, Instant now) {

@@ -53,6 +53,7 @@ class Steward {
   /// Also lists the well standbys, recruits and invitations included, in `staying_`.
   [[nodiscard]] Placing placing(Instant now);
   void notice_losses(Instant now);
+  void release_leavers(Instant now);
   void invite(RelayId relay, Instant now);
   void send_invitations(Instant now);
   void change_seats(Instant now);
@@ -67,6 +68,7 @@ class Steward {
   bool whole_ = false;
   bool busy_ = true;
   std::vector<SeatId> mourned_;
+  Instant short_since_;  ///< When the last of those was noticed.
   std::vector<Invitation> invitations_;
   std::vector<Timed> avoided_;
   std::optional<Timed> successor_;

@@ -1,0 +1,27 @@
+// A shard holds far more matches than its cache does, so each is cold when its turn comes. Asking for
+// all its memory at once overlaps misses that would otherwise come one after another.
+#pragma once
+
+#include <cstddef>
+#include <iterator>
+
+namespace tw {
+
+inline constexpr std::size_t kCacheLineBytes = 64;
+
+inline void prefetch_bytes(const void* start, std::size_t count) {
+  const char* const bytes = static_cast<const char*>(start);
+  for (std::size_t at = 0; at < count; at += kCacheLineBytes)
+    asm volatile("prefetcht0 %0" : : "m"(bytes[at]));
+  if (count > 0) asm volatile("prefetcht0 %0" : : "m"(bytes[count - 1]));
+}
+
+void prefetch_object(const auto& object) {
+  prefetch_bytes(&object, sizeof object);
+}
+
+void prefetch_elements(const auto& range) {
+  prefetch_bytes(std::data(range), std::size(range) * sizeof *std::data(range));
+}
+
+}  // namespace tw
