@@ -6,8 +6,13 @@
 namespace tw {
 namespace {
 
-/// The pre-vote starts this long before the lease ends, so that its round trip adds nothing to an outage.
-constexpr Duration kCanvassAhead = 50ms;
+/// A pre-vote starts after this much silence. That leaves a round trip of the lease, so it adds nothing to an
+/// outage.
+constexpr Duration kSuspicion = 100ms;
+/// Others have this head start on an authority that resigns.
+constexpr Duration kHeadStart = 50ms;
+/// Its last words are sent this many times, since an heir that misses them waits out the lease.
+constexpr int kFarewells = 4;
 constexpr Duration kAskPeriodMin = 4ms;
 constexpr Duration kAskPeriodMax = 200ms;
 
@@ -22,9 +27,10 @@ Instant Group::poll(const Moment& moment) {
     // it.
     in_touch_at_ = moment.now - lease_;
   }
+  if (say_farewell(moment.now) && moment.now < defer_until_) return farewell_.next;
   if (!log_.seating().has(self_) || log_.closed()) return moment.now + lease_;
 
-  const Instant stand_at = std::max(lease_end_ - kCanvassAhead, defer_until_);
+  const Instant stand_at = std::max(lease_end_ - lease_ + kSuspicion, defer_until_);
   if (std::holds_alternative<Follower>(role_)) {
     if (!moment.silence_reached(stand_at)) return std::max(stand_at, moment.now + kAskPeriodMin);
     stand(true, moment.now);
@@ -35,12 +41,27 @@ Instant Group::poll(const Moment& moment) {
 void Group::resign(std::optional<SeatId> heir, bool lost_players, Instant now) {
   TW_CHECK(leader() != nullptr);
   resignation_ = {epoch_, heir, log_.last(), lost_players};
-  for (const Leader::Standby& standby : leader()->standbys()) courier_.send(standby.id, resignation_);
+  farewell_ = {leader()->unfinished_business(), kFarewells, now};
+  say_farewell(now);
   lease_ = leader()->lease();
   lease_end_ = kLongAgo;
   in_touch_at_ = now;
-  defer_until_ = now + (heir ? lease_ : kCanvassAhead);
+  defer_until_ = now + (heir ? lease_ : kHeadStart);
   role_.emplace<Follower>();
+}
+
+/// Whether there is more to say.
+bool Group::say_farewell(Instant now) {
+  if (farewell_.times_left == 0 || resignation_.epoch != epoch_) return false;
+  if (now < farewell_.next) return true;
+  for (const Leader::Unfinished& standby : farewell_.standbys) {
+    if (resignation_.heir && standby.held >= log_.base() && standby.held < log_.last()) {
+      courier_.send(standby.id, append_after(standby.held, standby.heading, log_).message);
+    }
+    courier_.send(standby.id, resignation_);
+  }
+  farewell_.next = now + 2 * kAskPeriodMin;
+  return --farewell_.times_left > 0;
 }
 
 void Group::release_lease(Epoch epoch, Instant now) {
@@ -50,6 +71,7 @@ void Group::release_lease(Epoch epoch, Instant now) {
 
 void Group::hear_resignation(const seat::Resign& resign, Instant now) {
   if (resign.epoch != epoch_ || leader() != nullptr) return;
+  if (resignation_.epoch == resign.epoch && resignation_.last == resign.last) return;
   release_lease(resign.epoch, now);
   resignation_ = resign;
   if (resign.heir == self_ && log_.seating().has(self_)) {
@@ -113,7 +135,7 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
   }
   if (leader() != nullptr) return;
   release_lease(request.released, now);
-  if (now < lease_end_ - (request.trial ? kCanvassAhead : Duration{})) return;
+  if (now < lease_end_ - (request.trial ? lease_ - kSuspicion : Duration{})) return;
 
   if (!request.trial && request.epoch > epoch_) enter_epoch(request.epoch, now);
   const bool granted = deserves_vote(candidate, request);

@@ -88,6 +88,7 @@ class Group {
   [[nodiscard]] bool deserves_vote(SeatId candidate, const seat::VoteRequest& request) const;
   void count(SeatId voter, const seat::Vote& vote, Instant now);
   void hear_resignation(const seat::Resign& resign, Instant now);
+  bool say_farewell(Instant now);
   void release_lease(Epoch epoch, Instant now);
   Candidate& stand(bool trial, Instant now);
   Instant campaign(Instant now);
@@ -106,6 +107,11 @@ class Group {
   Instant in_touch_at_;
   Instant defer_until_ = kLongAgo;  ///< A better candidate is standing.
   seat::Resign resignation_;
+  struct Farewell {
+    std::vector<Leader::Unfinished> standbys;
+    int times_left = 0;
+    Instant next;
+  } farewell_;
   bool dismissed_ = false;
   SnapshotReceiver incoming_;
   std::minstd_rand jitter_;

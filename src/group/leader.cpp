@@ -24,6 +24,13 @@ constexpr Duration as_we_count_it(Duration lease) {
 
 }  // namespace
 
+Shipment append_after(LogIndex previous, const seat::Heading& heading, const Log& log) {
+  const Log::Run run = log.run_from(previous + 1, kAppendBytesMax);
+  return {{heading, previous, log.epoch_at(previous), static_cast<std::int32_t>(log.committed() - previous),
+           run.bytes},
+          run.last};
+}
+
 Leader::Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now)
     : self_(self), epoch_(epoch), log_(log), courier_(courier) {
   for (const SeatId id : log.seating().seats) {
@@ -90,10 +97,8 @@ void Leader::replicate(Standby& standby, Instant now) {
   }
   if (standby.sent >= log_.last() || standby.sent < log_.base()) return;
 
-  const Log::Run run = log_.run_from(standby.sent + 1, kAppendBytesMax);
-  courier_.send(standby.id,
-                seat::Append{heading(standby), standby.sent, log_.epoch_at(standby.sent),
-                             static_cast<std::int32_t>(log_.committed() - standby.sent), run.bytes});
+  const Shipment run = append_after(standby.sent, heading(standby), log_);
+  courier_.send(standby.id, run.message);
   standby.sent = run.last;
   if (standby.timed <= standby.held) {
     standby.timed = run.last;
@@ -205,6 +210,13 @@ void Leader::send_snapshot(const Snapshot& snapshot, Instant now) {
 
 bool Leader::is_caught_up(const Standby& standby) const {
   return !standby.snapshot && standby.lease_end + standby.round_trip > last_append_ + lease() / 2;
+}
+
+std::vector<Leader::Unfinished> Leader::unfinished_business() const {
+  std::vector<Unfinished> business;
+  business.reserve(standbys_.size());
+  for (const Standby& standby : standbys_) business.push_back({standby.id, heading(standby), standby.held});
+  return business;
 }
 
 void Leader::recruit(SeatId id, Instant now) {

@@ -10,6 +10,13 @@
 
 namespace tw {
 
+struct Shipment {
+  seat::Append message;
+  LogIndex last;
+};
+/// As many of the records after `previous` as one message should carry.
+Shipment append_after(LogIndex previous, const seat::Heading& heading, const Log& log);
+
 /// Exists for one epoch, in the seat that won it.
 class Leader {
  public:
@@ -57,6 +64,14 @@ class Leader {
   [[nodiscard]] std::span<const Standby> standbys() const { return standbys_; }
   /// Whether it held a record when its answer to that record could first have been expected.
   [[nodiscard]] bool is_caught_up(const Standby& standby) const;
+  /// What an authority that resigns needs in order to complete its standbys' logs.
+  struct Unfinished {
+    SeatId id;
+    seat::Heading heading;
+    LogIndex held;
+  };
+  [[nodiscard]] std::vector<Unfinished> unfinished_business() const;
+
   void recruit(SeatId id, Instant now);
   void drop_recruit(SeatId id);
   [[nodiscard]] bool may_change_seats() const {

@@ -17,13 +17,14 @@ std::uint8_t opening(PlayerIndex player, unsigned form) {
 }
 
 void count(PlayerFigures& figures, Verdict verdict) {
+  if (verdict.fate == Fate::kMatchOver) return;
   ++figures.inputs;
   if (verdict.fate == Fate::kApplied) {
     figures.late_inputs += verdict.late_ticks != 0 ? 1 : 0;
     figures.late_ticks += verdict.late_ticks;
   } else if (verdict.fate == Fate::kMoved) {
     ++figures.moved_inputs;
-  } else if (verdict.fate != Fate::kMatchOver) {
+  } else {
     ++figures.refused_inputs;
   }
 }

@@ -102,7 +102,9 @@ void Referee::note(PlayerIndex player, entry::Measured measured) {
 
 void Referee::end(EndReason reason) {
   if (ledger_.ending()) return;
-  ledger_.write(0, entry::Ending{reason, std::max(due_, ledger_.last_used())}, draft_.entries);
+  // Past the seal, so that the final tick is known to be so when it is first confirmed.
+  ledger_.write(0, entry::Ending{reason, std::max({due_, ledger_.last_used(), ledger_.sealed() + 1})},
+                draft_.entries);
 }
 
 void Referee::abort(EndReason reason) {

@@ -75,6 +75,8 @@ void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from, bool one_
 
   reference_ = frame_.number;
   while (past(reference_).head > frame_.confirmed && remembers(reference_ - 1)) reference_ = reference_ - 1;
+  // Early in an epoch every confirmed tick would lean on its first frame, and be lost with it.
+  if (past(reference_).head > frame_.confirmed) reference_ = frame_.number;
   body_count_ = 0;
   head_viewed_ = confirmed_viewed_ = 0;
 }

@@ -79,7 +79,7 @@ class FrameBodies {
   std::array<std::uint8_t, TW_PLAYERS_MAX> audience_of_{};
 
   down::FrameBody frame_;  ///< The fields that do not depend on a Shape.
-  FrameNumber reference_;  ///< The frame whose head is nearest to the confirmed tick.
+  FrameNumber reference_;  ///< The newest frame whose head is confirmed, or else this one.
   std::size_t body_count_ = 0;
   std::uint32_t head_viewed_ = 0;  ///< For this frame, one bit for each audience.
   std::uint32_t confirmed_viewed_ = 0;

@@ -71,7 +71,9 @@ void Authority::make_frame(const Moment& moment) {
   sessions_.time_out(moment.heard_until);
   const Referee::Progress progress = write_record(moment);
   take_commits(moment.now);
-  publish(true);
+  // A slowed match that the gate holds waits for the commit, and does not pay for two frames.
+  if (pace.stride == 1 || referee_.gate().publishable(last_due_) == last_due_ || referee_.ledger().ending())
+    publish(true);
   pace.replayed_ticks += (static_cast<double>(progress.replayed) - pace.replayed_ticks) / 16;
   if (!counts) return;
 

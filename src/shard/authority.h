@@ -94,6 +94,7 @@ class Authority {
   void see_to_the_end(Instant now);
   void consider_leaving(Instant now);
   [[nodiscard]] std::optional<RelayId> players_way_in(Instant now);
+  [[nodiscard]] std::optional<SeatId> at_a_good_moment(std::optional<SeatId> heir, Instant now);
   void hand_off(SeatId heir, bool lost_players, Instant now);
   [[nodiscard]] Whereabouts whereabouts() const;
   void announce(report::Activity::Kind kind, RelayId other, Instant now);
@@ -127,6 +128,7 @@ class Authority {
   int routes_owed_ = 0;
   bool measured_for_the_end_ = false;
   std::optional<Instant> all_indirect_since_;
+  std::optional<Instant> ready_to_go_since_;
   std::optional<Instant> saved_at_;
   bool done_ = false;
 };

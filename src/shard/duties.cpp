@@ -21,6 +21,7 @@ constexpr Duration kActive = 200ms;
 constexpr Duration kIndirectMax = 250ms;
 /// Longer than a link is counted after it falls silent, so that the match does not go straight back.
 constexpr Duration kAvoidUnreachable = 7s;
+constexpr Duration kGoodMomentWait = 400ms;
 constexpr Duration kUnfitWaitMax = 3s;
 
 constexpr Duration kLingerMin = 300ms;
@@ -133,7 +134,7 @@ void Authority::consider_leaving(Instant now) {
       referee_.abort(EndReason::kNondeterministic);
     return hand_to(heir);
   }
-  if (commons_.draining) return hand_to(steward_.heir(now));
+  if (commons_.draining) return hand_to(at_a_good_moment(steward_.heir(now), now));
   if (concluded) return;
   if (const std::optional<RelayId> way_in = players_way_in(now))
     return hand_to(steward_.heir(now, *way_in), true);
@@ -143,7 +144,17 @@ void Authority::consider_leaving(Instant now) {
     next_placement_ = now + kPlacementPeriod - kDutiesPeriod / 2;
     steward_.look_for_better(now);
   }
-  if (steward_.has_successor()) hand_to(steward_.ready_successor(sessions_.attendance(now - kActive).count));
+  if (steward_.has_successor())
+    hand_to(at_a_good_moment(steward_.ready_successor(sessions_.attendance(now - kActive).count), now));
+}
+
+/// While a stalled player is holding back the seal, a handoff would lengthen everyone's wait for it.
+std::optional<SeatId> Authority::at_a_good_moment(std::optional<SeatId> heir, Instant now) {
+  if (!heir) return std::nullopt;
+  if (!ready_to_go_since_) ready_to_go_since_ = now;
+  next_duties_ = kLongAgo;
+  const bool flowing = referee_.ledger().sealed() == referee_.ledger().head();
+  return flowing || now - *ready_to_go_since_ > kGoodMomentWait ? heir : std::nullopt;
 }
 
 /// The relay through which most players come, if none of them can reach us any more.
