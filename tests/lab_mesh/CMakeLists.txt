@@ -1,0 +1,1 @@
+tidewater_tests(lab_mesh tw_lab_mesh)

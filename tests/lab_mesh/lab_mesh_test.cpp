@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <csignal>
+#include <set>
+
+#include "lab/mesh/local_mesh.h"
+#include "lab/mesh/trunk_proxy.h"
+#include "net/clock.h"
+#include "net/socket_port.h"
+
+namespace tw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(PortClaims, NeverOverlapThoughNothingListens) {
+  std::array<PortClaims, 2> labs;
+  std::set<int> ports;
+  for (int claim = 0; claim < 100; ++claim) {
+    const std::uint16_t first = labs[claim % 2].udp(4);
+    for (int port = first; port < first + 4; ++port) EXPECT_TRUE(ports.insert(port).second);
+    EXPECT_TRUE(ports.insert(labs[claim % 2].tcp()).second);
+  }
+}
+
+TEST(Child, SaysHowItEnded) {
+  Child sleeper({"/bin/sleep", "100"}, "/dev/null");
+  EXPECT_EQ(sleeper.ending(), std::nullopt);
+  EXPECT_GT(sleeper.peak_rss_mib(), 0);
+  sleeper.signal(SIGSTOP);
+  sleeper.kill();
+  EXPECT_EQ(sleeper.ending(), "was killed by signal 9");
+  EXPECT_THROW(Child({"/no/such/program"}, "/dev/null"), std::system_error);
+}
+
+/// Plain sockets stand in for the relays.
+class ProxyTest : public testing::Test {
+ protected:
+  static constexpr RelayNumber kLondon = 0;
+  static constexpr RelayNumber kNewYork = 1;
+
+  ProxyTest() {
+    for (const RelayEntry& relay : mesh.file().relays)
+      ports.push_back(net::open_socket_port(relay.bind.plus_ports(1)));
+  }
+  ~ProxyTest() override { std::filesystem::remove_all(dir); }
+
+  void send(RelayNumber from, RelayNumber to, std::string_view text) {
+    ports[from]->send(mesh.file().relays[to].trunk_address.plus_ports(1), bytes_of(text));
+    ports[from]->flush();
+  }
+
+  std::vector<std::string> await(RelayNumber relay, std::size_t count) {
+    std::vector<std::string> texts;
+    pollfd readable{.fd = ports[relay]->descriptor(), .events = POLLIN};
+    while (texts.size() < count && poll(&readable, 1, 10'000) > 0) {
+      ports[relay]->receive_turn(
+          [&](const net::Datagram& datagram) { texts.emplace_back(text_of(datagram.bytes)); });
+    }
+    return texts;
+  }
+
+  const Scenario scenario = parse_scenario(R"(seed = 1
+duration_s = 10
+mesh = { sites = ["london", "new-york"], backbone = { delay_ms = 20 } }
+matches.concurrent = 1
+players = [{}]
+faults = [
+  { at_s = 1, kind = "cut", target = "london", peer = "new-york", one_way = true },
+  { at_s = 2, kind = "degrade", target = "london", peer = "new-york", link = { duplicate_pct = 100 } },
+])",
+                                           "s.toml", Geography::modelled());
+  const std::filesystem::path dir = testing::TempDir() + "lab-mesh-" + std::to_string(getpid());
+  LocalMesh mesh{scenario, {}, dir};
+  Weather weather;
+  std::vector<std::unique_ptr<net::Port>> ports;
+};
+
+TEST_F(ProxyTest, DelaysByTheDistanceAndTheBackbone) {
+  const TrunkProxy proxy(scenario, mesh.file(), weather);
+  const Instant sent = net::now();
+  send(kLondon, kNewYork, "hello");
+  EXPECT_THAT(await(kNewYork, 1), ElementsAre("hello"));
+  EXPECT_GE(net::now() - sent,
+            scenario.geography.round_trip(scenario.sites[0], scenario.sites[1]) / 2 + 19ms);
+}
+
+TEST_F(ProxyTest, AOneWayCutLosesOneDirectionUntilItIsUndone) {
+  weather.set({{&scenario.faults.at(0), {kLondon}, {kNewYork}}}, true);
+  TrunkProxy proxy(scenario, mesh.file(), weather);
+  send(kLondon, kNewYork, "lost");
+  send(kNewYork, kLondon, "back");
+  EXPECT_THAT(await(kLondon, 1), ElementsAre("back"));
+  weather.set({}, true);
+  send(kNewYork, kLondon, "sync");  // Once it has crossed, the proxy has seen the change.
+  await(kLondon, 1);
+  send(kLondon, kNewYork, "found");
+  EXPECT_THAT(await(kNewYork, 1), ElementsAre("found"));
+  EXPECT_EQ(proxy.stop().bytes, 17U);
+}
+
+TEST_F(ProxyTest, ADegradedTrunkCrossesTheFurtherLinkBothWays) {
+  weather.set({{&scenario.faults.at(1), {kLondon}, {kNewYork}}}, false);
+  const TrunkProxy proxy(scenario, mesh.file(), weather);
+  send(kNewYork, kLondon, "twice");
+  EXPECT_THAT(await(kLondon, 2), ElementsAre("twice", "twice"));
+}
+
+TEST_F(ProxyTest, TwoLabsCannotShareAFolder) {
+  EXPECT_THAT([&] { LocalMesh(scenario, {}, dir); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("another lab")));
+}
+
+}  // namespace
+}  // namespace tw::lab

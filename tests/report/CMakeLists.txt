@@ -1,0 +1,1 @@
+tidewater_tests(report tw_report)

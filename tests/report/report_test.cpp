@@ -1,0 +1,200 @@
+#include "lab/report/report.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace tw::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Kind = Activity::Kind;
+
+constexpr Instant kStart{1000s};
+constexpr RelayNumber kLondon = 0;
+constexpr RelayNumber kParis = 1;
+constexpr RelayNumber kAmsterdam = 2;
+constexpr RelayNumber kMilan = 3;
+
+/// One wired player in London, for ten seconds, led from London with standbys in Paris and Amsterdam.
+class ReportTest : public testing::Test {
+ protected:
+  ReportTest() {
+    record.lineup = draw_lineup(scenario, 1, 0);
+    record.requested = kStart;
+    record.live = {kStart + 40ms, kStart + 10s};
+    record.site_busy.resize(4);
+    record.readings.push_back({record.live.from, {kLondon, kParis, kAmsterdam}});
+  }
+
+  /// An input every 20 ms, with its frame, verdict and confirmation 30 ms later. What is due in `silence`
+  /// comes at its end, and the inputs submitted in `refused` are too late.
+  Session& play(Interval silence = {}, Interval refused = {}) {
+    Session& session = record.sessions.emplace_back(Session{.started = kStart, .ended = kStart + 10s});
+    session.diary.write(kStart, history::Joined{});
+    for (std::uint32_t tick = 1; tick < 498; ++tick) {
+      const Instant at = kStart + tick * 20ms;
+      const Instant heard = silence.contains(at + 30ms) ? silence.until : at + 30ms;
+      const Fate fate = refused.contains(at) ? Fate::kTooLate : Fate::kApplied;
+      session.diary.write(at, history::Submitted{{tick - 1}, {{tick}}});
+      session.diary.write(heard, history::Provisional{{1}, {tick}});
+      session.diary.write(heard, history::Judged{{tick - 1}, {fate}});
+      session.diary.write(heard, history::Confirmed{{tick}});
+    }
+    return session;
+  }
+
+  void strike(Fault fault, std::vector<RelayNumber> targets, Duration from,
+              std::vector<RelayNumber> peers = {}) {
+    const Instant until = fault.length ? kStart + from + *fault.length : kNever;
+    around.strikes.push_back(
+        {&faults.emplace_back(std::move(fault)), std::move(targets), std::move(peers), kStart + from, until});
+  }
+
+  void hear(RelayNumber relay, Kind kind, Duration at, std::optional<RelayNumber> other = {}) {
+    record.activity.push_back({.relay = relay, .kind = kind, .at = kStart + at, .other = other});
+  }
+
+  void tally(RelayNumber relay, Duration at, std::uint32_t ticks, std::uint32_t late,
+             std::uint32_t gated = 0) {
+    record.activity.push_back({.relay = relay,
+                               .kind = Kind::kTally,
+                               .at = kStart + at,
+                               .ticks = ticks,
+                               .late_ticks = late,
+                               .gated_ticks = gated});
+  }
+
+  api::Json report() {
+    const Figures figures = measure_match(record, Story(record, around), around);
+    const api::Json findings{{"violations", api::Json::array()}, {"checked", {}}, {"unchecked", {}}};
+    return make_report(around, figures, {.tick_rate = 50, .created = 1, .saved = 1}, findings);
+  }
+
+  double figure(const char* pointer) { return report().at(api::Json::json_pointer(pointer)); }
+
+  bool must_resume() {
+    return std::ranges::any_of(Story(record, around).troubles(), &history::Trouble::must_resume);
+  }
+
+  const Scenario scenario = parse_scenario(R"(seed = 1
+duration_s = 10
+mesh.sites = ["london", "paris", "amsterdam", "milan"]
+matches.concurrent = 1
+lobbies = [{ cities = { london = 1 } }]
+players = [{ name = "wired", link = { delay_ms = 3 } }])",
+                                           "s.toml", Geography::modelled());
+  std::deque<Fault> faults;
+  Circumstances around{scenario, {kStart, kStart + 10s}};
+  MatchRecord record;
+};
+
+TEST_F(ReportTest, AQuietMatchHoldsTheServiceLevel) {
+  play();
+  tally(kLondon, 2s, 100, 0);
+  const double standby_ms = in_ms(scenario.geography.round_trip(scenario.sites[0], scenario.sites[1]));
+  EXPECT_NEAR(figure("/players/wired/ack_extra_ms/p99"), 30 - 6 - standby_ms, 0.1);
+  EXPECT_NEAR(figure("/players/wired/frames_per_s"), 49.7, 0.01);
+  EXPECT_EQ(figure("/matches/start_ms/max"), 40);
+  EXPECT_EQ(figure("/failover/gap_ms/max"), 0);
+  EXPECT_THAT(report()["missed"], IsEmpty());
+  EXPECT_EQ(report()["held"], true);
+}
+
+TEST_F(ReportTest, WhatWasNotMeasuredDoesNotHold) {
+  play();
+  EXPECT_EQ(report()["held"], false);
+  EXPECT_THAT(report()["missed"][0].get<std::string>(), HasSubstr("frames.on_time_pct"));
+}
+
+TEST_F(ReportTest, TheWorstRelayCountsAndGatedTicksAreLeftOut) {
+  tally(kLondon, 2s, 1000, 0);
+  tally(kParis, 4s, 110, 2, 10);
+  EXPECT_EQ(figure("/frames/on_time_pct"), 98);
+  EXPECT_NEAR(figure("/frames/gated_pct"), 0.9, 0.01);
+}
+
+TEST_F(ReportTest, OnlyTheSecondsAfterAFaultThatConcernsTheMatchAreLeftOut) {
+  play({}, {kStart + 3s, kStart + 4s});
+  strike({.kind = Fault::Kind::kPause}, {kMilan}, 3s);
+  strike({.kind = Fault::Kind::kCut}, {kLondon}, 3s, {kMilan});
+  EXPECT_NEAR(figure("/players/wired/on_tick_pct"), 90, 0.1);
+
+  strike({.kind = Fault::Kind::kPause, .length = 2s}, {kParis}, 3s);
+  EXPECT_EQ(figure("/players/wired/on_tick_pct"), 100);
+  EXPECT_EQ(figure("/players/wired/inputs"), 397);
+}
+
+TEST_F(ReportTest, InputsPastTheEndOrOpenAtARestartAreLeftOutAndOthersWithoutAVerdictAreNot) {
+  Session& session = play();
+  session.diary.write(kStart + 9990ms, history::Submitted{{497}, {{498}}});
+  EXPECT_LT(figure("/players/wired/on_tick_pct"), 100);
+  session.cut_short = true;
+  EXPECT_EQ(figure("/players/wired/on_tick_pct"), 100);
+  record.answers.push_back({.final_tick = {400}});
+  EXPECT_EQ(figure("/players/wired/inputs"), 400);
+}
+
+TEST_F(ReportTest, ATakeoverIsTimedByWhatThePlayerHeard) {
+  play({kStart + 5015ms, kStart + 5230ms}, {kStart + 5s, kStart + 5030ms});
+  strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
+  hear(kParis, Kind::kTookOver, 5200ms, kLondon);
+  hear(kParis, Kind::kWhole, 5700ms);
+  EXPECT_EQ(figure("/failover/takeovers"), 1);
+  EXPECT_EQ(figure("/failover/unprovoked"), 0);
+  EXPECT_EQ(figure("/failover/gap_ms/max"), 220);
+  EXPECT_NEAR(figure("/failover/outage_on_tick_pct"), 100.0 * 10 / 11, 0.01);
+  EXPECT_EQ(figure("/failover/regroup_ms/max"), 700);
+  EXPECT_TRUE(must_resume());
+}
+
+TEST_F(ReportTest, AMatchThatNeverResumesHasAGapUntilItsPlayersGiveUp) {
+  play({kStart + 5015ms, kStart + 20s});
+  strike({.kind = Fault::Kind::kKill}, {kLondon, kParis}, 5s);
+  EXPECT_EQ(figure("/failover/gap_ms/max"), 4990);
+  EXPECT_FALSE(must_resume());
+}
+
+TEST_F(ReportTest, ATakeoverIsProvokedOnlyOnceTheAuthorityHasLostItsMajority) {
+  hear(kParis, Kind::kTookOver, 5200ms, kLondon);
+  strike({.kind = Fault::Kind::kIsolate, .from = Fault::From::kPlayers}, {kLondon}, 5s);
+  strike({.kind = Fault::Kind::kCut}, {kLondon}, 5s, {kParis});
+  strike({.kind = Fault::Kind::kDegrade, .link = {.delay = 5ms}}, {kLondon}, 5s, {kAmsterdam});
+  EXPECT_EQ(figure("/failover/unprovoked"), 1);
+  strike({.kind = Fault::Kind::kCut, .one_way = true}, {kAmsterdam}, 5s, {kLondon});
+  EXPECT_EQ(figure("/failover/unprovoked"), 0);
+}
+
+TEST_F(ReportTest, AHandoffHasItsOwnGapAndHidesATenthOfASecond) {
+  play({kStart + 5015ms, kStart + 5070ms});
+  hear(kLondon, Kind::kHandingOff, 5s, kParis);
+  hear(kParis, Kind::kInherited, 5030ms, kLondon);
+  EXPECT_EQ(figure("/failover/handoff_gap_ms/max"), 60);
+  EXPECT_EQ(figure("/failover/gap_ms/max"), 0);
+  EXPECT_EQ(figure("/players/wired/inputs"), 492);
+  EXPECT_THAT(Story(record, around).seating_at(kStart + 6s).standbys, ElementsAre(kAmsterdam, kLondon));
+}
+
+TEST_F(ReportTest, RegretIsAgainstTheBestSiteThatNoFaultHasTouched) {
+  record.readings[0].seats = {kParis, kAmsterdam, kMilan};
+  EXPECT_NEAR(figure("/placement/regret_with_room_ms/max"), 11.4, 0.2);
+  record.site_busy[0] = 0.6;
+  EXPECT_NEAR(figure("/placement/regret_ms/max"), 11.4, 0.2);
+  EXPECT_EQ(figure("/placement/regret_with_room_ms/max"), 0);
+  strike({.kind = Fault::Kind::kPause, .length = 1s}, {kLondon}, -2500ms);
+  EXPECT_EQ(figure("/placement/regret_ms/max"), 0);
+}
+
+TEST(Distribution, QuantilesAreValuesThatOccurred) {
+  Distribution distribution;
+  EXPECT_EQ(distribution.quantile(0.5), 0);
+  distribution.add(-3, 50);
+  distribution.add(7.04, 49);
+  distribution.add(900);
+  EXPECT_EQ(to_json(distribution), (api::Json{{"p50", -3.0}, {"p99", 7.0}, {"max", 900.0}}));
+}
+
+}  // namespace
+}  // namespace tw::lab

@@ -1,0 +1,160 @@
+// Real relays on the real clock. These assert what must hold however slow the machine is.
+#include "lab/trial/trial.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "api/client.h"
+#include "lab/check/check.h"
+#include "lab/mesh/child.h"
+#include "net/clock.h"
+
+namespace tw::lab {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::string text_in(const std::filesystem::path& path) {
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return text.str();
+}
+
+bool eventually(auto&& holds) {
+  for (const Instant deadline = net::now() + 60s; net::now() < deadline;
+       net::sleep_until(net::now() + 20ms)) {
+    if (holds()) return true;
+  }
+  return false;
+}
+
+/// A zombie is dead: it only waits for a parent that may never ask.
+bool is_alive(int pid) {
+  const std::string stat = text_in("/proc/" + std::to_string(pid) + "/stat");
+  return !stat.empty() && stat.find(") Z ") == std::string::npos;
+}
+
+class TrialTest : public testing::Test {
+ protected:
+  TrialTest() { std::filesystem::create_directories(dir); }
+  ~TrialTest() override {
+    if (!HasFailure()) std::filesystem::remove_all(dir);
+  }
+
+  api::Json trial(const std::string& text) {
+    api::Json report = run_trial(parse_scenario(text, "s.toml", Geography::modelled()),
+                                 {.out = dir, .venue = {.programs = PROGRAMS}, .log = &std::cout});
+    EXPECT_THAT(report["violations"], IsEmpty());
+    EXPECT_EQ(report["matches"]["lost"], 0);
+    EXPECT_GT(report["checked"]["inputs"], 0);
+    EXPECT_TRUE(relays_are_gone());
+    return report;
+  }
+
+  Child lab(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), PROGRAMS "/tidewater-lab");
+    return {arguments, dir / "log"};
+  }
+
+  static std::string ending_of(Child&& child) {
+    eventually([&] { return child.ending().has_value(); });
+    return child.ending().value_or("still runs");
+  }
+
+  api::Json await_relays() {
+    EXPECT_TRUE(eventually([&] { return std::filesystem::exists(dir / "relays.json"); }))
+        << text_in(dir / "log");
+    return relays = api::Json::parse(text_in(dir / "relays.json"));
+  }
+
+  bool relays_are_gone() {
+    if (relays.empty()) await_relays();
+    return std::ranges::none_of(relays, [](const api::Json& relay) { return is_alive(relay.at("pid")); });
+  }
+
+  const std::filesystem::path dir = testing::TempDir() + "trial-" + std::to_string(getpid());
+  api::Json relays;
+};
+
+TEST_F(TrialTest, PlaySurvivesTheDeathOfTheBusiestRelay) {
+  const api::Json report = trial(R"(seed = 1
+duration_s = 4
+warmup_s = 2
+mesh.sites = ["london", "amsterdam", "paris", "frankfurt"]
+matches = { concurrent = 2, length_s = [30, 30], players = 4 }
+players = [{ name = "wired", link = { delay_ms = 3, jitter_ms = 2 }, clock_drift_ppm = 40 }]
+faults = [{ at_s = 1, kind = "kill", target = "busiest" }])");
+  EXPECT_EQ(report["matches"]["saved"], 2);
+  EXPECT_EQ(report["checked"]["results"], 2);
+  EXPECT_GE(report["failover"]["takeovers"], 1);
+  EXPECT_GT(report["failover"]["gap_ms"]["max"], 100);
+  EXPECT_GT(report["cost"]["matches_per_core"], 0);
+  EXPECT_EQ(api::Json::parse(text_in(dir / "report.json")), report);
+  EXPECT_EQ(check::run_check(dir, std::cout), 0);
+}
+
+TEST_F(TrialTest, EveryKindOfFaultAndPlayerKeepsThePromises) {
+  const api::Json report = trial(R"(seed = 2
+duration_s = 14
+warmup_s = 1
+mesh = { sites = ["london", "amsterdam", "paris", "frankfurt"], extra_relays = { london = 1 } }
+matches = { concurrent = 2, length_s = [4, 8], pin = "london", step_cost_us = 5, state_bytes = 4096 }
+players = [
+  { name = "wired", per_match = 1, link = { delay_ms = 3 }, second_link = { delay_ms = 20 } },
+  { name = "late", per_match = 1, late_by_ms = 60 },
+  { name = "flaky", per_match = 1, reconnect_every_s = 2, link = { jitter_ms = 30, loss_pct = 2, duplicate_pct = 5 } },
+  { name = "leaver", per_match = 1, leave_after_s = [1, 2] },
+]
+faults = [
+  { at_s = 0, kind = "surge", matches = 2, for_s = 2 },
+  { at_s = 1, kind = "reconnect", target = "london", share = 0.5, for_s = 0.5 },
+  { at_s = 2, kind = "drain", target = "london", for_s = 1 },
+  { at_s = 5, kind = "degrade", target = "london", peer = "paris", link = { loss_pct = 20 }, for_s = 1 },
+  { at_s = 6, kind = "cut", target = "london", peer = "amsterdam", one_way = true, for_s = 1 },
+  { at_s = 8, kind = "isolate", target = "busiest", from = "players", for_s = 1 },
+  { at_s = 10, kind = "pause", target = "random", for_s = 0.5 },
+  { at_s = 12, kind = "kill", target = "paris", for_s = 0.2, disk = "old" },
+])");
+  EXPECT_EQ(report["faults"].size(), 8U);
+  EXPECT_GE(report["matches"]["created"], 4);
+  EXPECT_GT(report["players"]["flaky"]["rejoin_ms"]["max"], 0);
+  EXPECT_LT(report["players"]["late"]["lead_ms"]["p50"], 0);
+}
+
+TEST_F(TrialTest, UpServesUntilItIsStopped) {
+  Child up = lab({"up", "--out", dir});
+  const api::Json first = await_relays().at(0);
+  api::Client client({.url = first.at("api"), .token = text_in(dir / "token")});
+  EXPECT_EQ(client.status().body.at("relay"), first.at("name"));
+  up.signal(SIGTERM);
+  EXPECT_EQ(ending_of(std::move(up)), "exited with status 0");
+  EXPECT_TRUE(relays_are_gone());
+}
+
+TEST_F(TrialTest, NoRelayOutlivesALabThatIsKilledNotEvenAPausedOne) {
+  Child up = lab({"up", "--out", dir});
+  ASSERT_EQ(kill(await_relays().at(0).at("pid"), SIGSTOP), 0);
+  up.kill();
+  EXPECT_TRUE(eventually([&] { return relays_are_gone(); }));
+}
+
+TEST_F(TrialTest, WhatCannotRunExitsWithTwoAndSaysWhy) {
+  const std::string start =
+      "seed = 1\nduration_s = 1\nplayers = [{}]\nmesh.sites = [\"paris\"]\nmatches.concurrent = 1\n";
+  for (const auto& [line, cause] : {std::pair{"matches.speed = 2", "speed"},
+                                    {"matches.game = \"absent.so\"", "absent.so"},
+                                    {"matches.setup = \"gravity=3\"", "could not be created"}}) {
+    std::ofstream(dir / "s.toml") << start << line;
+    EXPECT_EQ(ending_of(lab({"trial", dir / "s.toml", "--out", dir})), "exited with status 2");
+    EXPECT_THAT(text_in(dir / "log"), HasSubstr(cause));
+  }
+  EXPECT_EQ(ending_of(lab({"trial"})), "exited with status 2");
+  EXPECT_EQ(ending_of(lab({"check", dir / "nowhere"})), "exited with status 2");
+}
+
+}  // namespace
+}  // namespace tw::lab
