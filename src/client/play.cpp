@@ -54,8 +54,11 @@ void Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {
   const down::FrameBody& body = frame.body;
   const bool first = views_.newest() == 0;
   const Views::Label last = views_.label(views_.newest());
-  if (events_.is_full() || !views_.add(body, arrived)) return;
+  const Views::Added added = events_.is_full() ? Views::Added::kNo : views_.add(body, arrived);
+  if (added == Views::Added::kOvertaken) take_confirmed(body, arrived);
+  if (added != Views::Added::kNewest) return;
 
+  ++frames_;
   stride_ = body.stride;
   one_path_ = body.one_path;
   over_ = over_ || body.final;
@@ -199,7 +202,7 @@ const void* Play::predict(void (*move)(void* view, const tw_input* input)) {
 }
 
 void Play::add_stats(tw_client_stats& stats) const {
-  stats.frames = views_.newest();
+  stats.frames = frames_;
   stats.frames_missed = frames_missed_;
   stats.open_inputs = inputs_.count();
   stats.epoch = views_.label(views_.newest()).epoch.value;

@@ -67,6 +67,7 @@ class Play {
   InputSeq next_lead_;             ///< Leads of earlier inputs have been taken.
   EventNumber next_event_;
   Instant frame_at_ = kLongAgo;
+  std::uint64_t frames_ = 0;
   std::uint64_t frames_missed_ = 0;
 
   Expectation frame_gap_;

@@ -18,36 +18,46 @@ Views::Views(TickRate rate, std::size_t view_bytes)
   static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16);
 }
 
-std::optional<ViewSerial> Views::find(Epoch epoch, FrameNumber number) const {
-  for (ViewSerial serial = newest_; serial >= oldest_ && label(serial).epoch == epoch; --serial) {
-    if (label(serial).number == number) return serial;
-    if (label(serial).number < number) break;
-  }
-  return std::nullopt;
+std::optional<ViewSerial> Views::place_of(Epoch epoch, FrameNumber number) const {
+  const Label& last = label(newest_);
+  const std::int64_t ahead = number - last.number;
+  if (newest_ == 0 || epoch > last.epoch || (epoch == last.epoch && ahead >= kFramesRemembered))
+    return newest_ + 1;
+  const auto reach =
+      static_cast<std::int64_t>(std::min<ViewSerial>(newest_ - run_start_, kFramesRemembered - 1));
+  if (epoch < last.epoch || -ahead > reach) return std::nullopt;
+  return newest_ + ahead;
 }
 
-bool Views::add(const down::FrameBody& body, Instant arrived) {
-  const Label last = label(newest_);
-  if (std::tie(body.epoch, body.number) <= std::tie(last.epoch, last.number)) return false;
+std::optional<ViewSerial> Views::find(Epoch epoch, FrameNumber number) const {
+  const std::optional<ViewSerial> place = place_of(epoch, number);
+  return place && holds(*place) ? place : std::nullopt;
+}
 
-  // A baseline is at most 31 frames back, so it is never in the place that this frame takes.
-  const ViewSerial serial = newest_ + 1;
-  if (serial - oldest_ == kFramesRemembered) ++oldest_;
-  const ByteSpan head = ByteSpan{bytes_}.subspan(serial % kFramesRemembered * padded_bytes_, padded_bytes_);
-  if (body.baseline_age == 0) {
-    std::ranges::fill(head, 0);
-  } else if (const auto baseline = find(body.epoch, body.number - body.baseline_age)) {
+Views::Added Views::add(const down::FrameBody& body, Instant arrived) {
+  const std::optional<ViewSerial> serial = place_of(body.epoch, body.number);
+  const std::optional<ViewSerial> baseline =
+      body.baseline_age == 0 ? std::nullopt : find(body.epoch, body.number - body.baseline_age);
+  if (!serial || holds(*serial) || (body.baseline_age != 0 && !baseline)) return Added::kNo;
+
+  // The place is never the newest's, nor the baseline's: each is less than 32 from it.
+  const Label last = label(newest_);
+  Label& place = labels_[*serial % kFramesRemembered] = {};
+  const ByteSpan head = ByteSpan{bytes_}.subspan(*serial % kFramesRemembered * padded_bytes_, padded_bytes_);
+  if (baseline) {
     std::ranges::copy(view(*baseline), head.begin());
   } else {
-    return false;
+    std::ranges::fill(head, 0);
   }
-  if (!apply_delta(body.head_delta, head)) return false;
+  if (!apply_delta(body.head_delta, head)) return Added::kNo;
+  place = {body.epoch, body.number, body.head, *serial};
 
-  if (newest_ == 0 || body.head > last.head) time_arrival(body.head, arrived);
-  labels_[serial % kFramesRemembered] = {body.epoch, body.number, body.head};
-  newest_ = serial;
+  if (body.head != last.head || newest_ == 0) time_arrival(body.head, arrived);
+  if (*serial < newest_) return Added::kOvertaken;
+  if (body.epoch != last.epoch || body.number - last.number >= kFramesRemembered) run_start_ = *serial;
+  newest_ = *serial;
   stride_ = body.stride;
-  return true;
+  return Added::kNewest;
 }
 
 /// Rises quickly and sinks slowly, so that it settles where about one head in thirty is later.
@@ -70,8 +80,10 @@ tw_screen Views::screen(Instant now) {
 
   ViewSerial to = newest_;
   ViewSerial from = newest_;
-  for (; from > oldest_ && rate_.time_of(label(from).head) > shown_; --from) {
-    if (label(from).head < label(to).head) to = from;
+  for (ViewSerial age = 1; age < std::min<ViewSerial>(newest_, kFramesRemembered); ++age) {
+    if (rate_.time_of(label(from).head) <= shown_) break;
+    if (!holds(newest_ - age) || label(newest_ - age).head >= label(from).head) continue;
+    to = std::exchange(from, newest_ - age);
   }
   const Tick from_tick = label(from).head;
   if (rate_.time_of(from_tick) > shown_) {

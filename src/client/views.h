@@ -10,7 +10,8 @@
 
 namespace tw::client {
 
-/// Counts the frames that this client has decoded, from 1.
+/// A frame's place among those that this client holds. It rises with the frame's number, and on across
+/// epochs.
 using ViewSerial = std::uint64_t;
 
 class Views {
@@ -19,6 +20,13 @@ class Views {
     Epoch epoch;
     FrameNumber number;
     Tick head;
+    ViewSerial serial = 0;
+  };
+
+  enum class Added : std::uint8_t {
+    kNo,         ///< It is a repeat, too old or malformed, or its baseline is not held.
+    kOvertaken,  ///< A newer one came first. It can still be drawn, and later frames may refer to it.
+    kNewest
   };
 
   Views(TickRate rate, std::size_t view_bytes);
@@ -26,26 +34,27 @@ class Views {
   /// 0 before the first frame.
   [[nodiscard]] ViewSerial newest() const { return newest_; }
   [[nodiscard]] const Label& label(ViewSerial serial) const { return labels_[serial % kFramesRemembered]; }
-  [[nodiscard]] bool holds(ViewSerial serial) const { return serial >= oldest_ && serial <= newest_; }
+  [[nodiscard]] bool holds(ViewSerial serial) const { return serial != 0 && label(serial).serial == serial; }
   /// Padded to whole blocks.
   [[nodiscard]] ByteView view(ViewSerial serial) const {
     return ByteView{bytes_}.subspan(serial % kFramesRemembered * padded_bytes_, padded_bytes_);
   }
   [[nodiscard]] std::optional<ViewSerial> find(Epoch epoch, FrameNumber number) const;
 
-  /// Decodes a frame's head, which becomes the newest. False if the frame is no newer than the newest, if
-  /// its baseline is not held, or if it is malformed.
-  [[nodiscard]] bool add(const down::FrameBody& body, Instant arrived);
+  /// Decodes a frame's head.
+  [[nodiscard]] Added add(const down::FrameBody& body, Instant arrived);
 
   /// There must be a frame.
   tw_screen screen(Instant now);
 
  private:
+  /// Where a frame belongs, or nothing if it is too old to have a place.
+  [[nodiscard]] std::optional<ViewSerial> place_of(Epoch epoch, FrameNumber number) const;
   void time_arrival(Tick head, Instant arrived);
 
   TickRate rate_;
   std::size_t padded_bytes_;
-  ViewSerial oldest_ = 1;
+  ViewSerial run_start_ = 0;  ///< From here on, serials and frame numbers keep step.
   ViewSerial newest_ = 0;
   std::uint8_t stride_ = 1;
 

@@ -184,6 +184,14 @@ TEST(Frames, SayFromWhichTickTheyCorrect) {
   EXPECT_EQ(player.frames.front().corrected_from, confirmed + 1);
 }
 
+TEST(Frames, OneThatWasOvertakenStillServesAsAReference) {
+  FakeMesh mesh({.interfaces = {{.delay = 3ms, .reorder_pct = 20}}});
+  Player player(mesh);
+  player.run(10s);
+  EXPECT_LT(player.frames.size(), 520U);
+  EXPECT_GT(player.confirmed.size(), player.frames.size() * 95 / 100);
+}
+
 TEST(SmoothPlay, TheScreenMovesEvenlyThroughJitterAndLoss) {
   for (const std::uint8_t stride : Bytes{1, 3}) {
     FakeMesh mesh({.interfaces = {{.delay = 6ms, .jitter = 12ms, .loss_pct = 1}}});
