@@ -22,14 +22,30 @@ void FrameFigures::operator+=(const FrameFigures& other) {
   gated += other.gated;
 }
 
+void Waits::add(const Incident& incident) {
+  ms.add(incident.ms);
+  rank(incident);
+}
+
+void Waits::operator+=(const Waits& other) {
+  ms += other.ms;
+  for (const Incident& incident : other.worst) rank(incident);
+}
+
+void Waits::rank(const Incident& incident) {
+  worst.insert(std::ranges::upper_bound(worst, incident.ms, std::greater{}, &Incident::ms), incident);
+  if (worst.size() > kWorstMax) worst.pop_back();
+}
+
 void FailoverFigures::operator+=(const FailoverFigures& other) {
   takeovers += other.takeovers;
   handoffs += other.handoffs;
   unprovoked += other.unprovoked;
-  gap_ms += other.gap_ms;
-  handoff_gap_ms += other.handoff_gap_ms;
-  handoff_verdict_gap_ms += other.handoff_verdict_gap_ms;
-  regroup_ms += other.regroup_ms;
+  gaps += other.gaps;
+  handoff_gaps += other.handoff_gaps;
+  handoff_verdict_gaps += other.handoff_verdict_gaps;
+  regroupings += other.regroupings;
+  returned += other.returned;
   handoffs_per_match += other.handoffs_per_match;
   outage_on_tick += other.outage_on_tick;
 }

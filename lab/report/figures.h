@@ -46,16 +46,39 @@ struct FrameFigures {
   void operator+=(const FrameFigures& other);
 };
 
+/// One match's long wait, so that it can be looked up in the logs and the history.
+struct Incident {
+  double ms = 0;
+  MatchId match;
+  Instant at;
+  RelayNumber authority = 0;  ///< Before it.
+};
+
+/// A distribution of waits, with its longest few.
+struct Waits {
+  static constexpr std::size_t kWorstMax = 10;
+
+  Distribution ms;
+  std::vector<Incident> worst;
+
+  void add(const Incident& incident);
+  void operator+=(const Waits& other);
+
+ private:
+  void rank(const Incident& incident);
+};
+
 struct FailoverFigures {
   std::uint64_t takeovers = 0;
   std::uint64_t handoffs = 0;
   std::uint64_t unprovoked = 0;
-  Distribution gap_ms;
-  Distribution handoff_gap_ms;
-  Distribution handoff_verdict_gap_ms;
-  Distribution regroup_ms;
+  Waits gaps;
+  Waits handoff_gaps;
+  Waits handoff_verdict_gaps;
+  Waits regroupings;
   Distribution handoffs_per_match;
   Share outage_on_tick;
+  Share returned;
 
   void operator+=(const FailoverFigures& other);
 };

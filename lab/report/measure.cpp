@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kFrameDeadline = 4ms;
 constexpr Duration kUntouchedFor = 2s;
 constexpr double kBusyWithRoomMax = 0.5;
+constexpr Duration kReturnWithin = 10s;
+constexpr Duration kClearlyBetter = 5ms;
 /// What happened at a relay reaches its players this much later, at the most. A wait that begins after
 /// that has some other cause.
 constexpr Duration kNewsSlack = 20ms;
@@ -14,7 +16,11 @@ constexpr Duration kNewsSlack = 20ms;
 class MatchMeter {
  public:
   MatchMeter(const MatchRecord& record, const Story& story, const Circumstances& circumstances)
-      : record_(record), story_(story), scenario_(circumstances.scenario), timed_(circumstances.timed) {}
+      : record_(record),
+        story_(story),
+        scenario_(circumstances.scenario),
+        timed_(circumstances.timed),
+        strikes_(circumstances.strikes) {}
 
   Figures measure() && {
     figures_.match_time = record_.live.within(timed_).length();
@@ -24,6 +30,7 @@ class MatchMeter {
     measure_frames();
     for (const Session& session : record_.sessions) measure_session(session);
     measure_failover();
+    measure_returns();
     return std::move(figures_);
   }
 
@@ -127,10 +134,14 @@ class MatchMeter {
     return until_by_start;
   }
 
-  void add_longest(Distribution& gaps_ms, auto wait, const Interval& around) const {
+  [[nodiscard]] Incident incident(Instant at, Duration length) const {
+    return {in_ms(length), record_.match, at, story_.seating_at(at - 1ns).authority};
+  }
+
+  void add_longest(Waits& gaps, auto wait, const Interval& around) const {
     Duration longest{};
     for (const Experience& player : wired_) longest = std::max(longest, (player.*wait)(around).length());
-    if (longest > 0s) gaps_ms.add(in_ms(longest));
+    if (longest > 0s) gaps.add(incident(around.from, longest));
   }
 
   void measure_failover() {
@@ -140,14 +151,15 @@ class MatchMeter {
     failover.handoffs_per_match.add(static_cast<double>(failover.handoffs));
     for (const Story::Takeover& takeover : story_.takeovers())
       failover.unprovoked += takeover.provoked ? 0 : 1;
-    for (const Duration time : story_.regroupings()) failover.regroup_ms.add(in_ms(time));
+    for (const Interval& time : story_.regroupings())
+      failover.regroupings.add(incident(time.from, time.length()));
     for (const Interval& handoff : story_.handoffs()) {
-      add_longest(failover.handoff_gap_ms, &Experience::gap, as_heard(handoff));
-      add_longest(failover.handoff_verdict_gap_ms, &Experience::verdict_wait, as_heard(handoff));
+      add_longest(failover.handoff_gaps, &Experience::gap, as_heard(handoff));
+      add_longest(failover.handoff_verdict_gaps, &Experience::verdict_wait, as_heard(handoff));
     }
     for (const auto& [from, until] : outages()) {
       const Interval around = as_heard({from, until});
-      add_longest(failover.gap_ms, &Experience::gap, around);
+      add_longest(failover.gaps, &Experience::gap, around);
       for (const Experience& player : wired_) {
         const Interval gap = player.gap(around);
         for (const Experience::Input& input : player.inputs) {
@@ -157,10 +169,28 @@ class MatchMeter {
     }
   }
 
+  /// Whether the match went back to a site that returned, if that serves it clearly best.
+  void measure_returns() {
+    const auto lag = [&](SiteNumber site) { return worst_round_trip(scenario_, record_.lineup, site); };
+    for (const Strike& strike : strikes_) {
+      const Instant deadline = strike.until + kReturnWithin;
+      if (!record_.live.contains(strike.until) || !record_.live.contains(deadline)) continue;
+      std::vector<SiteNumber> sites = story_.untouched_sites({strike.until + 1ns, deadline});
+      std::ranges::sort(sites, {}, lag);
+      if (sites.size() < 2 || lag(sites[1]) - lag(sites[0]) < kClearlyBetter) continue;
+      const auto was_struck = [&](RelayNumber relay) {
+        return strike.touches(relay) && site_of(relay) == sites[0];
+      };
+      if (std::ranges::none_of(strike.targets, was_struck)) continue;
+      figures_.failover.returned.add(site_of(story_.seating_at(deadline).authority) == sites[0]);
+    }
+  }
+
   const MatchRecord& record_;
   const Story& story_;
   const Scenario& scenario_;
   Interval timed_;
+  const std::vector<Strike>& strikes_;
   std::vector<Experience> wired_;
   Figures figures_;
 };

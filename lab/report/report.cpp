@@ -1,5 +1,7 @@
 #include "lab/report/report.h"
 
+#include "crypto/keys.h"
+
 namespace tw::lab {
 namespace {
 
@@ -49,16 +51,33 @@ Json players_json(const Scenario& scenario, const Figures& figures) {
   return players;
 }
 
-Json failover_json(const FailoverFigures& failover) {
+Json worst_json(const Circumstances& circumstances, const Waits& waits) {
+  Json worst = Json::array();
+  for (const Incident& incident : waits.worst) {
+    worst.push_back({{"ms", incident.ms},
+                     {"match", to_string(incident.match)},
+                     {"at_s", in_seconds(incident.at - circumstances.timed.from)},
+                     {"authority", circumstances.scenario.relays[incident.authority].name}});
+  }
+  return worst;
+}
+
+Json failover_json(const Circumstances& circumstances, const FailoverFigures& failover) {
   return {{"takeovers", failover.takeovers},
           {"handoffs", failover.handoffs},
           {"unprovoked", failover.unprovoked},
-          {"gap_ms", to_json(failover.gap_ms)},
-          {"handoff_gap_ms", to_json(failover.handoff_gap_ms)},
-          {"handoff_verdict_gap_ms", to_json(failover.handoff_verdict_gap_ms)},
+          {"gap_ms", to_json(failover.gaps.ms)},
+          {"handoff_gap_ms", to_json(failover.handoff_gaps.ms)},
+          {"handoff_verdict_gap_ms", to_json(failover.handoff_verdict_gaps.ms)},
           {"handoffs_per_match", to_json(failover.handoffs_per_match)},
           {"outage_on_tick_pct", failover.outage_on_tick.pct(100)},
-          {"regroup_ms", to_json(failover.regroup_ms)}};
+          {"regroup_ms", to_json(failover.regroupings.ms)},
+          {"returned_pct", failover.returned.pct(100)},
+          {"due_to_return", failover.returned.whole},
+          {"worst",
+           {{"gaps", worst_json(circumstances, failover.gaps)},
+            {"handoff_gaps", worst_json(circumstances, failover.handoff_gaps)},
+            {"regroupings", worst_json(circumstances, failover.regroupings)}}}};
 }
 
 Json cost_json(const Figures& figures, const TrialTotals& totals) {
@@ -129,7 +148,7 @@ Json make_report(const Circumstances& circumstances, const Figures& figures, con
               {"tick_rate", totals.tick_rate},
               {"frames", frames_json(figures, totals)},
               {"players", players_json(scenario, figures)},
-              {"failover", failover_json(figures.failover)},
+              {"failover", failover_json(circumstances, figures.failover)},
               {"placement",
                {{"regret_ms", to_json(figures.regret_ms)},
                 {"regret_with_room_ms", to_json(figures.regret_with_room_ms)}}},

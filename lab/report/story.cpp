@@ -93,13 +93,13 @@ std::vector<Instant> Story::blows() const {
   return times;
 }
 
-std::vector<Duration> Story::regroupings() const {
-  std::vector<Duration> times;
+std::vector<Interval> Story::regroupings() const {
+  std::vector<Interval> times;
   Instant broken = kNever;
   Instant whole = record_.requested;
   const auto note = [&](Instant until) {
     const std::size_t seats = std::min(around_.scenario.seats, around_.scenario.sites.size());
-    if (untouched_sites({broken, until}).size() >= seats) times.push_back(until - broken);
+    if (untouched_sites({broken, until}).size() >= seats) times.push_back({broken, until});
   };
   for (const Activity& event : events_) {
     if (event.kind == Kind::kWhole) {

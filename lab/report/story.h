@@ -35,7 +35,7 @@ class Story {
   /// When the authority was killed, paused or isolated.
   [[nodiscard]] std::vector<Instant> blows() const;
   /// From the loss of a seat until the group was whole, where a site was free.
-  [[nodiscard]] std::vector<Duration> regroupings() const;
+  [[nodiscard]] std::vector<Interval> regroupings() const;
 
   /// Whether a moment counts toward the figures for frames and players.
   [[nodiscard]] bool counts(Instant at) const;

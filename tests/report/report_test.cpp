@@ -147,6 +147,7 @@ TEST_F(ReportTest, ATakeoverIsTimedByWhatThePlayerHeard) {
   EXPECT_EQ(figure("/failover/gap_ms/max"), 220);
   EXPECT_NEAR(figure("/failover/outage_on_tick_pct"), 100.0 * 10 / 11, 0.01);
   EXPECT_EQ(figure("/failover/regroup_ms/max"), 700);
+  EXPECT_EQ(report()["failover"]["worst"]["gaps"][0]["authority"], "london-1");
   EXPECT_TRUE(must_resume());
 }
 
@@ -175,6 +176,16 @@ TEST_F(ReportTest, AHandoffHasItsOwnGapAndHidesATenthOfASecond) {
   EXPECT_EQ(figure("/failover/gap_ms/max"), 0);
   EXPECT_EQ(figure("/players/wired/inputs"), 492);
   EXPECT_THAT(Story(record, around).seating_at(kStart + 6s).standbys, ElementsAre(kAmsterdam, kLondon));
+}
+
+TEST_F(ReportTest, AMatchIsDueBackAtItsBestSiteTenSecondsAfterThatReturns) {
+  record.live.until = kStart + 20s;
+  strike({.kind = Fault::Kind::kKill, .length = 1s}, {kLondon}, 1s);
+  hear(kParis, Kind::kTookOver, 1200ms, kLondon);
+  EXPECT_EQ(figure("/failover/returned_pct"), 0);
+  hear(kLondon, Kind::kInherited, 11s, kParis);
+  EXPECT_EQ(figure("/failover/returned_pct"), 100);
+  EXPECT_EQ(figure("/failover/due_to_return"), 1);
 }
 
 TEST_F(ReportTest, RegretIsAgainstTheBestSiteThatNoFaultHasTouched) {
