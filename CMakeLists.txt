@@ -56,6 +56,8 @@ find_package(CLI11 REQUIRED)
 add_executable(tidewater-lab lab/main.cpp)
 target_link_libraries(tidewater-lab PRIVATE tw_bench tw_trial tw_sim CLI11::CLI11)
 
+add_subdirectory(audit)
+
 tidewater_products()
 add_dependencies(products tidewater-lab)
 include(cmake/Sdk.cmake)

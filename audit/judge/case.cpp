@@ -1,0 +1,123 @@
+#include "audit/judge/case.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace audit {
+
+Mark Fate::mark() const {
+  return {applied_at(), input->seq, input->bytes_hash, static_cast<uint16_t>(verdict->late_ticks),
+          connection->player};
+}
+
+std::string Fate::describe() const {
+  constexpr std::array kNames = {"applied",       "moved",        "too late",
+                                 "too far ahead", "out of order", "match over"};
+  return fmt::format("player {} seq {} for tick {}, submitted at {:.3f} s ({})", connection->player,
+                     input->seq, input->stamp, seconds(input->at),
+                     verdict == nullptr
+                         ? "no verdict"
+                         : fmt::format("{}, late by {}, told at {:.3f} s", kNames.at(verdict->fate),
+                                       verdict->late_ticks, seconds(verdict->at)));
+}
+
+Case::Case(const Record& of_record, const Match& of_match, Report& report)
+    : record(of_record), match(of_match), report_(report) {
+  std::map<std::pair<uint8_t, uint32_t>, size_t> by_seq;
+  for (const Connection& connection : match.connections) {
+    attribute_verdicts(connection, by_seq);
+    for (const Confirmed& confirmed : connection.confirmed) {
+      if (std::tie(confirmed.tick, confirmed.final) > std::tie(newest.tick, newest.final)) newest = confirmed;
+    }
+  }
+  for (uint32_t node = newest.node; node != 0; node = match.nodes[node].parent) history_.push_back(node);
+  std::ranges::reverse(history_);
+}
+
+// A seq belongs to the player's latest connection that used it: the join fenced the earlier ones.
+void Case::attribute_verdicts(const Connection& connection,
+                              std::map<std::pair<uint8_t, uint32_t>, size_t>& by_seq) {
+  const auto attribute = [&](const Verdict& verdict) {
+    const auto found = by_seq.find({connection.player, verdict.seq});
+    if (!require("verdict-has-input", found != by_seq.end(), [&] {
+          return fmt::format("player {} was told of seq {}, which it never used", connection.player,
+                             verdict.seq);
+        })) {
+      return;
+    }
+    Fate& fate = fates[found->second];
+    if (fate.verdict == nullptr) {
+      fate.verdict = &verdict;
+      if (verdict.frames_seen > 0) fate.told_with = &connection.frames[verdict.frames_seen - 1];
+      return;
+    }
+    require("verdict-never-changes",
+            fate.verdict->fate == verdict.fate && fate.verdict->late_ticks == verdict.late_ticks, [&] {
+              return fmt::format("{} became fate {}, late by {}", fate.describe(), verdict.fate,
+                                 verdict.late_ticks);
+            });
+  };
+  std::ranges::for_each(connection.earlier_verdicts, attribute);
+  for (const Input& input : connection.inputs) {
+    by_seq[{connection.player, input.seq}] = by_content_[{connection.player, input.seq, input.bytes_hash}] =
+        fates.size();
+    fates.push_back({&connection, &input});
+  }
+  std::ranges::for_each(connection.verdicts, attribute);
+}
+
+void Case::close() {
+  for (const auto& [check, times] : applied_) report_.judged[check] += times;
+}
+
+uint32_t Case::first_difference(uint32_t node, uint32_t other) const {
+  uint32_t tick = kNoTick;
+  while (node != other) {
+    uint32_t& deeper = match.nodes[node].depth >= match.nodes[other].depth ? node : other;
+    tick = std::min(tick, match.nodes[deeper].mark.tick);
+    deeper = match.nodes[deeper].parent;
+  }
+  return tick;
+}
+
+uint32_t Case::confirmed_node_at(uint32_t tick) const {
+  const auto after = std::ranges::partition_point(
+      history_, [&](uint32_t node) { return match.nodes[node].mark.tick <= tick; });
+  return after == history_.begin() ? 0 : *(after - 1);
+}
+
+std::vector<Mark> Case::marks_since(uint32_t node, uint32_t tick) const {
+  std::vector<Mark> marks;
+  for (; node != 0 && match.nodes[node].mark.tick >= tick; node = match.nodes[node].parent) {
+    marks.push_back(match.nodes[node].mark);
+  }
+  return marks;
+}
+
+const Fate* Case::fate_of(const Mark& mark) const {
+  const auto found = by_content_.find({mark.player, mark.seq, mark.bytes_hash});
+  return found == by_content_.end() ? nullptr : &fates[found->second];
+}
+
+bool Case::may_be_lost(Time by) const {
+  const auto seats_at_birth =
+      static_cast<uint32_t>(nlohmann::json::parse(match.creation.body).at("seats").size());
+  Time last_seen = match.creation.answered;
+  for (const Connection& connection : match.connections) {
+    if (!connection.frames.empty()) last_seen = std::max(last_seen, connection.frames.back().at);
+  }
+  return std::ranges::any_of(record.episodes, [&](const Episode& episode) {
+    const uint32_t seats = match.creation.answered > episode.began ? seats_at_birth : record.seats;
+    // The match must have gone silent in the episode, give or take the time to save it.
+    return episode.kills * 2 >= seats && episode.began < by && last_seen > episode.began - 1s &&
+           last_seen < episode.ended + 1s;
+  });
+}
+
+bool Case::overlaps_episode(Span span, bool (*is_relevant)(const Episode&)) const {
+  return std::ranges::any_of(record.episodes, [&](const Episode& episode) {
+    return episode.began <= span.ended && span.began <= episode.ended && is_relevant(episode);
+  });
+}
+
+}  // namespace audit

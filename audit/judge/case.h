@@ -1,0 +1,103 @@
+// One match, as the checks see it.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "audit/judge/judge.h"
+
+namespace audit {
+
+using namespace std::chrono_literals;
+
+constexpr Time kWindow = 150ms;
+constexpr uint32_t kWindowTicks = kWindow * kTickRate / 1s;
+constexpr uint32_t kNoTick = UINT32_MAX;
+
+inline double seconds(Time time) {
+  return std::chrono::duration<double>(time).count();
+}
+
+// A frame's place in the order of publication.
+using Place = std::pair<uint32_t, uint32_t>;
+
+inline Place place_of(const Frame& frame) {
+  return {frame.epoch, frame.number};
+}
+
+// A client closes on a saved result only with the last of everything, unless frames have stopped for 2 s.
+inline bool saw_the_end(const Connection& connection) {
+  return connection.closing.at != kNever && connection.closing.cause == TW_CLOSE_SAVED &&
+         connection.left == kNever && !connection.frames.empty() &&
+         connection.closing.at < connection.frames.back().at + 1900ms;
+}
+
+// An input, and all that its player was told of it.
+struct Fate {
+  const Connection* connection;
+  const Input* input;
+  const Verdict* verdict = nullptr;  // The first that was told, to this connection or to a later one.
+  const Frame* told_with = nullptr;  // If this connection was told.
+
+  bool accepted() const { return verdict != nullptr && verdict->fate <= TW_FATE_MOVED; }
+  uint32_t applied_at() const {
+    return input->stamp + (verdict->fate == TW_FATE_MOVED ? verdict->late_ticks : 0);
+  }
+  Mark mark() const;
+  std::string describe() const;
+};
+
+class Case {
+ public:
+  Case(const Record& of_record, const Match& of_match, Report& report);
+
+  // Counts one application of a check, and files a finding unless it holds.
+  template <typename Evidence>
+  bool require(const char* check, bool holds, Evidence evidence) {
+    ++applied_[check];
+    if (!holds && failed_.insert(check).second)
+      report_.findings.push_back({check, match.reference, evidence()});
+    return holds;
+  }
+  void count(const std::string& what, uint64_t amount = 1) { report_.counted[what] += amount; }
+  void note_gap(Time gap) { report_.longest_gap = std::max(report_.longest_gap, gap); }
+  void close();
+
+  // The earliest tick at which two states' marks differ, or kNoTick.
+  uint32_t first_difference(uint32_t node, uint32_t other) const;
+  // The node of the confirmed history at a tick.
+  uint32_t confirmed_node_at(uint32_t tick) const;
+  // The marks of a state from a tick on, newest first.
+  std::vector<Mark> marks_since(uint32_t node, uint32_t tick) const;
+  const Fate* fate_of(const Mark& mark) const;
+
+  // Whether the match met faults that the promises allow to be fatal, before this time.
+  bool may_be_lost(Time by) const;
+  bool overlaps_episode(Span span, bool (*is_relevant)(const Episode&)) const;
+
+  const Record& record;
+  const Match& match;
+  std::vector<Fate> fates;  // By connection, then by seq.
+  Confirmed newest;         // The highest confirmed tick that anyone saw. Its ancestry is "the history".
+
+ private:
+  void attribute_verdicts(const Connection& connection,
+                          std::map<std::pair<uint8_t, uint32_t>, size_t>& by_seq);
+
+  Report& report_;
+  std::map<const char*, uint64_t> applied_;
+  std::set<std::string> failed_;
+  std::vector<uint32_t> history_;
+  std::map<std::tuple<uint8_t, uint32_t, uint32_t>, size_t> by_content_;
+};
+
+void check_states(Case& c);
+void check_verdicts(Case& c);
+void check_events(Case& c);
+void check_answers(Case& c);
+void check_progress(Case& c);
+
+}  // namespace audit

@@ -1,0 +1,40 @@
+#include "audit/judge/judge.h"
+
+#include "audit/judge/case.h"
+
+namespace audit {
+
+void judge(const Record& record, const Match& match, Report& report) {
+  Case c(record, match, report);
+  check_answers(c);
+  check_states(c);
+  check_verdicts(c);
+  check_events(c);
+  check_progress(c);
+  c.close();
+}
+
+void judge(const Record& record, Report& report) {
+  for (const Episode& episode : record.episodes) {
+    ++report.counted[episode.kills == record.sites ? "blackouts"
+                     : episode.faults > 1          ? "double faults"
+                                                   : "single faults"];
+    ++report.judged["relays-exit-only-when-asked"];
+  }
+  for (const std::string& exit : record.bad_exits)
+    report.findings.push_back({"relays-exit-only-when-asked", "", exit});
+  for (const Match& match : record.matches) judge(record, match, report);
+}
+
+void print_totals(const Report& report, std::ostream& out) {
+  std::map<std::string, uint64_t> failures;
+  for (const Finding& finding : report.findings) ++failures[finding.check];
+  for (const auto& [check, times] : report.judged) {
+    out << fmt::format("{:>12}  {:<32}{}\n", times, check,
+                       failures.contains(check) ? fmt::format("BROKEN {} times", failures[check]) : "held");
+  }
+  for (const auto& [what, amount] : report.counted) out << fmt::format("{:>12}  {}\n", amount, what);
+  out << fmt::format("{:>12}  ms, the longest wait after a single fault\n", report.longest_gap / 1ms);
+}
+
+}  // namespace audit

@@ -1,0 +1,68 @@
+// The second half of promise 5: play resumes.
+#include <algorithm>
+
+#include "audit/judge/case.h"
+
+namespace audit {
+namespace {
+
+constexpr Time kResumeTimeMax = 1s;
+// No figure is promised for joining, nor for play after a majority was out of touch. This only tells slow
+// from stuck.
+constexpr Time kPatience = 5s;
+
+void check_wait(Case& c, const Connection& connection, const char* what, Span wait, bool is_promised) {
+  if (wait.ended <= wait.began) return;
+  const auto evidence = [&] {
+    return fmt::format("player {} waited {} ms for {}, from {:.3f} s", connection.player,
+                       (wait.ended - wait.began) / 1ms, what, seconds(wait.began));
+  };
+  if (is_promised && !c.overlaps_episode(wait, [](const Episode& episode) { return episode.faults > 1; })) {
+    c.note_gap(wait.ended - wait.began);
+    c.require("resumes-within-a-second", wait.ended - wait.began <= kResumeTimeMax, evidence);
+    return;
+  }
+  Time healthy_since = wait.began;
+  for (const Episode& episode : c.record.episodes) {
+    if (episode.began < wait.ended && episode.began < healthy_since + kPatience) {
+      healthy_since = std::max(healthy_since, episode.ended);
+    }
+  }
+  c.require("resumes-when-healed", wait.ended - healthy_since <= kPatience || c.may_be_lost(wait.ended),
+            evidence);
+}
+
+void check_connection(Case& c, const Connection& connection) {
+  const Time gone = std::min({connection.left, connection.closing.at, connection.stopped});
+  check_wait(c, connection, "JOINED or CLOSED", {connection.opened, std::min(connection.joined, gone)},
+             false);
+  if (connection.confirmed.empty())
+    return check_wait(c, connection, "a first state", {connection.joined, gone}, false);
+
+  // Once the match is over there is no play to resume, but the result is still owed.
+  const Time over = c.newest.final ? std::min(c.newest.at, gone) : gone;
+  Time since = connection.confirmed.front().at;
+  for (const Confirmed& confirmed : connection.confirmed) {
+    check_wait(c, connection, "a confirmed tick", {since, std::min(confirmed.at, over)},
+               connection.clean_link);
+    since = confirmed.at;
+  }
+  check_wait(c, connection, "a confirmed tick", {since, over}, connection.clean_link);
+  check_wait(c, connection, "the result", {std::max(since, over), gone}, false);
+
+  since = connection.confirmed.front().at;
+  for (size_t i = 0; i < connection.inputs.size() && i <= connection.verdicts.size(); ++i) {
+    const Time told = i < connection.verdicts.size() ? connection.verdicts[i].at : kNever;
+    check_wait(c, connection, "a verdict", {std::max(since, connection.inputs[i].at), std::min(told, over)},
+               connection.clean_link);
+    since = told;
+  }
+}
+
+}  // namespace
+
+void check_progress(Case& c) {
+  for (const Connection& connection : c.match.connections) check_connection(c, connection);
+}
+
+}  // namespace audit

@@ -1,0 +1,216 @@
+#include "audit/live/client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace audit {
+
+std::optional<uint32_t> Lineage::node_of(const void* bytes, uint32_t tick) {
+  const auto& view = *static_cast<const TracerView*>(bytes);
+  if (view.checksum != checksum_of(view) || view.now.tick != tick) return std::nullopt;
+
+  uint64_t digest = view.now.digest;
+  uint32_t known = view.now.marks;
+  while (!by_digest_.contains(digest)) {
+    if (known == 0 || view.now.marks - known == kMarksShown) return std::nullopt;
+    --known;
+    digest -= weight_of(view.recent[known % kMarksShown], known);
+  }
+  uint32_t node = by_digest_[digest];
+  for (; known < view.now.marks; ++known) {
+    const Mark& mark = view.recent[known % kMarksShown];
+    digest += weight_of(mark, known);
+    nodes_.push_back({node, known + 1, digest, mark});
+    node = by_digest_[digest] = static_cast<uint32_t>(nodes_.size() - 1);
+  }
+  return node;
+}
+
+Client::Client(const std::string& ticket, const Habits& habits, const Network& network, Lineage& lineage,
+               uint64_t seed)
+    : habits_(habits),
+      network_(network),
+      lineage_(lineage),
+      dice_(seed),
+      socket_({network.players_ip(), 0}),
+      transport_{.context = this,
+                 .interface_count = 1,
+                 .send = [](void* self, uint32_t, const tw_address* to, const uint8_t* data, uint32_t size) {
+                   static_cast<Client*>(self)->send(*to, {data, size});
+                 }} {
+  const tw_client_options options = {.ticket = ticket.c_str(),
+                                     .transport = &transport_,
+                                     .fixed_lead_us = static_cast<int32_t>(-habits.late_by / 1us)};
+  tw_error error;
+  client_ = tw_client_open(&options, &error);
+  log_ = {.player = habits.player, .clean_link = !habits.rough_link, .opened = now()};
+  if (client_ == nullptr) {
+    log_.oddities.push_back(fmt::format("its ticket was refused: {}", error.message));
+    log_.closing = {now(), TW_CLOSE_NO_SUCH_MATCH};
+  }
+}
+
+Client::~Client() {
+  if (client_ != nullptr) tw_client_close(client_);
+}
+
+Connection Client::take_log() {
+  log_.stopped = now();
+  return std::move(log_);
+}
+
+void Client::leave() {
+  log_.left = std::min(log_.left, now());
+  tw_client_leave(client_);
+}
+
+Time Client::play() {
+  if (is_closed()) return kNever;
+  while (auto datagram = socket_.receive()) {
+    habits_.rough_link ? delay(std::move(*datagram), coming_) : deliver(*datagram);
+  }
+  while (!coming_.empty() && coming_.begin()->first <= now())
+    deliver(coming_.extract(coming_.begin()).mapped());
+
+  while (const uint32_t tick = tw_client_tick_to_stamp(client_, now().count())) submit(tick);
+  tw_client_update(client_, now().count());
+  take_events();
+  for (; inputs_sent_ < log_.inputs.size(); ++inputs_sent_) {
+    if (sent_to_authority_) log_.inputs[inputs_sent_].reached = now();
+  }
+  while (!going_.empty() && going_.begin()->first <= now()) transmit(going_.extract(going_.begin()).mapped());
+
+  Time next = std::min(Time(tw_client_next_call_ns(client_)), kNever);
+  for (const auto* queue : {&coming_, &going_}) {
+    if (!queue->empty()) next = std::min(next, queue->begin()->first);
+  }
+  return next;
+}
+
+void Client::send(const tw_address& to, std::span<const uint8_t> bytes) {
+  uint32_t ip = 0;
+  std::memcpy(&ip, to.ip + sizeof to.ip - sizeof ip, sizeof ip);
+  Datagram datagram{{ntohl(ip), to.port}, {bytes.begin(), bytes.end()}};
+  habits_.rough_link ? delay(std::move(datagram), going_) : transmit(datagram);
+}
+
+void Client::delay(Datagram datagram, std::multimap<Time, Datagram>& queue) {
+  if (dice_.one_in(30)) return;
+  if (dice_.one_in(400)) stalled_until_ = now() + dice_.between(80ms, 400ms);
+  const Time due = std::max(now() + dice_.between(5ms, 40ms), stalled_until_);
+  if (dice_.one_in(50)) queue.emplace(due + dice_.between(0ms, 300ms), datagram);
+  queue.emplace(due, std::move(datagram));
+}
+
+void Client::transmit(const Datagram& datagram) {
+  const auto relay = network_.relay_at(datagram.peer.ip);
+  if (!relay)
+    return log_.oddities.push_back("it addressed " + dotted(datagram.peer.ip) + ", which is no relay");
+  if (network_.is_cut(kAllPlayers, *relay)) return;
+  socket_.send(datagram);
+  if (relay == direct_authority_ && !habits_.rough_link) sent_to_authority_ = true;
+}
+
+// Polls after every datagram, so that no frame is hidden by a newer one.
+void Client::deliver(const Datagram& datagram) {
+  const auto relay = network_.relay_at(datagram.peer.ip);
+  if (!relay || network_.is_cut(*relay, kAllPlayers)) return;
+  if (datagram.bytes.size() > TW_DATAGRAM_BYTES_MAX)
+    log_.oddities.emplace_back("a datagram was over the limit");
+  const size_t frames_before = log_.frames.size();
+  tw_client_receive(client_, now().count(), datagram.bytes.data(),
+                    static_cast<uint32_t>(datagram.bytes.size()));
+  take_events();
+  if (log_.frames.size() == frames_before) return;
+  tw_client_stats stats;
+  tw_client_get_stats(client_, &stats);
+  direct_authority_ =
+      stats.authority != 0 && (stats.authority - 1) % kRelaysMax == *relay ? relay : std::nullopt;
+}
+
+void Client::submit(uint32_t tick) {
+  if (dice_.one_in(40)) return;
+  if (habits_.unruly && dice_.one_in(40)) tick = std::max(tick + dice_.below(60), 31U) - 30;
+
+  // At least four random bytes tell this input from one that an earlier client gave the same seq.
+  std::array<uint8_t, TW_INPUT_BYTES_MAX> bytes{};
+  const uint32_t size = dice_.one_in(10) ? 4 + dice_.below(TW_INPUT_BYTES_MAX - 3) : 8;
+  std::generate_n(bytes.begin(), dice_.one_in(2) ? 4 : size,
+                  [&] { return static_cast<uint8_t>(dice_.bits()); });
+  Input input{.at = now(),
+              .frames_seen = static_cast<uint32_t>(log_.frames.size()),
+              .stamp = tick,
+              .bytes_hash = hash_of_input(bytes.data(), size),
+              .move_if_late = dice_.one_in(4)};
+  sent_to_authority_ = false;
+  const tw_submit_status status =
+      tw_client_submit(client_, input.at.count(), tick, bytes.data(), size,
+                       input.move_if_late ? TW_IF_LATE_MOVE : TW_IF_LATE_REFUSE, &input.seq);
+  if (status == TW_SUBMITTED) log_.inputs.push_back(input);
+}
+
+void Client::take_events() {
+  for (tw_event event; tw_client_poll(client_, &event) != 0;) {
+    if (is_closed()) log_.oddities.emplace_back("an event came after CLOSED");
+    if (event.kind != TW_EVENT_CLOSED && has_joined() == (event.kind == TW_EVENT_JOINED)) {
+      log_.oddities.emplace_back("JOINED did not come once and first");
+    }
+    note(event);
+  }
+}
+
+void Client::note(const tw_event& event) {
+  const auto verdict_of = [&](const tw_verdict& told) {
+    return Verdict{now(), static_cast<uint32_t>(log_.frames.size()), told.seq, told.fate, told.late_ticks};
+  };
+  switch (event.kind) {
+    case TW_EVENT_JOINED:
+      log_.joined = now();
+      log_.next_seq = event.joined.next_seq;
+      log_.first_tick = event.joined.first_tick;
+      for (const auto& told : std::span(event.joined.earlier_verdicts, event.joined.earlier_verdict_count)) {
+        log_.earlier_verdicts.push_back(verdict_of(told));
+      }
+      break;
+    case TW_EVENT_FRAME:
+      log_.frames.push_back({now(), event.frame.epoch, event.frame.number, event.frame.head,
+                             event.frame.corrected_from, node_of(event.frame.view, event.frame.head)});
+      break;
+    case TW_EVENT_CONFIRMED:
+      log_.confirmed.push_back({now(), event.confirmed.tick,
+                                node_of(event.confirmed.view, event.confirmed.tick),
+                                event.confirmed.final != 0});
+      break;
+    case TW_EVENT_VERDICT:
+      log_.verdicts.push_back(verdict_of(event.verdict));
+      break;
+    case TW_EVENT_MATCH: {
+      const tw_match_event& told = event.match;
+      Event noted{told.number, told.tick, told.kind, told.player, 0, std::exchange(gap_, false)};
+      if (told.bytes.size == sizeof noted.digest)
+        std::memcpy(&noted.digest, told.bytes.data, told.bytes.size);
+      log_.events.push_back(noted);
+      break;
+    }
+    case TW_EVENT_GAP:
+      gap_ = true;
+      break;
+    case TW_EVENT_CLOSED:
+      log_.closing = {now(), event.closed.cause, event.closed.final_tick,
+                      event.closed.cause == TW_CLOSE_SAVED ? event.closed.outcome : ""};
+      break;
+    default:
+      break;
+  }
+}
+
+uint32_t Client::node_of(const void* view, uint32_t tick) {
+  const auto node = lineage_.node_of(view, tick);
+  if (!node)
+    log_.oddities.push_back(fmt::format("the view of tick {} is not one that the game wrote for it", tick));
+  return node.value_or(0);
+}
+
+}  // namespace audit

@@ -1,0 +1,180 @@
+#include "audit/live/mesh.h"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+namespace audit {
+namespace fs = std::filesystem;
+namespace {
+
+constexpr Time kDrainTimeMax = 40s;
+
+std::string fresh_secret() {
+  std::random_device entropy;
+  std::string secret;
+  while (secret.size() < 64) secret += fmt::format("{:08x}", entropy());
+  return secret;
+}
+
+// Cuts the file short, or overwrites its start or a few places in it.
+void corrupt(const fs::path& file, Dice& dice) {
+  const uintmax_t size = fs::file_size(file);
+  if (size == 0) return;
+  if (dice.one_in(4)) return fs::resize_file(file, dice.below(size));
+  std::fstream bytes(file, std::ios::in | std::ios::out | std::ios::binary);
+  const bool from_start = dice.one_in(4);
+  const uint32_t length = dice.one_in(2) ? 1 : 300;
+  for (uint32_t place = 0; place < 20; ++place) {
+    bytes.seekp(place == 0 && from_start ? 0 : dice.below(size));
+    for (uint32_t i = 0; i < length; ++i) bytes.put(static_cast<char>(dice.bits()));
+  }
+}
+
+}  // namespace
+
+Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder)
+    : shape_(shape),
+      network_(network),
+      folder_(fs::absolute(folder)),
+      secret_(fresh_secret()),
+      token_(fresh_secret()),
+      pids_(shape.sites) {
+  for (uint32_t relay = 0; relay < shape.sites; ++relay) {
+    ids_.push_back(relay + 1);
+    fs::create_directories(path_of(relay, "data"));
+    fs::create_directories(path_of(relay, "backup"));
+  }
+  publish_file(std::nullopt);
+  for (uint32_t relay = 0; relay < shape.sites; ++relay) start(relay);
+}
+
+void Mesh::publish_file(std::optional<uint32_t> without) {
+  const fs::path draft = folder_ / "draft.toml";
+  std::ofstream file(draft);
+  fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write);
+  file << fmt::format("secret = '{}'\ntoken = '{}'\nseats = {}\n[[games]]\npath = '{}'\n", secret_, token_,
+                      shape_.seats, TRACER_MODULE);
+  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+    if (relay == without) continue;
+    file << fmt::format(
+        "[[sites]]\nname = '{0}'\n[[relays]]\nid = {1}\nname = '{0}'\nsite = '{0}'\nthreads = {2}\n"
+        "address = '{3}:{5}'\ntrunk_address = '{4}:{5}'\napi = '{3}:{6}'\ndata = '{0}/data'\n",
+        site_name(relay), ids_[relay], shape_.threads, dotted(network_.relay_ip(relay)),
+        dotted(network_.trunk_ip(relay)), kRelayPort, kApiPort);
+  }
+  file.close();
+  fs::rename(draft, folder_ / "mesh.toml");
+  for (uint32_t relay = 0; relay < shape_.sites; ++relay) signal(relay, SIGHUP);
+}
+
+void Mesh::remove(uint32_t relay) {
+  publish_file(relay);
+}
+
+void Mesh::add(uint32_t relay) {
+  ids_[relay] += kRelaysMax;
+  publish_file(std::nullopt);
+}
+
+// With a limit of no bytes, and SIGXFSZ ignored, every write to a file fails.
+void Mesh::set_disk_full(uint32_t relay, bool full) const {
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (full) limit.rlim_cur = 0;
+  if (pids_[relay] != 0) prlimit(pids_[relay], RLIMIT_FSIZE, &limit, nullptr);
+}
+
+Mesh::~Mesh() {
+  for (uint32_t relay = 0; relay < pids_.size(); ++relay) kill(relay);
+}
+
+fs::path Mesh::path_of(uint32_t relay, const char* name) const {
+  return folder_ / site_name(relay) / name;
+}
+
+void Mesh::start(uint32_t relay) {
+  const std::string name = site_name(relay);
+  const std::string mesh_file = folder_ / "mesh.toml";
+  const int log = open(path_of(relay, "log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  const pid_t pid = fork();
+  if (pid == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    std::signal(SIGXFSZ, SIG_IGN);
+    dup2(log, STDOUT_FILENO);
+    dup2(log, STDERR_FILENO);
+    close_range(STDERR_FILENO + 1, ~0U, 0);
+    execl(TIDEWATER_PROGRAM, "tidewater", "relay", "--mesh", mesh_file.c_str(), "--name", name.c_str(),
+          nullptr);
+    _exit(127);
+  }
+  close(log);
+  if (pid < 0) throw std::runtime_error("cannot start a process");
+  pids_[relay] = pid;
+}
+
+void Mesh::signal(uint32_t relay, int number) const {
+  if (pids_[relay] != 0) ::kill(pids_[relay], number);
+}
+
+void Mesh::kill(uint32_t relay) {
+  if (pids_[relay] == 0) return;
+  signal(relay, SIGKILL);
+  int status = 0;
+  waitpid(std::exchange(pids_[relay], 0), &status, 0);
+  if (status != SIGKILL)
+    bad_exits_.push_back(fmt::format("{} had died: wait status {}", site_name(relay), status));
+}
+
+std::optional<int> Mesh::exit_status(uint32_t relay) {
+  int status = 0;
+  if (pids_[relay] == 0 || waitpid(pids_[relay], &status, WNOHANG) == 0) return std::nullopt;
+  pids_[relay] = 0;
+  return status;
+}
+
+void Mesh::await_exit(uint32_t relay) {
+  for (const Time deadline = now() + kDrainTimeMax; now() < deadline; std::this_thread::sleep_for(5ms)) {
+    const auto status = exit_status(relay);
+    if (!status) continue;
+    if (*status != 0)
+      bad_exits_.push_back(fmt::format("{} drained: wait status {}", site_name(relay), *status));
+    return;
+  }
+  bad_exits_.push_back(fmt::format("{} had not drained after {} s", site_name(relay), kDrainTimeMax / 1s));
+  kill(relay);
+}
+
+void Mesh::revive_the_dead() {
+  for (uint32_t relay = 0; relay < pids_.size(); ++relay) {
+    if (const auto status = exit_status(relay)) {
+      bad_exits_.push_back(fmt::format("{} died unasked: wait status {}", site_name(relay), *status));
+      start(relay);
+    }
+  }
+}
+
+void Mesh::back_up(uint32_t relay) const {
+  std::error_code file_vanished;  // A backup that misses a file is one more kind of old disk.
+  fs::remove_all(path_of(relay, "backup"));
+  fs::copy(path_of(relay, "data"), path_of(relay, "backup"), fs::copy_options::recursive, file_vanished);
+}
+
+void Mesh::spoil(uint32_t relay, Disk disk, Dice& dice) const {
+  const fs::path data = path_of(relay, "data");
+  if (disk == Disk::kEmpty || disk == Disk::kOld) fs::remove_all(data);
+  if (disk == Disk::kOld) fs::copy(path_of(relay, "backup"), data, fs::copy_options::recursive);
+  if (disk != Disk::kCorrupt) return;
+  for (const auto& entry : fs::recursive_directory_iterator(data)) {
+    if (entry.is_regular_file()) corrupt(entry.path(), dice);
+  }
+}
+
+}  // namespace audit

@@ -1,0 +1,57 @@
+// The relays of one run, as an operator has them: a mesh file, processes, signals and data folders.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+#include "audit/live/network.h"
+
+namespace audit {
+
+enum class Disk : uint8_t { kKept, kEmpty, kOld, kCorrupt };
+
+// Call it from one thread only: a relay dies with the thread that started it.
+class Mesh {
+ public:
+  Mesh(const Shape& shape, const Network& network, const std::filesystem::path& folder);
+  Mesh(const Mesh&) = delete;
+  Mesh& operator=(const Mesh&) = delete;
+  ~Mesh();
+
+  const std::string& token() const { return token_; }
+  const std::vector<std::string>& bad_exits() const { return bad_exits_; }
+
+  void start(uint32_t relay);
+  void signal(uint32_t relay, int number) const;
+  void kill(uint32_t relay);
+  // Waits for a relay that was asked to drain.
+  void await_exit(uint32_t relay);
+  // Notes the relays that have died unasked, and starts them again.
+  void revive_the_dead();
+
+  // These two change the mesh file, and have the others reload it. A relay comes back under a new id.
+  void remove(uint32_t relay);
+  void add(uint32_t relay);
+
+  void set_disk_full(uint32_t relay, bool full) const;
+  // These two want the relay stopped or paused.
+  void back_up(uint32_t relay) const;
+  void spoil(uint32_t relay, Disk disk, Dice& dice) const;
+
+ private:
+  std::filesystem::path path_of(uint32_t relay, const char* name) const;
+  void publish_file(std::optional<uint32_t> without);
+  std::optional<int> exit_status(uint32_t relay);
+
+  Shape shape_;
+  const Network& network_;
+  std::filesystem::path folder_;
+  std::string secret_;
+  std::string token_;
+  std::vector<uint32_t> ids_;  // The relay's number plus one, modulo kRelaysMax.
+  std::vector<pid_t> pids_;    // 0 while a relay is down.
+  std::vector<std::string> bad_exits_;
+};
+
+}  // namespace audit

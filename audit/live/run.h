@@ -1,0 +1,26 @@
+// One run of the audit on real processes.
+#pragma once
+
+#include <filesystem>
+#include <ostream>
+
+#include "audit/live/network.h"
+
+namespace audit {
+
+struct Plan {
+  uint64_t seed = 1;
+  Shape shape;
+  uint32_t matches = 24;  // At once.
+  uint32_t episodes = 10;
+  std::filesystem::path folder;  // Must be empty or absent. Gets the mesh file, disks and logs.
+};
+
+// Mostly five near sites and three seats. Other seeds have 3 or 7 sites, five seats, two threads or far
+// sites.
+Shape shape_for(uint64_t seed);
+
+// Throws if it cannot run. The seed fixes the mesh and the faults, but not how they meet the matches.
+Record run(const Plan& plan, std::ostream& progress);
+
+}  // namespace audit

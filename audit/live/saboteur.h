@@ -1,0 +1,48 @@
+// Draws faults from a seed, and inflicts them.
+#pragma once
+
+#include <functional>
+
+#include "audit/live/backend.h"
+#include "audit/live/mesh.h"
+
+namespace audit {
+
+class Saboteur {
+ public:
+  Saboteur(const Shape& shape, Network& network, Mesh& mesh, Backend& backend, uint64_t seed);
+
+  // One fault, or two in quick succession, while matches are being born and saved. Undoes them, and returns.
+  Episode strike();
+  // Kills every relay just after a result is first called saved, and starts them again with one disk empty.
+  // Half the time all the other disks are full beforehand, so that nothing may be called saved.
+  Episode black_out();
+
+ private:
+  enum class Kind : uint8_t { kKill, kPause, kDrain, kCutOff, kFillDisk };
+  struct Fault {
+    Time undo_at;
+    bool undo_blocks;  // Such a fault is undone last: a draining relay may wait for somewhere to put its
+                       // matches.
+    std::function<void()> undo;
+  };
+
+  void overlap_faults(uint32_t first, Episode& episode);
+  void replace_site(uint32_t relay, Episode& episode);
+  Kind draw_kind();
+  Fault inflict(uint32_t relay, Episode& episode);
+  Fault kill(uint32_t relay, Episode& episode);
+  Fault pause(uint32_t relay, Episode& episode);
+  Fault drain(uint32_t relay, Episode& episode);
+  Fault fill_disk(uint32_t relay, Episode& episode);
+  Fault cut_off(uint32_t relay, Episode& episode);
+
+  Shape shape_;
+  Network& network_;
+  Mesh& mesh_;
+  Backend& backend_;
+  Dice dice_;
+  std::vector<Kind> deck_;  // Dealt without replacement, so that a short run has every kind.
+};
+
+}  // namespace audit

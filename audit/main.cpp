@@ -1,0 +1,66 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "audit/judge/judge.h"
+#include "audit/live/run.h"
+
+namespace {
+
+// Runs and judges one seed. Keeps the record of each match with a finding beside the relays' logs.
+void audit_one(const audit::Plan& plan, bool keep_all, audit::Report& report) {
+  std::cout << fmt::format("seed {}: {} sites up to {} ms apart, {} seats, {} thread(s) a relay\n", plan.seed,
+                           plan.shape.sites, 2 * plan.shape.trunk_delay_max / std::chrono::milliseconds(1),
+                           plan.shape.seats, plan.shape.threads);
+  const audit::Record record = audit::run(plan, std::cout);
+  const size_t known = report.findings.size();
+  audit::judge(record, report);
+
+  std::set<std::string> suspects;
+  for (const audit::Finding& finding : std::span(report.findings).subspan(known)) {
+    std::cout << fmt::format("BROKEN {} (seed {} {}): {}\n", finding.check, plan.seed, finding.match,
+                             finding.evidence);
+    suspects.insert(finding.match);
+  }
+  audit::save_faults(record, plan.folder / "faults.json");
+  for (const audit::Match& match : record.matches) {
+    if (keep_all || suspects.contains(match.reference))
+      audit::save(match, plan.folder / (match.reference + ".json"));
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  CLI::App app(
+      "Holds real relays to Tidewater's promises. Exits 0 if they held, 1 if not, 2 if it could not run.");
+  audit::Plan plan;
+  uint32_t seeds = 1;
+  std::filesystem::path out;
+  bool keep_all = false;
+  app.option_defaults()->always_capture_default();
+  app.add_option("--out", out, "A folder for each seed's mesh, logs and records")->required();
+  app.add_option("--seed", plan.seed, "The first seed");
+  app.add_option("--seeds", seeds, "How many to run, one after another")->check(CLI::PositiveNumber);
+  app.add_option("--matches", plan.matches, "Matches at once")->check(CLI::Range(1, 200));
+  app.add_option("--episodes", plan.episodes, "Single or double faults for each seed")
+      ->check(CLI::Range(0, 200));
+  app.add_flag("--keep-all", keep_all, "Write the record of every match, not only of those with a finding");
+  try {
+    app.parse(argc, argv);
+    audit::Report report;
+    for (; seeds > 0; --seeds, ++plan.seed) {
+      plan.shape = audit::shape_for(plan.seed);
+      plan.folder = out / fmt::format("seed-{}", plan.seed);
+      audit_one(plan, keep_all, report);
+    }
+    audit::print_totals(report, std::cout);
+    return report.findings.empty() ? 0 : 1;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  } catch (const std::exception& error) {
+    std::cerr << "tidewater-audit: " << error.what() << '\n';
+    return 2;
+  }
+}

@@ -1,0 +1,43 @@
+#include "audit/record/record.h"
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+template <>
+struct nlohmann::adl_serializer<audit::Time> {
+  static void to_json(json& out, audit::Time time) { out = std::chrono::duration<double>(time).count(); }
+};
+
+// The library's own macro also defines from_json, and a record is never read back.
+#define AUDIT_TO_JSON(Type, ...)                                                      \
+  static void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) { \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))          \
+  }
+
+namespace audit {
+
+AUDIT_TO_JSON(Mark, tick, seq, bytes_hash, late_ticks, player, kind)
+AUDIT_TO_JSON(Node, parent, depth, digest, mark)
+AUDIT_TO_JSON(Frame, at, epoch, number, head, corrected_from, node)
+AUDIT_TO_JSON(Confirmed, at, tick, node, final)
+AUDIT_TO_JSON(Input, at, reached, frames_seen, seq, stamp, bytes_hash, move_if_late)
+AUDIT_TO_JSON(Verdict, at, frames_seen, seq, fate, late_ticks)
+AUDIT_TO_JSON(Event, number, tick, kind, player, digest, after_gap)
+AUDIT_TO_JSON(Closing, at, cause, final_tick, outcome)
+AUDIT_TO_JSON(Connection, player, clean_link, opened, joined, left, stopped, next_seq, first_tick,
+              earlier_verdicts, inputs, verdicts, frames, confirmed, events, closing, oddities)
+AUDIT_TO_JSON(Answer, call, asked, answered, relay, status, body, last_word)
+AUDIT_TO_JSON(Match, id, reference, seed, quota, creation, answers, nodes, connections)
+AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, loses_datagrams)
+AUDIT_TO_JSON(Span, began, ended)
+AUDIT_TO_JSON(Record, sites, seats, episodes, overflows, bad_exits)
+
+void save(const Match& match, const std::filesystem::path& file) {
+  std::ofstream(file) << nlohmann::json(match) << '\n';
+}
+
+void save_faults(const Record& record, const std::filesystem::path& file) {
+  std::ofstream(file) << nlohmann::json(record).dump(2) << '\n';
+}
+
+}  // namespace audit

@@ -1,0 +1,146 @@
+// All that the audit saw in one run. The live half writes it, and the judge reads nothing else.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "audit/tracer/tracer.h"
+
+namespace audit {
+
+using Time = std::chrono::nanoseconds;  // Since the run began.
+constexpr Time kNever = std::chrono::hours(1000);
+
+// The states of a match form a tree of marks. A state is a tick and the node of its last mark.
+struct Node {
+  uint32_t parent = 0;
+  uint32_t depth = 0;  // The marks from the root, which is node 0, to here.
+  uint64_t digest = 0;
+  Mark mark;
+};
+
+struct Frame {
+  Time at{};
+  uint32_t epoch = 0;
+  uint32_t number = 0;
+  uint32_t head = 0;
+  uint32_t corrected_from = 0;
+  uint32_t node = 0;
+};
+
+struct Confirmed {
+  Time at{};
+  uint32_t tick = 0;
+  uint32_t node = 0;
+  bool final = false;
+};
+
+struct Input {
+  Time at{};              // Just before it was submitted.
+  Time reached = kNever;  // When it was surely in the authority's socket, if that is known.
+  uint32_t frames_seen = 0;
+  uint32_t seq = 0;
+  uint32_t stamp = 0;
+  uint32_t bytes_hash = 0;
+  bool move_if_late = false;
+};
+
+struct Verdict {
+  Time at{};
+  uint32_t frames_seen = 0;
+  uint32_t seq = 0;
+  uint32_t fate = TW_FATE_APPLIED;
+  uint32_t late_ticks = 0;
+};
+
+struct Event {
+  uint32_t number = 0;
+  uint32_t tick = 0;
+  uint8_t kind = 0;
+  uint8_t player = 0;
+  uint64_t digest = 0;
+  bool after_gap = false;
+};
+
+struct Closing {
+  Time at = kNever;
+  uint32_t cause = 0;
+  uint32_t final_tick = 0;
+  std::string outcome;
+};
+
+// One client, from tw_client_open to tw_client_close.
+struct Connection {
+  uint8_t player = 0;
+  bool clean_link = true;  // Only faults lose or delay its datagrams.
+  Time opened{};
+  Time joined = kNever;
+  Time left = kNever;  // When it called tw_client_leave, or its successor opened.
+  Time stopped{};
+  uint32_t next_seq = 0;
+  uint32_t first_tick = 0;
+  std::vector<Verdict> earlier_verdicts;
+  std::vector<Input> inputs;
+  std::vector<Verdict> verdicts;
+  std::vector<Frame> frames;
+  std::vector<Confirmed> confirmed;
+  std::vector<Event> events;
+  Closing closing;
+  std::vector<std::string> oddities;  // What the fields above cannot express, such as an unreadable view.
+};
+
+enum class Call : uint8_t { kCreate, kLookUp, kEnd, kResult };
+
+struct Answer {
+  Call call = Call::kResult;
+  Time asked{};
+  Time answered{};
+  uint32_t relay = 0;
+  int status = 0;  // 0 if no reply came.
+  std::string body;
+  bool last_word = false;  // Every relay was up, and the audit had stopped waiting for a better answer.
+};
+
+struct Match {
+  std::string id;  // Empty if creation failed.
+  std::string reference;
+  uint64_t seed = 0;
+  uint32_t quota = 0;
+  Answer creation;
+  std::vector<Answer> answers;
+  std::vector<Node> nodes{1};
+  std::vector<Connection> connections;  // Each player's are in the order of opening.
+};
+
+// Faults that overlap, from the first strike until the last is undone.
+struct Episode {
+  std::string what;
+  Time began{};
+  Time ended{};
+  uint32_t faults = 0;
+  uint32_t kills = 0;
+  bool loses_datagrams = false;
+};
+
+struct Span {
+  Time began{};
+  Time ended{};
+};
+
+struct Record {
+  uint32_t sites = 0;
+  uint32_t seats = 0;
+  std::vector<Episode> episodes;
+  std::vector<Span> overflows;         // The kernel dropped datagrams at a relay's socket.
+  std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.
+  std::vector<Match> matches;
+};
+
+// Write JSON, for a person to read beside the relays' logs.
+void save(const Match& match, const std::filesystem::path& file);
+void save_faults(const Record& record, const std::filesystem::path& file);
+
+}  // namespace audit

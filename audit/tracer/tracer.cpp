@@ -1,0 +1,91 @@
+#include "audit/tracer/tracer.h"
+
+#include <charconv>
+#include <cinttypes>
+#include <cstdio>
+#include <cstring>
+
+namespace audit {
+namespace {
+
+// The match ends on a count of marks, so a rewind can move its end.
+struct State {
+  TracerView view;
+  Tally standing;  // Frozen once the quota is reached.
+  uint64_t quota;
+};
+
+bool is_over(const State& state) {
+  return state.standing.marks >= state.quota;
+}
+
+void add(TracerView& view, const Mark& mark) {
+  view.recent[view.now.marks % kMarksShown] = mark;
+  view.now.digest += weight_of(mark, view.now.marks++);
+}
+
+const char* init(void* memory, const tw_setup* setup) {
+  const auto* text = reinterpret_cast<const char*>(setup->blob.data);
+  auto& state = *static_cast<State*>(memory);
+  std::from_chars(text, text + setup->blob.size, state.quota);
+  return state.quota > 0 ? nullptr : "the setup is the number of marks that ends the match";
+}
+
+uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
+  auto& state = *static_cast<State*>(memory);
+  // The game counts ticks for itself: one that is skipped or stepped twice shows in every later view.
+  const uint32_t now = ++state.view.now.tick;
+  for (uint32_t i = 0; i < tick->presence_count; ++i) {
+    add(state.view, {.tick = now, .player = tick->presence[i].player, .kind = tick->presence[i].kind});
+  }
+  for (uint32_t i = 0; i < tick->input_count; ++i) {
+    const tw_input& input = tick->inputs[i];
+    add(state.view, {now, input.seq, hash_of_input(input.bytes, input.size), input.late_ticks, input.player});
+  }
+  if (!is_over(state)) state.standing = state.view.now;
+
+  if (now % kAnnounceEveryTicks != 0) return 0;
+  events[0] = {.audience = {TW_SCOPE_EVERYONE, 0}, .size = sizeof(uint64_t)};
+  for (uint8_t player = 0; player < kPlayers; ++player) {
+    if (announces_to(now, player) && !announces_to(now, (player + 1) % kPlayers)) {
+      events[0].audience = {TW_SCOPE_PLAYER, player};
+    }
+  }
+  std::memcpy(events[0].bytes, &state.view.now.digest, sizeof(uint64_t));
+  return 1;
+}
+
+void view(const void* memory, tw_audience /*audience*/, void* out) {
+  auto& shown = *static_cast<TracerView*>(out);
+  shown = static_cast<const State*>(memory)->view;
+  shown.checksum = checksum_of(shown);
+}
+
+int result(const void* memory, char* outcome, uint32_t* size) {
+  const auto& state = *static_cast<const State*>(memory);
+  if (outcome != nullptr) {
+    *size = std::snprintf(outcome, TW_OUTCOME_BYTES_MAX, R"({"tick":%u,"marks":%u,"digest":"%)" PRIu64 "\"}",
+                          state.standing.tick, state.standing.marks, state.standing.digest);
+  }
+  return is_over(state);
+}
+
+constexpr tw_game kTracer = {.abi = TW_GAME_ABI,
+                             .struct_bytes = sizeof(tw_game),
+                             .name = "tracer",
+                             .players_max = kPlayers,
+                             .tick_rate = kTickRate,
+                             .state_bytes = sizeof(State),
+                             .view_bytes = sizeof(TracerView),
+                             .view_scope = TW_SCOPE_EVERYONE,
+                             .init = init,
+                             .step = step,
+                             .view = view,
+                             .result = result};
+
+}  // namespace
+}  // namespace audit
+
+const tw_game* tw_game_entry(const char* /*options*/) {
+  return &audit::kTracer;
+}

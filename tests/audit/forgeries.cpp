@@ -1,0 +1,220 @@
+#include "tests/audit/forgeries.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace audit {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+using Forgeries = std::map<std::string, Forgery>;
+
+constexpr size_t kMid = 60;  // Far enough into a match that it has a past.
+
+template <typename Item, typename Predicate>
+Item& first(std::vector<Item>& items, Predicate fits) {
+  return items.at(std::ranges::find_if(items, fits) - items.begin());
+}
+
+Connection& steady(Match& match) {
+  return match.connections.at(0);
+}
+
+Answer& last_word(Match& match) {
+  return first(match.answers, [](const Answer& answer) { return answer.last_word && answer.status == 200; });
+}
+
+// The nearest node at or above `node` that holds one of the steady player's inputs.
+uint32_t steady_input(const Match& match, uint32_t node) {
+  while (match.nodes[node].mark.kind != kInputMark || match.nodes[node].mark.player != 0) {
+    node = match.nodes[node].parent;
+  }
+  if (node == 0) throw std::out_of_range("no input");
+  return node;
+}
+
+Mark& confirmed_input(Match& match) {
+  return match.nodes[steady_input(match, steady(match).confirmed.at(kMid).node)].mark;
+}
+
+uint32_t add_mark(Match& match, uint32_t parent, Mark mark) {
+  match.nodes.push_back({parent, match.nodes[parent].depth + 1, 0, mark});
+  return static_cast<uint32_t>(match.nodes.size() - 1);
+}
+
+// Changes one frame for everyone who saw it.
+void republish(Match& match, Frame frame, uint32_t node) {
+  for (Connection& connection : match.connections) {
+    for (Frame& seen : connection.frames) {
+      if (seen.epoch == frame.epoch && seen.number == frame.number) seen.node = node;
+    }
+  }
+}
+
+void rewrite_result(Match& match, const char* key, const json& value) {
+  json result = json::parse(last_word(match).body);
+  result[key] = value;
+  for (Answer& answer : match.answers) {
+    if (answer.call == Call::kResult && answer.status == 200) answer.body = result.dump();
+  }
+}
+
+// Makes it a match that nobody was ever told is saved.
+void never_save(Match& match) {
+  match.answers = {last_word(match)};
+  match.answers[0].status = 409;
+  for (Connection& connection : match.connections) connection.closing = {};
+}
+
+void stall(Match& match, Time length) {
+  Connection& connection = steady(match);
+  const Time from = connection.confirmed.at(kMid).at;
+  connection.stopped += length;
+  connection.closing.at += length;
+  for (Connection& any : match.connections) {
+    for (Confirmed& confirmed : any.confirmed) confirmed.at += confirmed.at > from ? length : 0s;
+  }
+}
+
+Forgeries of_states() {
+  return {
+      {"one-history",
+       [](Record&, Match& m) { steady(m).confirmed.at(kMid).node = steady(m).confirmed.at(9).node; }},
+      {"one-end", [](Record&, Match& m) { steady(m).confirmed.at(kMid).final = true; }},
+      {"confirmed-rises",
+       [](Record&, Match& m) { steady(m).confirmed.at(kMid) = steady(m).confirmed.at(kMid - 2); }},
+      {"frames-rise", [](Record&, Match& m) { steady(m).frames.at(kMid) = steady(m).frames.at(kMid - 2); }},
+      {"one-authority-an-epoch", [](Record&, Match& m) { steady(m).frames.at(kMid).node = 0; }},
+      {"correction-is-told",
+       [](Record&, Match& m) {
+         for (Frame& frame : steady(m).frames) frame.corrected_from = 0;
+       }},
+      {"corrected-inside-window",
+       [](Record&, Match& m) {
+         // The frame lacks everything from one tick before the window, and the next puts it back.
+         const Frame frame = steady(m).frames.at(kMid);
+         uint32_t node = frame.node;
+         while (node != 0 && m.nodes[node].mark.tick + 10 >= frame.head) node = m.nodes[node].parent;
+         republish(m, frame, node);
+       }},
+      {"acknowledged-is-in-every-frame",
+       [](Record&, Match& m) {
+         const Frame frame = steady(m).frames.at(steady(m).verdicts.at(kMid).frames_seen - 1);
+         uint32_t node = steady_input(m, frame.node);
+         while (m.nodes[node].mark.seq > steady(m).verdicts[kMid].seq)
+           node = steady_input(m, m.nodes[node].parent);
+         republish(m, frame, m.nodes[node].parent);
+       }},
+      {"provisional-obeys-verdicts",
+       [](Record&, Match& m) {
+         const Frame frame = steady(m).frames.at(kMid + 20);
+         Mark again = confirmed_input(m);
+         again.tick = frame.head;
+         republish(m, frame, add_mark(m, frame.node, again));
+       }},
+      {"applied-once", [](Record&, Match& m) { --confirmed_input(m).seq; }},
+      {"applied-was-submitted", [](Record&, Match& m) { ++confirmed_input(m).bytes_hash; }},
+      {"acknowledged-is-confirmed", [](Record&, Match& m) { --steady(m).inputs.at(kMid).stamp; }},
+      {"refused-is-absent", [](Record&, Match& m) { steady(m).verdicts.at(kMid).fate = TW_FATE_TOO_LATE; }},
+  };
+}
+
+Forgeries of_verdicts() {
+  return {
+      {"verdict-has-input", [](Record&, Match& m) { steady(m).verdicts.at(kMid).seq = 1'000'000; }},
+      {"verdict-never-changes",
+       [](Record&, Match& m) {
+         ++first(m.connections, [](const Connection& c) { return c.earlier_verdicts.size() > 30; })
+               .earlier_verdicts.front()
+               .late_ticks;
+       }},
+      {"verdicts-in-order",
+       [](Record&, Match& m) { std::swap(steady(m).verdicts.at(kMid), steady(m).verdicts[0]); }},
+      {"none-is-dropped", [](Record&, Match& m) { steady(m).inputs.push_back(steady(m).inputs.at(kMid)); }},
+      {"verdict-has-grounds",
+       [](Record&, Match& m) { steady(m).verdicts.at(kMid).fate = TW_FATE_TOO_FAR_AHEAD; }},
+      {"verdict-follows-its-frame", [](Record&, Match& m) { steady(m).verdicts.at(kMid).frames_seen = 1; }},
+      {"in-window-keeps-its-tick",
+       [](Record&, Match& m) {
+         steady(m).verdicts.at(kMid).fate = TW_FATE_TOO_LATE;
+         steady(m).inputs.at(kMid).reached += 120ms;
+       }},
+      {"past-window-loses-its-tick",
+       [](Record&, Match& m) {
+         steady(m).verdicts.at(kMid).late_ticks = 9;
+         steady(m).inputs.at(kMid).at += 200ms;
+       }},
+  };
+}
+
+Forgeries of_clients() {
+  return {
+      {"client-keeps-its-contract",
+       [](Record&, Match& m) { steady(m).oddities.emplace_back("a torn view"); }},
+      {"events-once-in-order", [](Record&, Match& m) { steady(m).events.at(5) = steady(m).events.at(4); }},
+      {"event-keeps-its-number",
+       [](Record&, Match& m) { steady(m).events.at(5).number = steady(m).events[4].number; }},
+      {"no-event-is-missing",
+       [](Record&, Match& m) { steady(m).events.resize(steady(m).events.size() / 2); }},
+      {"last-state-is-final",
+       [](Record&, Match& m) {
+         for (Confirmed& confirmed : steady(m).confirmed) confirmed.final = false;
+       }},
+      {"close-cause-is-true", [](Record&, Match& m) { steady(m).closing.cause = TW_CLOSE_REPLACED; }},
+      {"resumes-within-a-second", [](Record&, Match& m) { stall(m, 1s); }},
+      {"resumes-when-healed",
+       [](Record& r, Match& m) {
+         const Time at = steady(m).confirmed.at(kMid).at;
+         r.episodes = {{.began = at, .ended = at + 1s, .faults = 2}};
+         stall(m, 7s);
+       }},
+  };
+}
+
+Forgeries of_answers() {
+  return {
+      {"creation-succeeds",
+       [](Record& r, Match& m) {
+         r.episodes.clear();
+         m.creation.status = 503;
+       }},
+      {"seats-on-distinct-sites",
+       [](Record&, Match& m) {
+         json created = json::parse(m.creation.body);
+         created["seats"][1] = created["seats"][0];
+         m.creation.body = created.dump();
+       }},
+      {"status-is-documented", [](Record&, Match& m) { last_word(m).status = 500; }},
+      {"saved-is-never-denied", [](Record&, Match& m) { last_word(m).status = 404; }},
+      {"saved-is-read-back", [](Record&, Match& m) { last_word(m).status = 503; }},
+      {"every-match-is-saved", [](Record&, Match& m) { never_save(m); }},
+      {"live-match-is-never-denied",
+       [](Record&, Match& m) {
+         never_save(m);
+         m.answers[0].status = 410;
+       }},
+      {"lost-match-is-reported",
+       [](Record& r, Match& m) {
+         r.episodes = {{.began = m.creation.answered, .ended = kNever, .faults = 3, .kills = 3}};
+         never_save(m);
+       }},
+      {"result-never-changes", [](Record&, Match& m) { last_word(m).body += ' '; }},
+      {"result-names-its-match", [](Record&, Match& m) { rewrite_result(m, "reference", "another"); }},
+      {"end-reason-is-true", [](Record&, Match& m) { rewrite_result(m, "reason", "abandoned"); }},
+      {"result-follows-history", [](Record&, Match& m) { --m.quota; }},
+      {"players-get-the-same-result", [](Record&, Match& m) { steady(m).closing.outcome = "{}"; }},
+      {"relays-exit-only-when-asked",
+       [](Record& r, Match&) { r.bad_exits.emplace_back("site-a died unasked"); }},
+  };
+}
+
+}  // namespace
+
+Forgeries forgeries() {
+  Forgeries all;
+  for (Forgeries some : {of_states(), of_verdicts(), of_clients(), of_answers()}) all.merge(some);
+  return all;
+}
+
+}  // namespace audit
