@@ -31,7 +31,7 @@ const RelayEntry* MeshFile::find(std::string_view relay_name) const {
 }
 
 Mesh MeshFile::mesh() const {
-  Mesh mesh{.secret = secret, .seats = seats};
+  Mesh mesh{.secret = secret, .seats = seats, .other_secret = other_secret};
   for (const std::string& site : sites) mesh.sites.push_back({.name = site});
   for (const RelayEntry& entry : relays) {
     const auto site = std::ranges::find(sites, entry.site);
@@ -56,7 +56,9 @@ std::optional<std::string_view> key_needing_restart(const MeshFile& running, con
   const RelayEntry* before = running.find(name);
   const RelayEntry* after = next.find(name);
   TW_CHECK(before != nullptr && after != nullptr);
-  if (running.secret != next.secret) return "secret";
+  // A reload may only swap the two: peers that have not reloaded yet must still hear us, and we them.
+  const bool swapped = running.other_secret == next.secret && next.other_secret == running.secret;
+  if (running.secret != next.secret && !swapped) return "secret";
   if (before->id != after->id) return "id";
   if (before->site != after->site) return "site";
   if (before->threads != after->threads) return "threads";

@@ -66,6 +66,7 @@ struct RelayEntry {
 
 struct MeshFile {
   Secret secret{};
+  std::optional<Secret> other_secret;
   std::string token;  ///< It has every scope.
   std::vector<ScopedToken> tokens;
   std::uint8_t seats = 3;

@@ -88,19 +88,19 @@ std::string read_name(const TomlTable& table, std::string_view key) {
   return name;
 }
 
-Secret read_secret(const TomlTable& top) {
-  if (!top.has("secret")) top.fail("secret", fmt::format("is missing; {}", kHowToMakeOne));
-  const std::optional<Bytes> bytes = from_hex(top.text("secret"));
+Secret read_secret(const TomlTable& top, std::string_view key) {
+  if (!top.has(key)) top.fail(key, fmt::format("is missing; {}", kHowToMakeOne));
+  const std::optional<Bytes> bytes = from_hex(top.text(key));
   Secret secret{};
   if (!bytes || bytes->size() != secret.size()) {
-    top.fail("secret", fmt::format("must be 64 hexadecimal digits; {}", kHowToMakeOne));
+    top.fail(key, fmt::format("must be 64 hexadecimal digits; {}", kHowToMakeOne));
   }
-  if (looks_typed(*bytes)) top.fail("secret", fmt::format("is weak: it is not random; {}", kHowToMakeOne));
+  if (looks_typed(*bytes)) top.fail(key, fmt::format("is weak: it is not random; {}", kHowToMakeOne));
   std::ranges::copy(*bytes, secret.begin());
   return secret;
 }
 
-std::string read_token(const TomlTable& table, const Secret& secret) {
+std::string read_token(const TomlTable& table, const MeshFile& file) {
   if (!table.has("token")) table.fail("token", fmt::format("is missing; {}", kHowToMakeOne));
   std::string token = table.text("token");
   if (token.size() < kTokenBytesMin || token.size() > kTokenBytesMax ||
@@ -111,7 +111,10 @@ std::string read_token(const TomlTable& table, const Secret& secret) {
   if (looks_typed(bytes_of(token))) {
     table.fail("token", fmt::format("is weak: it is not random; {}", kHowToMakeOne));
   }
-  if (from_hex(token) == Bytes(secret.begin(), secret.end())) {
+  const auto reveals = [&](const Secret& secret) {
+    return from_hex(token) == Bytes(secret.begin(), secret.end());
+  };
+  if (reveals(file.secret) || (file.other_secret && reveals(*file.other_secret))) {
     table.fail("token", "must differ from the secret, which never leaves the relays");
   }
   return token;
@@ -120,14 +123,14 @@ std::string read_token(const TomlTable& table, const Secret& secret) {
 void read_tokens(const TomlTable& top, MeshFile& file) {
   Unique<std::string> names;
   Unique<std::string> values;
-  file.token = read_token(top, file.secret);
+  file.token = read_token(top, file);
   values.claim(file.token, top, "token");
   for (const TomlTable& table : tables_up_to(top, "tokens", kTokensMax)) {
     table.allow_only({"name", "scope", "token"});
     file.tokens.push_back(
         {.name = read_name(table, "name"),
          .scope = static_cast<Scope>(table.choice("scope", {"read", "matchmake", "operate"})),
-         .token = read_token(table, file.secret)});
+         .token = read_token(table, file)});
     names.claim(file.tokens.back().name, table, "name");
     values.claim(file.tokens.back().token, table, "token");
   }
@@ -267,8 +270,10 @@ MeshFile read_mesh(const TomlTable& top) {
   if (top.integer("version", 1, 1'000'000, kMeshFileVersion) != kMeshFileVersion) {
     top.fail("version", fmt::format("is newer than {}, which this release reads", kMeshFileVersion));
   }
-  top.allow_only({"version", "secret", "token", "tokens", "seats", "games", "sites", "relays"});
-  MeshFile file{.secret = read_secret(top)};
+  top.allow_only(
+      {"version", "secret", "other_secret", "token", "tokens", "seats", "games", "sites", "relays"});
+  MeshFile file{.secret = read_secret(top, "secret")};
+  if (top.has("other_secret")) file.other_secret = read_secret(top, "other_secret");
   read_tokens(top, file);
   file.seats = static_cast<std::uint8_t>(top.integer("seats", 3, 5, 3));
   if (file.seats == 4)

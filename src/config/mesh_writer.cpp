@@ -70,6 +70,7 @@ std::string to_toml(const MeshFile& file) {
   out.line("# A Tidewater mesh. Every relay gets the same copy. It holds secrets: keep it mode 0600.");
   out.put("version", std::int64_t{kMeshFileVersion});
   out.put("secret", to_hex(file.secret));
+  if (file.other_secret) out.put("other_secret", to_hex(*file.other_secret));
   out.put("token", file.token);
   out.put("seats", std::int64_t{file.seats});
   for (const ScopedToken& token : file.tokens) {

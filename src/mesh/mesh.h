@@ -47,7 +47,12 @@ struct Mesh {
   std::uint8_t seats = 3;  ///< In a whole group: 3 or 5, and fewer if there are fewer sites.
   std::vector<Site> sites;
   std::vector<Relay> relays;  ///< In rising order of id.
+  /// While the secret is being rotated, the next or the last one. It is accepted, and never sent with.
+  std::optional<Secret> other_secret;
 
+  [[nodiscard]] bool accepts(const Secret& candidate) const {
+    return candidate == secret || candidate == other_secret;
+  }
   [[nodiscard]] const Relay* find(RelayId id) const {
     const auto found = std::ranges::lower_bound(relays, id, {}, &Relay::id);
     return found != relays.end() && found->id == id ? &*found : nullptr;

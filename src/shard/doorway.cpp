@@ -18,20 +18,30 @@ constexpr Duration kSeekPeriod = 200ms;
 constexpr Duration kLinkFresh = 6500ms;
 constexpr Duration kLinkCountPeriod = 500ms;
 
+/// The ticket may be from either side of a rotation of the mesh's secret.
+std::optional<Secret> key_proving(const Hello& hello, ByteView datagram, const Mesh& mesh) {
+  for (const std::optional<Secret>& secret : {std::optional(mesh.secret), mesh.other_secret}) {
+    if (!secret) continue;
+    const Secret key = player_key(*secret, hello.match, hello.player);
+    if (hello_is_authentic(datagram, key)) return key;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Doorway::receive_hello(ByteView datagram, const Address& from, Instant arrival) {
   ShardCounters& counters = commons_.counters;
   const std::optional<Hello> hello = peek_hello(datagram);
-  const Secret key = hello ? player_key(commons_.mesh().secret, hello->match, hello->player) : Secret{};
-  if (!hello || !hello_is_authentic(datagram, key)) return void(++counters.bad_datagrams);
+  const std::optional<Secret> key = hello ? key_proving(*hello, datagram, commons_.mesh()) : std::nullopt;
+  if (!key) return void(++counters.bad_datagrams);
   if (!handshakes_.take(kHandshakeRate, arrival)) return void(++counters.throttled_datagrams);
-  if (hello->player == kPingPlayer) return commons_.post.links.pong(*hello, key, from);
+  if (hello->player == kPingPlayer) return commons_.post.links.pong(*hello, *key, from);
   if (hello->player >= TW_PLAYERS_MAX) return void(++counters.bad_datagrams);
 
   Room* const room = rooms_.find_or_add(hello->match);
   if (room == nullptr) return void(++counters.throttled_datagrams);
-  commons_.post.links.welcome(*hello, key, from, *room, room->links, arrival);
+  commons_.post.links.welcome(*hello, *key, from, *room, room->links, arrival);
   rooms_.remove_if_empty(*room);
 }
 

@@ -35,8 +35,8 @@ std::uint32_t key_of(Peer peer) {
   return static_cast<std::uint32_t>(peer.relay) << 8 | peer.port;
 }
 
-Secret channel_key(const Mesh& mesh, Peer from, Peer to, std::uint64_t run) {
-  return derive(mesh.secret, "trunk", from.relay, from.port, to.relay, to.port, run);
+Secret channel_key(const Secret& secret, Peer from, Peer to, std::uint64_t run) {
+  return derive(secret, "trunk", from.relay, from.port, to.relay, to.port, run);
 }
 
 }  // namespace
@@ -52,6 +52,7 @@ struct Trunks::Outbound {
 struct Trunks::Inbound {
   std::uint64_t run;
   TrunkOpener opener;
+  Secret secret;  ///< Of the mesh, when the run was first heard.
   Assembler assembler{};
 };
 
@@ -65,18 +66,22 @@ void Trunks::set_mesh(std::shared_ptr<const Mesh> mesh) {
   flush();
   const bool rekeyed = mesh->secret != mesh_->secret;
   mesh_ = std::move(mesh);
-  const auto stale = [&](const auto& entry) {
-    return rekeyed || mesh_->find(static_cast<RelayId>(entry.first >> 8)) == nullptr;
+  const auto gone = [&](const auto& entry) {
+    return mesh_->find(static_cast<RelayId>(entry.first >> 8)) == nullptr;
   };
-  std::erase_if(outbound_, stale);
-  std::erase_if(inbound_, stale);
+  std::erase_if(outbound_, [&](const auto& entry) { return rekeyed || gone(entry); });
+  std::erase_if(inbound_, gone);
+  for (auto& [peer, runs] : inbound_) {
+    std::erase_if(runs, [&](const auto& channel) { return !mesh_->accepts(channel->secret); });
+  }
 }
 
 Trunks::Outbound* Trunks::outbound(Peer to) {
   if (const auto found = outbound_.find(key_of(to)); found != outbound_.end()) return found->second.get();
   if (mesh_->find(to.relay) == nullptr) return nullptr;
   const std::uint64_t run = random_();
-  auto channel = std::make_unique<Outbound>(Outbound{to, run, Sealer(channel_key(*mesh_, self_, to, run))});
+  auto channel =
+      std::make_unique<Outbound>(Outbound{to, run, Sealer(channel_key(mesh_->secret, self_, to, run))});
   return outbound_.emplace(key_of(to), std::move(channel)).first->second.get();
 }
 
@@ -106,7 +111,7 @@ void Trunks::emit(Outbound& channel) {
   if (channel.payload.empty()) return;
   if (channel.sealer.next_number() == kDatagramsPerRunMax) {
     channel.run = random_();
-    channel.sealer = Sealer(channel_key(*mesh_, self_, channel.to, channel.run));
+    channel.sealer = Sealer(channel_key(mesh_->secret, self_, channel.to, channel.run));
   }
   const Address to = mesh_->find(channel.to.relay)->trunk_address.plus_ports(channel.to.port);
   const ByteSpan datagram = outlet_.datagram(to, Header::kBytes + channel.payload.size() + kTagBytes, kNever);
@@ -129,12 +134,25 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram) {
     payload = channel->opener.open(header.number, datagram, Header::kBytes);
   } else {
     // Nothing is remembered of a run until one of its datagrams is authenticated.
-    TrunkOpener opener(channel_key(*mesh_, header.from, self_, header.run));
+    const auto opener_from = [&](const Secret& secret) {
+      return TrunkOpener(channel_key(secret, header.from, self_, header.run));
+    };
+    Secret secret = mesh_->secret;
+    if (mesh_->other_secret && datagram.size() <= kDatagramBytesMax) {
+      // On a copy, since a wrong key ruins what it decrypts.
+      std::array<std::uint8_t, kDatagramBytesMax> copy{};
+      std::ranges::copy(datagram, copy.begin());
+      if (!opener_from(secret).open(header.number, {copy.data(), datagram.size()}, Header::kBytes)) {
+        secret = *mesh_->other_secret;
+      }
+    }
+    TrunkOpener opener = opener_from(secret);
     payload = opener.open(header.number, datagram, Header::kBytes);
     if (!payload) return std::nullopt;
     auto& runs = inbound_[key_of(header.from)];
     if (runs.size() == kRunsRemembered) runs.pop_back();
-    channel = runs.insert(runs.begin(), std::make_unique<Inbound>(Inbound{header.run, opener}))->get();
+    channel =
+        runs.insert(runs.begin(), std::make_unique<Inbound>(Inbound{header.run, opener, secret}))->get();
   }
   if (!payload || !unpack(*channel, *payload)) return std::nullopt;
   return Delivery{header.from, delivered_};

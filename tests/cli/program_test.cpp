@@ -12,6 +12,8 @@
 #include "config/mesh_file.h"
 #include "lab/mesh/child.h"
 #include "lab/mesh/port_claims.h"
+#include "net/clock.h"
+#include "tidewater/client.h"
 
 namespace tw::cli {
 namespace {
@@ -43,6 +45,18 @@ std::string contents(const fs::path& path) {
 Json lobby_near(const std::string& site) {
   return {
       {"reference", "lobby <1>"}, {"players", {{{"name", "ada"}, {"rtt_ms", {{site, 5}}}}}}, {"pin", site}};
+}
+
+bool can_join(const api::Answer& created) {
+  const std::string ticket = created.body.at("players").at(0).at("ticket");
+  const tw_client_options options{.ticket = ticket.c_str()};
+  const std::unique_ptr<tw_client, void (*)(tw_client*)> client(tw_client_open(&options, nullptr),
+                                                                tw_client_close);
+  return eventually([&] {
+    tw_client_update(client.get(), net::now().time_since_epoch().count());
+    tw_event event{};
+    return tw_client_poll(client.get(), &event) != 0 && event.kind == TW_EVENT_JOINED;
+  });
 }
 
 class Program : public testing::Test {
@@ -192,6 +206,25 @@ TEST_F(Program, ReloadsTokensAndGamesWhileAMatchKeepsItsVersion) {
   EXPECT_EQ(client("paris-1", file_.tokens[0].token).ping_ticket().status, 201);
   EXPECT_NE(finish(create())["game"]["version"], old_version);
   EXPECT_EQ(finish(match)["game"]["version"], old_version);
+}
+
+TEST_F(Program, RotatesItsSecretUnderARunningMatch) {
+  start_relays();
+  const api::Answer before = client("paris-1").create(lobby_near("paris"));
+  file_.other_secret = fresh_secret();
+  reload_all();
+
+  std::swap(file_.secret, *file_.other_secret);
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  ASSERT_EQ(reload("london-1"), "");
+  EXPECT_TRUE(can_join(client("london-1").create(lobby_near("paris"))))
+      << "a new ticket, at a relay yet to swap";
+  reload_all();
+  EXPECT_TRUE(can_join(before));
+
+  file_.other_secret.reset();
+  reload_all();
+  EXPECT_EQ(finish(before.body.at("match"))["reason"], "ended_by_backend");
 }
 
 TEST_F(Program, KeepsAllOfItsOldFileIfAnyOfTheNewIsBad) {

@@ -156,6 +156,7 @@ TEST(MeshFile, TakesRandomSecretsAndTokens) {
 TEST(MeshFile, ReadsBackEveryKeyThatItWrites) {
   MeshFile file = parse(good_file());
   file.seats = 5;
+  file.other_secret = fresh_secret();
   file.tokens = {{"dashboards", Scope::kRead, to_hex(fresh_secret())}};
   file.games = {{"/games/a \"b\"\\c.so", "first line\nid = 'ü'"}};
   RelayEntry& relay = file.relays[0];
@@ -197,6 +198,8 @@ TEST(MeshFile, KnowsWhichChangesNeedARestart) {
   EXPECT_EQ(key_needing_restart(running, next, "london-1"), "threads");
   next.secret = fresh_secret();
   EXPECT_EQ(key_needing_restart(running, next, "paris-1"), "secret");
+  next.other_secret = running.secret;
+  EXPECT_EQ(key_needing_restart(running, next, "paris-1"), "secret") << "a step of the rotation was skipped";
 }
 
 TEST(TomlTable, ReadsNumbersListsAndNestedTables) {

@@ -188,5 +188,24 @@ TEST_F(Trunk, AReloadKeepsChannelsUnlessTheSecretChanged) {
   EXPECT_EQ(bob.take(alice.post(kBob, greeting)), greeting);
 }
 
+TEST_F(Trunk, RelaysOneStepApartInARotationHearEachOther) {
+  const auto mesh_with = [](const Secret& secret, std::optional<Secret> other) {
+    auto mesh = std::make_shared<Mesh>(*mesh_of(3, secret));
+    mesh->other_secret = other;
+    return mesh;
+  };
+  const std::vector<Bytes> before = alice.post(kBob, greeting);
+  ASSERT_EQ(bob.take(before), greeting);
+  for (const auto& step : {mesh_with({1}, Secret{2}), mesh_with({2}, Secret{1}), mesh_with({2}, {})}) {
+    for (Port* const port : {&bob, &alice}) {
+      port->trunks.set_mesh(step);
+      EXPECT_EQ(bob.take(alice.post(kBob, greeting)), greeting);
+      EXPECT_EQ(alice.take(bob.post(kAlice, greeting)), greeting);
+      EXPECT_TRUE(bob.take(before).empty()) << "a replay got in";
+    }
+  }
+  EXPECT_TRUE(bob.take(Port(kAlice, 9).post(kBob, greeting)).empty()) << "the old secret still works";
+}
+
 }  // namespace
 }  // namespace tw
