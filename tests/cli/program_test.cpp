@@ -183,6 +183,26 @@ TEST_F(Program, TellsABackendWhyTheGameRefused) {
   EXPECT_THAT(answer.message(), HasSubstr("time_limit_s"));
 }
 
+TEST_F(Program, AMatchOutlivesADrainByCommand) {
+  start_relays();
+  const std::string match = create();
+  EXPECT_EQ(run({"drain"}).ending, kFailure) << "it chose a relay to drain";
+  EXPECT_THAT(run({"drain", "--relay", "paris-1", "--wait"}).output, HasSubstr("paris-1 has exited"));
+  ASSERT_TRUE(eventually([&] { return relays_.at("paris-1").ending().has_value(); }));
+  EXPECT_EQ(relays_.at("paris-1").ending(), kSuccess);
+  EXPECT_THAT(run({"mesh", "check"}).output, ContainsRegex("problem: paris-1 is (down|draining|not heard)"));
+  EXPECT_EQ(finish(match)["reason"], "ended_by_backend");
+}
+
+TEST_F(Program, AMatchOutlivesSigterm) {
+  start_relays();
+  const std::string match = create();
+  relays_.at("paris-1").signal(SIGTERM);
+  ASSERT_TRUE(eventually([&] { return relays_.at("paris-1").ending().has_value(); }));
+  EXPECT_EQ(relays_.at("paris-1").ending(), kSuccess);
+  EXPECT_EQ(finish(match)["reason"], "ended_by_backend");
+}
+
 TEST_F(Program, NeverDrainsAnotherRelayThatHasTheSameApiAddress) {
   start_relays();
   std::swap(file_.relays[0].api, file_.relays[1].api);
