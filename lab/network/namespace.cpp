@@ -22,6 +22,13 @@ NetworkNamespace NetworkNamespace::make() {
   return made;
 }
 
+bool NetworkNamespace::can_make() try {
+  make();
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
 void NetworkNamespace::enter() const {
   net::checked(setns(descriptor(), CLONE_NEWNET), "cannot enter a network namespace");
 }

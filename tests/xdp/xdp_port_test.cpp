@@ -25,11 +25,7 @@ constexpr Address kEveryAddress{.port = VethNetwork::kPort + 1};
 class Xdp : public ::testing::Test {
  protected:
   void SetUp() override {
-    try {
-      lab::NetworkNamespace::make();
-    } catch (const std::system_error& error) {
-      GTEST_SKIP() << error.what();
-    }
+    if (!lab::NetworkNamespace::can_make()) GTEST_SKIP() << "making a network namespace needs root";
     network.emplace(std::vector{kQueues});
     player = net::open_socket_port(VethNetwork::lab_ipv4());
   }

@@ -1,0 +1,48 @@
+// Real relays on AF_XDP, each in a network namespace of the test's own.
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "lab/network/veth_network.h"
+#include "lab/trial/trial.h"
+
+namespace tw::lab {
+namespace {
+
+TEST(XdpTrial, KillsPausesCutsAndDrainsKeepThePromises) {
+  if (!NetworkNamespace::can_make()) GTEST_SKIP() << "making a network namespace needs root";
+  const Scenario scenario = parse_scenario(R"(seed = 3
+duration_s = 11
+warmup_s = 2
+mesh = { sites = ["london", "amsterdam", "paris", "frankfurt"], threads_per_relay = 2 }
+matches = { concurrent = 3, length_s = [30, 30], players = 4 }
+players = [{ name = "wired", link = { delay_ms = 3, jitter_ms = 2 } }]
+faults = [
+  { at_s = 1, kind = "kill", target = "busiest", for_s = 0.1 },
+  { at_s = 3.5, kind = "pause", target = "busiest", for_s = 1 },
+  { at_s = 6, kind = "isolate", target = "busiest", from = "relays", for_s = 1 },
+  { at_s = 8.5, kind = "drain", target = "busiest" },
+])",
+                                           "s.toml", Geography::modelled());
+  const VethNetwork network(std::vector(scenario.relays.size(), 2U));
+  TrialOptions options{.out = testing::TempDir() + "xdp-trial-" + std::to_string(getpid()),
+                       .venue = network.venue()};
+  options.venue.programs = PROGRAMS;
+
+  const api::Json report = run_trial(scenario, options);
+  EXPECT_THAT(report["violations"], testing::IsEmpty());
+  EXPECT_EQ(report["matches"]["lost"], 0);
+  EXPECT_GT(report["checked"]["inputs"], 0);
+  EXPECT_GE(report["failover"]["takeovers"], 3);
+  for (const RelayPlan& relay : scenario.relays) {
+    std::ostringstream log;
+    log << std::ifstream(options.out / "relays" / relay.name / "log").rdbuf();
+    EXPECT_THAT(log.str(), testing::HasSubstr("io=xdp"));
+    EXPECT_THAT(log.str(), testing::Not(testing::HasSubstr("io=sockets"))) << "after a restart";
+  }
+  if (!HasFailure()) std::filesystem::remove_all(options.out);
+}
+
+}  // namespace
+}  // namespace tw::lab
