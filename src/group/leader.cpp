@@ -50,11 +50,11 @@ Leader::Standby& Leader::add_standby(SeatId id, Instant now) {
   return standbys_.back();
 }
 
-LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now) {
+LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool urgent) {
   const Record record{epoch_, kind, lease(), payload};
   // No standby can accept the record before now, however often it is sent.
   TW_CHECK(log_.append(record, encoder_(record), now + as_we_count_it(record.lease)));
-  const bool routine = kind == Record::Kind::kPlay && now - last_append_ < kPairedWithin;
+  const bool routine = !urgent && kind == Record::Kind::kPlay && now - last_append_ < kPairedWithin;
   last_append_ = now;
   advance_commit();
   for (Standby& standby : standbys_) {

@@ -42,8 +42,8 @@ class Leader {
 
   Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now);
 
-  /// Writes a record and sends it.
-  LogIndex append(Record::Kind kind, ByteView payload, Instant now);
+  /// Writes a record and sends it. An urgent one goes to every standby at once.
+  LogIndex append(Record::Kind kind, ByteView payload, Instant now, bool urgent = false);
   void receive(RelayId from, const seat::Ack& ack, Instant arrival, Instant now);
   void receive(RelayId from, const seat::PartAck& ack, Instant arrival, Instant now);
 

@@ -124,7 +124,7 @@ Referee::Progress Referee::advance(Instant heard_until) {
   const Summary summary{ledger_.head(), ledger_.sealed(), hash_state(rollback_.state(ledger_.sealed()))};
   ByteView entries = draft_.entries;
   return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong,
-          old_head + 1 - first_wrong};
+          draft_.touches + window_ticks_ <= ledger_.head(), old_head + 1 - first_wrong};
 }
 
 void Referee::simulate() {

@@ -40,6 +40,7 @@ class Referee {
   struct Progress {
     ByteView payload;
     std::int64_t steps = 0;
+    bool holds_gate = false;    ///< The next frame cannot go until this record is committed.
     std::int64_t replayed = 0;  ///< Of those, the ones that had been stepped before.
   };
   /// Every input that arrived before `heard_until` has been admitted.

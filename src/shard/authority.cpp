@@ -99,7 +99,8 @@ void Authority::charge(Duration cost) {
 Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
   const Referee::Progress progress = referee_.advance(moment.heard_until);
-  const LogIndex index = leader().append(Record::Kind::kPlay, progress.payload, moment.now);
+  const LogIndex index =
+      leader().append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
   referee_.written(index);
   if (checkpoint_index_ == LogIndex{} && index - committed_index_ >= kRecordsPerCheckpoint) {
     referee_.copy_to(checkpoint_);

@@ -10,7 +10,7 @@ constexpr double kOnePathFrom = 0.9;
 constexpr double kRelievedAt = 0.9;
 constexpr double kRestoredUpTo = 0.85;
 
-constexpr Duration kBeatFilled = 300us;
+constexpr Duration kBeatFilled = 600us;
 /// A frame costs about this much again in the kernel, which the match's own timer does not see.
 constexpr Duration kSendingCost = 20us;
 
