@@ -31,6 +31,13 @@ std::size_t endpoint_of(const Address& address) {
   return std::size_t{address.ip[14]} << 8 | address.ip[15];
 }
 
+struct Load {
+  std::size_t matches = 600;
+  int seconds = 3;
+  bool storm = false;
+  int holding_back = 0;
+};
+
 struct Packet {
   std::size_t from;
   std::size_t to;
@@ -54,7 +61,7 @@ struct Network {
 
 class Player {
  public:
-  Player(Network& network, std::size_t endpoint, const Link& link, const Ticket& ticket)
+  Player(Network& network, std::size_t endpoint, const Link& link, const Ticket& ticket, Duration lead)
       : up(link, 2 * endpoint, network.now),
         down(link, 2 * endpoint + 1, network.now),
         network_(network),
@@ -68,7 +75,10 @@ class Player {
     const tw_transport transport{.context = this, .interface_count = 1, .send = send};
     const std::string text = ticket_to_text(ticket);
     const Secret seed = derive({}, "client", endpoint);
-    const tw_client_options options{.ticket = text.c_str(), .transport = &transport, .seed = seed.data()};
+    const tw_client_options options{.ticket = text.c_str(),
+                                    .transport = &transport,
+                                    .seed = seed.data(),
+                                    .fixed_lead_us = static_cast<std::int32_t>(to_us(lead))};
     client_.reset(tw_client_open(&options, nullptr));
   }
 
@@ -231,7 +241,7 @@ class Rig {
     for (std::size_t index = 0; index < kRelays; ++index) hosts_.emplace_back(network_, index, mesh_, games_);
   }
 
-  void add_match(std::size_t number, bool storm) {
+  void add_match(std::size_t number, const Load& load) {
     MatchId id;
     Random(derive({}, "match", number)).fill(id.bytes);
     const ByteView limits = bytes_of("score_limit=0");
@@ -252,7 +262,8 @@ class Rig {
                           0,
                           {{mesh_->relays[leader].id, "", address_of(leader)}}};
       const std::size_t endpoint = kRelays + players_.size();
-      players_.emplace_back(network_, endpoint, link_for(endpoint, storm), ticket);
+      players_.emplace_back(network_, endpoint, link_for(endpoint, load.storm), ticket,
+                            player < load.holding_back ? -135ms : 0ms);
     }
     hosts_[leader].shard.obey(order::Found{id, spec});
   }
@@ -306,15 +317,15 @@ class Rig {
   std::deque<Player> players_;
 };
 
-void measure(std::size_t matches, int seconds, bool storm) {
+void measure(const Load& load) {
   Rig rig;
-  for (std::size_t number = 0; number < matches; ++number) {
-    rig.add_match(number, storm);
+  for (std::size_t number = 0; number < load.matches; ++number) {
+    rig.add_match(number, load);
     rig.run(1ms);
   }
   rig.run(kWarmUp);
   std::map<std::string, double> before = rig.totals();
-  rig.run(seconds * 1s);
+  rig.run(load.seconds * 1s);
   std::map<std::string, double> after = rig.totals();
   const double ticks = after.extract("ticks").mapped() - before["ticks"];
   fmt::print("for each match and tick:");
@@ -327,13 +338,12 @@ void measure(std::size_t matches, int seconds, bool storm) {
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("What a match of Skyline Brawl costs its three relays outside the kernel.");
-  std::size_t matches = 600;
-  int seconds = 3;
-  bool storm = false;
-  app.add_option("--matches", matches)->check(CLI::Range(1, 6000));
-  app.add_option("--seconds", seconds, "Simulated")->check(CLI::Range(1, 600));
-  app.add_flag("--storm", storm, "One player in each match has 150 ms of jitter");
+  tw::lab::Load load;
+  app.add_option("--matches", load.matches)->check(CLI::Range(1, 6000));
+  app.add_option("--seconds", load.seconds, "Simulated")->check(CLI::Range(1, 600));
+  app.add_flag("--storm", load.storm, "One player in each match has 150 ms of jitter");
+  app.add_option("--holding-back", load.holding_back, "Players in each match who send 135 ms late");
   CLI11_PARSE(app, argc, argv);
-  tw::lab::measure(matches, seconds, storm);
+  tw::lab::measure(load);
   return 0;
 }
