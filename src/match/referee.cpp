@@ -65,13 +65,7 @@ void Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
   const InputSeq seq = ledger_.players()[player].next_seq;
   const Verdict verdict = judge(player, input, arrival);
   ledger_.write(player, verdict, input, draft_.entries);
-  if (!is_accepted(verdict.fate)) return;
-  touch(ledger_.ruling(player, seq).applied_at);
-  const Tick first_wrong = rollback_.first_wrong();
-  if (first_wrong > ledger_.head()) return;
-  corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
-  eager_steps_ += ledger_.head() + 1 - first_wrong;
-  if (!rollback_.replay(ledger_, ledger_.head())) abort(EndReason::kGameFault);
+  if (is_accepted(verdict.fate)) touch(ledger_.ruling(player, seq).applied_at);
 }
 
 void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival) {
@@ -129,7 +123,7 @@ Referee::Progress Referee::advance(Instant heard_until) {
 
   const Summary summary{ledger_.head(), ledger_.sealed(), hash_state(rollback_.state(ledger_.sealed()))};
   ByteView entries = draft_.entries;
-  return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong + std::exchange(eager_steps_, 0),
+  return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong,
           draft_.touches + window_ticks_ <= ledger_.head(), old_head + 1 - first_wrong};
 }
 

@@ -90,7 +90,6 @@ class Referee {
   Tick floor_;
   Tick due_;  ///< The newest tick that is known to be due.
   std::optional<Tick> corrected_from_;
-  std::int64_t eager_steps_ = 0;
   Tick last_attended_;  ///< A player was present.
 
   struct Draft {
