@@ -46,9 +46,8 @@ bool EventQueue::complete(Waiting& waiting, const Views& views) {
       corrected_from_ = earlier(corrected_from_, event.frame.corrected_from);
       if (!views.holds(waiting.view)) return false;
       event.frame.corrected_from = std::exchange(corrected_from_, 0);
-      confirmed_view_.assign(views.view(waiting.view).begin(), views.view(waiting.view).end());
-      event.frame.view = confirmed_view_.data();
-      return apply_delta(bytes, confirmed_view_);
+      event.frame.view = views.view(waiting.view).data();
+      return true;
     case TW_EVENT_CONFIRMED: {
       if (!views.holds(waiting.view)) return false;
       const ByteView reference = views.view(waiting.view);

@@ -83,7 +83,7 @@ void Play::take_head(const down::FrameBody& body, const Views::Label& last, Inst
       same_epoch && body.number == last.number + 1
           ? last.head + 1 - std::int64_t{body.corrected_ticks}
           : std::max(last.head - window_ticks(rate_.per_second()), confirmed_.value_or(Tick{}) + 1);
-  events_.push(TW_EVENT_FRAME, arrived, views_.newest(), body.confirmed_delta).frame = {
+  events_.push(TW_EVENT_FRAME, arrived, views_.newest()).frame = {
       .epoch = body.epoch.value,
       .number = body.number.value,
       .head = body.head.value,
@@ -96,8 +96,8 @@ void Play::take_confirmed(const down::FrameBody& body, Instant arrived) {
     const std::optional<ViewSerial> reference = views_.find(body.epoch, body.number - body.reference_age);
     if (!reference) return;
     confirmed_ = body.confirmed;
-    events_.push(TW_EVENT_CONFIRMED, arrived, *reference).confirmed = {body.epoch.value, body.confirmed.value,
-                                                                       body.final ? 1 : 0};
+    events_.push(TW_EVENT_CONFIRMED, arrived, *reference, body.confirmed_delta).confirmed = {
+        body.epoch.value, body.confirmed.value, body.final ? 1 : 0};
   }
   has_final_view_ = has_final_view_ || body.final;
 }

@@ -101,7 +101,7 @@ bool FrameBodies::encode_body(Scratch::Body& made) {
   const Game& game = referee_.game();
   const tw_audience who = audiences_[shape.audience].who;
   const ByteSpan head_view = view(shape.audience, frame_.number);
-  if (claim(head_viewed_, shape.audience) && !game.view(referee_.state(frame_.confirmed), who, head_view))
+  if (claim(head_viewed_, shape.audience) && !game.view(referee_.state(frame_.head), who, head_view))
     return false;
 
   down::FrameBody body = frame_;
@@ -113,14 +113,13 @@ bool FrameBodies::encode_body(Scratch::Body& made) {
                                 : view(shape.audience, frame_.number - shape.baseline_age);
   body.head_delta = write_delta(baseline, head_view, scratch_.head_delta);
 
-  // On trial: the ring and head_delta hold confirmed views, and confirmed_delta leads from there to the head.
-  const FrameNumber reference = frame_.number;
-  body.reference_age = 0;
-  if (frame_.head != frame_.confirmed) {
+  // Usually the confirmed tick was an earlier frame's head and has not changed, and costs no bytes at all.
+  const FrameNumber reference = frame_.number - shape.reference_age;
+  if (past(reference).head != frame_.confirmed || past(reference).corrected) {
     Bytes& confirmed = scratch_.confirmed_views[shape.audience];
     if (claim(confirmed_viewed_, shape.audience)) {
       confirmed.resize(view_bytes_);
-      if (!game.view(referee_.state(frame_.head), who, confirmed)) return false;
+      if (!game.view(referee_.state(frame_.confirmed), who, confirmed)) return false;
     }
     body.confirmed_delta = write_delta(view(shape.audience, reference), confirmed, scratch_.confirmed_delta);
   }
