@@ -12,10 +12,11 @@ constexpr std::size_t kStrikesMax = 16;
 Storm::Storm(World& world)
     : world_(world),
       dice_(world.dice),
-      kinds_{{2, &Storm::crash},        {2, &Storm::drain},        {3, &Storm::pause},
-             {3, &Storm::pause_inside}, {4, &Storm::isolate},      {3, &Storm::cut},
-             {2, &Storm::partition},    {3, &Storm::degrade},      {1, &Storm::upset_clock},
-             {2, &Storm::upset_disk},   {4, &Storm::upset_player}, {0.5, &Storm::end_match}},
+      kinds_{{2, &Storm::crash},         {2, &Storm::drain},      {3, &Storm::pause},
+             {3, &Storm::pause_inside},  {4, &Storm::isolate},    {3, &Storm::cut},
+             {2, &Storm::pause_unheard}, {2, &Storm::partition},  {3, &Storm::degrade},
+             {1, &Storm::upset_clock},   {2, &Storm::upset_disk}, {4, &Storm::upset_player},
+             {0.5, &Storm::end_match}},
       lasting_share_(dice_.chance(0.5) ? 0.25 : 0),
       ambush_share_(dice_.chance(0.7) ? dice_.unit() / 2 : 0),
       strikes_left_(static_cast<unsigned>(2 + dice_.below(kStrikesMax))) {
@@ -95,6 +96,12 @@ void Storm::isolate(Node relay) {
   const Duration span = draw_span(true);
   const auto from = static_cast<fault::From>(dice_.below(3));
   fault::isolate(world_, relay, span, from, draw_way());
+}
+
+/// It wakes with its lease still good, jumps over many ticks, and tells only its players.
+void Storm::pause_unheard(Node relay) {
+  fault::isolate(world_, relay, draw_span(true), fault::From::kRelays, fault::Way::kOutOnly);
+  fault::pause(world_, relay, dice_.between(100ms, 300ms));
 }
 
 void Storm::cut(Node relay) {

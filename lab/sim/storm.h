@@ -34,6 +34,7 @@ class Storm {
   void pause(Node relay) { fault::pause(world_, relay, draw_span(false)); }
   void pause_inside(Node relay) { fault::pause_inside(world_, relay, draw_span(false), dice_.chance(0.5)); }
   void isolate(Node relay);
+  void pause_unheard(Node relay);
   void cut(Node relay);
   void partition(Node relay);
   void degrade(Node node);

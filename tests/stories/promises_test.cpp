@@ -79,7 +79,8 @@ TEST(Order, NoTickOutsideTheWindowChangesWhenAnAuthorityFailsAfterAJump) {
     Fixture& match = story.play(wired(2));
     const Node authority = match.authority();
     fault::isolate(story, authority, kForGood, fault::From::kRelays, fault::Way::kOutOnly);
-    fault::pause(story, authority, story.dice.between(50ms, 190ms));
+    // Longer than the window and shorter than this group's lease.
+    fault::pause(story, authority, story.dice.between(160ms, 215ms));
     story.run_for(1500ms);
     EXPECT_NE(match.authority(), authority);
     story.conclude();
