@@ -23,8 +23,7 @@ Instant Group::poll(const Moment& moment) {
     in_touch_at_ = moment.now;
     if (!moment.silence_reached(leading->abandoned_at())) return kNever;
     resign(std::nullopt, false, moment.now);
-    // It has been out of touch for a lease already, so it insists: it may be deaf, and nobody should defer to
-    // it.
+    // It may be deaf, so nobody should defer to it. Having been out of touch for a lease, it insists.
     in_touch_at_ = moment.now - lease_;
   }
   if (say_farewell(moment.now) && moment.now < defer_until_) return farewell_.next;
@@ -124,7 +123,8 @@ Instant Group::campaign(Instant now) {
       if (seat != self_ && std::ranges::count(candidate->supporters, seat) == 0) courier_.send(seat, request);
     }
   }
-  return now < lease_end_ ? std::min(lease_end_, candidate->next_ask) : candidate->next_ask;
+  // A round must end on time: two that ended only when it was time to ask again would start in step.
+  return std::min({candidate->next_ask, candidate->round_end, now < lease_end_ ? lease_end_ : kNever});
 }
 
 void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant now) {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kAppendBytesMax = 4096;
 constexpr Duration kLeaseBeyondRoundTrip = 100ms;
+/// In leases. On a bad enough link an authority hears answers, but too late for any to let it publish.
+constexpr int kLeaselessMax = 5;
 constexpr Duration kAnswerSlack = 10ms;
 constexpr Duration kPairedWithin = 22ms;
 /// An answer within this is in time for the next tick.
@@ -32,7 +34,7 @@ Shipment append_after(LogIndex previous, const seat::Heading& heading, const Log
 }
 
 Leader::Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now)
-    : self_(self), epoch_(epoch), log_(log), courier_(courier) {
+    : self_(self), epoch_(epoch), log_(log), courier_(courier), excused_at_(now) {
   for (const SeatId id : log.seating().seats) {
     if (id != self) add_standby(id, now).member = true;
   }
@@ -138,6 +140,7 @@ void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instan
   standby->sent = std::max(standby->sent, ack.index);
   if (ack.index > log_.base() && log_.epoch_at(ack.index) == epoch_) {
     standby->lease_end = std::max(standby->lease_end, log_.lease_end(ack.index));
+    if (lease_end() > arrival) excused_at_ = arrival;
   }
   advance_commit();
   if (standby->sent + 1 < log_.last()) replicate(*standby, now);
@@ -147,6 +150,7 @@ void Leader::receive(RelayId from, const seat::PartAck& ack, Instant arrival, In
   Standby* const standby = answering(from, ack.epoch, ack.tag, arrival);
   if (standby == nullptr || !standby->snapshot) return;
   standby->snapshot->acknowledge(ack);
+  if (standby->member) excused_at_ = now;
   if (!standby->snapshot->done()) return;
   standby->sent = std::max(standby->held, standby->snapshot->index());
   standby->snapshot.reset();
@@ -183,7 +187,9 @@ Instant Leader::lease_end() const {
 }
 
 Instant Leader::abandoned_at() const {
-  return majority_value(kNever, &Standby::heard) + lease();
+  const Instant unheard = majority_value(kNever, &Standby::heard) + lease();
+  if (log_.seating().seats.size() == 1) return unheard;
+  return std::min(unheard, excused_at_ + kLeaselessMax * lease());
 }
 
 Duration Leader::lease() const {

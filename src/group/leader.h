@@ -51,7 +51,7 @@ class Leader {
   [[nodiscard]] bool established() const { return log_.epoch_at(log_.committed()) == epoch_; }
   /// No other seat can be elected before this instant.
   [[nodiscard]] Instant lease_end() const;
-  /// When a majority will have been silent for a whole lease, unless it answers first.
+  /// When a majority will have been silent for a whole lease, or have granted none for several.
   [[nodiscard]] Instant abandoned_at() const;
   [[nodiscard]] Duration lease() const;
   [[nodiscard]] Instant last_append() const { return last_append_; }
@@ -99,6 +99,8 @@ class Leader {
   std::optional<SeatId> removed_;  ///< To be dismissed once its removal is committed.
   std::uint8_t next_tag_ = 0;
   Instant last_append_ = kLongAgo;
+  /// When we last held a lease, or had a reason not to: we were just elected, or seeding a member.
+  Instant excused_at_;
   Encoder encoder_;
 };
 
