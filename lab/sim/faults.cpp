@@ -24,7 +24,8 @@ void add_paths(Paths& paths, Node node, Node peer, Way way) {
 
 Paths paths_of(const World& world, Node node, From from, Way way) {
   Paths paths;
-  for (Node peer = 0; peer < world.network.node_count(); ++peer) {
+  for (std::size_t index = 0; index < world.network.node_count(); ++index) {
+    const auto peer = static_cast<Node>(index);
     const bool is_relay = peer < world.machines.size();
     if (peer == node || !world.network.are_linked(node, peer)) continue;
     if (from == From::kAll || is_relay == (from == From::kRelays)) add_paths(paths, node, peer, way);

@@ -101,6 +101,8 @@ void Storm::isolate(Node relay) {
 /// It wakes with its lease still good, jumps over many ticks, and tells only its players.
 void Storm::pause_unheard(Node relay) {
   fault::isolate(world_, relay, draw_span(true), fault::From::kRelays, fault::Way::kOutOnly);
+  if (dice_.chance(0.5))
+    fault::isolate(world_, relay, draw_span(true), fault::From::kPlayers, fault::Way::kInOnly);
   fault::pause(world_, relay, dice_.between(100ms, 300ms));
 }
 

@@ -75,12 +75,16 @@ TEST(Order, OneLatePlayerDoesNotHoldUpEverybodysFrames) {
 
 TEST(Order, NoTickOutsideTheWindowChangesWhenAnAuthorityFailsAfterAJump) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-    Story story(far_flung(), seed);
-    Fixture& match = story.play(wired(2));
+    Story story({.sites = {{{0, 0}}, {{145, 0}}, {{145, 10}}}}, seed);
+    MatchPlan plan = wired(2);
+    plan.pin = "a";
+    Fixture& match = story.play(plan);
     const Node authority = match.authority();
     fault::isolate(story, authority, kForGood, fault::From::kRelays, fault::Way::kOutOnly);
+    // Only the standbys get the inputs for the ticks that it jumps over.
+    fault::isolate(story, authority, kForGood, fault::From::kPlayers, fault::Way::kInOnly);
     // Longer than the window and shorter than this group's lease.
-    fault::pause(story, authority, story.dice.between(160ms, 215ms));
+    fault::pause(story, authority, story.dice.between(190ms, 240ms));
     story.run_for(1500ms);
     EXPECT_NE(match.authority(), authority);
     story.conclude();
@@ -107,6 +111,31 @@ TEST(Resumed, WithinASecondWithStandbysFarApart) {
     story.run_for(1500ms);
     EXPECT_EQ(story.tally.takeovers, 1);
     EXPECT_LE(match.players[0]->experience().longest_gap, 1s);
+    story.conclude();
+  }
+}
+
+TEST(Resumed, AfterAnAuthorityWhoseAnswersAllComeTooLate) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Layout layout = region();
+    layout.rules.tick_rate = 128;
+    Story story(layout, seed);
+    Fixture& match = story.play(wired(2));
+    fault::degrade(story, match.authority(), {.delay = 9ms, .jitter = 250ms, .loss_pct = 48}, kForGood);
+    story.run_for(4s);
+    EXPECT_GE(story.during(1s, *match.players[0]).verdicts, 60);
+    story.conclude();
+  }
+}
+
+TEST(Resumed, WhenTwoCandidatesStandInStepAndEveryVoteIsNeeded) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(far_flung(), seed);
+    Fixture& match = story.play(wired(1));
+    fault::crash(story, match.authority(), kForGood);
+    fault::cut(story, 1, 2, 4s);
+    story.run_for(4s);
+    EXPECT_TRUE(story.run_until([&] { return story.tally.takeovers > 0; }, 4s));
     story.conclude();
   }
 }

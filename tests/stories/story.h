@@ -1,8 +1,10 @@
 // Stories are scripted runs of the simulator. Its auditor, watchdog and checker watch every one of them,
-// so a story needs to assert only what is particular to it.
+// so a story needs to assert only what is particular to it. Set TRACE in the environment to read one.
 #pragma once
 
 #include <gmock/gmock.h>
+
+#include <iostream>
 
 #include "lab/sim/faults.h"
 #include "lab/sim/fixture.h"
@@ -27,7 +29,7 @@ inline MatchPlan wired(std::size_t count) {
 class Story : public World {
  public:
   explicit Story(Layout mesh_layout = region(), std::uint64_t seed = 1)
-      : World(std::move(mesh_layout), seed) {
+      : World(std::move(mesh_layout), seed, std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
     run_for(1s);
   }
   ~Story() override { EXPECT_THAT(failures.lines(), testing::IsEmpty()); }
