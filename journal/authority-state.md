@@ -11,9 +11,9 @@ to send to new seats. So it needs both the match as decided and the match as com
    shorter, and A has no state. It also makes every handoff cost a snapshot.
 2. *Apply every record a second time at commit,* as a standby does, taking the game's state from the rollback ring.
    Ten entries are parsed and applied twice on every tick, and game events need their own route into the second copy.
-3. *Copy the ledger aside now and then* (chosen). Every 32 records the referee's ledger and sealed state are assigned to
+3. *Copy the ledger aside now and then* (chosen). Every 64 records the referee's ledger and sealed state are assigned to
    a spare `Replica`; when that record commits, the spare is swapped in. A deposed authority drops its `Authority`
-   object and is at once a standby that is some 32 records behind.
+   object and is at once a standby that is some 64 records behind.
 
 Options 1 and 2 were reasoned about and not built. The third needed no logic of its own (it is one copy assignment), and
 it made the role boundary a lifetime: nothing speculative survives the epoch that made it.

@@ -1,0 +1,29 @@
+# Where a failover's time goes
+
+**The sum.** With seats 10 ms apart a takeover measures about 195 ms at the players: the last record's trip (5), the lease
+(150), a vote (12), the first record's commit (12), and timers and the players' own paths. The lease is fixed by the
+design, so only the rest can be worked on.
+
+| Change | Why | Effect |
+|---|---|---|
+| The pre-vote runs inside the lease | It promises nothing, so it need not wait | One round trip |
+| It starts after 100 ms of silence, not 50 ms before the lease ends | With standbys 150 ms apart the lease is 275 ms, and 50 ms hid a third of the round trip | A scripted takeover that had reached 1,080 ms is back under a second |
+| An authority that hears no majority resigns aloud | The design had it stop asking for a lease after some silence; the standbys then wait that silence plus a lease. Resigning needs no second kind of append | An authority that can send but not hear is replaced as fast as a dead one |
+| A resigning authority repeats its last records four times | One handoff in thirty took 200 ms: jitter put the handoff record ahead of the one before it, and the heir's request for the gap went to an authority that had already resigned | Those failures went away |
+| A handoff waits up to 400 ms for a tick whose seal has caught up | See below | |
+
+**The tail is not the failover's.** The gap is the longest wait for a new confirmed tick or a new verdict. One player whose
+line stalls stops the seal for up to 150 ms, with no fault at all, and on the launch mix 2 or 3% of matches are in such a
+stall at any instant. If the authority dies then, the two waits add. That is why the 99th percentile of the confirmed gap
+is far above that of the verdict gap. A handoff can choose its moment; a crash cannot.
+
+Holding two sealed ticks in reserve and dealing them out during a stall would cap this at 50 ms and improve the figure. It
+was not built: every confirmation would come 33 ms later, always, to improve a statistic.
+
+**No "no such seat" reply.** A restarted relay could tell the authority at once that a seat is gone. It cannot address the
+reply, since routine appends leave out the sender's token to save 6 bytes. Silence for 400 ms does the job, and a group is
+whole again in about 700 ms.
+
+**Stalls of a whole machine.** When every process on a host stops for 200 ms, each standby wakes to an expired lease, and
+its authority wakes a moment later. A thread that has itself been stalled therefore waits 60 ms more before it blames
+anyone, but never more than one lease in all.
