@@ -59,7 +59,6 @@ target_link_libraries(tidewater-lab PRIVATE tw_bench tw_trial tw_sim CLI11::CLI1
 add_subdirectory(audit)
 
 tidewater_products()
-add_dependencies(products tidewater-lab)
 include(cmake/Sdk.cmake)
 include(cmake/Install.cmake)
 

@@ -11,17 +11,16 @@ endfunction()
 
 # tidewater_products() makes the target `products` from every target defined before the call.
 function(tidewater_products)
-  add_custom_target(products)
-  get_directory_property(folders SUBDIRECTORIES)
+  set(folders ${CMAKE_CURRENT_SOURCE_DIR})
   while(folders)
     list(POP_FRONT folders folder)
     get_directory_property(children DIRECTORY ${folder} SUBDIRECTORIES)
     get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
     list(APPEND folders ${children})
-    foreach(target IN LISTS targets)
-      add_dependencies(products ${target})
-    endforeach()
+    list(APPEND products ${targets})
   endwhile()
+  add_custom_target(products)
+  add_dependencies(products ${products})
 endfunction()
 
 # tidewater_tests(NAME [LIVE] LIBRARY...) makes one GoogleTest program from the current folder's sources.
