@@ -78,6 +78,8 @@ void InputClock::summarise() {
   const auto bad = kept.begin() + static_cast<std::ptrdiff_t>(kept.size() / 20);
   std::nth_element(kept.begin(), bad, median);
   jitter_ = origin_ - *bad;
+  // Where delays differ by over a tick, the slowest datagrams are overtaken and their leads never reported.
+  jitter_ += std::max(jitter_ - rate_.period() / 2, Duration{});
 }
 
 void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {

@@ -33,7 +33,7 @@ TEST(Clock, FollowsADriftingClock) {
 }
 
 TEST(Clock, LeadGrowsWithJitterUpToACap) {
-  for (const auto& [jitter, late_max] : {std::pair{12ms, 0.02}, {35ms, 0.1}, {150ms, 0.45}}) {
+  for (const auto& [jitter, late_max] : {std::pair{12ms, 0.02}, {35ms, 0.02}, {150ms, 0.45}}) {
     FakeMesh mesh({.interfaces = {{.delay = 6ms, .jitter = jitter}}});
     Player player(mesh);
     player.run(3s);
