@@ -39,7 +39,10 @@ const std::vector<std::pair<std::string, std::string>> kFailures{
     {"divide", "step divided by zero"},
     {"throw", "step threw an exception: no such weapon"},
     {"throw-int", "step threw an exception"},
+// That sanitizer runs the handler itself, and jumping out of it leaves every signal blocked for good.
+#ifndef TW_THREAD_SANITIZER
     {"spin", "step did not return within 50 ms"},
+#endif
     {"sleep", "step did not return within 50 ms"},
     {"many-events", "step returned the event count 33"},
     {"big-event", "step gave an event the size 65"},
