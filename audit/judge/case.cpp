@@ -22,7 +22,12 @@ std::string Fate::describe() const {
 }
 
 Case::Case(const Record& of_record, const Match& of_match, Report& report)
-    : record(of_record), match(of_match), report_(report) {
+    : record(of_record), match(of_match), episodes(record.episodes), report_(report) {
+  for (const Span& stall : record.stalls) {
+    episodes.push_back({.began = stall.began, .ended = stall.ended, .faults = record.sites});
+  }
+  std::ranges::sort(episodes, {}, &Episode::began);
+
   std::map<std::pair<uint8_t, uint32_t>, size_t> by_seq;
   for (const Connection& connection : match.connections) {
     attribute_verdicts(connection, by_seq);
@@ -115,7 +120,7 @@ bool Case::may_be_lost(Time by) const {
 }
 
 bool Case::overlaps_episode(Span span, bool (*is_relevant)(const Episode&)) const {
-  return std::ranges::any_of(record.episodes, [&](const Episode& episode) {
+  return std::ranges::any_of(episodes, [&](const Episode& episode) {
     return episode.began <= span.ended && span.began <= episode.ended && is_relevant(episode);
   });
 }

@@ -76,12 +76,14 @@ class Case {
 
   // Whether the match met faults that the promises allow to be fatal, before this time.
   bool may_be_lost(Time by) const;
+  // A stall is one more episode, of many faults.
   bool overlaps_episode(Span span, bool (*is_relevant)(const Episode&)) const;
 
   const Record& record;
   const Match& match;
-  std::vector<Fate> fates;  // By connection, then by seq.
-  Confirmed newest;         // The highest confirmed tick that anyone saw. Its ancestry is "the history".
+  std::vector<Episode> episodes;  // With the stalls, in order of beginning.
+  std::vector<Fate> fates;        // By connection, then by seq.
+  Confirmed newest;  // The highest confirmed tick that anyone saw. Its ancestry is "the history".
 
  private:
   void attribute_verdicts(const Connection& connection,

@@ -21,6 +21,7 @@ void judge(const Record& record, Report& report) {
                                                    : "single faults"];
     ++report.judged["relays-exit-only-when-asked"];
   }
+  report.counted["stalls of the machine"] += record.stalls.size();
   for (const std::string& exit : record.bad_exits)
     report.findings.push_back({"relays-exit-only-when-asked", "", exit});
   for (const Match& match : record.matches) judge(record, match, report);

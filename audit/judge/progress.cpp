@@ -23,7 +23,7 @@ void check_wait(Case& c, const Connection& connection, const char* what, Span wa
     return;
   }
   Time healthy_since = wait.began;
-  for (const Episode& episode : c.record.episodes) {
+  for (const Episode& episode : c.episodes) {
     if (episode.began < wait.ended && episode.began < healthy_since + kPatience) {
       healthy_since = std::max(healthy_since, episode.ended);
     }

@@ -9,6 +9,8 @@
 
 namespace audit {
 
+constexpr Time kStall = 100ms;  // Most of a lease.
+
 std::string site_name(uint32_t relay) {
   return fmt::format("site-{}", static_cast<char>('a' + relay));
 }
@@ -60,8 +62,10 @@ void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
   std::multimap<Time, Datagram> in_flight;
   const uint32_t lanes = shape_.threads + 1;
 
-  while (!stop.stop_requested()) {
-    wait_for_any(descriptors, in_flight.empty() ? now() + 10ms : in_flight.begin()->first);
+  for (Time turn_began = now(); !stop.stop_requested();) {
+    const Span turn = {std::exchange(turn_began, now()), turn_began};
+    if (turn.ended - turn.began > kStall) stalls_.push_back(turn);
+    wait_for_any(descriptors, std::min(now() + 10ms, in_flight.empty() ? kNever : in_flight.begin()->first));
     for (uint32_t index = 0; index < proxies_.size(); ++index) {
       const uint32_t to = index / lanes;
       while (auto datagram = proxies_[index].receive()) {
@@ -77,6 +81,11 @@ void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
       proxies_.front().send(in_flight.extract(in_flight.begin()).mapped());
     }
   }
+}
+
+std::vector<Span> Network::shut_down() {
+  carrier_ = {};
+  return stalls_;
 }
 
 std::map<uint64_t, uint64_t> Network::drops() const {

@@ -45,6 +45,10 @@ class Network {
   // How many datagrams the kernel has dropped at each of the relays' open sockets, by inode.
   std::map<uint64_t, uint64_t> drops() const;
 
+  // Stops carrying trunks. Returns the times at which the machine did not run the proxy, and so held them all
+  // up.
+  std::vector<Span> shut_down();
+
  private:
   void claim_prefix();
   void carry_trunks(const std::stop_token& stop, Dice dice);
@@ -54,6 +58,7 @@ class Network {
   std::deque<Socket> proxies_;  // By relay, then by port.
   std::array<std::array<Time, kRelaysMax>, kRelaysMax> delays_{};
   std::array<std::array<std::atomic<int>, kRelaysMax + 1>, kRelaysMax + 1> cuts_{};
+  std::vector<Span> stalls_;
   std::jthread carrier_;
 };
 

@@ -73,6 +73,7 @@ Record run(const Plan& plan, std::ostream& progress) {
   watcher = {};
   record.bad_exits = mesh.bad_exits();
   record.matches = backend.take_matches();
+  record.stalls = network.shut_down();
   return record;
 }
 

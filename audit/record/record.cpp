@@ -30,7 +30,7 @@ AUDIT_TO_JSON(Answer, call, asked, answered, relay, status, body, last_word)
 AUDIT_TO_JSON(Match, id, reference, seed, quota, creation, answers, nodes, connections)
 AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, loses_datagrams)
 AUDIT_TO_JSON(Span, began, ended)
-AUDIT_TO_JSON(Record, sites, seats, episodes, overflows, bad_exits)
+AUDIT_TO_JSON(Record, sites, seats, episodes, overflows, bad_exits, stalls)
 
 void save(const Match& match, const std::filesystem::path& file) {
   std::ofstream(file) << nlohmann::json(match) << '\n';

@@ -137,6 +137,7 @@ struct Record {
   std::vector<Span> overflows;         // The kernel dropped datagrams at a relay's socket.
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.
   std::vector<Match> matches;
+  std::vector<Span> stalls;  // An overloaded machine held up every trunk at once.
 };
 
 // Write JSON, for a person to read beside the relays' logs.
