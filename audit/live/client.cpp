@@ -6,6 +6,16 @@
 #include <cstring>
 
 namespace audit {
+namespace {
+
+// By docs/protocol.md, only an Up with a run of inputs is this long. In an alarm the library sends much else.
+bool carries_inputs(const Datagram& datagram) {
+  constexpr uint8_t kUp = 0x12;
+  constexpr size_t kBytesMin = 39;
+  return datagram.bytes.size() >= kBytesMin && datagram.bytes.front() == kUp;
+}
+
+}  // namespace
 
 std::optional<uint32_t> Lineage::node_of(const void* bytes, uint32_t tick) {
   const auto& view = *static_cast<const TracerView*>(bytes);
@@ -110,7 +120,7 @@ void Client::transmit(const Datagram& datagram) {
     return log_.oddities.push_back("it addressed " + dotted(datagram.peer.ip) + ", which is no relay");
   if (network_.is_cut(kAllPlayers, *relay)) return;
   socket_.send(datagram);
-  if (relay == direct_authority_ && !habits_.rough_link) sent_to_authority_ = true;
+  if (relay == direct_authority_ && !habits_.rough_link && carries_inputs(datagram)) sent_to_authority_ = true;
 }
 
 // Polls after every datagram, so that no frame is hidden by a newer one.

@@ -1,0 +1,49 @@
+# A second checker that knows only the promises
+
+## The problem
+
+The lab's checker and the simulator were written beside the relay, and can share its mistakes. The audit had to judge real
+processes from outside, with no hook in the relay and no knowledge of its code: only views, verdicts, API answers and exit statuses.
+
+## Making a state testify
+
+These were weighed on paper; only the last was built.
+
+| A view holds | Why not, or why |
+|---|---|
+| One running hash of all inputs | Says that a state is wrong, but not how, and a provisional state rightly holds inputs that later vanish |
+| The last N ticks | After an outage the head jumps further than any fixed N, and the record has holes |
+| The last N inputs of each player | Applied ticks do not rise with seq, since a moved input lands after its successors. Joins need another list |
+| **The last N marks, and a sum of all** | No holes: unseen marks are bounded by the 64 open inputs of each player, however long the outage |
+
+The digest is a sum of hashes, not a chain, so that it can be undone. The recorder takes marks off a view until it meets a digest
+that it knows, and so stores a 6 KB view as one node number. "Where do two states first differ" is then a walk to their common
+ancestor, and promises 1, 3 and 4 are each a few lines on top of it.
+
+## Judging time without the relay's clock
+
+"Published afterwards" cannot be read from arrival times: a frame that passed its lease check may wait in a paused process or on a
+trunk. The audit uses only orders that cannot be wrong: (epoch, number), and the fact that a frame is later than any input in it.
+The window is judged the same way, between bounds that come from on-time verdicts and from frames. In a short run that decided about a
+third of the inputs (25,227 inside and 7,499 outside, of 108,879), and the rest are left to the weaker `verdict-has-grounds`.
+
+## What it found
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| `tw_confirmed.final` never came if the last tick had been confirmed before the match was known to end | 417 matches in the first 16 seeds, with no fault needed | Fixed in the relay |
+| A voluntary handoff that met one paused standby stopped play for 1,723 ms, on trunks of up to 140 ms | Once in 24 seeds | HANDOFF |
+| On three sites a drain kept its standby seats until their matches ended | 12 s to over 40 s, against under 3 s in all 53 drains with a spare site | Fixed: the seat is released |
+
+## Where the audit itself was wrong
+
+- **A check that never ran.** `none-is-dropped` excused any client that closed within 3 s of a fault, and faults are 2.5 s apart.
+  It showed only because the report counts how often each check is applied. Using the documented excuse in its place (frames have
+  stopped for 2 s) made it run, and the same change exposed the missing final flag.
+- **A starved machine.** With a load average of 60 on 32 cores, four runs at once showed waits of 1 to 12 s and `no_room`, with relays
+  reporting every peer down. No check of safety failed in them. The trunk proxy now measures its own stalls and they are judged as what they are, a delay
+  of every trunk. Raising the limit of one second would have hidden the handoff above.
+- **Any datagram is not the input.** One input seemed to arrive at 146 ms and still be moved. Its client was in an alarm, and had sent
+  the authority some datagram at that moment, but nothing showed that it was the input. Only a datagram long enough to hold inputs now counts.
+- **Assumed: the first run would find many faults.** Promises 1 to 4 held from the first run on, which is why each check has a forgery:
+  silence from a checker means nothing until it has been seen to speak.
