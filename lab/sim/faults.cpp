@@ -8,6 +8,8 @@ using Paths = std::vector<std::pair<Node, Node>>;
 /// Enough to reach any reading in a busy turn.
 constexpr std::size_t kReadingsMax = 40;
 
+constexpr Duration kReloadSpread = 200ms;
+
 std::string name_of(const World& world, Node node) {
   return node < world.machines.size() ? world.mesh->relays[node].name : fmt::format("player node {}", node);
 }
@@ -90,6 +92,41 @@ void jump_clock(World& world, Node relay, Duration by) {
   world.distrust_leases();
   world.machines[relay]->clock.offset += by;
   note(world, relay, fmt::format("has its clock jump by {} ms", to_ms(by)), {});
+}
+
+void strain(World& world, Node relay, Duration work_per_reading, Duration span) {
+  Machine& machine = *world.machines[relay];
+  machine.work_per_reading = work_per_reading;
+  note(world, relay, fmt::format("works {} us between readings of its clock", to_us(work_per_reading)), span,
+       [&machine] { machine.work_per_reading = {}; });
+  world.excuse_fault();
+}
+
+void retire_site(World& world, Node relay, Duration span) {
+  if (world.mesh->sites.size() <= world.mesh->seats || std::exchange(world.site_retired, true)) return;
+  const SiteIndex site = world.mesh->relays[relay].site;
+  const auto smaller = std::make_shared<Mesh>(*world.mesh);
+  smaller->sites.erase(smaller->sites.begin() + site);
+  std::erase_if(smaller->relays, [&](const Relay& other) { return other.site == site; });
+  for (Relay& other : smaller->relays) {
+    if (other.site > site) --other.site;
+  }
+
+  const auto spread = [&world, site](const std::shared_ptr<const Mesh>& file, Duration within) {
+    for (const auto& machine : world.machines) {
+      if (machine->relay().site == site) continue;
+      world.timeline.after(world.dice.between({}, within),
+                           [&reader = *machine, file] { reader.reload(file); });
+    }
+  };
+  spread(smaller, std::min(span, kReloadSpread));
+  for (const auto& machine : world.machines) {
+    if (machine->relay().site == site) isolate(world, machine->node(), span);
+  }
+  note(world, relay, "has its site dropped from the mesh file", span, [&world, spread] {
+    spread(world.mesh, kReloadSpread);
+    world.timeline.after(kReloadSpread, [&world] { world.site_retired = false; });
+  });
 }
 
 void isolate(World& world, Node node, Duration span, From from, Way way) {

@@ -24,6 +24,12 @@ void pause_inside(World& world, Node relay, Duration span, bool whole_process);
 void suspend(World& world, Node relay, Duration span);
 void jump_clock(World& world, Node relay, Duration by);
 
+/// The relay's shards work so slowly that they fall behind, slow their matches and shed them.
+void strain(World& world, Node relay, Duration work_per_reading, Duration span);
+/// The relay's site is cut off and dropped from the others' mesh files, one by one, which moves homes. Does
+/// nothing if another is out, or if too few would be left for a whole group.
+void retire_site(World& world, Node relay, Duration span);
+
 /// These take a relay's node or a player's.
 void isolate(World& world, Node node, Duration span, From from = From::kAll, Way way = Way::kBoth);
 void cut(World& world, Node node, Node peer, Duration span, Way way = Way::kBoth);

@@ -32,6 +32,7 @@ struct Layout {
   std::uint8_t seats = 3;
   lab::Link backbone;  ///< Added to the distance between relays.
   std::int64_t drift_ppm_max = 0;
+  std::uint64_t egress_bytes_per_s = 0;  ///< Each shard's budget; 0 for none.
   WitnessRules rules;
 };
 

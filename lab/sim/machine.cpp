@@ -6,6 +6,7 @@
 namespace tw::sim {
 namespace {
 
+constexpr std::size_t kSocketDatagramsMax = 512;
 /// As in the real threads.
 constexpr Duration kSleepMax = 50ms;
 constexpr Duration kWakeLatencyMin = 20us;
@@ -22,7 +23,7 @@ struct Machine::Process {
   std::vector<std::unique_ptr<ShardThread>> shards;
 };
 
-/// A thread with one socket. Its work takes no time.
+/// A thread with one socket. Its work takes no time, unless the machine is strained.
 class Machine::Thread {
  public:
   Thread(Machine& machine, Process& process, PortIndex port)
@@ -30,7 +31,7 @@ class Machine::Thread {
   virtual ~Thread() = default;
 
   bool queue(const Datagram& datagram) {
-    if (inbox_.size() >= machine_.socket_datagrams_max) return false;
+    if (inbox_.size() >= kSocketDatagramsMax) return false;
     inbox_.emplace_back(datagram, machine_.now());
     return true;
   }
@@ -90,8 +91,8 @@ class Machine::ControlThread : public Thread, public ControlHost {
  public:
   ControlThread(Machine& machine, Process& process)
       : Thread(machine, process, kControlPort),
-        plane_({machine.relay().id, draw_secret(machine.dice_)}, machine.around_.mesh, machine.around_.games,
-               *this, machine.now()) {}
+        plane_({machine.relay().id, draw_secret(machine.dice_)}, machine.file_, machine.around_.games, *this,
+               machine.now()) {}
 
   [[nodiscard]] std::shared_ptr<const MeshView> view() const { return plane_.view(); }
 
@@ -175,7 +176,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
   ShardThread(Machine& machine, Process& process, PortIndex port)
       : Thread(machine, process, port),
-        shard_({port, draw_secret(machine.dice_)}, process.control->view(), machine.around_.games, *this) {}
+        shard_({port, draw_secret(machine.dice_), machine.around_.egress_bytes_per_s},
+               process.control->view(), machine.around_.games, *this) {}
 
   void post(Order order) { orders_.push_back(std::move(order)); }
   void set_trap(const Trap& trap) { trap_ = trap; }
@@ -194,6 +196,10 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
   /// The thread stops after it has read the clock, so what it gets is stale.
   Instant now() override {
+    const bool constructed = process_.shards.size() == machine_.relay().threads;
+    if (machine_.work_per_reading > 0ns && constructed && timeline_.may_suspend()) {
+      timeline_.suspend_action_until(timeline_.now() + machine_.dice_.exponential(machine_.work_per_reading));
+    }
     const Instant reading = machine_.now();
     if (trap_.readings > 0 && timeline_.may_suspend() && --trap_.readings == 0) {
       timeline_.note("{} stops inside shard {}", machine_.relay().name, port_);
@@ -231,7 +237,7 @@ void Machine::ControlThread::order(PortIndex shard, Order order) {
 }
 
 Machine::Machine(Surroundings surroundings, Node node, std::uint64_t seed)
-    : around_(std::move(surroundings)), node_(node), dice_(seed) {}
+    : around_(std::move(surroundings)), file_(around_.mesh), node_(node), dice_(seed) {}
 
 Machine::~Machine() = default;
 
@@ -269,6 +275,14 @@ void Machine::pause_inside(PortIndex port, unsigned readings, Duration span, boo
   if (is_running()) process_->shards.at(port - 1)->set_trap({readings, span, whole_process});
 }
 
+void Machine::reload(std::shared_ptr<const Mesh> file) {
+  file_ = std::move(file);
+  if (!is_running()) return;
+  process_->control->post([mesh = file_, games = around_.games](ControlPlane& plane, Instant now) {
+    TW_CHECK(!plane.reload(mesh, games, now));
+  });
+}
+
 void Machine::ask(Request request, std::function<void(const Reply&)> answer) {
   if (is_running()) process_->control->ask(std::move(request), std::move(answer));
 }
@@ -285,7 +299,8 @@ void Machine::arrive(Datagram datagram) {
 }
 
 bool Machine::is_working() const {
-  return is_running() && around_.timeline.now() >= process_->any_thread_stopped_until;
+  return is_running() && work_per_reading == 0ns &&
+         around_.timeline.now() >= process_->any_thread_stopped_until;
 }
 
 bool Machine::is_draining() const {

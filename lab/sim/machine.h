@@ -35,6 +35,7 @@ class Machine : public Host {
     MachineObserver& observer;
     std::shared_ptr<const Mesh> mesh;
     GameShelf games;
+    std::uint64_t egress_bytes_per_s = 0;
   };
 
   /// It is node `node`, and relay `mesh->relays[node]`.
@@ -52,6 +53,9 @@ class Machine : public Host {
   /// If `whole_process`, the other threads stop with it.
   void pause_inside(PortIndex port, unsigned readings, Duration span, bool whole_process);
 
+  /// Takes a new mesh file, now and at every later start.
+  void reload(std::shared_ptr<const Mesh> file);
+
   /// `answer` is never called if the process is not running, or ends first.
   void ask(Request request, std::function<void(const Reply&)> answer);
   void arrive(Datagram datagram) override;
@@ -59,7 +63,7 @@ class Machine : public Host {
   [[nodiscard]] Node node() const { return node_; }
   [[nodiscard]] const Relay& relay() const { return around_.mesh->relays[node_]; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
-  /// Running, with no thread stopped.
+  /// Running, with no thread stopped or strained.
   [[nodiscard]] bool is_working() const;
   [[nodiscard]] bool is_draining() const;
   [[nodiscard]] Instant started_at() const { return started_at_; }
@@ -68,7 +72,8 @@ class Machine : public Host {
   LocalClock clock;
   MemoryStore disk;
   Duration disk_latency = kUsualDiskLatency;
-  std::size_t socket_datagrams_max = 512;
+  /// How long a shard works, on average, between one reading of the clock and the next.
+  Duration work_per_reading{};
 
  private:
   class Thread;
@@ -77,6 +82,7 @@ class Machine : public Host {
   struct Process;
 
   Surroundings around_;
+  std::shared_ptr<const Mesh> file_;
   Node node_;
   lab::Dice dice_;
   Instant started_at_ = kLongAgo;

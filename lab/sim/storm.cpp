@@ -12,11 +12,11 @@ constexpr std::size_t kStrikesMax = 16;
 Storm::Storm(World& world)
     : world_(world),
       dice_(world.dice),
-      kinds_{{2, &Storm::crash},         {2, &Storm::drain},      {3, &Storm::pause},
-             {3, &Storm::pause_inside},  {4, &Storm::isolate},    {3, &Storm::cut},
-             {2, &Storm::pause_unheard}, {2, &Storm::partition},  {3, &Storm::degrade},
-             {1, &Storm::upset_clock},   {2, &Storm::upset_disk}, {4, &Storm::upset_player},
-             {0.5, &Storm::end_match}},
+      kinds_{{2, &Storm::crash},         {2, &Storm::drain},        {3, &Storm::pause},
+             {3, &Storm::pause_inside},  {4, &Storm::isolate},      {3, &Storm::cut},
+             {2, &Storm::pause_unheard}, {2, &Storm::partition},    {3, &Storm::degrade},
+             {1, &Storm::upset_clock},   {2, &Storm::strain},       {1, &Storm::retire_site},
+             {2, &Storm::upset_disk},    {4, &Storm::upset_player}, {0.5, &Storm::end_match}},
       lasting_share_(dice_.chance(0.5) ? 0.25 : 0),
       ambush_share_(dice_.chance(0.7) ? dice_.unit() / 2 : 0),
       strikes_left_(static_cast<unsigned>(2 + dice_.below(kStrikesMax))) {
@@ -128,6 +128,11 @@ void Storm::degrade(Node node) {
                        .stall_every = dice_.chance(0.3) ? 1s : 0s,
                        .stall = dice_.between(50ms, 600ms)};
   fault::degrade(world_, node, link, draw_span(false));
+}
+
+void Storm::strain(Node relay) {
+  const Duration work = dice_.between(300us, dice_.chance(0.5) ? 3ms : 30ms);
+  fault::strain(world_, relay, work, draw_span(false));
 }
 
 void Storm::upset_clock(Node relay) {

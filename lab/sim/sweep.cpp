@@ -47,7 +47,8 @@ struct Scoreboard {
   }
 };
 
-[[noreturn]] void work(const Sweep& sweep, Scoreboard& board, Scoreboard::Worker& self, std::ostream& out) {
+[[noreturn]] void work(const Sweep& sweep, Scoreboard& board, Scoreboard::Worker& self,
+                       std::ostream& out) noexcept {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   for (std::uint64_t i = board.taken++; i < sweep.count; i = board.taken++) {
     if (sweep.stop_at_failure && board.failed > 0) break;

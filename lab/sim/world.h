@@ -79,6 +79,7 @@ class World : MachineObserver, Wiretap::Listener {
   /// Times that a disk lost what it had synced. A saved result must outlive one.
   unsigned disk_losses = 0;
   bool leases_trusted = true;
+  bool site_retired = false;
   /// Lets faults strike at the moments that matter.
   std::function<void(Node, const Report&)> on_report;
 
