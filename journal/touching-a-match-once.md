@@ -33,3 +33,6 @@ The changes went in together, so their separate shares are not known:
 
 **Not built:** prefetching across a batch of datagrams without an inbox. It hides the first miss of each datagram, but the
 chain from link to room to seat to ledger is five loads long, and it is still walked ten times a tick.
+
+**A second round** prefetched the open ticks' inputs, a standby's next sixteen rows of verdicts and the log's tail: from
+20.9 to 19.3 µs (medians of four, on a busy Xeon). Prefetching into the second-level cache only made no difference (19.4).

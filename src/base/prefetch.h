@@ -2,6 +2,7 @@
 // all its memory at once overlaps misses that would otherwise come one after another.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <iterator>
 
@@ -18,6 +19,13 @@ inline void prefetch_bytes(const void* start, std::size_t count) {
 
 void prefetch_object(const auto& object) {
   prefetch_bytes(&object, sizeof object);
+}
+
+/// A vector's last element, and where the next few will go.
+void prefetch_end(const auto& vector) {
+  if (vector.empty()) return;
+  const std::size_t room = (vector.capacity() - vector.size() + 1) * sizeof vector.back();
+  prefetch_bytes(&vector.back(), std::min(room, 2 * kCacheLineBytes));
 }
 
 void prefetch_elements(const auto& range) {

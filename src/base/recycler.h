@@ -43,6 +43,10 @@ class Recycler {
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::span<const T> items() const { return {elements_.data(), size_}; }
+  /// With the one that push_back() would reuse, if there is one.
+  [[nodiscard]] std::span<const T> items_and_next() const {
+    return {elements_.data(), std::min(size_ + 1, elements_.size())};
+  }
   T& operator[](std::size_t index) {
     TW_CHECK(index < size_);
     return elements_[index];

@@ -45,9 +45,9 @@ class Log {
 
   /// What the next append will touch.
   void prefetch() const {
-    if (!slots_.empty()) prefetch_bytes(&slots_.back(), sizeof(Slot));
-    if (!bytes_.empty()) prefetch_bytes(&bytes_.back(), 1);
-    prefetch_object(seatings_.back());
+    prefetch_end(slots_);
+    prefetch_end(bytes_);
+    prefetch_elements(seating().seats);
   }
 
  private:

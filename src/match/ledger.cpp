@@ -208,13 +208,16 @@ void Ledger::seal_next(std::span<const tw_game_event> emitted) {
                                               [&](const Event& kept) { return kept.event.tick >= oldest; }));
 }
 
-void Ledger::prefetch() const {
+void Ledger::prefetch(std::int64_t ticks) const {
   prefetch_elements(players_);
-  prefetch_elements(open_.items());
   // From the oldest that a healthy player has yet to acknowledge.
   const InputSeq next = players_.front().next_seq;
-  for (InputSeq seq = next - 2; seq <= next; ++seq)
+  for (InputSeq seq = next - 2; seq <= next + ticks; ++seq) {
     prefetch_bytes(&ruling(0, seq), players_.size() * sizeof(Ruling));
+  }
+  for (const OpenTick& open : open_.items_and_next()) {
+    prefetch_bytes(open.inputs.data(), std::min(open.inputs.capacity(), players_.size()) * sizeof(tw_input));
+  }
 }
 
 void Ledger::Player::fields(auto& io) {

@@ -81,8 +81,8 @@ class Ledger {
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
 
-  /// What a tick's entries will touch.
-  void prefetch() const;
+  /// What the entries of so many ticks will touch.
+  void prefetch(std::int64_t ticks) const;
 
   void fields(Writer& io) const;
   void fields(Reader& io);

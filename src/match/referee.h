@@ -56,7 +56,7 @@ class Referee {
 
   void prefetch() const {
     prefetch_elements(gate_.pending());
-    ledger_.prefetch();
+    ledger_.prefetch(1);
     rollback_.prefetch();
   }
 

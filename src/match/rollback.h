@@ -33,10 +33,11 @@ class Rollback {
     return true;
   }
 
-  /// The state that the next step starts from, unless it is so large that it streams anyway.
+  /// The states that the next step copies from and to. Large ones stream anyway.
   void prefetch() const {
-    const Bytes& newest = saved_[saved_.size() - 1].state;
-    prefetch_bytes(newest.data(), std::min<std::size_t>(newest.size(), 2048));
+    for (const Saved& saved : saved_.items_and_next().subspan(saved_.size() - 1)) {
+      prefetch_bytes(saved.state.data(), std::min<std::size_t>(saved.state.size(), 2048));
+    }
   }
 
   void forget_before(Tick tick) {

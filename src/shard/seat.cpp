@@ -145,7 +145,7 @@ void Seat::catch_up(std::int64_t records_max) {
   const bool was_fit = replica_.fit;
   if (through > replayed_) {
     prefetch_elements(replica_.state);
-    replica_.ledger.prefetch();
+    replica_.ledger.prefetch(std::min(through - replayed_, kRecordsPerBatch));
   }
   if (!replay(replica_, replayed_, through)) return;
   replayed_ = through;
