@@ -5,11 +5,10 @@
 namespace tw::control {
 namespace {
 
-constexpr std::size_t kNeighboursMax = 12;
-constexpr std::size_t kSiteMatesMax = 4;
+constexpr std::size_t kNeighboursMax = 8;
+constexpr std::size_t kSiteMatesMax = 3;
 constexpr Duration kNeighbourPeriod = 100ms;
 constexpr Duration kChoosingPeriod = 1s;
-constexpr std::size_t kTurnsPerBeat = 2;
 constexpr Duration kTurnPeriodMin = 1s;
 constexpr std::size_t kChecksPerBeat = 50;
 
@@ -253,12 +252,11 @@ void Watch::chase_unanswered() {
 }
 
 void Watch::probe_in_turn() {
-  for (std::size_t count = 0; count < std::min(kTurnsPerBeat, records_.size()); ++count) {
-    auto next = records_.upper_bound(turn_);
-    if (next == records_.end()) next = records_.begin();
-    turn_ = next->first;
-    if (context_.now >= next->second.probed_at + kTurnPeriodMin) probe(turn_, next->second);
-  }
+  if (records_.empty()) return;
+  auto next = records_.upper_bound(turn_);
+  if (next == records_.end()) next = records_.begin();
+  turn_ = next->first;
+  if (context_.now >= next->second.probed_at + kTurnPeriodMin) probe(turn_, next->second);
 }
 
 /// The next few relays of our own site, then one from each of the nearest sites, and round again if there

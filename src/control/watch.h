@@ -1,6 +1,6 @@
 // Probes the other relays, at a cost that does not grow with the mesh.
 //
-// A dozen neighbours are probed ten times a second, and the rest in turn. A relay that sees one come or
+// Eight neighbours are probed ten times a second, and the rest in turn. A relay that sees one come or
 // go says so in its beacons; whoever thought otherwise probes that relay at once. So news spreads as an
 // epidemic, but nobody is declared down on hearsay.
 #pragma once

@@ -5,7 +5,7 @@ namespace tw::placer {
 namespace {
 
 /// A better site that went away this lately may be restarting. Waiting for it saves a handoff.
-constexpr Duration kPatience = 5s;
+constexpr Duration kPatience = 30s;
 /// A relay on a busy host has room one moment and none the next. Moving matches to it only adds work.
 constexpr Duration kRespite = 5s;
 

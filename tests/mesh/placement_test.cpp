@@ -142,7 +142,7 @@ TEST_F(Placement, AMatchWaitsForItsBestSiteRatherThanMoveTwice) {
   condition(kEast).up = false;
   condition(kEast).since = now;
   EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre());
-  now += 6s;
+  now += 31s;
   EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre(Key(kWest)));
   condition(kEast).up = true;
   condition(kEast).steady_at = now + 1s;
