@@ -27,6 +27,16 @@ struct News {
   void fields(auto& io) { io(relay, up); }
 };
 
+/// Another relay's load, passed on.
+struct Hearsay {
+  RelayId relay{};
+  std::uint16_t run = 0;      ///< The low bits. Its clock means nothing in another run.
+  std::int64_t clock_us = 0;  ///< Of the beacon that first carried it.
+  RelayLoad load;
+
+  void fields(auto& io) { io(relay, Fixed<2>(run), clock_us, load); }
+};
+
 /// What a relay says of itself, in every probe and echo.
 struct Beacon {
   std::uint64_t run = 0;     ///< Differs for each run of the process.
@@ -35,9 +45,10 @@ struct Beacon {
   bool draining = false;
   RelayLoad load;
   std::vector<GameVersion> games;
-  std::vector<News> news;  ///< Only hints: a relay believes nothing but its own probes.
+  std::vector<News> news;      ///< Only hints: whether a relay is up, each finds out for itself.
+  std::vector<Hearsay> mates;  ///< A few relays of its own site.
 
-  void fields(auto& io) { io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, news); }
+  void fields(auto& io) { io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, news, mates); }
 };
 
 /// The round trip to a site, which is named by one of its relays.

@@ -18,6 +18,7 @@ constexpr Duration kSilenceFatal = 250ms;
 constexpr Duration kUnmeasuredTrip = 400ms;
 constexpr Duration kTripMax = 5s;
 
+constexpr std::size_t kHearsayMax = 8;
 constexpr std::size_t kRumoursMax = 8;
 constexpr Duration kRumourLife = 2s;
 
@@ -74,7 +75,7 @@ void Watch::check(RelayId id) {
   if (records_.contains(id) && !unanswered_.contains(id)) to_check_.insert(id);
 }
 
-Beacon Watch::beacon() const {
+Beacon Watch::beacon() {
   Beacon beacon{.run = run_,
                 .layout = context_.homes.layout(),
                 .clock_us = clock_us(context_.now),
@@ -83,6 +84,16 @@ Beacon Watch::beacon() const {
                 .games = *own_.games};
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
+
+  const std::vector<const Relay*>& mates = view_->site_relays[view_->me().site];
+  const std::size_t first = mates.size() > kHearsayMax ? context_.random() % mates.size() : 0;
+  for (std::size_t step = 0; step < std::min(mates.size(), kHearsayMax); ++step) {
+    const auto mate = records_.find(mates[(first + step) % mates.size()]->id);
+    if (mate == records_.end() || !mate->second.condition.up) continue;
+    const Record& record = mate->second;
+    beacon.mates.push_back(
+        {mate->first, static_cast<std::uint16_t>(record.run), record.load_clock_us, record.condition.load});
+  }
   return beacon;
 }
 
@@ -143,7 +154,10 @@ void Watch::on(RelayId from, const Echo& echo, Instant arrival) {
 void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
   if (beacon.run == record.run && beacon.clock_us < record.clock_us) return;
   RelayCondition& condition = record.condition;
-  if (std::exchange(record.run, beacon.run) != beacon.run && condition.up) came_back(from, record);
+  if (std::exchange(record.run, beacon.run) != beacon.run) {
+    record.load_clock_us = std::numeric_limits<std::int64_t>::min();
+    if (condition.up) came_back(from, record);
+  }
   record.clock_us = beacon.clock_us;
   if (std::exchange(record.layout, beacon.layout) != beacon.layout && condition.up) {
     returned_.push_back(from);
@@ -153,8 +167,7 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     condition.since = context_.now;
     outdated_ = true;
   }
-  condition.load = beacon.load;
-  if (beacon.load.is_pressed() && !beacon.draining) condition.pressed_at = context_.now;
+  take_load(record, beacon.load, beacon.clock_us);
   if (!condition.games || *condition.games != beacon.games) {
     condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);
   }
@@ -162,6 +175,18 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     const auto subject = records_.find(news.relay);
     if (subject != records_.end() && subject->second.condition.up != news.up) check(news.relay);
   }
+  for (const Hearsay& hearsay : beacon.mates) {
+    const auto mate = records_.find(hearsay.relay);
+    if (mate == records_.end() || static_cast<std::uint16_t>(mate->second.run) != hearsay.run) continue;
+    take_load(mate->second, hearsay.load, hearsay.clock_us);
+  }
+}
+
+void Watch::take_load(Record& record, const RelayLoad& load, std::int64_t clock_us) const {
+  if (clock_us <= record.load_clock_us) return;
+  record.load_clock_us = clock_us;
+  record.condition.load = load;
+  if (load.is_pressed() && !record.condition.draining) record.condition.pressed_at = context_.now;
 }
 
 void Watch::came_back(RelayId id, Record& record) {

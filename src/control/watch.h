@@ -2,7 +2,8 @@
 //
 // Eight neighbours are probed ten times a second, and the rest in turn. A relay that sees one come or
 // go says so in its beacons; whoever thought otherwise probes that relay at once. So news spreads as an
-// epidemic, but nobody is declared down on hearsay.
+// epidemic, but nobody is declared down on hearsay. Loads do travel that way, a few of the sender's site in
+// each beacon, or those of a large site next door would be many seconds old.
 #pragma once
 
 #include <deque>
@@ -54,7 +55,8 @@ class Watch {
     bool decided = false;  ///< Whether `condition.up` is more than a default.
     std::uint64_t run = 0;
     std::uint64_t layout = 0;
-    std::int64_t clock_us = 0;  ///< Of its newest beacon.
+    std::int64_t clock_us = 0;       ///< Of its newest beacon.
+    std::int64_t load_clock_us = 0;  ///< Of the beacon that its load came from, perhaps by hearsay.
     Instant probed_at = kLongAgo;
     std::array<Duration, 4> trips{};
     std::size_t trip_count = 0;
@@ -67,10 +69,11 @@ class Watch {
     Instant until;
   };
 
-  [[nodiscard]] Beacon beacon() const;
+  [[nodiscard]] Beacon beacon();
   [[nodiscard]] std::vector<Distance> measure_distances() const;
   void probe(RelayId id, Record& record);
   void absorb(RelayId from, Record& record, const Beacon& beacon);
+  void take_load(Record& record, const RelayLoad& load, std::int64_t clock_us) const;
   void came_back(RelayId id, Record& record);
   void went_away(RelayId id, Record& record);
   void spread_news_of(RelayId id);

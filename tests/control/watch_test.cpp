@@ -49,6 +49,19 @@ TEST(Watch, OurOwnPauseIsNobodyElsesSilence) {
   }
 }
 
+TEST(Watch, LoadsAtALargeSiteNextDoorAreFresh) {
+  World world({{"london", 20}, {"paris", 20}, {"new-york", 40}});
+  const auto led_as_seen_from = [&](RelayId viewer) {
+    std::uint32_t total = 0;
+    for (const RelayCondition& relay : world.machine(viewer).plane->view()->relays)
+      total += relay.load.leading;
+    return total;
+  };
+  world.surge("paris", 200);
+  // One round of its own probes would take two seconds.
+  EXPECT_TRUE(world.run_until([&] { return led_as_seen_from(world.relay_at("london")) == 200; }, 700ms));
+}
+
 TEST(Watch, JunkIsCountedAndDropped) {
   World world;
   Bytes junk(100, 7);
