@@ -25,12 +25,15 @@ class Log {
  public:
   explicit Log(const std::string& relay) {
     spdlog::init_thread_pool(kLogLinesQueuedMax, 1);
-    const auto logger = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(relay);
-    logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n %v", spdlog::pattern_time_type::utc);
-    spdlog::set_default_logger(logger);
+    logger_ = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(relay);
+    logger_->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n %v", spdlog::pattern_time_type::utc);
+    spdlog::set_default_logger(logger_);
   }
   Log(const Log&) = delete;
   ~Log() { spdlog::shutdown(); }
+
+ private:
+  std::shared_ptr<spdlog::logger> logger_;  ///< Outlives the thread that writes for it.
 };
 
 /// Call it before any thread starts, so that all inherit the mask and only sigtimedwait sees these.

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <regex>
+#include <set>
+
 #include "tests/api/fixtures.h"
 
 namespace tw::api {
@@ -161,6 +165,19 @@ TEST(Routes, MetricsSumPeersBySite) {
     EXPECT_THAT(text, HasSubstr("\ntidewater_" + std::string(line) + "\n"));
   }
   EXPECT_THAT(text, Not(HasSubstr("london-1")));
+}
+
+TEST(Routes, AlertsAndTheDashboardUseOnlyMetricsThatExist) {
+  const std::string metrics = respond(call("GET", "/metrics"), busy_status()).body;
+  const std::regex metric("tidewater_[a-z_]+");
+  for (const char* file : {"/alerts.yml", "/dashboard.json"}) {
+    std::ostringstream contents;
+    contents << std::ifstream(std::string(DEPLOY_FOLDER) + file).rdbuf();
+    const std::string text = contents.str();
+    const std::set<std::string> names(std::sregex_token_iterator(text.begin(), text.end(), metric), {});
+    EXPECT_GT(names.size(), 10U) << file;
+    for (const std::string& name : names) EXPECT_THAT(metrics, testing::ContainsRegex("\n" + name + "[ {]"));
+  }
 }
 
 TEST(Routes, TheFeedNamesRelaysAndCountsInMicroseconds) {
