@@ -11,6 +11,9 @@ constexpr Duration kProbeGap = 100ms;
 constexpr int kSuspectBackoff = 4;
 constexpr Duration kSuspectProbeGapMax = 1s;
 
+/// The way that costs least is watched while another is used, for the moment that it is as good again.
+constexpr Duration kPassedOverProbeGap = 1s;
+
 /// A survey waits this long after a change of authority, which has enough to do.
 constexpr Duration kSurveyDelay = 300ms;
 constexpr Duration kSurveyLength = 1s;
@@ -20,9 +23,12 @@ constexpr Duration kDetourFromRtt = 15ms;
 
 static_assert(3 * kKeepaliveGap < kLinkIdleMax);
 
+/// Marks a probe of a suspect path. Its answer shows that the path works again, but times only the stall.
+constexpr std::uint32_t kSentInTrouble = 1;
+
 /// A probe carries the time that it left, so nothing need be remembered about it.
 std::uint32_t token_of(Instant time) {
-  return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
+  return static_cast<std::uint32_t>(to_us(time.time_since_epoch())) & ~kSentInTrouble;
 }
 
 }  // namespace
@@ -108,7 +114,7 @@ Instant Paths::keep_up(Path& path, Instant now) {
     path.asked_where_at = now;
   }
   if (now >= probe_due(path, now)) {
-    send(path, up::Probe{token_of(now)}, now);
+    send(path, up::Probe{token_of(now) | (path.suspect ? kSentInTrouble : 0)}, now);
     path.probed_at = now;
   }
   return std::min({path.link.update(now), where_due(path), probe_due(path, now)});
@@ -135,7 +141,9 @@ Instant Paths::probe_due(const Path& path, Instant now) const {
       return path.probed_at + kProbeGap;
     }
   }
-  return &path == primary_ ? path.probed_at + kKeepaliveGap : kNever;
+  if (&path == primary_) return path.probed_at + kKeepaliveGap;
+  const bool passed_over = primary_ != nullptr && is_direct(path) && path.link.via() <= primary_->link.via();
+  return passed_over ? path.probed_at + kPassedOverProbeGap : kNever;
 }
 
 bool Paths::take_welcome(Path& path, ByteView datagram, Instant arrived) {
@@ -170,9 +178,9 @@ void Paths::take_route(const Path& from, const down::Route& route, Instant arriv
 }
 
 void Paths::take_echo(Path& path, const down::Echo& echo, Instant arrived) {
-  const Duration rtt = std::chrono::microseconds{token_of(arrived) - echo.token};
+  const Duration rtt = std::chrono::microseconds{token_of(arrived) - (echo.token & ~kSentInTrouble)};
   if (rtt > kKeepaliveGap || arrived - rtt < authority_changed_at_) return;
-  path.rtt.add(rtt);
+  if ((echo.token & kSentInTrouble) == 0) path.rtt.add(rtt);
   path.suspect = false;
   choose_primary(arrived);
 }

@@ -122,6 +122,28 @@ TEST(Paths, TakesADetourOnlyIfItIsClearlyShorter) {
   }
 }
 
+TEST(Paths, AStallDoesNotMakeALongerWayLookShorter) {
+  // The standbys are near enough to be measured, but the way through them is longer.
+  FakeMesh mesh({.interfaces = {{.delay = 3ms, .stall_every = 4s, .stall = 600ms}},
+                 .distances = {20ms, 10ms, 10ms, 40ms, 40ms},
+                 .trunk = 15ms});
+  Player player(mesh);
+  int indirect = 0;
+  for (int look = 0; look < 1200; ++look, player.run(100ms))
+    indirect += player.stats().via_relay != 1 ? 1 : 0;
+  EXPECT_LE(indirect, 240);  // It tries other ways during the stalls, which are 15% of the time.
+}
+
+TEST(Paths, LeavesADetourWhenTheDirectWayRecovers) {
+  FakeMesh mesh({.distances = {40ms, 40ms, 40ms, 9ms, 40ms}});
+  Player player(mesh);
+  player.run(3s);
+  EXPECT_EQ(player.stats().via_relay, 4U);
+  mesh.relays[0].distance = 5ms;
+  player.run(4s);
+  EXPECT_EQ(player.stats().via_relay, 1U);
+}
+
 TEST(Paths, PlayGoesOnFromANewAddress) {
   FakeMesh mesh({});
   Player player(mesh);
