@@ -139,14 +139,17 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
 
   if (!request.trial && request.epoch > epoch_) enter_epoch(request.epoch, now);
   const bool granted = deserves_vote(candidate, request);
-  if (granted) {
-    if (!request.trial) voted_for_ = candidate;
-    // Deferring to one that insists would let it, if it can send but not hear, hold us back for ever.
-    if (!request.trial || !request.insists) {
-      const Candidate* const own = std::get_if<Candidate>(&role_);
-      if (own == nullptr || own->trial) role_.emplace<Follower>();
-      defer_until_ = now + lease_;
-    }
+  if (granted && !request.trial) voted_for_ = candidate;
+  // Deferring to one that insists would let it, if it can send but not hear, hold us back for ever.
+  const bool backed = granted && (!request.trial || !request.insists);
+  // One that we refuse can still win without us. If we stood now, we would depose it before it had served,
+  // and it would do the same to us.
+  const bool under_way = !request.trial && request.epoch == epoch_ && !voted_for_ &&
+                         std::exchange(stood_aside_in_, epoch_) != epoch_;
+  if (backed || under_way) {
+    const Candidate* const own = std::get_if<Candidate>(&role_);
+    if (own == nullptr || own->trial) role_.emplace<Follower>();
+    defer_until_ = now + lease_;
   }
   courier_.send(candidate, seat::Vote{self_.token, granted ? request.epoch : epoch_, request.trial, granted});
 }

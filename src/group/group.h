@@ -106,6 +106,7 @@ class Group {
   Predecessor last_authority_;
   Instant in_touch_at_;
   Instant defer_until_ = kLongAgo;  ///< A better candidate is standing.
+  Epoch stood_aside_in_;            ///< For a candidate that we refused.
   seat::Resign resignation_;
   struct Farewell {
     std::vector<Leader::Unfinished> standbys;
