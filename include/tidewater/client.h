@@ -137,6 +137,11 @@ TW_EXPORT void tw_client_receive(tw_client* client, int64_t arrived_ns, const ui
  * client is closed. A game that wakes at this time gets by with the least lead. */
 TW_EXPORT int64_t tw_client_next_call_ns(const tw_client* client);
 
+/* For a program that drives thousands of clients, each of which is out of the processor's cache when its turn
+ * comes: starts to fetch what a tick will touch, and changes nothing. Call it with `stage` 0, and then with 1,
+ * working on another client after each. */
+TW_EXPORT void tw_client_prefetch(const tw_client* client, uint32_t stage);
+
 /* Tells the match that the player is going. Keep updating until TW_EVENT_CLOSED, a round trip later. */
 TW_EXPORT void tw_client_leave(tw_client* client);
 

@@ -105,6 +105,16 @@ void Bot::stop(Instant now) {
   client_.reset();
 }
 
+void Bot::prefetch(std::uint32_t stage) const {
+  if (stopped()) return;
+  tw_client_prefetch(client_.get(), stage);
+  const Session& session = sessions_.back();
+  if (stage == 0) return prefetch_object(session);
+  session.diary.prefetch();
+  if (!session.traffic.empty()) prefetch_object(session.traffic.back());
+  if (!session.leads.empty()) prefetch_object(session.leads.back());
+}
+
 void Bot::restart(Instant now) {
   restart_at_ = kNever;
   if (silent_ || saw_the_end_) return;

@@ -46,6 +46,8 @@ class Bot {
   void delivered(Instant now, InputSeq through);
   void restart_by(Instant at) { restart_at_ = std::min(restart_at_, at); }
   void stop(Instant now);
+  /// As tw_client_prefetch.
+  void prefetch(std::uint32_t stage) const;
 
   [[nodiscard]] bool saw_the_end() const { return saw_the_end_; }
   [[nodiscard]] bool stopped() const { return client_ == nullptr; }

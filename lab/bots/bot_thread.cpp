@@ -18,13 +18,6 @@ constexpr Duration kSleepMax = 100ms;
 /// A Player's own fields, which come before its Bot.
 constexpr std::size_t kPlayerHotBytes = 320;
 
-void prefetch(const void* object, std::size_t size) {
-  constexpr std::size_t kCacheLine = 64;
-  if (object == nullptr) return;
-  for (std::size_t at = 0; at < size; at += kCacheLine)
-    __builtin_prefetch(static_cast<const char*>(object) + at);
-}
-
 }  // namespace
 
 struct BotThread::Party {
@@ -147,21 +140,27 @@ void BotThread::turn() {
   // A thread that is behind does all its overdue slots in one turn, where each bot acts only once.
   const Instant start = net::now();
   take_in();
-  down_.release(start, [&](Instant /*due*/, const Down& label, ByteView bytes) {
-    Player* player = hosts_[label.to].player;
-    if (player == nullptr) return;
-    player->bot.count_down(label.sent, std::exchange(player->uncounted_bytes, 0));
-    player->bot.receive(label.sent, std::min(label.arrived, start), bytes);
-    attend(*player, start);
-  });
-  alarms_.release(start, [&](Instant at, HostNumber host, ByteView /*none*/) {
-    Player* player = hosts_[host].player;
-    if (player == nullptr || player->alarm != at) return;
-    player->alarm = kNever;
-    player->acting_at = net::now();
-    player->bot.act(player->acting_at);
-    attend(*player, player->acting_at);
-  });
+  down_.release(
+      start,
+      [&](Instant /*due*/, const Down& label, ByteView bytes) {
+        Player* player = hosts_[label.to].player;
+        if (player == nullptr) return;
+        player->bot.count_down(label.sent, std::exchange(player->uncounted_bytes, 0));
+        player->bot.receive(label.sent, std::min(label.arrived, start), bytes);
+        attend(*player, start);
+      },
+      [this](const Down& label, std::size_t ahead) { foresee(label.to, ahead); });
+  alarms_.release(
+      start,
+      [&](Instant at, HostNumber host, ByteView /*none*/) {
+        Player* player = hosts_[host].player;
+        if (player == nullptr || player->alarm != at) return;
+        player->alarm = kNever;
+        player->acting_at = net::now();
+        player->bot.act(player->acting_at);
+        attend(*player, player->acting_at);
+      },
+      [this](HostNumber host, std::size_t ahead) { foresee(host, ahead); });
   pass_up(start);
   if (outlook_.timed) figures_.note_turn(due, up_.next_release());
 
@@ -172,6 +171,14 @@ void BotThread::turn() {
     joined = std::holds_alternative<Swarm::Join>(order);
     obey(match, order);
   }
+}
+
+/// Each stage fetches the pointers that the next follows.
+void BotThread::foresee(HostNumber host, std::size_t ahead) {
+  const Player* player = hosts_[host].player;
+  if (player == nullptr) return;
+  if (ahead == 3) return prefetch_object(*player);
+  player->bot.prefetch(ahead == 2 ? 0 : 1);
 }
 
 void BotThread::obey(const MatchId& match, Swarm::Order& order) {
@@ -212,7 +219,7 @@ void BotThread::take_in() {
       const std::span<const SharedSocket::Datagram> batch = socket.receive();
       more = batch.size() == SharedSocket::kBatch;
       for (const SharedSocket::Datagram& datagram : batch) {
-        prefetch(hosts_[datagram.to].player, kPlayerHotBytes);
+        if (const Player* player = hosts_[datagram.to].player) prefetch_bytes(player, kPlayerHotBytes);
       }
       for (const SharedSocket::Datagram& datagram : batch) admit(datagram);
     }

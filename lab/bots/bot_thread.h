@@ -46,6 +46,7 @@ class BotThread {
 
   void run(const std::stop_token& stop);
   void turn();
+  void foresee(HostNumber host, std::size_t ahead);
   void obey(const MatchId& match, Swarm::Order& order);
   void obey_weather();
   void take_in();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/prefetch.h"
 #include "base/wire.h"
 #include "protocol/down.h"
 #include "tidewater/client.h"
@@ -125,6 +126,12 @@ class Diary {
       if (reader.ok()) visit(Instant{std::chrono::microseconds{at_us}}, std::as_const(entry));
     }
     return reader.ok();
+  }
+
+  /// Fetches the memory that the next entries will go to.
+  void prefetch() const {
+    prefetch_bytes(packed_.data() + packed_.size(),
+                   std::min<std::size_t>(packed_.capacity() - packed_.size(), 128));
   }
 
   [[nodiscard]] PlayerIndex player() const { return player_; }

@@ -20,6 +20,8 @@ class DelayLine {
   /// Like a router, it drops what it has no room for.
   static constexpr std::size_t kBytesMax = std::size_t{256} << 20;
 
+  static constexpr std::size_t kForesight = 3;
+
   explicit DelayLine(Instant start) : next_(slot_of(start)) {}
 
   /// False if the line is full. A label with no bytes, such as a timer, always fits.
@@ -38,16 +40,28 @@ class DelayLine {
   /// Calls `take(due, label, bytes)` for the packets of every slot that is due, in the order pushed within
   /// a slot. It may push.
   void release(Instant now, auto&& take) {
-    while (next_release() <= now) release_slot(take);
+    release(now, take, [](const Label& /*label*/, std::size_t /*ahead*/) {});
+  }
+
+  /// Also calls `foresee(label, ahead)` for each, when it is kForesight places ahead, then one fewer, down
+  /// to 1.
+  void release(Instant now, auto&& take, auto&& foresee) {
+    while (next_release() <= now) release_slot(take, foresee);
   }
 
  private:
-  void release_slot(auto& take) {
+  void release_slot(auto& take, auto& foresee) {
     const std::int64_t current = next_++;
     std::swap(leaving_, slots_[static_cast<std::size_t>(current) % kSlots]);
     bytes_held_ -= leaving_.bytes.size();
     ByteView rest = leaving_.bytes;
-    for (const Entry& entry : leaving_.entries) {
+    const std::vector<Entry>& entries = leaving_.entries;
+    for (std::size_t front = 0; front < entries.size() + kForesight; ++front) {
+      for (std::size_t back = 0; back < kForesight; ++back) {
+        if (front - back < entries.size()) foresee(entries[front - back].label, kForesight - back);
+      }
+      if (front < kForesight) continue;
+      const Entry& entry = entries[front - kForesight];
       const ByteView bytes = rest.first(entry.size);
       rest = rest.subspan(entry.size);
       if (slot_of(entry.due) > current) {

@@ -133,6 +133,10 @@ int64_t tw_client_next_call_ns(const tw_client* client) {
   return next == kNever ? INT64_MAX : next.time_since_epoch().count();
 }
 
+void tw_client_prefetch(const tw_client* client, uint32_t stage) {
+  stage == 0 ? client->client.prefetch_fields() : client->client.prefetch_buffers();
+}
+
 void tw_client_leave(tw_client* client) {
   client->client.leave();
 }

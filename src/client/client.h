@@ -21,6 +21,17 @@ class Client {
   [[nodiscard]] Instant next_call() const;
   void leave();
 
+  /// All but the ring of open inputs, of which a tick touches little.
+  void prefetch_fields() const {
+    prefetch_bytes(this, sizeof *this - sizeof play_);
+    play_.prefetch_fields();
+  }
+  void prefetch_buffers() const {
+    if (const Path* primary = paths_.primary()) primary->prefetch();
+    play_.prefetch_buffers();
+    uplink_.prefetch_buffers();
+  }
+
   std::optional<Tick> take_tick(Instant now);
   tw_submit_status submit(const Input& input, Instant now, InputSeq& seq);
 
@@ -70,8 +81,8 @@ class Client {
   Ticket ticket_;
   LinkContext context_;
   Paths paths_;
-  Play play_;
   Uplink uplink_;
+  Play play_;  ///< Last, for prefetch_fields().
 };
 
 }  // namespace tw::client

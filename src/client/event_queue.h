@@ -23,6 +23,12 @@ class EventQueue {
 
   bool poll(const Views& views, tw_event& event);
 
+  void prefetch() const {
+    prefetch_bytes(queue_.data(), std::min<std::size_t>(queue_.capacity(), 4) * sizeof(Waiting));
+    prefetch_bytes(bytes_.data(), std::min<std::size_t>(bytes_.capacity(), 128));
+    prefetch_elements(confirmed_view_);
+  }
+
  private:
   struct Waiting {
     tw_event event;

@@ -48,6 +48,14 @@ class Link {
   /// until the next call.
   std::optional<down::Message> take(const DownHeader& header, ByteSpan datagram);
 
+  void prefetch() const {
+    prefetch_bytes(this, sizeof *this - sizeof sealer_ - sizeof opener_);
+    if (sealer_ && opener_) {
+      sealer_->prefetch();
+      opener_->prefetch();
+    }
+  }
+
  private:
   /// Forgets the keys, and picks a nonce that no Welcome has answered.
   void start_over();

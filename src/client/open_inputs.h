@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "protocol/input_coding.h"
 
 namespace tw::client {
@@ -57,6 +58,10 @@ class OpenInputs {
       previous = &(*this)[from].input;
     }
     return from;
+  }
+
+  void prefetch() const {
+    for (InputSeq seq = first_; seq <= end_; ++seq) prefetch_object((*this)[seq]);
   }
 
  private:

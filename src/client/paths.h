@@ -30,6 +30,11 @@ struct Path {
 
   Path(RelayId first_hop, LinkContext& context, std::uint8_t tag, std::uint32_t via, const Address& address)
       : relay(first_hop), link(context, tag, via, address) {}
+
+  void prefetch() const {
+    prefetch_bytes(this, sizeof *this - sizeof link);
+    link.prefetch();
+  }
 };
 
 class Paths {

@@ -48,6 +48,13 @@ class Play {
   const void* predict(void (*move)(void* view, const tw_input* input));
   void add_stats(tw_client_stats& stats) const;
 
+  void prefetch_fields() const { prefetch_bytes(this, sizeof *this - sizeof inputs_ + kCacheLineBytes); }
+  void prefetch_buffers() const {
+    events_.prefetch();
+    views_.prefetch();
+    inputs_.prefetch();
+  }
+
  private:
   void take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived);
   void take_confirmed(const down::FrameBody& body, Instant arrived);
@@ -77,9 +84,9 @@ class Play {
   EventQueue events_;
   Views views_;
   InputClock clock_;
-  OpenInputs inputs_;
   std::vector<tw_verdict> earlier_verdicts_;
   Bytes predicted_;
+  OpenInputs inputs_;  ///< Last, for prefetch_fields().
 };
 
 }  // namespace tw::client

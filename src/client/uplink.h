@@ -20,6 +20,11 @@ class Uplink {
   [[nodiscard]] Instant alarmed_at() const { return alarmed_at_; }
   [[nodiscard]] std::uint64_t duplicates() const { return duplicates_; }
 
+  void prefetch_buffers() const {
+    prefetch_elements(run_);
+    prefetch_elements(payload_);
+  }
+
  private:
   void assess(Instant now);
   void send(Instant now);

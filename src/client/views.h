@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "client/estimates.h"
 #include "protocol/down.h"
 #include "tidewater/client.h"
@@ -46,6 +47,11 @@ class Views {
 
   /// There must be a frame.
   tw_screen screen(Instant now);
+
+  /// The next frame's place, and its likeliest baselines.
+  void prefetch() const {
+    for (const ViewSerial serial : {newest_ + 1, newest_, newest_ - 1}) prefetch_elements(view(serial));
+  }
 
  private:
   /// Where a frame belongs, or nothing if it is too old to have a place.
