@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <iterator>
+#include <span>
 
 namespace tw {
 
@@ -29,7 +29,8 @@ void prefetch_end(const auto& vector) {
 }
 
 void prefetch_elements(const auto& range) {
-  prefetch_bytes(std::data(range), std::size(range) * sizeof *std::data(range));
+  const std::span bytes = std::as_bytes(std::span(range));
+  prefetch_bytes(bytes.data(), bytes.size());
 }
 
 }  // namespace tw
