@@ -43,7 +43,8 @@ void Fixture::request() {
   }
   create.reference = "simulated";
   any_machine().ask(std::move(create), [this](const Reply& reply) {
-    if (const auto* invalid = std::get_if<reply::Invalid>(&reply))
+    // A match may be pinned to a site that is out of the mesh file just now.
+    if (const auto* invalid = std::get_if<reply::Invalid>(&reply); invalid && plan_.pin.empty())
       world_.failures.add("api", "{}", invalid->why);
     if (const auto* created = std::get_if<reply::Created>(&reply); created && !is_created())
       hand_out(*created);

@@ -39,7 +39,8 @@ std::optional<Snapshot> Group::receive(RelayId from, const seat::Message& messag
                  [&](const seat::Resign& resign) { hear_resignation(resign, now); },
                  [&](const seat::Dismiss& dismiss) {
                    // One that is older than our seating is from before we were taken back.
-                   if (leader() == nullptr && log_.seating().revision <= dismiss.as_of) dismissed_ = true;
+                   if (leader() != nullptr || log_.seating().revision > dismiss.as_of) return;
+                   dismissed_ = dismissed_ || condition.leaving || now >= wanted_until_;
                  },
              },
              message);

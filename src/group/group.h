@@ -43,6 +43,10 @@ class Group {
   /// Gives up office for good in this epoch, and releases the lease.
   void resign(std::optional<SeatId> heir, bool lost_players, Instant now);
 
+  /// An authority has asked for this seat again. A dismissal may have crossed the invitation, and must not
+  /// end a seat that the authority is about to count on.
+  void wanted_again(Instant now) { wanted_until_ = now + kRejoinMax; }
+
   /// Null unless this seat is the authority.
   [[nodiscard]] Leader* leader() { return std::get_if<Leader>(&role_); }
   [[nodiscard]] SeatId self() const { return self_; }
@@ -68,6 +72,9 @@ class Group {
   seat::Condition condition;
 
  private:
+  /// By then the seat is in a newer seating than any dismissal names, or it was not wanted after all.
+  static constexpr Duration kRejoinMax = 3s;
+
   struct Follower {};
   struct Candidate {
     bool trial = true;
@@ -114,6 +121,7 @@ class Group {
     Instant next;
   } farewell_;
   bool dismissed_ = false;
+  Instant wanted_until_ = kLongAgo;
   SnapshotReceiver incoming_;
   std::minstd_rand jitter_;
 };

@@ -32,6 +32,7 @@ class Seat final : private Courier {
 
   /// Null unless it leads.
   [[nodiscard]] Authority* authority() { return authority_.get(); }
+  void wanted_again(Instant now) { group_.wanted_again(now); }
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] const MatchId& match() const { return match_; }
   [[nodiscard]] down::Route route(Instant now) const;

@@ -209,6 +209,7 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   std::shared_ptr<const Game> game = commons_.game(invite.game);
   Room* const room = game && !commons_.draining ? rooms_.find_or_add(invite.match) : nullptr;
   if (room != nullptr) {
+    if (room->seat) room->seat->wanted_again(moment_.now);
     if (!room->seat) rooms_.add_seat(*room, commons_, std::move(game), random_, moment_.now);
     reply.accepted = true;
     reply.seat = room->seat->group().self().token;

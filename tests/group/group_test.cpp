@@ -120,6 +120,15 @@ TEST(Handoff, ToADeadHeirBecomesAnElection) {
   EXPECT_LT(table.run_until_replaced(0), 300ms);
 }
 
+TEST(Seats, ADismissalThatCrossesANewInvitationIsIgnored) {
+  Table table(3);
+  const seat::Dismiss dismiss{table[1].log().committed()};
+  table[3].wanted_again(table.now);
+  for (const int seat : {2, 3}) table[seat].receive(RelayId{1}, dismiss, table.now, table.now);
+  EXPECT_TRUE(table[2].dismissed());
+  EXPECT_FALSE(table[3].dismissed());
+}
+
 TEST(Seats, ARemovedSeatIsDismissedEvenIfItMissesTheNews) {
   Table table(4);
   table.isolate(4);
