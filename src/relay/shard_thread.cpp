@@ -5,6 +5,12 @@
 
 #include "net/clock.h"
 
+/// Read by jemalloc. A shard walks tens of megabytes every tick, far more than the TLB covers in small pages.
+/// Freed memory is kept, because giving it back splits huge pages and faults in a later tick.
+extern "C" {
+[[gnu::visibility("default")]] const char* malloc_conf = "thp:always,dirty_decay_ms:-1";
+}
+
 namespace tw {
 namespace {
 
