@@ -74,6 +74,9 @@ void Steward::review(const Moment& moment) {
 
 void Steward::notice_losses(Instant now) {
   std::optional<SeatId> failed_recruit;
+  const auto well_members = std::ranges::count_if(
+      leader().standbys(), [&](const Standby& standby) { return standby.member && is_well(standby); });
+  const bool short_handed = static_cast<std::size_t>(well_members) + 1 < commons_.mesh().group_size();
   for (const Standby& standby : leader().standbys()) {
     if (!standby.member) {
       if (!is_well(standby) || now - recruited_ > kCatchUpMax) failed_recruit = standby.id;
@@ -82,6 +85,7 @@ void Steward::notice_losses(Instant now) {
     } else if (std::ranges::count(mourned_, standby.id) == 0) {
       mourned_.push_back(standby.id);
       short_since_ = now;
+      if (!short_handed) continue;  // It was a spare, and is simply dropped.
       commons_.host.report(
           report::Activity{report::Activity::Kind::kSeatLost, now, match_, group_.epoch(), standby.id.relay});
     }
