@@ -3,6 +3,7 @@
 
 #include "lab/bench/bench.h"
 #include "lab/check/check.h"
+#include "lab/fleet/fleet.h"
 #include "lab/network/veth_network.h"
 #include "lab/sim/sweep.h"
 #include "lab/trial/trial.h"
@@ -68,6 +69,39 @@ void add_up(CLI::App& app) {
       [arguments = add_mesh_arguments(*command)] { run_mesh(arguments->read(), {.out = arguments->out}); });
 }
 
+void add_fleet(CLI::App& app, int& status) {
+  CLI::App* fleet = app.add_subcommand("fleet", "Play a scenario across machines")->require_subcommand(1);
+
+  CLI::App* mesh = fleet->add_subcommand("mesh", "Write DIR/mesh.toml for a scenario's relays");
+  const auto hosts = std::make_shared<std::string>();
+  mesh->add_option("--hosts", *hosts, "A CSV file with each relay's address and api")->required();
+  mesh->callback([hosts, arguments = add_mesh_arguments(*mesh)] {
+    fleet::write_mesh(arguments->read(), *hosts, {}, arguments->out);
+  });
+
+  CLI::App* part = fleet->add_subcommand("part", "Play and check this machine's share of the matches");
+  const auto options = std::make_shared<fleet::PartOptions>();
+  part->add_option("--mesh", options->mesh, "The mesh file")->required();
+  part->add_option("--part", options->share.index, "Its number, from 0")->required();
+  part->add_option("--of", options->share.count, "How many parts there are")->required();
+  part->add_option("--keep-every", options->keep_every,
+                   "Keep one history in this many, and all with violations")
+      ->capture_default_str();
+  part->callback([&status, options, arguments = add_mesh_arguments(*part)] {
+    options->out = arguments->out;
+    status = fleet::run_part(arguments->read(), *options).violations.empty() ? 0 : kPromiseBroken;
+  });
+
+  CLI::App* merge = fleet->add_subcommand("merge", "Make one report of the parts");
+  const auto parts = std::make_shared<std::vector<std::filesystem::path>>();
+  merge->add_option("--parts", *parts, "Each part's part.json")->required();
+  merge->callback([&status, parts, arguments = add_mesh_arguments(*merge)] {
+    const api::Json report = fleet::merge(arguments->read(), *parts, arguments->out, std::cout);
+    status = report.at("violations").empty() ? 0 : kPromiseBroken;
+  });
+  for (CLI::App* command : {mesh, part, merge}) command->get_option("scenario")->required();
+}
+
 void add_check(CLI::App& app, int& status) {
   CLI::App* command = app.add_subcommand("check", "Check a trial's recorded history again");
   const auto dir = std::make_shared<std::string>();
@@ -113,6 +147,7 @@ int run(int argc, char** argv) {
   int status = 0;
   add_trial(app, status);
   add_up(app);
+  add_fleet(app, status);
   add_check(app, status);
   add_bench(app, status);
   add_sim(app, status);

@@ -110,7 +110,7 @@ BotThread::BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber
       down_(up_.next_release()),
       alarms_(up_.next_release()),
       news_(news) {
-  while (sockets_.size() <= bots / kBotsPerSocket) sockets_.emplace_back(setting.prefix);
+  while (sockets_.size() <= bots / kBotsPerSocket) sockets_.push_back(open_bot_sockets(setting.prefix));
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -118,7 +118,7 @@ BotThread::~BotThread() = default;
 
 CarrierFigures BotThread::stop() {
   thread_ = {};
-  for (const SharedSocket& socket : sockets_) figures_.dropped += socket.dropped();
+  for (const auto& socket : sockets_) figures_.dropped += socket->dropped();
   return figures_;
 }
 
@@ -214,19 +214,19 @@ void BotThread::obey_weather() {
 }
 
 void BotThread::take_in() {
-  for (SharedSocket& socket : sockets_) {
+  for (const auto& socket : sockets_) {
     for (bool more = true; more;) {
-      const std::span<const SharedSocket::Datagram> batch = socket.receive();
-      more = batch.size() == SharedSocket::kBatch;
-      for (const SharedSocket::Datagram& datagram : batch) {
+      const std::span<const BotSockets::Datagram> batch = socket->receive();
+      more = batch.size() == BotSockets::kBatch;
+      for (const BotSockets::Datagram& datagram : batch) {
         if (const Player* player = hosts_[datagram.to].player) prefetch_bytes(player, kPlayerHotBytes);
       }
-      for (const SharedSocket::Datagram& datagram : batch) admit(datagram);
+      for (const BotSockets::Datagram& datagram : batch) admit(datagram);
     }
   }
 }
 
-void BotThread::admit(const SharedSocket::Datagram& datagram) {
+void BotThread::admit(const BotSockets::Datagram& datagram) {
   const auto [player, via] = hosts_[datagram.to];
   const std::optional<RelayNumber> relay = finder_.at(datagram.from);
   if (player == nullptr || !relay || mute_[*relay]) return;
@@ -240,10 +240,10 @@ void BotThread::admit(const SharedSocket::Datagram& datagram) {
 void BotThread::pass_up(Instant until) {
   up_.release(until, [&](Instant /*due*/, const Up& label, ByteView bytes) {
     if (deaf_[label.relay]) return;
-    sockets_[label.from % sockets_.size()].send(label.from, label.to, bytes);
+    sockets_[label.from % sockets_.size()]->send(label.from, label.to, bytes);
     if (label.through) deliveries_.emplace_back(label.from, *label.through);
   });
-  for (SharedSocket& socket : sockets_) socket.flush();
+  for (const auto& socket : sockets_) socket->flush();
   // Read after the kernel has them, so that a slow lab never blames a relay.
   const Instant now = net::now();
   for (const auto& [host, through] : deliveries_) {

@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "lab/bots/bot.h"
-#include "lab/bots/shared_socket.h"
+#include "lab/bots/bot_sockets.h"
 #include "lab/bots/swarm.h"
 #include "lab/shaping/delay_line.h"
 
@@ -50,7 +50,7 @@ class BotThread {
   void obey(const MatchId& match, Swarm::Order& order);
   void obey_weather();
   void take_in();
-  void admit(const SharedSocket::Datagram& datagram);
+  void admit(const BotSockets::Datagram& datagram);
   void pass_up(Instant until);
   /// Follows up anything that a bot did.
   void attend(Player& player, Instant now);
@@ -62,7 +62,7 @@ class BotThread {
   Weather::Outlook outlook_;
   std::vector<bool> deaf_;  ///< By relay: whether what players send to it is lost,
   std::vector<bool> mute_;  ///< and what it sends to them.
-  std::deque<SharedSocket> sockets_;
+  std::vector<std::unique_ptr<BotSockets>> sockets_;
   std::vector<Host> hosts_;
   HostNumber next_host_;
   DelayLine<Up> up_;

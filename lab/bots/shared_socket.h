@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "lab/bots/bot_sockets.h"
 #include "net/arrival_clock.h"
 #include "net/descriptor.h"
 #include "net/socket_address.h"
@@ -12,32 +13,16 @@
 
 namespace tw::lab {
 
-/// The last two bytes of an address in the bots' /16.
-using HostNumber = std::uint16_t;
-
 /// One UDP socket that many bots share, each under an IP address of its own. A relay sees as many peers
 /// as there are bots, while the lab needs few descriptors and moves datagrams in batches.
-class SharedSocket {
+class SharedSocket final : public BotSockets {
  public:
-  static constexpr std::size_t kBatch = 32;
-
-  struct Datagram {
-    ByteView bytes;
-    Address from;
-    HostNumber to = 0;
-    Instant arrival;
-  };
-
   explicit SharedSocket(const Address& prefix);
 
-  /// Queues a datagram, and flushes if that fills a batch.
-  void send(HostNumber from, const Address& to, ByteView bytes);
-  void flush();
-  /// Good until the next call. More may be waiting if there are kBatch.
-  std::span<const Datagram> receive();
-
-  /// Those that the kernel would not send, or had no room to keep.
-  [[nodiscard]] std::uint64_t dropped() const;
+  void send(HostNumber from, const Address& to, ByteView bytes) override;
+  void flush() override;
+  std::span<const Datagram> receive() override;
+  [[nodiscard]] std::uint64_t dropped() const override;
 
  private:
   struct Slot {

@@ -20,14 +20,6 @@ net::Descriptor lock_folder(const fs::path& dir) {
   return fd;
 }
 
-/// A large mesh takes more than the usual soft limit of 1,024.
-void allow_many_files() {
-  rlimit limit{};
-  net::checked(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on open files");
-  limit.rlim_cur = limit.rlim_max;
-  net::checked(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on open files");
-}
-
 /// A file may vanish meanwhile. The copy is then what a crash at that moment might have left.
 void copy_disk(const fs::path& from, const fs::path& to) {
   fs::remove_all(to);
@@ -41,6 +33,13 @@ void copy_disk(const fs::path& from, const fs::path& to) {
 }
 
 }  // namespace
+
+void allow_many_files() {
+  rlimit limit{};
+  net::checked(getrlimit(RLIMIT_NOFILE, &limit), "cannot read the limit on open files");
+  limit.rlim_cur = limit.rlim_max;
+  net::checked(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on open files");
+}
 
 GameEntry game_for(const Scenario& scenario, const Venue& venue, StepCost cost) {
   const MatchPlan& plan = scenario.matches;

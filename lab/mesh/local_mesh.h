@@ -15,6 +15,9 @@ enum class StepCost : std::uint8_t { kBurned, kWaived };
 /// The module and options that give the game that a scenario asks for.
 GameEntry game_for(const Scenario& scenario, const Venue& venue, StepCost cost);
 
+/// A large mesh takes more than the usual soft limit of 1,024.
+void allow_many_files();
+
 /// Relays are numbered in the mesh file from 1, in the scenario's order.
 constexpr RelayId id_of(RelayNumber relay) {
   return static_cast<RelayId>(relay + 1);

@@ -16,8 +16,8 @@ constexpr std::size_t kKindNameBytesMax = 48;
 constexpr double kSecondsMax = 1e6;
 constexpr double kLinkMsMax = 60'000;
 constexpr double kWeightMax = 1e9;
-constexpr std::int64_t kMatchesMax = 100'000;
-constexpr std::int64_t kRelaysMax = 256;
+constexpr std::int64_t kMatchesMax = 200'000;
+constexpr std::int64_t kRelaysMax = 2048;
 
 Duration seconds(const TomlTable& table, std::string_view key, std::optional<double> fallback = 0) {
   return from_ms(1000 * table.number(key, 0, kSecondsMax, fallback));

@@ -17,6 +17,8 @@ class Distribution {
   [[nodiscard]] std::uint64_t count() const;
   /// The least value that this share of all are at or below, or 0 if there are none.
   [[nodiscard]] double quantile(double share) const;
+  /// How often each value came, by its tenths.
+  [[nodiscard]] const auto& counts() const { return counts_; }
 
  private:
   std::unordered_map<std::int64_t, std::uint64_t> counts_;

@@ -20,7 +20,8 @@ void Backend::poll() {
 std::unique_ptr<api::Client> Backend::borrow(RelayNumber relay) {
   const std::lock_guard lock(mutex_);
   if (idle_[relay].empty()) {
-    return std::make_unique<api::Client>(api::Client::Settings{mesh_.relays[relay].api_url(), mesh_.token});
+    return std::make_unique<api::Client>(
+        api::Client::Settings{mesh_.relays[relay].api_url(), mesh_.token, timeout_});
   }
   std::unique_ptr<api::Client> client = std::move(idle_[relay].back());
   idle_[relay].pop_back();

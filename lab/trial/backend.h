@@ -16,7 +16,8 @@ class Backend {
   /// Calls that start or end matches never wait behind those that only read.
   enum class Queue : std::uint8_t { kChanges, kReads };
 
-  explicit Backend(const MeshFile& mesh) : mesh_(mesh), idle_(mesh.relays.size()) {}
+  explicit Backend(const MeshFile& mesh, Duration timeout = api::Client::Settings{}.timeout)
+      : mesh_(mesh), timeout_(timeout), idle_(mesh.relays.size()) {}
 
   void call(Queue queue, RelayNumber relay, Call call, Reply reply);
   /// Runs the replies that have come.
@@ -31,6 +32,7 @@ class Backend {
   void give_back(RelayNumber relay, std::unique_ptr<api::Client> client);
 
   const MeshFile& mesh_;
+  Duration timeout_;
   std::mutex mutex_;
   std::vector<std::vector<std::unique_ptr<api::Client>>> idle_;
   WorkPool changes_{kChangesAtOnceMax};

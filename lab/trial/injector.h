@@ -2,6 +2,7 @@
 
 #include <ostream>
 
+#include "lab/mesh/rig.h"
 #include "lab/trial/matchmaker.h"
 
 namespace tw::lab {

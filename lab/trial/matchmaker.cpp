@@ -1,6 +1,7 @@
 #include "lab/trial/matchmaker.h"
 
 #include "crypto/keys.h"
+#include "lab/mesh/watcher.h"
 #include "lab/trial/api_forms.h"
 #include "net/clock.h"
 

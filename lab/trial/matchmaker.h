@@ -4,9 +4,10 @@
 #include <unordered_map>
 
 #include "lab/bots/swarm.h"
-#include "lab/trial/archive.h"
+#include "lab/report/report.h"
+#include "lab/shaping/dice.h"
 #include "lab/trial/backend.h"
-#include "lab/trial/monitor.h"
+#include "lab/trial/roles.h"
 
 namespace tw::lab {
 
@@ -16,9 +17,9 @@ class Matchmaker {
   struct Parts {
     const Circumstances& around;
     Backend& backend;
-    Monitor& monitor;
+    Directory& monitor;
     Swarm& swarm;
-    Archive& archive;
+    Filing& archive;
     TrialTotals& totals;
   };
 

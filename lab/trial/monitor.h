@@ -3,11 +3,12 @@
 #include "lab/mesh/rig.h"
 #include "lab/report/report.h"
 #include "lab/shaping/dice.h"
+#include "lab/trial/roles.h"
 
 namespace tw::lab {
 
 /// Follows the relays as wholes: their health, their load and what they cost.
-class Monitor {
+class Monitor final : public Directory {
  public:
   Monitor(const Circumstances& circumstances, Rig& rig, TrialTotals& totals);
 
@@ -17,11 +18,10 @@ class Monitor {
 
   /// The relays that a backend's health checks would pass, or all of them if none would.
   [[nodiscard]] std::vector<RelayNumber> healthy() const;
-  RelayNumber any_healthy();
-  /// One of the healthy relays that are nearest to a city.
-  RelayNumber healthy_near(City city);
+  RelayNumber any_healthy() override;
+  RelayNumber healthy_near(City city) override;
 
-  [[nodiscard]] std::vector<double> busy_by_site() const;
+  [[nodiscard]] std::vector<double> busy_by_site() const override;
 
  private:
   void note(RelayStatus status);

@@ -12,7 +12,7 @@ constexpr Duration kPatience = 8s;
 
 }  // namespace
 
-ReadBack::ReadBack(const std::vector<MatchId>& matches, Backend& backend, Monitor& monitor, Archive& archive)
+ReadBack::ReadBack(const std::vector<MatchId>& matches, Backend& backend, Directory& monitor, Filing& archive)
     : backend_(backend),
       monitor_(monitor),
       archive_(archive),

@@ -1,15 +1,14 @@
 #pragma once
 
-#include "lab/trial/archive.h"
 #include "lab/trial/backend.h"
-#include "lab/trial/monitor.h"
+#include "lab/trial/roles.h"
 
 namespace tw::lab {
 
 /// Reads every result once more, through any relay, after all the faults have done their worst.
 class ReadBack {
  public:
-  ReadBack(const std::vector<MatchId>& matches, Backend& backend, Monitor& monitor, Archive& archive);
+  ReadBack(const std::vector<MatchId>& matches, Backend& backend, Directory& monitor, Filing& archive);
 
   void poll(Instant now);
   [[nodiscard]] bool done() const { return open_ == 0; }
@@ -24,8 +23,8 @@ class ReadBack {
   void ask(Reading reading, Instant now);
 
   Backend& backend_;
-  Monitor& monitor_;
-  Archive& archive_;
+  Directory& monitor_;
+  Filing& archive_;
   std::multimap<Instant, Reading> due_;
   std::size_t open_;
   std::size_t saved_ = 0;

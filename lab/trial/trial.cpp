@@ -4,10 +4,12 @@
 
 #include <numeric>
 
-#include "game/module.h"
 #include "lab/check/check.h"
 #include "lab/history/files.h"
+#include "lab/trial/archive.h"
 #include "lab/trial/injector.h"
+#include "lab/trial/lab_game.h"
+#include "lab/trial/monitor.h"
 #include "lab/trial/read_back.h"
 #include "net/clock.h"
 
@@ -19,21 +21,6 @@ constexpr Duration kTurn = 4ms;
 constexpr Duration kPatience = 15s;
 /// Lateness of the lab's own, at the 99th percentile, that would show in the players' figures.
 constexpr double kLabLateMsMax = 4;
-
-/// The game for the bots and the checker. They have no need to burn a heavy game's CPU.
-struct LabGame {
-  LabGame(const Scenario& scenario, const Venue& venue)
-      : entry(game_for(scenario, venue, StepCost::kWaived)) {
-    LoadedGame loaded = load_game(entry.path, entry.options);
-    if (!loaded.game) throw std::runtime_error(loaded.error);
-    game = std::move(loaded.game);
-    players = players_per_match(scenario, game->table().players_max);
-  }
-
-  GameEntry entry;
-  std::shared_ptr<const Game> game;
-  std::size_t players = 0;
-};
 
 std::size_t most_matches(const Scenario& scenario) {
   return std::accumulate(scenario.faults.begin(), scenario.faults.end(), scenario.matches.concurrent,

@@ -1,6 +1,7 @@
 #include "api/metrics.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <map>
@@ -73,6 +74,17 @@ void put_state(Exposition& out, const reply::Status& status) {
   }
 }
 
+void put_process(Exposition& out) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const auto seconds = [](const timeval& time) {
+    return to_seconds(std::chrono::seconds{time.tv_sec} + std::chrono::microseconds{time.tv_usec});
+  };
+  out.family("cpu_seconds_total", "counter", "User and system time of the whole process.");
+  out.sample("", seconds(usage.ru_utime) + seconds(usage.ru_stime));
+  out.gauge("memory_peak_bytes", "The most that the process has had resident.", usage.ru_maxrss * 1024);
+}
+
 void put_steps(Exposition& out, const reply::Status& status) {
   const auto ticks = ticks_by_steps(status);
   std::uint64_t count = 0;
@@ -123,6 +135,7 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   Exposition out;
   put_identity(out, status, context.games);
   put_state(out, status);
+  put_process(out);
   out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",
             !context.reload_refusal.empty());
   for (const Counter& counter : counters_of(status, context.network().counters)) {

@@ -1,0 +1,1 @@
+tidewater_component(fleet tw_trial PkgConfig::http_client)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "lab/fleet/fleet.h"
+#include "lab/trial/roles.h"
+#include "lab/trial/work_pool.h"
+
+namespace tw::lab::fleet {
+
+/// Checks and measures each match as it ends, and keeps only its result. That is done at the lowest
+/// priority, off the part's own thread.
+class Examiner final : public Filing {
+ public:
+  /// All must outlive it.
+  Examiner(const Circumstances& circumstances, const Game& game, const PartOptions& options, Tally& tally);
+
+  void file(MatchRecord record) override;
+  /// A result that was once called saved must be read back, and be the same.
+  void amend(const MatchId& match, std::vector<history::ResultAnswer> answers) override;
+
+  void poll() { pool_.run_sequels(); }
+  [[nodiscard]] bool idle() const { return pool_.idle(); }
+
+ private:
+  [[nodiscard]] Tally examine(MatchRecord& record, bool is_sample) const;
+  void find_stalls(const MatchRecord& record, Tally& tally) const;
+
+  const Circumstances& around_;
+  const Game& game_;
+  const PartOptions& options_;
+  Tally& tally_;
+  double unix_origin_s_;  ///< The calendar's time at our clock's zero.
+  std::size_t filed_ = 0;
+  std::unordered_map<MatchId, history::ResultAnswer> saved_;
+  WorkPool pool_;
+};
+
+}  // namespace tw::lab::fleet

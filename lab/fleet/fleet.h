@@ -1,0 +1,43 @@
+// A trial across machines: `tidewater-lab fleet`. docs/scale.md describes it.
+//
+// The user's own launcher starts the relays and the parts, and causes the faults. Parts never talk to each
+// other. All the bots of a match are in one part, so no history needs two machines' clocks.
+#pragma once
+
+#include <iostream>
+
+#include "lab/fleet/tally.h"
+#include "lab/mesh/venue.h"
+
+namespace tw::lab::fleet {
+
+/// Which of a trial's parts this is.
+struct PartShare {
+  std::size_t index = 0;
+  std::size_t count = 1;
+
+  /// How many of `total` things fall to it.
+  [[nodiscard]] std::size_t of(std::size_t total) const { return (total + count - 1 - index) / count; }
+};
+
+struct PartOptions {
+  std::filesystem::path mesh;
+  std::filesystem::path out;
+  PartShare share;
+  std::size_t keep_every = 100;  ///< 0 keeps only the histories with violations.
+  Venue venue;
+  std::ostream* log = &std::cout;
+};
+
+/// Writes `out`/mesh.toml, with fresh secrets. `hosts` has a row for each of the scenario's relays.
+void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, const Venue& venue,
+                const std::filesystem::path& out);
+
+/// Returns what it wrote to part.json. Throws if it could not run.
+Tally run_part(const Scenario& scenario, const PartOptions& options);
+
+/// Returns what it wrote to `out`/report.json.
+api::Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& parts,
+                const std::filesystem::path& out, std::ostream& log);
+
+}  // namespace tw::lab::fleet

@@ -1,0 +1,100 @@
+#include "lab/fleet/fleet.h"
+#include "lab/mesh/rig.h"
+
+namespace tw::lab::fleet {
+namespace {
+
+using api::Json;
+
+Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>& paths) {
+  Tally all;
+  for (const std::filesystem::path& path : paths) {
+    const Tally part = load_tally(path);
+    if (all.parts.empty()) all.part_count = part.part_count;
+    if (part.seed != scenario.seed || part.part_count != all.part_count || part.parts.size() != 1 ||
+        part.totals.relays.size() > scenario.relays.size()) {
+      throw std::runtime_error(path.string() + " is from another trial");
+    }
+    if (all.parts.contains(*part.parts.begin())) {
+      throw std::runtime_error(fmt::format("{} is part {} again", path.string(), *part.parts.begin()));
+    }
+    all += part;
+  }
+  if (all.parts.size() < all.part_count) {
+    all.totals.mishaps.push_back(
+        fmt::format("{} of {} parts are missing", all.part_count - all.parts.size(), all.part_count));
+  }
+  return all;
+}
+
+/// On one machine these come from the activity feeds and the trunk proxy.
+void read_counters(Tally& all) {
+  FailoverFigures& failover = all.figures.failover;
+  for (RelayNumber relay = 0; relay < all.totals.relays.size(); ++relay) {
+    auto counters = all.totals.relays[relay].counters;
+    const std::uint64_t ticks = counters["ticks"];
+    const std::uint64_t free = ticks - std::min(counters["gated_ticks"], ticks);
+    const Share on_time{free - std::min(counters["late_ticks"], free), free};
+    all.figures.frames[relay] = {on_time, on_time, {ticks - free, ticks}};
+    all.totals.trunk_bytes += counters["trunk_bytes_out"];
+    failover.takeovers += counters["takeovers"];
+    failover.handoffs += counters["handoffs"];
+  }
+  failover.unprovoked = failover.takeovers;
+}
+
+Json counts_json(const Tally& all) {
+  nlohmann::json json = check::Findings{.checked = all.checked, .unchecked = all.unchecked};
+  Json findings = json;
+  findings["violations"] = all.violations;
+  return findings;
+}
+
+Json stalls_json(const Tally& all) {
+  Json stalls{{"by_second", Json::array()}, {"worst", Json::array()}};
+  for (const auto& [second, sum] : all.stalls_by_second) {
+    stalls["by_second"].push_back(
+        {{"unix_s", second}, {"matches", sum.matches}, {"longest_ms", sum.longest_ms}});
+  }
+  for (const Stall& stall : all.worst_stalls) stalls["worst"].push_back(to_json(stall));
+  return stalls;
+}
+
+void print(const Json& report, const Tally& all, std::ostream& log) {
+  for (const char* key : {"matches", "frames", "failover", "cost", "lab", "checked"}) {
+    log << fmt::format("{:<10}{}\n", key, api::to_text(report.at(key)));
+  }
+  log << fmt::format("{} parts. The longest stall was {:.0f} ms. {} violations.\n", all.parts.size(),
+                     all.worst_stalls.empty() ? 0 : all.worst_stalls.front().ms, all.violations.size());
+  log << (report.at("held") == true ? "The service level held.\n" : "The service level did not hold:\n");
+  for (const Json& miss : report.at("missed")) log << "  " << miss.get<std::string>() << '\n';
+}
+
+}  // namespace
+
+Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& parts,
+           const std::filesystem::path& out, std::ostream& log) {
+  Tally all = add_up(scenario, parts);
+  read_counters(all);
+  const Circumstances around{scenario, {Instant{}, Instant{} + scenario.duration}};
+  Json report = make_report(around, all.figures, all.totals, counts_json(all));
+
+  // What no part measured is left out, so that it cannot be read as zero.
+  report["failover"] = {{"takeovers", all.figures.failover.takeovers},
+                        {"handoffs", all.figures.failover.handoffs}};
+  report["frames"].erase("calm_on_time_pct");
+  report["frames"].erase("steps_per_tick");
+  report["placement"].erase("regret_with_room_ms");
+  report.erase("faults");
+  report["stalls"] = stalls_json(all);
+  report["lab"] = {{"parts", all.parts.size()},
+                   {"late_ms", lab::to_json(all.bots.late_ms)},
+                   {"dropped", all.bots.dropped},
+                   {"cpu_seconds", in_seconds(all.bots.cpu_time)}};
+  std::filesystem::create_directories(out);
+  write_whole_file(out / "report.json", api::to_text(report, 2) + "\n");
+  print(report, all, log);
+  return report;
+}
+
+}  // namespace tw::lab::fleet

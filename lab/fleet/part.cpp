@@ -1,0 +1,154 @@
+#include <csignal>
+
+#include "lab/fleet/doors.h"
+#include "lab/fleet/examiner.h"
+#include "lab/history/files.h"
+#include "lab/trial/lab_game.h"
+#include "lab/trial/matchmaker.h"
+#include "lab/trial/read_back.h"
+#include "net/clock.h"
+
+namespace tw::lab::fleet {
+namespace {
+
+constexpr Duration kTurn = 4ms;
+constexpr Duration kReadyMax = 60s;
+/// A machine that has gone sends no refusal, and a request should have time left to try another.
+constexpr Duration kCallMax = 4s;
+constexpr Duration kProgressPeriod = 5s;
+/// Winding down gives up when no match has been saved for this long.
+constexpr Duration kPatience = 15s;
+
+/// Relays are known by their places in the scenario, so the file must list the same ones.
+MeshFile read_mesh_of(const Scenario& scenario, const std::filesystem::path& path) {
+  MeshFile mesh = read_mesh_file(path);
+  if (!std::ranges::equal(mesh.relays, scenario.relays, {}, &RelayEntry::name, &RelayPlan::name)) {
+    throw std::runtime_error(path.string() +
+                             " does not list the scenario's relays; `fleet mesh` writes one that does");
+  }
+  return mesh;
+}
+
+Scenario share_of(Scenario scenario, PartShare share) {
+  scenario.matches.concurrent = share.of(scenario.matches.concurrent);
+  scenario.seed = Dice(scenario.seed).next() ^ Dice(share.index).next();
+  return scenario;
+}
+
+class Part {
+ public:
+  Part(const Scenario& whole, const PartOptions& options)
+      : scenario_(share_of(whole, options.share)),
+        options_(options),
+        mesh_(read_mesh_of(whole, options.mesh)),
+        game_(scenario_, options.venue),
+        tally_{.seed = whole.seed,
+               .part_count = options.share.count,
+               .parts = {options.share.index},
+               .totals = {.tick_rate = game_.game->table().tick_rate,
+                          .relays = std::vector<RelayFigures>(mesh_.relays.size())}},
+        doors_(scenario_, mesh_, options.share),
+        swarm_({scenario_, mesh_, weather_, game_.game->table(), Address::from_v4({}, 0)},
+               scenario_.matches.concurrent * game_.players),
+        around_{scenario_, await_mesh()},
+        examiner_(around_, *game_.game, options, tally_),
+        backend_(mesh_, kCallMax),
+        matchmaker_({around_, backend_, doors_, swarm_, examiner_, tally_.totals}, game_.players) {}
+
+  Tally run() {
+    history::begin_history(options_.out, {game_.entry.path, game_.entry.options, game_.game->version()});
+    turn_until([&] { return net::now() >= around_.timed.from; });
+    weather_.set({}, true);
+    turn_until([&] { return net::now() >= around_.timed.until; });
+    weather_.set({}, false);
+    wind_down();
+    tally_.bots = swarm_.stop();
+
+    ReadBack reading(matchmaker_.created(), backend_, doors_, examiner_);
+    turn_until([&] {
+      reading.poll(net::now());
+      return reading.done();
+    });
+    tally_.totals.saved = reading.saved();
+    return tally_;
+  }
+
+ private:
+  /// Returns the timed part.
+  Interval await_mesh() {
+    for (const Instant deadline = net::now() + kReadyMax; !doors_.any_open();) {
+      if (net::now() > deadline) throw std::runtime_error("no relay that this part calls became ready");
+      net::sleep_until(net::now() + kTurn);
+      doors_.poll({}, tally_.totals.relays);
+    }
+    const Instant start = net::now() + scenario_.warmup;
+    return {start, start + scenario_.duration};
+  }
+
+  void wind_down() {
+    matchmaker_.wind_down();
+    Instant progressed = net::now();
+    std::size_t saved = 0;
+    turn_until([&] {
+      if (matchmaker_.progress().saved > saved) progressed = net::now();
+      saved = matchmaker_.progress().saved;
+      if (net::now() - progressed > kPatience) matchmaker_.give_up();
+      return matchmaker_.done() && examiner_.idle();
+    });
+  }
+
+  void turn_until(auto&& done) {
+    while (!done()) {
+      const Instant now = net::now();
+      doors_.poll(around_.timed, tally_.totals.relays);
+      backend_.poll();
+      matchmaker_.poll(net::now());
+      examiner_.poll();
+      if (now >= next_progress_) show_progress(now);
+      net::sleep_until(now + kTurn);
+    }
+  }
+
+  void show_progress(Instant now) {
+    next_progress_ = now + kProgressPeriod;
+    *options_.log << fmt::format("{:6.1f} s  {} live, {} saved, {} refused, {} violations\n",
+                                 in_seconds(now - around_.timed.from), matchmaker_.progress().live,
+                                 matchmaker_.progress().saved, tally_.totals.refused,
+                                 tally_.violations.size())
+                  << std::flush;
+  }
+
+  Scenario scenario_;
+  const PartOptions& options_;
+  MeshFile mesh_;
+  LabGame game_;
+  Tally tally_;
+  Doors doors_;
+  Weather weather_;
+  Swarm swarm_;
+  Circumstances around_;
+  Examiner examiner_;
+  Backend backend_;
+  Matchmaker matchmaker_;
+  Instant next_progress_;
+};
+
+}  // namespace
+
+Tally run_part(const Scenario& scenario, const PartOptions& options) {
+  if (options.share.index >= options.share.count) throw std::runtime_error("--part must be less than --of");
+  if (!scenario.faults.empty()) {
+    throw std::runtime_error("a part cannot cause the scenario's [[faults]]: leave them to your launcher");
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  allow_many_files();
+  std::filesystem::create_directories(options.out);
+  std::filesystem::remove(options.out / "part.json");
+  Tally tally = Part(scenario, options).run();
+  save_tally(tally, options.out / "part.json");
+  *options.log << fmt::format("{} matches, {} results read back, {} violations.\n", tally.totals.created,
+                              tally.totals.saved, tally.violations.size());
+  return tally;
+}
+
+}  // namespace tw::lab::fleet

@@ -1,0 +1,134 @@
+#include "lab/fleet/tally.h"
+
+#include <fstream>
+
+#include "lab/mesh/rig.h"
+
+template <>
+struct nlohmann::adl_serializer<tw::Duration> {
+  static void to_json(json& out, tw::Duration duration) { out = duration.count(); }
+  static void from_json(const json& in, tw::Duration& duration) {
+    duration = tw::Duration{in.get<std::int64_t>()};
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<tw::lab::Distribution> {
+  static void to_json(json& out, const tw::lab::Distribution& distribution) { out = distribution.counts(); }
+  static void from_json(const json& in, tw::lab::Distribution& distribution) {
+    for (const json& pair : in) distribution.add(pair.at(0).get<double>() / 10, pair.at(1));
+  }
+};
+
+namespace tw::check {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, inputs, confirmed_ticks, results, provisional_states, deliveries,
+                                   resumptions)
+}  // namespace tw::check
+
+// Only what a part measures. The rest needs the relays' activity feeds and knowledge of the faults.
+namespace tw::lab {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Share, part, whole)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindFigures, sessions, on_tick, frames, in_match, up_bytes, down_bytes,
+                                   metered, lead_ms, ack_extra_ms, confirm_extra_ms, rejoin_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, players, start_ms, regret_ms, regret_with_room_ms, match_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayFigures, cpu_time, peak_rss_mib, most_led, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrialTotals, tick_rate, created, refused, saved, mishaps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarrierFigures, late_ms, dropped, cpu_time)
+}  // namespace tw::lab
+
+namespace tw::lab::fleet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
+                                   stalls_by_second, worst_stalls)
+
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+void rank(std::vector<Stall>& worst, const Stall& stall) {
+  worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
+  if (worst.size() > Tally::kListedMax) worst.pop_back();
+}
+
+void operator+=(StallSum& sum, const StallSum& other) {
+  sum = {sum.matches + other.matches, std::max(sum.longest_ms, other.longest_ms)};
+}
+
+void operator+=(TrialTotals& totals, const TrialTotals& other) {
+  totals.tick_rate = std::max(totals.tick_rate, other.tick_rate);
+  totals.created += other.created;
+  totals.refused += other.refused;
+  totals.saved += other.saved;
+  totals.mishaps.insert(totals.mishaps.end(), other.mishaps.begin(), other.mishaps.end());
+  totals.relays.resize(std::max(totals.relays.size(), other.relays.size()));
+  // Each relay is metered by one part.
+  for (RelayNumber relay = 0; relay < other.relays.size(); ++relay) {
+    if (!other.relays[relay].counters.empty()) totals.relays[relay] = other.relays[relay];
+  }
+}
+
+}  // namespace
+
+void Tally::add(const check::Findings& findings) {
+  const nlohmann::json json = findings;
+  for (const nlohmann::json& violation : json.at("violations")) violations.emplace_back(violation);
+  checked += findings.checked;
+  unchecked += findings.unchecked;
+}
+
+void Tally::add(const Stall& stall) {
+  stalls_by_second[static_cast<std::int64_t>(stall.unix_s)] += {1, stall.ms};
+  rank(worst_stalls, stall);
+}
+
+void Tally::operator+=(const Tally& other) {
+  parts.insert(other.parts.begin(), other.parts.end());
+  figures += other.figures;
+  totals += other.totals;
+  bots += other.bots;
+  violations.insert(violations.end(), other.violations.begin(), other.violations.end());
+  checked += other.checked;
+  unchecked += other.unchecked;
+  for (const auto& [second, sum] : other.stalls_by_second) stalls_by_second[second] += sum;
+  for (const Stall& stall : other.worst_stalls) rank(worst_stalls, stall);
+}
+
+api::Json to_json(const Stall& stall) {
+  return nlohmann::json(stall);
+}
+
+void save_tally(const Tally& tally, const std::filesystem::path& path) {
+  api::Json json = nlohmann::json(tally);
+  json["version"] = kFormatVersion;
+  json["violations"] = tally.violations;
+  json["relays"] = api::Json::array();
+  for (RelayNumber relay = 0; relay < tally.totals.relays.size(); ++relay) {
+    const RelayFigures& figures = tally.totals.relays[relay];
+    if (!figures.counters.empty()) json["relays"].emplace_back(nlohmann::json::array({relay, figures}));
+  }
+  write_whole_file(path, api::to_text(json) + "\n");
+}
+
+Tally load_tally(const std::filesystem::path& path) {
+  constexpr RelayNumber kRelaysMax = 65'535;
+  std::ifstream file(path);
+  if (!file) throw std::runtime_error("cannot read " + path.string());
+  try {
+    const nlohmann::json json = nlohmann::json::parse(file);
+    if (json.at("version") != kFormatVersion) throw std::runtime_error("it has another version");
+    auto tally = json.get<Tally>();
+    for (const nlohmann::json& violation : json.at("violations")) tally.violations.emplace_back(violation);
+    for (const auto& [relay, figures] : json.at("relays").get<std::map<RelayNumber, RelayFigures>>()) {
+      if (relay >= kRelaysMax) throw std::runtime_error("it has too many relays");
+      tally.totals.relays.resize(relay);
+      tally.totals.relays.push_back(figures);
+    }
+    return tally;
+  } catch (const std::exception& error) {
+    throw std::runtime_error(path.string() + " is not a part's file: " + error.what());
+  }
+}
+
+}  // namespace tw::lab::fleet

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+
+#include "lab/check/findings.h"
+#include "lab/mesh/carrier.h"
+#include "lab/report/report.h"
+
+namespace tw::lab::fleet {
+
+/// The longest that any wired player of a match waited for a verdict or a confirmed tick.
+struct Stall {
+  double ms = 0;
+  double unix_s = 0;  ///< When it began, by the part's clock.
+  std::string match;
+  std::vector<std::string> first_seats;
+};
+
+/// The stalls that began in one second.
+struct StallSum {
+  std::uint64_t matches = 0;
+  double longest_ms = 0;
+};
+
+/// All that one match or one part has found. Tallies add up.
+struct Tally {
+  static constexpr std::size_t kListedMax = 200;
+
+  std::uint64_t seed = 0;
+  std::size_t part_count = 0;
+  std::set<std::size_t> parts;
+  Figures figures;
+  TrialTotals totals;
+  CarrierFigures bots;
+  std::vector<api::Json> violations;
+  check::Counts checked;
+  check::Counts unchecked;
+  std::map<std::int64_t, StallSum> stalls_by_second;
+  std::vector<Stall> worst_stalls;  ///< The longest first.
+
+  void add(const check::Findings& findings);
+  void add(const Stall& stall);
+  void operator+=(const Tally& other);
+};
+
+api::Json to_json(const Stall& stall);
+
+/// part.json. Reading throws, with the path and the cause.
+void save_tally(const Tally& tally, const std::filesystem::path& path);
+Tally load_tally(const std::filesystem::path& path);
+
+}  // namespace tw::lab::fleet

@@ -1,0 +1,2 @@
+tidewater_tests(fleet LIVE tw_fleet)
+target_compile_definitions(fleet_test PRIVATE PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")

@@ -1,0 +1,159 @@
+// The test is the launcher: it starts the relays and the parts, and causes the fault.
+#include "lab/fleet/fleet.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <future>
+
+#include "lab/fleet/examiner.h"
+#include "lab/mesh/child.h"
+#include "lab/mesh/port_claims.h"
+#include "lab/trial/lab_game.h"
+#include "net/clock.h"
+
+namespace tw::lab::fleet {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+constexpr std::string_view kScenario = R"(
+seed = 3
+warmup_s = 1
+duration_s = 5
+mesh.sites = ["london", "paris", "amsterdam", "frankfurt"]
+matches = { concurrent = 5, length_s = [2, 3], players = 4 }
+[[players]]
+name = "wired"
+)";
+
+class FleetTest : public testing::Test {
+ protected:
+  FleetTest() { fs::create_directories(dir); }
+  ~FleetTest() override {
+    if (!HasFailure()) fs::remove_all(dir);
+  }
+
+  void list_hosts(std::size_t count) {
+    std::ofstream file(dir / "hosts.csv");
+    file << "address,api\n";
+    while (count-- > 0) file << fmt::format("127.0.0.1:{},127.0.0.1:{}\n", ports.udp(2), ports.tcp());
+  }
+
+  [[nodiscard]] PartOptions part(std::size_t index) const {
+    return {.mesh = dir / "mesh.toml",
+            .out = dir / std::to_string(index),
+            .share = {index, 2},
+            .keep_every = index,
+            .venue = venue};
+  }
+
+  fs::path save(const Tally& tally) {
+    const fs::path path = dir / fmt::format("{}.json", files++);
+    save_tally(tally, path);
+    return path;
+  }
+
+  const fs::path dir = fs::temp_directory_path() / fmt::format("tidewater-fleet-{}", getpid());
+  const Scenario scenario = parse_scenario(kScenario, "s.toml", Geography::modelled());
+  const Venue venue{.programs = PROGRAMS};
+  PortClaims ports;
+  int files = 0;
+};
+
+TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
+  list_hosts(4);
+  write_mesh(scenario, dir / "hosts.csv", venue, dir);
+  std::deque<Child> relays;
+  for (const RelayPlan& relay : scenario.relays) {
+    relays.emplace_back(std::vector<std::string>{venue.programs / "tidewater", "relay", "--mesh",
+                                                 dir / "mesh.toml", "--name", relay.name},
+                        dir / (relay.name + ".log"));
+  }
+  auto first = std::async(std::launch::async, [&] { return run_part(scenario, part(0)); });
+  auto second = std::async(std::launch::async, [&] { return run_part(scenario, part(1)); });
+  net::sleep_until(net::now() + 4s);
+  relays.front().kill();
+  const std::uint64_t created = first.get().totals.created + second.get().totals.created;
+
+  const api::Json report = merge(scenario, {dir / "0/part.json", dir / "1/part.json"}, dir, std::cout);
+  EXPECT_THAT(report.at("violations"), IsEmpty());
+  EXPECT_GE(created, 5);
+  EXPECT_EQ(report.at("matches").at("saved"), created);
+  EXPECT_EQ(report.at("checked").at("results"), created);
+  EXPECT_GT(report.at("players").at("wired").at("inputs"), 0);
+  EXPECT_GT(report.at("cost").at("cpu_seconds"), 0);
+  const auto kept = [&](const char* history) {
+    return std::distance(fs::directory_iterator(dir / history), {}) - 1;
+  };
+  EXPECT_EQ(kept("0/history"), 0);
+  EXPECT_GE(kept("1/history"), 2);
+}
+
+TEST_F(FleetTest, SharesAddUp) {
+  for (const std::size_t total : {0, 1, 6, 7, 1000}) {
+    std::size_t sum = 0;
+    for (std::size_t index = 0; index < 7; ++index) sum += PartShare{index, 7}.of(total);
+    EXPECT_EQ(sum, total);
+  }
+}
+
+TEST_F(FleetTest, AHostListMustFitTheScenario) {
+  list_hosts(3);
+  EXPECT_THAT([&] { write_mesh(scenario, dir / "hosts.csv", venue, dir); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("3 addresses, but the scenario has 4 relays")));
+}
+
+TEST_F(FleetTest, MergingKeepsViolationsAndStallsAndNamesAMissingPart) {
+  Tally tally{.seed = 3, .part_count = 3, .parts = {0}};
+  tally.add(Stall{.ms = 400, .unix_s = 10.2});
+  const fs::path first = save(tally);
+  tally.parts = {2};
+  tally.add(Stall{.ms = 1500, .unix_s = 10.9});
+  tally.add(check::Findings{.violations = {{.evidence = "twice"}}});
+
+  const api::Json report = merge(scenario, {first, save(tally)}, dir, std::cout);
+  EXPECT_EQ(report.at("violations").at(0).at("evidence"), "twice");
+  EXPECT_EQ(report.at("stalls").at("worst").at(0).at("ms"), 1500);
+  EXPECT_EQ(report.at("stalls").at("by_second").at(0).at("matches"), 3);
+  EXPECT_THAT(report.at("missed"), Contains("1 of 3 parts are missing"));
+}
+
+TEST_F(FleetTest, MergingRefusesWhatDoesNotBelong) {
+  const fs::path part = save({.seed = 3, .part_count = 2, .parts = {0}});
+  const auto refuses = [&](const fs::path& other, const char* cause) {
+    EXPECT_THAT(
+        [&] {
+          merge(scenario, {part, other}, dir, std::cout);
+        },
+        ThrowsMessage<std::runtime_error>(HasSubstr(cause)));
+  };
+  refuses(part, "is part 0 again");
+  refuses(save({.seed = 4, .part_count = 2, .parts = {1}}), "another trial");
+  list_hosts(1);
+  refuses(dir / "hosts.csv", "is not a part's file");
+}
+
+TEST_F(FleetTest, AResultThatChangesOrVanishesIsAViolation) {
+  using Answer = history::ResultAnswer;
+  const LabGame game(scenario, venue);
+  const Circumstances around{scenario};
+  const PartOptions options = part(0);
+  Tally tally;
+  Examiner examiner(around, *game.game, options, tally);
+  const Answer saved{.final_tick = {9}, .outcome = "1"};
+  examiner.file({.setup = {.players = {{}}}, .live = {}, .readings = {{.seats = {0}}}, .answers = {saved}});
+
+  examiner.amend({}, {{.status = Answer::Status::kUnavailable}, saved});
+  EXPECT_THAT(tally.violations, IsEmpty());
+  examiner.amend({}, {{.final_tick = {9}, .outcome = "2"}});
+  examiner.amend({}, {{.status = Answer::Status::kNoSuchResult}});
+  EXPECT_EQ(tally.violations.size(), 2);
+}
+
+}  // namespace
+}  // namespace tw::lab::fleet
