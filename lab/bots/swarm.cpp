@@ -7,9 +7,10 @@
 namespace tw::lab {
 
 Swarm::Swarm(const Setting& setting, std::size_t bots) {
-  // A thread that is a third busy keeps time well. The relays need the other half of the machine.
+  // A thread that is a third busy keeps time well. At the most, bots take somewhat more CPU than relays.
   constexpr std::size_t kBotsPerThread = 400;
-  const std::size_t count = std::min(1 + bots / kBotsPerThread, std::max<std::size_t>(1, core_count() / 2));
+  const std::size_t count =
+      std::min(1 + bots / kBotsPerThread, std::max<std::size_t>(1, core_count() * 5 / 8));
   matches_by_thread_.resize(count);
   for (std::size_t index = 0; index < count; ++index) {
     const auto first_host = static_cast<HostNumber>((index << 16) / count);

@@ -42,6 +42,7 @@ void FailoverFigures::operator+=(const FailoverFigures& other) {
   handoffs += other.handoffs;
   unprovoked += other.unprovoked;
   gaps += other.gaps;
+  verdict_gaps += other.verdict_gaps;
   handoff_gaps += other.handoff_gaps;
   handoff_verdict_gaps += other.handoff_verdict_gaps;
   regroupings += other.regroupings;

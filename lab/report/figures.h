@@ -73,6 +73,7 @@ struct FailoverFigures {
   std::uint64_t handoffs = 0;
   std::uint64_t unprovoked = 0;
   Waits gaps;
+  Waits verdict_gaps;
   Waits handoff_gaps;
   Waits handoff_verdict_gaps;
   Waits regroupings;

@@ -42,11 +42,18 @@ struct MatchRecord {
   std::vector<history::ResultAnswer> answers;
 };
 
+/// A time in which the kernel dropped datagrams from a relay's full receive queue.
+struct Overflow {
+  RelayNumber relay = 0;
+  Interval during;
+};
+
 /// The trial around a match.
 struct Circumstances {
   const Scenario& scenario;
   Interval timed;
   std::vector<Strike> strikes;
+  std::vector<Overflow> overflows;
 };
 
 }  // namespace tw::lab

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "lab/report/experience.h"
 #include "lab/report/figures.h"
 
@@ -160,6 +162,7 @@ class MatchMeter {
     for (const auto& [from, until] : outages()) {
       const Interval around = as_heard({from, until});
       add_longest(failover.gaps, &Experience::gap, around);
+      add_longest(failover.verdict_gaps, &Experience::verdict_wait, around);
       for (const Experience& player : wired_) {
         const Interval gap = player.gap(around);
         for (const Experience::Input& input : player.inputs) {
@@ -172,12 +175,14 @@ class MatchMeter {
   /// Whether the match went back to a site that returned, if that serves it clearly best.
   void measure_returns() {
     const auto lag = [&](SiteNumber site) { return worst_round_trip(scenario_, record_.lineup, site); };
+    std::vector<SiteNumber> sites(scenario_.sites.size());
+    std::iota(sites.begin(), sites.end(), 0);
+    std::ranges::sort(sites, {}, lag);
+    if (sites.size() < 2 || lag(sites[1]) - lag(sites[0]) < kClearlyBetter) return;
     for (const Strike& strike : strikes_) {
       const Instant deadline = strike.until + kReturnWithin;
       if (!record_.live.contains(strike.until) || !record_.live.contains(deadline)) continue;
-      std::vector<SiteNumber> sites = story_.untouched_sites({strike.until + 1ns, deadline});
-      std::ranges::sort(sites, {}, lag);
-      if (sites.size() < 2 || lag(sites[1]) - lag(sites[0]) < kClearlyBetter) continue;
+      if (std::ranges::count(story_.untouched_sites({strike.until + 1ns, deadline}), sites[0]) == 0) continue;
       const auto was_struck = [&](RelayNumber relay) {
         return strike.touches(relay) && site_of(relay) == sites[0];
       };

@@ -67,6 +67,7 @@ Json failover_json(const Circumstances& circumstances, const FailoverFigures& fa
           {"handoffs", failover.handoffs},
           {"unprovoked", failover.unprovoked},
           {"gap_ms", to_json(failover.gaps.ms)},
+          {"verdict_gap_ms", to_json(failover.verdict_gaps.ms)},
           {"handoff_gap_ms", to_json(failover.handoff_gaps.ms)},
           {"handoff_verdict_gap_ms", to_json(failover.handoff_verdict_gaps.ms)},
           {"handoffs_per_match", to_json(failover.handoffs_per_match)},

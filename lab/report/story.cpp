@@ -203,6 +203,12 @@ std::vector<history::Trouble> Story::troubles() const {
       }
     }
   }
+  // What the kernel dropped never arrived, though the lab delivered it.
+  for (const Overflow& overflow : around_.overflows) {
+    if (seating_at(overflow.during.from).authority == overflow.relay ||
+        seating_at(overflow.during.until).authority == overflow.relay)
+      troubles.push_back({overflow.during.from, overflow.during.until});
+  }
   return troubles;
 }
 

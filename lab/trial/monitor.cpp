@@ -2,9 +2,11 @@
 
 #include <numeric>
 
+#include "net/clock.h"
+
 namespace tw::lab {
 
-Monitor::Monitor(const Circumstances& circumstances, Rig& rig, TrialTotals& totals)
+Monitor::Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals)
     : around_(circumstances),
       rig_(rig),
       totals_(totals),
@@ -30,6 +32,11 @@ void Monitor::note(RelayStatus status) {
   if (status.activity_missed > 0 && !std::exchange(feed_overflowed_, true)) {
     totals_.mishaps.push_back("the lab fell behind the activity feed of " +
                               around_.scenario.relays[status.relay].name);
+  }
+  if (status.counters["overflowed_datagrams"] > 0) {
+    // A shard that is far behind is slow to count its losses, too.
+    around_.overflows.push_back(
+        {status.relay, {std::min(latest_[status.relay].at, status.at) - 1s, net::now()}});
   }
   if (around_.timed.contains(status.at)) {
     for (const auto& [name, count] : status.counters) relay.counters[name] += count;

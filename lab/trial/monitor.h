@@ -10,7 +10,7 @@ namespace tw::lab {
 /// Follows the relays as wholes: their health, their load and what they cost.
 class Monitor final : public Directory {
  public:
-  Monitor(const Circumstances& circumstances, Rig& rig, TrialTotals& totals);
+  Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals);
 
   void poll(Instant now);
   void start_timing();
@@ -26,7 +26,7 @@ class Monitor final : public Directory {
  private:
   void note(RelayStatus status);
 
-  const Circumstances& around_;
+  Circumstances& around_;
   Rig& rig_;
   TrialTotals& totals_;
   Dice dice_;

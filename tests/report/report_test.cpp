@@ -188,6 +188,14 @@ TEST_F(ReportTest, AMatchIsDueBackAtItsBestSiteTenSecondsAfterThatReturns) {
   EXPECT_EQ(figure("/failover/due_to_return"), 1);
 }
 
+TEST_F(ReportTest, TheCheckerIsToldOfDatagramsThatTheAuthoritysKernelDropped) {
+  around.overflows.push_back({kParis, {kStart + 1s, kStart + 2s}});
+  EXPECT_THAT(Story(record, around).troubles(), IsEmpty());
+  around.overflows.push_back({kLondon, {kStart + 3s, kStart + 4s}});
+  EXPECT_THAT(Story(record, around).troubles(),
+              ElementsAre(testing::Field(&history::Trouble::from, kStart + 3s)));
+}
+
 TEST_F(ReportTest, RegretIsAgainstTheBestSiteThatNoFaultHasTouched) {
   record.readings[0].seats = {kParis, kAmsterdam, kMilan};
   EXPECT_NEAR(figure("/placement/regret_with_room_ms/max"), 11.4, 0.2);
