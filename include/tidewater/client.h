@@ -44,6 +44,7 @@ extern "C" {
 
 enum {
   TW_OPEN_INPUTS_MAX = 64, /* Inputs that may be without a verdict. */
+  TW_OPEN_COMMANDS_MAX = 8,
   TW_INTERFACES_MAX = 2,
   TW_DATAGRAM_BYTES_MAX = 1200,
   TW_SEED_BYTES = 32
@@ -138,8 +139,8 @@ TW_EXPORT void tw_client_receive(tw_client* client, int64_t arrived_ns, const ui
 TW_EXPORT int64_t tw_client_next_call_ns(const tw_client* client);
 
 /* For a program that drives thousands of clients, each of which is out of the processor's cache when its turn
- * comes: starts to fetch what a tick will touch, and changes nothing. Call it with `stage` 0, and then with 1,
- * working on another client after each. */
+ * comes: starts to fetch what a tick will touch, and changes nothing. Call it with `stage` 0, and then with
+ * 1, working on another client after each. */
 TW_EXPORT void tw_client_prefetch(const tw_client* client, uint32_t stage);
 
 /* Tells the match that the player is going. Keep updating until TW_EVENT_CLOSED, a round trip later. */
@@ -160,15 +161,21 @@ typedef enum tw_if_late {
 
 typedef enum tw_submit_status {
   TW_SUBMITTED,
-  TW_SUBMIT_FULL,        /* TW_OPEN_INPUTS_MAX are open. Verdicts make room. */
+  TW_SUBMIT_FULL,        /* As many are open as may be. Verdicts make room. */
   TW_SUBMIT_NOT_PLAYING, /* Before TW_EVENT_JOINED, after leaving, or once the match is over. */
-  TW_SUBMIT_TOO_LARGE    /* More than TW_INPUT_BYTES_MAX. */
+  TW_SUBMIT_TOO_LARGE    /* More than TW_INPUT_BYTES_MAX, or TW_COMMAND_BYTES_MAX for a command. */
 } tw_submit_status;
 
 /* Sends an input for `tick`, and repeats it until it has a verdict. Sets `seq` unless that is NULL. */
 TW_EXPORT tw_submit_status tw_client_submit(tw_client* client, int64_t now_ns, uint32_t tick,
                                             const void* bytes, uint32_t size, tw_if_late if_late,
                                             uint32_t* seq);
+
+/* Sends the game something larger and rarer than an input, such as a loadout. Commands are applied once each,
+ * in order, and never refused for lateness. The match takes 8 at once and then 4 a second, and the rest wait.
+ * Each is answered by a TW_EVENT_COMMAND. Sets `number` unless that is NULL. */
+TW_EXPORT tw_submit_status tw_client_command(tw_client* client, const void* bytes, uint32_t size,
+                                             uint32_t* number);
 
 /* ---- Events ---------------------------------------------------------------------------------- */
 
@@ -189,12 +196,19 @@ typedef struct tw_verdict {
   uint32_t late_ticks; /* 0 if it came before its tick was due. */
 } tw_verdict;
 
+/* What became of one command. It is committed. */
+typedef struct tw_command_verdict {
+  uint32_t number;
+  uint32_t tick; /* The tick that applies it, which may be a few ahead; 0 if the match was ending. */
+} tw_command_verdict;
+
 typedef struct tw_joined {
   uint32_t next_seq;
   uint32_t first_tick; /* The earliest stamp that will be accepted. */
   /* The verdicts just before `next_seq`, oldest first, which an earlier connection may have missed. */
   const tw_verdict* earlier_verdicts;
   uint32_t earlier_verdict_count;
+  uint32_t next_command; /* Any that an earlier connection sent from this number on was never applied. */
 } tw_joined;
 
 /* The newest state. It is provisional: a late input can still change it. */
@@ -282,7 +296,8 @@ typedef enum tw_event_kind {
   TW_EVENT_MATCH,
   TW_EVENT_GAP,
   TW_EVENT_LEAD,
-  TW_EVENT_CLOSED /* Once, last. What became of inputs that are still open is unknown. */
+  TW_EVENT_CLOSED, /* Once, last. What became of inputs and commands that are still open is unknown. */
+  TW_EVENT_COMMAND
 } tw_event_kind;
 
 typedef struct tw_event {
@@ -297,6 +312,7 @@ typedef struct tw_event {
     tw_gap gap;
     tw_lead lead;
     tw_closed closed;
+    tw_command_verdict command;
   };
 } tw_event;
 

@@ -24,6 +24,7 @@ enum {
   TW_STATE_BYTES_MAX = 256 * 1024,
   TW_VIEW_BYTES_MAX = 16 * 1024,
   TW_INPUT_BYTES_MAX = 32,
+  TW_COMMAND_BYTES_MAX = 1024,
   TW_EVENT_BYTES_MAX = 64,
   TW_EVENTS_PER_TICK_MAX = 32,
   TW_OUTCOME_BYTES_MAX = 4096,
@@ -79,6 +80,15 @@ typedef struct tw_input {
   uint8_t bytes[TW_INPUT_BYTES_MAX];
 } tw_input;
 
+/* Something larger and rarer than an input, such as a loadout or a chat line. It is never late: it gets
+ * a tick that has not been stepped yet. */
+typedef struct tw_command {
+  uint32_t number; /* Per player, from 0. */
+  uint16_t size;
+  uint16_t player;
+  uint8_t bytes[TW_COMMAND_BYTES_MAX];
+} tw_command;
+
 /* All that happens in one tick. The first tick is 1. */
 typedef struct tw_tick {
   uint32_t number;
@@ -86,6 +96,8 @@ typedef struct tw_tick {
   uint32_t input_count;
   const tw_presence* presence; /* In the order logged. They come before the inputs. */
   const tw_input* inputs;      /* By player, then by seq. */
+  uint32_t command_count;
+  const tw_command* commands; /* In the order logged. Like inputs, they may hold anything. */
 } tw_tick;
 
 /* Something to announce once, such as a kill. Players get it when its tick is confirmed. */

@@ -107,8 +107,9 @@ void narrate(const Timeline& timeline, std::string_view relay, const Hello& link
 void narrate(const Timeline& timeline, std::string_view relay, const Hello& link,
              const up::Message& message) {
   if (!timeline.tracing()) return;
-  timeline.note("| {} < {:02x}/{} {}", relay, link.match.bytes[0], link.player,
-                describe_any(message, std::array{"where", "join", "", "leave", "probe", "response"}));
+  timeline.note(
+      "| {} < {:02x}/{} {}", relay, link.match.bytes[0], link.player,
+      describe_any(message, std::array{"where", "join", "", "leave", "probe", "response", "command"}));
 }
 
 void narrate(const Timeline& timeline, std::string_view from, std::string_view to,

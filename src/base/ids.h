@@ -30,6 +30,7 @@ struct Ordinal {
 using Tick = Ordinal<struct TickTag>;                ///< Tick 0 is the state that `init` builds.
 using Epoch = Ordinal<struct EpochTag>;              ///< The fencing token. A match is born in epoch 1.
 using InputSeq = Ordinal<struct InputSeqTag>;        ///< Per player, from 0, across its connections.
+using CommandNumber = Ordinal<struct CommandTag>;    ///< Likewise.
 using LogIndex = Ordinal<struct LogIndexTag>;        ///< The first record is 1.
 using FrameNumber = Ordinal<struct FrameNumberTag>;  ///< From 1 in each epoch; 0 is "none".
 using EventNumber = Ordinal<struct EventNumberTag>;  ///< Per match, from 0.

@@ -157,6 +157,15 @@ tw_submit_status tw_client_submit(tw_client* client, int64_t now_ns, uint32_t ti
   return status;
 }
 
+tw_submit_status tw_client_command(tw_client* client, const void* bytes, uint32_t size, uint32_t* number) {
+  if (size > TW_COMMAND_BYTES_MAX) return TW_SUBMIT_TOO_LARGE;
+  CommandNumber given;
+  const tw_submit_status status =
+      client->client.command({static_cast<const std::uint8_t*>(bytes), size}, given);
+  if (status == TW_SUBMITTED && number != nullptr) *number = given.value;
+  return status;
+}
+
 int tw_client_poll(tw_client* client, tw_event* event) {
   return client->client.play().poll(*event) ? 1 : 0;
 }

@@ -72,6 +72,7 @@ void Client::update(Instant now) {
   paths_.update(now);
   if (is_exchanging()) {
     uplink_.update(now);
+    commands_.update(paths_, now);
     paths_.update(now);
   } else {
     request(now);
@@ -92,7 +93,8 @@ Instant Client::next_call() const {
   if (phase_ == Phase::kClosed) return kNever;
   Instant next = paths_.next_update();
   if (phase_ == Phase::kPlaying) next = std::min(next, play_.next_tick_at());
-  next = std::min(next, is_exchanging() ? uplink_.next_update() : request_at_);
+  next = std::min(next,
+                  is_exchanging() ? std::min(uplink_.next_update(), commands_.next_update()) : request_at_);
   // Time-outs need no more precision than this.
   next = std::min(next, updated_at_ + kRequestGap);
   return updated_at_ == kNever ? Instant{} : std::max(next, updated_at_);
@@ -106,7 +108,8 @@ void Client::leave() {
 }
 
 void Client::advance_phase(Instant now) {
-  if (phase_ != Phase::kFinishing || (play_.inputs().count() > 0 && now < phase_ends_at_)) return;
+  if (phase_ != Phase::kFinishing) return;
+  if ((play_.inputs().count() > 0 || !commands_.empty()) && now < phase_ends_at_) return;
   phase_ = Phase::kLeaving;
   phase_ends_at_ = now + kLeaveWait;
   request_at_ = now;
@@ -133,7 +136,8 @@ std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
   if (!ending_) return std::nullopt;
   const Instant quiet_since = std::max(ending_at_, alive_at_);
   if (ending_->why == down::Closed::Why::kSaved) {
-    const bool done = !is_exchanging() || play_.is_complete() || now >= quiet_since + kLastFrameWait;
+    const bool done =
+        !is_exchanging() || (play_.is_complete() && commands_.empty()) || now >= quiet_since + kLastFrameWait;
     return done ? std::optional(TW_CLOSE_SAVED) : std::nullopt;
   }
   if (now < std::max(quiet_since, located_at_) + kDenialStands) return std::nullopt;
@@ -197,6 +201,7 @@ void Client::take_standing(const down::Standing& standing, const Path& path, Ins
   const bool ours = standing.connection == context_.hello.connection;
   if (phase_ != Phase::kJoining) {
     if (!ours) return close(TW_CLOSE_REPLACED, arrived);
+    commands_.take(standing, arrived, play_.events());
     if (standing.left) close(TW_CLOSE_LEFT, arrived);
     return;
   }
@@ -206,6 +211,7 @@ void Client::take_standing(const down::Standing& standing, const Path& path, Ins
     phase_ = Phase::kPlaying;
     alive_at_ = arrived;
     play_.start(standing, arrived, paths_.rtt(path));
+    commands_.start(standing.next_command);
     paths_.await_first_frame(play_.frame_at());
   } else if (news) {
     alive_at_ = arrived;
@@ -230,6 +236,13 @@ tw_submit_status Client::submit(const Input& input, Instant now, InputSeq& seq) 
   if (play_.inputs().is_full()) return TW_SUBMIT_FULL;
   seq = play_.inputs().add(input);
   uplink_.take_input(now);
+  return TW_SUBMITTED;
+}
+
+tw_submit_status Client::command(ByteView bytes, CommandNumber& number) {
+  if (phase_ != Phase::kPlaying || play_.is_over()) return TW_SUBMIT_NOT_PLAYING;
+  if (commands_.is_full()) return TW_SUBMIT_FULL;
+  number = commands_.add(bytes);
   return TW_SUBMITTED;
 }
 

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "client/commands.h"
 #include "client/paths.h"
 #include "client/play.h"
 #include "client/uplink.h"
@@ -34,6 +35,7 @@ class Client {
 
   std::optional<Tick> take_tick(Instant now);
   tw_submit_status submit(const Input& input, Instant now, InputSeq& seq);
+  tw_submit_status command(ByteView bytes, CommandNumber& number);
 
   [[nodiscard]] const Ticket& ticket() const { return ticket_; }
   [[nodiscard]] Play& play() { return play_; }
@@ -43,7 +45,7 @@ class Client {
   enum class Phase : std::uint8_t {
     kJoining,
     kPlaying,
-    kFinishing,  ///< The game has left, and its open inputs get a moment for their verdicts.
+    kFinishing,  ///< The game has left, and what is open gets a moment for its verdicts.
     kLeaving,
     kClosed
   };
@@ -81,6 +83,7 @@ class Client {
   Ticket ticket_;
   LinkContext context_;
   Paths paths_;
+  Commands commands_;
   Uplink uplink_;
   Play play_;  ///< Last, for prefetch_fields().
 };

@@ -5,6 +5,8 @@
 namespace tw::client {
 namespace {
 
+/// A Welcome does not say which copy of a Hello it answers, so the first waits out any round trip on Earth.
+constexpr Duration kFirstGreetingGap = 350ms;
 constexpr Duration kGreetingGap = 200ms;
 constexpr unsigned kQuickGreetings = 10;
 constexpr Duration kSlowGreetingGap = 1s;
@@ -35,13 +37,16 @@ Duration Link::patience() const {
 
 Instant Link::update(Instant now) {
   if (is_open() && now < asked_at_ + patience()) return std::min(asked_at_ + patience(), kNever);
-  const Duration gap = greetings_ < kQuickGreetings ? kGreetingGap : kSlowGreetingGap;
-  if (now >= greeted_at_ + gap) {
+  const auto gap = [this] {
+    if (!is_open() && greetings_ == 1) return kFirstGreetingGap;
+    return greetings_ < kQuickGreetings ? kGreetingGap : kSlowGreetingGap;
+  };
+  if (now >= greeted_at_ + gap()) {
     context_.network.send(via_, address_, write_hello(hello_, context_.key));
     greeted_at_ = now;
     ++greetings_;
   }
-  return greeted_at_ + gap;
+  return greeted_at_ + gap();
 }
 
 void Link::send(ByteView payload, Instant now) {

@@ -45,9 +45,9 @@ void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) 
     earlier_verdicts_.push_back(to_api(seq, Tick{}, verdict));
     ++seq;
   }
-  events_.push(TW_EVENT_JOINED, arrived).joined = {standing.next_seq.value, standing.first_tick.value,
-                                                   earlier_verdicts_.data(),
-                                                   static_cast<std::uint32_t>(earlier_verdicts_.size())};
+  events_.push(TW_EVENT_JOINED, arrived).joined = {
+      standing.next_seq.value, standing.first_tick.value, earlier_verdicts_.data(),
+      static_cast<std::uint32_t>(earlier_verdicts_.size()), standing.next_command.value};
 }
 
 void Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {

@@ -62,6 +62,17 @@ struct Left {
   void fields(auto& io) { io(timed_out, tick); }
 };
 
+/// A player's next command.
+struct Commanded {
+  Tick tick;  ///< 0 if it was refused.
+  ByteView bytes;
+
+  void fields(auto& io) {
+    io(tick, bytes);
+    io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
+  }
+};
+
 /// What only the authority can measure, logged so that any seat would write the same result.
 struct Measured {
   std::uint32_t rtt_ms = 0;
@@ -88,7 +99,7 @@ struct Concluded {
 
 }  // namespace entry
 
-using Entry =
-    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded>;
+using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
+                           entry::Concluded, entry::Commanded>;
 
 }  // namespace tw

@@ -19,7 +19,7 @@ class Gate {
     Tick sealed;
     EventNumber next_event;
     bool concluded = false;
-    std::uint32_t seated = 0;  ///< One bit for each player who joins or leaves in it.
+    std::uint32_t seated = 0;  ///< One bit for each player who joins, leaves or commands in it.
     std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};
   };
 

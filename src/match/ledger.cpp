@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "protocol/input_coding.h"
+#include "protocol/up.h"
 
 namespace tw {
 namespace {
@@ -33,6 +34,12 @@ InputBytes input_bytes(ByteView view) {
   InputBytes bytes{.size = static_cast<std::uint8_t>(view.size())};
   std::ranges::copy(view, bytes.data.begin());
   return bytes;
+}
+
+tw_command game_command(CommandNumber number, PlayerIndex player, ByteView bytes) {
+  tw_command command{number.value, static_cast<std::uint16_t>(bytes.size()), player};
+  std::ranges::copy(bytes, command.bytes);
+  return command;
 }
 
 }  // namespace
@@ -103,6 +110,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
                           return apply_presence(
                               player, left.timed_out ? Presence::kTimedOut : Presence::kLeft, left.tick);
                         },
+                        [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
                         [&](const entry::Measured& measured) {
                           entrant.figures.rtt_ms = measured.rtt_ms;
                           entrant.figures.loss_permille = measured.loss_permille;
@@ -167,12 +175,23 @@ bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
   return true;
 }
 
+bool Ledger::apply_command(PlayerIndex player, const entry::Commanded& commanded) {
+  Player& entrant = players_[player];
+  const CommandNumber number = std::exchange(entrant.next_command, entrant.next_command + 1);
+  entrant.command_tick = commanded.tick;
+  if (commanded.tick == Tick{}) return true;
+  OpenTick* const open = open_tick(commanded.tick);
+  if (open != nullptr) open->commands.push_back(game_command(number, player, commanded.bytes));
+  return open != nullptr;
+}
+
 Ledger::OpenTick* Ledger::open_tick(Tick number) {
   if (number <= sealed_ || number - sealed_ > kOpenTicksMax) return nullptr;
   while (last_used() < number) {
     OpenTick& added = open_.push_back();
     added.presence.clear();
     added.inputs.clear();
+    added.commands.clear();
   }
   return &open_[number - sealed_ - 1];
 }
@@ -180,8 +199,13 @@ Ledger::OpenTick* Ledger::open_tick(Tick number) {
 tw_tick Ledger::tick(Tick number) const {
   if (number > last_used()) return {.number = number.value};
   const OpenTick& open = open_[number - sealed_ - 1];
-  return {number.value, static_cast<std::uint32_t>(open.presence.size()),
-          static_cast<std::uint32_t>(open.inputs.size()), open.presence.data(), open.inputs.data()};
+  return {number.value,
+          static_cast<std::uint32_t>(open.presence.size()),
+          static_cast<std::uint32_t>(open.inputs.size()),
+          open.presence.data(),
+          open.inputs.data(),
+          static_cast<std::uint32_t>(open.commands.size()),
+          open.commands.data()};
 }
 
 void Ledger::seal_next(std::span<const tw_game_event> emitted) {
@@ -222,7 +246,7 @@ void Ledger::prefetch(std::int64_t ticks) const {
 
 void Ledger::Player::fields(auto& io) {
   io(presence, last_bytes.size, last_bytes.data, next_seq, last_stamp, Fixed<8>(connection), figures,
-     generation, presence_tick);
+     generation, presence_tick, next_command, command_tick);
   io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
 }
 
@@ -233,6 +257,10 @@ void Ledger::fields(Writer& io) const {
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
     for (const tw_input& input : open.inputs) {
       io(input.seq, input.late_ticks, input.player, ByteView{input.bytes, input.size});
+    }
+    io(open.commands.size());
+    for (const tw_command& command : open.commands) {
+      io(command.player, up::Command{{command.number}, {command.bytes, command.size}});
     }
   }
 }
@@ -259,6 +287,15 @@ void Ledger::fields(Reader& io) {
       read_whole(io, bytes);
       input.size = bytes.size;
       std::ranges::copy(bytes.data, input.bytes);
+    }
+    for (auto left = io.read<std::size_t>(); io.ok() && left > 0; --left) {
+      const auto player = io.read<std::uint16_t>();
+      const auto command = io.read<up::Command>();
+      io.require(player < players_.size());
+      if (io.ok()) {
+        open.commands.push_back(
+            game_command(command.number, static_cast<PlayerIndex>(player), command.bytes));
+      }
     }
   }
 }

@@ -35,6 +35,8 @@ class Ledger {
     PlayerFigures figures;
     std::uint32_t generation = 0;  ///< Counts its connections.
     Tick presence_tick;            ///< Of its last join or leave.
+    CommandNumber next_command;
+    Tick command_tick;  ///< Of its last command.
 
     void fields(auto& io);
   };
@@ -91,6 +93,7 @@ class Ledger {
   struct OpenTick {
     std::vector<tw_presence> presence;
     std::vector<tw_input> inputs;
+    std::vector<tw_command> commands;
   };
 
   /// One seq's rulings lie together, because players advance in step.
@@ -101,6 +104,7 @@ class Ledger {
   /// If it was accepted, its bytes are already the player's last.
   [[nodiscard]] bool apply_input(PlayerIndex player, Verdict verdict, Tick stamp);
   [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
+  [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
   OpenTick* open_tick(Tick number);
 
   std::uint32_t tick_rate_ = 0;

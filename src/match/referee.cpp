@@ -96,6 +96,13 @@ void Referee::leave(PlayerIndex player, bool timed_out) {
   draft_.seated |= 1U << player;
 }
 
+void Referee::command(PlayerIndex player, ByteView bytes) {
+  const Tick tick = std::max(next_presence_tick(player), ledger_.players()[player].command_tick);
+  ledger_.write(player, ledger_.ending() ? entry::Commanded{} : entry::Commanded{tick, bytes},
+                draft_.entries);
+  draft_.seated |= 1U << player;
+}
+
 void Referee::note(PlayerIndex player, entry::Measured measured) {
   if (!ledger_.outcome()) ledger_.write(player, measured, draft_.entries);
 }

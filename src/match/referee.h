@@ -32,6 +32,8 @@ class Referee {
 
   void join(PlayerIndex player, ConnectionId connection);
   void leave(PlayerIndex player, bool timed_out);
+  /// Gives the player's next command a tick, or refuses it if the match is ending.
+  void command(PlayerIndex player, ByteView bytes);
   void note(PlayerIndex player, entry::Measured measured);
   void end(EndReason reason);
   /// Ends the match at its seal. No further frame may be published.
@@ -66,7 +68,7 @@ class Referee {
   [[nodiscard]] const MatchClock& clock() const { return clock_; }
   /// From the confirmed tick to the head.
   [[nodiscard]] ByteView state(Tick tick) const { return rollback_.state(tick); }
-  /// The player's last join or leave is committed.
+  /// The player's last join, leave or command is committed.
   [[nodiscard]] bool is_settled(PlayerIndex player) const;
   [[nodiscard]] bool aborted() const { return !fit_; }
 

@@ -120,9 +120,9 @@ struct Frame {
   void fields(auto& io) { io(body, tail); }
 };
 
-/// The player's committed place in the match. It answers Join and Leave, and Inputs from a connection
-/// that has been replaced or has left. The client is in if `connection` is its own and it has not left.
-/// Otherwise one that was never in tries again with `replaces = generation`, and one that was gives up.
+/// The player's committed place in the match. It answers Join, Leave and Command, and Inputs from a
+/// connection that has been replaced or has left. The client is in if `connection` is its own and it has not
+/// left. Otherwise one that was never in tries again with `replaces = generation`, and one that was gives up.
 struct Standing {
   Epoch epoch;
   std::uint32_t generation = 0;
@@ -135,10 +135,12 @@ struct Standing {
   std::uint32_t due_for_us = 0;
   /// The verdicts just before `next_seq`, oldest first, which an earlier connection may have missed.
   std::vector<Verdict> earlier_verdicts;
+  CommandNumber next_command;
+  Tick command_tick;  ///< Of the command before that; 0 if the end of the match refused it.
 
   void fields(auto& io) {
-    io(epoch, generation, Fixed<8>(connection), left, next_seq, first_tick, due, due_for_us,
-       earlier_verdicts);
+    io(epoch, generation, Fixed<8>(connection), left, next_seq, first_tick, due, due_for_us, earlier_verdicts,
+       next_command, command_tick);
     io.require(earlier_verdicts.size() <= std::min(kOpenInputsMax, next_seq.value));
   }
 };

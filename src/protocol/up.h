@@ -1,6 +1,6 @@
 // What a client sends inside a link.
 //
-// A relay that is not the authority passes Join, Inputs, Leave and Probe on to the authority, and the
+// A relay that is not the authority passes all but Where and Response on to the authority, and the
 // answers come back the way they went. A standby also keeps a copy of the newest Inputs.
 #pragma once
 
@@ -75,6 +75,17 @@ struct Response {
   void fields(auto& io) { io(Fixed<8>(token)); }
 };
 
-using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response>;
+/// Answered by down::Standing once it is committed. Repeat it until then, and only then send the next.
+struct Command {
+  CommandNumber number;
+  ByteView bytes;
+
+  void fields(auto& io) {
+    io(number, bytes);
+    io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
+  }
+};
+
+using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command>;
 
 }  // namespace tw::up

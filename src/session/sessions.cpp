@@ -9,6 +9,7 @@ using Presence = Ledger::Presence;
 
 /// Frames move to another path when the one that the client chose has been silent for this long.
 constexpr Duration kPrimarySilenceMax = 60ms;
+constexpr Rate kCommandRate{4, 8};
 
 }  // namespace
 
@@ -29,6 +30,7 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                  [&](const up::Inputs& inputs) { take_inputs(origin, inputs); },
                  [&](const up::Join& request) { join(origin, request); },
                  [&](const up::Leave& /*leave*/) { leave(origin); },
+                 [&](const up::Command& command) { take_command(origin, command); },
                  [&](const up::Probe& probe) { tell(origin.path, down::Echo{probe.token}); },
                  [](const auto& /*for the link's own relay*/) {},
              },
@@ -46,7 +48,7 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
     // One join at a time, which limits a player to one for each commit.
     if (!referee_.has_room() || !referee_.is_settled(origin.player)) return;
     referee_.join(origin.player, origin.connection);
-    if (fresh) session = {.meter = session.meter};
+    if (fresh) session = {.meter = session.meter, .commands = session.commands};
   }
   session.heard = std::max(session.heard, origin.arrival);
   if (!session.streaming && (!session.awaits_standing || origin.path.direct())) session.path = origin.path;
@@ -63,6 +65,22 @@ void Sessions::leave(const Origin& origin) {
   referee_.leave(origin.player, false);
   Session& session = sessions_[origin.player];
   session.path = origin.path;
+  session.awaits_standing = standing_awaited_ = true;
+}
+
+void Sessions::take_command(const Origin& origin, const up::Command& command) {
+  const Ledger::Player& player = entrant(origin.player);
+  if (origin.connection != player.connection || command.number != player.next_command) {
+    return send_standing(origin.player, origin.path, origin.arrival);
+  }
+  // Its client repeats one that cannot be taken yet.
+  Session& session = sessions_[origin.player];
+  if (player.presence != Presence::kPresent || !referee_.has_room() || !referee_.is_settled(origin.player) ||
+      !session.commands.take(kCommandRate, origin.arrival)) {
+    return;
+  }
+  referee_.command(origin.player, command.bytes);
+  if (!session.streaming) session.path = origin.path;
   session.awaits_standing = standing_awaited_ = true;
 }
 
@@ -177,6 +195,8 @@ void Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) 
                           .due = due,
                           .due_for_us = static_cast<std::uint32_t>(
                               std::max<std::int64_t>(0, to_us(now - referee_.clock().due(due))))};
+  standing.next_command = who.next_command;
+  standing.command_tick = who.command_tick;
   for (InputSeq seq = who.next_seq - std::int64_t{kOpenInputsMax}; seq < standing.next_seq; ++seq) {
     standing.earlier_verdicts.push_back(referee_.ledger().ruling(player, seq).verdict);
   }

@@ -22,7 +22,7 @@ class Sessions {
   void time_out(Instant heard_until);
   /// Logs what has been measured of each player's network.
   void log_measurements();
-  /// Answers the joins and leaves that are now committed.
+  /// Answers the joins, leaves and commands that are now committed.
   void answer_settled(Instant now);
 
   // publishing.cpp: to players.
@@ -66,10 +66,12 @@ class Sessions {
     std::optional<std::int16_t> lead;
     TokenBucket inputs;
     ConnectionMeter meter;
+    TokenBucket commands;
   };
 
   void join(const Origin& origin, const up::Join& join);
   void leave(const Origin& origin);
+  void take_command(const Origin& origin, const up::Command& command);
   void take_inputs(const Origin& origin, const up::Inputs& message);
   /// Whether the sender's inputs may be admitted.
   bool take_acks(const Origin& origin, const up::Inputs& message);

@@ -144,6 +144,15 @@ TEST(Paths, LeavesADetourWhenTheDirectWayRecovers) {
   EXPECT_EQ(player.stats().via_relay, 1U);
 }
 
+TEST(Paths, AFarPlayerStaysOnItsOnlyGoodPath) {
+  FakeMesh mesh({.distances = {130ms, 135ms, 135ms, 140ms, 140ms}});
+  Player player(mesh);
+  player.run(5s);
+  EXPECT_EQ(player.stats().path_changes, 0U);
+  EXPECT_EQ(player.stats().datagrams_duplicated, 0U);
+  EXPECT_EQ(player.share_late(), 0);
+}
+
 TEST(Paths, PlayGoesOnFromANewAddress) {
   FakeMesh mesh({});
   Player player(mesh);

@@ -75,8 +75,8 @@ Vectors computed() {
   const Address address = Address::from_v4({192, 0, 2, 1}, 7001);
   const Hello hello{match, 3, ConnectionId{0x0807060504030201}, 1, counting_from<16>(0x30)};
   const Welcome welcome{1, 0x0d0c0b0a, counting_from<16>(0x40)};
-  const down::Standing standing{{2},   1,    hello.connection,      false, {130}, {300},
-                                {299}, 1500, {{Fate::kTooLate, 12}}};
+  const down::Standing standing{{2},   1,    hello.connection,       false, {130}, {300},
+                                {299}, 1500, {{Fate::kTooLate, 12}}, {4},   {250}};
   const down::Closed closed{down::Closed::Why::kSaved, EndReason::kEndedByBackend, {3600}, "{}"};
   return {
       {"ticket", ticket_to_text({match, 3, key, 1, 10, 60, 576, 1, 0, {{RelayId{7}, "paris", address}}})},
@@ -90,6 +90,7 @@ Vectors computed() {
       {"frame", to_hex(frame_message())},
       {"down", to_hex(sealed<DownHeader>(hello.tag, down_key(key, hello, welcome), 6, frame_message()))},
       {"standing", to_hex(encode(down::Message{standing}))},
+      {"command", to_hex(encode(up::Message{up::Command{{4}, bytes_of("hi")}}))},
       {"route", to_hex(encode(down::Message{down::Route{{2}, 9, RelayId{7}, {{RelayId{7}, address}}}}))},
       {"closed", to_hex(encode(down::Message{closed}))},
   };

@@ -47,6 +47,10 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
     if (receipt.seq < seq) receipt = {seq};
     if (receipt.seq == seq) receipt.marks += mark_of(tick->number, input);
   }
+  for (const tw_command& command : std::span(tick->commands, tick->command_count)) {
+    std::uint32_t& hash = witness.commands[command.player];
+    hash = with_command(hash, tick->number, command.number, {command.bytes, command.size});
+  }
   witness.chains[++witness.tick % Witness::kTicksKept] = chain;
   if (witness.ended_at == 0 && witness.tick >= witness.may_end_at && chain % 8 == 0) {
     witness.ended_at = witness.tick;
@@ -82,6 +86,12 @@ int result(const void* state, char* outcome, std::uint32_t* outcome_size) {
 
 std::uint16_t mark_of(std::uint32_t tick, const tw_input& input) {
   return static_cast<std::uint16_t>(mix(tick, input) >> 8 | 1);
+}
+
+std::uint32_t with_command(std::uint32_t hash, std::uint32_t tick, std::uint32_t number, ByteView bytes) {
+  hash = mix(mix(hash, tick), number);
+  for (const std::uint8_t byte : bytes) hash = mix(hash, byte);
+  return hash;
 }
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {

@@ -34,11 +34,14 @@ struct Witness {
   std::array<std::uint32_t, kPlayersMax> joined_at{};  ///< The latest time, by player.
                                                        /// By player, then by seq.
   std::array<std::array<Receipt, kInputsKept>, kPlayersMax> receipts{};
+  std::array<std::uint32_t, kPlayersMax> commands{};  ///< By player: with_command of all so far.
 
   [[nodiscard]] std::uint32_t chain_at(std::uint32_t at) const { return chains[at % kTicksKept]; }
 };
 
 std::uint16_t mark_of(std::uint32_t tick, const tw_input& input);
+
+std::uint32_t with_command(std::uint32_t hash, std::uint32_t tick, std::uint32_t number, ByteView bytes);
 
 struct WitnessRules {
   std::uint32_t tick_rate = 60;

@@ -20,6 +20,10 @@ std::string describe(const Turn& turn) {
                     input.size == 0 ? "an empty input" : to_hex({input.bytes, input.size}),
                     input.late_ticks == 0 ? "" : fmt::format(", {} ticks late", input.late_ticks)));
   }
+  for (const tw_command& command : turn.commands) {
+    parts.push_back(
+        fmt::format("player {} commands '{}'", command.player, to_hex({command.bytes, command.size})));
+  }
   return parts.empty() ? "no input" : fmt::to_string(fmt::join(parts, "; "));
 }
 
@@ -38,6 +42,7 @@ Turn Cast::next(std::span<const ByteView> views) {
       turn.inputs.push_back(choose_input(player, views[player]));
       predict(turn.inputs.back(), views[player]);
     }
+    if (by_mischief(100)) turn.commands.push_back(choose_command(player));
   }
   return turn;
 }
@@ -80,6 +85,14 @@ tw_input Cast::choose_input(std::uint8_t player, ByteView view) {
     input.bytes[at] = scrambled ? static_cast<std::uint8_t>(dice_()) : bytes[at];
   }
   return input;
+}
+
+tw_command Cast::choose_command(std::uint8_t player) {
+  const std::uint64_t size_max = by_mischief(4) ? TW_COMMAND_BYTES_MAX : 16;
+  tw_command command{actors_[player].next_command++, static_cast<std::uint16_t>(dice_() % (size_max + 1)),
+                     player};
+  std::generate_n(command.bytes, command.size, [this] { return static_cast<std::uint8_t>(dice_()); });
+  return command;
 }
 
 void Cast::predict(const tw_input& input, ByteView view) {

@@ -18,16 +18,23 @@ struct Turn {
   std::uint32_t number = 0;
   std::vector<tw_presence> presence;
   std::vector<tw_input> inputs;
+  std::vector<tw_command> commands;
 
   [[nodiscard]] tw_tick plain() const {
-    return {number, static_cast<std::uint32_t>(presence.size()), static_cast<std::uint32_t>(inputs.size()),
-            presence.data(), inputs.data()};
+    return {number,
+            static_cast<std::uint32_t>(presence.size()),
+            static_cast<std::uint32_t>(inputs.size()),
+            presence.data(),
+            inputs.data(),
+            static_cast<std::uint32_t>(commands.size()),
+            commands.data()};
   }
 
   void fields(auto& io) {
     io(number);
     plain_fields(io, presence);
     plain_fields(io, inputs);
+    plain_fields(io, commands);
   }
 
  private:
@@ -48,7 +55,7 @@ std::string describe(const Turn& turn);
 
 enum class Manners : std::uint8_t {
   kOrderly,  ///< Everybody joins at once, and sends one input a tick on time.
-  kUnruly,   ///< They also come and go, and send late, several, no and random inputs.
+  kUnruly,   ///< They also come and go, send late, several, no and random inputs, and random commands.
 };
 
 /// The players. They are the game's own bots if it has any, and otherwise send random bytes.
@@ -64,12 +71,14 @@ class Cast {
     std::uint64_t seed = 0;
     bool present = false;
     std::uint32_t next_seq = 0;
+    std::uint32_t next_command = 0;
     alignas(8) std::array<std::uint8_t, TW_BOT_MEMORY_BYTES> memory{};
   };
 
   bool by_mischief(unsigned one_in) { return manners_ == Manners::kUnruly && dice_() % one_in == 0; }
   void come_or_go(std::uint8_t player, Turn& turn);
   tw_input choose_input(std::uint8_t player, ByteView view);
+  tw_command choose_command(std::uint8_t player);
   void predict(const tw_input& input, ByteView view);
 
   const tw_game& table_;
