@@ -31,9 +31,14 @@ third of the inputs (25,227 inside and 7,499 outside, of 108,879), and the rest 
 
 | Finding | Evidence | Outcome |
 |---|---|---|
-| `tw_confirmed.final` never came if the last tick had been confirmed before the match was known to end | 417 matches in the first 16 seeds, with no fault needed | Fixed in the relay |
-| A voluntary handoff that met one paused standby stopped play for 1,723 ms, on trunks of up to 140 ms | Once in 24 seeds | HANDOFF |
+| `tw_confirmed.final` never came if the last tick had been confirmed before the match was known to end | 417 matches in the first dozen seeds, with no fault needed | Fixed in the relay |
+| A voluntary handoff that met one paused standby stopped play for 1,723 ms, on trunks of up to 140 ms | Once in 24 seeds | Not seen in 88 runs after handoffs were reworked. The cause was not confirmed |
 | On three sites a drain kept its standby seats until their matches ended | 12 s to over 40 s, against under 3 s in all 53 drains with a spare site | Fixed: the seat is released |
+| A result that had been saved for 30 s was answered once with `presumed_lost`, while all disks but one were full | Once in 340,496 answers about saved matches (seed 16, `--episodes 12`). It was readable before and after | Open when this was written |
+
+After the first three were dealt with, 88 runs (seeds 16, 19, 64 to 93, 200 to 234, 304 to 323, and 402 with 100 matches at once) held
+17,768 matches, 22.3 million verdicts, 22.1 million frames, 8,758 changes of authority and 17,113 results, through 596 single faults, 460
+double faults and 88 blackouts. The last row was their only finding. The longest wait after a single fault was 684 ms.
 
 ## Where the audit itself was wrong
 
@@ -41,7 +46,8 @@ third of the inputs (25,227 inside and 7,499 outside, of 108,879), and the rest 
   It showed only because the report counts how often each check is applied. Using the documented excuse in its place (frames have
   stopped for 2 s) made it run, and the same change exposed the missing final flag.
 - **A starved machine.** With a load average of 60 on 32 cores, four runs at once showed waits of 1 to 12 s and `no_room`, with relays
-  reporting every peer down. No check of safety failed in them. The trunk proxy now measures its own stalls and they are judged as what they are, a delay
+  reporting their peers down. Promises 1, 3 and 4 held in them, and no result was lost.
+  The trunk proxy now measures its own stalls and they are judged as what they are, a delay
   of every trunk. Raising the limit of one second would have hidden the handoff above.
 - **Any datagram is not the input.** One input seemed to arrive at 146 ms and still be moved. Its client was in an alarm, and had sent
   the authority some datagram at that moment, but nothing showed that it was the input. Only a datagram long enough to hold inputs now counts.
