@@ -55,7 +55,7 @@ add_subdirectory(lab/sim)
 
 find_package(CLI11 REQUIRED)
 add_executable(tidewater-lab lab/main.cpp)
-target_link_libraries(tidewater-lab PRIVATE tw_bench tw_fleet tw_trial tw_sim CLI11::CLI11)
+target_link_libraries(tidewater-lab PRIVATE tw_bench tw_fleet tw_trial tw_sim CLI11::CLI11 $<TARGET_NAME_IF_EXISTS:PkgConfig::jemalloc>)
 
 add_subdirectory(audit)
 

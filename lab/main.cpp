@@ -8,6 +8,11 @@
 #include "lab/sim/sweep.h"
 #include "lab/trial/trial.h"
 
+/// Read by jemalloc. A thread of bots walks far more memory in a tick than the TLB covers in small pages.
+extern "C" {
+[[gnu::visibility("default")]] const char* malloc_conf = "thp:always,dirty_decay_ms:-1";
+}
+
 namespace tw::lab {
 namespace {
 

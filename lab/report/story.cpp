@@ -9,6 +9,8 @@ constexpr Duration kLeftOutAfterFault = 1s;
 constexpr Duration kLeftOutAfterHandoff = 100ms;
 /// How long after a fault is undone a takeover or a lost seat may still be its doing.
 constexpr Duration kAftermath = 2s;
+/// A standby that has been well for this long has caught up, or is known to have lost its seat.
+constexpr Duration kSeatLossNoticed = 1s;
 
 bool hits_authority(const Strike& strike, RelayNumber authority) {
   return strike.stops(authority) || strike.isolates(authority);
@@ -184,7 +186,8 @@ bool Story::must_resume(const Strike& strike) const {
   }
   const auto is_sound = [&](RelayNumber standby) {
     return std::ranges::none_of(around_.strikes, [&](const Strike& other) {
-      return other.overlaps(strike.from - kAftermath, strike.from + kAftermath) && other.touches(standby);
+      return other.overlaps(strike.from - kSeatLossNoticed, strike.from + kAftermath) &&
+             other.touches(standby);
     });
   };
   const std::size_t majority = (seating.standbys.size() + 1) / 2 + 1;
