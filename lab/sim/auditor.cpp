@@ -38,6 +38,16 @@ void Auditor::leads(Node relay, Epoch epoch) {
   authority = relay;
 }
 
+void Auditor::replicated(Instant clock, const seat::Append& append) {
+  for (Reader records(append.records); !records.empty();) {
+    const auto record = Reader(records.read<ByteView>()).read<Record>();
+    if (record.epoch != append.heading.epoch || record.kind != Record::Kind::kPlay || record.payload.empty())
+      continue;
+    Instant& origin = reigns_[record.epoch].origin;
+    origin = std::min(origin, clock - length_of(Reader(record.payload).read<Tick>()));
+  }
+}
+
 void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq, const Input& input) {
   Player& player = players_[index];
   if (seq.value < player.verdicts.size() || seq.value > player.inputs.size()) {
@@ -69,7 +79,10 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
   const auto& [body, tail] = frame;
   Reign& reign = reigns_[body.epoch];
   const bool direct = reign.authority == post.relay;
-  reign.first_frame = std::min(reign.first_frame, timeline_.now());
+  if (reign.first_frame == kNever) {
+    reign.first_frame = timeline_.now();
+    reign.first_head = body.head;
+  }
   saw_the_end_ |= body.final;
   link_used_[&link] = post.clock;
 
@@ -227,6 +240,8 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   // An input that is younger than the epoch which tells its verdict was decided in no other.
   if (!submission.arrival || submission.arrival->epoch != epoch || submission.at <= reign.first_frame) return;
   if (!reign.origin_is_tight || link_used_[submission.arrival->link] < submission.arrival->clock) return;
+  // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
+  if (reign.highest_head <= reign.first_head) return;
   ++arrivals_checked_;
   const Tick stamp = submission.input.stamp;
   const Duration lateness = submission.arrival->clock - (reign.origin + length_of(stamp));

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "group/messages.h"
 #include "lab/sim/failures.h"
 #include "lab/sim/network.h"
 #include "lab/sim/witness/witness.h"
@@ -23,6 +24,8 @@ class Auditor {
 
   /// A relay has begun to serve as an epoch's authority.
   void leads(Node relay, Epoch epoch);
+  /// `clock` is the sender's. A record tells that its head was due, even while the gate holds frames back.
+  void replicated(Instant clock, const seat::Append& append);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
@@ -50,6 +53,7 @@ class Auditor {
   struct Reign {
     std::optional<Node> authority;
     Instant first_frame = kNever;
+    Tick first_head;
     Tick highest_head;
     /// Tick 0 was due no later than this, on the authority's clock.
     Instant origin = kNever;

@@ -60,6 +60,8 @@ void Fixture::hand_out(const reply::Created& created) {
   for (const auto& [epoch, node] : roll().authorities()) auditor_->leads(node, epoch);
   watchdog_.emplace(world_, *this);
   for (std::size_t i = 0; i < players.size(); ++i) {
+    NodeSet& ways_in = ways_in_.emplace_back();
+    for (const TicketRelay& relay : created.tickets.at(i).relays) ways_in |= 1U << node_of(relay.relay);
     world_.timeline.after(
         plan_.entrants[i].joins_after,
         [this, i, ticket = ticket_to_text(created.tickets.at(i))] { players[i]->join(ticket, auditor()); });

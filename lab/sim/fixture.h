@@ -18,6 +18,8 @@ class Fixture {
   [[nodiscard]] Auditor& auditor() { return auditor_.value(); }
   [[nodiscard]] const Roll& roll() const { return world_.roll(id()); }
   [[nodiscard]] Node authority() const { return node_of(roll().newest().seats.at(0)); }
+  /// The relays that a player's ticket names.
+  [[nodiscard]] NodeSet ways_in(std::size_t player) const { return ways_in_.at(player); }
   [[nodiscard]] bool could_be_played() const { return watchdog_.value().expects_play(); }
 
   /// Asks any relay to end it, until the result is saved.
@@ -47,6 +49,7 @@ class Fixture {
   history::MatchHistory history_;
   std::optional<Auditor> auditor_;
   std::optional<Watchdog> watchdog_;
+  std::vector<NodeSet> ways_in_;
   std::optional<MatchResult> result_;
   bool ending_ = false;
   bool ever_saved_ = false;

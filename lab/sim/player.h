@@ -54,6 +54,8 @@ class Player : public Host {
   [[nodiscard]] const Habits& habits() const { return habits_; }
   /// It has a client that runs, and means to play.
   [[nodiscard]] bool is_playing() const;
+  /// This client has been in touch with the match.
+  [[nodiscard]] bool has_found_match() const { return experience_.last_confirmation >= started_at_; }
   [[nodiscard]] const Experience& experience() const { return experience_; }
   [[nodiscard]] const std::vector<history::Diary>& diaries() const { return diaries_; }
 

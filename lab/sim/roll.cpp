@@ -6,7 +6,8 @@ bool Roll::is_majority(NodeSet nodes, const Machines& machines) const {
   const auto counts = [&](const Seat& seat) {
     const Machine& machine = *machines[seat.node];
     return (nodes >> seat.node & 1) != 0 && machine.is_running() &&
-           machine.started_at() == seat.process_started;
+           machine.started_at() == seat.process_started &&
+           !(machine.is_draining() && std::ranges::count(dismissed_, seat) > 0);
   };
   return !seatings_.empty() && std::ranges::all_of(seatings_, [&](const auto& seating) {
     return 2 * std::ranges::count_if(seating.second, counts) > std::ssize(seating.second);
@@ -48,8 +49,10 @@ void Rolls::overhear(const Machine& sender, const between::Message& message) {
   } else if (const auto* reply = std::get_if<between::Reply>(&message); reply != nullptr && reply->accepted) {
     holders_.try_emplace(reply->seat, Holder{holders_.at(reply->to).match, seat});
   } else if (const auto* to_seat = std::get_if<between::ToSeat>(&message)) {
-    const auto* append = std::get_if<seat::Append>(&to_seat->message);
-    if (append != nullptr) overhear(holders_.at(to_seat->to).match, *append);
+    const Holder& holder = holders_.at(to_seat->to);
+    if (const auto* append = std::get_if<seat::Append>(&to_seat->message)) overhear(holder.match, *append);
+    if (std::holds_alternative<seat::Dismiss>(to_seat->message))
+      rolls_[holder.match].dismissed_.push_back(holder.seat);
   }
 }
 

@@ -34,12 +34,16 @@ class Roll {
   struct Seat {
     Node node = 0;
     Instant process_started;
+
+    bool operator==(const Seat&) const = default;
   };
 
   Whereabouts newest_;
   /// By epoch and record: the one that is committed, and then those proposed since.
   std::map<std::pair<Epoch, LogIndex>, std::vector<Seat>> seatings_;
   std::map<Epoch, Node> authorities_;
+  /// A seat on a draining relay may be let go and yet stay in the seating, if nobody can replace it.
+  std::vector<Seat> dismissed_;
 };
 
 class Rolls {
@@ -47,6 +51,7 @@ class Rolls {
   void hear(const Machine& authority, const Whereabouts& whereabouts);
   void overhear(const Machine& sender, const between::Message& message);
 
+  [[nodiscard]] const MatchId& match_of(SeatToken seat) const { return holders_.at(seat).match; }
   const Roll& of(const MatchId& match) { return rolls_[match]; }
 
  private:

@@ -33,13 +33,18 @@ bool Watchdog::group_survives() const {
   return !may_have_expired_ && fixture_.roll().is_majority(~NodeSet{0}, world_.machines);
 }
 
-bool Watchdog::majority_can_talk(std::optional<Node> also) const {
-  NodeSet able = 0;
+NodeSet Watchdog::relays_open_to(std::optional<Node> player) const {
+  NodeSet open = 0;
   for (const auto& machine : world_.machines) {
-    if (machine->is_working() && (!also || world_.network.is_clear(*also, machine->node())))
-      able |= 1U << machine->node();
+    if (machine->is_working() && (!player || world_.network.is_clear(*player, machine->node()))) {
+      open |= 1U << machine->node();
+    }
   }
-  able &= fixture_.roll().nodes();
+  return open;
+}
+
+bool Watchdog::majority_can_talk(std::optional<Node> also) const {
+  const NodeSet able = relays_open_to(also) & fixture_.roll().nodes();
   const auto is_clique = [&](NodeSet nodes) {
     for (Node a = 0; nodes >> a != 0; ++a) {
       for (Node b = 0; b < a; ++b) {
@@ -83,7 +88,10 @@ void Watchdog::look() {
                     fixture_.auditor().saw_the_end() || world_.sites_that_stored(fixture_.id()) > 0;
   for (std::size_t i = 0; i < fixture_.players.size(); ++i) {
     const Player& player = *fixture_.players[i];
-    look_at(i, !over && !may_have_expired_ && player.is_playing() && majority_can_talk(player.node()));
+    const bool has_way_in =
+        player.has_found_match() || (relays_open_to(player.node()) & fixture_.ways_in(i)) != 0;
+    look_at(i, !over && !may_have_expired_ && player.is_playing() && has_way_in &&
+                   majority_can_talk(player.node()));
   }
   world_.timeline.after(kLookPeriod, [this] { look(); });
 }

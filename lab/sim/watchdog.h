@@ -30,6 +30,8 @@ class Watchdog {
   void look_at(std::size_t index, bool is_served);
   /// Whether some majority can talk among itself, and to the player's node `also`.
   [[nodiscard]] bool majority_can_talk(std::optional<Node> also) const;
+  /// Those that work, and that the player's node, if there is one, can talk to.
+  [[nodiscard]] NodeSet relays_open_to(std::optional<Node> player) const;
   [[nodiscard]] bool is_fit_for_promise() const;
 
   World& world_;

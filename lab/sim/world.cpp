@@ -200,6 +200,10 @@ void World::sent_down(Node relay, const Hello& link, const down::Message& messag
 void World::sent_between(Node from, Node to, const between::Message& message) {
   narrate(timeline, mesh->relays[from].name, mesh->relays[to].name, message);
   rolls_.overhear(*machines[from], message);
+  const auto* to_seat = std::get_if<between::ToSeat>(&message);
+  const auto* append = to_seat != nullptr ? std::get_if<seat::Append>(&to_seat->message) : nullptr;
+  Fixture* fixture = append != nullptr ? fixture_of(rolls_.match_of(to_seat->to)) : nullptr;
+  if (fixture != nullptr) fixture->auditor().replicated(machines[from]->now(), *append);
 }
 
 void World::came_up(Node relay, const Hello& link, const up::Message& message) {

@@ -30,9 +30,10 @@ class Seat final : private Courier {
   [[nodiscard]] bool is_behind() const;
   void catch_up(std::int64_t records_max);
 
+  void wanted_again(Instant now) { group_.wanted_again(now); }
+
   /// Null unless it leads.
   [[nodiscard]] Authority* authority() { return authority_.get(); }
-  void wanted_again(Instant now) { group_.wanted_again(now); }
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] const MatchId& match() const { return match_; }
   [[nodiscard]] down::Route route(Instant now) const;

@@ -1,1 +1,1 @@
-tidewater_tests(check tw_check tw_witness)
+tidewater_tests(check tw_check tw_witness test_modules)

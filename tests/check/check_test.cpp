@@ -1,10 +1,13 @@
 #include "lab/check/check.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <functional>
 #include <sstream>
 
+#include "game/module.h"
+#include "lab/history/files.h"
 #include "lab/sim/witness/witness.h"
 
 namespace tw::check {
@@ -230,6 +233,33 @@ TEST_F(Checker, CountsWhatFollowsAnInputOfUnknownFate) {
   EXPECT_EQ(findings.checked.confirmed_ticks, 95);
   EXPECT_EQ(findings.unchecked.confirmed_ticks, 104);
   EXPECT_EQ(findings.unchecked.results, 1);
+}
+
+/// A trial's folder with one match of Skyline Brawl, in which one bot saw tick 0.
+int check_folder(const std::function<ViewHash(ByteView)>& view_seen, bool same_game, std::ostream& out) {
+  const std::shared_ptr<const Game> game = tw::load_game(BRAWL_MODULE).game;
+  MatchHistory match{.setup = {.players = {1, GameSetup::Player{}}}};
+  Bytes state;
+  Bytes view(game->table().view_bytes);
+  EXPECT_FALSE(game->init(match.setup, state));
+  EXPECT_TRUE(game->view(state, {}, view));
+  match.diaries.emplace_back(0).write(due(0), Confirmed{{}, view_seen(view)});
+
+  const std::filesystem::path dir = testing::TempDir() + "/check-" + std::to_string(getpid());
+  begin_history(dir, {BRAWL_MODULE, "", same_game ? game->version() : GameVersion{}});
+  save_match(dir, match);
+  const int status = run_check(dir, out);
+  std::filesystem::remove_all(dir);
+  return status;
+}
+
+TEST(CheckCommand, ExitsWithWhatItFound) {
+  std::ostringstream out;
+  EXPECT_EQ(check_folder(hash_view, true, out), 0);
+  EXPECT_EQ(check_folder([](ByteView /*view*/) { return 1U; }, true, out), 1);
+  EXPECT_THAT(out.str(), HasSubstr("BROKEN once: match 0000"));
+  EXPECT_EQ(check_folder(hash_view, false, out), 2);
+  EXPECT_THAT(out.str(), HasSubstr("has changed since the trial"));
 }
 
 TEST(CheckCommand, SaysWhyItCannotRun) {

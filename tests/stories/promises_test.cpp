@@ -182,7 +182,7 @@ TEST(Resumed, AClientFindsItsMatchWhenAllThreeFirstRelaysAreGone) {
 TEST(Saved, IsNotSaidWhileOnlyOneDiskHasRoom) {
   Story story;
   Fixture& match = story.play(wired(2));
-  for (const Node relay : {1, 2, 3, 4}) fault::fill_disk(story, relay, kForGood);
+  for (const Node relay : std::array<Node, 4>{1, 2, 3, 4}) fault::fill_disk(story, relay, kForGood);
   match.end();
   story.run_for(5s);
   EXPECT_EQ(story.sites_that_stored(match.id()), 1);
