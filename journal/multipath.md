@@ -49,7 +49,7 @@ Two measurements lied at first:
 - Probes sent to a silent path were timed like any other. A stall released them together, the direct path's median became the stall's length, and nothing measured it again for 30 s.
   On a starved machine a tenth of all players ended on detours that claimed to save 26 to 200 ms. Such probes now only prove life, and a direct path that is passed over is probed each second (dfd894c).
 - A Hello was repeated after 200 ms, and a Welcome does not say which copy it answers, so a round trip of 264 ms would read as 64. Those players changed path five times where once would do.
-  The first repeat now waits 350 ms.
+  The first repeat now waits 350 ms, and they change twice.
 
 ## Overtaken frames
 

@@ -11,6 +11,9 @@ constexpr Duration kSecondPathHold = 1s;
 /// In an alarm the other seats get inputs in batches. An input that a standby keeps is in time whenever it
 /// came, and a relay that is merely slow must not be sent three times the traffic for it.
 constexpr Duration kSeatsGap = 40ms;
+/// Any takeover is done by then. Through a longer silence the client only keeps its place.
+constexpr Duration kLongSilence = 2s;
+constexpr Duration kLongSilenceGap = 200ms;
 /// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
 constexpr Duration kHandoffSettles = 250ms;
 
@@ -67,6 +70,8 @@ bool Uplink::wants_second_path(Instant now) const {
 void Uplink::send(Instant now) {
   Path* const primary = paths_.primary();
   if (primary == nullptr) return;
+  const Instant news_at = std::max(play_.frame_at(), paths_.authority_changed_at());
+  if (now > news_at + kLongSilence && now < seats_sent_at_ + kLongSilenceGap) return;
   OpenInputs& open = play_.inputs();
   open.mark_sent(now);
 

@@ -46,6 +46,21 @@ TEST(Failover, AStandbyThatRestartedAndWasSeatedAgainCanTakeOver) {
   EXPECT_LE(player.longest_wait, 250ms);
 }
 
+TEST(Failover, ALongOutageCostsFewDatagramsAndEndsPromptly) {
+  FakeMesh mesh({});
+  Player player(mesh);
+  player.run(1s);
+  mesh.relays[0].up = false;
+  player.run(5s);
+  const std::uint64_t heard = mesh.relays[1].inputs_heard;
+  player.run(10s);
+  EXPECT_LE(mesh.relays[1].inputs_heard - heard, 50U);
+  player.forget();
+  mesh.promote(1, {1, 2});
+  player.run(100ms);
+  EXPECT_GE(player.verdicts.size(), kOpenInputsMax);
+}
+
 TEST(Failover, OverdueVerdictsGoToTheStandbysEvenWhileFramesArrive) {
   FakeMesh mesh({});
   Player player(mesh);
