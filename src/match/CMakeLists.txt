@@ -1,2 +1,3 @@
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
-tidewater_component(match tw_mesh PkgConfig::xxhash)
+find_package(nlohmann_json REQUIRED)
+tidewater_component(match tw_mesh PkgConfig::xxhash nlohmann_json::nlohmann_json)

@@ -1,5 +1,7 @@
 #include "match/referee.h"
 
+#include "match/fault_report.h"
+
 namespace tw {
 namespace {
 
@@ -114,9 +116,14 @@ void Referee::end(EndReason reason) {
                 draft_.entries);
 }
 
-void Referee::abort(EndReason reason) {
+void Referee::blame_game(const tw_tick* failed_step) {
+  abort(EndReason::kGameFault, fault_report(Game::last_failure(), failed_step));
+}
+
+void Referee::abort(EndReason reason, std::string outcome) {
   fit_ = false;
-  if (!ledger_.outcome()) ledger_.write(0, entry::Concluded{{reason, ledger_.sealed()}}, draft_.entries);
+  if (!ledger_.outcome())
+    ledger_.write(0, entry::Concluded{{reason, ledger_.sealed()}, std::move(outcome)}, draft_.entries);
 }
 
 Referee::Progress Referee::advance(Instant heard_until) {
@@ -136,7 +143,10 @@ Referee::Progress Referee::advance(Instant heard_until) {
 
 void Referee::simulate() {
   const Tick head = ledger_.ending() ? std::min(due_, ledger_.ending()->final_tick) : due_;
-  if (!rollback_.replay(ledger_, head)) return abort(EndReason::kGameFault);
+  if (!rollback_.replay(ledger_, head)) {
+    const tw_tick failed = ledger_.tick(rollback_.first_wrong());
+    return blame_game(&failed);
+  }
   ledger_.reach(head);
 
   // A tick is sealed when its window closes, or sooner if no present player can still change it.
@@ -158,12 +168,12 @@ void Referee::look_for_the_end() {
   if (ledger_.ending()) {
     if (ledger_.outcome() || ledger_.sealed() < ledger_.ending()->final_tick) return;
     std::optional<std::string> outcome = game_.outcome(sealed);
-    if (!outcome) return abort(EndReason::kGameFault);
+    if (!outcome) return blame_game();
     ledger_.write(0, entry::Concluded{*ledger_.ending(), *std::move(outcome)}, draft_.entries);
     return;
   }
   const std::optional<bool> over = game_.is_over(sealed);
-  if (!over) return abort(EndReason::kGameFault);
+  if (!over) return blame_game();
   if (*over) {
     end(EndReason::kFinished);
   } else if (ledger_.head() - last_attended_ > clock_.ticks_in(kUnattendedMax)) {

@@ -37,7 +37,9 @@ class Referee {
   void note(PlayerIndex player, entry::Measured measured);
   void end(EndReason reason);
   /// Ends the match at its seal. No further frame may be published.
-  void abort(EndReason reason);
+  void abort(EndReason reason, std::string outcome = {});
+  /// The same, just after a call into the game has failed on this thread.
+  void blame_game(const tw_tick* failed_step = nullptr);
 
   struct Progress {
     ByteView payload;

@@ -67,7 +67,7 @@ struct MatchResult {
   std::uint64_t seed = 0;
   EndReason reason = EndReason::kFinished;
   Tick final_tick;
-  std::string outcome;  ///< The game's text, meant to be JSON. Empty if the game was at fault.
+  std::string outcome;  ///< The game's text, meant to be JSON. Or a report, if the game failed.
   std::vector<Player> players;
 
   void fields(auto& io) { io(match, reference, game_name, game, seed, reason, final_tick, outcome, players); }

@@ -31,7 +31,7 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
     const std::optional<ByteView> body =
         bodies_.body(player, session.acked, session.unbroken_from, spared ? kCongestedStride : terms.stride);
     if (!body) {
-      referee_.abort(EndReason::kGameFault);
+      referee_.blame_game();
       break;
     }
     const ByteView tail = encode_tail(player, terms.head);

@@ -1,6 +1,6 @@
 #include "match/referee.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <random>
 
@@ -139,6 +139,18 @@ TEST_F(RefereeTest, TheEndIsReadFromSealedStateAndWaitsForAcceptedInputs) {
   EXPECT_EQ(standby.ledger.sealed(), Tick{17});
   EXPECT_EQ(standby.ledger.outcome(), "1");
   EXPECT_EQ(summing::state_of(standby.state).inputs, 3U);
+}
+
+TEST_F(RefereeTest, AStepThatFailsEndsTheMatchWithItsInputsAndNeverReachesAStandby) {
+  frames_through(20);
+  send(1, 21, -1ms, IfLate::kRefuse, summing::kPoison);
+  frame(21);
+  EXPECT_TRUE(standby.fit);
+  EXPECT_EQ(standby.ledger.ending().value().reason, EndReason::kGameFault);
+  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{20} - kWindow);
+  EXPECT_THAT(standby.ledger.outcome().value(),
+              testing::AllOf(testing::HasSubstr(R"("tick":21)"),
+                             testing::HasSubstr(R"({"player":1,"seq":0,"late_ticks":0,"hex":"dd"})")));
 }
 
 TEST_F(RefereeTest, AStandbyWhoseStateDiffersKnowsIt) {

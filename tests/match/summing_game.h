@@ -16,6 +16,9 @@ struct State {
 /// An input that starts with this wins the match.
 inline constexpr std::uint8_t kWinningShot = 0xee;
 
+/// And one that starts with this makes the game break a limit.
+inline constexpr std::uint8_t kPoison = 0xdd;
+
 inline State state_of(ByteView bytes) {
   State state{};
   std::memcpy(&state, bytes.data(), sizeof state);
@@ -40,6 +43,7 @@ inline const Game& game() {
                for (const std::uint8_t byte : input.bytes) state.sum = state.sum * 31 + byte;
                state.sum += input.seq + input.player * 1000U + input.late_ticks * 50000U;
                state.over |= input.bytes[0] == kWinningShot ? 1 : 0;
+               if (input.bytes[0] == kPoison) return TW_EVENTS_PER_TICK_MAX + 1U;
                ++state.inputs;
              }
              return 0U;
