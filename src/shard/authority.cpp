@@ -74,7 +74,7 @@ void Authority::make_frame(const Moment& moment) {
   // A slowed match that the gate holds waits for the commit, and does not pay for two frames.
   if (pace.stride == 1 || referee_.gate().publishable(last_due_) == last_due_ || referee_.ledger().ending())
     publish(true);
-  pace.replayed_ticks += (static_cast<double>(progress.replayed) - pace.replayed_ticks) / 16;
+  pace.made_frame(progress.steps, progress.replayed);
   if (!counts) return;
 
   const MatchClock& clock = referee_.clock();
@@ -88,12 +88,6 @@ void Authority::make_frame(const Moment& moment) {
   } else {
     tally_.late(1, clock.due(last_due_));
   }
-}
-
-void Authority::charge(Duration cost) {
-  // One slow call may only have been preempted.
-  cost = std::min(cost, 4 * pace.frame_cost + 50us);
-  if (last_frame_ == last_due_) pace.frame_cost += (cost - pace.frame_cost) / 8;
 }
 
 Referee::Progress Authority::write_record(const Moment& moment) {
@@ -148,8 +142,7 @@ void Authority::publish(bool again) {
   const Instant now = commons_.host.now();
   const Instant lease_end = leader().lease_end();
   if (now >= lease_end) return;
-  const std::size_t bytes = sessions_.publish({head, pace.stride, commons_.one_path, lease_end}, now);
-  pace.frame_bytes += (static_cast<std::int64_t>(bytes) - pace.frame_bytes) / 8;
+  pace.sent(sessions_.publish({head, pace.stride, commons_.one_path, lease_end}, now));
 }
 
 void Authority::supply_snapshot(Instant now) {

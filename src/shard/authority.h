@@ -2,6 +2,7 @@
 #pragma once
 
 #include "session/sessions.h"
+#include "shard/pace.h"
 #include "shard/steward.h"
 #include "shard/tally.h"
 
@@ -12,19 +13,6 @@ struct Charter {
   MatchId id;
   MatchSpec spec;
   std::shared_ptr<const Game> game;
-};
-
-/// What a match costs its shard for each tick, smoothed, and how the shard has chosen to pace it.
-struct Pace {
-  static constexpr std::uint8_t kStrideMax = 3;
-
-  Duration frame_cost{};
-  std::int64_t frame_bytes = 0;
-  double replayed_ticks = 0;
-  std::uint8_t stride = 1;  ///< A frame is made every so many ticks.
-
-  /// It rewinds far and often, so it waits for the matches that do not.
-  [[nodiscard]] bool stormy() const { return replayed_ticks > 2; }
 };
 
 class Authority {
@@ -56,8 +44,6 @@ class Authority {
   [[nodiscard]] Instant next_tick() const { return referee_.clock().due(last_due_ + 1); }
   /// The frames of the tick that was due then have left, too late.
   void left_late(Instant due) { tally_.late(1, due); }
-  /// What the last call of tick() took.
-  void charge(Duration cost);
 
   /// Nothing that a player or a standby can say would make it act before its next tick.
   [[nodiscard]] bool at_ease() const;

@@ -8,11 +8,8 @@ constexpr double kBusyMax = 0.9;
 /// As shares of that, or of the egress budget.
 constexpr double kOnePathFrom = 0.9;
 constexpr double kRelievedAt = 0.9;
-constexpr double kRestoredUpTo = 0.85;
 
 constexpr Duration kBeatFilled = 600us;
-/// A frame costs about this much again in the kernel, which the match's own timer does not see.
-constexpr Duration kSendingCost = 20us;
 
 double seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -21,26 +18,22 @@ double seconds(Duration duration) {
 }  // namespace
 
 void Governor::set_strides(double pressure, const auto& share) {
-  const auto part = [&](const Authority* match) { return share(*match) / match->pace.stride; };
-  if (pressure > 1) {
-    // Those that cost the most for each frame give way, all the way, before any cheaper one does.
-    std::ranges::stable_sort(led_, std::ranges::greater{},
-                             [&](const Authority* match) { return share(*match); });
-    for (Authority* const match : led_) {
-      while (pressure > kRelievedAt && match->pace.stride < Pace::kStrideMax) {
-        const double before = part(match);
-        ++match->pace.stride;
-        pressure -= before - part(match);
-      }
-    }
-    return;
-  }
-  std::erase_if(led_, [](const Authority* match) { return match->pace.stride == 1; });
-  std::ranges::stable_sort(led_, {}, [&](const Authority* match) { return share(*match); });
+  // Chosen afresh each time, so that no match stays slow because of who was costliest earlier.
+  bool slowed = false;
   for (Authority* const match : led_) {
-    pressure += share(*match) / (match->pace.stride - 1) - part(match);
-    if (pressure > kRestoredUpTo) return;
-    --match->pace.stride;
+    slowed = slowed || match->pace.stride > 1;
+    pressure += share(*match, 1) - share(*match, std::exchange(match->pace.stride, 1));
+  }
+  if (pressure <= (slowed ? kRelievedAt : 1)) return;
+
+  // Those with the most to give give it all, before any other gives anything.
+  std::ranges::stable_sort(
+      led_, {}, [&](const Authority* match) { return share(*match, Pace::kStrideMax) - share(*match, 1); });
+  for (Authority* const match : led_) {
+    for (std::uint8_t& stride = match->pace.stride; pressure > kRelievedAt && stride < Pace::kStrideMax;
+         ++stride) {
+      pressure -= share(*match, stride) - share(*match, static_cast<std::uint8_t>(stride + 1));
+    }
   }
 }
 
@@ -69,12 +62,13 @@ void Governor::account(Duration slept, Instant now) {
   commons_.one_path = std::max(time_pressure, egress_pressure) > kOnePathFrom;
   if (egress_pressure > time_pressure) {
     load.busy = std::min(1.0, egress_pressure * kBusyMax);  // So that admission heeds the budget too.
-    set_strides(egress_pressure, [&](const Authority& match) {
-      return static_cast<double>(match.pace.frame_bytes * match.clock().tick_rate) / egress_budget_;
+    set_strides(egress_pressure, [&](const Authority& match, std::uint8_t stride) {
+      return match.pace.bytes_per_tick(stride) * static_cast<double>(match.clock().tick_rate) /
+             egress_budget_;
     });
   } else {
-    set_strides(time_pressure, [](const Authority& match) {
-      return seconds((match.pace.frame_cost + kSendingCost) * match.clock().tick_rate) / kBusyMax;
+    set_strides(time_pressure, [](const Authority& match, std::uint8_t stride) {
+      return seconds(match.pace.time_per_tick(stride) * match.clock().tick_rate) / kBusyMax;
     });
   }
   commons_.host.report(std::move(load));
@@ -88,8 +82,9 @@ void Governor::take_stock(report::Load& load) {
     if (Authority* const match = seat.authority()) {
       led_.push_back(match);
       load.slowed += match->pace.stride > 1 ? 1 : 0;
-      total += match->pace.frame_cost;
-      beat_costs_[beat_in_cycle(match->next_tick())] += match->pace.frame_cost + kSendingCost;
+      const Duration cost = match->pace.time_per_tick(1);
+      total += cost;
+      beat_costs_[beat_in_cycle(match->next_tick())] += cost;
       return;
     }
     if (seat.adrift(period_start_) || seat.group().log().closed()) return;
@@ -103,7 +98,7 @@ void Governor::take_stock(report::Load& load) {
     ++(known != load.heir_to.end() ? *known : load.heir_to.emplace_back(authority.relay, 0)).second;
   });
   load.leading = static_cast<std::uint32_t>(led_.size());
-  typical_cost_ = total / std::max<std::int64_t>(1, std::ssize(led_)) + kSendingCost;
+  if (!led_.empty()) typical_cost_ = total / std::ssize(led_);
 }
 
 MatchClock Governor::clock_for_new_match(std::int64_t tick_rate, Instant now) {
@@ -111,7 +106,7 @@ MatchClock Governor::clock_for_new_match(std::int64_t tick_rate, Instant now) {
   constexpr std::array<std::size_t, kBeatsPerCycle> kFillingOrder{0, 4, 2, 6, 1, 5, 3, 7};
   const std::size_t beat = std::ranges::min(
       kFillingOrder, {}, [&](std::size_t at) { return std::max(beat_costs_[at] + 1ns, kBeatFilled); });
-  beat_costs_[beat] += std::max(typical_cost_, kSendingCost);
+  beat_costs_[beat] += typical_cost_;
 
   Instant first_tick = on_the_beat(now + 1ns);
   while (beat_in_cycle(first_tick) != beat) first_tick = on_the_beat(first_tick + 1ns);

@@ -27,7 +27,8 @@ class Governor {
 
  private:
   void take_stock(report::Load& load);
-  /// `pressure` is the load as a share of what the shard may carry; `share` gives one match's part of it.
+  /// `pressure` is the load as a share of what the shard may carry; `share` gives one match's part of it at a
+  /// stride.
   void set_strides(double pressure, const auto& share);
 
   Commons& commons_;
@@ -39,7 +40,7 @@ class Governor {
   double busy_ = 0;
   std::vector<Authority*> led_;
   std::array<Duration, kBeatsPerCycle> beat_costs_{};
-  Duration typical_cost_{};
+  Duration typical_cost_ = Pace{}.time_per_tick(1);
 };
 
 }  // namespace tw

@@ -271,7 +271,7 @@ void Shard::Parts::run_seat(Room& room) {
   room.seat->run(moment_);
   read_clock();
   if (Authority* const authority = room.seat->authority()) {
-    authority->charge(moment_.now - start);
+    authority->pace.charge(moment_.now - start);
     room.stormy = authority->pace.stormy();
   } else {
     Doorway::count_linked_players(room, moment_.now);

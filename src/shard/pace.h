@@ -1,0 +1,55 @@
+// What a match costs its shard, smoothed, and how often the shard has chosen to make its frames.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "base/time.h"
+
+namespace tw {
+
+class Pace {
+ public:
+  static constexpr std::uint8_t kStrideMax = 3;
+
+  std::uint8_t stride = 1;  ///< A frame is made every so many ticks.
+
+  void made_frame(std::int64_t steps, std::int64_t replayed) {
+    unpaid_steps_ = steps;
+    replayed_ticks_ += (static_cast<double>(replayed) - replayed_ticks_) / 16;
+  }
+
+  void sent(std::size_t bytes) { frame_bytes_ += (static_cast<double>(bytes) - frame_bytes_) / 8; }
+
+  /// What its last turn took.
+  void charge(Duration cost) {
+    const std::int64_t steps = std::exchange(unpaid_steps_, 0);
+    if (steps == 0) return;
+    // One slow turn may only have been preempted.
+    const Duration each = std::clamp((cost - kOwnFrameCost) / steps, Duration{}, 4 * step_cost_ + 20us);
+    step_cost_ += (each - step_cost_) / 8;
+  }
+
+  /// It rewinds far and often, so it waits for the matches that do not.
+  [[nodiscard]] bool stormy() const { return replayed_ticks_ > 2; }
+
+  /// A longer stride spreads the frame and the replay over more ticks. Each tick is still stepped once.
+  [[nodiscard]] Duration time_per_tick(std::uint8_t at_stride) const {
+    const auto replay = std::chrono::duration_cast<Duration>(step_cost_ * replayed_ticks_);
+    return step_cost_ + (kOwnFrameCost + kKernelFrameCost + replay) / at_stride;
+  }
+  [[nodiscard]] double bytes_per_tick(std::uint8_t at_stride) const { return frame_bytes_ / at_stride; }
+
+ private:
+  /// Typical for ten players. They only have to rank matches: the shard's load is measured.
+  static constexpr Duration kOwnFrameCost = 10us;
+  static constexpr Duration kKernelFrameCost = 20us;
+
+  Duration step_cost_{};
+  double replayed_ticks_ = 0;
+  double frame_bytes_ = 0;
+  std::int64_t unpaid_steps_ = 0;
+};
+
+}  // namespace tw
