@@ -1,0 +1,1 @@
+tidewater_tests(bots tw_bots)
