@@ -7,6 +7,9 @@ namespace {
 /// Below these, nearer is no better: the gate never holds a frame, and a takeover is as quick as it gets.
 constexpr double kNearEnoughMs = 12;
 constexpr double kCloseEnoughMs = 16;
+/// With the relays' own waits a longer commit misses the next tick, which costs more than its milliseconds.
+constexpr double kGatedFromMs = 13;
+constexpr double kGatedPenalty = 4;
 /// Sites within this factor of the least spread share the standbys.
 constexpr double kSpreadTolerance = 1.1;
 /// Replacing a standby must gain more than that tolerance, or a fair choice would be undone.
@@ -34,7 +37,8 @@ double Placer::spread(const SiteSet& standbys) const {
     std::ranges::nth_element(used, used.begin() + static_cast<std::ptrdiff_t>(needed) - 1);
     commit_ms = std::max<double>(commit_ms, used[needed - 1]);
   }
-  return 2 * commit_ms + std::max<double>(kCloseEnoughMs, diameter_ms(view_, standbys.with(me_.site)));
+  return 2 * commit_ms + (commit_ms > kGatedFromMs ? kGatedPenalty : 0) +
+         std::max<double>(kCloseEnoughMs, diameter_ms(view_, standbys.with(me_.site)));
 }
 
 /// After a failure every group chooses at once, before any load is reported again. So each match reckons
