@@ -41,3 +41,17 @@ a match that had been slowed to save work. It now waits for the commit.
 Sending the second standby its records in pairs (see `touching-a-match-once.md`) raised gated ticks in `storm.toml` to
 0.62%, nearly all at Frankfurt: an input at the very edge of the window needs a commit within one tick, and the first heir
 is not always the nearest standby. A record that holds the gate now goes to every standby at once.
+That left 0.49%. The rest was placement: Frankfurt is 10.7 ms from Paris and 13.5 from London, the two counted as nearly
+equal, and with the relays' own waits only the first makes the next tick. A step in the cost at 13 ms brought it to 0.09%.
+
+## Strides are chosen afresh
+
+The first governor slowed matches under pressure and restored them, cheapest first, when there was room. A test with an
+egress budget showed a two-player match left at half rate while a six-player one had more to give: the small one had been
+slowed in a burst, and there was never quite room to restore it. Every stride is now chosen from nothing ten times a second.
+
+## Junk
+
+One shard leading 58 matches was sent forged Hellos, link datagrams and trunk datagrams in equal parts for ten seconds. At
+100,000 a second it was 99.98% on time, and at 300,000 it was 99.93%, at about 1 µs of its time for each. Nothing was added
+for this: each kind is refused before anything is allocated for it.
