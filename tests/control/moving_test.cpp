@@ -75,7 +75,7 @@ TEST(Drain, EndsOnlyWhenEverySeatIsGone) {
   }
 }
 
-// The same at 1,000 relays takes minutes: see lab/mock_mesh/main.cpp.
+// The same at 1,000 relays takes a quarter of an hour: see lab/mock_mesh/main.cpp.
 TEST(Launch, LosingTheBusiestSiteTopplesNoNeighbour) {
   const lab::LaunchFigures got =
       lab::rehearse({.relays = 102, .matches = 2400, .matches_per_thread = 120}, lab::Geography::modelled());

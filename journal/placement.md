@@ -1,0 +1,76 @@
+# Placing matches on stale loads
+
+**Problem.** Any of 1,000 relays places matches, on loads that are 100 ms old for neighbours and seconds old for the
+rest. One site has five times the mean load, and losing it must topple nobody. `mesh_scale launch` rehearses that with
+the real control planes and mock matches. "Busiest" below is the most that any relay's thread was asked to do after the
+site died; over 100% it would be toppled.
+
+## Weighted choice against the idlest relay
+
+The plain rules (take the relay with the most room, learn of deaths only by one's own probes) are commit 5dbe676, and
+its parent has the weighted ones. Both at 408 relays and 9,600 matches, 120 to a thread:
+
+| | Plain | Weighted, with news |
+|---|---|---|
+| Most led by a hot relay, over their mean | 3.06 | 1.37 |
+| Busiest before the failure | 90% | 60% |
+| Busiest after it | 219% | 104% |
+| Until every relay knows | 5.5 s | 1.7 s |
+
+Weighted choice won, but 104% was still a toppled relay.
+
+## Getting under 100%
+
+I guessed that the takeover was what overloaded the heirs. A timeline of one heir showed otherwise: the takeover brought
+it to 80%, as planned, and *replacement standbys* took it to 99% half a second later. Every group that had a seat on
+the dead site chose a new one in the same instant, on the same view.
+
+| Step | Busiest, 102 relays | 204 relays |
+|---|---|---|
+| First version: reserve 0.7 of each inherited match; heirs by idle time | 102 to 103% | |
+| Reserve the whole match, for its new standby; heirs by spare | 97 to 98% | |
+| Move standbys off a relay with no spare (helps only afterwards) | 96 to 99% | |
+| The penalty for crowding rises by degrees | 81 to 90% | 89 to 104% |
+| Heirs by the relay's spare, not its site's (no gain that three seeds could show; kept, as it is the relay that pays) | | 89 to 110% |
+| Each match reckons with a random part of the crowd | | 81% on four seeds |
+
+The last step needs no messages. A relay knows how many seats the dead relays held. Each match subtracts a random
+fraction of that from a candidate's spare, so the share of matches that still find it roomy is about the share that it
+can take. Without it the one neighbour whose last report was good went from 129 standbys to 274 in 100 ms.
+
+## What only showed at 1,000 relays
+
+With 120,000 matches the first version reached 114%. With all of the above it reached **128%**, which I had not
+expected: the small runs had hidden something. There, nearly every relay nearby is a neighbour. With 20 relays to a site
+most are not, and were probed every 12 s, so they still looked empty when they were full. Probing them all faster would
+have spent the budget. Instead each beacon passes on the loads of eight relays of its sender's site, ordered by the
+clock of the relay that they describe. That adds about 120 bytes to a beacon and no datagram. The busiest relay then
+reached 78% and 82% on two seeds, and the 268 needless spills went too.
+
+## What a match costs
+
+Busy time over matches is noise on an idle thread: 1% of error on 14 idle threads would make a match look like 7% of
+one. Blending in a guess with the weight of ten matches a thread cured that, but made heavy games look 12% cheap, and
+the rehearsal went to 111%. Now the guess stands only while the measurement, give or take 2% of a thread, agrees with
+it.
+
+A relay that has just restarted has no measurement, and would offer room for 400 matches where 100 fit. The sender knows
+what its own matches cost, so it rations by that.
+
+## Flapping
+
+- Shedding first went to the first heir. That was sometimes not the next best site, so the match moved twice.
+- On a starved machine `world.toml` showed some 50 handoffs a second with no fault: relays were full one moment and had
+  room the next. A relay seen pressed now gets no running match for 5 s.
+- A match waited 5 s for a better site that had gone down. In a 7 s outage of London, 50 of 200 matches then moved from
+  Frankfurt to Amsterdam, only to move again seconds later. It now waits 30 s.
+- I built a flag for "my players have stopped reaching me", to hold matches away from such a relay. It was a guess from
+  counters, and needless: a handoff already waits until the players have links to the successor. Removed in d68e86f.
+
+## Probing
+
+Probing all of 1,000 relays often enough to see a death in 300 ms is 10,000 probes a second. Twelve neighbours and a
+slow round of the rest is 200, whatever the size. That took 1.2% of a core in a real mesh of 48, too near the 2% allowed
+once a larger mesh's tables are added; eight neighbours and half the round, 120 in all, took 0.7%. News in the beacons
+then makes a death known everywhere, but only as a hint to probe, so one relay's bad link never marks another down
+across the mesh.

@@ -1,0 +1,59 @@
+# Where results live, and how lost copies come back
+
+**Problem.** A result must be on two sites before anyone hears "saved", and "no such result" must never be said of one
+that was. Disks come back empty, old or corrupt, the mesh file changes, and there will be tens of millions of results.
+
+## Five copies, not three
+
+The design wrote to three of the five homes. Working through "three homes down" showed the trouble: the write has to
+fall back on homes four and five, so any two homes may hold the only copies. Suppose those are four and five, four loses
+its disk and five is down. If four does not count itself a keeper, it fetches nothing, and four homes truthfully say no.
+So every home must repair every result anyway, and then writing to all five is simpler than choosing three: no failure
+detection on the write path, the fastest two answer, and all homes' digests agree. It costs 614 bytes on two more
+relays. At 400 results a second, all five copies come to about 100 MB a day on each of 1,000.
+
+Writing to stand-in sites when four homes are down was rejected without being built. A home that was only cut off, not
+restarted, would still think itself caught up and deny the result. Waiting costs time and nothing else.
+
+## "Caught up" is per slot and per peer
+
+The first idea was one flag, set when a relay had synced with all peers but one. It is wrong: A and B hold a result, A
+loses its disk, B is down, A syncs with everyone else and joins three others in saying no. A must have synced with *B*.
+`NoSuchResult.IsNotSaidWhileTheLastCopyIsOutOfReach` is that story. Requiring every relay instead would be right, but
+among 1,000 some are always down. So the slot's own homes are all required, and the rest, who matter only after a change
+of the file, may lack one site or 5%.
+
+## Repair: digests, not cursors
+
+| Option | For | Against |
+|---|---|---|
+| List every id at each start | Trivial | 16 MB from each peer per million results, even for an intact disk |
+| A cursor into each peer's log, stored with the rows | Cost follows what was missed | A restored old disk reuses positions, so logs need timelines; a changed mesh or one rotten row means starting from zero |
+| Digests of slots, then of sixteenths (built) | One stateless rule for all four cases; it checks what is really there | Each differing slot costs a round trip and an index scan |
+
+The first two were reasoned about, not built. With a million results on five relays (`mesh_scale repair`): an intact
+disk is caught up in 1.0 s and 0.4 MB, one that missed 4,000 results in 5.4 s and 7.5 MB, an empty one in 63 s and 734
+MB, of which 520 MB are the results. Each of the four peers' passes starts at a random slot, so they seldom fetch the
+same results, and a lock on slots was not worth adding.
+
+Homes are a function of a slot and not of the whole id because of this: a peer can then say what it holds *for me*
+without looking at any row.
+
+## A reader must not take one copy for "saved"
+
+A copy can exist that was never saved. Insisting on two copies at each read would make a saved result unreadable when
+one site is left. So once the writer has two answers it marks the copies *settled*, and a reader who finds only one
+unsettled copy finishes the write itself.
+
+## The store
+
+With two million rows (`mesh_scale store`): 258 puts a second with a sync each, 13,400 in groups of 200. One sync each
+would not carry 400 results a second on a five-relay mesh; that is why the store takes every waiting job at once. The
+digests are a table updated in the same transaction, so opening takes 1 ms and reads no result.
+
+## Presumed lost
+
+At first any two homes could say it. The simulator found the small side of a partition telling players that a match was
+lost while the other side saved it, and a client that hears that leaves for good. A majority of homes is now needed.
+That alone would leave a five-site mesh that lost all three seats answering "unavailable" for ever, so two homes may
+still tell the backend, after twice as long.
