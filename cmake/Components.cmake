@@ -53,3 +53,30 @@ function(tidewater_embed_bpf target source)
   set_source_files_properties(${sources} PROPERTIES OBJECT_DEPENDS ${object})
   target_compile_definitions(${target} PRIVATE TW_BPF_OBJECT="${object}")
 endfunction()
+
+# tidewater_embed_web(TARGET FUNCTION FOLDER...) defines FUNCTION, which returns the files of those folders
+# of web/ as api::WebFile. They go in as they are: there is no bundler, so building needs no Node.js.
+function(tidewater_embed_web target function)
+  set(web ${PROJECT_SOURCE_DIR}/web)
+  foreach(folder IN LISTS ARGN)
+    file(GLOB paths CONFIGURE_DEPENDS RELATIVE ${web}
+      ${web}/${folder}/*.html ${web}/${folder}/*.css ${web}/${folder}/*.js ${web}/${folder}/*.svg)
+    foreach(path IN LISTS paths)
+      set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${web}/${path})
+      file(READ ${web}/${path} text)
+      string(APPEND entries "    {\"/${path}\", R\"tw_web_file(${text})tw_web_file\"},\n")
+    endforeach()
+  endforeach()
+  set(source ${CMAKE_CURRENT_BINARY_DIR}/web_files.cpp)
+  file(CONFIGURE OUTPUT ${source} @ONLY CONTENT [[
+#include "api/pages.h"
+namespace tw {
+std::span<const api::WebFile> @function@() {
+  static constexpr api::WebFile kFiles[] = {
+@entries@  };
+  return kFiles;
+}
+}
+]])
+  target_sources(${target} PRIVATE ${source})
+endfunction()

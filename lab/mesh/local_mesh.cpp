@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include "lab/scenario/cities.h"
 
 namespace tw::lab {
 namespace {
@@ -64,6 +65,10 @@ LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir)
   file_.games = {game_for(scenario, venue_, StepCost::kBurned)};
   for (SiteNumber site = 0; site < scenario.sites.size(); ++site)
     file_.sites.push_back(scenario.site_name(site));
+  for (const CityPlace& city : kCities) {
+    if (std::ranges::count(file_.sites, city.name) > 0)
+      file_.places[std::string(city.name)] = {city.latitude, city.longitude};
+  }
   for (RelayNumber number = 0; number < relays_.size(); ++number) add_relay(scenario, number);
   write_mesh_file(file_, dir_ / "mesh.toml", IfExists::kReplace);
   for (RelayNumber number = 0; number < relays_.size(); ++number) {

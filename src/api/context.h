@@ -46,6 +46,7 @@ struct Context {
   std::uint64_t reloads = 0;                       ///< Tried, whether or not they were taken.
   std::string reload_refusal;                      ///< Why the last was not. Empty if it was.
   std::function<Network()> network = [] { return Network{}; };
+  std::map<std::string, Place> places;
 };
 
 }  // namespace tw::api

@@ -39,6 +39,7 @@ inline constexpr Error kUnauthorized{401, "unauthorized"};
 inline constexpr Error kForbidden{403, "forbidden"};
 inline constexpr Error kNotFound{404, "not_found"};
 inline constexpr Error kNoSuchMatch{404, "no_such_match"};
+inline constexpr Error kNoSuchRelay{404, "no_such_relay"};
 inline constexpr Error kMethodNotAllowed{405, "method_not_allowed"};
 inline constexpr Error kNotFinished{409, "not_finished"};
 inline constexpr Error kPresumedLost{410, "presumed_lost"};

@@ -58,6 +58,57 @@ Json peers_json(const reply::Status& status) {
   return list;
 }
 
+Json sites_json(const Context& context) {
+  Json list = Json::array();
+  for (const Site& site : context.mesh.sites) {
+    Json& entry = list.emplace_back(Json{{"site", site.name}, {"latitude", nullptr}, {"longitude", nullptr}});
+    if (const auto place = context.places.find(site.name); place != context.places.end())
+      entry.update({{"latitude", place->second.latitude}, {"longitude", place->second.longitude}});
+  }
+  return list;
+}
+
+Json name_json(RelayId id, const Mesh& mesh) {
+  const Relay* relay = mesh.find(id);
+  return relay != nullptr ? Json(relay->name) : Json();
+}
+
+Json trunks_json(const std::vector<Inspection::Trunk>& trunks) {
+  Json list = Json::array();
+  for (const Inspection::Trunk& trunk : trunks) {
+    list.push_back({{"site", trunk.site},
+                    {"relays", trunk.relays},
+                    {"heard", trunk.heard},
+                    {"rtt_ms", trunk.rtt_us ? Json(static_cast<double>(*trunk.rtt_us) / 1000) : Json()}});
+  }
+  return list;
+}
+
+Json matches_json(const std::vector<Whereabouts>& matches, const Mesh& mesh) {
+  Json list = Json::array();
+  for (const Whereabouts& match : matches) {
+    Json seats = Json::array();
+    for (const RelayId seat : match.seats) seats.push_back(name_json(seat, mesh));
+    list.push_back({{"match", to_string(match.match)},
+                    {"epoch", match.epoch.value},
+                    {"seats", std::move(seats)},
+                    {"whole", match.whole}});
+  }
+  return list;
+}
+
+Json events_json(const std::vector<Inspection::Event>& events, const Mesh& mesh) {
+  Json list = Json::array();
+  for (const Inspection::Event& event : events) {
+    list.push_back({{"kind", kActivityNames.at(event.kind)},
+                    {"age_ms", event.age_ms},
+                    {"match", to_string(event.match)},
+                    {"epoch", event.epoch.value},
+                    {"other", name_json(event.other, mesh)}});
+  }
+  return list;
+}
+
 Json counters_json(const reply::Status& status, const net::PortCounters& ports) {
   Json counters;
   for (const Counter& counter : counters_of(status, ports))
@@ -106,8 +157,31 @@ Json status_json(const reply::Status& status, const Context& context) {
             {"trouble", status.store_trouble}}},
           {"threads", threads_json(status.shards)},
           {"games", games_json(context.games)},
+          {"sites", sites_json(context)},
           {"peers", peers_json(status)},
           {"counters", counters_json(status, network.counters)}};
+}
+
+Json inspection_json(RelayId relay, const Inspection& inspection, const Mesh& mesh) {
+  return {{"relay", name_json(relay, mesh)},
+          {"uptime_us", inspection.uptime_us},
+          {"draining", inspection.draining},
+          {"busy", inspection.load.busy_permille / 1000.0},
+          {"leading", inspection.load.leading},
+          {"standing_by", inspection.load.standing_by},
+          {"room", inspection.load.room},
+          {"results", {{"stored", inspection.results_stored}, {"trouble", inspection.store_trouble}}},
+          {"counters",
+           {{"ticks", inspection.ticks},
+            {"late_ticks", inspection.late_ticks},
+            {"gated_ticks", inspection.gated_ticks},
+            {"player_bytes_out", inspection.player_bytes_out},
+            {"trunk_bytes_out", inspection.trunk_bytes_out},
+            {"ticks_by_steps", inspection.ticks_by_steps}}},
+          {"trunks", trunks_json(inspection.trunks)},
+          {"matches", matches_json(inspection.matches, mesh)},
+          {"more_matches", inspection.more_matches},
+          {"events", events_json(inspection.events, mesh)}};
 }
 
 std::string feed_text(const reply::Feed& feed, const Context& context) {

@@ -10,6 +10,7 @@
 #include "api/json_reader.h"
 #include "api/match_json.h"
 #include "api/metrics.h"
+#include "api/pages.h"
 #include "api/relay_json.h"
 
 namespace tw::api {
@@ -77,18 +78,29 @@ Question ask(Request request, auto... cases) {
           }};
 }
 
-/// The part of a path that names a match, or an empty view.
-std::string_view match_segment(std::string_view path) {
-  constexpr std::string_view kPrefix = "/v1/matches/";
-  if (!path.starts_with(kPrefix)) return {};
-  path.remove_prefix(kPrefix.size());
+constexpr std::string_view kMatchesPrefix = "/v1/matches/";
+constexpr std::string_view kRelaysPrefix = "/v1/relays/";
+
+/// The part of a path that names a match or a relay, or an empty view.
+std::string_view segment_after(std::string_view prefix, std::string_view path) {
+  if (!path.starts_with(prefix)) return {};
+  path.remove_prefix(prefix.size());
   return path.substr(0, path.find('/'));
 }
 
-MatchId match_of(const Call& call) {
-  const std::optional<MatchId> match = parse_match_id(match_segment(call.http.path));
+MatchId read_match_id(std::string_view text) {
+  const std::optional<MatchId> match = parse_match_id(text);
   if (!match) throw BadRequest("a match id is 32 hexadecimal digits");
   return *match;
+}
+
+MatchId match_of(const Call& call) {
+  return read_match_id(segment_after(kMatchesPrefix, call.http.path));
+}
+
+std::optional<MatchId> match_parameter(const Call& call, const std::string& name) {
+  const auto found = call.http.query.find(name);
+  return found == call.http.query.end() ? std::nullopt : std::optional(read_match_id(found->second));
 }
 
 /// A case for ask(): this kind of reply means that the match is in this state.
@@ -180,6 +192,34 @@ Outcome drain(const Call& /*call*/) {
   });
 }
 
+/// For a call about the relay that its path names.
+Outcome ask_relay(const Call& call, request::Inspect inspect, auto render) {
+  const std::string_view name = segment_after(kRelaysPrefix, call.http.path);
+  const std::vector<Relay>& relays = call.context.mesh.relays;
+  const auto relay = std::ranges::find(relays, name, &Relay::name);
+  if (relay == relays.end())
+    return error_response(kNoSuchRelay, fmt::format("the mesh has no relay \"{}\"", excerpt(name)));
+  inspect.relay = relay->id;
+  return ask(inspect, [render, id = relay->id](const reply::Inspected& inspected, const Context& context) {
+    return render(inspection_json(id, inspected.inspection, context.mesh));
+  });
+}
+
+Outcome inspect_relay(const Call& call) {
+  return ask_relay(call, {.filter = {match_parameter(call, "after"), match_parameter(call, "match")}},
+                   [](const Json& inspection) { return json_response(200, inspection); });
+}
+
+Outcome drain_relay(const Call& call) {
+  return ask_relay(call, {.drain = true}, [](const Json&) {
+    return json_response(202, {{"draining", true}});
+  });
+}
+
+Outcome console(const Call& call) {
+  return serve_page(*find_page(console_files(), call.http.path));
+}
+
 Outcome health(const Call& /*call*/) {
   return json_response(200, {{"healthy", true}});
 }
@@ -209,15 +249,23 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/status", Scope::kRead, status},
     Route{"GET", "/v1/activity", Scope::kRead, activity, {"cursor", "limit"}},
     Route{"POST", "/v1/drain", Scope::kOperate, drain},
+    Route{"GET", "/v1/relays/NAME", Scope::kRead, inspect_relay, {"after", "match"}},
+    Route{"POST", "/v1/relays/NAME/drain", Scope::kOperate, drain_relay},
     Route{"GET", "/metrics", Scope::kRead, metrics},
     Route{"GET", "/healthz", std::nullopt, health},
     Route{"GET", "/readyz", std::nullopt, readiness},
 };
 
+/// The console's files are the same in every copy of the program, and hold nothing about a mesh.
+constexpr Route kConsoleRoute{"GET", "the console", std::nullopt, console};
+
 const Route* find_route(const std::string& path) {
+  if (find_page(console_files(), path) != nullptr) return &kConsoleRoute;
   std::string pattern = path;
-  if (const std::string_view match = match_segment(path); !match.empty()) {
-    pattern.replace(static_cast<std::size_t>(match.data() - path.data()), match.size(), "ID");
+  for (const auto& [prefix, placeholder] :
+       {std::pair(kMatchesPrefix, "ID"), std::pair(kRelaysPrefix, "NAME")}) {
+    if (const std::string_view name = segment_after(prefix, path); !name.empty())
+      pattern.replace(prefix.size(), name.size(), placeholder);
   }
   const auto* found = std::ranges::find(kRoutes, pattern, &Route::path);
   return found == kRoutes.end() ? nullptr : found;

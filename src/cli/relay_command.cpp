@@ -110,7 +110,8 @@ class RunningRelay {
             .games = load_games(file),
             .run = run_,
             .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr,
-            .network = [this] { return network_of(relay_.io()); }};
+            .network = [this] { return network_of(relay_.io()); },
+            .places = file.places};
   }
 
   void reload() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -42,6 +43,14 @@ struct TlsFiles {
   bool operator==(const TlsFiles&) const = default;
 };
 
+/// In degrees north and east. Only the console's map uses it.
+struct Place {
+  double latitude = 0;
+  double longitude = 0;
+
+  bool operator==(const Place&) const = default;
+};
+
 struct RelayEntry {
   RelayId id{};
   std::string name;
@@ -72,6 +81,7 @@ struct MeshFile {
   std::uint8_t seats = 3;
   std::vector<GameEntry> games;  ///< None means Skyline Brawl.
   std::vector<std::string> sites;
+  std::map<std::string, Place> places;  ///< Of those sites that have one.
   std::vector<RelayEntry> relays;
 
   bool operator==(const MeshFile&) const = default;

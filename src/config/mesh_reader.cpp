@@ -246,8 +246,12 @@ void read_sites_and_relays(const TomlTable& top, MeshFile& file) {
   const std::vector<TomlTable> sites = tables_up_to(top, "sites", kSitesMax);
   Unique<std::string> site_names;
   for (const TomlTable& table : sites) {
-    table.allow_only({"name"});
+    table.allow_only({"name", "latitude", "longitude"});
     site_names.claim(file.sites.emplace_back(read_name(table, "name")), table, "name");
+    if (table.has("latitude") || table.has("longitude")) {
+      file.places[file.sites.back()] = {table.number("latitude", -90, 90),
+                                        table.number("longitude", -180, 180)};
+    }
   }
   Claims claims;
   for (const TomlTable& table : top.tables("relays")) {

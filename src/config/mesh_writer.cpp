@@ -87,6 +87,9 @@ std::string to_toml(const MeshFile& file) {
   for (const std::string& site : file.sites) {
     out.begin("sites");
     out.put("name", site);
+    if (const auto place = file.places.find(site); place != file.places.end()) {
+      out.line(fmt::format("latitude = {}\nlongitude = {}", place->second.latitude, place->second.longitude));
+    }
   }
   for (const RelayEntry& relay : file.relays) put_relay(out, relay);
   return out.text();

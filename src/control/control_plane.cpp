@@ -8,6 +8,7 @@
 #include "control/feed.h"
 #include "control/home.h"
 #include "control/inquiries.h"
+#include "control/inspections.h"
 
 namespace tw {
 
@@ -62,6 +63,7 @@ class ControlPlane::Parts {
   Archive archive_{context};
   Home home_{context, repair_};
   Feed feed_;
+  Inspections inspections_{context, watch, leads_, feed_};
 
   Instant started_at_;
   Instant beat_at_;
@@ -95,6 +97,11 @@ void ControlPlane::Parts::deliver(RelayId from, Message& message, Instant arriva
                  [&](Fetch& fetch) { archive_.on(from, fetch); },
                  [&](Fetched& fetched) { repair_.on(from, std::move(fetched)); },
                  [&](Absorbed& absorbed) { archive_.on(from, absorbed); },
+                 [&](Inspect& inspect) {
+                   if (inspections_.orders_drain(inspect)) drain();
+                   inspections_.answer(from, inspect, status());
+                 },
+                 [&](Inspected& inspected) { inspections_.on(from, std::move(inspected)); },
              },
              message);
   welcome_returned();
@@ -145,6 +152,7 @@ void ControlPlane::Parts::ask(RequestId id, Request& request) {
                  },
                  [&](request::Status&) { host.reply(id, status()); },
                  [&](request::Feed& feed) { host.reply(id, feed_.read(feed, context.now)); },
+                 [&](request::Inspect& inspect) { inspections_.start(id, inspect); },
              },
              request);
 }
@@ -187,6 +195,7 @@ void ControlPlane::Parts::beat() {
   leads_.beat();
   saver_.beat();
   inquiries_.beat();
+  inspections_.beat();
   repair_.beat();
   archive_.beat();
   home_.beat();

@@ -95,6 +95,13 @@ const Whereabouts* Leads::whereabouts_of(const MatchId& match) const {
   return found != leads_.end() ? &found->second.whereabouts : nullptr;
 }
 
+std::vector<Whereabouts> Leads::list(const std::optional<MatchId>& after, std::size_t limit) const {
+  std::vector<Whereabouts> page;
+  auto lead = after ? leads_.upper_bound(*after) : leads_.begin();
+  for (; lead != leads_.end() && page.size() < limit; ++lead) page.push_back(lead->second.whereabouts);
+  return page;
+}
+
 bool Leads::is_noted(const MatchId& match) const {
   const auto found = leads_.find(match);
   return found != leads_.end() && found->second.aware.size() >= context_.homes.copies_needed();

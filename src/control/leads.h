@@ -27,6 +27,8 @@ class Leads {
   void beat();
 
   [[nodiscard]] const Whereabouts* whereabouts_of(const MatchId& match) const;
+  /// In order of id.
+  [[nodiscard]] std::vector<Whereabouts> list(const std::optional<MatchId>& after, std::size_t limit) const;
   /// Enough homes know of the match that no inquiry can miss it.
   [[nodiscard]] bool is_noted(const MatchId& match) const;
 

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "control/inspection.h"
 #include "control/store.h"
 #include "shard/exchange.h"
 
@@ -259,7 +260,25 @@ struct Absorbed {
   void fields(auto& io) { io(Fixed<8>(layout), slots); }
 };
 
-using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
-                             Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed>;
+// ---- Inspecting ----
+
+struct Inspect {
+  Question question = 0;
+  Inspection::Filter filter;
+  std::optional<std::uint64_t> drain_run;  ///< Drain first, if this is still your Inspection::run.
+
+  void fields(auto& io) { io(question, filter, drain_run); }
+};
+
+struct Inspected {
+  Question question = 0;
+  Inspection inspection;
+
+  void fields(auto& io) { io(question, inspection); }
+};
+
+using Message =
+    std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
+                 Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected>;
 
 }  // namespace tw::control

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "control/inspection.h"
 #include "protocol/ticket.h"
 #include "shard/exchange.h"
 
@@ -68,10 +69,18 @@ struct Feed {
   std::uint32_t limit = 10'000;
 };
 
+/// Inspected or Unavailable. The relay may be any of the mesh, this one too.
+struct Inspect {
+  RelayId relay{};
+  Inspection::Filter filter;
+  bool drain = false;
+};
+
 }  // namespace request
 
-using Request = std::variant<request::Create, request::LookUp, request::End, request::ReadResult,
-                             request::PingTicket, request::Drain, request::Status, request::Feed>;
+using Request =
+    std::variant<request::Create, request::LookUp, request::End, request::ReadResult, request::PingTicket,
+                 request::Drain, request::Status, request::Feed, request::Inspect>;
 
 namespace reply {
 
@@ -186,11 +195,16 @@ struct Feed {
   std::vector<report::Activity> entries;
 };
 
+struct Inspected {
+  Inspection inspection;
+};
+
 }  // namespace reply
 
-using Reply = std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live,
-                           reply::Ending, reply::Running, reply::Saved, reply::PresumedLost,
-                           reply::NoSuchMatch, reply::PingTicket, reply::Status, reply::Feed>;
+using Reply =
+    std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live, reply::Ending,
+                 reply::Running, reply::Saved, reply::PresumedLost, reply::NoSuchMatch, reply::PingTicket,
+                 reply::Status, reply::Feed, reply::Inspected>;
 
 /// Chosen by the host, and given back with the reply.
 using RequestId = std::uint64_t;

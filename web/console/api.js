@@ -1,0 +1,77 @@
+// The relay's HTTP API, as docs/api.md describes it.
+
+/**
+ * @typedef {{relay: string, site: string, up: boolean, draining: boolean, same_mesh: boolean,
+ *   rtt_ms: number | null, busy: number, leading: number, standing_by: number, room: number,
+ *   spare_cores: number}} Peer
+ * @typedef {{site: string, latitude: number | null, longitude: number | null}} Place
+ * @typedef {{relay: string, site: string, sites: Place[], peers: Peer[]}} Status
+ * @typedef {{ticks: number, late_ticks: number, gated_ticks: number, player_bytes_out: number,
+ *   trunk_bytes_out: number}} Totals
+ * @typedef {{kind: string, age_ms: number, match: string, epoch: number, other: string | null}} Happening
+ * @typedef {{relay: string, uptime_us: number, draining: boolean, busy: number, leading: number,
+ *   standing_by: number, room: number, results: {stored: number, trouble: string},
+ *   counters: Totals & {ticks_by_steps: number[]},
+ *   trunks: {site: string, relays: number, heard: number, rtt_ms: number | null}[],
+ *   matches: {match: string, epoch: number, seats: (string | null)[], whole: boolean}[],
+ *   more_matches: boolean, events: Happening[]}} Inspection
+ * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
+ *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number}} Network
+ * @typedef {{name: string, present?: boolean, team?: number, network: Network}} Player
+ * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,
+ *   confirmed: number, seats: {relay: string, site: string}[], players: Player[]}} LiveMatch
+ * @typedef {{reference: string, game: {name: string}, reason: string, final_tick: number,
+ *   outcome_text: string, players: Player[]}} Result
+ */
+
+/**
+ * @template T
+ * @typedef {{body: T, error?: undefined} | {body?: undefined, error: {code: string, message: string}}} Answer
+ */
+
+/** Past the API's own limit, so that its reason is shown where it has one. */
+const TIMEOUT_MS = 11000;
+const TOKEN_KEY = "tidewater-token";
+
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN_KEY) ?? "",
+  /** @param {string} text */
+  set: (text) => sessionStorage.setItem(TOKEN_KEY, text),
+};
+
+/** Announces "refused" when the relay does not take the token. */
+export const session = new EventTarget();
+
+/**
+ * Never throws. Paths are relative, so the console also works under a proxy's prefix.
+ * @template T
+ * @param {string} path
+ * @returns {Promise<Answer<T>>}
+ */
+async function call(path, method = "GET") {
+  try {
+    const headers = { Authorization: `Bearer ${token.get()}` };
+    const response = await fetch(`v1/${path}`, { method, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    if (response.status === 401) session.dispatchEvent(new Event("refused"));
+    const body = await response.json();
+    return response.ok ? { body } : { error: { code: body.error.code, message: body.error.message } };
+  } catch {
+    return { error: { code: "unreachable", message: "the relay that serves this page does not answer" } };
+  }
+}
+
+/** @type {() => Promise<Answer<Status>>} */
+export const status = () => call("status");
+
+/** @type {(relay: string, filter: Record<string, string>) => Promise<Answer<Inspection>>} */
+export const inspect = (relay, filter) =>
+  call(`relays/${encodeURIComponent(relay)}?${new URLSearchParams(filter)}`);
+
+/** @type {(relay: string) => Promise<Answer<unknown>>} */
+export const drain = (relay) => call(`relays/${encodeURIComponent(relay)}/drain`, "POST");
+
+/** @type {(match: string) => Promise<Answer<LiveMatch | {state: "saved" | "presumed_lost"}>>} */
+export const lookUp = (match) => call(`matches/${encodeURIComponent(match)}`);
+
+/** @type {(match: string) => Promise<Answer<Result>>} */
+export const result = (match) => call(`matches/${encodeURIComponent(match)}/result`);

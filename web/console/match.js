@@ -1,0 +1,192 @@
+// One match's page: live while it runs, and then its result.
+import {
+  amount,
+  card,
+  columns,
+  figures,
+  html,
+  legend,
+  note,
+  sum,
+  svg,
+  table,
+  toned,
+  unknown,
+} from "../shared/dom.js";
+import { inspect, lookUp, result } from "./api.js";
+import { eventTable, heading, linkTo, trouble } from "./parts.js";
+
+/** @import { Child } from "../shared/dom.js" */
+/** @import { Happening, LiveMatch, Player, Result } from "./api.js" */
+/** @import { Page } from "./parts.js" */
+/** @typedef {{from: number, to: number, tone: string}} Stretch */
+
+const STRIP_TICKS = 240;
+const EVENTS_PERIOD_MS = 2000;
+
+/** @type {(match: LiveMatch, key: "late_inputs" | "late_ticks") => number} */
+const total = (match, key) => sum(match.players.map(({ network }) => network[key]));
+
+/**
+ * The ticks between two readings. The authority counts rewinds but does not list them, so a correction is
+ * drawn where it was noticed, as long as those rewinds were on average.
+ * @type {(before: LiveMatch, now: LiveMatch) => Stretch[]}
+ */
+function stretchesBetween(before, now) {
+  const seen = { from: before.confirmed, to: now.confirmed, tone: "good" };
+  const late = total(now, "late_inputs") - total(before, "late_inputs");
+  if (late <= 0) return [seen];
+  const depth = Math.ceil((total(now, "late_ticks") - total(before, "late_ticks")) / late);
+  return [seen, { from: now.confirmed - Math.max(1, depth), to: now.confirmed, tone: "warn" }];
+}
+
+/** @type {(match: LiveMatch, stretches: Stretch[]) => Child} */
+function stripCard({ head, confirmed }, stretches) {
+  const all = [...stretches, { from: confirmed, to: head, tone: "accent" }];
+  const cells = Array.from({ length: STRIP_TICKS }, (_, x) => {
+    const tick = head - STRIP_TICKS + 1 + x;
+    const tone = all.findLast(({ from, to }) => from < tick && tick <= to)?.tone;
+    return svg("rect", { x, width: 0.75, height: 1, class: tone ?? "dim", opacity: tone ? 1 : 0.15 });
+  });
+  return card(
+    `The last ${STRIP_TICKS} ticks`,
+    svg("svg", { class: "strip", viewBox: `0 0 ${STRIP_TICKS} 1`, preserveAspectRatio: "none" }, ...cells),
+    legend({
+      confirmed: "good",
+      "corrected by a late input (placed to a quarter of a second)": "warn",
+      provisional: "accent",
+      "not watched": "dim",
+    }),
+  );
+}
+
+/** @type {(players: Player[]) => Child} */
+const playerCard = (players) =>
+  card(
+    "Players",
+    table(
+      [
+        "Name",
+        players[0]?.team === undefined ? "State" : "Team",
+        "Round trip",
+        "Loss",
+        "Inputs",
+        "Late",
+        "Late by, mean",
+        "Moved",
+        "Refused",
+        "Disconnects",
+      ],
+      players.map(({ name, present, team, network }, index) => [
+        name || toned("dim", `player ${index}`),
+        team === undefined ? toned(present ? "good" : "dim", present ? "present" : "away") : amount(team),
+        amount(network.inputs > 0 ? network.rtt_ms : null, " ms"),
+        amount(network.inputs > 0 ? network.loss_permille / 10 : null, "%", 1),
+        amount(network.inputs),
+        amount(network.late_inputs),
+        network.late_inputs > 0 ? amount(network.late_ticks / network.late_inputs, " ticks", 1) : "–",
+        amount(network.moved_inputs),
+        amount(network.refused_inputs),
+        amount(network.disconnects),
+      ]),
+    ),
+  );
+
+/** @type {(saved: Result) => Child[]} */
+const resultCards = (saved) => [
+  saved.reference && note(`Reference: ${saved.reference}`),
+  figures({
+    State: toned("good", "saved"),
+    Game: saved.game.name,
+    Reason: saved.reason.replaceAll("_", " "),
+    "Final tick": amount(saved.final_tick),
+  }),
+  card("Outcome, as the game wrote it", html("pre", {}, saved.outcome_text)),
+  playerCard(saved.players),
+];
+
+/** Gathers a match's events from its seats in the background, so that a dead seat never stalls the page. */
+class Chronicle {
+  /** @type {Map<string, {askedMs: number, heardMs: number, events: Happening[]}>} */
+  #byRelay = new Map();
+
+  /** @type {(id: string, match: LiveMatch) => void} */
+  refresh(id, match) {
+    for (const { relay } of match.seats) {
+      const entry = this.#byRelay.get(relay) ?? { askedMs: Number.NEGATIVE_INFINITY, heardMs: 0, events: [] };
+      this.#byRelay.set(relay, entry);
+      if (performance.now() < entry.askedMs + EVENTS_PERIOD_MS) continue;
+      entry.askedMs = performance.now();
+      void inspect(relay, { match: id }).then(({ body }) => {
+        if (body?.events.length) Object.assign(entry, { heardMs: performance.now(), events: body.events });
+      });
+    }
+  }
+
+  /** @type {(epoch: number) => Child} */
+  card(epoch) {
+    const events = [...this.#byRelay]
+      .flatMap(([relay, entry]) =>
+        entry.events.map((event) => ({
+          ...event,
+          relay,
+          age_ms: event.age_ms + performance.now() - entry.heardMs,
+        })),
+      )
+      .sort((a, b) => a.age_ms - b.age_ms);
+    return card(
+      "Failovers",
+      eventTable(events, epoch > 1 ? "Unknown." : "None: it still has its first authority."),
+      epoch > 1 && note("As far as its present seats remember."),
+    );
+  }
+}
+
+/** @type {(id: string) => Page} */
+export function matchPage(id) {
+  const chronicle = new Chronicle();
+  /** @type {LiveMatch | undefined} */
+  let previous;
+  /** @type {Stretch[]} */
+  let stretches = [];
+
+  /** @type {(match: LiveMatch) => Child[]} */
+  function liveCards(match) {
+    if (previous) stretches = [...stretches, ...stretchesBetween(previous, match)].slice(-STRIP_TICKS);
+    previous = match;
+    chronicle.refresh(id, match);
+    const seats = match.seats.map(({ relay, site }, i) => [
+      i === 0 ? "authority" : "standby",
+      linkTo("relay", relay),
+      site ? linkTo("site", site) : unknown(),
+    ]);
+    return [
+      match.reference && note(`Reference: ${match.reference}`),
+      figures({
+        State: toned("good", match.state),
+        Epoch: amount(match.epoch),
+        Group: match.whole ? "whole" : toned("warn", "a seat short"),
+        "Newest tick": amount(match.head),
+        "Confirmed tick": amount(match.confirmed),
+      }),
+      stripCard(match, stretches),
+      columns(card("Seats", table(["Role", "Relay", "Site"], seats)), chronicle.card(match.epoch)),
+      playerCard(match.players),
+    ];
+  }
+
+  return {
+    periodMs: 250,
+    async load() {
+      const title = heading(`Match ${id}`);
+      const { body, error } = await lookUp(id);
+      this.periodMs = body && "epoch" in body ? 250 : 2000;
+      if (error) return [title, trouble(error)];
+      if ("epoch" in body) return [title, ...liveCards(body)];
+      const saved = await result(id);
+      if (saved.error) return [title, trouble(saved.error)];
+      this.periodMs = Number.POSITIVE_INFINITY;
+      return [title, ...resultCards(saved.body)];
+    },
+  };
+}

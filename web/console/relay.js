@@ -1,0 +1,173 @@
+// One relay's page. The relay that serves the console fetches its figures over the trunks.
+import { chart } from "../shared/chart.js";
+import { amount, card, columns, figures, html, note, span, sum, table, toned } from "../shared/dom.js";
+import { drain, inspect } from "./api.js";
+import { address, eventTable, heading, hearing, linkTo, matchLink, trouble } from "./parts.js";
+
+/** @import { Child } from "../shared/dom.js" */
+/** @import { Inspection, Totals } from "./api.js" */
+/** @import { Page } from "./parts.js" */
+/** @typedef {{atS: number, reading?: Inspection}} Sample */
+
+const HISTORY_S = 60;
+const TIME_AXIS = { from: -HISTORY_S, to: 0, xUnit: " s" };
+
+/**
+ * A value for each step between samples. It is unknown across a silence or a restart.
+ * @type {(samples: Sample[], value: (rise: (key: keyof Totals) => number, seconds: number) => number) => [number, number | null][]}
+ */
+const history = (samples, value) =>
+  samples.slice(1).map(({ atS, reading }, i) => {
+    const before = samples[i].reading;
+    const at = atS - samples[samples.length - 1].atS;
+    if (!reading || !before || reading.uptime_us <= before.uptime_us) return [at, null];
+    return [
+      at,
+      value(
+        (key) => reading.counters[key] - before.counters[key],
+        (reading.uptime_us - before.uptime_us) / 1e6,
+      ),
+    ];
+  });
+
+/** @type {(samples: Sample[]) => Child} */
+function timeCharts(samples) {
+  /** @type {(key: keyof Totals) => [number, number | null][]} */
+  const share = (key) => history(samples, (rise) => (100 * rise(key)) / Math.max(1, rise("ticks")));
+  /** @type {(key: keyof Totals) => [number, number | null][]} */
+  const rate = (key) => history(samples, (rise, seconds) => (8 * rise(key)) / 1e6 / seconds);
+  return columns(
+    card(
+      "Tick lateness",
+      chart({ ...TIME_AXIS, yUnit: "%" }, [
+        { label: "ticks over 4 ms late", tone: "warn", points: share("late_ticks") },
+        { label: "ticks held for a standby", tone: "other", points: share("gated_ticks") },
+      ]),
+    ),
+    card(
+      "Traffic out, Mbit/s",
+      chart({ ...TIME_AXIS, yUnit: "" }, [
+        { label: "to players", tone: "accent", points: rate("player_bytes_out") },
+        { label: "on trunks", tone: "good", points: rate("trunk_bytes_out") },
+      ]),
+    ),
+  );
+}
+
+/** @type {(relay: Inspection) => Child} */
+function depthCard({ counters }) {
+  const ticks = counters.ticks_by_steps.slice(1);
+  const all = Math.max(1, sum(ticks));
+  return card(
+    "Rewind depth, in ticks replayed",
+    chart({ from: -0.5, to: ticks.length, xUnit: "", yUnit: "%", yAtLeast: 100 }, [
+      {
+        label: "share of ticks since the relay started",
+        tone: "accent",
+        shape: "bars",
+        points: ticks.map((count, depth) => [depth, (100 * count) / all]),
+      },
+    ]),
+  );
+}
+
+/** @type {(relay: Inspection, paged: boolean) => Child} */
+function matchCard({ relay, matches, more_matches }, paged) {
+  const rows = matches.map(({ match, epoch, seats, whole }) => [
+    matchLink(match),
+    amount(epoch),
+    html(
+      "span",
+      { class: "row" },
+      ...seats.slice(1).map((seat) => linkTo("relay", seat)),
+      !whole && toned("warn", "a seat short"),
+    ),
+  ]);
+  return card(
+    "Matches that it leads",
+    table(["Match", "Epoch", "Standbys"], rows),
+    html(
+      "p",
+      { class: "row" },
+      paged && html("a", { href: address("relay", relay) }, "First page"),
+      more_matches &&
+        html(
+          "a",
+          { href: address("relay", relay, { after: matches[matches.length - 1].match }) },
+          "Next page",
+        ),
+    ),
+  );
+}
+
+/** @type {(relay: Inspection) => Child} */
+const trunkCard = ({ trunks }) =>
+  card(
+    "Trunks",
+    table(
+      ["To", "Relays heard", "Round trip"],
+      trunks.map(({ site, heard, relays, rtt_ms }) => [
+        linkTo("site", site),
+        hearing(heard, relays),
+        amount(rtt_ms, " ms", 1),
+      ]),
+    ),
+  );
+
+/** @type {(name: string, query: URLSearchParams) => Page} */
+export function relayPage(name, query) {
+  const after = query.get("after");
+  /** @type {Sample[]} */
+  let samples = [];
+  let drainOutcome = "";
+  return {
+    periodMs: 1000,
+    async act() {
+      if (!confirm(`Drain ${name}? It hands its matches to other relays, and exits.`)) return;
+      const { error } = await drain(name);
+      drainOutcome = error
+        ? `The drain was not confirmed: ${error.message}.`
+        : "It was told to drain, and exits once its matches have moved.";
+    },
+    async load() {
+      const { body, error } = await inspect(name, after ? { after } : {});
+      const atS = performance.now() / 1000;
+      samples = [...samples.filter((sample) => sample.atS > atS - HISTORY_S), { atS, reading: body }];
+      const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome);
+      if (error) return [heading(`Relay ${name}`), outcome, trouble(error)];
+      return [
+        heading(
+          `Relay ${name}`,
+          body.draining ? toned("warn", "draining") : toned("good", "up"),
+          html(
+            "button",
+            { class: "danger push", "data-action": "drain", disabled: body.draining && "" },
+            "Drain",
+          ),
+        ),
+        outcome,
+        body.results.trouble && card("Its disk is failing", note(body.results.trouble)),
+        figures({
+          Busy: amount(100 * body.busy, "%"),
+          Leading: amount(body.leading),
+          "Standing by": amount(body.standing_by),
+          "Room for": amount(body.room),
+          "Results stored": amount(body.results.stored),
+          "Up for": span(body.uptime_us / 1e6),
+        }),
+        timeCharts(samples),
+        columns(
+          depthCard(body),
+          card(
+            "Recent events",
+            eventTable(
+              body.events.map((event) => ({ ...event, relay: name })),
+              "No failover, handoff or fault since it started.",
+            ),
+          ),
+        ),
+        columns(matchCard(body, after !== null), trunkCard(body)),
+      ];
+    },
+  };
+}
