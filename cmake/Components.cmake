@@ -54,9 +54,9 @@ function(tidewater_embed_bpf target source)
   target_compile_definitions(${target} PRIVATE TW_BPF_OBJECT="${object}")
 endfunction()
 
-# tidewater_embed_web(TARGET FUNCTION FOLDER...) defines FUNCTION, which returns the files of those folders
-# of web/ as api::WebFile. They go in as they are: there is no bundler, so building needs no Node.js.
-function(tidewater_embed_web target function)
+# tidewater_embed_web(TARGET NAMESPACE FUNCTION FOLDER...) defines a function that returns the files of those
+# folders of web/. They go in as they are: there is no bundler, so building needs no Node.js.
+function(tidewater_embed_web target namespace function)
   set(web ${PROJECT_SOURCE_DIR}/web)
   foreach(folder IN LISTS ARGN)
     file(GLOB paths CONFIGURE_DEPENDS RELATIVE ${web}
@@ -70,7 +70,7 @@ function(tidewater_embed_web target function)
   set(source ${CMAKE_CURRENT_BINARY_DIR}/web_files.cpp)
   file(CONFIGURE OUTPUT ${source} @ONLY CONTENT [[
 #include "api/pages.h"
-namespace tw {
+namespace @namespace@ {
 std::span<const api::WebFile> @function@() {
   static constexpr api::WebFile kFiles[] = {
 @entries@  };

@@ -5,6 +5,7 @@
 #include "lab/check/check.h"
 #include "lab/fleet/fleet.h"
 #include "lab/network/veth_network.h"
+#include "lab/play/play.h"
 #include "lab/sim/sweep.h"
 #include "lab/trial/trial.h"
 
@@ -107,6 +108,16 @@ void add_fleet(CLI::App& app, int& status) {
   for (CLI::App* command : {mesh, part, merge}) command->get_option("scenario")->required();
 }
 
+void add_play(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("play", "Play Skyline Brawl in a browser, on a scenario's mesh");
+  const auto port = std::make_shared<std::uint16_t>(0);
+  command->add_option("--port", *port, "For the page, on 127.0.0.1; by default any that is free");
+  command->callback([port, arguments = add_mesh_arguments(*command)] {
+    run_play(arguments->read(), {.out = arguments->out}, *port);
+  });
+  command->get_option("scenario")->required();
+}
+
 void add_check(CLI::App& app, int& status) {
   CLI::App* command = app.add_subcommand("check", "Check a trial's recorded history again");
   const auto dir = std::make_shared<std::string>();
@@ -152,6 +163,7 @@ int run(int argc, char** argv) {
   int status = 0;
   add_trial(app, status);
   add_up(app);
+  add_play(app);
   add_fleet(app, status);
   add_check(app, status);
   add_bench(app, status);

@@ -26,6 +26,15 @@ install_missing() {
     apt-get install -qq --no-install-recommends -o DPkg::Lock::Timeout=120 "${missing[@]}"
 }
 
+# Installs what package-lock.json names. Only the checks and tests of web/ need it.
+install_web_tools() {
+  if ! command -v npm >/dev/null; then
+    echo "Checking web/ needs Node.js 20 or later, with npm." >&2
+    return 1
+  fi
+  [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund --ignore-scripts
+}
+
 # How many compilers to run at once: $JOBS, or one a core as far as there is 1 GiB free for each.
 job_count() {
   local cores free_gib

@@ -23,7 +23,8 @@ std::string last_line_of(const std::filesystem::path& log) {
 
 Rig::Rig(const Scenario& scenario, const Venue& venue, const std::filesystem::path& dir)
     : mesh(scenario, venue, dir), proxy(scenario, mesh.file(), weather) {
-  for (const char* stale : {"relays.json", "token", "report.json"}) std::filesystem::remove(dir / stale);
+  for (const char* stale : {"relays.json", "token", "report.json", "report.html"})
+    std::filesystem::remove(dir / stale);
   mesh.start_all();
   for (RelayNumber relay = 0; relay < scenario.relays.size(); ++relay) {
     watchers_.emplace_back(scenario, mesh.file(), relay, mail);

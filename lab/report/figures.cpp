@@ -25,11 +25,18 @@ void FrameFigures::operator+=(const FrameFigures& other) {
 void Waits::add(const Incident& incident) {
   ms.add(incident.ms);
   rank(incident);
+  date(incident);
 }
 
 void Waits::operator+=(const Waits& other) {
   ms += other.ms;
   for (const Incident& incident : other.worst) rank(incident);
+  for (const auto& [second, incident] : other.longest_by_second) date(incident);
+}
+
+void Waits::date(const Incident& incident) {
+  Incident& longest = longest_by_second[incident.at.time_since_epoch() / 1s];
+  if (incident.ms >= longest.ms) longest = incident;
 }
 
 void Waits::rank(const Incident& incident) {

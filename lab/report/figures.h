@@ -60,12 +60,14 @@ struct Waits {
 
   Distribution ms;
   std::vector<Incident> worst;
+  std::map<std::int64_t, Incident> longest_by_second;
 
   void add(const Incident& incident);
   void operator+=(const Waits& other);
 
  private:
   void rank(const Incident& incident);
+  void date(const Incident& incident);
 };
 
 struct FailoverFigures {

@@ -155,7 +155,8 @@ Json make_report(const Circumstances& circumstances, const Figures& figures, con
                 {"regret_with_room_ms", to_json(figures.regret_with_room_ms)}}},
               {"cost", cost_json(figures, totals)},
               {"faults", faults_json(circumstances)},
-              {"relays", relays_json(scenario, figures, totals)}};
+              {"relays", relays_json(scenario, figures, totals)},
+              {"timeline", totals.timeline.to_json(circumstances, figures.failover)}};
   std::vector<std::string> missed = missed_by(report, scenario.matches.concurrent);
   missed.insert(missed.end(), totals.mishaps.begin(), totals.mishaps.end());
   report["held"] = missed.empty();

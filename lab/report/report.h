@@ -5,6 +5,7 @@
 
 #include "api/json.h"
 #include "lab/report/figures.h"
+#include "lab/report/timeline.h"
 
 namespace tw::lab {
 
@@ -26,6 +27,7 @@ struct TrialTotals {
   std::vector<RelayFigures> relays;
   /// Whatever else keeps the service level from holding: a relay that crashed, say.
   std::vector<std::string> mishaps;
+  Timeline timeline;
 };
 
 api::Json to_json(const Distribution& distribution);

@@ -39,6 +39,7 @@ void Monitor::note(RelayStatus status) {
         {status.relay, {std::min(latest_[status.relay].at, status.at) - 1s, net::now()}});
   }
   if (around_.timed.contains(status.at)) {
+    totals_.timeline.add(status, around_.timed);
     for (const auto& [name, count] : status.counters) relay.counters[name] += count;
     for (std::size_t steps = 0; steps < status.ticks_by_steps.size(); ++steps) {
       totals_.steps_per_tick.add(static_cast<double>(steps), status.ticks_by_steps[steps]);

@@ -6,6 +6,7 @@
 
 #include "lab/check/check.h"
 #include "lab/history/files.h"
+#include "lab/report/page.h"
 #include "lab/trial/archive.h"
 #include "lab/trial/injector.h"
 #include "lab/trial/lab_game.h"
@@ -172,6 +173,7 @@ api::Json run_trial(const Scenario& scenario, const TrialOptions& options) {
                << std::flush;
   api::Json report = Trial(scenario, options).run();
   write_whole_file(options.out / "report.json", api::to_text(report, 2) + "\n");
+  write_whole_file(options.out / "report.html", report_page(report));
   print_summary(report, *options.log);
   return report;
 }

@@ -1,6 +1,7 @@
 // `tidewater-lab trial` and `up`, as calls.
 #pragma once
 
+#include <csignal>
 #include <functional>
 #include <iostream>
 
@@ -20,6 +21,9 @@ struct TrialOptions {
 
 /// Returns what it wrote to report.json. Throws if the trial could not run. No process outlives the call.
 api::Json run_trial(const Scenario& scenario, const TrialOptions& options);
+
+/// Blocks SIGINT, SIGTERM and SIGHUP, and returns them to be waited for.
+sigset_t block_stop_signals();
 
 /// Runs the scenario's mesh, with no bots and no faults, until SIGINT, SIGTERM or SIGHUP. Call it before
 /// the process has other threads.

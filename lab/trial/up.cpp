@@ -8,12 +8,16 @@
 
 namespace tw::lab {
 
-void run_mesh(const Scenario& scenario, const TrialOptions& options) {
+sigset_t block_stop_signals() {
   sigset_t stops;
   sigemptyset(&stops);
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&stops, signal);
   pthread_sigmask(SIG_BLOCK, &stops, nullptr);
+  return stops;
+}
 
+void run_mesh(const Scenario& scenario, const TrialOptions& options) {
+  const sigset_t stops = block_stop_signals();
   Rig rig(scenario, options.venue, options.out);
   std::ostream& log = *options.log;
   for (const RelayEntry& relay : rig.mesh.file().relays)

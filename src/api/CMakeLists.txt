@@ -4,4 +4,4 @@ pkg_check_modules(http_client REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 tidewater_component(api tw_config tw_game tw_net tw_protocol
   nlohmann_json::nlohmann_json PkgConfig::http_server PkgConfig::http_client)
 target_compile_definitions(tw_api PUBLIC TIDEWATER_VERSION="${PROJECT_VERSION}")
-tidewater_embed_web(tw_api api::console_files console shared)
+tidewater_embed_web(tw_api tw::api console_files console shared)

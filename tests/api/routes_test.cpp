@@ -70,6 +70,8 @@ TEST(Routes, EachCallNeedsItsScope) {
       {call("POST", "/v1/matches", "", kLobby), 2},
       {call("POST", "/v1/matches", "", pinned), 3},
       {call("POST", "/v1/drain"), 3},
+      {call("GET", "/v1/relays/london-1"), 1},
+      {call("POST", "/v1/relays/london-1/drain"), 3},
   };
   for (auto [request, least] : least_tokens) {
     for (std::size_t rank = 0; rank < tokens.size(); ++rank) {
@@ -78,6 +80,16 @@ TEST(Routes, EachCallNeedsItsScope) {
       EXPECT_EQ(gist(respond(request)), rank >= least ? "503 unavailable" : refusal) << request.path << rank;
     }
   }
+}
+
+TEST(Routes, ServesTheConsolesFilesToAnyoneUnderAStrictPolicy) {
+  for (const char* path : {"/", "/console/main.js", "/shared/base.css"}) {
+    const HttpResponse page = respond(call("GET", path, ""));
+    EXPECT_EQ(page.status, 200) << path;
+    EXPECT_THAT(page.headers, Contains(Pair("Content-Security-Policy", HasSubstr("default-src 'none'"))));
+  }
+  EXPECT_EQ(gist(respond(call("GET", "/play/main.js"))), "404 not_found");
+  EXPECT_EQ(gist(respond(call("GET", "/v1/relays/rome-1"))), "404 no_such_relay");
 }
 
 TEST(Routes, OnlyTheWholeTokenOpens) {

@@ -100,6 +100,7 @@ TEST(MeshFile, NamesEachMistakeAndItsLine) {
       {"id = 3", "id = 0", ":15: relays.id must be an integer from 1"},
       {"london-1", "paris-1", ":16: relays.name is the same as on line 9"},
       {"london-1", "../london", ":16: relays.name must be 1 to 48 ASCII letters"},
+      {"name = \"paris\"", "name = \"paris\"\nlatitude = 49", "sites.longitude"},
       {"site = \"london\"", "site = \"londn\"", ":17: relays.site \"londn\" is not one of [[sites]]"},
       {"site = \"london\"", "site = \"paris\"", ":6: sites.name \"london\" has no relay"},
       {"127.0.0.1:7003", "localhost:7003", ":18: relays.address must be a numeric address"},
@@ -156,6 +157,7 @@ TEST(MeshFile, TakesRandomSecretsAndTokens) {
 TEST(MeshFile, ReadsBackEveryKeyThatItWrites) {
   MeshFile file = parse(good_file());
   file.seats = 5;
+  file.places = {{"london", {51.5, -0.1}}, {"paris", {49, 2}}};
   file.other_secret = fresh_secret();
   file.tokens = {{"dashboards", Scope::kRead, to_hex(fresh_secret())}};
   file.games = {{"/games/a \"b\"\\c.so", "first line\nid = 'ü'"}};

@@ -1,0 +1,164 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { count, figure, photograph, rises, startBrowser, startLab, until } from "./lab.js";
+
+/** @import { Page } from "playwright-core" */
+
+const MARKUP = `<img src=x onerror="document.title='hit'"><script>alert(1)</script></td>&amp; \${1} ☃`;
+
+const lab = startLab("play", "scenarios/play.toml");
+const [, playUrl, url, origin, token] = await lab.printed(/Play: +(\S+)\nConsole: ((\S+)\/#token=(\S+))/);
+const visit = await startBrowser();
+
+/** Repeats the call until it succeeds, as a backend would. @type {(path: string, body?: object) => Promise<{match: string}>} */
+const post = (path, body) =>
+  until(`${path} succeeds`, async () => {
+    const headers = { Authorization: `Bearer ${token}` };
+    const reply = await fetch(`${origin}/v1/${path}`, {
+      method: "POST",
+      headers,
+      body: JSON.stringify(body),
+    });
+    return reply.ok && reply.json();
+  });
+
+/** @type {(page: Page, name: string) => import("playwright-core").Locator} */
+const card = (page, name) => page.getByRole("region", { name, exact: true });
+
+/** @type {(page: Page, text: string) => Promise<void>} */
+async function find(page, text) {
+  await page.getByRole("textbox", { name: "Find" }).fill(text);
+  await page.getByRole("button", { name: "Find" }).click();
+}
+
+test("nothing is shown without a token of the mesh", () =>
+  visit(origin, async (page) => {
+    await page.getByLabel("API token").fill("not-the-token");
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await page.getByText("That token is not one of the mesh file's.").waitFor();
+    assert.equal(await page.locator("main").innerText(), "");
+    await photograph(page, "sign-in");
+
+    await page.getByLabel("API token").fill(` ${token} `);
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await until("all are heard", async () => (await figure(page, "Relays heard")) === "5 of 5");
+    await page.getByRole("button", { name: "Sign out" }).click();
+    await page.reload();
+    await page.getByLabel("API token").waitFor();
+  }));
+
+test("the browser refuses to turn any string into markup", () =>
+  visit(url, async (page) => {
+    page.removeAllListeners("console");
+    await assert.rejects(
+      page.evaluate(() => document.body.insertAdjacentHTML("beforeend", "<b></b>")),
+      /TrustedHTML/,
+    );
+    assert.ok(!page.url().includes(token));
+  }));
+
+test("a name full of markup stays text, in a live match and in its result", () =>
+  visit(url, async (page) => {
+    const players = [MARKUP, "grace"].map((name, team) => ({ name, team, rtt_ms: { paris: 5 } }));
+    const { match } = await post("matches", { reference: MARKUP, players });
+    const check = async () => {
+      await card(page, "Players").getByRole("cell", { name: MARKUP, exact: true }).waitFor();
+      await page.getByText(`Reference: ${MARKUP}`).waitFor();
+      assert.equal(await page.locator("main img, main script").count(), 0);
+      assert.equal(await page.title(), "Tidewater console");
+    };
+    await find(page, ` ${match.toUpperCase()} `);
+    await check();
+    await post(`matches/${match}/end`);
+    await until("the result shows", async () => (await figure(page, "State")) === "saved");
+    await check();
+    await photograph(page, "result");
+
+    await find(page, MARKUP);
+    await page.getByRole("heading", { name: MARKUP }).waitFor();
+    await find(page, "0".repeat(32));
+    await page.getByText("There is no such match.").waitFor();
+  }));
+
+test("from the map to a match, whose authority is drained and then shown as unknown", () =>
+  visit(playUrl, async (play) => {
+    const match = String(await play.getByRole("link", { name: "console" }).getAttribute("href")).slice(-32);
+    await play.getByRole("slider", { name: "Jitter" }).fill("90");
+    await play.getByRole("slider", { name: "Loss" }).fill("15");
+    await rises(play, "Confirmed tick", 10);
+    await play.close();
+
+    await visit(url, async (page) => {
+      await until("a match is counted", async () => (await count(page, "Matches")) >= 1);
+      assert.equal(await card(page, "Map").locator("circle").count(), 5);
+      await photograph(page, "mesh");
+      await card(page, "Map").getByRole("link", { name: "london" }).click();
+      await page.getByRole("heading", { name: "Site london" }).waitFor();
+      await card(page, "Relays").getByRole("link", { name: "london-1" }).click();
+      await rises(page, "Up for", 3);
+      await photograph(page, "relay");
+      await card(page, "Matches that it leads").getByTitle(match).click();
+      await card(page, "Players").getByRole("cell", { name: "you" }).waitFor();
+      for (const tone of ["good", "warn", "accent"]) await page.locator(`.strip .${tone}`).first().waitFor();
+
+      await card(page, "Seats").getByRole("link", { name: "london-1" }).click();
+      page.once("dialog", (dialog) => dialog.accept());
+      await page.getByRole("button", { name: "Drain" }).click();
+      await page.getByText("It was told to drain").waitFor();
+      await card(page, "State unknown").waitFor();
+      await lab.printed(/london-1 .*; see/);
+      assert.match(readFileSync(join(lab.out, "relays/london-1/log"), "utf8"), /handing_off/);
+      await photograph(page, "relay-unknown");
+
+      await find(page, match);
+      await card(page, "Failovers").getByText("london-1").first().waitFor();
+      assert.ok((await count(page, "Epoch")) > 1);
+      await rises(page, "Confirmed tick", 200);
+      await photograph(page, "match");
+
+      await page.getByRole("link", { name: "Tidewater" }).click();
+      await card(page, "Relays")
+        .getByRole("row", { name: /london-1 unheard( unknown){6}/ })
+        .waitFor();
+      await photograph(page, "mesh-unknown");
+    });
+  }));
+
+test("a mesh of 1,000 relays and 120,000 matches takes one call and a page of bounded size", () =>
+  visit(origin, async (page) => {
+    const sites = Array.from({ length: 100 }, (_, i) => ({
+      site: `site-${i}`,
+      latitude: ((i * 37) % 100) - 40,
+      longitude: ((i * 97) % 290) - 125,
+    }));
+    const peers = Array.from({ length: 1000 }, (_, i) => ({
+      relay: `relay-${i}`,
+      site: sites[i % 100].site,
+      up: true,
+      draining: i === 999,
+      same_mesh: true,
+      rtt_ms: i % 200,
+      busy: (i % 80) / 100,
+      leading: 120,
+      standing_by: 240,
+      room: 50,
+      spare_cores: 0.5,
+    }));
+    const asked = new Set();
+    await page.route("**/v1/**", (route) => {
+      asked.add(new URL(route.request().url()).pathname);
+      return route.fulfill({ json: { relay: "relay-0", site: "site-0", sites, peers } });
+    });
+    await page.getByLabel("API token").fill(token);
+    await page.getByRole("button", { name: "Sign in" }).click();
+    assert.equal(await count(page, "Matches"), 120000);
+    assert.deepEqual([...asked], ["/v1/status"]);
+    assert.ok((await page.locator("main *").count()) < 4000);
+    assert.match(await card(page, "Relays").getByRole("row").nth(1).innerText(), /relay-999\s+draining/);
+    await photograph(page, "mesh-large");
+
+    await page.route("**/v1/**", (route) => route.abort());
+    await card(page, "State unknown").waitFor();
+  }));

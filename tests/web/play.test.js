@@ -1,0 +1,83 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { count, figure, photograph, rises, startBrowser, startLab, until } from "./lab.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { Player, State } from "../../web/play/bridge.js" */
+
+const lab = startLab("play", "scenarios/play.toml");
+const [, url] = await lab.printed(/Play: +(\S+)/);
+const visit = await startBrowser();
+
+/** @type {(page: Page, what: string, holds: (me: Player) => boolean) => Promise<Player>} */
+const untilPlayer = (page, what, holds) =>
+  until(what, async () => {
+    /** @type {State} */
+    const { scene } = await (await page.waitForResponse(/\/frame\?/)).json();
+    return scene && holds(scene.players[scene.me]) && scene.players[scene.me];
+  });
+
+/** The rail is not predicted, so a shot shows that the authority took the click. @param {Page} page */
+async function fireRail(page) {
+  const before = await untilPlayer(page, "the player is alive", (me) => me.alive);
+  await page.locator("#arena").hover();
+  await page.mouse.down({ button: "right" });
+  await untilPlayer(page, "the rail has fired", (me) => me.rail_shot > before.rail_shot);
+  await page.mouse.up({ button: "right" });
+}
+
+/** A blow to a group that is a seat short may rightly lose the match. @param {Page} page */
+async function untilWhole(page) {
+  const link = new URL(String(await page.getByRole("link", { name: "console" }).getAttribute("href")));
+  const [token, match] = link.hash.replace("#token=", "").split("&/match/");
+  await until("the group is whole", async () => {
+    const reply = await fetch(`${link.origin}/v1/matches/${match}`, {
+      headers: { Authorization: `Bearer ${token}` },
+    });
+    return (await reply.json()).whole;
+  });
+}
+
+test("the keyboard moves the player and the mouse fires", () =>
+  visit(url, async (page) => {
+    await rises(page, "Inputs on their tick", 10);
+    await page.keyboard.down("KeyA");
+    // No spawn is nearer to the middle than 21 m, and a knockback covers less than this.
+    await untilPlayer(page, "the player has walked", (me) => me.alive && Math.abs(me.at[0] - 24) < 19);
+    await page.keyboard.up("KeyA");
+    await fireRail(page);
+  }));
+
+for (const button of ["Kill it", "Pause it"]) {
+  test(`play goes on after "${button}"`, () =>
+    visit(url, async (page) => {
+      await rises(page, "Confirmed tick", 10);
+      await page.getByRole("button", { name: button }).click({ trial: true });
+      await untilWhole(page);
+      const epoch = await count(page, "Epoch");
+      await page.getByRole("button", { name: button }).click();
+      await until("the epoch rises", async () => (await count(page, "Epoch")) > epoch);
+      assert.match(await figure(page, "Last gap"), /^\d+ ms/);
+      await rises(page, "Confirmed tick", 60);
+      await rises(page, "Inputs on their tick", 60);
+      await fireRail(page);
+      await photograph(page, button.startsWith("Kill") ? "play" : "play-paused");
+    }));
+}
+
+test("the sliders shape the real client's link", () =>
+  visit(url, async (page) => {
+    await page.getByRole("slider", { name: "Delay" }).fill("60");
+    await page.getByRole("slider", { name: "Jitter" }).fill("60");
+    await page.getByRole("slider", { name: "Loss" }).fill("15");
+    await until("the round trip shows the delay", async () => (await count(page, "Round trip")) >= 120);
+    await rises(page, "Of those, rewound in", 3);
+    await rises(page, "Corrections", 3);
+    await photograph(page, "play-lossy");
+  }));
+
+test("without the token there is no play, and no fault button", async () => {
+  const { origin } = new URL(url);
+  assert.equal((await fetch(`${origin}/kill`, { method: "POST" })).status, 401);
+  await visit(origin, (page) => page.getByText("open the whole address that the lab printed").waitFor());
+});

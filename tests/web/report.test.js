@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { figure, photograph, startBrowser, startLab } from "./lab.js";
+
+const lab = startLab("trial", "tests/web/trial.toml");
+await lab.ended;
+const visit = await startBrowser();
+
+test("a trial's page shows its report, with the fault marked on each chart", () =>
+  visit(pathToFileURL(join(lab.out, "report.html")).href, async (page) => {
+    const report = JSON.parse(readFileSync(join(lab.out, "report.json"), "utf8"));
+    assert.equal(await figure(page, "Results saved"), `${report.matches.saved} of ${report.matches.created}`);
+    for (const name of ["Lateness", "Gaps in play", "Matches led", "Busy threads"]) {
+      assert.equal(await page.getByRole("region", { name }).locator(".mark").count(), 1);
+    }
+    assert.match(
+      String(
+        await page.getByRole("region", { name: "Matches led" }).locator(".series").first().getAttribute("d"),
+      ),
+      /L/,
+    );
+    await page.getByRole("region", { name: "Faults" }).getByRole("cell", { name: "london-1" }).waitFor();
+    await photograph(page, "report");
+  }));

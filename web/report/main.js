@@ -1,0 +1,181 @@
+// A trial's report.json, which docs/lab.md describes, as a page.
+import { chart } from "../shared/chart.js";
+import { amount, byId, card, columns, figures, html, note, show, table, toned } from "../shared/dom.js";
+
+/**
+ * @typedef {{p50: number, p99: number, max: number}} Distribution
+ * @typedef {"late_pct" | "gated_pct" | "leading" | "busy_pct"} Measure
+ * @typedef {{duration_s: number, step_s: number, gaps: [number, number][], handoff_gaps: [number, number][],
+ *   relays: Record<string, Record<Measure, (number | null)[]>>}} Timeline
+ * @typedef {object} Report
+ * @property {boolean} held
+ * @property {string[]} missed
+ * @property {unknown[]} violations
+ * @property {{created: number, saved: number, mean_live: number}} matches
+ * @property {{on_time_pct: number}} frames
+ * @property {{takeovers: number, handoffs: number, gap_ms: Distribution}} failover
+ * @property {{matches_per_core: number}} cost
+ * @property {Record<string, {on_tick_pct: number, frames_per_s: number, lead_ms: Distribution,
+ *   ack_extra_ms: Distribution, confirm_extra_ms: Distribution, up_bytes_per_s: number,
+ *   down_bytes_per_s: number}>} players
+ * @property {Record<string, {on_time_pct: number, cpu_seconds: number, rss_mib_max: number,
+ *   most_led: number}>} relays
+ * @property {{kind: string, at_s: number, relays: string[]}[]} faults
+ * @property {Timeline} timeline
+ * @property {{kept_up: boolean}} [lab]
+ */
+
+const TONES = ["accent", "good", "warn", "other", "dim"];
+
+/** @type {Report} */
+const report = JSON.parse(byId("report", HTMLScriptElement).text);
+const { timeline } = report;
+
+/** @type {(yUnit: string, yAtLeast: number) => import("../shared/chart.js").Axes} */
+const axes = (yUnit, yAtLeast) => ({
+  from: 0,
+  to: timeline.duration_s,
+  xUnit: " s",
+  yUnit,
+  yAtLeast,
+  width: 1240,
+  marks: report.faults.map(({ at_s }, i) => ({
+    at: at_s,
+    label: report.faults.length > 12 ? `${i + 1}` : `${i + 1} ${report.faults[i].kind}`,
+  })),
+});
+
+/** The highest of these relays' values at each step. @type {(relays: string[], measure: Measure) => [number, number | null][]} */
+const highest = (relays, measure) =>
+  (timeline.relays[relays[0]]?.[measure] ?? []).map((_, step) => {
+    const known = relays.flatMap((relay) => timeline.relays[relay][measure][step] ?? []);
+    return [
+      Math.min((step + 0.5) * timeline.step_s, timeline.duration_s),
+      known.length > 0 ? Math.max(...known) : null,
+    ];
+  });
+
+const byLoad = Object.keys(timeline.relays).sort(
+  (a, b) => report.relays[b].most_led - report.relays[a].most_led,
+);
+
+/** A line for each of the relays that led the most, and one for the rest. @param {Measure} measure */
+function perRelay(measure) {
+  const named = byLoad.length <= TONES.length ? byLoad : byLoad.slice(0, TONES.length - 1);
+  const rest = byLoad.slice(named.length);
+  const lines = named.map((label) => ({ label, points: highest([label], measure) }));
+  if (rest.length > 0)
+    lines.push({ label: `the highest of the other ${rest.length}`, points: highest(rest, measure) });
+  return lines.map((line, i) => ({ ...line, tone: TONES[i] }));
+}
+
+const verdict = () => [
+  html(
+    "div",
+    { class: "row" },
+    html("h1", {}, "Trial report"),
+    report.violations.length > 0
+      ? toned("bad", "A promise was broken.")
+      : toned("good", "No promise was broken."),
+    report.held ? toned("good", "The service level held.") : toned("warn", "The service level was missed."),
+  ),
+  report.lab?.kept_up === false &&
+    note("The lab itself ran late, so these timings are not fair to the relays."),
+  figures({
+    "Live matches, mean": amount(report.matches.mean_live, "", 1),
+    "Results saved": `${report.matches.saved} of ${report.matches.created}`,
+    "Frames on time": amount(report.frames.on_time_pct, "%", 3),
+    Takeovers: amount(report.failover.takeovers),
+    Handoffs: amount(report.failover.handoffs),
+    "Longest gap": report.failover.gap_ms.max > 0 ? amount(report.failover.gap_ms.max, " ms") : "none",
+    "Matches per core": amount(report.cost.matches_per_core),
+  }),
+  report.violations.length > 0 &&
+    card("Violations", html("pre", {}, JSON.stringify(report.violations, null, 2))),
+  report.missed.length > 0 &&
+    card("Missed", ...report.missed.map((miss) => html("p", { class: "warn" }, miss))),
+];
+
+const charts = () => [
+  card(
+    "Lateness",
+    chart(axes("%", 1), [
+      {
+        label: "ticks over 4 ms late, on the worst relay",
+        tone: "warn",
+        points: highest(byLoad, "late_pct"),
+      },
+      {
+        label: "ticks held for a standby, on the worst relay",
+        tone: "other",
+        points: highest(byLoad, "gated_pct"),
+      },
+    ]),
+  ),
+  card(
+    "Gaps in play",
+    chart(axes(" ms", 100), [
+      { label: "each second's longest after a failure", tone: "warn", shape: "dots", points: timeline.gaps },
+      { label: "after a handoff", tone: "accent", shape: "dots", points: timeline.handoff_gaps },
+    ]),
+  ),
+  card("Matches led", chart(axes("", 2), perRelay("leading"))),
+  card("Busy threads", chart(axes("%", 10), perRelay("busy_pct"))),
+];
+
+const tables = () => [
+  card(
+    "Players",
+    table(
+      [
+        "Kind",
+        "Inputs on their tick",
+        "Frames a second",
+        "Lead, median",
+        "Extra wait for a verdict, p99",
+        "For confirmation, p99",
+        "Up",
+        "Down",
+      ],
+      Object.entries(report.players).map(([name, kind]) => [
+        name,
+        amount(kind.on_tick_pct, "%", 3),
+        amount(kind.frames_per_s, "", 1),
+        amount(kind.lead_ms.p50, " ms", 1),
+        amount(kind.ack_extra_ms.p99, " ms"),
+        amount(kind.confirm_extra_ms.p99, " ms"),
+        amount(kind.up_bytes_per_s / 1000, " kB/s", 1),
+        amount(kind.down_bytes_per_s / 1000, " kB/s", 1),
+      ]),
+    ),
+  ),
+  columns(
+    card(
+      "Faults",
+      table(
+        ["Mark", "At", "Kind", "Relays"],
+        report.faults.map(({ at_s, kind, relays }, i) => [
+          `${i + 1}`,
+          amount(at_s, " s", 1),
+          kind,
+          relays.join(", "),
+        ]),
+      ),
+    ),
+    card(
+      "Relays",
+      table(
+        ["Relay", "On time", "Most led", "CPU", "Memory"],
+        Object.entries(report.relays).map(([name, relay]) => [
+          name,
+          amount(relay.on_time_pct, "%", 3),
+          amount(relay.most_led),
+          amount(relay.cpu_seconds, " s", 1),
+          amount(relay.rss_mib_max, " MiB"),
+        ]),
+      ),
+    ),
+  ),
+];
+
+show(byId("page", HTMLElement), ...verdict(), ...(byLoad.length > 0 ? charts() : []), ...tables());
