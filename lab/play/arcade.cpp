@@ -73,6 +73,7 @@ void Arcade::request_match() {
       draw_lineup(scenario_, players_per_match(scenario_, brawl::kPlayersMax), matches_requested_);
   record.setup = setup_for(scenario_, record.lineup);
   api::Json request = creation_request(scenario_, record);
+  request["reference"] = "play-" + std::to_string(matches_requested_);
   request["players"].back()["name"] = "you";
   backend_.call(
       Backend::Queue::kChanges, matches_requested_++ % scenario_.relays.size(),

@@ -42,11 +42,7 @@ void Person::act(Instant now) {
     if (event.kind == TW_EVENT_MATCH) on(event.match);
     if (event.kind == TW_EVENT_CONFIRMED) confirmed_ = event.confirmed.tick;
     if (event.kind == TW_EVENT_CLOSED) ending_ = event.closed.message;
-    if (event.kind == TW_EVENT_VERDICT) {
-      const bool applied = event.verdict.fate == TW_FATE_APPLIED;
-      ++(applied ? applied_inputs_ : lost_inputs_);
-      if (applied && event.verdict.late_ticks > 0) ++late_inputs_;
-    }
+    if (event.kind == TW_EVENT_VERDICT) on(event.verdict, now);
   }
   while (const std::uint32_t stamp = tw_client_tick_to_stamp(client_.get(), to_ns(now))) submit(stamp, now);
 }
@@ -64,13 +60,19 @@ void Person::on(const tw_frame& frame, Instant now) {
   newest_ = frame;
 }
 
+void Person::on(const tw_verdict& verdict, Instant now) {
+  const bool applied = verdict.fate == TW_FATE_APPLIED;
+  ++(applied ? applied_inputs_ : lost_inputs_);
+  if (applied && verdict.late_ticks > 0) ++late_inputs_;
+  verdict_wait_ += (now - submitted_at_[verdict.seq % submitted_at_.size()] - verdict_wait_) / 16;
+}
+
 void Person::on(const tw_match_event& event) {
   brawl::Event news{};
   if (event.kind != TW_MATCH_GAME_EVENT || event.bytes.size != sizeof news) return;
   std::memcpy(&news, event.bytes.data, sizeof news);
   if (news.kind != brawl::Event::kBlasterKill && news.kind != brawl::Event::kRailKill) return;
-  if (kills_.size() == kKillsShownMax) kills_.pop_front();
-  kills_.push_back(news);
+  last_kill_ = {{"by", news.player}, {"of", news.object}, {"rail", news.kind == brawl::Event::kRailKill}};
 }
 
 void Person::submit(std::uint32_t stamp, Instant now) {
@@ -83,13 +85,17 @@ void Person::submit(std::uint32_t stamp, Instant now) {
   }
   std::array<std::uint8_t, brawl::Controls::kBytes> bytes{};
   const std::uint32_t size = controls.write(bytes.data());
-  tw_client_submit(client_.get(), to_ns(now), stamp, bytes.data(), size, TW_IF_LATE_REFUSE, nullptr);
+  std::uint32_t seq = 0;
+  if (tw_client_submit(client_.get(), to_ns(now), stamp, bytes.data(), size, TW_IF_LATE_REFUSE, &seq) ==
+      TW_SUBMITTED) {
+    submitted_at_[seq % submitted_at_.size()] = now;
+  }
 }
 
-tw_client_stats Person::stats() const {
+RelayId Person::authority() const {
   tw_client_stats stats{};
   tw_client_get_stats(client_.get(), &stats);
-  return stats;
+  return static_cast<RelayId>(stats.authority);
 }
 
 api::Json Person::scene(Instant now) {
@@ -98,10 +104,7 @@ api::Json Person::scene(Instant now) {
   const auto* predicted =
       static_cast<const brawl::View*>(tw_client_predict(client_.get(), brawl::table().predict));
   api::Json scene = scene_json(screen, *predicted, info_);
-  api::Json& kills = scene["kills"] = api::Json::array();
-  for (const brawl::Event& kill : kills_)
-    kills.push_back(
-        {{"by", kill.player}, {"of", kill.object}, {"rail", kill.kind == brawl::Event::kRailKill}});
+  scene["last_kill"] = last_kill_;
   return scene;
 }
 
@@ -115,7 +118,7 @@ api::Json Person::network(Instant now) const {
           {"epoch", newest_.epoch},
           {"head", newest_.head},
           {"confirmed", confirmed_},
-          {"rtt_ms", stats().rtt_us / 1000},
+          {"verdict_ms", to_ms(verdict_wait_)},
           {"corrections", corrections_},
           {"applied_inputs", applied_inputs_},
           {"late_inputs", late_inputs_},

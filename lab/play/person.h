@@ -18,7 +18,7 @@ class Person {
   void steer(brawl::Controls controls, Instant now);
   void act(Instant now);
 
-  [[nodiscard]] RelayId authority() const { return static_cast<RelayId>(stats().authority); }
+  [[nodiscard]] RelayId authority() const;
   /// Why the match is over for this player, once it is.
   [[nodiscard]] const std::optional<std::string>& ending() const { return ending_; }
 
@@ -29,7 +29,6 @@ class Person {
 
  private:
   static constexpr Duration kFramesShown = 4s;
-  static constexpr std::size_t kKillsShownMax = 5;
 
   struct Arrival {
     Instant at;
@@ -37,9 +36,9 @@ class Person {
   };
 
   void on(const tw_frame& frame, Instant now);
+  void on(const tw_verdict& verdict, Instant now);
   void on(const tw_match_event& event);
   void submit(std::uint32_t stamp, Instant now);
-  [[nodiscard]] tw_client_stats stats() const;
 
   const MeshFile& mesh_;
   HomeLink link_;
@@ -51,6 +50,8 @@ class Person {
   std::uint8_t pressed_ = 0;  ///< Since the last input, so that a click between two ticks is not lost.
   Instant steered_at_ = kLongAgo;
 
+  std::array<Instant, TW_OPEN_INPUTS_MAX> submitted_at_{};  ///< By seq.
+  Duration verdict_wait_{};                                 ///< Smoothed.
   tw_frame newest_{};
   std::uint32_t confirmed_ = 0;
   std::uint64_t corrections_ = 0;
@@ -59,7 +60,7 @@ class Person {
   std::uint64_t lost_inputs_ = 0;
   api::Json last_gap_;
   std::deque<Arrival> arrivals_;
-  std::deque<brawl::Event> kills_;
+  api::Json last_kill_;
 };
 
 }  // namespace tw::lab

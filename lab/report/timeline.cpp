@@ -25,6 +25,7 @@ Json waits_json(const Waits& waits, const Interval& timed) {
 }  // namespace
 
 void Timeline::add(const RelayStatus& status, const Interval& timed) {
+  if (!status.ready) return;
   std::vector<std::optional<Step>>& steps = relays_[status.relay];
   steps.resize(static_cast<std::size_t>((timed.length() - 1ns) / step_of(timed)) + 1);
   std::optional<Step>& slot = steps.at(static_cast<std::size_t>((status.at - timed.from) / step_of(timed)));

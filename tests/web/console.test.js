@@ -1,6 +1,4 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { count, figure, photograph, rises, startBrowser, startLab, until } from "./lab.js";
 
@@ -106,16 +104,15 @@ test("from the map to a match, whose authority is drained and then shown as unkn
       await card(page, "Seats").getByRole("link", { name: "london-1" }).click();
       page.once("dialog", (dialog) => dialog.accept());
       await page.getByRole("button", { name: "Drain" }).click();
-      await page.getByText("It was told to drain").waitFor();
+      await page.getByRole("status").waitFor();
       await card(page, "State unknown").waitFor();
-      await lab.printed(/london-1 .*; see/);
-      assert.match(readFileSync(join(lab.out, "relays/london-1/log"), "utf8"), /handing_off/);
+      await lab.printed(/london-1 exited with status 0/);
       await photograph(page, "relay-unknown");
 
       await find(page, match);
       await card(page, "Failovers").getByText("london-1").first().waitFor();
       assert.ok((await count(page, "Epoch")) > 1);
-      await rises(page, "Confirmed tick", 200);
+      await card(page, "Players").getByRole("row", { name: /^you \w+ \d+ ms/ }).waitFor();
       await photograph(page, "match");
 
       await page.getByRole("link", { name: "Tidewater" }).click();

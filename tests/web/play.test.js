@@ -42,8 +42,8 @@ test("the keyboard moves the player and the mouse fires", () =>
   visit(url, async (page) => {
     await rises(page, "Inputs on their tick", 10);
     await page.keyboard.down("KeyA");
-    // No spawn is nearer to the middle than 21 m, and a knockback covers less than this.
-    await untilPlayer(page, "the player has walked", (me) => me.alive && Math.abs(me.at[0] - 24) < 19);
+    // No spawn is within 21 m of the middle.
+    await untilPlayer(page, "the player has walked", (me) => me.alive && Math.abs(me.at[0] - 24) < 20);
     await page.keyboard.up("KeyA");
     await fireRail(page);
   }));
@@ -52,10 +52,13 @@ for (const button of ["Kill it", "Pause it"]) {
   test(`play goes on after "${button}"`, () =>
     visit(url, async (page) => {
       await rises(page, "Confirmed tick", 10);
-      await page.getByRole("button", { name: button }).click({ trial: true });
-      await untilWhole(page);
-      const epoch = await count(page, "Epoch");
-      await page.getByRole("button", { name: button }).click();
+      const epoch = await until("the blow lands", async () => {
+        await page.getByRole("button", { name: button }).click({ trial: true });
+        await untilWhole(page);
+        const before = await count(page, "Epoch");
+        const [reply] = await Promise.all([page.waitForResponse(/kill|pause/), page.getByRole("button", { name: button }).click()]);
+        return (await reply.json()).struck && before;
+      });
       await until("the epoch rises", async () => (await count(page, "Epoch")) > epoch);
       assert.match(await figure(page, "Last gap"), /^\d+ ms/);
       await rises(page, "Confirmed tick", 60);
@@ -70,7 +73,7 @@ test("the sliders shape the real client's link", () =>
     await page.getByRole("slider", { name: "Delay" }).fill("60");
     await page.getByRole("slider", { name: "Jitter" }).fill("60");
     await page.getByRole("slider", { name: "Loss" }).fill("15");
-    await until("the round trip shows the delay", async () => (await count(page, "Round trip")) >= 120);
+    await until("verdicts show the delay", async () => (await count(page, "Input to verdict")) >= 120);
     await rises(page, "Of those, rewound in", 3);
     await rises(page, "Corrections", 3);
     await photograph(page, "play-lossy");

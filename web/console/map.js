@@ -7,6 +7,8 @@ import { address, BUSY_RAISED, toneOfHearing } from "./parts.js";
 
 const WIDTH = 1240;
 const HEIGHT = 440;
+/** With more, labels are names alone, and only trunks in trouble are drawn. */
+const ROOMY_SITES_MAX = 12;
 
 /** @type {(outline: string) => number[][]} */
 const corners = (outline) => outline.split(/\s+/).map((corner) => corner.split(",").map(Number));
@@ -60,10 +62,12 @@ function trunk([x1, y1], [x2, y2], site) {
   });
 }
 
-/** Returns a function that finds a label a free place beside its dot, if there is one. */
-function labeller() {
-  /** @type {{left: number, right: number, y: number}[]} */
-  const taken = [];
+/**
+ * Returns a function that finds a label a free place beside its dot, if there is one.
+ * @param {Point[]} dots
+ */
+function labeller(dots) {
+  const taken = dots.map(([x, y]) => ({ left: x - 4, right: x + 4, y }));
   /** @type {(at: Point, radius: number, lines: string[]) => SVGElement[]} */
   return ([x, y], radius, lines) => {
     const width = 6.8 * Math.max(...lines.map((line) => line.length));
@@ -114,11 +118,11 @@ export function worldMap(sites, vantage) {
     );
     map.append(svg("path", { class: kind, d: path.join("") }));
   }
+  const roomy = placed.length <= ROOMY_SITES_MAX;
   const home = placed.find((site) => site.site === vantage);
-  for (const site of placed) if (home && site !== home) map.append(trunk(pointOf(home), pointOf(site), site));
+  for (const site of placed) if (home && site !== home && (roomy || site.heard < site.relays)) map.append(trunk(pointOf(home), pointOf(site), site));
 
-  const roomy = placed.length <= 12;
-  const label = labeller();
+  const label = labeller(placed.map(pointOf));
   const labels = svg("g");
   for (const site of placed) {
     const [cx, cy] = pointOf(site);
@@ -144,7 +148,7 @@ export function worldMap(sites, vantage) {
       "site full, or trunk silent": "bad",
       unknown: "unknown",
     }),
-    note(`A dot's size shows the matches led there. Lines are the trunks from ${vantage}.`),
+    note(`A dot's size shows the matches led there. Lines are the trunks from ${vantage}${roomy ? "" : " that are in trouble"}.`),
     advice,
   );
 }

@@ -60,7 +60,10 @@ function stripCard({ head, confirmed }, stretches) {
   );
 }
 
-/** @type {(players: Player[]) => Child} */
+/**
+ * A round trip is 0 until the authority has first logged one.
+ * @type {(players: Player[]) => Child}
+ */
 const playerCard = (players) =>
   card(
     "Players",
@@ -72,7 +75,7 @@ const playerCard = (players) =>
         "Loss",
         "Inputs",
         "Late",
-        "Late by, mean",
+        "Mean ticks late",
         "Moved",
         "Refused",
         "Disconnects",
@@ -80,11 +83,11 @@ const playerCard = (players) =>
       players.map(({ name, present, team, network }, index) => [
         name || toned("dim", `player ${index}`),
         team === undefined ? toned(present ? "good" : "dim", present ? "present" : "away") : amount(team),
-        amount(network.inputs > 0 ? network.rtt_ms : null, " ms"),
-        amount(network.inputs > 0 ? network.loss_permille / 10 : null, "%", 1),
+        amount(network.rtt_ms || null, " ms"),
+        amount(network.rtt_ms > 0 ? network.loss_permille / 10 : null, "%", 1),
         amount(network.inputs),
         amount(network.late_inputs),
-        network.late_inputs > 0 ? amount(network.late_ticks / network.late_inputs, " ticks", 1) : "–",
+        network.late_inputs > 0 ? amount(network.late_ticks / network.late_inputs, "", 1) : "–",
         amount(network.moved_inputs),
         amount(network.refused_inputs),
         amount(network.disconnects),
@@ -172,6 +175,7 @@ export function matchPage(id) {
       stripCard(match, stretches),
       columns(card("Seats", table(["Role", "Relay", "Site"], seats)), chronicle.card(match.epoch)),
       playerCard(match.players),
+      note("Round trips and loss are measured every 10 s."),
     ];
   }
 

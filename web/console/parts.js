@@ -1,5 +1,5 @@
 // What more than one page shows.
-import { amount, card, html, span, table, toned, unknown } from "../shared/dom.js";
+import { amount, card, decimal, html, span, table, toned, unknown } from "../shared/dom.js";
 
 /** @import { Child } from "../shared/dom.js" */
 /** @import { Happening } from "./api.js" */
@@ -34,8 +34,8 @@ export function trouble({ code, message }) {
   );
 }
 
-/** A relay offers no room beyond this share, counting the worst failure next to it. */
-export const BUSY_HIGH = 0.85;
+/** Past the first a relay takes no new match, and past the second none is moved to it. */
+const BUSY_HIGH = 0.85;
 export const BUSY_RAISED = 0.7;
 
 /** @type {(busy: number | null) => Child} */
@@ -53,7 +53,7 @@ export const busyMeter = (busy) =>
 export const toneOfHearing = (heard, relays) => (heard === relays ? "good" : heard > 0 ? "warn" : "bad");
 
 /** @type {(heard: number, relays: number) => Child} */
-export const hearing = (heard, relays) => toned(toneOfHearing(heard, relays), `${heard} of ${relays}`);
+export const hearing = (heard, relays) => toned(toneOfHearing(heard, relays), `${decimal(heard)} of ${decimal(relays)}`);
 
 /** @type {Record<string, string>} */
 const PHRASES = {

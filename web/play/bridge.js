@@ -7,9 +7,9 @@
  *   dash_wait_s: number}} Player
  * @typedef {{me: number, players: Player[], bolts: {at: Point, tail: Point, team: number}[],
  *   pickups: {at: Point, health: boolean}[], scores: number[], left_s: number,
- *   kills: {by: number, of: number, rail: boolean}[]}} Scene
+ *   last_kill: {by: number, of: number, rail: boolean} | null}} Scene
  * @typedef {{match: string, authority: string | null, epoch: number, head: number, confirmed: number,
- *   rtt_ms: number, corrections: number, applied_inputs: number, late_inputs: number, lost_inputs: number,
+ *   verdict_ms: number, corrections: number, applied_inputs: number, late_inputs: number, lost_inputs: number,
  *   last_gap: {ms: number, new_authority: boolean} | null,
  *   frames: [ageMs: number, correctedTicks: number][]}} Network
  * @typedef {{notice: string, scene: Scene | null, network: Network | null,

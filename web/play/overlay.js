@@ -14,23 +14,20 @@ const STALL_MS = 150;
 const part = (id) => byId(id, HTMLElement);
 
 /** @param {Scene} scene */
-function showScene({ players, me, scores, left_s, kills }) {
+function showScene({ players, me, scores, left_s, last_kill }) {
   const { health, rail_wait_s, dash_wait_s, ...mine } = players[me];
+  /** @param {number} player */
+  const name = (player) => toned(TEAM_TONES[players[player].team], player === me ? "you" : `bot-${player}`);
   const seconds = Math.ceil(left_s);
   show(
     part("score"),
     ...scores.map((score, team) => html("b", { class: TEAM_TONES[team] }, decimal(score))),
     toned("dim", `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")} left`),
+    last_kill && toned("dim", name(last_kill.by), last_kill.rail ? " railed " : " blasted ", name(last_kill.of)),
     toned("push", `Health ${health}`),
     toned(rail_wait_s > 0 ? "dim" : "good", "Rail"),
     toned(dash_wait_s > 0 ? "dim" : "good", "Dash"),
     toned("dim", `Kills ${mine.kills}, deaths ${mine.deaths}`),
-  );
-  /** @param {number} player */
-  const name = (player) => toned(TEAM_TONES[players[player].team], player === me ? "you" : `bot-${player}`);
-  show(
-    part("kills"),
-    ...kills.map(({ by, of, rail }) => html("div", {}, name(by), rail ? " railed " : " blasted ", name(of))),
   );
 }
 
@@ -41,7 +38,7 @@ function showNetwork(network) {
     Authority: network.authority ?? unknown(),
     Epoch: amount(network.epoch),
     "Last gap": gap ? toned("warn", `${gap.ms} ms${gap.new_authority ? ", new authority" : ""}`) : "none yet",
-    "Round trip": amount(network.rtt_ms, " ms"),
+    "Input to verdict": amount(network.verdict_ms, " ms"),
     "Newest tick": amount(network.head),
     "Confirmed tick": amount(network.confirmed),
     Corrections: amount(network.corrections),

@@ -41,7 +41,7 @@ const axes = (yUnit, yAtLeast) => ({
   width: 1240,
   marks: report.faults.map(({ at_s }, i) => ({
     at: at_s,
-    label: report.faults.length > 12 ? `${i + 1}` : `${i + 1} ${report.faults[i].kind}`,
+    label: report.faults.length > 12 ? `#${i + 1}` : `#${i + 1} ${report.faults[i].kind}`,
   })),
 });
 
@@ -82,7 +82,7 @@ const verdict = () => [
   report.lab?.kept_up === false &&
     note("The lab itself ran late, so these timings are not fair to the relays."),
   figures({
-    "Live matches, mean": amount(report.matches.mean_live, "", 1),
+    "Live matches": amount(report.matches.mean_live, "", 1),
     "Results saved": `${report.matches.saved} of ${report.matches.created}`,
     "Frames on time": amount(report.frames.on_time_pct, "%", 3),
     Takeovers: amount(report.failover.takeovers),
@@ -155,8 +155,7 @@ const tables = () => [
       table(
         ["Mark", "At", "Kind", "Relays"],
         report.faults.map(({ at_s, kind, relays }, i) => [
-          `${i + 1}`,
-          amount(at_s, " s", 1),
+          `#${i + 1}`, amount(at_s, " s", 1),
           kind,
           relays.join(", "),
         ]),
