@@ -100,7 +100,7 @@ TEST(MeshFile, NamesEachMistakeAndItsLine) {
       {"id = 3", "id = 0", ":15: relays.id must be an integer from 1"},
       {"london-1", "paris-1", ":16: relays.name is the same as on line 9"},
       {"london-1", "../london", ":16: relays.name must be 1 to 48 ASCII letters"},
-      {"name = \"paris\"", "name = \"paris\"\nlatitude = 49", "sites.longitude"},
+      {"name = \"paris\"", "name = \"paris\"\nlatitude = 49", ":3: sites.longitude is missing"},
       {"site = \"london\"", "site = \"londn\"", ":17: relays.site \"londn\" is not one of [[sites]]"},
       {"site = \"london\"", "site = \"paris\"", ":6: sites.name \"london\" has no relay"},
       {"127.0.0.1:7003", "localhost:7003", ":18: relays.address must be a numeric address"},

@@ -112,7 +112,9 @@ test("from the map to a match, whose authority is drained and then shown as unkn
       await find(page, match);
       await card(page, "Failovers").getByText("london-1").first().waitFor();
       assert.ok((await count(page, "Epoch")) > 1);
-      await card(page, "Players").getByRole("row", { name: /^you \w+ \d+ ms/ }).waitFor();
+      await card(page, "Players")
+        .getByRole("row", { name: /^you \w+ \d+ ms/ })
+        .waitFor();
       await photograph(page, "match");
 
       await page.getByRole("link", { name: "Tidewater" }).click();

@@ -26,17 +26,19 @@ async function fireRail(page) {
   await page.mouse.up({ button: "right" });
 }
 
-/** A blow to a group that is a seat short may rightly lose the match. @param {Page} page */
-async function untilWhole(page) {
+/** The page's match, and a way to call the API about it. @param {Page} page */
+async function matchOf(page) {
   const link = new URL(String(await page.getByRole("link", { name: "console" }).getAttribute("href")));
-  const [token, match] = link.hash.replace("#token=", "").split("&/match/");
-  await until("the group is whole", async () => {
-    const reply = await fetch(`${link.origin}/v1/matches/${match}`, {
-      headers: { Authorization: `Bearer ${token}` },
-    });
-    return (await reply.json()).whole;
-  });
+  const [token, id] = link.hash.replace("#token=", "").split("&/match/");
+  const headers = { Authorization: `Bearer ${token}` };
+  const ask = async (suffix = "", method = "GET") =>
+    (await fetch(`${link.origin}/v1/matches/${id}${suffix}`, { method, headers })).json();
+  return { id, ask };
 }
+
+/** A blow to a group that is a seat short may rightly lose the match. @param {Page} page */
+const untilWhole = (page) =>
+  until("the group is whole", async () => (await (await matchOf(page)).ask()).whole);
 
 test("the keyboard moves the player and the mouse fires", () =>
   visit(url, async (page) => {
@@ -56,7 +58,10 @@ for (const button of ["Kill it", "Pause it"]) {
         await page.getByRole("button", { name: button }).click({ trial: true });
         await untilWhole(page);
         const before = await count(page, "Epoch");
-        const [reply] = await Promise.all([page.waitForResponse(/kill|pause/), page.getByRole("button", { name: button }).click()]);
+        const [reply] = await Promise.all([
+          page.waitForResponse(/kill|pause/),
+          page.getByRole("button", { name: button }).click(),
+        ]);
         return (await reply.json()).struck && before;
       });
       await until("the epoch rises", async () => (await count(page, "Epoch")) > epoch);
@@ -77,6 +82,15 @@ test("the sliders shape the real client's link", () =>
     await rises(page, "Of those, rewound in", 3);
     await rises(page, "Corrections", 3);
     await photograph(page, "play-lossy");
+  }));
+
+test("when the match ends, another starts", () =>
+  visit(url, async (page) => {
+    await rises(page, "Confirmed tick", 10);
+    const first = await matchOf(page);
+    await until("the match is ending", async () => (await first.ask("/end", "POST")).state);
+    await until("there is another match", async () => (await matchOf(page)).id !== first.id);
+    await rises(page, "Inputs on their tick", 10);
   }));
 
 test("without the token there is no play, and no fault button", async () => {

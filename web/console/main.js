@@ -51,7 +51,16 @@ async function keepFresh(page) {
   }
 }
 
+/** A link may carry the token after the #, which a browser never sends. It does not stay in the address. */
+function takeTokenFromAddress() {
+  const link = /^#token=([!-~]+?)(?:&(\/.*))?$/.exec(location.hash);
+  if (!link) return;
+  token.set(link[1]);
+  history.replaceState(null, "", `#${link[2] ?? "/"}`);
+}
+
 function navigate(refusal = "") {
+  takeTokenFromAddress();
   const signedIn = token.get() !== "";
   signIn.hidden = signedIn;
   byId("tools", HTMLElement).hidden = !signedIn;
@@ -89,10 +98,4 @@ byId("sign-out", HTMLButtonElement).addEventListener("click", () => signOut());
 session.addEventListener("refused", () => signOut("That token is not one of the mesh file's."));
 addEventListener("hashchange", () => navigate());
 
-// A link may carry the token after the #, which a browser never sends. It does not stay in the history.
-const link = /^#token=([!-~]+?)(?:&(\/.*))?$/.exec(location.hash);
-if (link) {
-  token.set(link[1]);
-  history.replaceState(null, "", `#${link[2] ?? "/"}`);
-}
 navigate();

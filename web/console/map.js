@@ -120,7 +120,9 @@ export function worldMap(sites, vantage) {
   }
   const roomy = placed.length <= ROOMY_SITES_MAX;
   const home = placed.find((site) => site.site === vantage);
-  for (const site of placed) if (home && site !== home && (roomy || site.heard < site.relays)) map.append(trunk(pointOf(home), pointOf(site), site));
+  for (const site of placed)
+    if (home && site !== home && (roomy || site.heard < site.relays))
+      map.append(trunk(pointOf(home), pointOf(site), site));
 
   const label = labeller(placed.map(pointOf));
   const labels = svg("g");
@@ -148,7 +150,9 @@ export function worldMap(sites, vantage) {
       "site full, or trunk silent": "bad",
       unknown: "unknown",
     }),
-    note(`A dot's size shows the matches led there. Lines are the trunks from ${vantage}${roomy ? "" : " that are in trouble"}.`),
+    note(
+      `A dot's size shows the matches led there. Lines are the trunks from ${vantage}${roomy ? "" : " that are in trouble"}.`,
+    ),
     advice,
   );
 }

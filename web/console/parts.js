@@ -53,7 +53,8 @@ export const busyMeter = (busy) =>
 export const toneOfHearing = (heard, relays) => (heard === relays ? "good" : heard > 0 ? "warn" : "bad");
 
 /** @type {(heard: number, relays: number) => Child} */
-export const hearing = (heard, relays) => toned(toneOfHearing(heard, relays), `${decimal(heard)} of ${decimal(relays)}`);
+export const hearing = (heard, relays) =>
+  toned(toneOfHearing(heard, relays), `${decimal(heard)} of ${decimal(relays)}`);
 
 /** @type {Record<string, string>} */
 const PHRASES = {

@@ -23,7 +23,8 @@ function showScene({ players, me, scores, left_s, last_kill }) {
     part("score"),
     ...scores.map((score, team) => html("b", { class: TEAM_TONES[team] }, decimal(score))),
     toned("dim", `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")} left`),
-    last_kill && toned("dim", name(last_kill.by), last_kill.rail ? " railed " : " blasted ", name(last_kill.of)),
+    last_kill &&
+      toned("dim", name(last_kill.by), last_kill.rail ? " railed " : " blasted ", name(last_kill.of)),
     toned("push", `Health ${health}`),
     toned(rail_wait_s > 0 ? "dim" : "good", "Rail"),
     toned(dash_wait_s > 0 ? "dim" : "good", "Dash"),

@@ -155,7 +155,8 @@ const tables = () => [
       table(
         ["Mark", "At", "Kind", "Relays"],
         report.faults.map(({ at_s, kind, relays }, i) => [
-          `#${i + 1}`, amount(at_s, " s", 1),
+          `#${i + 1}`,
+          amount(at_s, " s", 1),
           kind,
           relays.join(", "),
         ]),
