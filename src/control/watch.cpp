@@ -13,7 +13,7 @@ constexpr Duration kTurnPeriodMin = 1s;
 constexpr std::size_t kChecksPerBeat = 50;
 
 constexpr Duration kRetryPeriod = 50ms;
-/// Beyond its round trip: time for five probes.
+/// Time for five more probes, beyond one round trip to miss the first echo and another to hear theirs.
 constexpr Duration kSilenceFatal = 250ms;
 constexpr Duration kUnmeasuredTrip = 400ms;
 constexpr Duration kTripMax = 5s;
@@ -263,7 +263,8 @@ void Watch::chase_unanswered() {
   for (const auto& [id, since] : unanswered_) {
     Record& record = records_.at(id);
     const Duration waited = context_.now - since;
-    if (waited >= record.condition.rtt.value_or(kUnmeasuredTrip) + kSilenceFatal) {
+    const Duration trips = record.condition.rtt ? 2 * *record.condition.rtt : kUnmeasuredTrip;
+    if (waited >= trips + kSilenceFatal) {
       silent.push_back(id);
     } else if (waited >= record.condition.rtt.value_or(kRetryPeriod) + kBeat &&
                context_.now >= record.probed_at + kRetryPeriod) {

@@ -39,6 +39,22 @@ TEST(Watch, LossIsNotDeath) {
       [&] { return !world.sees_up(world.relay_at("london"), world.relay_at("milan")); }, 30s));
 }
 
+TEST(Watch, LossIsNotDeathAcrossTheWorldEither) {
+  World world({{"london"},
+               {"amsterdam"},
+               {"paris"},
+               {"frankfurt"},
+               {"milan"},
+               {"madrid"},
+               {"warsaw"},
+               {"stockholm"},
+               {"new-york"},
+               {"sydney"}});
+  world.loss = 0.03;
+  EXPECT_FALSE(world.run_until(
+      [&] { return !world.sees_up(world.relay_at("london"), world.relay_at("sydney")); }, 120s));
+}
+
 TEST(Watch, OurOwnPauseIsNobodyElsesSilence) {
   World world;
   const RelayId london = world.relay_at("london");

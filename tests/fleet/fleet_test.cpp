@@ -53,7 +53,7 @@ class FleetTest : public testing::Test {
   }
 
   fs::path save(const Tally& tally) {
-    const fs::path path = dir / fmt::format("{}.json", files++);
+    fs::path path = dir / fmt::format("{}.json", files++);
     save_tally(tally, path);
     return path;
   }
