@@ -146,9 +146,15 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
   // and it would do the same to us.
   const bool under_way = !request.trial && request.epoch == epoch_ && !voted_for_ &&
                          std::exchange(stood_aside_in_, epoch_) != epoch_;
-  if (backed || under_way) {
+  // An election has failed already, so rank decides again, even among those who insist. But only once for
+  // each epoch, in case the better one is deaf.
+  const bool gives_way = granted && request.trial && epoch_ > last_authority_.epoch &&
+                         epoch_ > resignation_.epoch &&
+                         log_.seating().rank(candidate) < log_.seating().rank(self_) &&
+                         std::exchange(gave_way_in_, epoch_) != epoch_;
+  if (backed || under_way || gives_way) {
     const Candidate* const own = std::get_if<Candidate>(&role_);
-    if (own == nullptr || own->trial) role_.emplace<Follower>();
+    if (own == nullptr || own->trial || gives_way) role_.emplace<Follower>();
     defer_until_ = now + lease_;
   }
   courier_.send(candidate, seat::Vote{self_.token, granted ? request.epoch : epoch_, request.trial, granted});

@@ -114,6 +114,7 @@ class Group {
   Instant in_touch_at_;
   Instant defer_until_ = kLongAgo;  ///< A better candidate is standing.
   Epoch stood_aside_in_;            ///< For a candidate that we refused.
+  Epoch gave_way_in_;               ///< To a candidate of better rank that insisted.
   seat::Resign resignation_;
   struct Farewell {
     std::vector<Leader::Unfinished> standbys;

@@ -44,6 +44,11 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   if (fresh && join.replaces != player.generation)
     return send_standing(origin.player, origin.path, origin.arrival);
 
+  if (!fresh && player.presence != Presence::kTimedOut && referee_.is_settled(origin.player)) {
+    // The first answer was lost, and its path may be dead one way.
+    session.heard = std::max(session.heard, origin.arrival);
+    return send_standing(origin.player, origin.path, origin.arrival);
+  }
   if (fresh || player.presence == Presence::kTimedOut) {
     // One join at a time, which limits a player to one for each commit.
     if (!referee_.has_room() || !referee_.is_settled(origin.player)) return;

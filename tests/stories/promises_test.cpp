@@ -140,6 +140,17 @@ TEST(Resumed, WhenTwoCandidatesStandInStepAndEveryVoteIsNeeded) {
   }
 }
 
+TEST(Resumed, APlayerJoinsThroughAStandbyWhileTheAuthorityIsMuteTowardPlayers) {
+  Story story;
+  MatchPlan plan = wired(2);
+  plan.entrants[1].joins_after = 2100ms;
+  Fixture& match = story.play(plan);
+  fault::isolate(story, match.authority(), kForGood, fault::From::kPlayers, fault::Way::kOutOnly);
+  story.run_for(3s);
+  story.expect_smooth_play(*match.players[1]);
+  story.conclude();
+}
+
 TEST(Resumed, AGroupOfFiveOutlivesTwoSitesAtOnce) {
   Layout layout = region();
   layout.seats = 5;
