@@ -60,7 +60,9 @@ class Contest {
 
   void run() {
     const Duration duration = std::chrono::seconds(options_.seconds);
-    for (Entry& entry : entries_) run_once(entry, std::min(duration, kSizingTime));
+    for (Entry& entry : entries_) {
+      while (entry.series.sizing()) run_once(entry, std::min(duration, kSizingTime));
+    }
     for (std::size_t round = 0; round < options_.rounds; ++round) {
       for (Entry& entry : entries_) {
         for (int attempt = 0; attempt < kAttemptsMax && !run_once(entry, duration);) ++attempt;
@@ -90,7 +92,7 @@ class Contest {
   bool run_once(Entry& entry, Duration duration) {
     const std::size_t matches = entry.series.matches();
     const Measurement measurement = entry.run(matches, duration);
-    const char* const verdict = entry.series.runs().empty() ? "sizing" : measurement.held ? "held" : "MISSED";
+    const char* const verdict = entry.series.sizing() ? "sizing" : measurement.held ? "held" : "MISSED";
     log_ << fmt::format("{:8} {:9} {} x {:3} matches {:6.0f} a core  {:6}  {}\n", medium_, entry.name,
                         kServers, matches, measurement.matches_per_core, verdict, measurement.remark)
          << std::flush;

@@ -5,10 +5,11 @@
 namespace tw::bench {
 
 bool Series::add(const Measurement& measurement) {
-  const bool sizing = runs_.empty();
-  runs_.push_back({matches_, !sizing && measurement.held, measurement});
-  if (!sizing && !measurement.held) ceiling_ = matches_ * 3 / 4;
+  runs_.push_back({matches_, !sizing_ && measurement.held, measurement});
+  if (!sizing_ && !measurement.held) ceiling_ = matches_ * 4 / 5;
   aim(kBusy * measurement.matches_per_core);
+  const bool climbing = matches_ > runs_.back().matches * 11 / 10;
+  sizing_ = sizing_ && climbing && runs_.size() < kSizingRunsMax;
   return runs_.back().counts;
 }
 

@@ -9,11 +9,12 @@ namespace tw::bench {
 
 /// One contender's runs on one medium, and the load for its next.
 ///
-/// A server's fixed costs make it look worse the less it has to do, so the first run is a light one that
-/// only sizes the rest. From then on the load aims to keep a core kBusy, and falls after a run that fails.
+/// A server's fixed costs make it look worse the less it has to do, so the first runs only climb to a load
+/// that keeps a core kBusy. From then on the load follows the latest figure, and falls after a run that
+/// fails.
 class Series {
  public:
-  static constexpr double kBusy = 0.6;
+  static constexpr double kBusy = 0.7;
   static constexpr std::size_t kMatchesMin = 5;
 
   struct Run {
@@ -27,6 +28,7 @@ class Series {
 
   [[nodiscard]] std::size_t matches() const { return matches_; }
   [[nodiscard]] const std::vector<Run>& runs() const { return runs_; }
+  [[nodiscard]] bool sizing() const { return sizing_; }
 
   /// Takes a run at matches(), and says whether it counts.
   bool add(const Measurement& measurement);
@@ -35,11 +37,13 @@ class Series {
 
  private:
   static constexpr double kFirstMatches = 50;
+  static constexpr std::size_t kSizingRunsMax = 3;
 
   void aim(double matches);
 
   std::size_t ceiling_;
   std::size_t matches_ = 0;
+  bool sizing_ = true;
   std::vector<Run> runs_;
 };
 

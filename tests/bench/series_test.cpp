@@ -9,24 +9,29 @@ Measurement run(double matches_per_core, bool held = true) {
   return {.matches_per_core = matches_per_core, .held = held};
 }
 
-TEST(Series, TheFirstRunOnlySizesTheLoad) {
+TEST(Series, TheFirstRunsOnlyClimbToTheLoad) {
   Series series(1000);
-  EXPECT_FALSE(series.add(run(204)));
+  for (const double figure : {190, 260, 400}) {
+    EXPECT_TRUE(series.sizing());
+    EXPECT_FALSE(series.add(run(figure)));
+  }
+  EXPECT_FALSE(series.sizing());
   EXPECT_EQ(series.median(), std::nullopt);
-  EXPECT_EQ(series.matches(), 120U);
+  EXPECT_EQ(series.runs()[2].matches, 180U);
 }
 
 TEST(Series, ARunThatMissedNeverCountsAndTheLoadStaysBelowIt) {
   Series series(1000);
-  series.add(run(200));
+  while (series.sizing()) series.add(run(205));
+  ASSERT_EQ(series.matches(), 140U);
   EXPECT_FALSE(series.add(run(900, false)));
   EXPECT_EQ(series.median(), std::nullopt);
   for (const double figure : {210, 190, 400}) {
-    EXPECT_EQ(series.matches(), 90U);
+    EXPECT_EQ(series.matches(), 110U);
     EXPECT_TRUE(series.add(run(figure)));
   }
   EXPECT_EQ(series.median(), 210);
-  EXPECT_EQ(series.runs().size(), 5U);
+  EXPECT_EQ(series.runs().size(), 6U);
 }
 
 TEST(Series, TheLoadStaysWithinItsBounds) {

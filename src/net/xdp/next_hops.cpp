@@ -28,6 +28,7 @@ NextHops::NextHops(std::vector<Route> routes, std::vector<Neighbour> neighbours)
   std::ranges::stable_sort(routes_, {}, [](const Route& route) {
     return std::tuple(!route.ipv4, !route.local, -route.prefix_bits, route.metric);
   });
+  for (Route& route : routes_) route.mask = route.prefix_bits == 0 ? 0 : ~Ip{0} << (128 - route.prefix_bits);
   ipv4_routes_ = static_cast<std::size_t>(std::ranges::count(routes_, true, &Route::ipv4));
   std::ranges::sort(neighbours_, {}, &Neighbour::ip);
 }
@@ -36,9 +37,8 @@ const Mac* NextHops::find(const Address& to) {
   const Ip ip = ip_of(to);
   const std::span<const Route> all = routes_;
   const std::span<const Route> family = to.is_v4() ? all.first(ipv4_routes_) : all.subspan(ipv4_routes_);
-  const auto route = std::ranges::find_if(family, [&](const Route& candidate) {
-    return candidate.prefix_bits == 0 || (ip ^ candidate.prefix) >> (128 - candidate.prefix_bits) == 0;
-  });
+  const auto route = std::ranges::find_if(
+      family, [&](const Route& candidate) { return (ip & candidate.mask) == candidate.prefix; });
   if (route == family.end() || !route->ours) return nullptr;
 
   const Ip hop = route->gateway.value_or(ip);

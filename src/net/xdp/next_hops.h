@@ -28,6 +28,7 @@ class NextHops {
     std::uint32_t metric = 0;
     bool ours = false;  ///< A plain route out of our interface.
     std::optional<Ip> gateway;
+    Ip mask = 0;  ///< Set by NextHops.
   };
 
   struct Neighbour {
