@@ -16,8 +16,8 @@
  *       if (event.kind == TW_EVENT_CLOSED) playing = 0;
  *     }
  *     for (uint32_t tick; (tick = tw_client_tick_to_stamp(client, now)) != 0;) {
- *       if (tw_client_submit(client, now, tick, &pad, sizeof pad, TW_IF_LATE_REFUSE, NULL) != TW_SUBMITTED)
- * break;
+ *       int status = tw_client_submit(client, now, tick, &pad, sizeof pad, TW_IF_LATE_REFUSE, NULL);
+ *       if (status != TW_SUBMITTED) break;
  *     }
  *     tw_screen screen;
  *     if (tw_client_screen(client, now, &screen)) draw(&screen, tw_client_predict(client, game->predict));
