@@ -55,7 +55,8 @@ void Inspections::beat() {
       ++entry;
       continue;
     }
-    const std::string why = fmt::format("the relay {} did not answer", context_.name_of(pending.request.relay));
+    const std::string why =
+        fmt::format("the relay {} did not answer", context_.name_of(pending.request.relay));
     context_.host.reply(pending.id, reply::Unavailable{why, 1s});
     entry = pending_.erase(entry);
   }
