@@ -20,9 +20,12 @@ it is over, from the same diary that the checker reads, and then leaves memory.
   verdict sat in the lab's own queue. They are now dated by when the link let the datagram out (f906e44).
 - A thread that was behind replayed its slots one at a time, with a round of system calls for each, and fell up to
   5.6 s behind. It now does all that is overdue in one turn (same commit).
-- Under a surge that filled the machine, 32 inputs were "delivered in time, yet not applied". The likely cause is the
-  relay's receive queue overflowing, so such times are now passed to the checker as trouble. They are excused only where
-  the authority's own counter shows drops.
+- Under a surge that filled the machine, 32 inputs were "delivered in time, yet not applied". The cause was not
+  established; the lab was 0.8 s late and dropping datagrams. Overflows of the authority's socket, by its own counter, are
+  now passed to the checker as trouble.
+- With a third of the cores it needs, `launch-relay.toml` gave 1,114 violations, "no tick was confirmed for 4,906 ms" and
+  the like, while the lab's proxy held trunks up for 1.2 s. That is a partition of the lab's making. Any delay of 100 ms in
+  a lab thread is now recorded as a lapse, which excuses the two checks that rest on timely links and nothing else.
 - A 2,046 ms gap in `restarts.toml` raised no violation. A failover was held to its second only if no fault had touched a
   standby for 2 s, which excuses most of that scenario. It is now 1 s. That run was not kept, and the gap did not recur.
 - `returned_pct` read 31 because a match counted as due back at the best of the *untouched* sites.

@@ -162,7 +162,7 @@ void BotThread::turn() {
       },
       [this](HostNumber host, std::size_t ahead) { foresee(host, ahead); });
   pass_up(start);
-  if (outlook_.timed) figures_.note_turn(due, up_.next_release());
+  figures_.note_turn(due, up_.next_release(), setting_.weather, outlook_.timed);
 
   // Ten bots take a while to set up, so a surge of matches is taken one to a turn.
   std::ranges::move(orders_.take(), std::back_inserter(backlog_));

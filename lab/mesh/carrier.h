@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "config/mesh_file.h"
-#include "lab/scenario/scenario.h"
+#include "lab/mesh/weather.h"
 #include "lab/shaping/distribution.h"
 
 namespace tw::lab {
@@ -19,7 +19,7 @@ struct CarrierFigures {
   Duration cpu_time{};
 
   /// The slots from `first` up to `next` have just been done.
-  void note_turn(Instant first, Instant next);
+  void note_turn(Instant first, Instant next, const Weather& weather, bool timed);
   CarrierFigures& operator+=(const CarrierFigures& other);
 };
 

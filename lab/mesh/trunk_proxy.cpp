@@ -79,7 +79,7 @@ class TrunkProxy::Lane {
       if (weather_.refresh(outlook_)) obey_weather();
       take_in();
       pass_on();
-      if (outlook_.timed) figures_.note_turn(due, line_.next_release());
+      figures_.note_turn(due, line_.next_release(), weather_, outlook_.timed);
     }
     figures_.cpu_time = thread_cpu_time();
   }

@@ -3,22 +3,12 @@
 
 #include "lab/history/history.h"
 #include "lab/report/session.h"
+#include "lab/scenario/interval.h"
 #include "lab/scenario/lineup.h"
 #include "lab/scenario/observations.h"
 #include "lab/scenario/strike.h"
 
 namespace tw::lab {
-
-struct Interval {
-  Instant from;
-  Instant until;
-
-  [[nodiscard]] bool contains(Instant at) const { return from <= at && at < until; }
-  [[nodiscard]] Duration length() const { return std::max(until - from, Duration{}); }
-  [[nodiscard]] Interval within(const Interval& other) const {
-    return {std::max(from, other.from), std::min(until, other.until)};
-  }
-};
 
 /// A match's seats as the API gave them, the authority first.
 struct SeatReading {
@@ -54,6 +44,7 @@ struct Circumstances {
   Interval timed;
   std::vector<Strike> strikes;
   std::vector<Overflow> overflows;
+  std::vector<Interval> lapses;  ///< See Weather::note_lapse.
 };
 
 }  // namespace tw::lab

@@ -177,13 +177,17 @@ Duration Story::counted_part(const Interval& interval) const {
   return length;
 }
 
-/// Only if the group was whole, and nothing else befell its standbys or any relay that might replace one.
+/// Only if the group was whole, and neither another fault nor a lapse of the lab's befell its standbys.
 bool Story::must_resume(const Strike& strike) const {
   const Seating& seating = seating_at(strike.from);
   if (record_.far_flung || !record_.live.contains(strike.from) ||
       !hits_authority(strike, seating.authority)) {
     return false;
   }
+  const auto meddles = [&](const Interval& lapse) {
+    return lapse.within({strike.from - kSeatLossNoticed, strike.from + kAftermath}).length() > 0s;
+  };
+  if (std::ranges::any_of(around_.lapses, meddles)) return false;
   const auto is_sound = [&](RelayNumber standby) {
     return std::ranges::none_of(around_.strikes, [&](const Strike& other) {
       return other.overlaps(strike.from - kSeatLossNoticed, strike.from + kAftermath) &&
@@ -205,6 +209,11 @@ std::vector<history::Trouble> Story::troubles() const {
         troubles.push_back({both.from, both.until});
       }
     }
+  }
+  for (const Interval& lapse : around_.lapses) {
+    const Interval shaken =
+        record_.live.within({lapse.from - kLeftOutAfterFault, lapse.until + kLeftOutAfterFault});
+    if (shaken.length() > 0s) troubles.push_back({shaken.from, shaken.until});
   }
   // What the kernel dropped never arrived, though the lab delivered it.
   for (const Overflow& overflow : around_.overflows) {

@@ -74,6 +74,8 @@ class Trial {
     const nlohmann::json findings = check::check_trial(options_.out);
     api::Json report = make_report(around_, archive_.figures(), totals_, findings);
     report["lab"] = lab_json(bots, trunks);
+    report["lab"]["lapses"] = around_.lapses.size();
+    if (!around_.lapses.empty()) report["lab"]["kept_up"] = false;
     return report;
   }
 

@@ -35,6 +35,14 @@ TEST(Child, SaysHowItEnded) {
   EXPECT_THROW(Child({"/no/such/program"}, "/dev/null"), std::system_error);
 }
 
+TEST(Weather, MergesTheLapsesOfSeveralThreads) {
+  const Weather weather;
+  for (const auto& [from, until] : {std::pair{1s, 2s}, {4s, 5s}, {6s, 7s}, {3s, 8s}})
+    weather.note_lapse({Instant{from}, Instant{until}});
+  ASSERT_EQ(weather.lapses().size(), 2U);
+  EXPECT_EQ(weather.lapses()[1].length(), 5s);
+}
+
 /// Plain sockets stand in for the relays.
 class ProxyTest : public testing::Test {
  protected:

@@ -196,6 +196,14 @@ TEST_F(ReportTest, TheCheckerIsToldOfDatagramsThatTheAuthoritysKernelDropped) {
               ElementsAre(testing::Field(&history::Trouble::from, kStart + 3s)));
 }
 
+TEST_F(ReportTest, ALapseOfTheLabsOwnExcusesOnlyAFailoverThatItMet) {
+  strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
+  around.lapses.push_back({kStart + 1s, kStart + 2s});
+  EXPECT_TRUE(must_resume());
+  around.lapses.push_back({kStart + 5100ms, kStart + 6s});
+  EXPECT_FALSE(must_resume());
+}
+
 TEST_F(ReportTest, RegretIsAgainstTheBestSiteThatNoFaultHasTouched) {
   record.readings[0].seats = {kParis, kAmsterdam, kMilan};
   EXPECT_NEAR(figure("/placement/regret_with_room_ms/max"), 11.4, 0.2);
