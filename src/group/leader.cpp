@@ -123,6 +123,7 @@ void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instan
   if (!ack.condition.fit && now >= standby->may_reseed && !standby->snapshot) standby->needs_snapshot = true;
 
   if (ack.gap) {
+    if (standby->member) standby->missed_at = now;
     if (now < standby->may_rewind) return;
     standby->may_rewind = now + standby->round_trip + kAnswerSlack;
     standby->sent = std::max(standby->held, ack.index);

@@ -34,6 +34,7 @@ class Leader {
     Instant lease_end = kLongAgo;   ///< It has promised not to vote until then, on our clock.
     Instant may_rewind = kLongAgo;  ///< Several answers report one gap; only the first is acted on.
     Instant may_reseed = kLongAgo;
+    Instant missed_at = kLongAgo;  ///< When, as a member, it last reported a gap.
     Duration round_trip{};
     LogIndex timed;  ///< The append whose round trip is being measured, if it is past `held`.
     Instant timed_from;

@@ -10,6 +10,7 @@ constexpr Duration kCatchUpMax = 20s;
 constexpr Duration kAvoidRefuser = 1s;
 constexpr Duration kReplacementWait = 1200ms;
 constexpr Duration kSuccessionMax = 4s;
+constexpr Duration kSteadyMin = 500ms;
 
 }  // namespace
 
@@ -201,7 +202,9 @@ void Steward::look_for_better(Instant now) {
 std::optional<SeatId> Steward::ready_successor(std::size_t linked_players) const {
   if (!successor_ || !leader().may_change_seats()) return std::nullopt;
   for (const Standby& standby : leader().standbys()) {
-    if (standby.id.relay == successor_->relay && can_lead(standby) &&
+    // Placement goes by distance. A relay whose link is losing or reordering appends would lead badly.
+    const bool steady = leader().last_append() - standby.missed_at > kSteadyMin;
+    if (standby.id.relay == successor_->relay && can_lead(standby) && steady &&
         standby.condition.linked_players >= linked_players) {
       return standby.id;
     }
