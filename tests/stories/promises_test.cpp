@@ -129,26 +129,31 @@ TEST(Resumed, AfterAnAuthorityWhoseAnswersAllComeTooLate) {
 }
 
 TEST(Resumed, WhenTwoCandidatesStandInStepAndEveryVoteIsNeeded) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
     Story story(far_flung(), seed);
     Fixture& match = story.play(wired(1));
     fault::crash(story, match.authority(), kForGood);
     fault::cut(story, 1, 2, 4s);
     story.run_for(4s);
-    EXPECT_TRUE(story.run_until([&] { return story.tally.takeovers > 0; }, 4s));
+    EXPECT_TRUE(story.run_until([&] { return story.tally.takeovers > 0; }, 2s));
     story.conclude();
   }
 }
 
 TEST(Resumed, APlayerJoinsThroughAStandbyWhileTheAuthorityIsMuteTowardPlayers) {
-  Story story;
-  MatchPlan plan = wired(2);
-  plan.entrants[1].joins_after = 2100ms;
-  Fixture& match = story.play(plan);
-  fault::isolate(story, match.authority(), kForGood, fault::From::kPlayers, fault::Way::kOutOnly);
-  story.run_for(3s);
-  story.expect_smooth_play(*match.players[1]);
-  story.conclude();
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Layout layout = region();
+    layout.rules.tick_rate = 20;
+    Story story(layout, seed);
+    Fixture& match = story.play(wired(2));
+    story.run_for(story.dice.between({}, 50ms));
+    match.players[1]->restart();
+    story.run_for(10ms);  // Its link is open, and its join is not yet answered.
+    fault::isolate(story, match.authority(), kForGood, fault::From::kPlayers, fault::Way::kOutOnly);
+    story.run_for(3s);
+    story.expect_smooth_play(*match.players[1]);
+    story.conclude();
+  }
 }
 
 TEST(Resumed, AMatchGoesBackToItsBestSiteOnlyOnceTheLinkThereIsSound) {

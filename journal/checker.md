@@ -1,0 +1,38 @@
+# Checking provisional states from hashes
+
+## The problem
+
+A trial of 25,000 bots for 40 s sees 60 million frames. Skyline Brawl's view is 904 bytes, so keeping head and confirmed
+views would take over 100 GB. With a 32-bit hash of each, a diary is some 50 bytes a tick.
+
+Confirmed views are easy to check from hashes: replay and compare. But promise 1 is about *every* published state, and a
+provisional one rightly lacks whichever inputs had not arrived. A hash does not say which.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Have the relay say which inputs a frame holds | That trusts the thing under test |
+| Check only frames that equal the final state | Says nothing about the frames in which a bug would show |
+| Try every prefix of every player's unacknowledged inputs | About 4^10 replays a frame with ten players. Not built |
+| Guess from the verdicts, and count what no guess explains | Built |
+
+A verdict's `late_ticks` says in which tick its input arrived, so "all that had arrived when the head was due" is the first
+guess. Then come the subsets of inputs that straddle that moment, then each player's prefixes. Only after every lawful guess
+has failed does it try leaving out acknowledged inputs, and only an exact match of hashes is a violation.
+
+On one `evening` trial on a loaded machine (533 matches, 6.9 million inputs), it explained 768,059 of 769,379 distinct
+provisional views, in 8 s of CPU for the whole check.
+
+## What went wrong
+
+- **Three false violations in that trial.** Eight players' inputs straddled one frame, which was past the limit of five for
+  trying subsets. A bot's aim had come back to the value of three ticks before, so "lacks its last three inputs" gave the same
+  view as the truth. I had thought it enough to test that the accused input made a difference. Now a guess convicts only if
+  no number of that player's later inputs gives the same view. Raising the limit to seven, and trying players singly beyond
+  it, also cut the unexplained views from 3,610 to 1,320.
+- **"An open input is not in confirmed state"** is false. A moved input can land past the head, and verdicts go out in order,
+  so it holds back those of later inputs that were applied far behind it. If the match then dies, nobody learns of them. The
+  simulator feeds its diaries to the checker, and showed this in 4 of 30,000 seeds. That is the best test that the
+  checker has for false alarms.
+- **"Presumed lost" after "saved"** was a violation at first. It is only what the far side of a partition can say.
