@@ -129,7 +129,7 @@ void add_sim(CLI::App& app, int& status) {
   CLI::App* command = app.add_subcommand("sim", "Run relays and clients on a simulated network, with faults");
   const auto sweep = std::make_shared<sim::Sweep>();
   command->add_option("--seed", sweep->first_seed, "The first seed")
-      ->check(CLI::NonNegativeNumber)
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX))
       ->capture_default_str();
   command->add_option("--seeds", sweep->count, "How many to run")
       ->check(CLI::Range(1, INT_MAX))
