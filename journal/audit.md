@@ -49,6 +49,9 @@ double faults and 88 blackouts. The last row was their only finding. The longest
   reporting their peers down. Promises 1, 3 and 4 held in them, and no result was lost.
   The trunk proxy now measures its own stalls and they are judged as what they are, a delay
   of every trunk. Raising the limit of one second would have hidden the handoff above.
+- **That excuse was too wide.** At first any stall gave the waits that it touched 5 s, so a lapse of 100 ms could have hidden the
+  handoff above, and nothing counted them. The lab likewise dropped a failover that came near a lapse, uncounted. In both the second
+  now begins again at the stall's end, and what that excuses is counted.
 - **Any datagram is not the input.** One input seemed to arrive at 146 ms and still be moved. Its client was in an alarm, and had sent
   the authority some datagram at that moment, but nothing showed that it was the input. Only a datagram long enough to hold inputs now counts.
 - **Assumed: the first run would find many faults.** Promises 1 to 4 held from the first run on, which is why each check has a forgery:

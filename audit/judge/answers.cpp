@@ -31,7 +31,7 @@ void check_creation(Case& c) {
       !c.overlaps_episode({creation.asked - 2s, creation.answered}, [](const Episode&) { return true; });
   c.require("creation-succeeds",
             creation.status == 201 || (!calm && (creation.status == 0 || creation.status == 503)), evidence);
-  if (creation.status != 201) return c.count("creations that failed in a fault");
+  if (creation.status != 201) return c.count("creations that failed in a fault or a stall");
   c.count("matches");
   const json seats = json::parse(creation.body).at("seats");
   std::set<std::string> sites;

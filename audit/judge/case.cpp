@@ -24,7 +24,7 @@ std::string Fate::describe() const {
 Case::Case(const Record& of_record, const Match& of_match, Report& report)
     : record(of_record), match(of_match), episodes(record.episodes), report_(report) {
   for (const Span& stall : record.stalls) {
-    episodes.push_back({.began = stall.began, .ended = stall.ended, .faults = record.sites});
+    episodes.push_back({.began = stall.began, .ended = stall.ended, .stall = true});
   }
   std::ranges::sort(episodes, {}, &Episode::began);
 

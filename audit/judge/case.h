@@ -76,7 +76,7 @@ class Case {
 
   // Whether the match met faults that the promises allow to be fatal, before this time.
   bool may_be_lost(Time by) const;
-  // A stall is one more episode, of many faults.
+  // A stall is one more episode.
   bool overlaps_episode(Span span, bool (*is_relevant)(const Episode&)) const;
 
   const Record& record;

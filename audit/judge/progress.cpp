@@ -11,6 +11,17 @@ constexpr Time kResumeTimeMax = 1s;
 // from stuck.
 constexpr Time kPatience = 5s;
 
+// A stall is a fault too, so the second begins again at its end, and at a fault that follows it in the wait.
+Time deadline(const Case& c, Span wait) {
+  Time since = wait.began;
+  for (const Episode& episode : c.episodes) {
+    if (episode.began > since + kResumeTimeMax) break;
+    if (episode.stall) since = std::max(since, episode.ended);
+    if (since > wait.began) since = std::max(since, episode.began);
+  }
+  return since + kResumeTimeMax;
+}
+
 void check_wait(Case& c, const Connection& connection, const char* what, Span wait, bool is_promised) {
   if (wait.ended <= wait.began) return;
   const auto evidence = [&] {
@@ -18,8 +29,11 @@ void check_wait(Case& c, const Connection& connection, const char* what, Span wa
                        (wait.ended - wait.began) / 1ms, what, seconds(wait.began));
   };
   if (is_promised && !c.overlaps_episode(wait, [](const Episode& episode) { return episode.faults > 1; })) {
-    c.note_gap(wait.ended - wait.began);
-    c.require("resumes-within-a-second", wait.ended - wait.began <= kResumeTimeMax, evidence);
+    const Time length = wait.ended - wait.began;
+    c.note_gap(length);
+    const bool in_time = length <= kResumeTimeMax || wait.ended <= deadline(c, wait);
+    if (in_time && length > kResumeTimeMax) c.count("waits of over a second that a stall explains");
+    c.require("resumes-within-a-second", in_time, evidence);
     return;
   }
   Time healthy_since = wait.began;

@@ -123,6 +123,7 @@ struct Episode {
   uint32_t faults = 0;
   uint32_t kills = 0;
   bool loses_datagrams = false;
+  bool stall = false;  // Of the machine, and not planned.
 };
 
 struct Span {

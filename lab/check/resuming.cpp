@@ -33,6 +33,14 @@ bool was_watched(const Facts& facts, Instant from, Instant until) {
   return false;
 }
 
+/// When a wait must be over. A lapse of the lab's is a fault too, so the second begins again at its end.
+Instant deadline(const Facts& facts, Instant since) {
+  for (const history::Trouble& trouble : facts.history.troubles) {
+    if (trouble.lapse && trouble.from <= since + kResumeMax) since = std::max(since, trouble.until);
+  }
+  return since + kResumeMax;
+}
+
 }  // namespace
 
 void check_resuming(const Facts& facts, Notebook& notebook) {
@@ -51,9 +59,11 @@ void check_resuming(const Facts& facts, Notebook& notebook) {
       since = *next++;
     }
     const bool stalled = next != progress.end() && since < trouble.from + kResumeMax;
-    const bool watched = was_watched(facts, since, since + kResumeMax);
-    ++notebook.counts(!stalled || watched).resumptions;
-    if (!stalled || !watched) continue;
+    const Instant due = deadline(facts, since);
+    // Past the trouble's end, another fault may have struck the group.
+    const bool overdue = stalled && *next > due && due <= trouble.until && was_watched(facts, since, due);
+    ++notebook.counts(!stalled || overdue).resumptions;
+    if (!overdue) continue;
     notebook.broken(Promise::kSavedAndResumed, "after the authority failed, no tick was confirmed {}",
                     *next == kNever ? "again" : fmt::format("for {} ms", to_ms(*next - since)));
   }

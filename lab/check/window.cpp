@@ -115,6 +115,11 @@ class WindowCheck {
     const Stay& stay = facts_.stays[input.diary];
     const Duration waited = stay.newest_at - *input.delivered;
     if (stay.newest.epoch != input.submitted_after.epoch || waited < kVerdictWaitMax) return false;
+    const auto held_it_up = [&](const history::Trouble& trouble) {
+      return trouble.lapse && trouble.until > *input.delivered &&
+             trouble.from < *input.delivered + kVerdictWaitMax;
+    };
+    if (std::ranges::any_of(facts_.history.troubles, held_it_up)) return false;
     notebook_.broken(Promise::kWindow,
                      "player {}'s seq {} was delivered, and frames came for {} ms more without its verdict",
                      player_, seq_, to_ms(waited));

@@ -51,11 +51,13 @@ struct Trouble {
   /// It stopped the authority or cut it off, while a majority of the group and the players could still
   /// talk. Play must then resume within a second of `from`.
   bool must_resume = false;
+  /// The lab itself held packets up for exactly this time. Such troubles are listed in order.
+  bool lapse = false;
 
   void fields(auto& io) {
     instant_field(io, from);
     instant_field(io, until);
-    io(must_resume);
+    io(must_resume, lapse);
   }
 };
 

@@ -177,17 +177,13 @@ Duration Story::counted_part(const Interval& interval) const {
   return length;
 }
 
-/// Only if the group was whole, and neither another fault nor a lapse of the lab's befell its standbys.
+/// Only if the group was whole, and no other fault befell its standbys.
 bool Story::must_resume(const Strike& strike) const {
   const Seating& seating = seating_at(strike.from);
   if (record_.far_flung || !record_.live.contains(strike.from) ||
       !hits_authority(strike, seating.authority)) {
     return false;
   }
-  const auto meddles = [&](const Interval& lapse) {
-    return lapse.within({strike.from - kSeatLossNoticed, strike.from + kAftermath}).length() > 0s;
-  };
-  if (std::ranges::any_of(around_.lapses, meddles)) return false;
   const auto is_sound = [&](RelayNumber standby) {
     return std::ranges::none_of(around_.strikes, [&](const Strike& other) {
       return other.overlaps(strike.from - kSeatLossNoticed, strike.from + kAftermath) &&
@@ -211,9 +207,9 @@ std::vector<history::Trouble> Story::troubles() const {
     }
   }
   for (const Interval& lapse : around_.lapses) {
-    const Interval shaken =
-        record_.live.within({lapse.from - kLeftOutAfterFault, lapse.until + kLeftOutAfterFault});
-    if (shaken.length() > 0s) troubles.push_back({shaken.from, shaken.until});
+    if (record_.live.within({lapse.from, lapse.until + kLeftOutAfterFault}).length() == 0s) continue;
+    troubles.push_back({.from = lapse.from, .until = lapse.until, .lapse = true});
+    troubles.push_back({lapse.until, lapse.until + kLeftOutAfterFault});  // As after any fault.
   }
   // What the kernel dropped never arrived, though the lab delivered it.
   for (const Overflow& overflow : around_.overflows) {

@@ -162,7 +162,12 @@ Forgeries of_clients() {
          for (Confirmed& confirmed : steady(m).confirmed) confirmed.final = false;
        }},
       {"close-cause-is-true", [](Record&, Match& m) { steady(m).closing.cause = TW_CLOSE_REPLACED; }},
-      {"resumes-within-a-second", [](Record&, Match& m) { stall(m, 1s); }},
+      {"resumes-within-a-second",
+       [](Record& r, Match& m) {
+         const Time at = steady(m).confirmed.at(kMid).at;
+         r.stalls = {{at, at + 110ms}};  // It explains no more than its own length.
+         stall(m, 1110ms);
+       }},
       {"resumes-when-healed",
        [](Record& r, Match& m) {
          const Time at = steady(m).confirmed.at(kMid).at;

@@ -226,6 +226,20 @@ TEST_F(Checker, ResumedCatchesALongGap) {
   expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1016 ms");
 }
 
+TEST_F(Checker, ALapseExcusesOnlyTheGapThatItExplainsAndThatIsCounted) {
+  match_.troubles = {{due(100), due(300), true}, {.from = due(110), .until = due(116), .lapse = true}};
+  const auto lengthen_gap = [&](Duration by) {
+    for (std::vector<Line>& lines : lines_) {
+      for (Line& line : lines) line.first += line.first > due(102) ? by : 0s;
+    }
+  };
+  lengthen_gap(1s);
+  EXPECT_TRUE(check().violations.empty());
+  EXPECT_EQ(check().unchecked.resumptions, 1);
+  lengthen_gap(300ms);
+  expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1316 ms");
+}
+
 TEST_F(Checker, CountsWhatFollowsAnInputOfUnknownFate) {
   std::erase_if(lines_[1], [](const Line& line) { return line.first > due(100); });
   const Findings findings = check();

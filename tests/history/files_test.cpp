@@ -55,8 +55,8 @@ TEST_F(HistoryFiles, ANewTrialReplacesTheOldOne) {
 TEST_F(HistoryFiles, DamageIsNamed) {
   fs::resize_file(file_, fs::file_size(file_) - 1);
   expect_refusal("damaged or cut short");
-  overwrite(18, 2);
-  expect_refusal("version 2");
+  overwrite(18, 99);
+  expect_refusal("version 99");
   overwrite(0, 'x');
   expect_refusal("not a Tidewater history");
   fs::remove(file_);

@@ -196,12 +196,15 @@ TEST_F(ReportTest, TheCheckerIsToldOfDatagramsThatTheAuthoritysKernelDropped) {
               ElementsAre(testing::Field(&history::Trouble::from, kStart + 3s)));
 }
 
-TEST_F(ReportTest, ALapseOfTheLabsOwnExcusesOnlyAFailoverThatItMet) {
+TEST_F(ReportTest, TheCheckerIsToldOfALapseAndStillJudgesTheFailoverThatMetIt) {
   strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
-  around.lapses.push_back({kStart + 1s, kStart + 2s});
-  EXPECT_TRUE(must_resume());
   around.lapses.push_back({kStart + 5100ms, kStart + 6s});
-  EXPECT_FALSE(must_resume());
+  EXPECT_TRUE(must_resume());
+  const std::vector<history::Trouble> troubles = Story(record, around).troubles();
+  const auto lapse = std::ranges::find_if(troubles, &history::Trouble::lapse);
+  ASSERT_NE(lapse, troubles.end());
+  EXPECT_EQ(lapse->from, kStart + 5100ms);
+  EXPECT_EQ(lapse->until, kStart + 6s);
 }
 
 TEST_F(ReportTest, RegretIsAgainstTheBestSiteThatNoFaultHasTouched) {
