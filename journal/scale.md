@@ -41,8 +41,8 @@ socket. They cost about 17 ms of CPU a match-second on these machines, two to fo
 7. **At 1,000 machines the network was never whole**, which made a better test than I had planned. A typical relay
    could not reach two or three others, and the worst 764. No request was refused, and the slowest took 4.2 s, which
    fits one 4 s timeout and a second try. But 826 of 978 relays still said they were catching up after five minutes.
-   By my reading a relay must compare disks with every relay that shares a slot with it, and at this size nearly all
-   do, so one that is unreachable holds the flag down. Results stay readable. It is not fixed, and it matters because
+   The flag in the status needs a finished comparison with every other relay, though the rule for answering about
+   one match allows stragglers. So one unreachable relay holds it down. Results stay readable. It is not fixed, and it matters because
    the recipe for removing a relay waits on that flag.
 8. **One match of 4,157 was lost** there. Its seats were Los Angeles, Lima and Sydney, and the kill of that Lima relay
    fell in the same second as the destruction of Sydney. Three seats outlive one failure at a time.
