@@ -30,3 +30,27 @@ flatters AF_XDP most, since nearly all of its receiving is there.
 
 On a shared Xeon the AF_XDP floor was 2.1 times ENet, so twice ENet left nothing for the game. On a quiet EPYC, whose kernel
 path is much slower, it was 3.3 times. Figures from different machines say nothing about each other.
+
+## Where it stands
+
+At 6848aa4, on a quiet 32-core AMD EPYC (Zen 3) virtual machine, in matches per core. Datagrams averaged 46 bytes up and 115 down.
+
+| | Floor | ENet | Tidewater | Target | Reached |
+|---|---|---|---|---|---|
+| Loopback | 321, 326, 338 | 209, 237, 251 | 192, 201, 212 | 70% of the floor | 62% |
+| veth | 638, 666, 637 | 204, 206, 198 | 276, 289, 304 | 2.0 times ENet | 1.41 times |
+
+One more veth run, at 200 matches a relay, had 99.63% of its frames on time and does not count. Neither target is met. Over
+veth a match's tick costs 58 µs, of which the floor is 26. Twice ENet would leave 15 µs for the other 32, and the profile has no
+entry over 5%: what remains is cache misses spread over three replicas, and 3 µs of cipher.
+
+Twelve threads against one, with one relay leading 90 matches on each thread, two runs each, without the kernel's receiving
+threads:
+
+| | 1 thread | 12 threads | Share | Target |
+|---|---|---|---|---|
+| AF_XDP | 370, 358 | 284, 296 | 77%, 83% | 85% |
+| Sockets | 170, 206 | 155, 162 | 91%, 79% | 85% |
+
+The first 12-thread run of each missed the service level (99.66% and 99.50% on time). Shards share no lock, but these 36 of them
+shared the machine's caches with 10,800 bots. That is the likely cause, and it was not separated out.
