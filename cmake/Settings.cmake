@@ -26,8 +26,8 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
 add_compile_options(-Wall -Wextra -Wshadow -Wconversion -Wno-sign-conversion -Wno-missing-field-initializers)
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
-  # At -O3 these fire inside the standard library, on comparing vectors and on joining strings.
-  add_compile_options(-Wno-stringop-overread -Wno-restrict)
+  # At -O3 these fire inside the standard library, on comparing and assigning vectors and on joining strings.
+  add_compile_options(-Wno-stringop-overread -Wno-restrict -Wno-nonnull)
 endif()
 add_compile_options(-g1 -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 if(TIDEWATER_WERROR)

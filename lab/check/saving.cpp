@@ -24,8 +24,11 @@ void check_saving(const Facts& facts, Notebook& notebook) {
   Instant known_saved = kNever;
   for (const SavedClaim& claim : facts.saved) {
     known_saved = std::min(known_saved, claim.at + (claim.by_api ? kAnswerSlack : 0s));
+    // Players are not shown a broken game's report, so it is compared only between those who are.
+    const auto told = std::ranges::find(facts.saved, claim.by_api, &SavedClaim::by_api);
+    const SavedClaim& peer = claim.reason == EndReason::kGameFault ? *told : first;
     if (claim.reason == first.reason && claim.final_tick == first.final_tick &&
-        same_outcome(claim.outcome, first.outcome)) {
+        same_outcome(claim.outcome, peer.outcome)) {
       continue;
     }
     notebook.broken(Promise::kSavedAndResumed, "the result changed from {} at tick {} to {} at tick {}",

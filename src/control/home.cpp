@@ -56,18 +56,20 @@ void Home::on(RelayId from, const Ask& ask) {
   };
   // Before the read, or it could miss a copy that repair is just bringing. And after, for the read may find
   // damage.
-  context_.on_disk(
-      store::Get{{ask.match}}, [this, from, ask, is_sure, was_sure = is_sure()](store::Answer answer) {
-        Tell tell = recall(ask);
-        auto* const found = std::get_if<store::Copies>(&answer);
-        if (found != nullptr && !found->copies.empty()) {
-          tell.disk = Tell::Disk::kHeld;
-          tell.copy = std::move(found->copies.front());
-        } else {
-          tell.disk = found != nullptr && was_sure && is_sure() ? Tell::Disk::kAbsent : Tell::Disk::kUnsure;
-        }
-        context_.send(from, tell);
-      });
+  context_.on_disk(store::Get{{ask.match}},
+                   [this, from, ask, is_sure, was_sure = is_sure()](store::Answer answer) {
+                     Tell tell = recall(ask);
+                     auto* const found = std::get_if<store::Copies>(&answer);
+                     if (found != nullptr && !found->copies.empty()) {
+                       tell.disk = Tell::Disk::kHeld;
+                       tell.copy = std::move(found->copies.front());
+                     } else if (found == nullptr) {
+                       tell.disk = Tell::Disk::kFailed;
+                     } else {
+                       tell.disk = was_sure && is_sure() ? Tell::Disk::kAbsent : Tell::Disk::kUnsure;
+                     }
+                     context_.send(from, tell);
+                   });
 }
 
 void Home::beat() {

@@ -15,7 +15,7 @@ constexpr Duration kRetryAfter = 1s;
 std::optional<down::Closed> closure_in(const Reply& reply) {
   using Why = down::Closed::Why;
   if (const auto* const saved = std::get_if<reply::Saved>(&reply)) {
-    return down::Closed{Why::kSaved, saved->result.reason, saved->result.final_tick, saved->result.outcome};
+    return down::Closed::saved(saved->result.reason, saved->result.final_tick, saved->result.outcome);
   }
   if (std::holds_alternative<reply::PresumedLost>(reply)) return down::Closed{Why::kPresumedLost};
   if (std::holds_alternative<reply::NoSuchMatch>(reply)) return down::Closed{Why::kNoSuchMatch};
@@ -105,6 +105,7 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
 
     const Tell& tell = found->second;
     evidence.read += read ? 1 : 0;
+    evidence.unreadable |= tell.disk == Tell::Disk::kFailed;
     evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
     if (tell.disk == Tell::Disk::kHeld) {
       evidence.copy = &tell.copy;
@@ -152,6 +153,9 @@ void Inquiries::judge(Open::iterator entry) {
     // good.
     const bool majority = 2 * evidence.read > context_.homes.of(inquiry.match).size();
     const bool overdue = evidence.read >= needed && evidence.silent_for >= 2 * kLostAfter;
+    // A home that missed the result still remembers the match, and the copies may be on the disks that
+    // failed.
+    if (evidence.unreadable) return;
     if (majority || (overdue && inquiry.purpose != Purpose::kSeek))
       finish(entry, reply::PresumedLost{evidence.silent_for});
   } else if (evidence.absent + needed > context_.homes.of(inquiry.match).size()) {

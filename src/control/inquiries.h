@@ -46,6 +46,7 @@ class Inquiries {
   struct Evidence {
     const store::Copy* copy = nullptr;
     bool saved = false;
+    bool unreadable = false;                   ///< Some home is up, and its disk is not.
     const Whereabouts* whereabouts = nullptr;  ///< The newest.
     Duration silent_for = Duration::max();     ///< The least.
     std::size_t read = 0;                      ///< Homes whose disks have answered.

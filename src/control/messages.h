@@ -159,7 +159,8 @@ struct Tell {
     kUnsure,  ///< It found no copy, but may have lost or missed one.
     kAbsent,
     kHeld,
-    kLast = kHeld
+    kFailed,  ///< It could not read its disk, which may well hold a copy.
+    kLast = kFailed
   };
 
   Question question = 0;

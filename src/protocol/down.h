@@ -187,6 +187,11 @@ struct Closed {
   Tick final_tick;
   std::string outcome;
 
+  /// A broken game's report holds other players' inputs, so it is for the backend alone.
+  static Closed saved(EndReason reason, Tick final_tick, const std::string& outcome) {
+    return {Why::kSaved, reason, final_tick, reason == EndReason::kGameFault ? "" : outcome};
+  }
+
   void fields(auto& io) { io(why, reason, final_tick, outcome); }
 };
 

@@ -22,6 +22,9 @@ class Sessions {
   void time_out(Instant heard_until);
   /// Logs what has been measured of each player's network.
   void log_measurements();
+  [[nodiscard]] std::optional<entry::Measured> measurement(PlayerIndex player) const {
+    return sessions_[player].meter.reading();
+  }
   /// Answers the joins, leaves and commands that are now committed.
   void answer_settled(Instant now);
 

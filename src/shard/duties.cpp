@@ -98,9 +98,8 @@ void Authority::report_whereabouts(Instant now) {
 void Authority::see_to_the_end(Instant now) {
   const Ledger& ledger = referee_.ledger();
   if (saved_at_) {
-    sessions_.tell_all(down::Closed{down::Closed::Why::kSaved, ledger.ending()->reason,
-                                    ledger.ending()->final_tick, *ledger.outcome()},
-                       now);
+    sessions_.tell_all(
+        down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()), now);
     const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
     done_ = now - *saved_at_ > (listened_to ? kLingerMax : kLingerMin);
   } else if (now >= next_finished_) {
@@ -189,6 +188,10 @@ report::Details::Live Authority::details() const {
   for (std::size_t player = 0; player < players.size(); ++player) {
     live.players.push_back({charter_.spec.player_names[player],
                             players[player].presence == Ledger::Presence::kPresent, players[player].figures});
+    if (const auto measured = sessions_.measurement(static_cast<PlayerIndex>(player))) {
+      live.players.back().figures.rtt_ms = measured->rtt_ms;
+      live.players.back().figures.loss_permille = measured->loss_permille;
+    }
   }
   return live;
 }

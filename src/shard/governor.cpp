@@ -8,6 +8,8 @@ constexpr double kBusyMax = 0.9;
 /// As shares of that, or of the egress budget.
 constexpr double kOnePathFrom = 0.9;
 constexpr double kRelievedAt = 0.9;
+/// As a share of what the mean match would save.
+constexpr double kSavingWorthHaving = 0.25;
 
 constexpr Duration kBeatFilled = 600us;
 
@@ -17,19 +19,27 @@ double seconds(Duration duration) {
 
 }  // namespace
 
+double Governor::unslowed(double pressure, const auto& share) const {
+  for (const Authority* const match : led_) pressure += share(*match, 1) - share(*match, match->pace.stride);
+  return pressure;
+}
+
 void Governor::set_strides(double pressure, const auto& share) {
   // Chosen afresh each time, so that no match stays slow because of who was costliest earlier.
   bool slowed = false;
-  for (Authority* const match : led_) {
-    slowed = slowed || match->pace.stride > 1;
-    pressure += share(*match, 1) - share(*match, std::exchange(match->pace.stride, 1));
-  }
+  for (Authority* const match : led_) slowed = std::exchange(match->pace.stride, 1) > 1 || slowed;
   if (pressure <= (slowed ? kRelievedAt : 1)) return;
 
   // Those with the most to give give it all, before any other gives anything.
-  std::ranges::stable_sort(
-      led_, {}, [&](const Authority* match) { return share(*match, Pace::kStrideMax) - share(*match, 1); });
+  const auto saving = [&](const Authority* match) {
+    return share(*match, 1) - share(*match, Pace::kStrideMax);
+  };
+  std::ranges::stable_sort(led_, std::ranges::greater{}, saving);
+  double total = 0;
+  for (const Authority* const match : led_) total += saving(match);
   for (Authority* const match : led_) {
+    // A calm match among storms would pay for their rewinds and relieve next to nothing.
+    if (saving(match) * static_cast<double>(led_.size()) < total * kSavingWorthHaving) return;
     for (std::uint8_t& stride = match->pace.stride; pressure > kRelievedAt && stride < Pace::kStrideMax;
          ++stride) {
       pressure -= share(*match, stride) - share(*match, static_cast<std::uint8_t>(stride + 1));
@@ -47,29 +57,34 @@ void Governor::account(Duration slept, Instant now) {
   counters.player_bytes_out = commons_.post.links.bytes_sent();
   counters.trunk_bytes_out = commons_.post.trunks.bytes_sent();
   const double egress = static_cast<double>(counters.player_bytes_out - bytes_before_) / seconds(period);
-  // A period in which the thread was stopped says nothing about its load.
-  if (period < 3 * report::kLoadPeriod) {
-    busy_ += (std::clamp(1 - seconds(slept_) / seconds(period), 0.0, 1.0) - busy_) / 2;
-  }
+  const double busy = std::clamp(1 - seconds(slept_) / seconds(period), 0.0, 1.0);
   period_start_ = now;
   slept_ = {};
   bytes_before_ = counters.player_bytes_out;
 
-  report::Load load{.busy = busy_, .counters = counters};
+  report::Load load{.counters = counters};
   take_stock(load);
-  const double time_pressure = busy_ / kBusyMax;
+  const auto time_share = [](const Authority& match, std::uint8_t stride) {
+    return seconds(match.pace.time_per_tick(stride) * match.clock().tick_rate) / kBusyMax;
+  };
+  const auto egress_share = [&](const Authority& match, std::uint8_t stride) {
+    return match.pace.bytes_per_tick(stride) * static_cast<double>(match.clock().tick_rate) / egress_budget_;
+  };
+  // A period in which the thread was stopped says nothing about its load.
+  if (period < 3 * report::kLoadPeriod) {
+    busy_ += (busy - busy_) / 2;
+    // It is the demand that is smoothed. The load falls when strides lengthen, and a figure that lagged
+    // behind that would have them lengthened again.
+    time_demand_ += (unslowed(busy / kBusyMax, time_share) - time_demand_) / 2;
+  }
   const double egress_pressure = egress_budget_ > 0 ? egress / egress_budget_ : 0;
-  commons_.one_path = std::max(time_pressure, egress_pressure) > kOnePathFrom;
-  if (egress_pressure > time_pressure) {
-    load.busy = std::min(1.0, egress_pressure * kBusyMax);  // So that admission heeds the budget too.
-    set_strides(egress_pressure, [&](const Authority& match, std::uint8_t stride) {
-      return match.pace.bytes_per_tick(stride) * static_cast<double>(match.clock().tick_rate) /
-             egress_budget_;
-    });
+  const double egress_demand = egress_budget_ > 0 ? unslowed(egress_pressure, egress_share) : 0;
+  commons_.one_path = std::max(busy_ / kBusyMax, egress_pressure) > kOnePathFrom;
+  load.busy = std::clamp(egress_pressure * kBusyMax, busy_, 1.0);  // So that admission heeds the budget too.
+  if (egress_demand > time_demand_) {
+    set_strides(egress_demand, egress_share);
   } else {
-    set_strides(time_pressure, [](const Authority& match, std::uint8_t stride) {
-      return seconds(match.pace.time_per_tick(stride) * match.clock().tick_rate) / kBusyMax;
-    });
+    set_strides(time_demand_, time_share);
   }
   commons_.host.report(std::move(load));
 }

@@ -30,6 +30,8 @@ class Governor {
   /// `pressure` is the load as a share of what the shard may carry; `share` gives one match's part of it at a
   /// stride.
   void set_strides(double pressure, const auto& share);
+  /// What the pressure would be if no match were slowed.
+  [[nodiscard]] double unslowed(double pressure, const auto& share) const;
 
   Commons& commons_;
   Rooms& rooms_;
@@ -38,6 +40,7 @@ class Governor {
   Duration slept_{};
   std::uint64_t bytes_before_ = 0;
   double busy_ = 0;
+  double time_demand_ = 0;
   std::vector<Authority*> led_;
   std::array<Duration, kBeatsPerCycle> beat_costs_{};
   Duration typical_cost_ = Pace{}.time_per_tick(1);

@@ -6,7 +6,9 @@ std::vector<store::Outcome> MemoryStore::execute(const std::vector<store::Job>& 
   std::vector<store::Outcome> outcomes;
   outcomes.reserve(jobs.size());
   for (const store::Job& job : jobs) {
-    store::Answer answer = std::visit([this](const auto& task) { return perform(task); }, job.task);
+    store::Answer answer = unreadable_
+                               ? store::Failed{"the disk cannot be read"}
+                               : std::visit([this](const auto& task) { return perform(task); }, job.task);
     outcomes.push_back({job.number, std::move(answer), std::exchange(damaged_, false)});
   }
   return outcomes;

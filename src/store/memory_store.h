@@ -13,6 +13,8 @@ class MemoryStore : public Store {
 
   /// While it is full, every Put of a new result fails.
   void set_full(bool full) { full_ = full; }
+  /// While it is unreadable, every job fails.
+  void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
   /// Loses one copy, as a failed checksum would. The next outcome says so.
   void corrupt(const MatchId& match);
 
@@ -33,6 +35,7 @@ class MemoryStore : public Store {
   std::map<MatchId, store::Copy> copies_;
   std::map<Slot, Digest> digests_;  ///< Of the slots that are not empty.
   bool full_ = false;
+  bool unreadable_ = false;
   bool damaged_ = false;
 };
 

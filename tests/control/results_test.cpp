@@ -162,6 +162,22 @@ TEST(Saving, AFullDiskIsNoCopy) {
   EXPECT_TRUE(world.run_until([&] { return world.copies_of(match) == 3; }, 20s));
 }
 
+TEST(Inquiry, NeverPresumesASavedMatchLostWhileItsCopiesCannotBeRead) {
+  World world(europe(3));
+  world.machine(world.relay_at("paris")).disk.set_full(true);
+  const MatchId match = world.create("london").match;
+  world.ask(world.any(), request::End{match});
+  ASSERT_TRUE(world.is_saved_within(match, 2s));
+
+  // Paris missed the result, and still remembers the match as running.
+  for (const char* site : {"london", "amsterdam"})
+    world.machine(world.relay_at(site)).disk.set_unreadable(true);
+  world.run_for(3 * control::kLostAfter);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.relay_at("paris"), request::ReadResult{match})));
+  world.machine(world.relay_at("london")).disk.set_unreadable(false);
+  EXPECT_TRUE(world.is_saved_within(match, 5s));
+}
+
 TEST(Saving, ASlowDiskCostsOnlyTime) {
   World world(europe(3));
   for (const char* site : {"london", "paris"}) world.machine(world.relay_at(site)).disk_delay = 8s;
