@@ -33,8 +33,12 @@ Examiner::Examiner(const Circumstances& circumstances, const Game& game, const P
           in_seconds(std::chrono::system_clock::now().time_since_epoch() - net::now().time_since_epoch())),
       pool_(core_count(), kNiceness) {}
 
+void Examiner::remember(const MatchId& match, const std::vector<ResultAnswer>& answers) {
+  if (const ResultAnswer* saved = first_saved(answers)) saved_[match] = *saved;
+}
+
 void Examiner::file(MatchRecord record) {
-  if (const ResultAnswer* saved = first_saved(record.answers)) saved_[record.match] = *saved;
+  remember(record.match, record.answers);
   const bool is_sample = options_.keep_every > 0 && filed_++ % options_.keep_every == 0;
   pool_.add([this, is_sample, match = std::make_shared<MatchRecord>(std::move(record))] {
     return [this, tally = examine(*match, is_sample)] { tally_ += tally; };

@@ -14,6 +14,8 @@ class Examiner final : public Filing {
   Examiner(const Circumstances& circumstances, const Game& game, const PartOptions& options, Tally& tally);
 
   void file(MatchRecord record) override;
+  /// What file() keeps of a match, for amend().
+  void remember(const MatchId& match, const std::vector<history::ResultAnswer>& answers);
   /// A result that was once called saved must be read back, and be the same.
   void amend(const MatchId& match, std::vector<history::ResultAnswer> answers) override;
 

@@ -146,7 +146,7 @@ TEST_F(FleetTest, AResultThatChangesOrVanishesIsAViolation) {
   Tally tally;
   Examiner examiner(around, *game.game, options, tally);
   const Answer saved{.final_tick = {9}, .outcome = "1"};
-  examiner.file({.setup = {.players = {{}}}, .live = {}, .readings = {{.seats = {0}}}, .answers = {saved}});
+  examiner.remember({}, {saved});
 
   examiner.amend({}, {{.status = Answer::Status::kUnavailable}, saved});
   EXPECT_THAT(tally.violations, IsEmpty());
