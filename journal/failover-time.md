@@ -17,6 +17,10 @@ line stalls stops the seal for up to 150 ms, with no fault at all, and on the la
 stall at any instant. If the authority dies then, the two waits add. That is why the 99th percentile of the confirmed gap
 is far above that of the verdict gap. A handoff can choose its moment; a crash cannot.
 
+That explanation is only part of it. With the stalls taken out of the players' links, the confirmed gap's p99 fell from 313 to
+249 ms in `restarts.toml` but stayed at 250 in `failover.toml`, and handoffs stayed above 100 ms. Bursts of loss on mobile
+links hold the seal in the same way, and were still in those runs; a run with only wired players was not made.
+
 Holding two sealed ticks in reserve and dealing them out during a stall would cap this at 50 ms and improve the figure. It
 was not built: every confirmation would come 33 ms later, always, to improve a statistic.
 

@@ -50,6 +50,11 @@ The first governor slowed matches under pressure and restored them, cheapest fir
 egress budget showed a two-player match left at half rate while a six-player one had more to give: the small one had been
 slowed in a burst, and there was never quite room to restore it. Every stride is now chosen from nothing ten times a second.
 
+That version had a fault of its own: it added the slowed matches' savings to a *smoothed* load, which lagged behind the relief,
+so it overshot and slowed calm matches too (94% on time in `overload.toml` on a slower machine). Smoothing the demand instead
+gave 100% there and 98.9% with a step of 92 µs. Never slowing a match that would save under a quarter of the mean gave 100%
+for both.
+
 ## Junk
 
 One shard leading 58 matches was sent forged Hellos, link datagrams and trunk datagrams in equal parts for ten seconds. At

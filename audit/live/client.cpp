@@ -120,7 +120,8 @@ void Client::transmit(const Datagram& datagram) {
     return log_.oddities.push_back("it addressed " + dotted(datagram.peer.ip) + ", which is no relay");
   if (network_.is_cut(kAllPlayers, *relay)) return;
   socket_.send(datagram);
-  if (relay == direct_authority_ && !habits_.rough_link && carries_inputs(datagram)) sent_to_authority_ = true;
+  if (relay == direct_authority_ && !habits_.rough_link && carries_inputs(datagram))
+    sent_to_authority_ = true;
 }
 
 // Polls after every datagram, so that no frame is hidden by a newer one.
