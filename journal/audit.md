@@ -34,11 +34,19 @@ third of the inputs (25,227 inside and 7,499 outside, of 108,879), and the rest 
 | `tw_confirmed.final` never came if the last tick had been confirmed before the match was known to end | 417 matches in the first dozen seeds, with no fault needed | Fixed in the relay |
 | A voluntary handoff that met one paused standby stopped play for 1,723 ms, on trunks of up to 140 ms | Once in 24 seeds | Not seen in 88 runs after handoffs were reworked. The cause was not confirmed |
 | On three sites a drain kept its standby seats until their matches ended | 12 s to over 40 s, against under 3 s in all 53 drains with a spare site | Fixed: the seat is released |
-| A result that had been saved for 30 s was answered once with `presumed_lost`, while all disks but one were full | Once in 340,496 answers about saved matches (seed 16, `--episodes 12`). It was readable before and after | Open when this was written |
+| A result that had been saved for 30 s was answered once with `presumed_lost`, while all disks but one were full | Once in 340,496 answers about saved matches (seed 16, `--episodes 12`). It was readable before and after | A home that could not read its disk had counted as one without a copy. Fixed in 38c470f, on the evidence of a unit test: the seed seldom shows it |
 
 After the first three were dealt with, 88 runs (seeds 16, 19, 64 to 93, 200 to 234, 304 to 323, and 402 with 100 matches at once) held
 17,768 matches, 22.3 million verdicts, 22.1 million frames, 8,758 changes of authority and 17,113 results, through 596 single faults, 460
 double faults and 88 blackouts. The last row was their only finding. The longest wait after a single fault was 684 ms.
+
+It was repeated at 2a04bcd on seed 16 and on 16 new ones (5001 to 5016, `--episodes 12`): 3,389 matches, 4.2 million verdicts, 1,767
+changes of authority and 3,250 results, through 112 single faults, 92 double faults and 17 blackouts. Promises 1 to 4 held, and no result
+was lost, changed or denied. **Seed 5003 broke the second:** 21 matches stopped together for 2.3 to 3.2 s, while one of three sites had
+drained and the load average was 49 on 32 cores. Measured stalls cover 1.6 s of that, but none falls in its first 1.1 s. Some of the
+audit's own players stood still for 0.55 s then, so a starved relay thread is the likely cause. That was not established, and the seed was
+not run again. The three seeds that ran beside it also met stalls, and stalls excused 312 waits in all. The other 13 seeds met none, and their longest
+wait was 514 ms.
 
 ## Where the audit itself was wrong
 
