@@ -97,12 +97,12 @@ void VethNetwork::add_host(unsigned queues) {
       hosts_.emplace_back(Host{.space = NetworkNamespace::make(),
                                .interface = fmt::format("{}s{:x}", stem_, number),
                                .players_interface = fmt::format("{}p{:x}", stem_, number),
-                               .ipv4 = Address::from_v4({10, 77, number, 2}, kPort),
+                               .ipv4 = Address::from_v4({10, 91, number, 2}, kPort),
                                .ipv6 = *Address::parse(fmt::format("[fd77:{}::2]:{}", number, kPort))});
   players_.run(fmt::format(R"(
     ip link add {0} numrxqueues {2} numtxqueues {2} type veth \
       peer name {1} numrxqueues {2} numtxqueues {2} netns /proc/{3}/fd/{4}
-    ip address add 10.77.{5}.1/24 dev {0}
+    ip address add 10.91.{5}.1/24 dev {0}
     ip address add fd77:{5}::1/64 dev {0} nodad
   )",
                            host.players_interface, host.interface, queues, getpid(), host.space.descriptor(),
@@ -110,9 +110,9 @@ void VethNetwork::add_host(unsigned queues) {
                like_a_card(host.players_interface));
   host.space.run(like_a_card(host.interface) + fmt::format(R"(
     ip link set lo up
-    ip address add 10.77.{1}.2/24 dev {0}
+    ip address add 10.91.{1}.2/24 dev {0}
     ip address add fd77:{1}::2/64 dev {0} nodad
-    ip route add default via 10.77.{1}.1
+    ip route add default via 10.91.{1}.1
     ip route add default via fd77:{1}::1
   )",
                                                            host.interface, number));

@@ -176,7 +176,7 @@ TEST_F(Xdp, FollowsAGatewayThatChangesItsMacAddress) {
   host().space.run(fmt::format(R"(
     echo 0 > /proc/sys/net/ipv4/neigh/{0}/delay_first_probe_time
     echo 20 > /proc/sys/net/ipv4/neigh/{0}/retrans_time_ms
-    ip neighbour change 10.77.1.1 dev {0} nud stale
+    ip neighbour change 10.91.1.1 dev {0} nud stale
   )",
                                host().interface));
   bool heard = false;
@@ -199,13 +199,13 @@ TEST_F(Xdp, LeavesSendingToTheKernelUnderPolicyRouting) {
 
 TEST_F(Xdp, NextHopsAreTheKernels) {
   host().space.run(fmt::format(R"(
-    ip neighbour replace 10.77.1.1 dev {0} lladdr 02:00:00:00:00:01
-    ip neighbour replace 10.77.1.3 dev {0} lladdr 02:00:00:00:00:03
+    ip neighbour replace 10.91.1.1 dev {0} lladdr 02:00:00:00:00:01
+    ip neighbour replace 10.91.1.3 dev {0} lladdr 02:00:00:00:00:03
     ip neighbour replace fd77:1::1 dev {0} lladdr 02:00:00:00:00:06
-    ip route add 192.0.2.0/24 via 10.77.1.3 metric 5
-    ip route add 192.0.2.0/24 via 10.77.1.1 metric 9
+    ip route add 192.0.2.0/24 via 10.91.1.3 metric 5
+    ip route add 192.0.2.0/24 via 10.91.1.1 metric 9
     ip route add blackhole 192.0.2.128/25
-    ip route add 198.51.100.0/24 nexthop via 10.77.1.1 nexthop via 10.77.1.3
+    ip route add 198.51.100.0/24 nexthop via 10.91.1.1 nexthop via 10.91.1.3
   )",
                                host().interface));
   net::NextHops hops = host().space.inside(
@@ -216,10 +216,10 @@ TEST_F(Xdp, NextHopsAreTheKernels) {
   };
   EXPECT_EQ(last_byte("203.0.113.9:1"), 1);
   EXPECT_EQ(last_byte("[2001:db8::9]:1"), 6);
-  EXPECT_EQ(last_byte("10.77.1.3:1"), 3);
+  EXPECT_EQ(last_byte("10.91.1.3:1"), 3);
   EXPECT_EQ(last_byte("192.0.2.1:1"), 3);
   for (const char* none :
-       {"10.77.1.4:1", "192.0.2.200:1", "198.51.100.1:1", "127.0.0.1:1", "10.77.1.2:1", "[::1]:1"}) {
+       {"10.91.1.4:1", "192.0.2.200:1", "198.51.100.1:1", "127.0.0.1:1", "10.91.1.2:1", "[::1]:1"}) {
     EXPECT_EQ(last_byte(none), 0) << none;
   }
 }
