@@ -21,10 +21,10 @@ constexpr std::size_t kBaselineAgeTicks = 4;
 constexpr double kStepsPerTick = 6;
 constexpr double kViewsPerTick = 2;
 
-// A relay's own work for one tick, whatever the game.
-constexpr double kRelayUsPerMatch = 10;
-constexpr double kSocketUsPerPlayer = 5;
-constexpr double kXdpUsPerPlayer = 2.5;
+// A relay's own work for one tick, whatever the game. Fitted to the benchmark in docs/performance.md.
+constexpr double kRelayUsPerMatch = 18;
+constexpr double kSocketUsPerPlayer = 6.3;
+constexpr double kXdpUsPerPlayer = 3.7;
 
 /// Each tick keeps its best time, so that being preempted in one pass does not count.
 class Timings {
