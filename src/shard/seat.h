@@ -35,7 +35,6 @@ class Seat final : private Courier {
   /// Null unless it leads.
   [[nodiscard]] Authority* authority() { return authority_.get(); }
   [[nodiscard]] const Group& group() const { return group_; }
-  [[nodiscard]] const MatchId& match() const { return match_; }
   [[nodiscard]] down::Route route(Instant now) const;
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
