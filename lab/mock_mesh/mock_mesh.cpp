@@ -165,6 +165,7 @@ void MockMesh::carry(Host& from, const Address& to, Bytes datagram) {
   from.machine.bytes_sent += datagram.size();
   Host& host = *hosts_.at(static_cast<RelayId>(to.port));
   if (from.machine.cut_off || from.machine.mute || host.machine.cut_off || dice_.chance(loss)) return;
+  if (from.machine.out_of_reach.contains(static_cast<RelayId>(to.port))) return;
   const Instant arrival = now_ + geography_.round_trip(from.city, host.city) / 2 + dice_.between(0ms, jitter);
   visit(host, arrival, [this, arrival, datagram = std::move(datagram)](ControlPlane& plane) mutable {
     plane.receive(datagram, arrival, now_);

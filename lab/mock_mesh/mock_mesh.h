@@ -38,8 +38,9 @@ class MockMesh {
     GameShelf games;
     MemoryStore disk;
     Duration disk_delay = 2ms;
-    bool cut_off = false;  ///< From other relays, both ways.
-    bool mute = false;     ///< What it sends is lost.
+    bool cut_off = false;            ///< From other relays, both ways.
+    bool mute = false;               ///< What it sends is lost.
+    std::set<RelayId> out_of_reach;  ///< What it sends to these is lost.
     Instant paused_until = kLongAgo;
 
     std::uint64_t datagrams_sent = 0;

@@ -100,7 +100,7 @@ void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation)
 Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy) {
   const nlohmann::json document = parse_body(body);
   const JsonObject match(document, "",
-                         {"reference", "game", "seed", "setup", "setup_base64", "players", "pin"});
+                         {"reference", "game", "seed", "setup", "setup_base64", "players", "pin", "prefer"});
   Creation creation{.game = choose_game(match, context.games)};
   request::Create& request = creation.request;
   request.reference = match.text("reference", kNameBytesMax);
@@ -112,6 +112,7 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   if (!request.pin.empty() && !has_site(context.mesh, request.pin)) {
     match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", request.pin));
   }
+  request.prefer = match.text("prefer", kNameBytesMax);
   read_players(match, context.mesh, creation);
   return creation;
 }

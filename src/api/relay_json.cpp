@@ -154,6 +154,7 @@ Json status_json(const reply::Status& status, const Context& context) {
            {{"stored", status.results_stored},
             {"unsaved", status.results_unsaved},
             {"caught_up", status.caught_up},
+            {"awaited", status.awaited},
             {"trouble", status.store_trouble}}},
           {"threads", threads_json(status.shards)},
           {"games", games_json(context.games)},

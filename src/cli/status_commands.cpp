@@ -19,6 +19,14 @@ std::uint64_t count(const api::Json& object, const char* key) {
   return object.at(key).get<std::uint64_t>();
 }
 
+std::string catching_up(const api::Json& results) {
+  if (results.at("caught_up") == true) return "";
+  const auto awaited = results.value("awaited", std::vector<std::string>{});
+  if (awaited.empty()) return ", catching up";
+  return fmt::format(", waiting to compare with {}{}", awaited.front(),
+                     awaited.size() > 1 ? fmt::format(" and {} more", awaited.size() - 1) : "");
+}
+
 void print_summary(const api::Json& status) {
   const api::Json& counters = status.at("counters");
   const api::Json& results = status.at("results");
@@ -33,7 +41,7 @@ void print_summary(const api::Json& status) {
   fmt::print("  ticks    {} due, {} late, {} gated\n", count(counters, "ticks"),
              count(counters, "late_ticks"), count(counters, "gated_ticks"));
   fmt::print("  results  {} stored, {} waiting to be saved{}\n", count(results, "stored"),
-             count(results, "unsaved"), results.at("caught_up") == true ? "" : ", catching up");
+             count(results, "unsaved"), catching_up(results));
   if (!text(results, "trouble").empty()) fmt::print("  disk     FAILING: {}\n", text(results, "trouble"));
   if (!text(status, "reload_refusal").empty())
     fmt::print("  reload   REFUSED: {}\n", text(status, "reload_refusal"));

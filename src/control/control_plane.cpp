@@ -88,6 +88,7 @@ void ControlPlane::Parts::deliver(RelayId from, Message& message, Instant arriva
                  [&](Settled& settled) { home_.on(from, settled); },
                  [&](Ask& ask) { home_.on(from, ask); },
                  [&](Tell& tell) { inquiries_.on(from, std::move(tell)); },
+                 [&](Vouch& vouch) { inquiries_.on(from, vouch); },
                  [&](Visit& visit) { leads_.on(from, visit); },
                  [&](Visited& visited) { inquiries_.on(from, std::move(visited)); },
                  [&](Survey& survey) { archive_.on(from, survey); },
@@ -255,6 +256,7 @@ reply::Status ControlPlane::Parts::status() const {
                        .store_trouble = context.store_trouble(),
                        .shards = capacity_.reports(),
                        .counters = context.counters};
+  for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();
   for (const auto& game : context.games) status.games.emplace_back(game->table().name);
   const MeshView& view = *watch.view();

@@ -54,6 +54,7 @@ const Relay* Creations::choose_at(const std::string& site_name, Creation& creati
       creation.met_full = true;
       continue;
     }
+    if (!full && relay->name == creation.lobby.preferred_relay) return relay;
     const std::pair rank(full,
                          race_time(context_.random(), pinned ? relay->threads : condition.load.room + 1.0));
     if (winner == nullptr || rank < best) std::tie(winner, best) = std::pair(relay, rank);

@@ -51,25 +51,29 @@ Tell Home::recall(const Ask& ask) const {
 void Home::on(RelayId from, const Ask& ask) {
   if (const Tell early = recall(ask); early.whereabouts) context_.send(from, early);
 
-  const auto is_sure = [this, ask] {
-    return ask.layout == context_.homes.layout() && repair_.is_caught_up(slot_of(ask.match));
-  };
   // Before the read, or it could miss a copy that repair is just bringing. And after, for the read may find
   // damage.
-  context_.on_disk(store::Get{{ask.match}},
-                   [this, from, ask, is_sure, was_sure = is_sure()](store::Answer answer) {
-                     Tell tell = recall(ask);
-                     auto* const found = std::get_if<store::Copies>(&answer);
-                     if (found != nullptr && !found->copies.empty()) {
-                       tell.disk = Tell::Disk::kHeld;
-                       tell.copy = std::move(found->copies.front());
-                     } else if (found == nullptr) {
-                       tell.disk = Tell::Disk::kFailed;
-                     } else {
-                       tell.disk = was_sure && is_sure() ? Tell::Disk::kAbsent : Tell::Disk::kUnsure;
-                     }
-                     context_.send(from, tell);
-                   });
+  context_.on_disk(store::Get{{ask.match}}, [this, from, ask, before = certainty(ask)](store::Answer answer) {
+    const Certainty sure = std::min(before, certainty(ask));
+    Tell tell = recall(ask);
+    auto* const found = std::get_if<store::Copies>(&answer);
+    if (found != nullptr && !found->copies.empty()) {
+      tell.disk = Tell::Disk::kHeld;
+      tell.copy = std::move(found->copies.front());
+    } else if (found == nullptr) {
+      tell.disk = Tell::Disk::kFailed;
+    } else {
+      tell.disk = sure == Certainty::kFull ? Tell::Disk::kAbsent : Tell::Disk::kUnsure;
+    }
+    context_.send(from, tell);
+    if (tell.disk == Tell::Disk::kUnsure && sure == Certainty::kButForHomes)
+      context_.send(from, Vouch{ask.question, ask.layout});
+  });
+}
+
+Home::Certainty Home::certainty(const Ask& ask) const {
+  if (ask.layout != context_.homes.layout() || !repair_.lacks_only_what_homes_hold()) return Certainty::kNone;
+  return repair_.is_caught_up(slot_of(ask.match)) ? Certainty::kFull : Certainty::kButForHomes;
 }
 
 void Home::beat() {

@@ -30,6 +30,10 @@ class Home {
     Instant refreshed_at;
   };
 
+  /// That a result which is not on our disk was never meant to be. In rising order.
+  enum class Certainty : std::uint8_t { kNone, kButForHomes, kFull };
+
+  [[nodiscard]] Certainty certainty(const Ask& ask) const;
   [[nodiscard]] bool is_home_of(const MatchId& match) const;
   [[nodiscard]] Tell recall(const Ask& ask) const;
 

@@ -43,7 +43,10 @@ void Inquiries::open(Inquiry inquiry) {
 
 void Inquiries::ask(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
-  if (std::exchange(inquiry.layout, context_.homes.layout()) != context_.homes.layout()) inquiry.told.clear();
+  if (std::exchange(inquiry.layout, context_.homes.layout()) != context_.homes.layout()) {
+    inquiry.told.clear();
+    inquiry.vouched.clear();
+  }
   inquiry.ask_at = context_.now + kRepeatPeriod;
   for (const RelayId home : context_.homes.of(inquiry.match)) {
     context_.send(home, Ask{entry->first, inquiry.match, inquiry.layout});
@@ -72,6 +75,13 @@ void Inquiries::on(RelayId from, Tell tell) {
   judge(entry);
 }
 
+void Inquiries::on(RelayId from, const Vouch& vouch) {
+  const auto entry = open_.find(vouch.question);
+  if (entry == open_.end() || vouch.layout != entry->second.layout) return;
+  entry->second.vouched.insert(from);
+  judge(entry);
+}
+
 void Inquiries::on(RelayId /*from*/, Visited visited) {
   const auto entry = open_.find(visited.question);
   if (entry == open_.end()) return;
@@ -96,6 +106,7 @@ void Inquiries::on(RelayId /*from*/, Visited visited) {
 Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   Evidence evidence;
   std::size_t copies = 0;
+  std::size_t vouched = 0;
   const bool patient = context_.now < inquiry.started_at + kWaitForEveryHome;
   for (const RelayId home : context_.homes.of(inquiry.match)) {
     const auto found = inquiry.told.find(home);
@@ -107,6 +118,7 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
     evidence.read += read ? 1 : 0;
     evidence.unreadable |= tell.disk == Tell::Disk::kFailed;
     evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
+    vouched += tell.disk == Tell::Disk::kUnsure && inquiry.vouched.contains(home) ? 1 : 0;
     if (tell.disk == Tell::Disk::kHeld) {
       evidence.copy = &tell.copy;
       evidence.saved |= tell.copy.settled || ++copies >= context_.homes.copies_needed();
@@ -119,6 +131,8 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
       evidence.whereabouts = &*tell.whereabouts;
     }
   }
+  const bool all_read = evidence.read == context_.homes.of(inquiry.match).size() && !evidence.unreadable;
+  if (all_read && evidence.copy == nullptr) evidence.absent += vouched;
   return evidence;
 }
 

@@ -24,6 +24,7 @@ class Inquiries {
   void seek(const MatchId& match);
 
   void on(RelayId from, Tell tell);
+  void on(RelayId from, const Vouch& vouch);
   void on(RelayId from, Visited visited);
   void beat();
 
@@ -38,6 +39,7 @@ class Inquiries {
     Instant ask_at;
     std::uint64_t layout = 0;
     std::map<RelayId, Tell> told;
+    std::set<RelayId> vouched;
     std::optional<Epoch> visited;  ///< The epoch whose seats were last visited.
   };
   using Open = std::map<Question, Inquiry>;

@@ -119,7 +119,7 @@ std::vector<const Relay*> detours_for(std::size_t player, const Lobby& lobby, co
 
 std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameShelf& games,
                                             const MeshView& view, Random& random) {
-  Lobby lobby{.game = find_game(games, request.game)};
+  Lobby lobby{.game = find_game(games, request.game), .preferred_relay = request.prefer};
   if (!lobby.game) return fmt::format("game: the mesh file has none named \"{}\"", request.game);
   if (auto fault = fault_in(request, *lobby.game, *view.mesh)) return std::move(*fault);
 

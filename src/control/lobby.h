@@ -16,6 +16,7 @@ struct Lobby {
   MatchSpec spec;
   std::shared_ptr<const Game> game;
   std::vector<SiteLag> sites;  ///< All of them, the lowest worst-player lag first.
+  std::string preferred_relay;
 };
 
 /// The lobby, or what is wrong with the request.

@@ -172,6 +172,15 @@ struct Tell {
   void fields(auto& io) { io(question, disk, copy, whereabouts, silent_ms); }
 };
 
+/// Follows a Tell that is unsure only for want of a comparison with some of the match's other homes. If they
+/// all find no copy either, that comparison would have brought none.
+struct Vouch {
+  Question question = 0;
+  std::uint64_t layout = 0;
+
+  void fields(auto& io) { io(question, Fixed<8>(layout)); }
+};
+
 /// To the seats. Only the authority answers.
 struct Visit {
   Question question = 0;
@@ -278,8 +287,8 @@ struct Inspected {
   void fields(auto& io) { io(question, inspection); }
 };
 
-using Message =
-    std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
-                 Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected>;
+using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
+                             Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
+                             Inspect, Inspected, Vouch>;
 
 }  // namespace tw::control

@@ -41,6 +41,12 @@ void Repair::start_over() {
     due_at_[relay.id] = context_.now;
     behind_.insert(relay.id);
   }
+  fellow_homes_.clear();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const std::span<const RelayId> homes = context_.homes.of(slot);
+    if (context_.homes.includes(slot, context_.self)) fellow_homes_.insert(homes.begin(), homes.end());
+  }
+  said_caught_up_ = false;
   count_stragglers();
 }
 
@@ -50,8 +56,25 @@ void Repair::hurry(RelayId peer) {
 }
 
 bool Repair::is_caught_up(Slot slot) const {
-  return few_behind_ && !watch_.layouts_differ() &&
+  return lacks_only_what_homes_hold() &&
          std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return behind_.contains(home); });
+}
+
+bool Repair::has_done_what_it_can() const {
+  return !watch_.layouts_differ() &&
+         std::ranges::all_of(behind_, [&](RelayId peer) { return watch_.is_lost(peer); });
+}
+
+bool Repair::is_caught_up() const {
+  return has_done_what_it_can() && awaited().empty();
+}
+
+std::vector<RelayId> Repair::awaited() const {
+  std::vector<RelayId> relays;
+  if (!has_done_what_it_can()) return relays;
+  std::ranges::copy_if(behind_, std::back_inserter(relays),
+                       [&](RelayId peer) { return !few_behind_ || fellow_homes_.contains(peer); });
+  return relays;
 }
 
 void Repair::count_stragglers() {
@@ -78,6 +101,10 @@ void Repair::beat() {
 
   if (now < scheduled_at_ + kSchedulingPeriod) return;
   scheduled_at_ = now;
+  if (!said_caught_up_ && is_caught_up()) {
+    said_caught_up_ = true;
+    context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
+  }
   // From our own id on, or a whole mesh that starts at once would all begin with the same peer.
   auto due = due_at_.upper_bound(context_.self);
   for (std::size_t count = 0; count < due_at_.size() && passes_.size() < kPassesMax; ++count, ++due) {
@@ -233,7 +260,6 @@ void Repair::end_pass(RelayId peer, bool complete) {
   if (!complete || behind_.erase(peer) == 0) return;
   scheduled_at_ = kLongAgo;
   count_stragglers();
-  if (behind_.empty()) context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
 }
 
 }  // namespace tw::control

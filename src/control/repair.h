@@ -31,7 +31,12 @@ class Repair {
 
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
   [[nodiscard]] bool is_caught_up(Slot slot) const;
-  [[nodiscard]] bool is_caught_up() const { return behind_.empty() && !watch_.layouts_differ(); }
+  /// Whether whatever we lack of any slot is with that slot's other homes.
+  [[nodiscard]] bool lacks_only_what_homes_hold() const { return few_behind_ && !watch_.layouts_differ(); }
+  /// For all our slots, and with every relay that is up.
+  [[nodiscard]] bool is_caught_up() const;
+  /// If there is nothing left to do but wait for some relays that are down: those. Otherwise none.
+  [[nodiscard]] std::vector<RelayId> awaited() const;
 
  private:
   /// What is left to do: a range to compare, or results to fetch.
@@ -67,12 +72,15 @@ class Repair {
   void close_errand(Question question);
   void end_pass(RelayId peer, bool complete);
   void count_stragglers();
+  [[nodiscard]] bool has_done_what_it_can() const;
 
   Context& context_;
   const Watch& watch_;
   std::map<RelayId, Instant> due_at_;  ///< Every peer's next pass.
   std::set<RelayId> behind_;           ///< Peers with no complete pass since we started over.
+  std::set<RelayId> fellow_homes_;     ///< Of our slots.
   bool few_behind_ = false;
+  bool said_caught_up_ = false;
   std::map<RelayId, Pass> passes_;
   std::map<Question, Errand> errands_;
   Instant scheduled_at_ = kLongAgo;

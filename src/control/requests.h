@@ -36,7 +36,8 @@ struct Create {
   std::optional<std::uint64_t> seed;  ///< Drawn at random if absent.
   Bytes setup;
   std::vector<Player> players;
-  std::string pin;  ///< If not empty, a site that leads the match while it is up, whatever its load.
+  std::string pin;     ///< If not empty, a site that leads the match while it is up, whatever its load.
+  std::string prefer;  ///< If not empty, a relay that is asked before the others of its site.
 };
 
 /// Live, Saved, PresumedLost, NoSuchMatch or Unavailable.
@@ -178,7 +179,8 @@ struct Status {
   bool ready = false;  ///< See ControlPlane::ready().
   bool draining = false;
   bool drained = false;
-  bool caught_up = false;  ///< It has every result that the other relays held for it.
+  bool caught_up = false;            ///< It has every result that the other relays held for it.
+  std::vector<std::string> awaited;  ///< Relays that are down, if they are all that it has to catch up with.
   std::uint64_t results_stored = 0;
   std::uint64_t results_unsaved = 0;  ///< Of finished matches that it leads.
   std::string store_trouble;          ///< Why the last write failed. Empty if it did not.

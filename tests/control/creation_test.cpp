@@ -192,5 +192,21 @@ TEST(Admission, APinIgnoresLoadButNotDeath) {
   EXPECT_TRUE(world.run_until([&] { return world.led_at("milan") == 31; }, 10s));
 }
 
+TEST(Preference, ChoosesARelayButNeverASite) {
+  Plan plan = europe();
+  plan[0].relays = 4;
+  World world(plan);
+  const Relay& wanted = *world.mesh().find(world.relay_at("london", 2));
+  const auto founder = [&](std::string_view city) {
+    request::Create lobby = world.lobby_in(city);
+    lobby.prefer = wanted.name;
+    return std::get<reply::Created>(world.ask(world.any(), lobby)).seats.front();
+  };
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(founder("london").id, wanted.id);
+  EXPECT_EQ(founder("milan").site, "milan");
+  world.kill(wanted.id);
+  EXPECT_EQ(founder("london").site, "london");
+}
+
 }  // namespace
 }  // namespace tw::test

@@ -62,6 +62,46 @@ TEST_F(Repair, ReplacesACorruptCopyAndDoesNotVouchMeanwhile) {
   EXPECT_EQ(world.status(paris).counters.store_damages, 1);
 }
 
+TEST_F(Repair, WaitsForAHomeThatMayHoldTheOnlyCopy) {
+  const MatchId match = numbered_match(1);
+  const std::vector<RelayId> homes = world.homes_of(match);
+  const store::Put put{{match, control::pack_result(lab::MockShards::result_of(match)), true}};
+  world.kill(homes[0]);
+  world.machine(homes[0]).disk.execute({{0, put}});
+  world.restart(homes[1], {});  // It had the second copy.
+  world.run_for(3s);
+
+  EXPECT_FALSE(world.status(homes[1]).caught_up);
+  EXPECT_THAT(world.status(homes[1]).awaited, testing::ElementsAre(world.mesh().find(homes[0])->name));
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[2], request::ReadResult{match})));
+  world.start(homes[0]);
+  EXPECT_TRUE(catches_up(homes[1], 3s));
+  EXPECT_TRUE(is<reply::Saved>(world.ask(homes[2], request::ReadResult{match})));
+}
+
+TEST_F(Repair, ABrokenLinkBetweenTwoHomesDoesNotHoldUpNoSuchMatch) {
+  const request::ReadResult read{numbered_match(1)};
+  const std::vector<RelayId> homes = world.homes_of(read.match);
+  world.machine(homes[0]).out_of_reach = {homes[1]};
+  world.restart(homes[0], {});
+  world.restart(homes[1], {});
+  world.run_for(3s);
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(homes[2], read)));
+  // Neither of the two can speak for the other.
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[0], read)));
+}
+
+TEST_F(Repair, DoesNotWaitForARelayThatSharesNoSlot) {
+  Plan plan = europe(7);
+  plan[0].relays = 2;
+  World large(plan);
+  const RelayId survivor = large.relay_at("london", 0);
+  large.kill(large.relay_at("london", 1));
+  large.restart(survivor, {});
+  large.run_for(3s);
+  EXPECT_TRUE(large.status(survivor).caught_up);
+}
+
 // One slot as full as each would be with 40 million results.
 TEST_F(Repair, CostsWhatIsMissingNotWhatIsStored) {
   const Homes homes(world.mesh());
