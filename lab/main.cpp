@@ -90,6 +90,7 @@ void add_fleet(CLI::App& app, int& status) {
   part->add_option("--mesh", options->mesh, "The mesh file")->required();
   part->add_option("--part", options->share.index, "Its number, from 0")->required();
   part->add_option("--of", options->share.count, "How many parts there are")->required();
+  part->add_option("--beside", options->beside, "A relay on this machine, whose city's matches it plays");
   part->add_option("--keep-every", options->keep_every,
                    "Keep one history in this many, and all with violations")
       ->capture_default_str();

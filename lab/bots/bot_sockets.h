@@ -29,7 +29,7 @@ class BotSockets {
   /// It may wait for flush().
   virtual void send(HostNumber from, const Address& to, ByteView bytes) = 0;
   virtual void flush() = 0;
-  /// Good until the next call. More may be waiting if there are kBatch.
+  /// Good until the next call. More may be waiting if there are kBatch or more.
   virtual std::span<const Datagram> receive() = 0;
   /// Those that the kernel would not send, or had no room to keep.
   [[nodiscard]] virtual std::uint64_t dropped() const = 0;

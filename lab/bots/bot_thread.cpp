@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/bots/split_sockets.h"
 #include "lab/mesh/local_mesh.h"
 #include "lab/shaping/shaper.h"
 #include "net/clock.h"
@@ -110,7 +111,10 @@ BotThread::BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber
       down_(up_.next_release()),
       alarms_(up_.next_release()),
       news_(news) {
-  while (sockets_.size() <= bots / kBotsPerSocket) sockets_.push_back(open_bot_sockets(setting.prefix));
+  while (sockets_.size() <= bots / kBotsPerSocket) {
+    sockets_.push_back(setting.beside ? std::make_unique<SplitSockets>(*setting.beside, setting.prefix)
+                                      : open_bot_sockets(setting.prefix));
+  }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -217,7 +221,7 @@ void BotThread::take_in() {
   for (const auto& socket : sockets_) {
     for (bool more = true; more;) {
       const std::span<const BotSockets::Datagram> batch = socket->receive();
-      more = batch.size() == BotSockets::kBatch;
+      more = batch.size() >= BotSockets::kBatch;
       for (const BotSockets::Datagram& datagram : batch) {
         if (const Player* player = hosts_[datagram.to].player) prefetch_bytes(player, kPlayerHotBytes);
       }

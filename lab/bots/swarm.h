@@ -24,6 +24,7 @@ class Swarm {
     const Weather& weather;
     const tw_game& game;
     Address prefix;
+    std::optional<Address> beside;  ///< If the mesh is on other machines, but for the relay at this address.
   };
 
   struct Join {

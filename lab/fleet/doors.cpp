@@ -29,7 +29,7 @@ Values parse_metrics(const std::string& text) {
   return values;
 }
 
-void meter(Values before, Values now, RelayFigures& figures) {
+Pulse meter(Values before, Values now, RelayFigures& figures) {
   constexpr std::string_view kSuffix = "_total";
   if (now["uptime_seconds"] < before["uptime_seconds"]) before.clear();
   figures.peak_rss_mib = std::max(figures.peak_rss_mib, now["memory_peak_bytes"] / (1 << 20));
@@ -42,6 +42,16 @@ void meter(Values before, Values now, RelayFigures& figures) {
       figures.counters[name.substr(0, name.size() - kSuffix.size())] += static_cast<std::uint64_t>(increase);
     }
   }
+  const auto rise = [&](const char* name) {
+    return static_cast<std::uint64_t>(std::max(now[name] - before[name], 0.0));
+  };
+  return {.relays = 1,
+          .leading = static_cast<std::uint64_t>(now["matches_leading"]),
+          .results_saved = rise("results_saved_total"),
+          .takeovers = rise("takeovers_total"),
+          .ticks = rise("ticks_total"),
+          .late_ticks = rise("late_ticks_total"),
+          .worst_late_pct = Share{rise("late_ticks_total"), rise("ticks_total")}.pct(0)};
 }
 
 }  // namespace
@@ -67,20 +77,25 @@ void Doors::watch(const std::stop_token& stop, RelayNumber relay, const MeshFile
   client.set_read_timeout(kAnswerMax);
   while (!stop.stop_requested()) {
     const Instant asked = net::now();
+    const auto second = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
     const httplib::Result reply = client.Get("/metrics");
-    readings_.post({relay, asked, reply && reply->status == 200 ? parse_metrics(reply->body) : Values{}});
-    net::sleep_until(asked + kPeriod);
+    readings_.post({relay, asked, second.time_since_epoch().count(),
+                    reply && reply->status == 200 ? parse_metrics(reply->body) : Values{}});
+    // In the middle of each second, so that none is skipped and the parts' readings add up.
+    const Duration left = second + kPeriod * 3 / 2 - std::chrono::system_clock::now();
+    net::sleep_until(net::now() + std::min(left, 2 * kPeriod));
   }
 }
 
-void Doors::poll(const Interval& timed, std::vector<RelayFigures>& relays) {
+void Doors::poll(const Interval& timed, Tally& tally) {
   for (Reading& reading : readings_.take()) {
     Door& door = doors_.at(reading.relay);
     const bool answered = !reading.values.empty();
     door.ready = reading.values["ready"] > 0 && reading.values["draining"] == 0;
     if (!answered) continue;
     if (door.metered && timed.contains(reading.at)) {
-      meter(door.last.values, reading.values, relays[reading.relay]);
+      tally.pulses[reading.unix_s] +=
+          meter(door.last.values, reading.values, tally.totals.relays[reading.relay]);
     }
     door.last = std::move(reading);
   }

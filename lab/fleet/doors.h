@@ -16,8 +16,8 @@ class Doors final : public Directory {
  public:
   Doors(const Scenario& scenario, const MeshFile& mesh, PartShare share);
 
-  /// Adds what the metered relays did within `timed` to `relays`, which has an entry for every relay.
-  void poll(const Interval& timed, std::vector<RelayFigures>& relays);
+  /// Adds what the metered relays did within `timed` to a tally that has an entry for every relay.
+  void poll(const Interval& timed, Tally& tally);
   [[nodiscard]] bool any_open() const;
 
   RelayNumber any_healthy() override;
@@ -30,6 +30,7 @@ class Doors final : public Directory {
   struct Reading {
     RelayNumber relay = 0;
     Instant at;
+    std::int64_t unix_s = 0;
     std::map<std::string, double> values;
   };
 

@@ -24,6 +24,7 @@ struct PartOptions {
   std::filesystem::path mesh;
   std::filesystem::path out;
   PartShare share;
+  std::string beside;  ///< If not empty, a relay on this machine, which is to lead the part's matches.
   std::size_t keep_every = 100;  ///< 0 keeps only the histories with violations.
   Venue venue;
   std::ostream* log = &std::cout;
@@ -36,7 +37,7 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
 /// Returns what it wrote to part.json. Throws if it could not run.
 Tally run_part(const Scenario& scenario, const PartOptions& options);
 
-/// Returns what it wrote to `out`/report.json.
+/// Returns what it wrote to `out`/report.json, beside report.html.
 api::Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& parts,
                 const std::filesystem::path& out, std::ostream& log);
 

@@ -1,5 +1,6 @@
 #include "lab/fleet/fleet.h"
 #include "lab/mesh/rig.h"
+#include "lab/report/page.h"
 
 namespace tw::lab::fleet {
 namespace {
@@ -60,6 +61,13 @@ Json stalls_json(const Tally& all) {
   return stalls;
 }
 
+Json seconds_json(const Tally& all) {
+  Json seconds = Json::array();
+  for (const auto& [second, pulse] : all.pulses)
+    seconds.emplace_back(Json{{"unix_s", second}}).update(to_json(pulse));
+  return seconds;
+}
+
 void print(const Json& report, const Tally& all, std::ostream& log) {
   for (const char* key : {"matches", "frames", "failover", "cost", "lab", "checked"}) {
     log << fmt::format("{:<10}{}\n", key, api::to_text(report.at(key)));
@@ -87,12 +95,14 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
   report["placement"].erase("regret_with_room_ms");
   report.erase("faults");
   report["stalls"] = stalls_json(all);
+  report["seconds"] = seconds_json(all);
   report["lab"] = {{"parts", all.parts.size()},
                    {"late_ms", lab::to_json(all.bots.late_ms)},
                    {"dropped", all.bots.dropped},
                    {"cpu_seconds", in_seconds(all.bots.cpu_time)}};
   std::filesystem::create_directories(out);
   write_whole_file(out / "report.json", api::to_text(report, 2) + "\n");
+  write_whole_file(out / "report.html", report_page(report));
   print(report, all, log);
   return report;
 }

@@ -29,7 +29,18 @@ MeshFile read_mesh_of(const Scenario& scenario, const std::filesystem::path& pat
   return mesh;
 }
 
-Scenario share_of(Scenario scenario, PartShare share) {
+RelayNumber relay_named(const Scenario& scenario, const std::string& name) {
+  const std::optional<RelayNumber> relay = scenario.find_relay(name);
+  if (!relay) throw std::runtime_error("--beside: the scenario has no relay named " + name);
+  return *relay;
+}
+
+Scenario share_of(Scenario scenario, const PartOptions& options) {
+  const PartShare share = options.share;
+  if (!options.beside.empty()) {
+    scenario.lobbies = {{.cities = {{scenario.city_of(relay_named(scenario, options.beside))}}}};
+    scenario.matches.preferred_relay = options.beside;
+  }
   scenario.matches.concurrent = share.of(scenario.matches.concurrent);
   scenario.seed = Dice(scenario.seed).next() ^ Dice(share.index).next();
   return scenario;
@@ -38,7 +49,7 @@ Scenario share_of(Scenario scenario, PartShare share) {
 class Part {
  public:
   Part(const Scenario& whole, const PartOptions& options)
-      : scenario_(share_of(whole, options.share)),
+      : scenario_(share_of(whole, options)),
         options_(options),
         mesh_(read_mesh_of(whole, options.mesh)),
         game_(scenario_, options.venue),
@@ -48,8 +59,7 @@ class Part {
                .totals = {.tick_rate = game_.game->table().tick_rate,
                           .relays = std::vector<RelayFigures>(mesh_.relays.size())}},
         doors_(scenario_, mesh_, options.share),
-        swarm_({scenario_, mesh_, weather_, game_.game->table(), Address::from_v4({}, 0)},
-               scenario_.matches.concurrent * game_.players),
+        swarm_(bots_setting(), scenario_.matches.concurrent * game_.players),
         around_{scenario_, await_mesh()},
         examiner_(around_, *game_.game, options, tally_),
         backend_(mesh_, kCallMax),
@@ -74,12 +84,20 @@ class Part {
   }
 
  private:
+  Swarm::Setting bots_setting() {
+    Swarm::Setting setting{scenario_, mesh_, weather_, game_.game->table(), Address::from_v4({}, 0)};
+    if (options_.beside.empty()) return setting;
+    setting.prefix = Address::from_v4({127, 1, 0, 0}, 0);
+    setting.beside = mesh_.relays[relay_named(scenario_, options_.beside)].address;
+    return setting;
+  }
+
   /// Returns the timed part.
   Interval await_mesh() {
     for (const Instant deadline = net::now() + kReadyMax; !doors_.any_open();) {
       if (net::now() > deadline) throw std::runtime_error("no relay that this part calls became ready");
       net::sleep_until(net::now() + kTurn);
-      doors_.poll({}, tally_.totals.relays);
+      doors_.poll({}, tally_);
     }
     const Instant start = net::now() + scenario_.warmup;
     return {start, start + scenario_.duration};
@@ -100,7 +118,7 @@ class Part {
   void turn_until(auto&& done) {
     while (!done()) {
       const Instant now = net::now();
-      doors_.poll(around_.timed, tally_.totals.relays);
+      doors_.poll(around_.timed, tally_);
       backend_.poll();
       matchmaker_.poll(net::now());
       examiner_.poll();

@@ -39,6 +39,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarrierFigures, late_ms, dropped, cpu_time)
 namespace tw::lab::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, results_saved, takeovers, ticks, late_ticks,
+                                   worst_late_pct)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
                                    stalls_by_second, worst_stalls)
@@ -92,6 +94,7 @@ void Tally::operator+=(const Tally& other) {
   checked += other.checked;
   unchecked += other.unchecked;
   for (const auto& [second, sum] : other.stalls_by_second) stalls_by_second[second] += sum;
+  for (const auto& [second, pulse] : other.pulses) pulses[second] += pulse;
   for (const Stall& stall : other.worst_stalls) rank(worst_stalls, stall);
 }
 
@@ -99,10 +102,15 @@ api::Json to_json(const Stall& stall) {
   return nlohmann::json(stall);
 }
 
+api::Json to_json(const Pulse& pulse) {
+  return nlohmann::json(pulse);
+}
+
 void save_tally(const Tally& tally, const std::filesystem::path& path) {
   api::Json json = nlohmann::json(tally);
   json["version"] = kFormatVersion;
   json["violations"] = tally.violations;
+  json["pulses"] = nlohmann::json(tally.pulses);
   json["relays"] = api::Json::array();
   for (RelayNumber relay = 0; relay < tally.totals.relays.size(); ++relay) {
     const RelayFigures& figures = tally.totals.relays[relay];
@@ -119,6 +127,7 @@ Tally load_tally(const std::filesystem::path& path) {
     const nlohmann::json json = nlohmann::json::parse(file);
     if (json.at("version") != kFormatVersion) throw std::runtime_error("it has another version");
     auto tally = json.get<Tally>();
+    tally.pulses = json.value("pulses", tally.pulses);
     for (const nlohmann::json& violation : json.at("violations")) tally.violations.emplace_back(violation);
     for (const auto& [relay, figures] : json.at("relays").get<std::map<RelayNumber, RelayFigures>>()) {
       if (relay >= kRelaysMax) throw std::runtime_error("it has too many relays");

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lab/check/findings.h"
+#include "lab/fleet/pulse.h"
 #include "lab/mesh/carrier.h"
 #include "lab/report/report.h"
 
@@ -36,7 +37,8 @@ struct Tally {
   check::Counts checked;
   check::Counts unchecked;
   std::map<std::int64_t, StallSum> stalls_by_second;
-  std::vector<Stall> worst_stalls;  ///< The longest first.
+  std::map<std::int64_t, Pulse> pulses;  ///< By second of Unix time, as are the stalls.
+  std::vector<Stall> worst_stalls;       ///< The longest first.
 
   void add(const check::Findings& findings);
   void add(const Stall& stall);
@@ -44,6 +46,7 @@ struct Tally {
 };
 
 api::Json to_json(const Stall& stall);
+api::Json to_json(const Pulse& pulse);
 
 /// part.json. Reading throws, with the path and the cause.
 void save_tally(const Tally& tally, const std::filesystem::path& path);

@@ -30,7 +30,8 @@ struct MatchPlan {
   std::size_t concurrent = 0;
   DurationRange length{30s, 60s};
   std::optional<SiteNumber> pin;
-  std::filesystem::path game;  ///< Empty for Skyline Brawl.
+  std::string preferred_relay;  ///< Set by a part that runs beside one.
+  std::filesystem::path game;   ///< Empty for Skyline Brawl.
   std::string game_options;
   std::optional<std::string> setup;
   std::size_t players = 0;  ///< 0 for as many as the game takes.

@@ -42,6 +42,7 @@ api::Json creation_request(const Scenario& scenario, const MatchRecord& record) 
                     {"seed", record.setup.seed},
                     {"setup", text_of(record.setup.blob)}};
   if (scenario.matches.pin) request["pin"] = scenario.site_name(*scenario.matches.pin);
+  if (!scenario.matches.preferred_relay.empty()) request["prefer"] = scenario.matches.preferred_relay;
   api::Json& players = request["players"];
   for (const Entrant& player : record.lineup.players) {
     api::Json round_trips;

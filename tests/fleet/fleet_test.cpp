@@ -48,6 +48,7 @@ class FleetTest : public testing::Test {
     return {.mesh = dir / "mesh.toml",
             .out = dir / std::to_string(index),
             .share = {index, 2},
+            .beside = index == 0 ? "" : "paris-1",
             .keep_every = index,
             .venue = venue};
   }
@@ -87,6 +88,9 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   EXPECT_EQ(report.at("checked").at("results"), created);
   EXPECT_GT(report.at("players").at("wired").at("inputs"), 0);
   EXPECT_GT(report.at("cost").at("cpu_seconds"), 0);
+  EXPECT_GE(report.at("relays").at("paris-1").at("most_led"), 2);
+  EXPECT_GT(report.at("seconds").at(0).at("ticks"), 0);
+  EXPECT_GT(fs::file_size(dir / "report.html"), 0);
   const auto kept = [&](const char* history) {
     return std::distance(fs::directory_iterator(dir / history), {}) - 1;
   };

@@ -7,21 +7,25 @@ import { amount, byId, card, columns, figures, html, note, show, table, toned } 
  * @typedef {"late_pct" | "gated_pct" | "leading" | "busy_pct"} Measure
  * @typedef {{duration_s: number, step_s: number, gaps: [number, number][], handoff_gaps: [number, number][],
  *   relays: Record<string, Record<Measure, (number | null)[]>>}} Timeline
+ * @typedef {Record<"unix_s" | "leading" | "results_saved" | "takeovers" | "ticks" | "late_ticks" |
+ *   "worst_late_pct", number>} Second
  * @typedef {object} Report
  * @property {boolean} held
  * @property {string[]} missed
  * @property {unknown[]} violations
  * @property {{created: number, saved: number, mean_live: number}} matches
  * @property {{on_time_pct: number}} frames
- * @property {{takeovers: number, handoffs: number, gap_ms: Distribution}} failover
+ * @property {{takeovers: number, handoffs: number, gap_ms?: Distribution}} failover
  * @property {{matches_per_core: number}} cost
  * @property {Record<string, {on_tick_pct: number, frames_per_s: number, lead_ms: Distribution,
  *   ack_extra_ms: Distribution, confirm_extra_ms: Distribution, up_bytes_per_s: number,
  *   down_bytes_per_s: number}>} players
  * @property {Record<string, {on_time_pct: number, cpu_seconds: number, rss_mib_max: number,
  *   most_led: number}>} relays
- * @property {{kind: string, at_s: number, relays: string[]}[]} faults
+ * @property {{kind: string, at_s: number, relays: string[]}[]} [faults]
  * @property {Timeline} timeline
+ * @property {Second[]} [seconds] This and `stalls` are in a trial across machines, which knows of no faults.
+ * @property {{by_second: {unix_s: number, longest_ms: number}[]}} [stalls]
  * @property {{kept_up: boolean}} [lab]
  */
 
@@ -29,7 +33,9 @@ const TONES = ["accent", "good", "warn", "other", "dim"];
 
 /** @type {Report} */
 const report = JSON.parse(byId("report", HTMLScriptElement).text);
-const { timeline } = report;
+const { timeline, faults = [], seconds = [] } = report;
+const stalls = report.stalls?.by_second ?? [];
+const longestWait = report.failover.gap_ms?.max ?? Math.max(0, ...stalls.map((stall) => stall.longest_ms));
 
 /** @type {(yUnit: string, yAtLeast: number) => import("../shared/chart.js").Axes} */
 const axes = (yUnit, yAtLeast) => ({
@@ -39,9 +45,9 @@ const axes = (yUnit, yAtLeast) => ({
   yUnit,
   yAtLeast,
   width: 1240,
-  marks: report.faults.map(({ at_s }, i) => ({
+  marks: faults.map(({ at_s }, i) => ({
     at: at_s,
-    label: report.faults.length > 12 ? `#${i + 1}` : `#${i + 1} ${report.faults[i].kind}`,
+    label: faults.length > 12 ? `#${i + 1}` : `#${i + 1} ${faults[i].kind}`,
   })),
 });
 
@@ -87,7 +93,7 @@ const verdict = () => [
     "Frames on time": amount(report.frames.on_time_pct, "%", 3),
     Takeovers: amount(report.failover.takeovers),
     Handoffs: amount(report.failover.handoffs),
-    "Longest gap": report.failover.gap_ms.max > 0 ? amount(report.failover.gap_ms.max, " ms") : "none",
+    "Longest gap": longestWait > 0 ? amount(longestWait, " ms") : "none",
     "Matches per core": amount(report.cost.matches_per_core),
   }),
   report.violations.length > 0 &&
@@ -123,6 +129,51 @@ const charts = () => [
   card("Busy threads", chart(axes("%", 10), perRelay("busy_pct"))),
 ];
 
+/** From when the first part began its timing to when the last one ended it. */
+function meshCharts() {
+  const start = seconds[0].unix_s;
+  const to = Math.max(1, seconds[seconds.length - 1].unix_s - start);
+  /** @type {(label: string, tone: string, value: (second: Second) => number) => import("../shared/chart.js").Series} */
+  const line = (label, tone, value) => ({
+    label,
+    tone,
+    points: seconds.map((second) => [second.unix_s - start, value(second)]),
+  });
+  /** @type {[number, number][]} */
+  const waits = stalls.map((stall) => [stall.unix_s - start, stall.longest_ms]);
+  return [
+    card(
+      "Matches",
+      chart({ ...axes("", 2), to }, [line("led, in all", "accent", (second) => second.leading)]),
+    ),
+    card(
+      "Each second",
+      chart({ ...axes("", 2), to }, [
+        line("results saved", "good", (second) => second.results_saved),
+        line("takeovers", "warn", (second) => second.takeovers),
+      ]),
+    ),
+    card(
+      "Lateness",
+      chart({ ...axes("%", 1), to }, [
+        line("ticks over 4 ms late, on the worst relay", "warn", (second) => second.worst_late_pct),
+        line("on all relays", "accent", (second) => (100 * second.late_ticks) / Math.max(1, second.ticks)),
+      ]),
+    ),
+    card(
+      "Gaps in play",
+      chart({ ...axes(" ms", 100), to }, [
+        {
+          label: "each second's longest, if 250 ms or more",
+          tone: "warn",
+          shape: "dots",
+          points: waits.filter(([at]) => at >= 0 && at <= to),
+        },
+      ]),
+    ),
+  ];
+}
+
 const tables = () => [
   card(
     "Players",
@@ -150,18 +201,19 @@ const tables = () => [
     ),
   ),
   columns(
-    card(
-      "Faults",
-      table(
-        ["Mark", "At", "Kind", "Relays"],
-        report.faults.map(({ at_s, kind, relays }, i) => [
-          `#${i + 1}`,
-          amount(at_s, " s", 1),
-          kind,
-          relays.join(", "),
-        ]),
+    report.faults !== undefined &&
+      card(
+        "Faults",
+        table(
+          ["Mark", "At", "Kind", "Relays"],
+          faults.map(({ at_s, kind, relays }, i) => [
+            `#${i + 1}`,
+            amount(at_s, " s", 1),
+            kind,
+            relays.join(", "),
+          ]),
+        ),
       ),
-    ),
     card(
       "Relays",
       table(
@@ -178,4 +230,10 @@ const tables = () => [
   ),
 ];
 
-show(byId("page", HTMLElement), ...verdict(), ...(byLoad.length > 0 ? charts() : []), ...tables());
+show(
+  byId("page", HTMLElement),
+  ...verdict(),
+  ...(byLoad.length > 0 ? charts() : []),
+  ...(seconds.length > 0 ? meshCharts() : []),
+  ...tables(),
+);

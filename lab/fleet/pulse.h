@@ -1,0 +1,30 @@
+// How the whole mesh fared in each second of a trial.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace tw::lab::fleet {
+
+/// One second, over the relays that answered in it. Pulses add up.
+struct Pulse {
+  std::uint64_t relays = 0;
+  std::uint64_t leading = 0;
+  std::uint64_t results_saved = 0;
+  std::uint64_t takeovers = 0;
+  std::uint64_t ticks = 0;
+  std::uint64_t late_ticks = 0;
+  double worst_late_pct = 0;  ///< On any one relay.
+
+  void operator+=(const Pulse& other) {
+    relays += other.relays;
+    leading += other.leading;
+    results_saved += other.results_saved;
+    takeovers += other.takeovers;
+    ticks += other.ticks;
+    late_ticks += other.late_ticks;
+    worst_late_pct = std::max(worst_late_pct, other.worst_late_pct);
+  }
+};
+
+}  // namespace tw::lab::fleet
