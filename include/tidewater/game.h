@@ -14,7 +14,9 @@
 extern "C" {
 #endif
 
-#define TW_GAME_ABI 1
+/* Each ABI only adds to the one before, and a relay loads modules built for any up to its own. */
+#define TW_GAME_ABI 2
+#define TW_GAME_ABI_ORDERS 2 /* The first whose ticks have orders. */
 #define TW_EXPORT __attribute__((visibility("default")))
 
 enum {
@@ -89,6 +91,21 @@ typedef struct tw_command {
   uint8_t bytes[TW_COMMAND_BYTES_MAX];
 } tw_command;
 
+typedef enum tw_order_kind {
+  TW_ORDER_KICK, /* The player is out. The same tick has its TW_LEFT, unless it had left or never joined. */
+  TW_ORDER_REPLACE, /* Likewise, and somebody else may join in its place. `bytes` is the newcomer's setup. */
+  TW_ORDER_REISSUE, /* The player has a new ticket. If it was present, the same tick has its TW_TIMED_OUT. */
+  TW_ORDER_COMMAND  /* `bytes` is the backend's message, and `player` is 0. */
+} tw_order_kind;
+
+/* Something that the backend did to the match. No player can cause one. Skip kinds that you don't know. */
+typedef struct tw_order {
+  uint8_t kind; /* tw_order_kind */
+  uint8_t player;
+  uint16_t size;
+  uint8_t bytes[TW_COMMAND_BYTES_MAX];
+} tw_order;
+
 /* All that happens in one tick. The first tick is 1. */
 typedef struct tw_tick {
   uint32_t number;
@@ -98,6 +115,10 @@ typedef struct tw_tick {
   const tw_input* inputs;      /* By player, then by seq. */
   uint32_t command_count;
   const tw_command* commands; /* In the order logged. Like inputs, they may hold anything. */
+  uint32_t order_count;
+  /* In the order logged. Take them first: the inputs and commands of a player that one names are from
+   * its old ticket in earlier ticks, and from its new one in this tick and later. */
+  const tw_order* orders;
 } tw_tick;
 
 /* Something to announce once, such as a kill. Players get it when its tick is confirmed. */

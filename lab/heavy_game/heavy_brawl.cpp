@@ -81,7 +81,7 @@ const tw_game* tw_game_entry(const char* options) {
   inner = module_at == std::string::npos ? &brawl::table()
                                          : open_module(text.substr(module_at + kModuleKey.size()));
   // The host can best say what is wrong with a table.
-  if (inner == nullptr || inner->abi != TW_GAME_ABI || inner->init == nullptr || inner->step == nullptr)
+  if (inner == nullptr || inner->abi > TW_GAME_ABI || inner->init == nullptr || inner->step == nullptr)
     return inner;
 
   double step_cost_us = 0;

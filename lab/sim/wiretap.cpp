@@ -13,7 +13,10 @@ void Wiretap::sent(const Datagram& datagram, Instant now) {
       return;
     }
     case DatagramType::kWelcome:
-      return learn_keys(datagram, now);
+      // Most Welcomes are for first tickets, and the search for others is slow.
+      if (!learn_keys(datagram, 1, now) && !learn_keys(datagram, kTicketsPerPlayerMax, now))
+        listener_.misbehaved("a Welcome answers no Hello");
+      return;
     case DatagramType::kDown:
       return read_down(datagram);
     case DatagramType::kTrunk:
@@ -39,24 +42,28 @@ void Wiretap::read_trunk(const Datagram& datagram) {
   }
 }
 
-void Wiretap::learn_keys(const Datagram& datagram, Instant now) {
+bool Wiretap::learn_keys(const Datagram& datagram, TicketNumber tickets_tried, Instant now) {
   const std::vector<Hello>& hellos = hellos_[node_of(datagram.to)];
   std::deque<Link>& links = links_[node_of(datagram.to)];
   for (auto hello = hellos.rbegin(); hello != hellos.rend(); ++hello) {
-    const Secret key = player_key(mesh_->secret, hello->match, hello->player);
-    const std::optional<Welcome> welcome = read_welcome(datagram.bytes, *hello, key);
+    Secret key{};
+    std::optional<Welcome> welcome;
+    for (TicketNumber ticket = 0; !welcome && ticket < tickets_tried; ++ticket) {
+      key = player_key(mesh_->secret, hello->match, hello->player, ticket);
+      welcome = read_welcome(datagram.bytes, *hello, key);
+    }
     if (!welcome) continue;
     // The same keys stay the same link, so that a number used twice under them is seen.
     const bool known = std::ranges::any_of(links, [&](const Link& link) {
       return link.hello.nonce == hello->nonce && link.welcome.nonce == welcome->nonce &&
              link.welcome.handle == welcome->handle;
     });
-    if (known) return;
+    if (known) return true;
     links.push_back({*hello, datagram.from, *welcome, now, Opener(up_key(key, *hello, *welcome)),
                      CipherKey(down_key(key, *hello, *welcome))});
-    return;
+    return true;
   }
-  listener_.misbehaved("a Welcome answers no Hello");
+  return false;
 }
 
 void Wiretap::read_down(const Datagram& datagram) {

@@ -53,7 +53,7 @@ class Wiretap : Outlet {
   }
 
   void read_trunk(const Datagram& datagram);
-  void learn_keys(const Datagram& datagram, Instant now);
+  bool learn_keys(const Datagram& datagram, TicketNumber tickets_tried, Instant now);
   void read_down(const Datagram& datagram);
   void pass_down(Link& link, ByteView payload);
 

@@ -43,6 +43,8 @@ const char* describe(tw_close_cause cause) {
       return "the match lost most of its relays, and is presumed lost";
     case TW_CLOSE_NO_SUCH_MATCH:
       return "the mesh knows no such match";
+    case TW_CLOSE_REVOKED:
+      return "the ticket is revoked: the player was kicked or replaced, or has a newer one";
     case TW_CLOSE_UNREACHABLE:
       break;
   }
@@ -197,6 +199,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
 }
 
 void Client::take_standing(const down::Standing& standing, const Path& path, Instant arrived) {
+  if (standing.revoked()) return close(TW_CLOSE_REVOKED, arrived);
   if (standing.generation < generation_) return;
   const bool ours = standing.connection == context_.hello.connection;
   if (phase_ != Phase::kJoining) {

@@ -130,6 +130,7 @@ void ControlPlane::Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Finished& finished) { saver_.save(finished.result); },
                  [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
+                 [&](report::Obeyed& /*obeyed*/) {},
                  [&](report::Load& load) { capacity_.on(shard, std::move(load)); },
                  [&](report::Activity& activity) { feed_.add(activity); },
              },

@@ -48,8 +48,8 @@ bool is_name(const char* text) {
 }
 
 void validate(const tw_game& table) {
-  require(table.abi == TW_GAME_ABI, "it was built for game ABI {}, and this is ABI {}", table.abi,
-          TW_GAME_ABI);
+  require(table.abi >= 1 && table.abi <= TW_GAME_ABI, "it was built for game ABI {}, and this is ABI {}",
+          table.abi, TW_GAME_ABI);
   require(table.struct_bytes == sizeof(tw_game), "struct_bytes is {}, and must be sizeof(tw_game), {}",
           table.struct_bytes, sizeof(tw_game));
   require(is_name(table.name), "name must be 1 to {} lower-case letters, digits and '-'", kNameBytesMax);

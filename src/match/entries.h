@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "mesh/backend_order.h"
 #include "protocol/link.h"
 #include "protocol/terms.h"
 
@@ -73,6 +74,14 @@ struct Commanded {
   }
 };
 
+/// One of the backend's orders.
+struct Ordered {
+  Tick tick;
+  BackendOrder order;
+
+  void fields(auto& io) { io(tick, order); }
+};
+
 /// What only the authority can measure, logged so that any seat would write the same result.
 struct Measured {
   std::uint32_t rtt_ms = 0;
@@ -100,6 +109,6 @@ struct Concluded {
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
-                           entry::Concluded, entry::Commanded>;
+                           entry::Concluded, entry::Commanded, entry::Ordered>;
 
 }  // namespace tw

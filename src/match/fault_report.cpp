@@ -21,7 +21,7 @@ std::string fault_report(const std::string& cause, const tw_tick* failed_step) {
     report[list].erase(report[list].size() - 1);
     report["complete"] = false;
   };
-  for (const char* const list : {"presence", "inputs", "commands"}) report[list] = Json::array();
+  for (const char* const list : {"presence", "inputs", "commands", "orders"}) report[list] = Json::array();
   for (const tw_presence& presence : std::span(failed_step->presence, failed_step->presence_count)) {
     add("presence", {{"player", presence.player}, {"kind", presence.kind}});
   }
@@ -33,6 +33,10 @@ std::string fault_report(const std::string& cause, const tw_tick* failed_step) {
   }
   for (const tw_command& command : std::span(failed_step->commands, failed_step->command_count)) {
     add("commands", {{"player", command.player}, {"hex", to_hex({command.bytes, command.size})}});
+  }
+  for (const tw_order& order : std::span(failed_step->orders, failed_step->order_count)) {
+    add("orders",
+        {{"kind", order.kind}, {"player", order.player}, {"hex", to_hex({order.bytes, order.size})}});
   }
   return text();
 }

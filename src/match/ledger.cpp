@@ -111,6 +111,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
                               player, left.timed_out ? Presence::kTimedOut : Presence::kLeft, left.tick);
                         },
                         [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
+                        [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
                         [&](const entry::Measured& measured) {
                           entrant.figures.rtt_ms = measured.rtt_ms;
                           entrant.figures.loss_permille = measured.loss_permille;
@@ -199,13 +200,17 @@ Ledger::OpenTick* Ledger::open_tick(Tick number) {
 tw_tick Ledger::tick(Tick number) const {
   if (number > last_used()) return {.number = number.value};
   const OpenTick& open = open_[number - sealed_ - 1];
+  const std::span<const tw_order> orders =
+      orders_.open.empty() ? std::span<const tw_order>{} : orders_.at(number);
   return {number.value,
           static_cast<std::uint32_t>(open.presence.size()),
           static_cast<std::uint32_t>(open.inputs.size()),
           open.presence.data(),
           open.inputs.data(),
           static_cast<std::uint32_t>(open.commands.size()),
-          open.commands.data()};
+          open.commands.data(),
+          static_cast<std::uint32_t>(orders.size()),
+          orders.data()};
 }
 
 void Ledger::seal_next(std::span<const tw_game_event> emitted) {
@@ -220,6 +225,7 @@ void Ledger::seal_next(std::span<const tw_game_event> emitted) {
       add(static_cast<MatchEvent::Kind>(presence.kind), presence.player, {}, {TW_SCOPE_EVERYONE});
     }
     open_.pop_front();
+    if (!orders_.open.empty()) orders_.seal(sealed_);
   }
   for (const tw_game_event& event : emitted)
     add(MatchEvent::Kind::kGame, 0, {event.bytes, event.size}, event.audience);
@@ -245,13 +251,14 @@ void Ledger::prefetch(std::int64_t ticks) const {
 }
 
 void Ledger::Player::fields(auto& io) {
-  io(presence, last_bytes.size, last_bytes.data, next_seq, last_stamp, Fixed<8>(connection), figures,
-     generation, presence_tick, next_command, command_tick);
+  io(presence, last_bytes.size, last_bytes.data, Addition{AdditionTag::kPass, pass}, next_seq, last_stamp,
+     Fixed<8>(connection), figures, generation, presence_tick, next_command, command_tick);
   io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
 }
 
 void Ledger::fields(Writer& io) const {
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_, open_.size());
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_,
+     Addition{AdditionTag::kOrderBook, orders_}, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -266,7 +273,11 @@ void Ledger::fields(Writer& io) const {
 }
 
 void Ledger::fields(Reader& io) {
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_);
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_,
+     Addition{AdditionTag::kOrderBook, orders_});
+  for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
+  for (const OrderBook::Replacement& replacement : orders_.replacements)
+    io.require(replacement.player < players_.size());
   const auto open_count = io.read<std::size_t>();
   io.require(open_count <= kOpenTicksMax && rulings_.size() == players_.size() * kOpenInputsMax);
   io.require(sealed_ <= head_ && head_ - sealed_ <= kOpenTicksMax && (ending_ || !outcome_));

@@ -8,6 +8,7 @@
 
 #include "base/recycler.h"
 #include "match/entries.h"
+#include "match/order_book.h"
 #include "mesh/match_spec.h"
 
 namespace tw {
@@ -28,6 +29,7 @@ class Ledger {
   struct Player {
     Presence presence = Presence::kNeverJoined;
     InputBytes last_bytes;
+    Pass pass;
     InputSeq next_seq;
     /// No input of this player's is accepted at or before this stamp, so those ticks need not wait for it.
     Tick last_stamp;
@@ -80,6 +82,7 @@ class Ledger {
   [[nodiscard]] std::span<const Event> events() const { return events_; }
   [[nodiscard]] EventNumber next_event() const { return next_event_; }
   [[nodiscard]] const std::optional<entry::Ending>& ending() const { return ending_; }
+  [[nodiscard]] const OrderBook& orders() const { return orders_; }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
 
@@ -105,6 +108,7 @@ class Ledger {
   [[nodiscard]] bool apply_input(PlayerIndex player, Verdict verdict, Tick stamp);
   [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
   [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
+  [[nodiscard]] bool apply_order(PlayerIndex player, const entry::Ordered& ordered);
   OpenTick* open_tick(Tick number);
 
   std::uint32_t tick_rate_ = 0;
@@ -114,6 +118,7 @@ class Ledger {
   std::vector<Player> players_;
   std::vector<Ruling> rulings_;
   Recycler<OpenTick> open_;  ///< From the tick after the seal.
+  OrderBook orders_;
   EventNumber next_event_;
   std::vector<Event> events_;
   std::optional<std::string> outcome_;

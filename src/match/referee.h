@@ -34,6 +34,8 @@ class Referee {
   void leave(PlayerIndex player, bool timed_out);
   /// Gives the player's next command a tick, or refuses it if the match is ending.
   void command(PlayerIndex player, ByteView bytes);
+  /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
+  OrderOutcome obey(const BackendOrder& order);
   void note(PlayerIndex player, entry::Measured measured);
   void end(EndReason reason);
   /// Ends the match at its seal. No further frame may be published.

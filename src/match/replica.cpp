@@ -3,6 +3,23 @@
 #include <xxh_x86dispatch.h>
 
 namespace tw {
+namespace {
+
+OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
+  const OrderBook& book = ledger.orders();
+  const auto last = std::span(book.receipts).last(std::min(book.receipts.size(), OrderHistory::kReceiptsMax));
+  OrderHistory history{static_cast<std::uint32_t>(book.receipts.size()), {last.begin(), last.end()}};
+  for (std::size_t player = 0; player < ledger.players().size(); ++player)
+    history.kicked |= ledger.players()[player].pass.kicked ? 1U << player : 0;
+  std::vector<std::string> names = spec.player_names;
+  for (const OrderBook::Replacement& change : book.replacements) {
+    history.former_players.push_back(
+        {change.player, change.tick, std::exchange(names[change.player], change.newcomer), change.figures});
+  }
+  return history;
+}
+
+}  // namespace
 
 std::uint32_t hash_state(ByteView state) {
   return static_cast<std::uint32_t>(XXH3_64bits_dispatch(state.data(), state.size()));
@@ -35,10 +52,11 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
                      .seed = spec.setup.seed,
                      .reason = ledger.ending()->reason,
                      .final_tick = ledger.ending()->final_tick,
-                     .outcome = *ledger.outcome()};
+                     .outcome = *ledger.outcome(),
+                     .orders = history_of(spec, ledger)};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
-    result.players.push_back(
-        {spec.player_names[player], spec.setup.players[player].team, ledger.players()[player].figures});
+    result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
+                              spec.setup.players[player].team, ledger.players()[player].figures});
   }
   return result;
 }

@@ -4,7 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "base/addition.h"
 #include "game/game.h"
+#include "mesh/backend_order.h"
 #include "protocol/terms.h"
 
 namespace tw {
@@ -24,10 +26,16 @@ struct MatchSpec {
   std::vector<std::string> player_names;
   /// The few sites that serve these players best, the lowest worst-player lag first.
   std::vector<SiteLag> sites;
-  std::string pinned_site;  ///< If not empty, it leads whenever it is up.
+  std::string pinned_site;                 ///< If not empty, it leads whenever it is up.
+  std::vector<std::string> allowed_sites;  ///< If not empty, no other site ever has a seat.
+
+  [[nodiscard]] bool allows(const std::string& site) const {
+    return allowed_sites.empty() || std::ranges::count(allowed_sites, site) != 0;
+  }
 
   void fields(auto& io) {
-    io(reference, game, setup, player_names, sites, pinned_site);
+    io(reference, game, setup, player_names, sites, Addition{AdditionTag::kSiteLimit, allowed_sites},
+       pinned_site);
     io.require(player_names.size() == setup.players.size());
   }
 };
@@ -50,6 +58,30 @@ struct PlayerFigures {
   }
 };
 
+/// What a result keeps of the backend's orders.
+struct OrderHistory {
+  static constexpr std::size_t kReceiptsMax = 64;
+
+  /// One who held a place until a replacement.
+  struct Former {
+    PlayerIndex player = 0;
+    Tick until;
+    std::string name;
+    PlayerFigures figures;
+
+    void fields(auto& io) { io(player, until, name, figures); }
+  };
+
+  std::uint32_t count = 0;
+  /// The last ones, so that a backend that got no answer just before the end can still have it.
+  std::vector<Receipt> receipts;
+  std::uint32_t kicked = 0;  ///< A bit for each player whose last order was a kick.
+  std::vector<Former> former_players;
+
+  [[nodiscard]] bool empty() const { return count == 0; }
+  void fields(auto& io) { io(count, receipts, kicked, former_players); }
+};
+
 /// A function of the committed log alone, so every seat of a match would write the same one.
 struct MatchResult {
   struct Player {
@@ -69,8 +101,12 @@ struct MatchResult {
   Tick final_tick;
   std::string outcome;  ///< The game's text, meant to be JSON. Or a report, if the game failed.
   std::vector<Player> players;
+  OrderHistory orders;
 
-  void fields(auto& io) { io(match, reference, game_name, game, seed, reason, final_tick, outcome, players); }
+  void fields(auto& io) {
+    io(match, reference, game_name, game, seed, reason, final_tick, outcome, players,
+       Addition{AdditionTag::kOrderHistory, orders});
+  }
 };
 
 }  // namespace tw

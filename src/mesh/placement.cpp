@@ -14,6 +14,13 @@ std::optional<RelayId> id_of(const Relay* relay) {
 
 }  // namespace
 
+std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
+  if (spec.allowed_sites.empty()) return mesh.group_size();
+  const auto allowed =
+      std::ranges::count_if(mesh.sites, [&](const Site& site) { return spec.allows(site.name); });
+  return std::clamp<std::size_t>(allowed, 1, mesh.group_size());
+}
+
 std::optional<RelayId> choose_standby(const Placing& placing) {
   return id_of(Placer(placing).standby_beside(sites_of(*placing.view.mesh, placing.standbys), true));
 }

@@ -20,6 +20,9 @@ struct Placing {
   Instant now;
 };
 
+/// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.
+std::size_t group_size(const Mesh& mesh, const MatchSpec& spec);
+
 /// The relay for one more standby, on a site that neither we nor `standbys` use.
 std::optional<RelayId> choose_standby(const Placing& placing);
 

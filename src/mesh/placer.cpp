@@ -44,7 +44,8 @@ bool Placer::clearly_better(SiteIndex site) const {
 }
 
 bool Placer::usable(const Relay& relay) const {
-  return view_.of(relay).can_host(placing_.spec.game) && std::ranges::count(placing_.avoid, relay.id) == 0;
+  return view_.of(relay).can_host(placing_.spec.game) && std::ranges::count(placing_.avoid, relay.id) == 0 &&
+         placing_.spec.allows(mesh_.sites[relay.site].name);
 }
 
 bool Placer::steady(const Relay& relay) const {

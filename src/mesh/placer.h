@@ -42,7 +42,8 @@ class Placer {
         view_(placing.view),
         mesh_(*view_.mesh),
         me_(view_.me()),
-        hash_(std::hash<MatchId>{}(placing.match)) {}
+        hash_(std::hash<MatchId>{}(placing.match)),
+        group_size_(group_size(mesh_, placing.spec)) {}
 
   [[nodiscard]] const Relay* standby_beside(const SiteSet& others, bool in_need) const;
   [[nodiscard]] std::vector<RelayId> ranking() const;
@@ -77,6 +78,7 @@ class Placer {
   const Mesh& mesh_;
   const Relay& me_;
   std::uint64_t hash_;
+  std::size_t group_size_;
 };
 
 }  // namespace tw::placer

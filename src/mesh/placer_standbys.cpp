@@ -31,7 +31,7 @@ double Placer::spread(const SiteSet& standbys) const {
   const std::span<std::uint16_t> used(trips.data(), standbys.all().size());
   std::ranges::transform(standbys.all(), used.begin(),
                          [&](SiteIndex site) { return view_.rtt_ms(me_.site, site); });
-  const std::size_t needed = std::min(used.size(), mesh_.group_size() / 2);
+  const std::size_t needed = std::min(used.size(), group_size_ / 2);
   double commit_ms = kNearEnoughMs;
   if (needed > 0) {
     std::ranges::nth_element(used, used.begin() + static_cast<std::ptrdiff_t>(needed) - 1);
@@ -114,7 +114,7 @@ RelayId Placer::least_useful_standby() const {
 
 std::vector<RelayId> Placer::ranking() const {
   std::vector<RelayId> ranked(placing_.standbys.begin(), placing_.standbys.end());
-  const RelayId surplus = ranked.size() >= mesh_.group_size() ? least_useful_standby() : kNoRelay;
+  const RelayId surplus = ranked.size() >= group_size_ ? least_useful_standby() : kNoRelay;
   std::ranges::sort(ranked, {}, [&](RelayId id) { return std::tuple(id == surplus, heir_time(id), id); });
   return ranked;
 }

@@ -138,6 +138,9 @@ struct Standing {
   CommandNumber next_command;
   Tick command_tick;  ///< Of the command before that; 0 if the end of the match refused it.
 
+  /// The backend has taken back the ticket that the link was opened with.
+  [[nodiscard]] bool revoked() const { return left && connection == ConnectionId{}; }
+
   void fields(auto& io) {
     io(epoch, generation, Fixed<8>(connection), left, next_seq, first_tick, due, due_for_us, earlier_verdicts,
        next_command, command_tick);

@@ -22,6 +22,10 @@ inline constexpr std::uint32_t kFramesRemembered = 32;
 /// A player from whom the authority hears nothing for this long is logged as timed out.
 inline constexpr Duration kPlayerTimeout = 5s;
 
+/// Counts the tickets issued for one player's place, from 0. It is part of the ticket's key, and is not sent.
+using TicketNumber = std::uint8_t;
+inline constexpr TicketNumber kTicketsPerPlayerMax = 32;
+
 /// W.
 constexpr std::uint32_t window_ticks(std::uint32_t tick_rate) {
   return static_cast<std::uint32_t>((to_ms(kRewindWindow) * tick_rate + 999) / 1000);

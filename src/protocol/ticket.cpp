@@ -16,8 +16,9 @@ Bytes checksum(ByteView bytes) {
 
 }  // namespace
 
-Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player) {
-  return derive(mesh_secret, "player", match, player);
+Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player, TicketNumber ticket) {
+  return ticket == 0 ? derive(mesh_secret, "player", match, player)
+                     : derive(mesh_secret, "reissued", match, player, ticket);
 }
 
 std::string ticket_to_text(const Ticket& ticket) {

@@ -48,7 +48,8 @@ struct Ticket {
 };
 
 /// Any relay can work this out, so a ticket needs no record anywhere.
-Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player);
+Secret player_key(const Secret& mesh_secret, const MatchId& match, PlayerIndex player,
+                  TicketNumber ticket = 0);
 
 std::string ticket_to_text(const Ticket& ticket);
 

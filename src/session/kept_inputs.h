@@ -31,7 +31,8 @@ struct KeptInputs {
   std::vector<Arrived> inputs;  ///< From `acks.first_open` on, without a gap.
 
   void keep(const Origin& from, const up::Inputs& message) {
-    if (from.connection != origin.connection) *this = {};
+    if (from.ticket < origin.ticket) return;
+    if (from.connection != origin.connection || from.ticket != origin.ticket) *this = {};
     if (message.first_open < acks.first_open) return;
     const auto closed = std::min<std::size_t>(message.first_open - acks.first_open, inputs.size());
     inputs.erase(inputs.begin(), inputs.begin() + static_cast<std::ptrdiff_t>(closed));

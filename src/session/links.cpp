@@ -11,10 +11,12 @@ constexpr std::size_t kSweptPerCall = 4;
 
 /// If the player has all the links that it may, the one to close. The link in use stays, so that a
 /// replayed Hello cannot cut a player off, and so do the newcomer's own, which may not be proven yet.
-Link* displaced_by(const Hello& hello, const std::vector<Link*>& siblings) {
+/// Each ticket has its own share, so that a revoked one cannot crowd out its successor.
+Link* displaced_by(const Hello& hello, TicketNumber ticket, const std::vector<Link*>& siblings) {
   std::vector<Link*> own;
-  std::ranges::copy_if(siblings, std::back_inserter(own),
-                       [&](const Link* link) { return link->hello.player == hello.player; });
+  std::ranges::copy_if(siblings, std::back_inserter(own), [&](const Link* link) {
+    return link->hello.player == hello.player && link->ticket == ticket;
+  });
   if (own.size() < kLinksPerPlayerMax) return nullptr;
   const auto liveliness = [](const Link* link) { return std::pair{link->proven, link->heard}; };
   const Link* const in_use = std::ranges::max(own, {}, liveliness);
@@ -25,17 +27,18 @@ Link* displaced_by(const Hello& hello, const std::vector<Link*>& siblings) {
 
 }  // namespace
 
-void Links::welcome(const Hello& hello, const Secret& player_key, const Address& from, Room& room,
-                    std::vector<Link*>& siblings, Instant now) {
+void Links::welcome(const Hello& hello, const Secret& player_key, TicketNumber ticket, const Address& from,
+                    Room& room, std::vector<Link*>& siblings, Instant now) {
   const auto repeated = std::ranges::find_if(siblings, [&](const Link* sibling) {
     return sibling->hello.player == hello.player && sibling->hello.nonce == hello.nonce &&
-           sibling->address == from;
+           sibling->address == from && sibling->ticket == ticket;
   });
   Link* link = repeated != siblings.end() ? *repeated : nullptr;
   if (link == nullptr) {
-    if (Link* const surplus = displaced_by(hello, siblings)) close(*surplus, siblings);
+    if (Link* const surplus = displaced_by(hello, ticket, siblings)) close(*surplus, siblings);
     link = open(hello, player_key, from, room, now);
     if (link == nullptr) return;
+    link->ticket = ticket;
     siblings.push_back(link);
   }
   outlet_.send(from, write_welcome({link->hello.tag, link->handle, link->nonce}, link->hello, player_key));

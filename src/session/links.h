@@ -20,6 +20,7 @@ struct Link {
   std::uint32_t split_messages = 0;
   Address address;      ///< Proven by the handshake, or by a challenge since.
   bool proven = false;  ///< Nothing but the Welcome is sent until a datagram has come up.
+  TicketNumber ticket = 0;
   Instant heard;
   TokenBucket datagrams;
   Hello hello;
@@ -48,8 +49,8 @@ class Links {
   Links(const Secret& seed, Outlet& outlet) : random_(seed), outlet_(outlet) {}
 
   /// Answers an authentic Hello. `siblings` are the room's links, to which a new one may be added.
-  void welcome(const Hello& hello, const Secret& player_key, const Address& from, Room& room,
-               std::vector<Link*>& siblings, Instant now);
+  void welcome(const Hello& hello, const Secret& player_key, TicketNumber ticket, const Address& from,
+               Room& room, std::vector<Link*>& siblings, Instant now);
   /// Answers the Hello of a ping ticket, and remembers nothing.
   void pong(const Hello& hello, const Secret& player_key, const Address& from);
 

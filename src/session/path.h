@@ -20,6 +20,7 @@ struct Origin {
   Instant arrival;
   /// On a direct path, the datagrams that this one shows to be missing; -1 if it was one of them.
   std::int32_t lost = 0;
+  TicketNumber ticket = 0;  ///< Whose key opened the link.
 };
 
 /// Carries one match's messages to its players.

@@ -26,6 +26,7 @@ Sessions::Sessions(Referee& referee, const MatchId& match, const GameSetup& setu
 
 void Sessions::receive(const Origin& origin, const up::Message& message) {
   if (origin.player >= player_count() || origin.connection == ConnectionId{}) return;
+  if (!entrant(origin.player).pass.admits(origin.ticket)) return turn_away(origin);
   std::visit(Overloaded{
                  [&](const up::Inputs& inputs) { take_inputs(origin, inputs); },
                  [&](const up::Join& request) { join(origin, request); },
@@ -58,6 +59,21 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   session.heard = std::max(session.heard, origin.arrival);
   if (!session.streaming && (!session.awaits_standing || origin.path.direct())) session.path = origin.path;
   session.awaits_standing = standing_awaited_ = true;
+}
+
+void Sessions::turn_away(const Origin& origin) {
+  const Ledger::Player& player = entrant(origin.player);
+  // A ticket from the future means that we have been deposed.
+  if (player.pass.revokes(origin.ticket) && referee_.is_settled(origin.player))
+    tell(origin.path, down::Standing{.epoch = epoch_, .generation = player.generation, .left = true});
+}
+
+OrderOutcome Sessions::obey(const BackendOrder& order) {
+  const std::size_t logged = referee_.ledger().orders().receipts.size();
+  const OrderOutcome outcome = referee_.obey(order);
+  if (referee_.ledger().orders().receipts.size() > logged && order.kind != BackendOrder::Kind::kCommand)
+    sessions_[order.player] = {.heard = sessions_[order.player].heard};
+  return outcome;
 }
 
 void Sessions::leave(const Origin& origin) {
@@ -147,7 +163,7 @@ void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
 void Sessions::adopt(const KeptInputs& kept) {
   const Origin& origin = kept.origin;
   if (origin.player >= player_count() || entrant(origin.player).presence != Presence::kPresent) return;
-  if (!take_acks(origin, kept.acks)) return;
+  if (!entrant(origin.player).pass.admits(origin.ticket) || !take_acks(origin, kept.acks)) return;
   for (auto at = static_cast<std::size_t>(entrant(origin.player).next_seq - kept.acks.first_open);
        at < kept.inputs.size() && may_admit(origin.player, origin.arrival); ++at) {
     referee_.admit_kept(origin.player, kept.inputs[at].input, kept.inputs[at].arrival);

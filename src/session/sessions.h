@@ -19,6 +19,8 @@ class Sessions {
   // sessions.cpp: from players.
   void receive(const Origin& origin, const up::Message& message);
   void adopt(const KeptInputs& kept);
+  /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
+  OrderOutcome obey(const BackendOrder& order);
   void time_out(Instant heard_until);
   /// Logs what has been measured of each player's network.
   void log_measurements();
@@ -73,6 +75,7 @@ class Sessions {
   };
 
   void join(const Origin& origin, const up::Join& join);
+  void turn_away(const Origin& origin);
   void leave(const Origin& origin);
   void take_command(const Origin& origin, const up::Command& command);
   void take_inputs(const Origin& origin, const up::Inputs& message);

@@ -129,6 +129,7 @@ void Authority::take_commits(Instant now) {
   }
   if (!serving_since_) begin_serving(now);
   sessions_.answer_settled(now);
+  if (!answers_owed_.empty()) answer_orders();
 }
 
 void Authority::publish(bool again) {

@@ -53,11 +53,13 @@ class Authority {
   }
 
   void end() { referee_.end(EndReason::kEndedByBackend); }
+  void obey(const order::Obey& obey);
   void saved(Instant now);
   /// The result is saved, and the players have had time to hear so.
   [[nodiscard]] bool done() const { return done_; }
 
   [[nodiscard]] const MatchClock& clock() const { return referee_.clock(); }
+  [[nodiscard]] const Ledger& ledger() const { return referee_.ledger(); }
   [[nodiscard]] report::Details::Live details() const;
 
   Pace pace;
@@ -85,6 +87,13 @@ class Authority {
   [[nodiscard]] Whereabouts whereabouts() const;
   void announce(report::Activity::Kind kind, RelayId other, Instant now);
 
+  // backend_orders.cpp
+  struct OwedAnswer {
+    LogIndex decided_after;
+    report::Obeyed answer;
+  };
+  void answer_orders();
+
   Commons& commons_;
   const Charter& charter_;
   Group& group_;
@@ -103,6 +112,8 @@ class Authority {
   LogIndex& committed_index_;
   Replica checkpoint_;  ///< Becomes committed_ when checkpoint_index_ commits.
   LogIndex checkpoint_index_;
+
+  std::vector<OwedAnswer> answers_owed_;
 
   Steward steward_;
   Instant next_duties_ = kLongAgo;

@@ -18,11 +18,15 @@ constexpr Duration kSeekPeriod = 200ms;
 constexpr Duration kLinkFresh = 6500ms;
 constexpr Duration kLinkCountPeriod = 500ms;
 
+/// Of searches through all of a player's tickets: again about a tenth of the thread's time.
+constexpr Rate kSearchRate{1'000, 200};
+
 /// The ticket may be from either side of a rotation of the mesh's secret.
-std::optional<Secret> key_proving(const Hello& hello, ByteView datagram, const Mesh& mesh) {
+std::optional<Secret> key_proving(const Hello& hello, ByteView datagram, const Mesh& mesh,
+                                  TicketNumber ticket) {
   for (const std::optional<Secret>& secret : {std::optional(mesh.secret), mesh.other_secret}) {
     if (!secret) continue;
-    const Secret key = player_key(*secret, hello.match, hello.player);
+    const Secret key = player_key(*secret, hello.match, hello.player, ticket);
     if (hello_is_authentic(datagram, key)) return key;
   }
   return std::nullopt;
@@ -30,18 +34,36 @@ std::optional<Secret> key_proving(const Hello& hello, ByteView datagram, const M
 
 }  // namespace
 
+/// A Hello does not say which ticket it is from. Forgeries can use up the search, but the first ticket and,
+/// where the match has a seat, the newest are always tried.
+std::optional<Doorway::Proof> Doorway::prove(const Hello& hello, ByteView datagram, Instant now) {
+  const auto attempt = [&](TicketNumber ticket) {
+    const std::optional<Secret> key = key_proving(hello, datagram, commons_.mesh(), ticket);
+    return key ? std::optional(Proof{*key, ticket}) : std::nullopt;
+  };
+  std::optional<Proof> proof = attempt(0);
+  if (proof || hello.player >= TW_PLAYERS_MAX) return proof;
+  if (const Room* const room = rooms_.find(hello.match); room != nullptr && room->seat) {
+    if (const TicketNumber newest = room->seat->newest_ticket(hello.player); newest != 0)
+      proof = attempt(newest);
+  }
+  if (proof || !searches_.take(kSearchRate, now)) return proof;
+  for (TicketNumber ticket = 1; !proof && ticket < kTicketsPerPlayerMax; ++ticket) proof = attempt(ticket);
+  return proof;
+}
+
 void Doorway::receive_hello(ByteView datagram, const Address& from, Instant arrival) {
   ShardCounters& counters = commons_.counters;
   const std::optional<Hello> hello = peek_hello(datagram);
-  const std::optional<Secret> key = hello ? key_proving(*hello, datagram, commons_.mesh()) : std::nullopt;
-  if (!key) return void(++counters.bad_datagrams);
+  const std::optional<Proof> proof = hello ? prove(*hello, datagram, arrival) : std::nullopt;
+  if (!proof) return void(++counters.bad_datagrams);
   if (!handshakes_.take(kHandshakeRate, arrival)) return void(++counters.throttled_datagrams);
-  if (hello->player == kPingPlayer) return commons_.post.links.pong(*hello, *key, from);
+  if (hello->player == kPingPlayer) return commons_.post.links.pong(*hello, proof->key, from);
   if (hello->player >= TW_PLAYERS_MAX) return void(++counters.bad_datagrams);
 
   Room* const room = rooms_.find_or_add(hello->match);
   if (room == nullptr) return void(++counters.throttled_datagrams);
-  commons_.post.links.welcome(*hello, *key, from, *room, room->links, arrival);
+  commons_.post.links.welcome(*hello, proof->key, proof->ticket, from, *room, room->links, arrival);
   rooms_.remove_if_empty(*room);
 }
 
@@ -92,19 +114,20 @@ void Doorway::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
 
   Seat* const seat = link->room->seat.get();
   if (seat != nullptr) {
-    seat->receive({link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost},
-                  *message);
+    seat->receive(
+        {link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost, link->ticket},
+        *message);
   }
   if (seat == nullptr || seat->authority() == nullptr) pass_on(*link, *payload, arrival);
 }
 
-void Doorway::receive_relayed(RelayId via, const between::Up& up, Instant arrival) {
+void Doorway::receive_relayed(RelayId via, const between::Up& up, TicketNumber ticket, Instant arrival) {
   const std::optional<up::Message> message = decode<up::Message>(up.message);
   if (!message) return void(++commons_.counters.bad_datagrams);
   Room* const room = rooms_.find(up.match);
   if (room == nullptr || !room->seat) return;
   empty_inbox(*room);
-  room->seat->receive({up.player, up.connection, {via, up.handle}, arrival}, *message);
+  room->seat->receive({up.player, up.connection, {via, up.handle}, arrival, 0, ticket}, *message);
 }
 
 void Doorway::answer_where(Link& link, const up::Where& where, Instant now) {
@@ -122,9 +145,9 @@ void Doorway::pass_on(Link& link, ByteView message, Instant now) {
   const bool informed = room.seat && !room.seat->adrift(now);
   const RelayId authority = informed ? room.seat->group().authority(now) : room.rumoured_authority;
   if (authority != kNoRelay && authority != commons_.view->self) {
-    commons_.post.send(
-        authority, room.match,
-        between::Up{room.match, link.hello.player, link.hello.connection, link.handle, message});
+    const between::Up up{room.match, link.hello.player, link.hello.connection, link.handle, message};
+    if (link.ticket == 0) return commons_.post.send(authority, room.match, up);
+    commons_.post.send(authority, room.match, between::UpOnTicket{link.ticket, up});
   } else if (!informed) {
     seek(room, now);
   }

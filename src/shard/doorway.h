@@ -13,7 +13,7 @@ class Doorway {
   void receive_hello(ByteView datagram, const Address& from, Instant arrival);
   void receive_up(ByteSpan datagram, const Address& from, Instant arrival);
   /// The same from a link that ends at another relay.
-  void receive_relayed(RelayId via, const between::Up& up, Instant arrival);
+  void receive_relayed(RelayId via, const between::Up& up, TicketNumber ticket, Instant arrival);
 
   /// Comes before anything else that is done with the room's seat, so that arrivals keep their order.
   void empty_inbox(Room& room);
@@ -26,6 +26,12 @@ class Doorway {
   static void count_linked_players(Room& room, Instant now);
 
  private:
+  struct Proof {
+    Secret key{};
+    TicketNumber ticket = 0;
+  };
+
+  [[nodiscard]] std::optional<Proof> prove(const Hello& hello, ByteView datagram, Instant now);
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
   void answer_where(Link& link, const up::Where& where, Instant now);
   void pass_on(Link& link, ByteView message, Instant now);
@@ -36,6 +42,7 @@ class Doorway {
   Rooms& rooms_;
   const Moment& moment_;
   TokenBucket handshakes_;
+  TokenBucket searches_;
   Bytes encoded_;
 };
 

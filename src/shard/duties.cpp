@@ -186,8 +186,9 @@ report::Details::Live Authority::details() const {
   report::Details::Live live{whereabouts(), charter_.spec.reference, referee_.gate().committed().sealed};
   const std::span<const Ledger::Player> players = referee_.ledger().players();
   for (std::size_t player = 0; player < players.size(); ++player) {
-    live.players.push_back({charter_.spec.player_names[player],
-                            players[player].presence == Ledger::Presence::kPresent, players[player].figures});
+    live.players.push_back(
+        {referee_.ledger().orders().name_of(static_cast<PlayerIndex>(player), charter_.spec),
+         players[player].presence == Ledger::Presence::kPresent, players[player].figures});
     if (const auto measured = sessions_.measurement(static_cast<PlayerIndex>(player))) {
       live.players.back().figures.rtt_ms = measured->rtt_ms;
       live.players.back().figures.loss_permille = measured->loss_permille;

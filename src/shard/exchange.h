@@ -72,10 +72,18 @@ struct Describe {
   MatchId match;
 };
 
+/// Answered by report::Obeyed once the outcome is committed, or never. It is safe to repeat.
+struct Obey {
+  RelayId asker{};
+  std::uint64_t question = 0;
+  MatchId match;
+  BackendOrder order;
+};
+
 }  // namespace order
 
 using Order = std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved,
-                           order::Sighting, order::Drain, order::Describe>;
+                           order::Sighting, order::Drain, order::Describe, order::Obey>;
 
 /// Totals since the shard started.
 struct ShardCounters {
@@ -149,6 +157,26 @@ struct Details {
   std::optional<Live> live;  ///< Nothing unless the shard leads the match.
 };
 
+struct Obeyed {
+  /// What a ticket for the order's player needs to say.
+  struct Terms {
+    std::uint8_t team = 0;
+    std::uint8_t player_count = 0;
+    std::uint8_t tick_rate = 0;
+    std::uint16_t view_bytes = 0;
+
+    void fields(auto& io) { io(team, player_count, tick_rate, view_bytes); }
+  };
+
+  RelayId asker{};
+  std::uint64_t question = 0;
+  OrderOutcome outcome;
+  Terms terms;
+  std::vector<RelayId> seats;  ///< The authority first.
+
+  void fields(auto& io) { io(question, outcome, terms, seats); }
+};
+
 /// Every kLoadPeriod.
 struct Load {
   double busy = 0;  ///< The share of recent time that its thread worked, as the shell measured it.
@@ -189,7 +217,7 @@ struct Activity {
 }  // namespace report
 
 using Report = std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Finished,
-                            report::Seeking, report::Details, report::Load, report::Activity>;
+                            report::Seeking, report::Details, report::Load, report::Activity, report::Obeyed>;
 
 /// What a shard needs from the thread that runs it.
 class ShardHost : public Outlet {

@@ -44,6 +44,14 @@ struct Up {
   void fields(auto& io) { io(match, player, Fixed<8>(connection), Fixed<4>(handle), Rest{message}); }
 };
 
+/// The same, from a link that was opened with any but the player's first ticket.
+struct UpOnTicket {
+  TicketNumber ticket = 0;
+  Up up;
+
+  void fields(auto& io) { io(ticket, up); }
+};
+
 /// One down::Message in a Down. Its first part may be one that an earlier item carried.
 struct DownItem {
   std::uint32_t handle = 0;
@@ -62,6 +70,6 @@ struct Down {
   void fields(auto& io) { io(match, Rest{items}); }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down>;
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, UpOnTicket>;
 
 }  // namespace tw::between

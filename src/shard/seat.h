@@ -36,6 +36,11 @@ class Seat final : private Courier {
   [[nodiscard]] Authority* authority() { return authority_.get(); }
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] down::Route route(Instant now) const;
+  /// As far as this seat knows.
+  [[nodiscard]] TicketNumber newest_ticket(PlayerIndex player) const {
+    const auto players = (authority_ ? authority_->ledger() : replica_.ledger).players();
+    return player < players.size() ? players[player].pass.ticket : TicketNumber{0};
+  }
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
   /// It has no further use, and should be destroyed.

@@ -99,6 +99,9 @@ void Shard::Parts::obey(Order order) {
           [&](const order::End& end) {
             if (Authority* const authority = authority_of(end.match)) authority->end();
           },
+          [&](const order::Obey& obey) {
+            if (Authority* const authority = authority_of(obey.match)) authority->obey(obey);
+          },
           [&](const order::Saved& saved) {
             if (Authority* const authority = authority_of(saved.match)) authority->saved(moment_.now);
           },
@@ -177,31 +180,33 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
 }
 
 void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
-  std::visit(Overloaded{
-                 [&](const between::ToSeat& envelope) {
-                   Room* const room = rooms_.find(envelope.to);  // An earlier letter may have ended the seat.
-                   if (room == nullptr) return;
-                   const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
-                   if (ack != nullptr && !ack->gap &&
-                       room->inbox.put({.arrival = arrival, .relay = from}, letter.bytes))
-                     return;
-                   doorway_.empty_inbox(*room);
-                   room->seat->receive(from, envelope.message, arrival, moment_);
-                   tend(*room);
-                 },
-                 [&](const between::Invite& invite) { answer_invite(from, invite); },
-                 [&](const between::Reply& reply) {
-                   Room* const room = rooms_.find(reply.to);
-                   if (room == nullptr || room->seat->authority() == nullptr) return;
-                   room->seat->authority()->hear_reply(from, reply, moment_.now);
-                   tend(*room);
-                 },
-                 [&](const between::Up& up) { doorway_.receive_relayed(from, up, arrival); },
-                 [&](const between::Down& down) {
-                   commons_.counters.bad_datagrams += commons_.post.deliver(down) ? 0 : 1;
-                 },
-             },
-             letter.message);
+  std::visit(
+      Overloaded{
+          [&](const between::ToSeat& envelope) {
+            Room* const room = rooms_.find(envelope.to);  // An earlier letter may have ended the seat.
+            if (room == nullptr) return;
+            const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
+            if (ack != nullptr && !ack->gap &&
+                room->inbox.put({.arrival = arrival, .relay = from}, letter.bytes))
+              return;
+            doorway_.empty_inbox(*room);
+            room->seat->receive(from, envelope.message, arrival, moment_);
+            tend(*room);
+          },
+          [&](const between::Invite& invite) { answer_invite(from, invite); },
+          [&](const between::Reply& reply) {
+            Room* const room = rooms_.find(reply.to);
+            if (room == nullptr || room->seat->authority() == nullptr) return;
+            room->seat->authority()->hear_reply(from, reply, moment_.now);
+            tend(*room);
+          },
+          [&](const between::Up& up) { doorway_.receive_relayed(from, up, 0, arrival); },
+          [&](const between::UpOnTicket& on) { doorway_.receive_relayed(from, on.up, on.ticket, arrival); },
+          [&](const between::Down& down) {
+            commons_.counters.bad_datagrams += commons_.post.deliver(down) ? 0 : 1;
+          },
+      },
+      letter.message);
 }
 
 void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {

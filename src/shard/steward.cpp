@@ -53,7 +53,7 @@ void Steward::review(const Moment& moment) {
   if (successor_ && now >= successor_->until) successor_.reset();
   notice_losses(now);
 
-  const std::size_t wanted = commons_.mesh().group_size() - 1;
+  const std::size_t wanted = group_size(commons_.mesh(), spec_) - 1;
   while (placing(now).standbys.size() < wanted) {
     const std::optional<RelayId> relay = choose_standby(placing(now));
     if (!relay) break;
@@ -77,7 +77,7 @@ void Steward::notice_losses(Instant now) {
   std::optional<SeatId> failed_recruit;
   const auto well_members = std::ranges::count_if(
       leader().standbys(), [&](const Standby& standby) { return standby.member && is_well(standby); });
-  const bool short_handed = static_cast<std::size_t>(well_members) + 1 < commons_.mesh().group_size();
+  const bool short_handed = static_cast<std::size_t>(well_members) + 1 < group_size(commons_.mesh(), spec_);
   for (const Standby& standby : leader().standbys()) {
     if (!standby.member) {
       if (!is_well(standby) || now - recruited_ > kCatchUpMax) failed_recruit = standby.id;
@@ -145,7 +145,7 @@ void Steward::change_seats(Instant now) {
   const std::span<const Standby> standbys = leader().standbys();
   const std::size_t size = group_.log().seating().seats.size();
   // The seat that a successor displaces stays until the handoff, in case that never comes.
-  const std::size_t size_max = commons_.mesh().group_size() + (successor_ && mourned_.empty() ? 1 : 0);
+  const std::size_t size_max = group_size(commons_.mesh(), spec_) + (successor_ && mourned_.empty() ? 1 : 0);
   if (size > size_max) {
     std::vector<SeatId> seats = ranked_seats(nullptr, now);
     seats.pop_back();

@@ -38,7 +38,7 @@ inline const Game& game() {
        .step =
            [](void* memory, const tw_tick* tick, tw_game_event*) {
              State& state = *static_cast<State*>(memory);
-             state.sum = state.sum * 31 + tick->presence_count;
+             state.sum = state.sum * 31 + tick->presence_count + tick->order_count * 7ULL;
              for (const tw_input& input : std::span(tick->inputs, tick->input_count)) {
                for (const std::uint8_t byte : input.bytes) state.sum = state.sum * 31 + byte;
                state.sum += input.seq + input.player * 1000U + input.late_ticks * 50000U;

@@ -1,0 +1,47 @@
+#include "match/order_book.h"
+
+namespace tw {
+
+tw_order game_order(BackendOrder::Kind kind, PlayerIndex player, ByteView bytes) {
+  tw_order order{static_cast<std::uint8_t>(kind), player, static_cast<std::uint16_t>(bytes.size())};
+  std::ranges::copy(bytes, order.bytes);
+  return order;
+}
+
+std::span<const tw_order> OrderBook::at(Tick tick) const {
+  const std::span<const Receipt> unsealed = std::span(receipts).last(open.size());
+  const auto first = std::ranges::lower_bound(unsealed, tick, {}, &Receipt::tick);
+  const auto end = std::ranges::upper_bound(unsealed, tick, {}, &Receipt::tick);
+  return std::span(open).subspan(first - unsealed.begin(), end - first);
+}
+
+void OrderBook::seal(Tick tick) {
+  open.erase(open.begin(), open.begin() + std::ssize(at(tick)));
+}
+
+const std::string& OrderBook::name_of(PlayerIndex player, const MatchSpec& spec) const {
+  const auto last =
+      std::ranges::find(replacements.rbegin(), replacements.rend(), player, &Replacement::player);
+  return last != replacements.rend() ? last->newcomer : spec.player_names[player];
+}
+
+void OrderBook::fields(Writer& io) const {
+  io(receipts, replacements, open.size());
+  for (const tw_order& order : open) io(order.kind, order.player, ByteView{order.bytes, order.size});
+}
+
+void OrderBook::fields(Reader& io) {
+  io(receipts, replacements);
+  const auto open_count = io.read<std::size_t>();
+  io.require(open_count <= receipts.size() && receipts.size() <= kOrdersMax &&
+             std::ranges::is_sorted(receipts, {}, &Receipt::tick));
+  while (io.ok() && open.size() < open_count) {
+    const auto kind = io.read<BackendOrder::Kind>();
+    const auto player = io.read<PlayerIndex>();
+    const auto bytes = io.read<ByteView>();
+    io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
+    if (io.ok()) open.push_back(game_order(kind, player, bytes));
+  }
+}
+
+}  // namespace tw

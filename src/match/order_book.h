@@ -1,0 +1,53 @@
+// The part of a ledger that remembers the backend's orders. It is empty in most matches.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "mesh/match_spec.h"
+
+namespace tw {
+
+/// Which of a player's tickets lets it in.
+struct Pass {
+  TicketNumber ticket = 0;  ///< The newest. All before it are revoked.
+  bool kicked = false;      ///< And so is that one.
+
+  [[nodiscard]] bool admits(TicketNumber shown) const { return shown == ticket && !kicked; }
+  [[nodiscard]] bool revokes(TicketNumber shown) const {
+    return shown < ticket || (shown == ticket && kicked);
+  }
+
+  [[nodiscard]] bool empty() const { return admits(0); }
+  void fields(auto& io) { io(ticket, kicked); }
+};
+
+struct OrderBook {
+  struct Replacement {
+    PlayerIndex player = 0;
+    Tick tick;
+    std::string newcomer;
+    PlayerFigures figures;  ///< Of the one who went.
+
+    void fields(auto& io) { io(player, tick, newcomer, figures); }
+  };
+
+  std::vector<Receipt> receipts;  ///< In the order logged, which is that of their ticks.
+  std::vector<Replacement> replacements;
+  /// What the game has yet to be told in a sealed tick: the orders of the last receipts.
+  std::vector<tw_order> open;
+
+  [[nodiscard]] std::span<const tw_order> at(Tick tick) const;
+  void seal(Tick tick);
+
+  /// Who holds a player's place now.
+  [[nodiscard]] const std::string& name_of(PlayerIndex player, const MatchSpec& spec) const;
+
+  [[nodiscard]] bool empty() const { return receipts.empty(); }
+  void fields(Writer& io) const;
+  void fields(Reader& io);
+};
+
+tw_order game_order(BackendOrder::Kind kind, PlayerIndex player, ByteView bytes);
+
+}  // namespace tw

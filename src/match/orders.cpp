@@ -1,0 +1,73 @@
+// The backend's orders: how the referee judges one, and what it does to a ledger.
+
+#include "match/referee.h"
+
+namespace tw {
+namespace {
+
+using Kind = BackendOrder::Kind;
+
+std::optional<OrderRefusal> refusal_of(const BackendOrder& order, const Ledger& ledger, const Game& game) {
+  const OrderBook& book = ledger.orders();
+  if (ledger.ending()) return OrderRefusal::kMatchOver;
+  if (order.player >= ledger.players().size()) return OrderRefusal::kNoSuchPlayer;
+  if (order.kind == Kind::kCommand && game.table().abi < TW_GAME_ABI_ORDERS) return OrderRefusal::kGameTooOld;
+  if (book.receipts.size() >= (order.kind == Kind::kCommand ? kOrdersBeforeLastCommand : kOrdersMax))
+    return OrderRefusal::kTooManyOrders;
+  if (order.kind == Kind::kReplace && book.replacements.size() >= kReplacementsMax)
+    return OrderRefusal::kTooManyReplacements;
+  if (order.issues_ticket() && ledger.players()[order.player].pass.ticket + 1 >= kTicketsPerPlayerMax)
+    return OrderRefusal::kTooManyTickets;
+  return std::nullopt;
+}
+
+}  // namespace
+
+OrderOutcome Referee::obey(const BackendOrder& order) {
+  const std::vector<Receipt>& receipts = ledger_.orders().receipts;
+  if (const auto known = std::ranges::find(receipts, order.key, &Receipt::key); known != receipts.end()) {
+    if (known->content != content_of(order)) return OrderRefusal::kKeyReused;
+    return *known;
+  }
+  if (const std::optional<OrderRefusal> refusal = refusal_of(order, ledger_, game_)) return *refusal;
+
+  Tick tick = std::max(due_ + 1, receipts.empty() ? Tick{} : receipts.back().tick);
+  if (order.kind != Kind::kCommand) {
+    // After all that was accepted on the old ticket, so that the game never credits any of it to a newcomer.
+    const Ledger::Player& entrant = ledger_.players()[order.player];
+    tick = std::max({tick, next_presence_tick(order.player), entrant.command_tick + 1});
+    for (InputSeq seq = entrant.next_seq - std::int64_t{kOpenInputsMax}; seq < entrant.next_seq; ++seq)
+      tick = std::max(tick, ledger_.ruling(order.player, seq).applied_at + 1);
+    draft_.seated |= 1U << order.player;
+  }
+  ledger_.write(order.player, entry::Ordered{tick, order}, draft_.entries);
+  return receipts.back();
+}
+
+bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
+  const auto& [tick, order] = ordered;
+  const bool in_order = orders_.empty() || orders_.receipts.back().tick <= tick;
+  if (order.player != player || !in_order || orders_.receipts.size() >= kOrdersMax ||
+      open_tick(tick) == nullptr)
+    return false;
+
+  Player& entrant = players_[player];
+  if (order.kind != Kind::kCommand) {
+    entrant.presence_tick = tick;
+    // One whose ticket is reissued is expected back.
+    const Presence gone = order.kind == Kind::kReissue ? Presence::kTimedOut : Presence::kLeft;
+    const bool news = entrant.presence == Presence::kPresent ||
+                      (entrant.presence == Presence::kTimedOut && gone == Presence::kLeft);
+    if (news && !apply_presence(player, gone, tick)) return false;
+    entrant.pass.kicked = order.kind == Kind::kKick;
+  }
+  if (order.issues_ticket()) ++entrant.pass.ticket;
+  if (order.kind == Kind::kReplace)
+    orders_.replacements.push_back({player, tick, order.name, std::exchange(entrant.figures, {})});
+
+  orders_.receipts.push_back({order.key, content_of(order), tick, entrant.pass.ticket});
+  orders_.open.push_back(game_order(order.kind, player, order.bytes));
+  return true;
+}
+
+}  // namespace tw

@@ -1,0 +1,65 @@
+// What a backend may tell a running match to do, and what is remembered of it.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/wire.h"
+#include "protocol/terms.h"
+
+namespace tw {
+
+/// A hash of the backend's own name for an order. Two orders with one key are the same order.
+using OrderKey = std::array<std::uint8_t, 12>;
+
+struct BackendOrder {
+  enum class Kind : std::uint8_t { kKick, kReplace, kReissue, kCommand, kLast = kCommand };
+
+  OrderKey key{};
+  Kind kind = Kind::kCommand;
+  PlayerIndex player = 0;  ///< 0 for a command.
+  std::string name;        ///< Of a replacement.
+  Bytes bytes;             ///< A replacement's setup, or the command.
+
+  [[nodiscard]] bool issues_ticket() const { return kind == Kind::kReplace || kind == Kind::kReissue; }
+
+  void fields(auto& io) {
+    io(key, kind, player, name, bytes);
+    io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
+  }
+};
+
+static_assert(int{TW_ORDER_COMMAND} == static_cast<int>(BackendOrder::Kind::kCommand));
+
+/// The proof that an order is in the log.
+struct Receipt {
+  OrderKey key{};
+  std::uint32_t content = 0;  ///< Tells a repeat from another order under the same key.
+  Tick tick;                  ///< At which the game is told.
+  TicketNumber ticket = 0;    ///< Of the ticket that it issued, if any.
+
+  void fields(auto& io) { io(key, Fixed<4>(content), tick, ticket); }
+};
+
+std::uint32_t content_of(const BackendOrder& order);
+
+/// Each is for good: no copy of the order that is still on its way can be applied either.
+enum class OrderRefusal : std::uint8_t {
+  kMatchOver,
+  kNoSuchPlayer,
+  kKeyReused,
+  kTooManyOrders,
+  kTooManyReplacements,
+  kTooManyTickets,
+  kGameTooOld,  ///< It was built before game.h had orders, so a command would be lost on it.
+  kLast = kGameTooOld
+};
+
+using OrderOutcome = std::variant<Receipt, OrderRefusal>;
+
+/// What a match remembers, which is every order, is bounded by these. Commands cannot crowd out a kick.
+inline constexpr std::size_t kOrdersBeforeLastCommand = 4096;
+inline constexpr std::size_t kOrdersMax = 5120;
+inline constexpr std::size_t kReplacementsMax = 64;
+
+}  // namespace tw

@@ -1,0 +1,40 @@
+// An authority's answers to the backend's orders. None is given until a later record commits, not even a
+// refusal: an authority that has been deposed may know nothing of what its successor did.
+
+#include "shard/authority.h"
+
+namespace tw {
+namespace {
+
+/// Beyond this, an order gets no answer, and whoever asked repeats it.
+constexpr std::size_t kAnswersOwedMax = 256;
+
+}  // namespace
+
+void Authority::obey(const order::Obey& obey) {
+  const bool decidable = referee_.has_room() || referee_.ledger().outcome();
+  if (!decidable || answers_owed_.size() >= kAnswersOwedMax) return;
+  const tw_game& game = charter_.game->table();
+  const std::vector<GameSetup::Player>& roster = charter_.spec.setup.players;
+  const PlayerIndex player = obey.order.player;
+  answers_owed_.push_back({group_.log().last(),
+                           {.asker = obey.asker,
+                            .question = obey.question,
+                            .outcome = sessions_.obey(obey.order),
+                            .terms = {.team = player < roster.size() ? roster[player].team : std::uint8_t{0},
+                                      .player_count = static_cast<std::uint8_t>(roster.size()),
+                                      .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
+                                      .view_bytes = static_cast<std::uint16_t>(game.view_bytes)}}});
+}
+
+void Authority::answer_orders() {
+  const auto end = std::ranges::lower_bound(answers_owed_, referee_.gate().committed().index, {},
+                                            &OwedAnswer::decided_after);
+  for (auto owed = answers_owed_.begin(); owed != end; ++owed) {
+    owed->answer.seats = whereabouts().seats;
+    commons_.host.report(std::move(owed->answer));
+  }
+  answers_owed_.erase(answers_owed_.begin(), end);
+}
+
+}  // namespace tw
