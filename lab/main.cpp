@@ -149,6 +149,12 @@ void add_bench(CLI::App& app, int& status) {
   command->option_defaults()->always_capture_default();
   command->add_option("--json", options->json, "The file for the medians and every run")->required();
   command->add_option("--medium", options->media, "veth needs root")->check(CLI::IsMember(options->media));
+  command->add_option("--contender", options->contenders, "Those to run")
+      ->check(CLI::IsMember(options->contenders));
+  command->add_option("--threads", options->threads, "Compare this many threads a relay with one, instead")
+      ->check(CLI::Range(1, 64));
+  command->add_option("--matches", options->matches, "On each core; 0 lets each contender find its load")
+      ->check(CLI::Range(0, 2000));
   command->add_option("--rounds", options->rounds, "Runs in each median")->check(CLI::Range(1, 99));
   command->add_option("--seconds", options->seconds, "Timed in each run")->check(CLI::Range(1, 600));
   command->add_option("--matches-max", options->matches_max, "On each server; 0 to suit the machine")

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "api/json.h"
 #include "lab/bench/baseline.h"
@@ -21,6 +22,22 @@ constexpr int kAttemptsMax = 4;
 constexpr Duration kSizingTime = 3s;
 /// With room to spare, for the lab's bots, which cost more than any baseline's players.
 constexpr std::size_t kMatchesPerPlayersCore = 70;
+/// On each core, when threads are compared: twelve cores' players must fit on the other twenty.
+constexpr std::size_t kScalingMatches = 80;
+
+std::string threads_name(std::size_t threads) {
+  return fmt::format("threads_{}", threads);
+}
+
+/// The contenders, in the order of their turns. Tidewater goes first, because the others send datagrams of
+/// the sizes that it did.
+std::vector<std::string> lineup(const BenchOptions& options) {
+  if (options.threads > 1) return {threads_name(1), threads_name(options.threads)};
+  std::vector<std::string> names = BenchOptions{}.contenders;
+  std::erase_if(names,
+                [&](const std::string& name) { return std::ranges::count(options.contenders, name) == 0; });
+  return names;
+}
 
 struct Entry {
   std::string name;
@@ -32,30 +49,14 @@ struct Entry {
 class Contest {
  public:
   Contest(const std::string& medium, const BenchOptions& options, std::ostream& log)
-      : medium_(medium),
-        options_(options),
-        log_(log),
-        stage_(medium == "veth" ? Medium::kVeth : Medium::kLoopback, kServers) {
-    const std::size_t matches_max = options.matches_max != 0
-                                        ? options.matches_max
-                                        : stage_.cores().players.size() * kMatchesPerPlayersCore / kServers;
-    // Tidewater goes first, because the others send datagrams of the sizes that it did.
-    entries_.push_back({"tidewater",
-                        [this](std::size_t matches, Duration duration) {
-                          const MeshMeasurement mesh = run_tidewater(stage_, matches, duration, scratch_);
-                          std::filesystem::remove_all(scratch_);
-                          sizes_ = mesh.sizes;
-                          return mesh.measurement;
-                        },
-                        Series(matches_max)});
-    for (const auto& [name, contender] :
-         {std::pair{"enet", enet_contender()}, {"floor", floor_contender()}}) {
-      entries_.push_back({name,
-                          [this, baseline = contender](std::size_t matches, Duration duration) {
-                            return run_baseline(baseline, stage_, {matches, sizes_}, duration);
-                          },
-                          Series(matches_max)});
+      : medium_(medium), options_(options), log_(log) {
+    if (options.threads > 1) {
+      enter_threads(1);
+      enter_threads(options.threads);
+      return;
     }
+    stage_.emplace(kind(), Seating{{0}, {1}, {2}});
+    for (const std::string& name : lineup(options)) enter(name);
   }
 
   void run() {
@@ -89,12 +90,53 @@ class Contest {
   }
 
  private:
+  [[nodiscard]] Medium kind() const { return medium_ == "veth" ? Medium::kVeth : Medium::kLoopback; }
+
+  void enter(const std::string& name) {
+    const std::size_t playable = stage_->cores().players.size() * kMatchesPerPlayersCore / kServers;
+    Entry entry{.name = name,
+                .series = options_.matches != 0
+                              ? Series::at(options_.matches)
+                              : Series(options_.matches_max != 0 ? options_.matches_max : playable)};
+    if (name == "tidewater") {
+      entry.run = [this](std::size_t matches, Duration duration) {
+        return run_mesh(*stage_, {matches * kServers}, duration);
+      };
+    } else {
+      entry.run = [this, baseline = name == "enet" ? enet_contender() : floor_contender()](
+                      std::size_t matches, Duration duration) {
+        return run_baseline(baseline, *stage_, {matches, sizes_}, duration);
+      };
+    }
+    entries_.push_back(std::move(entry));
+  }
+
+  /// One relay leads every match. Core `n` runs thread `n` of all three relays, so that a core has the same
+  /// work however many there are.
+  void enter_threads(std::size_t threads) {
+    std::vector<std::size_t> cores(threads);
+    std::iota(cores.begin(), cores.end(), 0);
+    entries_.push_back({threads_name(threads),
+                        [this, cores](std::size_t matches, Duration duration) {
+                          const Stage stage(kind(), Seating(kServers, cores));
+                          return run_mesh(stage, {matches * cores.size(), true}, duration);
+                        },
+                        Series::at(options_.matches != 0 ? options_.matches : kScalingMatches)});
+  }
+
+  Measurement run_mesh(const Stage& stage, MeshLoad load, Duration duration) {
+    const MeshMeasurement mesh = run_tidewater(stage, load, duration, scratch_);
+    std::filesystem::remove_all(scratch_);
+    sizes_ = mesh.sizes;
+    return mesh.measurement;
+  }
+
   bool run_once(Entry& entry, Duration duration) {
     const std::size_t matches = entry.series.matches();
     const Measurement measurement = entry.run(matches, duration);
     const char* const verdict = entry.series.sizing() ? "sizing" : measurement.held ? "held" : "MISSED";
-    log_ << fmt::format("{:8} {:9} {} x {:3} matches {:6.0f} a core  {:6}  {}\n", medium_, entry.name,
-                        kServers, matches, measurement.matches_per_core, verdict, measurement.remark)
+    log_ << fmt::format("{:8} {:10} at {:3} matches {:6.0f} a core  {:6}  {}\n", medium_, entry.name, matches,
+                        measurement.matches_per_core, verdict, measurement.remark)
          << std::flush;
     return entry.series.add(measurement);
   }
@@ -102,24 +144,32 @@ class Contest {
   std::string medium_;
   const BenchOptions& options_;
   std::ostream& log_;
-  Stage stage_;
+  std::optional<Stage> stage_;  ///< The one that all contenders share, unless they differ in threads.
   std::filesystem::path scratch_ =
       std::filesystem::temp_directory_path() / fmt::format("tidewater-bench-{}", getpid());
   DatagramSizes sizes_;
   std::vector<Entry> entries_;
 };
 
-bool summarize(const std::string& medium, const api::Json& figures, std::ostream& log) {
+bool summarize(const std::string& medium, const api::Json& figures, const BenchOptions& options,
+               std::ostream& log) {
   if (std::ranges::any_of(figures, [](const api::Json& figure) { return figure.is_null(); })) {
     log << medium << ": not every contender has a figure: " << figures.dump() << '\n';
     return false;
   }
-  const auto figure = [&](const char* name) { return figures.at(name).get<double>(); };
-  log << fmt::format(
-      "{}: floor {:.0f}, ENet {:.0f}, Tidewater {:.0f} matches a core: {:.0f}% of the floor, {:.2f} times "
-      "ENet\n",
-      medium, figure("floor"), figure("enet"), figure("tidewater"),
-      100 * figure("tidewater") / figure("floor"), figure("tidewater") / figure("enet"));
+  const auto figure = [&](const std::string& name) { return figures.at(name).get<double>(); };
+  const auto has = [&](const char* name) { return figures.contains("tidewater") && figures.contains(name); };
+  std::vector<std::string> parts;
+  for (const std::string& name : lineup(options))
+    parts.push_back(fmt::format("{} {:.0f}", name, figure(name)));
+  log << fmt::format("{}: {} matches a core", medium, fmt::join(parts, ", "));
+  if (has("floor")) log << fmt::format("; {:.0f}% of the floor", 100 * figure("tidewater") / figure("floor"));
+  if (has("enet")) log << fmt::format("; {:.2f} times ENet", figure("tidewater") / figure("enet"));
+  if (options.threads > 1) {
+    log << fmt::format("; with {} threads a core does {:.0f}% of what it does with one", options.threads,
+                       100 * figure(threads_name(options.threads)) / figure(threads_name(1)));
+  }
+  log << '\n';
   return true;
 }
 
@@ -128,7 +178,7 @@ bool summarize(const std::string& medium, const api::Json& figures, std::ostream
 bool run_bench(const BenchOptions& options, std::ostream& log) {
   api::Json results;
   for (const std::string& medium : options.media) {
-    results[medium] = {{"floor", nullptr}, {"enet", nullptr}, {"tidewater", nullptr}};
+    for (const std::string& name : lineup(options)) results[medium][name] = nullptr;
   }
   // Now, so that a bad path fails at once, and after each medium, in case the next cannot run here.
   const auto save = [&] { lab::write_whole_file(options.json, api::to_text(results, 2) + "\n"); };
@@ -140,7 +190,8 @@ bool run_bench(const BenchOptions& options, std::ostream& log) {
     save();
   }
   bool complete = true;
-  for (const std::string& medium : options.media) complete &= summarize(medium, results[medium], log);
+  for (const std::string& medium : options.media)
+    complete &= summarize(medium, results[medium], options, log);
   return complete;
 }
 

@@ -11,10 +11,16 @@ namespace tw::bench {
 struct BenchOptions {
   std::filesystem::path json;
   std::vector<std::string> media{"loopback", "veth"};
+  /// Without Tidewater, the others send datagrams of the sizes that it usually does.
+  std::vector<std::string> contenders{"tidewater", "enet", "floor"};
   std::size_t rounds = 3;
   std::size_t seconds = 8;  ///< Timed, in each run.
   /// On each server. 0 for as many as this machine's other cores can play.
   std::size_t matches_max = 0;
+  /// On each of the servers' cores. 0 lets each contender climb to a load of its own.
+  std::size_t matches = 0;
+  /// If over 1, the contest is between Tidewater with this many threads a relay and Tidewater with one.
+  std::size_t threads = 1;
 };
 
 /// Writes the file, in which a figure that could not be had is null, and says whether it has them all.

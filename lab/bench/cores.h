@@ -12,7 +12,7 @@ namespace tw::bench {
 
 /// The cores that the process may use, split between the two sides of the link.
 struct Cores {
-  std::vector<int> servers;  ///< One for each, which also does the kernel's receiving for it.
+  std::vector<int> servers;  ///< Each also does the kernel's receiving for the threads on it.
   std::vector<int> players;
 
   /// A machine that is too small to keep them apart shares its cores.

@@ -5,10 +5,10 @@
 
 namespace tw::bench {
 
-/// Mean UDP payloads to and from a player.
+/// Mean UDP payloads to and from a player. They start as Tidewater's usual ones.
 struct DatagramSizes {
-  std::size_t up_bytes = 0;
-  std::size_t down_bytes = 0;
+  std::size_t up_bytes = 46;
+  std::size_t down_bytes = 115;
 };
 
 /// One run of one contender.

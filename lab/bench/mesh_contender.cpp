@@ -53,10 +53,12 @@ std::size_t mean_bytes(const lab::Scenario& scenario, const api::Json& report, c
 
 }  // namespace
 
-MeshMeasurement run_tidewater(const Stage& stage, std::size_t matches, Duration duration,
+MeshMeasurement run_tidewater(const Stage& stage, MeshLoad load, Duration duration,
                               const std::filesystem::path& out) {
   lab::Scenario scenario = lab::parse_scenario(kScenario, "the benchmark", lab::Geography::modelled());
-  scenario.matches.concurrent = matches * kServers;
+  scenario.matches.concurrent = load.matches;
+  if (load.one_leader) scenario.matches.pin = lab::SiteNumber{};
+  scenario.threads_per_relay = stage.venue().hosts.front().cpus.size();
   scenario.duration = duration;
 
   std::ostringstream log;

@@ -15,9 +15,14 @@ struct MeshMeasurement {
   DatagramSizes sizes;
 };
 
-/// Runs a whole trial, checker included, on a stage of kServers. `matches` is for each of them.
+struct MeshLoad {
+  std::size_t matches = 0;  ///< In all.
+  bool one_leader = false;  ///< The first server leads every match, and the others only stand by.
+};
+
+/// Runs a whole trial, checker included, on a stage of kServers.
 /// It leaves the trial's files in `out`. Throws if a promise was broken.
-MeshMeasurement run_tidewater(const Stage& stage, std::size_t matches, Duration duration,
+MeshMeasurement run_tidewater(const Stage& stage, MeshLoad load, Duration duration,
                               const std::filesystem::path& out);
 
 }  // namespace tw::bench

@@ -4,8 +4,17 @@
 
 namespace tw::bench {
 
+Series Series::at(std::size_t matches) {
+  Series series(matches);
+  series.aim(static_cast<double>(matches));
+  series.sizing_ = false;
+  series.fixed_ = true;
+  return series;
+}
+
 bool Series::add(const Measurement& measurement) {
   runs_.push_back({matches_, !sizing_ && measurement.held, measurement});
+  if (fixed_) return runs_.back().counts;
   if (!sizing_ && !measurement.held) ceiling_ = matches_ * 4 / 5;
   aim(kBusy * measurement.matches_per_core);
   const bool climbing = matches_ > runs_.back().matches * 11 / 10;

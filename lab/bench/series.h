@@ -25,6 +25,8 @@ class Series {
 
   /// Loads are matches on each server, in multiples of kMatchesMin, and never over `matches_max`.
   explicit Series(std::size_t matches_max) : ceiling_(matches_max) { aim(kFirstMatches); }
+  /// Keeps to one load, whatever comes of it.
+  static Series at(std::size_t matches);
 
   [[nodiscard]] std::size_t matches() const { return matches_; }
   [[nodiscard]] const std::vector<Run>& runs() const { return runs_; }
@@ -44,6 +46,7 @@ class Series {
   std::size_t ceiling_;
   std::size_t matches_ = 0;
   bool sizing_ = true;
+  bool fixed_ = false;
   std::vector<Run> runs_;
 };
 

@@ -1,23 +1,36 @@
 #include "lab/bench/stage.h"
 
+#include <algorithm>
+
 #include "net/clock.h"
 
 namespace tw::bench {
+namespace {
 
-Stage::Stage(Medium medium, std::size_t servers) : cores_(Cores::split(servers)) {
-  venue_.hosts.resize(servers);
+std::size_t cores_in(const Seating& seating) {
+  std::size_t count = 0;
+  for (const auto& threads : seating) count = std::max(count, std::ranges::max(threads) + 1);
+  return count;
+}
+
+}  // namespace
+
+Stage::Stage(Medium medium, const Seating& seating) : cores_(Cores::split(cores_in(seating))) {
+  venue_.hosts.resize(seating.size());
   if (medium == Medium::kVeth) {
-    venue_ = network_.emplace(std::vector(servers, 1U)).venue();
+    std::vector<unsigned> queues;
+    for (const auto& threads : seating) queues.push_back(static_cast<unsigned>(threads.size()));
+    venue_ = network_.emplace(queues).venue();
     for (const pid_t thread : network_->players_receive_threads()) pin(thread, cores_.players);
-    for (std::size_t server = 0; server < servers; ++server) {
-      for (const pid_t thread : network_->receive_threads(server)) {
-        pin(thread, {&cores_.servers[server], 1});
-        receive_threads_.push_back(thread);
-      }
-    }
   }
-  for (std::size_t server = 0; server < servers; ++server)
-    venue_.hosts[server].cpus = {cores_.servers[server]};
+  for (std::size_t server = 0; server < seating.size(); ++server) {
+    std::vector<int>& cpus = venue_.hosts[server].cpus;
+    for (const std::size_t position : seating[server]) cpus.push_back(cores_.servers[position]);
+    if (!network_) continue;
+    const std::vector<pid_t> threads = network_->receive_threads(server);
+    for (std::size_t queue = 0; queue < threads.size(); ++queue) pin(threads[queue], {&cpus.at(queue), 1});
+    receive_threads_.insert(receive_threads_.end(), threads.begin(), threads.end());
+  }
   pin(0, cores_.players);
 }
 
@@ -28,7 +41,7 @@ Stage::~Stage() {
 }
 
 void Stage::become_server(std::size_t server) const {
-  pin(0, {&cores_.servers[server], 1});
+  pin(0, venue_.hosts[server].cpus);
   net::raise_priority();  // As a relay's shards do.
   if (network_) network_->hosts()[server].space.enter();
 }

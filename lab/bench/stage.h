@@ -10,11 +10,14 @@ namespace tw::bench {
 
 enum class Medium : std::uint8_t { kLoopback, kVeth };
 
+/// For each server, the core of each of its threads, as a position among the cores kept for servers.
+using Seating = std::vector<std::vector<std::size_t>>;
+
 /// The hosts, links and cores on which every contender runs. While it exists, the calling thread is on
 /// the players' cores, and in their namespace.
 class Stage {
  public:
-  Stage(Medium medium, std::size_t servers);
+  Stage(Medium medium, const Seating& seating);
   Stage(const Stage&) = delete;
   Stage& operator=(const Stage&) = delete;
   ~Stage();
@@ -23,7 +26,7 @@ class Stage {
   /// Over veth, each host names its interface for AF_XDP.
   [[nodiscard]] const lab::Venue& venue() const { return venue_; }
 
-  /// Moves the calling thread to a server's core and namespace.
+  /// Moves the calling thread to a server's cores and namespace.
   void become_server(std::size_t server) const;
 
   /// What the kernel has spent on receiving for the servers, outside their own threads.

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <filesystem>
@@ -58,6 +59,7 @@ std::vector<pid_t> polling_threads(const std::string& prefix) {
     std::getline(std::ifstream(process.path() / "comm"), name);
     if (name.starts_with("napi/" + prefix)) threads.push_back(std::stoi(process.path().filename()));
   }
+  std::ranges::sort(threads);  // They were started in the order of their queues.
   return threads;
 }
 

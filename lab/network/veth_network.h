@@ -45,7 +45,7 @@ class VethNetwork {
   /// The first of 65,536 more.
   static Address bots_prefix() { return Address::from_v4({10, 78, 0, 0}, 0); }
 
-  /// The kernel threads that receive for a host, and those that receive for the players.
+  /// The kernel threads that receive for a host, by queue, and those that receive for the players.
   /// Throws std::runtime_error if they cannot be seen, as in a container.
   [[nodiscard]] std::vector<pid_t> receive_threads(std::size_t host) const;
   [[nodiscard]] std::vector<pid_t> players_receive_threads() const;

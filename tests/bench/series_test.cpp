@@ -34,6 +34,14 @@ TEST(Series, ARunThatMissedNeverCountsAndTheLoadStaysBelowIt) {
   EXPECT_EQ(series.runs().size(), 6U);
 }
 
+TEST(Series, AFixedLoadNeedsNoSizingAndOutlastsAMiss) {
+  Series series = Series::at(80);
+  EXPECT_FALSE(series.add(run(900, false)));
+  EXPECT_TRUE(series.add(run(300)));
+  EXPECT_EQ(series.matches(), 80U);
+  EXPECT_EQ(series.median(), 300);
+}
+
 TEST(Series, TheLoadStaysWithinItsBounds) {
   Series series(22);
   EXPECT_EQ(series.matches(), 20U);
