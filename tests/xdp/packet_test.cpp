@@ -6,11 +6,17 @@ namespace tw::testing {
 namespace {
 
 Bytes packet(std::string_view from, std::string_view to, ByteView payload) {
-  const net::Envelope envelope{.from = *Address::parse(from), .to = *Address::parse(to)};
-  Bytes bytes(net::headers_bytes(envelope.to) + payload.size());
+  const Address destination = *Address::parse(to);
+  Bytes bytes(net::headers_bytes(destination) + payload.size());
+  net::write_headers({{}, {}, *Address::parse(from), destination}, bytes);
   std::ranges::copy_backward(payload, bytes.end());
-  net::write_headers(envelope, bytes);
+  net::finish_checksum(bytes);
   return bytes;
+}
+
+std::optional<net::Datagram> read_back(ByteSpan bytes) {
+  net::Datagram datagram;
+  return net::read_packet(bytes, datagram) ? std::optional(datagram) : std::nullopt;
 }
 
 constexpr std::array<std::pair<const char*, const char*>, 2> kFamilies{
@@ -21,7 +27,7 @@ TEST(Packet, EverySizeReadsBackEvenWithEthernetPadding) {
     for (std::size_t size = 1; size <= net::kPayloadBytesMax; ++size) {
       Bytes bytes = packet(from, to, pattern(size));
       bytes.resize(bytes.size() + size % 7, 0xee);
-      const std::optional<net::Datagram> read = net::read_packet(bytes);
+      const std::optional<net::Datagram> read = read_back(bytes);
       ASSERT_TRUE(read);
       ASSERT_EQ(Bytes(read->bytes.begin(), read->bytes.end()), pattern(size));
       ASSERT_EQ(read->from.to_string(), from);
@@ -34,7 +40,7 @@ TEST(Packet, ATruncatedOneIsRefused) {
     const Bytes whole = packet(from, to, pattern(40));
     for (auto end = whole.begin(); end != whole.end(); ++end) {
       Bytes cut(whole.begin(), end);
-      EXPECT_FALSE(net::read_packet(cut)) << cut.size();
+      EXPECT_FALSE(read_back(cut)) << cut.size();
     }
   }
 }
@@ -46,7 +52,7 @@ TEST(Packet, AFlippedBitInTheAddressesPortsOrPayloadIsRefused) {
     for (std::size_t bit = first_covered * 8; bit < whole.size() * 8; ++bit) {
       Bytes damaged = whole;
       damaged[bit / 8] ^= static_cast<std::uint8_t>(1U << bit % 8);
-      EXPECT_FALSE(net::read_packet(damaged)) << bit;
+      EXPECT_FALSE(read_back(damaged)) << bit;
     }
   }
 }
@@ -55,18 +61,18 @@ TEST(Packet, OnlyIpv4MayLeaveOutTheChecksum) {
   for (const auto& [from, to] : kFamilies) {
     Bytes bytes = packet(from, to, pattern(10));
     std::fill_n(bytes.end() - 12, 2, 0);
-    EXPECT_EQ(net::read_packet(bytes).has_value(), Address::parse(to)->is_v4());
+    EXPECT_EQ(read_back(bytes).has_value(), Address::parse(to)->is_v4());
   }
 }
 
 TEST(Packet, ASourceThatNoHostCanHaveIsRefused) {
   for (const char* from : {"127.0.0.1:5", "0.0.0.0:5", "224.0.0.1:5", "255.255.255.255:5", "192.0.2.2:5"}) {
     Bytes bytes = packet(from, "192.0.2.2:7001", pattern(10));
-    EXPECT_FALSE(net::read_packet(bytes)) << from;
+    EXPECT_FALSE(read_back(bytes)) << from;
   }
   for (const char* from : {"[::1]:5", "[::]:5", "[::ffff:127.0.0.1]:5", "[ff02::1]:5", "[2001:db8::2]:5"}) {
     Bytes bytes = packet(from, "[2001:db8::2]:7001", pattern(10));
-    EXPECT_FALSE(net::read_packet(bytes)) << from;
+    EXPECT_FALSE(read_back(bytes)) << from;
   }
 }
 

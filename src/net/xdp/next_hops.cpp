@@ -22,29 +22,39 @@ NextHops::NextHops() {
 }
 
 NextHops::NextHops(std::vector<Route> routes, std::vector<Neighbour> neighbours)
-    : routes_(std::move(routes)), neighbours_(std::move(neighbours)) {
-  if (routes_.size() > kRoutesMax) routes_.clear();
+    : neighbours_(std::move(neighbours)) {
   neighbours_.resize(std::min(neighbours_.size(), kNeighboursMax));
-  std::ranges::stable_sort(routes_, {}, [](const Route& route) {
+  std::ranges::sort(neighbours_, {}, &Neighbour::ip);
+  if (routes.size() > kRoutesMax) return;
+  std::ranges::stable_sort(routes, {}, [](const Route& route) {
     return std::tuple(!route.ipv4, !route.local, -route.prefix_bits, route.metric);
   });
-  for (Route& route : routes_) route.mask = route.prefix_bits == 0 ? 0 : ~Ip{0} << (128 - route.prefix_bits);
-  ipv4_routes_ = static_cast<std::size_t>(std::ranges::count(routes_, true, &Route::ipv4));
-  std::ranges::sort(neighbours_, {}, &Neighbour::ip);
+  for (const Route& route : routes) {
+    const std::int32_t neighbour = route.gateway ? position_of(*route.gateway) : kDestination;
+    routes_.push_back({route.prefix, route.prefix_bits == 0 ? 0 : ~Ip{0} << (128 - route.prefix_bits),
+                       route.ours ? neighbour : kUnknown});
+  }
+  ipv4_routes_ = static_cast<std::size_t>(std::ranges::count(routes, true, &Route::ipv4));
+}
+
+std::int32_t NextHops::position_of(Ip neighbour) const {
+  const auto found = std::ranges::lower_bound(neighbours_, neighbour, {}, &Neighbour::ip);
+  if (found == neighbours_.end() || found->ip != neighbour) return kUnknown;
+  return static_cast<std::int32_t>(found - neighbours_.begin());
 }
 
 const Mac* NextHops::find(const Address& to) {
   const Ip ip = ip_of(to);
-  const std::span<const Route> all = routes_;
-  const std::span<const Route> family = to.is_v4() ? all.first(ipv4_routes_) : all.subspan(ipv4_routes_);
-  const auto route = std::ranges::find_if(
-      family, [&](const Route& candidate) { return (ip & candidate.mask) == candidate.prefix; });
-  if (route == family.end() || !route->ours) return nullptr;
+  const std::span<const Rule> all = routes_;
+  const std::span<const Rule> family = to.is_v4() ? all.first(ipv4_routes_) : all.subspan(ipv4_routes_);
+  const auto route =
+      std::ranges::find_if(family, [&](const Rule& rule) { return (ip & rule.mask) == rule.prefix; });
+  if (route == family.end()) return nullptr;
 
-  const Ip hop = route->gateway.value_or(ip);
-  const auto neighbour = std::ranges::lower_bound(neighbours_, hop, {}, &Neighbour::ip);
-  if (neighbour == neighbours_.end() || neighbour->ip != hop) return nullptr;
-  return std::exchange(neighbour->stale, false) ? nullptr : &neighbour->mac;
+  const std::int32_t position = route->neighbour == kDestination ? position_of(ip) : route->neighbour;
+  if (position == kUnknown) return nullptr;
+  Neighbour& neighbour = neighbours_[position];
+  return std::exchange(neighbour.stale, false) ? nullptr : &neighbour.mac;
 }
 
 }  // namespace tw::net

@@ -28,7 +28,6 @@ class NextHops {
     std::uint32_t metric = 0;
     bool ours = false;  ///< A plain route out of our interface.
     std::optional<Ip> gateway;
-    Ip mask = 0;  ///< Set by NextHops.
   };
 
   struct Neighbour {
@@ -45,7 +44,18 @@ class NextHops {
   const Mac* find(const Address& to);
 
  private:
-  std::vector<Route> routes_;  ///< IPv4 first, and each family in the kernel's order of preference.
+  /// A route, cut down to what each datagram reads.
+  struct Rule {
+    Ip prefix;
+    Ip mask;
+    std::int32_t neighbour;  ///< The position of its gateway, or one of these:
+  };
+  static constexpr std::int32_t kUnknown = -1;
+  static constexpr std::int32_t kDestination = -2;
+
+  [[nodiscard]] std::int32_t position_of(Ip neighbour) const;
+
+  std::vector<Rule> routes_;  ///< IPv4 first, and each family in the kernel's order of preference.
   std::size_t ipv4_routes_ = 0;
   std::vector<Neighbour> neighbours_;
 };

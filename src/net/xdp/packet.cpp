@@ -5,6 +5,7 @@
 #include <netinet/ip6.h>
 #include <netinet/udp.h>
 
+#include <bit>
 #include <cstring>
 
 namespace tw::net {
@@ -26,94 +27,102 @@ void store(ByteSpan bytes, const Value& value, std::size_t offset = 0) {
   std::memcpy(bytes.data() + offset, &value, sizeof value);
 }
 
-/// The Internet checksum's sum (RFC 1071), not yet folded. It works in either byte order and any word size.
+/// The Internet checksum's sum (RFC 1071) of at least eight bytes, not yet folded. Any word size gives it.
 std::uint64_t sum(ByteView bytes) {
-  std::uint64_t total = 0;
-  const std::size_t words = bytes.size() / 4;
-  for (std::size_t word = 0; word < words; ++word) total += load<std::uint32_t>(bytes, 4 * word);
-  if ((bytes.size() & 2) != 0) total += load<std::uint16_t>(bytes, 4 * words);
-  if ((bytes.size() & 1) != 0) total += bytes.back();
-  return total;
+  static_assert(std::endian::native == std::endian::little);
+  __extension__ unsigned __int128 total = 0;
+  std::size_t done = 0;
+  for (; done + 8 < bytes.size(); done += 8) total += load<std::uint64_t>(bytes, done);
+  // The last word reaches back over bytes already counted, which spares a branch on each size of tail.
+  total += load<std::uint64_t>(bytes, bytes.size() - 8) >> 8 * (done + 8 - bytes.size());
+  const auto low = static_cast<std::uint64_t>(total);
+  return (low & 0xffff'ffff) + (low >> 32) + static_cast<std::uint64_t>(total >> 64);
 }
 
 std::uint16_t fold(std::uint64_t total) {
-  while (total > 0xffff) total = (total & 0xffff) + (total >> 16);
-  return static_cast<std::uint16_t>(total);
+  // A number plus itself rotated by half has, in its upper half, the sum of its halves and their carry.
+  const auto half = static_cast<std::uint32_t>((total + std::rotl(total, 32)) >> 32);
+  return static_cast<std::uint16_t>((half + std::rotl(half, 16)) >> 16);
 }
 
 std::uint16_t network_order(std::size_t value) {
   return htons(static_cast<std::uint16_t>(value));
 }
 
-/// `addresses` are the source and the destination, which both IP headers end with.
-std::uint64_t pseudo_header_sum(ByteView addresses, std::size_t udp_bytes) {
-  return sum(addresses) + network_order(IPPROTO_UDP) + network_order(udp_bytes);
+std::uint64_t pseudo_header_sum(std::uint64_t addresses_sum, std::size_t udp_bytes) {
+  return addresses_sum + network_order(IPPROTO_UDP) + network_order(udp_bytes);
 }
 
-/// What the IP header says: where the UDP header starts and the packet ends, and who sent it.
+bool carries_ipv4(ByteView packet) {
+  return load<std::uint16_t>(packet, offsetof(ether_header, ether_type)) == htons(ETHERTYPE_IP);
+}
+
+/// What an IP header carries.
 struct Carried {
-  ByteView addresses;
+  std::uint64_t addresses_sum;
   ByteSpan udp;
-  Address from;
 };
 
+// Headers are written and never read back: a wide load has to wait for the narrow stores under it.
+
 Carried write_ipv4(const Envelope& envelope, ByteSpan ip) {
-  iphdr header{.ihl = 5,
-               .version = 4,
-               .tot_len = network_order(ip.size()),
-               .frag_off = htons(IP_DF),
-               .ttl = kHopLimit,
-               .protocol = IPPROTO_UDP,
-               .saddr = load<std::uint32_t>(envelope.from.ip, 12),
-               .daddr = load<std::uint32_t>(envelope.to.ip, 12)};
-  store(ip, header);
-  store(ip, static_cast<std::uint16_t>(~fold(sum(ip.first(sizeof header)))), offsetof(iphdr, check));
-  return {ip.subspan(offsetof(iphdr, saddr), 8), ip.subspan(sizeof header)};
+  const auto source = load<std::uint32_t>(envelope.from.ip, 12);
+  const auto destination = load<std::uint32_t>(envelope.to.ip, 12);
+  const std::uint64_t addresses_sum = std::uint64_t{source} + destination;
+  const std::uint16_t version_and_length = htons(0x4500);
+  const std::uint16_t limit_and_protocol = htons(kHopLimit << 8 | IPPROTO_UDP);
+  const std::uint64_t total =
+      addresses_sum + version_and_length + network_order(ip.size()) + htons(IP_DF) + limit_and_protocol;
+  store(ip, version_and_length);
+  store(ip, network_order(ip.size()), offsetof(iphdr, tot_len));
+  store(ip, htonl(IP_DF), offsetof(iphdr, id));
+  store(ip, limit_and_protocol, offsetof(iphdr, ttl));
+  store(ip, static_cast<std::uint16_t>(~fold(total)), offsetof(iphdr, check));
+  store(ip, source, offsetof(iphdr, saddr));
+  store(ip, destination, offsetof(iphdr, daddr));
+  return {addresses_sum, ip.subspan(sizeof(iphdr))};
 }
 
 Carried write_ipv6(const Envelope& envelope, ByteSpan ip) {
-  ip6_hdr header{};
-  header.ip6_vfc = 6 << 4;
-  header.ip6_plen = network_order(ip.size() - sizeof header);
-  header.ip6_nxt = IPPROTO_UDP;
-  header.ip6_hlim = kHopLimit;
-  header.ip6_src = load<in6_addr>(envelope.from.ip);
-  header.ip6_dst = load<in6_addr>(envelope.to.ip);
-  store(ip, header);
-  return {ip.subspan(offsetof(ip6_hdr, ip6_src), 32), ip.subspan(sizeof header)};
+  store(ip, htonl(6U << 28));
+  store(ip, network_order(ip.size() - sizeof(ip6_hdr)), offsetof(ip6_hdr, ip6_plen));
+  store(ip, htons(IPPROTO_UDP << 8 | kHopLimit), offsetof(ip6_hdr, ip6_nxt));
+  store(ip, envelope.from.ip, offsetof(ip6_hdr, ip6_src));
+  store(ip, envelope.to.ip, offsetof(ip6_hdr, ip6_dst));
+  return {sum(envelope.from.ip) + sum(envelope.to.ip), ip.subspan(sizeof(ip6_hdr))};
 }
 
 // The kernel drops packets from impossible sources, and so must we: an answer to a forged 127.0.0.1 would
-// reach this machine's private services.
+// reach this machine's private services. Each of these sets `from`, and gives no UDP bytes if the header is
+// wrong.
 
-std::optional<Carried> read_ipv4(ByteSpan ip) {
-  if (ip.size() < sizeof(iphdr)) return std::nullopt;
-  const auto header = load<iphdr>(ip);
-  const std::size_t bytes = ntohs(header.tot_len);
-  if (bytes < sizeof header || bytes > ip.size()) return std::nullopt;
-  if (fold(sum(ip.first(sizeof header))) != 0xffff) return std::nullopt;
-  const auto source = load<std::array<std::uint8_t, 4>>(ip, offsetof(iphdr, saddr));
-  if (source[0] == 0 || source[0] == 127 || source[0] >= 224 || header.saddr == header.daddr)
-    return std::nullopt;
-  return Carried{ip.subspan(offsetof(iphdr, saddr), 8), ip.first(bytes).subspan(sizeof header),
-                 Address::from_v4(source, 0)};
+Carried read_ipv4(ByteSpan ip, Address& from) {
+  if (ip.size() < sizeof(iphdr)) return {};
+  const std::size_t bytes = ntohs(load<std::uint16_t>(ip, offsetof(iphdr, tot_len)));
+  if (bytes < sizeof(iphdr) || bytes > ip.size() || fold(sum(ip.first(sizeof(iphdr)))) != 0xffff) return {};
+  const auto source = load<std::uint32_t>(ip, offsetof(iphdr, saddr));
+  const auto destination = load<std::uint32_t>(ip, offsetof(iphdr, daddr));
+  const std::uint32_t network = ntohl(source) >> 24;
+  if (network == 0 || network == 127 || network >= 224 || source == destination) return {};
+  store(from.ip, std::array<std::uint32_t, 4>{0, 0, htonl(0xffff), source});
+  return {std::uint64_t{source} + destination, ip.first(bytes).subspan(sizeof(iphdr))};
 }
 
-std::optional<Carried> read_ipv6(ByteSpan ip) {
-  if (ip.size() < sizeof(ip6_hdr)) return std::nullopt;
-  const auto header = load<ip6_hdr>(ip);
-  const std::size_t udp_bytes = ntohs(header.ip6_plen);
-  if (sizeof header + udp_bytes > ip.size()) return std::nullopt;
-  const Address from{load<decltype(Address::ip)>(ip, offsetof(ip6_hdr, ip6_src))};
+Carried read_ipv6(ByteSpan ip, Address& from) {
+  if (ip.size() < sizeof(ip6_hdr)) return {};
+  const std::size_t udp_bytes = ntohs(load<std::uint16_t>(ip, offsetof(ip6_hdr, ip6_plen)));
+  if (sizeof(ip6_hdr) + udp_bytes > ip.size()) return {};
+  from.ip = load<decltype(Address::ip)>(ip, offsetof(ip6_hdr, ip6_src));
   // The first covers ::, ::1 and mapped IPv4 addresses.
-  if (load<std::uint64_t>(from.ip) == 0 || from.ip[0] == 0xff) return std::nullopt;
-  if (from.ip == load<decltype(Address::ip)>(ip, offsetof(ip6_hdr, ip6_dst))) return std::nullopt;
-  return Carried{ip.subspan(offsetof(ip6_hdr, ip6_src), 32), ip.subspan(sizeof header, udp_bytes), from};
+  if (load<std::uint64_t>(from.ip) == 0 || from.ip[0] == 0xff) return {};
+  if (from.ip == load<decltype(Address::ip)>(ip, offsetof(ip6_hdr, ip6_dst))) return {};
+  return {sum(ip.subspan(offsetof(ip6_hdr, ip6_src), 32)), ip.subspan(sizeof(ip6_hdr), udp_bytes)};
 }
 
-bool checksum_holds(const Carried& carried, std::uint16_t checksum, bool ipv4) {
+bool checksum_holds(const Carried& carried, bool ipv4) {
+  const auto checksum = load<std::uint16_t>(carried.udp, offsetof(udphdr, check));
   if (checksum == 0) return ipv4;  // Only IPv4 lets a sender leave it out.
-  const std::uint64_t pseudo = pseudo_header_sum(carried.addresses, carried.udp.size());
+  const std::uint64_t pseudo = pseudo_header_sum(carried.addresses_sum, carried.udp.size());
   // A sender on the same machine (veth, virtio) leaves the rest of the sum to a card that it never meets.
   return checksum == fold(pseudo) || fold(pseudo + sum(carried.udp)) == 0xffff;
 }
@@ -126,35 +135,36 @@ void write_headers(const Envelope& envelope, ByteSpan packet) {
   store(packet, envelope.from_mac, offsetof(ether_header, ether_shost));
   store(packet, network_order(ipv4 ? ETHERTYPE_IP : ETHERTYPE_IPV6), offsetof(ether_header, ether_type));
   const ByteSpan ip = packet.subspan(sizeof(ether_header));
-  const Carried carried = ipv4 ? write_ipv4(envelope, ip) : write_ipv6(envelope, ip);
+  const auto [addresses_sum, udp] = ipv4 ? write_ipv4(envelope, ip) : write_ipv6(envelope, ip);
+  store(udp, htons(envelope.from.port), offsetof(udphdr, source));
+  store(udp, htons(envelope.to.port), offsetof(udphdr, dest));
+  store(udp, network_order(udp.size()), offsetof(udphdr, len));
+  store(udp, fold(pseudo_header_sum(addresses_sum, udp.size())), offsetof(udphdr, check));
+}
 
-  udphdr udp{};
-  udp.source = htons(envelope.from.port);
-  udp.dest = htons(envelope.to.port);
-  udp.len = network_order(carried.udp.size());
-  store(carried.udp, udp);
-  const auto checksum = static_cast<std::uint16_t>(
-      ~fold(pseudo_header_sum(carried.addresses, carried.udp.size()) + sum(carried.udp)));
-  store(carried.udp, checksum == 0 ? std::uint16_t{0xffff} : checksum, offsetof(udphdr, check));
+void finish_checksum(ByteSpan packet) {
+  const ByteSpan udp =
+      packet.subspan((carries_ipv4(packet) ? kIpv4HeadersBytes : kIpv6HeadersBytes) - sizeof(udphdr));
+  const auto checksum = static_cast<std::uint16_t>(~fold(sum(udp)));
+  store(udp, checksum == 0 ? std::uint16_t{0xffff} : checksum, offsetof(udphdr, check));
 }
 
 void spoil(ByteSpan packet) {
   store(packet, htons(kUnusedEthertype), offsetof(ether_header, ether_type));
 }
 
-std::optional<Datagram> read_packet(ByteSpan packet) {
-  if (packet.size() < sizeof(ether_header)) return std::nullopt;
-  const bool ipv4 = load<std::uint16_t>(packet, offsetof(ether_header, ether_type)) == htons(ETHERTYPE_IP);
+bool read_packet(ByteSpan packet, Datagram& datagram) {
+  if (packet.size() < sizeof(ether_header)) return false;
+  const bool ipv4 = carries_ipv4(packet);
   const ByteSpan ip = packet.subspan(sizeof(ether_header));
-  std::optional<Carried> carried = ipv4 ? read_ipv4(ip) : read_ipv6(ip);
-  if (!carried || carried->udp.size() <= sizeof(udphdr)) return std::nullopt;
-
-  const auto udp = load<udphdr>(carried->udp);
-  const ByteSpan payload = carried->udp.subspan(sizeof udp);
-  if (ntohs(udp.len) != carried->udp.size() || payload.size() > kPayloadBytesMax) return std::nullopt;
-  if (!checksum_holds(*carried, udp.check, ipv4)) return std::nullopt;
-  carried->from.port = ntohs(udp.source);
-  return Datagram{payload, carried->from, Instant{Duration{load<std::int64_t>(packet)}}};
+  const Carried carried = ipv4 ? read_ipv4(ip, datagram.from) : read_ipv6(ip, datagram.from);
+  const ByteSpan udp = carried.udp;
+  if (udp.size() <= sizeof(udphdr) || udp.size() > sizeof(udphdr) + kPayloadBytesMax) return false;
+  if (ntohs(load<std::uint16_t>(udp, offsetof(udphdr, len))) != udp.size()) return false;
+  datagram.bytes = udp.subspan(sizeof(udphdr));
+  datagram.from.port = ntohs(load<std::uint16_t>(udp, offsetof(udphdr, source)));
+  datagram.arrival = Instant{Duration{load<std::int64_t>(packet)}};
+  return checksum_holds(carried, ipv4);
 }
 
 }  // namespace tw::net

@@ -1,18 +1,16 @@
 // The Ethernet, IP and UDP headers that the kernel would otherwise write and check.
 #pragma once
 
-#include <optional>
-
 #include "net/port.h"
 #include "net/xdp/interface.h"
 
 namespace tw::net {
 
 struct Envelope {
-  Mac from_mac;
-  Mac to_mac;
-  Address from;  ///< Of the same family as `to`.
-  Address to;
+  const Mac& from_mac;
+  const Mac& to_mac;
+  const Address& from;  ///< Of the same family as `to`.
+  const Address& to;
 };
 
 inline constexpr std::size_t kIpv4HeadersBytes = 14 + 20 + 8;
@@ -22,14 +20,17 @@ inline std::size_t headers_bytes(const Address& to) {
   return to.is_v4() ? kIpv4HeadersBytes : kIpv6HeadersBytes;
 }
 
-/// `packet` is headers_bytes() of room, and then the payload.
+/// `packet` is headers_bytes() of room, and then room for the payload.
 void write_headers(const Envelope& envelope, ByteSpan packet);
+
+/// Once the payload is there too.
+void finish_checksum(ByteSpan packet);
 
 /// Turns a packet that has been handed over into one that no host will accept.
 void spoil(ByteSpan packet);
 
 /// Reads a packet as the XDP program delivers it, with its arrival time in place of its MAC addresses.
-/// Nothing if a length or a checksum is wrong, or no host can have its source address.
-std::optional<Datagram> read_packet(ByteSpan packet);
+/// False if a length or a checksum is wrong, or no host can have its source address.
+[[nodiscard]] bool read_packet(ByteSpan packet, Datagram& datagram);
 
 }  // namespace tw::net

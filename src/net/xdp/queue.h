@@ -3,9 +3,11 @@
 #include <xdp/xsk.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "net/port.h"
+#include "net/xdp/frame_offers.h"
 #include "net/xdp/interface.h"
 
 namespace tw::net {
@@ -31,10 +33,9 @@ class Queue {
   /// Up to kReceiveBatch packets. The next call takes their memory back.
   std::span<const ByteSpan> receive();
 
-  /// Room for a packet, to be passed to send(). Empty if all of it is in flight.
-  ByteSpan allocate(std::size_t size);
-  /// The packet leaves at the next flush(), or later if the device is busy, but not after `not_after`.
-  void send(ByteSpan packet, Instant not_after);
+  /// Room for a packet, to be filled before the next call but for finish_checksum(). Empty if all the room
+  /// is in flight. It leaves by the next flush(), or later if the device is busy, but not after `not_after`.
+  ByteSpan add(std::size_t size, Instant not_after);
   void flush();
 
  private:
@@ -47,7 +48,7 @@ class Queue {
   };
 
   void bind(const Interface& interface, std::uint32_t index);
-  void return_to_kernel(std::span<const ByteSpan> packets);
+  void return_to_kernel();
   void submit();
   void spoil_expired();
   void reclaim();
@@ -62,6 +63,7 @@ class Queue {
   std::unique_ptr<xsk_umem, decltype(&xsk_umem__delete)> umem_{nullptr, xsk_umem__delete};
   std::unique_ptr<xsk_socket, decltype(&xsk_socket__delete)> socket_{nullptr, xsk_socket__delete};
 
+  std::optional<FrameOffers> offers_;
   std::vector<ByteSpan> lent_;
   std::vector<std::uint64_t> free_frames_;  ///< A stack, so that a few frames stay in the cache.
   std::vector<Outgoing> waiting_;

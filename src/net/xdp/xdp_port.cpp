@@ -23,11 +23,18 @@ struct Attachment {
   RouteWatcher routes;
 };
 
+/// With port 0 if the interface has no such address.
+Address source(const std::optional<Address>& of_interface, const Address& bind) {
+  return of_interface ? Address{of_interface->ip, bind.port} : Address{};
+}
+
 class XdpPort final : public Port {
  public:
   XdpPort(std::shared_ptr<Attachment> attachment, const Address& bind, std::uint32_t queue)
       : attachment_(std::move(attachment)),
-        port_(bind.port),
+        mac_(attachment_->interface.mac),
+        ipv4_(source(attachment_->interface.ipv4, bind)),
+        ipv6_(source(attachment_->interface.ipv6, bind)),
         kernel_(open_socket_port(bind)),
         queue_(attachment_->interface, queue),
         queue_heard_until_(now()) {
@@ -38,19 +45,16 @@ class XdpPort final : public Port {
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
     TW_CHECK(size <= kPayloadBytesMax);
-    send_filled();
-    const Interface& interface = attachment_->interface;
-    const std::optional<Address>& from = to.is_v4() ? interface.ipv4 : interface.ipv6;
-    const Mac* const hop = from ? hops_.find(to) : nullptr;
+    const Address& from = to.is_v4() ? ipv4_ : ipv6_;
+    const Mac* const hop = from.port != 0 ? hops_.find(to) : nullptr;
     const std::size_t headers = headers_bytes(to);
-    const ByteSpan packet = hop != nullptr ? queue_.allocate(headers + size) : ByteSpan{};
+    const ByteSpan packet = hop != nullptr ? queue_.add(headers + size, not_after) : ByteSpan{};
     if (packet.empty()) return kernel_->datagram(to, size, not_after);
-    filling_ = {{interface.mac, *hop, {from->ip, port_}, to}, packet, not_after};
+    write_headers({mac_, *hop, from, to}, packet);
     return packet.subspan(headers);
   }
 
   void flush() override {
-    send_filled();
     queue_.flush();
     kernel_->flush();
     attachment_->routes.update(hops_, hops_version_);
@@ -89,33 +93,20 @@ class XdpPort final : public Port {
   [[nodiscard]] bool zero_copy() const { return queue_.zero_copy(); }
 
  private:
-  /// Its checksum has to wait until the caller has written the payload.
-  struct Filling {
-    Envelope envelope;
-    ByteSpan packet;
-    Instant not_after;
-  };
-
-  void send_filled() {
-    if (filling_.packet.empty()) return;
-    write_headers(filling_.envelope, filling_.packet);
-    queue_.send(std::exchange(filling_.packet, {}), filling_.not_after);
-  }
-
   /// Says whether more may be waiting.
   bool receive_from_queue() {
     const Instant asked = now();
     const std::span<const ByteSpan> packets = queue_.receive();
     const Instant taken = now();
     for (const ByteSpan packet : packets) {
-      std::optional<Datagram> datagram = read_packet(packet);
-      if (!datagram) {
+      Datagram& datagram = datagrams_.emplace_back();
+      if (!read_packet(packet, datagram)) {
+        datagrams_.pop_back();
         ++counters_.malformed;
         continue;
       }
       // A packet is stamped a little before it shows in the ring.
-      queue_heard_until_ = datagram->arrival = std::clamp(datagram->arrival, queue_heard_until_, taken);
-      datagrams_.push_back(*datagram);
+      queue_heard_until_ = datagram.arrival = std::clamp(datagram.arrival, queue_heard_until_, taken);
       ++counters_.received;
     }
     if (packets.size() == Queue::kReceiveBatch) return true;
@@ -124,13 +115,14 @@ class XdpPort final : public Port {
   }
 
   std::shared_ptr<Attachment> attachment_;
-  std::uint16_t port_;
+  Mac mac_;
+  Address ipv4_;
+  Address ipv6_;
   std::unique_ptr<Port> kernel_;
   Queue queue_;
   mutable Descriptor either_;
   NextHops hops_;
   std::uint64_t hops_version_ = 0;
-  Filling filling_{};
 
   std::vector<Datagram> datagrams_;
   Instant queue_heard_until_;
