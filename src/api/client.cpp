@@ -109,6 +109,26 @@ Answer Client::get(const std::string& path) {
   return to_answer(http_->Get(path), url_);
 }
 
+Answer Client::download(const std::string& path, std::ostream& out) {
+  constexpr std::size_t kErrorBytesMax = 4096;
+  bool success = false;
+  std::string error;
+  httplib::Result result = http_->Get(
+      path,
+      [&](const httplib::Response& head) {
+        success = head.status == 200;
+        return true;
+      },
+      [&](const char* bytes, std::size_t size) {
+        if (success) return out.write(bytes, static_cast<std::streamsize>(size)).good();
+        return error.append(bytes, size).size() <= kErrorBytesMax;
+      });
+  if (success && !result)
+    return Answer::failure(0, "unreachable", fmt::format("{}: the download broke off", url_));
+  if (result) result->body = success ? "{}" : error;
+  return to_answer(result, url_);
+}
+
 Answer Client::post(const std::string& path, const std::string& body) {
   return to_answer(http_->Post(path, body, "application/json"), url_);
 }

@@ -56,6 +56,8 @@ class Client {
   Answer ready() { return get("/readyz"); }
 
   Answer get(const std::string& path);
+  /// The body of a success goes to `out`. One that breaks off counts as no reply.
+  Answer download(const std::string& path, std::ostream& out);
   Answer post(const std::string& path, const std::string& body = "");
 
  private:

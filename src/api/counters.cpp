@@ -10,6 +10,7 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
     return value;
   };
   const reply::Status::Counters& own = status.counters;
+  const recording::Figures& taped = status.recordings;
   return {
       {"ticks", "Ticks that came due in matches that it led.", sum(&Shard::ticks)},
       {"late_ticks", "Ticks whose frames left over 4 ms late, or never.", sum(&Shard::late_ticks)},
@@ -36,6 +37,13 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"results_repaired", "Lost copies of results that were made again.", own.results_repaired},
       {"store_failures", "Requests that its disk failed, or was too slow to take.", own.store_failures},
       {"store_damages", "Times that it found its stored results corrupt.", own.store_damages},
+      {"recording_bytes_sent", "Compressed recordings sent to homes.", taped.bytes_sent},
+      {"recording_pieces_kept", "Pieces cut by its seats that are on two sites.", taped.pieces_kept},
+      {"recording_pieces_short", "Pieces cut by its seats that fewer sites took.", taped.pieces_short},
+      {"recording_pieces_refused", "Pieces that its disk had no room or time for.", taped.pieces_refused},
+      {"recording_bytes_downloaded", "Recordings served by its API.", taped.bytes_downloaded},
+      {"recordings_evicted", "Recordings deleted to make room.", taped.usage.evictions},
+      {"recording_damages", "Times that it found its stored recordings corrupt.", taped.usage.damages},
   };
 }
 

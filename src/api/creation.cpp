@@ -99,8 +99,9 @@ void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation)
 
 Creation read_creation(std::string_view body, const Context& context, std::uint64_t entropy) {
   const nlohmann::json document = parse_body(body);
-  const JsonObject match(document, "",
-                         {"reference", "game", "seed", "setup", "setup_base64", "players", "pin", "prefer"});
+  const JsonObject match(
+      document, "",
+      {"reference", "game", "seed", "setup", "setup_base64", "players", "pin", "prefer", "record"});
   Creation creation{.game = choose_game(match, context.games)};
   request::Create& request = creation.request;
   request.reference = match.text("reference", kNameBytesMax);
@@ -113,6 +114,10 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
     match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", request.pin));
   }
   request.prefer = match.text("prefer", kNameBytesMax);
+  if (const nlohmann::json* record = match.find("record")) {
+    if (!record->is_boolean()) match.fail("record", "must be true or false");
+    request.record = record->get<bool>();
+  }
   read_players(match, context.mesh, creation);
   return creation;
 }

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "api/routes.h"
 #include "net/clock.h"
 #include "net/descriptor.h"
 #include "net/socket_address.h"
@@ -21,6 +22,7 @@ namespace {
 constexpr std::size_t kDroppedBytesMax = 16 * kBodyBytesMax;
 /// How long a new connection may take to show a token before it can lose its place to another.
 constexpr Duration kStrangerGrace = 1s;
+constexpr std::size_t kChunkBytes = 16U << 10;
 constexpr const char* kTlsVersions = "NORMAL:-VERS-TLS1.0:-VERS-TLS1.1";
 
 /// The disk and the games must never find the file descriptors used up.
@@ -67,10 +69,8 @@ HttpRequest read_head(MHD_Connection* connection, const char* method, const char
   return head;
 }
 
-MHD_Result send(MHD_Connection* connection, HttpResponse& response) {
-  const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> out(
-      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY),
-      MHD_destroy_response);
+MHD_Result send(MHD_Connection* connection, const HttpResponse& response, MHD_Response* body) {
+  const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> out(body, MHD_destroy_response);
   if (!out) return MHD_NO;
   MHD_add_response_header(out.get(), "Content-Type", response.content_type.c_str());
   MHD_add_response_header(out.get(), "X-Content-Type-Options", "nosniff");
@@ -78,6 +78,12 @@ MHD_Result send(MHD_Connection* connection, HttpResponse& response) {
   for (const auto& [name, value] : response.headers)
     MHD_add_response_header(out.get(), name.c_str(), value.c_str());
   return MHD_queue_response(connection, response.status, out.get());
+}
+
+MHD_Result send(MHD_Connection* connection, HttpResponse& response) {
+  return send(
+      connection, response,
+      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY));
 }
 
 }  // namespace
@@ -110,9 +116,38 @@ struct Daemon::Callbacks {
     if (*piece_bytes != 0) return take(exchange, {piece, std::exchange(*piece_bytes, 0)});
     if (!exchange.response)
       exchange.response = daemon.handler_.handle(exchange.key, std::exchange(exchange.request, {}));
+    if (exchange.response && exchange.response->sequel) return stream(daemon, exchange);
     if (exchange.response) return send(connection, *exchange.response);
     MHD_suspend_connection(connection);
     return MHD_YES;
+  }
+
+  static MHD_Result stream(Daemon& daemon, Exchange& exchange) {
+    if (daemon.streams_ >= kStreamsMax) {
+      exchange.response = come_back(kUnavailable, "this relay has too many downloads open", 1s);
+      return send(exchange.connection, *exchange.response);
+    }
+    ++daemon.streams_;
+    exchange.streamed_by = &daemon;
+    return send(
+        exchange.connection, *exchange.response,
+        MHD_create_response_from_callback(MHD_SIZE_UNKNOWN, kChunkBytes, &on_body, &exchange, nullptr));
+  }
+
+  /// An error leaves out the last chunk, which tells the client that the body is not whole.
+  static ssize_t on_body(void* state, std::uint64_t /*offset*/, char* buffer, std::size_t room) {
+    Exchange& exchange = *static_cast<Exchange*>(state);
+    HttpResponse& part = *exchange.response;
+    if (part.status != MHD_HTTP_OK) return MHD_CONTENT_READER_END_WITH_ERROR;
+    if (const std::size_t copied = part.body.copy(buffer, room, exchange.sent_bytes); copied > 0) {
+      exchange.sent_bytes += copied;
+      return static_cast<ssize_t>(copied);
+    }
+    if (!part.sequel) return MHD_CONTENT_READER_END_OF_STREAM;
+    if (!exchange.streamed_by->handler_.go_on(exchange.key, std::move(*part.sequel)))
+      return MHD_CONTENT_READER_END_WITH_ERROR;
+    MHD_suspend_connection(exchange.connection);
+    return 0;
   }
 
   static MHD_Result take(Exchange& exchange, std::string_view piece) {
@@ -125,8 +160,9 @@ struct Daemon::Callbacks {
   static void on_completed(void* daemon, MHD_Connection* /*connection*/, void** state,
                            MHD_RequestTerminationCode /*how*/) {
     if (*state == nullptr) return;
-    const RequestKey key = static_cast<Exchange*>(std::exchange(*state, nullptr))->key;
-    static_cast<Daemon*>(daemon)->exchanges_.erase(key);
+    const Exchange& exchange = *static_cast<Exchange*>(std::exchange(*state, nullptr));
+    if (exchange.streamed_by != nullptr) --exchange.streamed_by->streams_;
+    static_cast<Daemon*>(daemon)->exchanges_.erase(RequestKey{exchange.key});
   }
 
   /// The library wants a source of certificates, but opened() gives each connection its own.
@@ -182,6 +218,7 @@ void Daemon::run() {
 void Daemon::respond(RequestKey key, HttpResponse response) {
   Exchange& exchange = exchanges_.at(key);  // The library never closes a suspended connection.
   exchange.response = std::move(response);
+  exchange.sent_bytes = 0;
   MHD_resume_connection(exchange.connection);
 }
 

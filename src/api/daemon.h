@@ -19,6 +19,8 @@ namespace tw::api {
 
 /// With fewer file descriptors than this needs, the bound is half of those.
 inline constexpr unsigned kConnectionsMax = 8192;
+/// Responses with sequels that are being sent. Each holds one part of its body at a time.
+inline constexpr std::size_t kStreamsMax = 64;
 inline constexpr std::size_t kHeadBytesMax = 16U << 10;
 inline constexpr std::chrono::seconds kIdleTimeout = 120s;
 
@@ -40,6 +42,8 @@ class Daemon {
     virtual Screening screen(const HttpRequest& head) = 0;
     /// Returns nothing in order to call Daemon::respond() later.
     virtual std::optional<HttpResponse> handle(RequestKey key, const HttpRequest& request) = 0;
+    /// A body has been sent up to its sequel. True if it will call Daemon::respond() with the rest.
+    virtual bool go_on(RequestKey /*key*/, Question&& /*sequel*/) { return false; }
   };
 
   /// Plain HTTP without a certificate. Throws std::runtime_error if it cannot listen.
@@ -78,6 +82,8 @@ class Daemon {
     HttpRequest request;
     std::size_t body_bytes = 0;  ///< Kept or not.
     std::optional<HttpResponse> response;
+    Daemon* streamed_by = nullptr;
+    std::size_t sent_bytes = 0;  ///< Of the body that `response` holds now, if it is streamed.
   };
 
   void opened(MHD_Connection* connection);
@@ -92,6 +98,7 @@ class Daemon {
   std::unordered_map<MHD_Connection*, Connection> connections_;
   std::list<Stranger> strangers_;                       ///< The oldest first.
   std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.
+  std::size_t streams_ = 0;
   RequestKey next_key_ = 0;
   std::uint16_t port_ = 0;
   MHD_Daemon* daemon_ = nullptr;

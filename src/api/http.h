@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -21,11 +22,18 @@ struct HttpRequest {
   std::string body;
 };
 
+struct Question;
+
 struct HttpResponse {
+  static constexpr int kUndecided = 0;
+
   int status = 200;
   std::string body;
   std::string content_type = "application/json";
   std::vector<std::pair<std::string, std::string>> headers;
+  /// What to ask the relay next. If the status is kUndecided, the response to that takes this one's place.
+  /// Otherwise its body follows this one's, once the client has taken that; a failure breaks the connection.
+  std::shared_ptr<Question> sequel;
 };
 
 /// A row of the table of errors in docs/api.md.

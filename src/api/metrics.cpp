@@ -74,6 +74,17 @@ void put_state(Exposition& out, const reply::Status& status) {
   }
 }
 
+void put_recordings(Exposition& out, const recording::Figures& figures) {
+  out.gauge("recordings_stored", "Recordings on its disk, whole or in part.", figures.usage.recordings);
+  out.gauge("recordings_bytes", "The size of their file.", figures.usage.bytes);
+  out.gauge("recordings_allowed_bytes", "Their budget, or less if the disk is nearly full.",
+            figures.usage.allowed_bytes);
+  out.gauge("recordings_waiting_bytes", "Pieces in memory, not yet known to be on two sites.",
+            figures.waiting_bytes);
+  out.gauge("recordings_failing", "1 if their file failed when it was last used.",
+            !figures.usage.trouble.empty());
+}
+
 void put_process(Exposition& out) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
@@ -135,6 +146,7 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   Exposition out;
   put_identity(out, status, context.games);
   put_state(out, status);
+  put_recordings(out, status.recordings);
   put_process(out);
   out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",
             !context.reload_refusal.empty());

@@ -11,6 +11,7 @@
 #include "api/match_json.h"
 #include "api/metrics.h"
 #include "api/pages.h"
+#include "api/recording_route.h"
 #include "api/relay_json.h"
 
 namespace tw::api {
@@ -32,35 +33,9 @@ HttpResponse with_header(HttpResponse response, std::string name, std::string va
   return response;
 }
 
-HttpResponse come_back(const Error& error, std::string_view why, Duration after) {
-  const auto seconds = std::max(std::chrono::ceil<std::chrono::seconds>(after), 1s);
-  return with_header(error_response(error, why), "Retry-After", std::to_string(seconds.count()));
-}
-
 HttpResponse forbidden(std::string_view what, Scope needed) {
   return error_response(kForbidden,
                         fmt::format("{} needs a token with the scope \"{}\"", what, to_string(needed)));
-}
-
-/// What a reply means to a call that hoped for another.
-HttpResponse failure(const Reply& reply) {
-  return std::visit(
-      Overloaded{
-          [](const reply::Invalid& invalid) {
-            return error_response(invalid.by_game ? kRejected : kInvalidRequest, invalid.why);
-          },
-          [](const reply::Full& full) { return come_back(kNoRoom, "no site has room", full.retry_after); },
-          [](const reply::Unavailable& away) { return come_back(kUnavailable, away.why, away.retry_after); },
-          [](const reply::Running&) {
-            return come_back(kNotFinished, "the match has no saved result yet", 1s);
-          },
-          [](const reply::NoSuchMatch&) { return error_response(kNoSuchMatch, "there is no such match"); },
-          [](const reply::PresumedLost& lost) {
-            return error_response(kPresumedLost, fmt::format("no authority has reported the match for {} s",
-                                                             to_ms(lost.silent_for) / 1000));
-          },
-          [](const auto&) { return come_back(kUnavailable, "the mesh gave no answer to this call", 1s); }},
-      reply);
 }
 
 /// Each of `cases` renders one kind of reply that the call hopes for.
@@ -158,6 +133,10 @@ Outcome read_result(const Call& call) {
   });
 }
 
+Outcome read_recording(const Call& call) {
+  return download_recording(match_of(call));
+}
+
 Outcome ping_ticket(const Call& /*call*/) {
   return ask(request::PingTicket{}, [](const reply::PingTicket& ping, const Context&) {
     return json_response(201, {{"ticket", ticket_to_text(ping.ticket)}});
@@ -245,6 +224,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/matches/ID", Scope::kRead, look_up},
     Route{"POST", "/v1/matches/ID/end", Scope::kMatchmake, end},
     Route{"GET", "/v1/matches/ID/result", Scope::kRead, read_result},
+    Route{"GET", "/v1/matches/ID/recording", Scope::kRead, read_recording},
     Route{"POST", "/v1/ping-tickets", Scope::kMatchmake, ping_ticket},
     Route{"GET", "/v1/status", Scope::kRead, status},
     Route{"GET", "/v1/activity", Scope::kRead, activity, {"cursor", "limit"}},
@@ -272,6 +252,31 @@ const Route* find_route(const std::string& path) {
 }
 
 }  // namespace
+
+HttpResponse come_back(const Error& error, std::string_view why, Duration after) {
+  const auto seconds = std::max(std::chrono::ceil<std::chrono::seconds>(after), 1s);
+  return with_header(error_response(error, why), "Retry-After", std::to_string(seconds.count()));
+}
+
+HttpResponse failure(const Reply& reply) {
+  return std::visit(
+      Overloaded{
+          [](const reply::Invalid& invalid) {
+            return error_response(invalid.by_game ? kRejected : kInvalidRequest, invalid.why);
+          },
+          [](const reply::Full& full) { return come_back(kNoRoom, "no site has room", full.retry_after); },
+          [](const reply::Unavailable& away) { return come_back(kUnavailable, away.why, away.retry_after); },
+          [](const reply::Running&) {
+            return come_back(kNotFinished, "the match has no saved result yet", 1s);
+          },
+          [](const reply::NoSuchMatch&) { return error_response(kNoSuchMatch, "there is no such match"); },
+          [](const reply::PresumedLost& lost) {
+            return error_response(kPresumedLost, fmt::format("no authority has reported the match for {} s",
+                                                             to_ms(lost.silent_for) / 1000));
+          },
+          [](const auto&) { return come_back(kUnavailable, "the mesh gave no answer to this call", 1s); }},
+      reply);
+}
 
 std::optional<HttpResponse> screen(const HttpRequest& request, const Context& context) {
   const Route* route = find_route(request.path);

@@ -20,6 +20,10 @@ struct Question {
   Render render;
 };
 
+HttpResponse come_back(const Error& error, std::string_view why, Duration after);
+/// What a reply means to a call that hoped for another.
+HttpResponse failure(const Reply& reply);
+
 /// The refusal that a request earns by its method, path and token alone, so that its body need not be kept.
 std::optional<HttpResponse> screen(const HttpRequest& request, const Context& context);
 

@@ -90,7 +90,7 @@ class Server::Parts final : Daemon::Handler {
       daemon_.use(context_->certificate);
     }
     for (const auto& [key, reply] : mail.replies) {
-      if (const auto waiter = waiting_.extract(key)) daemon_.respond(key, waiter.mapped()(reply, *context_));
+      if (const auto waiter = waiting_.extract(key)) respond(key, waiter.mapped()(reply, *context_));
     }
     daemon_.run();
   }
@@ -103,12 +103,22 @@ class Server::Parts final : Daemon::Handler {
     if (stopping_) return stopped();
     auto outcome = route(request, *context_, random_());
     if (auto* response = std::get_if<HttpResponse>(&outcome)) return std::move(*response);
-    auto& question = std::get<Question>(outcome);
+    go_on(key, std::get<Question>(std::move(outcome)));
+    return std::nullopt;
+  }
+
+  void respond(Daemon::RequestKey key, HttpResponse response) {
+    if (response.status != HttpResponse::kUndecided) return daemon_.respond(key, std::move(response));
+    if (!go_on(key, std::move(*response.sequel))) daemon_.respond(key, stopped());
+  }
+
+  bool go_on(Daemon::RequestKey key, Question&& question) override {
+    if (stopping_) return false;
     waiting_.emplace(key, std::move(question.render));
     ask_(std::move(question.request), [inbox = inbox_, key](Reply reply) {
       inbox->put([&](Inbox::Contents& contents) { contents.replies.emplace_back(key, std::move(reply)); });
     });
-    return std::nullopt;
+    return true;
   }
 
   static HttpResponse stopped() { return error_response(kUnavailable, "the relay is stopping; ask another"); }

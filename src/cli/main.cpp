@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/recording_commands.h"
 #include "game/check/check.h"
 
 namespace tw::cli {
@@ -17,6 +18,8 @@ struct Arguments {
   Target target;
   NewMesh new_mesh;
   GameCheckRequest game_check;
+  GameEntry game;
+  std::filesystem::path file;
   std::string operand;
   bool flag = false;
 };
@@ -107,6 +110,25 @@ void add_match_commands(CLI::App& app, Arguments& args) {
   CLI::App& result = about_one("result", "Print a match's saved result");
   result.add_flag("--wait", args.flag, "Wait for the match to finish");
   result.callback([&] { print_result(args.target, args.operand, args.flag); });
+  CLI::App& recording = about_one("recording", "Download a match's recording");
+  recording.add_option("--out", args.file, "[MATCH.twr]")->type_name("FILE");
+  recording.add_flag("--wait", args.flag, "Wait for the match to finish");
+  recording.callback([&] { download_recording(args.target, args.operand, args.file, args.flag); });
+}
+
+void add_replay_command(CLI::App& app, Arguments& args) {
+  CLI::App& replay =
+      *app.add_subcommand("replay", "Play a recording again, and verify its states and result");
+  replay.add_option("file", args.file, "From `tidewater match recording`")->required();
+  auto* module = replay.add_option("--module", args.game.path, "The game's shared library [the mesh file's]")
+                     ->type_name("FILE");
+  replay.add_option("--options", args.game.options, "As in the mesh file")->needs(module);
+  auto* mesh = add_mesh_option(replay, args.target);
+  replay.callback([&args, mesh] {
+    // A replay needs no mesh, so the usual file may be absent.
+    const bool has_mesh = mesh->count() > 0 || std::filesystem::exists(args.target.mesh);
+    replay_recording(args.file, args.game, has_mesh ? args.target.mesh : "");
+  });
 }
 
 void add_game_commands(CLI::App& app, GameCheckRequest& request) {
@@ -134,6 +156,7 @@ int run(int argc, char** argv) {
   add_relay_commands(app, args);
   add_mesh_commands(app, args);
   add_match_commands(app, args);
+  add_replay_command(app, args);
   add_game_commands(app, args.game_check);
   try {
     app.parse(argc, argv);

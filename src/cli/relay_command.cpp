@@ -62,7 +62,8 @@ RelayProcess::Settings settings_of(const RelayEntry& relay) {
           .data = relay.data,
           .egress_bytes_per_s = static_cast<std::uint64_t>(relay.egress_mbit_s * kBytesPerMbit),
           .xdp_interface = relay.xdp_interface,
-          .cpus = relay.cpus};
+          .cpus = relay.cpus,
+          .recordings_bytes = std::uint64_t{relay.recordings_mib} << 20};
 }
 
 api::Network network_of(const RelayProcess::Io& io) {

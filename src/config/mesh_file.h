@@ -14,6 +14,7 @@ namespace tw {
 
 inline constexpr int kMeshFileVersion = 1;
 inline constexpr std::size_t kRelayThreadsMax = 64;
+inline constexpr std::uint32_t kRecordingsMibDefault = 4096;
 
 /// What a token may do. Each scope covers those before it.
 enum class Scope : std::uint8_t { kRead, kMatchmake, kOperate };
@@ -64,6 +65,7 @@ struct RelayEntry {
   bool api_plain_http = false;
   std::optional<TlsFiles> tls;
   std::filesystem::path data;
+  std::uint32_t recordings_mib = kRecordingsMibDefault;
   double egress_mbit_s = 0;
   std::string xdp_interface;  ///< Empty for ordinary sockets.
 

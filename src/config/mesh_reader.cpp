@@ -20,6 +20,7 @@ constexpr std::size_t kTokenBytesMax = 256;
 constexpr std::size_t kTokensMax = 64;
 constexpr std::size_t kGamesMax = 32;
 constexpr std::size_t kSitesMax = 255;
+constexpr std::int64_t kRecordingsMibMax = 4 << 20;
 constexpr std::uint16_t kPortMax = 65535;
 constexpr std::string_view kHowToMakeOne = "make one with `openssl rand -hex 32`";
 
@@ -196,8 +197,8 @@ std::vector<int> read_cpus(const TomlTable& table, std::size_t threads) {
 
 RelayEntry read_relay(const TomlTable& table) {
   table.allow_only({"id", "name", "site", "threads", "cpus", "address", "trunk_address", "bind", "api",
-                    "api_plain_http", "tls_certificate", "tls_key", "data", "egress_mbit_s", "io",
-                    "interface"});
+                    "api_plain_http", "tls_certificate", "tls_key", "data", "recordings_mib", "egress_mbit_s",
+                    "io", "interface"});
   RelayEntry relay{.id = static_cast<RelayId>(table.integer("id", 1, 65535)),
                    .name = read_name(table, "name"),
                    .site = read_name(table, "site"),
@@ -210,6 +211,8 @@ RelayEntry read_relay(const TomlTable& table) {
   relay.bind = table.has("bind") ? read_address(table, "bind", ports) : relay.address;
   read_api(table, relay);
   relay.data = table.path("data", "data/" + relay.name).lexically_normal();
+  relay.recordings_mib = static_cast<std::uint32_t>(
+      table.integer("recordings_mib", 0, kRecordingsMibMax, kRecordingsMibDefault));
   relay.egress_mbit_s = table.number("egress_mbit_s", 0, 1e6, 0);
   relay.xdp_interface = read_xdp_interface(table);
   return relay;

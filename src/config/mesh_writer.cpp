@@ -49,6 +49,8 @@ void put_relay(TomlText& out, const RelayEntry& relay) {
     out.put("tls_key", relay.tls->key.string());
   }
   if (!relay.data.empty()) out.put("data", relay.data.string());
+  if (relay.recordings_mib != kRecordingsMibDefault)
+    out.put("recordings_mib", std::int64_t{relay.recordings_mib});
   if (relay.egress_mbit_s != 0) out.put("egress_mbit_s", relay.egress_mbit_s);
   if (!relay.xdp_interface.empty()) {
     out.put("io", "xdp");

@@ -1,1 +1,1 @@
-tidewater_component(control tw_trunk)
+tidewater_component(control tw_recording tw_trunk)

@@ -65,7 +65,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     answer.state = Founding::State::kNoRoom;
     return context_.send(from, answer);
   }
-  const MatchId match = mint(*port);
+  const MatchId match = recording::marked(mint(*port), found.record);
   under_way_.emplace(match, Birth{offer, *port, found.spec.game, context_.now});
   answers_.emplace(offer, answer);
   forget_at_.emplace_back(context_.now + kRequestTimeout, offer);

@@ -9,6 +9,7 @@
 #include "control/home.h"
 #include "control/inquiries.h"
 #include "control/inspections.h"
+#include "control/recorder.h"
 
 namespace tw {
 
@@ -41,6 +42,7 @@ class ControlPlane::Parts {
 
   Context context;
   Watch watch{context};
+  Recorder recorder{context, watch};
   bool drained = false;
   bool ready = false;
 
@@ -102,6 +104,7 @@ void ControlPlane::Parts::deliver(RelayId from, Message& message, Instant arriva
                    if (inspections_.orders_drain(inspect)) drain();
                    inspections_.answer(from, inspect, status());
                  },
+                 [&](recording::Message& inner) { recorder.on(from, std::move(inner)); },
                  [&](Inspected& inspected) { inspections_.on(from, std::move(inspected)); },
              },
              message);
@@ -132,6 +135,7 @@ void ControlPlane::Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Obeyed& /*obeyed*/) {},
                  [&](report::Load& load) { capacity_.on(shard, std::move(load)); },
+                 [&](recording::Cut& cut) { recorder.outbox.add(std::move(cut)); },
                  [&](report::Activity& activity) { feed_.add(activity); },
              },
              report);
@@ -154,6 +158,8 @@ void ControlPlane::Parts::ask(RequestId id, Request& request) {
                  },
                  [&](request::Status&) { host.reply(id, status()); },
                  [&](request::Feed& feed) { host.reply(id, feed_.read(feed, context.now)); },
+                 [&](recording::Locate& locate) { recorder.searches.start(id, locate); },
+                 [&](recording::Read& read) { recorder.reads.start(id, std::move(read)); },
                  [&](request::Inspect& inspect) { inspections_.start(id, inspect); },
              },
              request);
@@ -201,6 +207,7 @@ void ControlPlane::Parts::beat() {
   repair_.beat();
   archive_.beat();
   home_.beat();
+  recorder.beat();
   if (context.draining) review_drain();
 }
 
@@ -241,6 +248,7 @@ void ControlPlane::Parts::drain() {
 void ControlPlane::Parts::review_drain() {
   if (!capacity_.is_empty(drain_began_at_) || !births_.idle()) return;
   emptied_at_ = std::min(emptied_at_, context.now);
+  if (!recorder.may_exit(emptied_at_)) return;
   drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
 }
 
@@ -258,6 +266,7 @@ reply::Status ControlPlane::Parts::status() const {
                        .shards = capacity_.reports(),
                        .counters = context.counters};
   for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
+  status.recordings = recorder.figures;
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();
   for (const auto& game : context.games) status.games.emplace_back(game->table().name);
   const MeshView& view = *watch.view();
@@ -318,6 +327,10 @@ void ControlPlane::stored(store::Outcome outcome, Instant now) {
   Parts& parts = at(now);
   if (outcome.damaged) parts.damaged();
   parts.context.finish(std::move(outcome));
+}
+
+void ControlPlane::shelved(recording::Shelved shelved, Instant now) {
+  at(now).recorder.keeper.shelved(std::move(shelved));
 }
 
 void ControlPlane::ask(RequestId id, Request request, Instant now) {

@@ -7,6 +7,7 @@
 
 #include "control/requests.h"
 #include "control/store.h"
+#include "recording/messages.h"
 #include "shard/exchange.h"
 
 namespace tw {
@@ -22,6 +23,8 @@ class ControlHost : public Outlet {
   virtual void order(PortIndex shard, Order order) = 0;
   /// Queue it for Store::execute(), and pass each outcome, in order, to ControlPlane::stored().
   virtual void store(store::Job job) = 0;
+  /// Likewise for Shelf::execute() and ControlPlane::shelved(). A host with no shelf may ignore it.
+  virtual void shelve(recording::Task /*task*/) {}  // NOLINT(performance-unnecessary-value-param)
   /// May come before ask() has returned.
   virtual void reply(RequestId id, Reply reply) = 0;
   /// For the operator's log: a peer came or went, the disk failed.
@@ -53,6 +56,7 @@ class ControlPlane {
   void receive(ByteSpan datagram, Instant arrival, Instant now);
   void hear(PortIndex shard, Report report, Instant now);
   void stored(store::Outcome outcome, Instant now);
+  void shelved(recording::Shelved shelved, Instant now);
   void ask(RequestId id, Request request, Instant now);
 
   /// Does what is due, flushes, and says when to come back.

@@ -80,7 +80,7 @@ void Creations::offer_to_next(Open::iterator entry) {
     creation.tried.insert(founder->id);
     creation.heard_at = now;
     creation.offer_at = now + watch_.patience_with(founder->id);
-    context_.send(founder->id, Found{entry->first, creation.lobby.spec});
+    context_.send(founder->id, Found{entry->first, creation.lobby.spec, creation.lobby.record});
   } else if (creation.met_full) {
     // Scattered, so that the refused do not all come back together.
     finish(entry, reply::Full{kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100});
@@ -145,7 +145,7 @@ void Creations::tend(Open::iterator entry) {
     const Duration patience = watch_.patience_with(creation.founder);
     if (now >= creation.heard_at + patience) watch_.check(creation.founder);
     creation.offer_at = now + patience;
-    context_.send(creation.founder, Found{entry->first, creation.lobby.spec});
+    context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record});
   }
 }
 

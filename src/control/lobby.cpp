@@ -123,6 +123,7 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   if (!lobby.game) return fmt::format("game: the mesh file has none named \"{}\"", request.game);
   if (auto fault = fault_in(request, *lobby.game, *view.mesh)) return std::move(*fault);
 
+  lobby.record = request.record;
   lobby.sites = rank_sites(request, view);
   MatchSpec& spec = lobby.spec;
   spec.reference = request.reference;

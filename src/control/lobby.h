@@ -17,6 +17,7 @@ struct Lobby {
   std::shared_ptr<const Game> game;
   std::vector<SiteLag> sites;  ///< All of them, the lowest worst-player lag first.
   std::string preferred_relay;
+  bool record = false;
 };
 
 /// The lobby, or what is wrong with the request.

@@ -8,6 +8,7 @@
 
 #include "control/inspection.h"
 #include "control/store.h"
+#include "recording/messages.h"
 #include "shard/exchange.h"
 
 namespace tw::control {
@@ -81,8 +82,14 @@ struct Echo {
 struct Found {
   Question question = 0;
   MatchSpec spec;
+  bool record = false;
 
-  void fields(auto& io) { io(question, spec); }
+  void fields(auto& io) {
+    io(question, spec);
+    // Written only if it is set: a release that cannot record then fails to decode it, and another is asked.
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) record = !io.empty();
+    if (record) io(record);
+  }
 };
 
 struct Founding {
@@ -289,6 +296,6 @@ struct Inspected {
 
 using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
                              Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
-                             Inspect, Inspected, Vouch>;
+                             Inspect, Inspected, Vouch, recording::Message>;
 
 }  // namespace tw::control

@@ -9,6 +9,7 @@
 
 #include "control/inspection.h"
 #include "protocol/ticket.h"
+#include "recording/requests.h"
 #include "shard/exchange.h"
 
 namespace tw {
@@ -38,6 +39,7 @@ struct Create {
   std::vector<Player> players;
   std::string pin;     ///< If not empty, a site that leads the match while it is up, whatever its load.
   std::string prefer;  ///< If not empty, a relay that is asked before the others of its site.
+  bool record = false;
 };
 
 /// Live, Saved, PresumedLost, NoSuchMatch or Unavailable.
@@ -79,9 +81,9 @@ struct Inspect {
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Create, request::LookUp, request::End, request::ReadResult, request::PingTicket,
-                 request::Drain, request::Status, request::Feed, request::Inspect>;
+using Request = std::variant<request::Create, request::LookUp, request::End, request::ReadResult,
+                             request::PingTicket, request::Drain, request::Status, request::Feed,
+                             request::Inspect, recording::Locate, recording::Read>;
 
 namespace reply {
 
@@ -187,6 +189,7 @@ struct Status {
   std::vector<std::string> games;
   std::vector<report::Load> shards;
   Counters counters;
+  recording::Figures recordings;
   std::vector<Peer> peers;  ///< In the mesh's order.
 };
 
@@ -203,10 +206,10 @@ struct Inspected {
 
 }  // namespace reply
 
-using Reply =
-    std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live, reply::Ending,
-                 reply::Running, reply::Saved, reply::PresumedLost, reply::NoSuchMatch, reply::PingTicket,
-                 reply::Status, reply::Feed, reply::Inspected>;
+using Reply = std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live,
+                           reply::Ending, reply::Running, reply::Saved, reply::PresumedLost,
+                           reply::NoSuchMatch, reply::PingTicket, reply::Status, reply::Feed,
+                           reply::Inspected, recording::Located, recording::Sections, recording::Missing>;
 
 /// Chosen by the host, and given back with the reply.
 using RequestId = std::uint64_t;

@@ -28,6 +28,7 @@ ControlThread::ControlThread(Setup setup)
     : port_(std::move(setup.control_port)),
       plane_({setup.self, fresh_secret()}, setup.mesh, setup.games, *this, net::now()),
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
+      shelf_(std::make_unique<ShelfThread>(std::move(setup.shelf), doorbell_)),
       port_counters_(setup.shard_ports.size()) {
   const std::uint64_t threads = setup.shard_ports.size();
   for (std::unique_ptr<net::Port>& port : setup.shard_ports) {
@@ -110,6 +111,7 @@ void ControlThread::turn() {
   });
   hear_shards(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
+  if (auto shelved = shelf_->take_shelved()) plane_.shelved(std::move(*shelved), net::now());
   run_tasks(true);
 
   const Instant now = net::now();
@@ -155,6 +157,7 @@ void ControlThread::finish() {
   log_.write(port_counters());
   shards_.clear();
   disk_.reset();
+  shelf_.reset();
   port_.reset();
   finishing_.set_value();
 }

@@ -9,6 +9,7 @@
 #include "relay/disk_thread.h"
 #include "relay/relay_log.h"
 #include "relay/shard_thread.h"
+#include "relay/shelf_thread.h"
 
 namespace tw {
 
@@ -23,6 +24,7 @@ class ControlThread final : private ControlHost {
     std::uint64_t egress_bytes_per_s = 0;
     std::vector<int> cpus;
     std::unique_ptr<Store> store;
+    std::unique_ptr<Shelf> shelf;
     std::unique_ptr<net::Port> control_port;
     std::vector<std::unique_ptr<net::Port>> shard_ports;
   };
@@ -45,6 +47,7 @@ class ControlThread final : private ControlHost {
   void flush() override;
   void order(PortIndex shard, Order order) override;
   void store(store::Job job) override;
+  void shelve(recording::Task task) override { shelf_->submit(std::move(task)); }
   void reply(RequestId id, Reply reply) override;
   void log(Severity severity, std::string_view line) override;
 
@@ -59,6 +62,7 @@ class ControlThread final : private ControlHost {
   std::unique_ptr<net::Port> port_;
   ControlPlane plane_;
   std::unique_ptr<DiskThread> disk_;
+  std::unique_ptr<ShelfThread> shelf_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   std::unordered_map<RequestId, std::function<void(Reply)>> open_requests_;
   RequestId next_request_ = 1;

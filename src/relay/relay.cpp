@@ -38,6 +38,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
   setup.shard_ports = std::move(shards.ports);
   setup.store = open_store(settings.data);
+  setup.shelf = std::make_unique<Shelf>(settings.data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
   parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(setup));

@@ -23,6 +23,7 @@ class RelayProcess {
     std::uint64_t egress_bytes_per_s = 0;  ///< For the whole relay; 0 for no budget.
     std::string xdp_interface;             ///< Empty for sockets.
     std::vector<int> cpus;                 ///< A core for each shard, or none to leave that to the kernel.
+    std::uint64_t recordings_bytes = 0;    ///< Its budget for them, in `data`.
   };
 
   struct Io {

@@ -13,6 +13,7 @@
 #include "mesh/match_spec.h"
 #include "mesh/mesh.h"
 #include "protocol/down.h"
+#include "recording/terms.h"
 
 namespace tw {
 
@@ -216,8 +217,9 @@ struct Activity {
 
 }  // namespace report
 
-using Report = std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Finished,
-                            report::Seeking, report::Details, report::Load, report::Activity, report::Obeyed>;
+using Report =
+    std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Finished, report::Seeking,
+                 report::Details, report::Load, report::Activity, report::Obeyed, recording::Cut>;
 
 /// What a shard needs from the thread that runs it.
 class ShardHost : public Outlet {

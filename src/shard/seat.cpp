@@ -38,6 +38,7 @@ void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& mo
   group_.found(moment.now);
   authority_ = std::make_unique<Authority>(
       commons_, charter_, group_, Authority::Inheritance{replica_, clock}, replica_, replayed_, moment);
+  start_tape();
 }
 
 void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment) {
@@ -77,6 +78,24 @@ void Seat::adopt(const Snapshot& snapshot) {
   replayed_ = snapshot.index;
   seeded_ = true;
   group_.condition.fit = replica_.fit;
+  start_tape();
+}
+
+void Seat::start_tape() {
+  if (tape_ || broken_ || !recording::is_recorded(match_)) return;
+  tape_ = std::make_unique<recording::Tape>(
+      match_, recording::Opening::of(charter_.spec, *charter_.game), group_.log(), authority_ != nullptr,
+      [&host = commons_.host](recording::Cut cut) { host.report(std::move(cut)); });
+}
+
+void Seat::trim_log() {
+  if (tape_) tape_->follow(group_.log(), authority_ != nullptr);
+  group_.log().cut_through(replayed_ - kRecordsKept);
+}
+
+void Seat::leave(Instant now) {
+  if (authority_) authority_->leave_office(now);
+  if (tape_) tape_->finish(group_.log());
 }
 
 /// A record is written when its head is due, so the earliest of their arrivals gives the clock.
@@ -95,7 +114,7 @@ void Seat::run(const Moment& moment) {
   if (!authority_) return;
   authority_->tick(moment);
   leave_office_if_deposed();
-  group_.log().cut_through(replayed_ - kRecordsKept);
+  trim_log();
 }
 
 void Seat::poll(const Moment& moment) {
@@ -150,7 +169,7 @@ void Seat::catch_up(std::int64_t records_max) {
   if (!replay(replica_, replayed_, through)) return;
   replayed_ = through;
   group_.condition.fit = replica_.fit;
-  group_.log().cut_through(replayed_ - kRecordsKept);
+  trim_log();
   if (was_fit && !replica_.fit) {
     commons_.host.report(
         report::Activity{report::Activity::Kind::kNondeterminism, now_, charter_.id, group_.epoch()});

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "recording/tape.h"
 #include "shard/authority.h"
 
 namespace tw {
@@ -29,6 +30,9 @@ class Seat final : private Courier {
   /// A standby replays in batches, when its shard has nothing more urgent.
   [[nodiscard]] bool is_behind() const;
   void catch_up(std::int64_t records_max);
+
+  /// The last call.
+  void leave(Instant now);
 
   void wanted_again(Instant now) { group_.wanted_again(now); }
 
@@ -60,6 +64,9 @@ class Seat final : private Courier {
   [[nodiscard]] Duration round_trip(RelayId relay) const override;
 
   void adopt(const Snapshot& snapshot);
+  void start_tape();
+  /// Forgets the records that neither this seat nor its standbys should need.
+  void trim_log();
   void follow_clock(Instant arrival);
   void poll(const Moment& moment);
   void take_office(const Moment& moment);
@@ -70,8 +77,9 @@ class Seat final : private Courier {
   Commons& commons_;
   MatchId match_;
   Group group_;
-  std::unique_ptr<Authority> authority_;  ///< While group_ has a leader.
-  Instant now_;                           ///< As of the call in progress.
+  std::unique_ptr<Authority> authority_;   ///< While group_ has a leader.
+  std::unique_ptr<recording::Tape> tape_;  ///< If the match is recorded.
+  Instant now_;                            ///< As of the call in progress.
   Instant next_poll_;
 
   /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.

@@ -288,7 +288,7 @@ void Shard::Parts::run_seat(Room& room) {
 void Shard::Parts::tend(Room& room) {
   Seat& seat = *room.seat;
   if (seat.finished(moment_.now)) {
-    if (seat.authority() != nullptr) seat.authority()->leave_office(moment_.now);
+    seat.leave(moment_.now);
     return rooms_.remove_seat(room);
   }
   room.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();

@@ -1,0 +1,108 @@
+#include "cli/recording_commands.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "api/match_json.h"
+#include "cli/games.h"
+#include "cli/polling.h"
+#include "recording/replay.h"
+
+namespace tw::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void fail_with_errno(const fs::path& path) {
+  throw std::system_error(errno, std::generic_category(), path.string());
+}
+
+/// A download in progress, beside where it will go.
+class PartFile {
+ public:
+  explicit PartFile(fs::path target)
+      : target_(std::move(target)), path_(fmt::format("{}.{}.part", target_.string(), getpid())) {
+    if (fs::exists(target_) && !fs::is_regular_file(target_))
+      throw std::runtime_error(fmt::format("{} is not a regular file", target_.string()));
+  }
+  PartFile(const PartFile&) = delete;
+  ~PartFile() { unlink(path_.c_str()); }
+
+  api::Answer fill(api::Client& client, const MatchId& match) const {
+    std::ofstream out(path_, std::ios::binary | std::ios::trunc);
+    if (!out) fail_with_errno(target_);
+    api::Answer answer = client.download(fmt::format("/v1/matches/{}/recording", to_string(match)), out);
+    if (!out.flush()) fail_with_errno(target_);
+    return answer;
+  }
+
+  /// A proxy may have ended a broken stream as if it were whole, so every section is read first.
+  void publish() const {
+    std::ifstream in(path_, std::ios::binary);
+    for (recording::FileReader file(in); file.next();) {
+    }
+    fs::rename(path_, target_);
+  }
+
+ private:
+  fs::path target_;
+  fs::path path_;
+};
+
+std::shared_ptr<const Game> game_for(const recording::Opening& opening, const GameEntry& named,
+                                     const fs::path& mesh) {
+  MeshFile offered;
+  std::string whence = "the Skyline Brawl that comes with this program is";
+  if (!named.path.empty()) {
+    offered.games = {named};
+    whence = fmt::format("{} with the options \"{}\" is", named.path.string(), named.options);
+  } else if (!mesh.empty()) {
+    offered = read_mesh_file(mesh);
+    whence = fmt::format("{} has only", mesh.string());
+  }
+  std::vector<std::string> versions;
+  for (const std::shared_ptr<const Game>& game : load_games(offered)) {
+    if (game->version() == opening.game) return game;
+    versions.push_back(fmt::format("{} {}", game->table().name, to_hex(game->version())));
+  }
+  throw recording::ReplayError(
+      recording::ReplayError::Kind::kWrongGame,
+      fmt::format(
+          "it needs the game {} of version {}, and {} {}. A version is a hash of the module's file and "
+          "its options: give the very ones that the relays had, with --module and --options",
+          api::to_text(opening.game_name), to_hex(opening.game), whence, fmt::join(versions, ", ")));
+}
+
+}  // namespace
+
+void download_recording(const Target& target, const std::string& match, fs::path path, bool wait) {
+  const MatchId id = match_id(match);
+  if (path.empty()) path = to_string(id) + ".twr";
+  const PartFile part(path);
+  body_of(call(target, wait, [&](api::Client& client) { return part.fill(client, id); }));
+  try {
+    part.publish();
+  } catch (const recording::ReplayError& error) {
+    throw std::runtime_error(fmt::format("the download was not kept: {}", error.what()));
+  }
+  fmt::print("{}\n", path.string());
+}
+
+void replay_recording(const fs::path& path, const GameEntry& game, const fs::path& mesh) {
+  if (fs::is_directory(path)) throw std::runtime_error(fmt::format("{} is a folder", path.string()));
+  std::ifstream in(path, std::ios::binary);
+  if (!in) fail_with_errno(path);
+  try {
+    recording::FileReader file(in);
+    const recording::Replayed replayed = replay(file, *game_for(file.opening(), game, mesh));
+    const api::Json report{
+        {"verified", true}, {"state_hashes", replayed.hashes}, {"result", api::result_json(replayed.result)}};
+    fmt::print("{}\n", api::to_text(report, 2));
+  } catch (const recording::ReplayError& error) {
+    throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,36 @@
+#include "control/recorder.h"
+
+namespace tw::control {
+namespace {
+
+/// Enough to give up on one home and be answered by the next. The other seats have the same records.
+constexpr Duration kExitWaitMax = 3s;
+
+}  // namespace
+
+void Recorder::on(RelayId from, recording::Message message) {
+  if (auto* const task = std::get_if<recording::Task>(&message.body))
+    return keeper.on(from, std::move(*task));
+  std::visit(Overloaded{[&](recording::Offered& offered) { outbox.on(from, offered); },
+                        [&](recording::Holdings& holdings) { searches.on(from, std::move(holdings)); },
+                        [&](recording::Pulled& pulled) { reads.on(from, pulled); }},
+             std::get<recording::Answer>(message.body));
+}
+
+void Recorder::beat() {
+  if (context_.draining) outbox.hurry();
+  outbox.beat();
+  keeper.beat();
+  searches.beat();
+  reads.beat();
+}
+
+bool Recorder::may_exit(Instant emptied_at) const {
+  return outbox.empty() || context_.now >= emptied_at + kExitWaitMax;
+}
+
+void Recorder::reply(std::uint64_t request, recording::Reply reply) {
+  std::visit([&](auto& kind) { context_.host.reply(request, std::move(kind)); }, reply);
+}
+
+}  // namespace tw::control

@@ -1,0 +1,44 @@
+// Gives the parts of src/recording their place in the control plane.
+#pragma once
+
+#include "control/watch.h"
+#include "recording/keeper.h"
+#include "recording/outbox.h"
+#include "recording/reads.h"
+#include "recording/searches.h"
+
+namespace tw::control {
+
+class Recorder final : private recording::Host {
+ public:
+  Recorder(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
+
+  void on(RelayId from, recording::Message message);
+  void beat();
+  /// Whether a relay whose last seat went at `emptied_at` has done what it can for their pieces.
+  [[nodiscard]] bool may_exit(Instant emptied_at) const;
+
+  recording::Figures figures;
+  recording::Outbox outbox{*this, figures};
+  recording::Keeper keeper{*this, figures};
+  recording::Searches searches{*this};
+  recording::Reads reads{*this, figures};
+
+ private:
+  [[nodiscard]] Instant now() const override { return context_.now; }
+  [[nodiscard]] const Mesh& mesh() const override { return *context_.mesh; }
+  [[nodiscard]] std::span<const RelayId> homes(const MatchId& match) const override {
+    return context_.homes.of(match);
+  }
+  [[nodiscard]] bool is_lost(RelayId relay) const override { return watch_.is_lost(relay); }
+  [[nodiscard]] Duration patience_with(RelayId relay) const override { return watch_.patience_with(relay); }
+  Question new_question() override { return context_.new_question(); }
+  void send(RelayId to, recording::Message message) override { context_.send(to, std::move(message)); }
+  void shelve(recording::Task task) override { context_.host.shelve(std::move(task)); }
+  void reply(std::uint64_t request, recording::Reply reply) override;
+
+  Context& context_;
+  const Watch& watch_;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+
+#include "base/time.h"
+#include "mesh/mesh.h"
+#include "recording/messages.h"
+#include "recording/requests.h"
+
+namespace tw::recording {
+
+/// What recording needs from the control plane. No call may block, or call back into it.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  [[nodiscard]] virtual Instant now() const = 0;
+  [[nodiscard]] virtual const Mesh& mesh() const = 0;
+  /// In order of rank, each on a different site.
+  [[nodiscard]] virtual std::span<const RelayId> homes(const MatchId& match) const = 0;
+  [[nodiscard]] virtual bool is_lost(RelayId relay) const = 0;
+  /// How long to wait for an answer that needs no disk.
+  [[nodiscard]] virtual Duration patience_with(RelayId relay) const = 0;
+  virtual Question new_question() = 0;
+
+  /// To any relay, this one too.
+  virtual void send(RelayId to, Message message) = 0;
+  virtual void shelve(Task task) = 0;
+  virtual void reply(std::uint64_t request, Reply reply) = 0;
+
+  /// On how many sites each piece should be.
+  [[nodiscard]] std::size_t copies_wanted(const MatchId& match) const {
+    return std::min<std::size_t>(2, homes(match).size());
+  }
+};
+
+}  // namespace tw::recording

@@ -1,0 +1,62 @@
+#include "recording/keeper.h"
+
+#include "base/check.h"
+
+namespace tw::recording {
+namespace {
+
+/// What a task costs besides a frame that it brings, and what one costs that will fetch a frame.
+constexpr std::size_t kTaskBytes = 512;
+constexpr std::size_t kPullBytes = 16 * 1024;
+/// Longer than a block takes to fill, at 20 ticks a second.
+constexpr Duration kGrowingPeriod = 15s;
+constexpr std::size_t kGrowingMax = 1 << 18;
+
+}  // namespace
+
+void Keeper::on(RelayId from, Task task) {
+  const Job job =
+      std::visit(Overloaded{[&](const Offer& offer) {
+                              return Job{from, offer.label.match, kTaskBytes + offer.frame.size()};
+                            },
+                            [&](const Seek& seek) {
+                              return Job{from, seek.match, kTaskBytes};
+                            },
+                            [&](const Pull& pull) {
+                              return Job{from, pull.match, kPullBytes};
+                            }},
+                 task);
+  if (queued_bytes_ + job.cost_bytes > kQueuedBytesMax) return answer(job, refusal_of(task));
+  queued_bytes_ += job.cost_bytes;
+  jobs_.push_back(job);
+  host_.shelve(std::move(task));
+}
+
+void Keeper::shelved(Shelved shelved) {
+  TW_CHECK(shelved.answers.size() <= jobs_.size());
+  figures_.usage = std::move(shelved.usage);
+  for (Answer& given : shelved.answers) {
+    queued_bytes_ -= jobs_.front().cost_bytes;
+    answer(jobs_.front(), std::move(given));
+    jobs_.pop_front();
+  }
+}
+
+void Keeper::answer(const Job& job, Answer answer) {
+  if (const auto* const offered = std::get_if<Offered>(&answer)) {
+    figures_.pieces_refused += offered->state == Offered::State::kRefused ? 1 : 0;
+    if (offered->state == Offered::State::kHeld && growing_[0].size() < kGrowingMax)
+      growing_[0].insert(job.match);
+  } else if (auto* const holdings = std::get_if<Holdings>(&answer)) {
+    holdings->growing = growing_[0].contains(job.match) || growing_[1].contains(job.match);
+  }
+  host_.send(job.asker, {std::move(answer)});
+}
+
+void Keeper::beat() {
+  if (host_.now() < period_ends_) return;
+  period_ends_ = host_.now() + kGrowingPeriod;
+  growing_[1] = std::exchange(growing_[0], {});
+}
+
+}  // namespace tw::recording

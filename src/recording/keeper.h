@@ -1,0 +1,40 @@
+// A home's side: it passes other relays' questions to its disk, and bounds how many wait for it.
+#pragma once
+
+#include <deque>
+#include <unordered_set>
+
+#include "recording/host.h"
+
+namespace tw::recording {
+
+class Keeper {
+ public:
+  /// Past this, tasks are refused at once: a slow disk costs recordings, and bounded memory.
+  static constexpr std::size_t kQueuedBytesMax = 8U << 20;
+
+  Keeper(Host& host, Figures& figures) : host_(host), figures_(figures) {}
+
+  void on(RelayId from, Task task);
+  void shelved(Shelved shelved);
+  void beat();
+
+ private:
+  struct Job {
+    RelayId asker{};
+    MatchId match;
+    std::size_t cost_bytes = 0;
+  };
+
+  void answer(const Job& job, Answer answer);
+
+  Host& host_;
+  Figures& figures_;
+  std::deque<Job> jobs_;  ///< Answers come in this order.
+  std::size_t queued_bytes_ = 0;
+  /// The matches of which a piece was kept in this period, and in the one before.
+  std::array<std::unordered_set<MatchId>, 2> growing_;
+  Instant period_ends_ = kLongAgo;
+};
+
+}  // namespace tw::recording

@@ -1,0 +1,99 @@
+// What relays say to each other about recordings. Any message may be lost, late or repeated.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "recording/terms.h"
+
+namespace tw::recording {
+
+/// Pairs an answer with its question. Each run of a relay counts from a random start.
+using Question = std::uint64_t;
+
+/// Keep this piece. Without a frame, it only asks whether the piece is needed.
+struct Offer {
+  Question question = 0;
+  Label label;
+  Bytes frame;
+
+  void fields(auto& io) { io(question, label, frame); }
+};
+
+struct Offered {
+  enum class State : std::uint8_t {
+    kHeld,
+    kLacking,
+    kEvicted,  ///< So the rest of the recording is of no use here.
+    kRefused,  ///< Try another home.
+    kLast = kRefused
+  };
+
+  Question question = 0;
+  State state = State::kRefused;
+
+  void fields(auto& io) { io(question, state); }
+};
+
+struct Seek {
+  Question question = 0;
+  MatchId match;
+
+  void fields(auto& io) { io(question, match); }
+};
+
+struct Holdings {
+  static constexpr std::size_t kSpansMax = 4096;
+
+  Question question = 0;
+  bool readable = false;  ///< If not, the rest says nothing.
+  bool evicted = false;
+  bool growing = false;            ///< Pieces have come lately.
+  std::optional<Position> length;  ///< The least end of any last piece.
+  std::vector<Span> spans;
+
+  void fields(auto& io) { io(question, readable, evicted, growing, length, spans); }
+};
+
+/// Of the pieces that hold this item, the one that reaches furthest.
+struct Pull {
+  Question question = 0;
+  MatchId match;
+  Position position = 0;
+
+  void fields(auto& io) { io(question, match, position); }
+};
+
+struct Pulled {
+  Question question = 0;
+  Span span;  ///< Empty if there is none to be had.
+  Bytes frame;
+
+  void fields(auto& io) { io(question, span, frame); }
+};
+
+/// What a home's disk is asked, and what it answers.
+using Task = std::variant<Offer, Seek, Pull>;
+using Answer = std::variant<Offered, Holdings, Pulled>;
+
+struct Message {
+  std::variant<Task, Answer> body;
+
+  void fields(auto& io) { io(body); }
+};
+
+/// The answer of a disk that cannot be used.
+inline Answer refusal_of(const Task& task) {
+  return std::visit(Overloaded{[](const Offer& offer) -> Answer { return Offered{offer.question}; },
+                               [](const Seek& seek) -> Answer { return Holdings{seek.question}; },
+                               [](const Pull& pull) -> Answer { return Pulled{pull.question}; }},
+                    task);
+}
+
+/// One answer for each task, in their order.
+struct Shelved {
+  std::vector<Answer> answers;
+  Usage usage;
+};
+
+}  // namespace tw::recording

@@ -1,0 +1,90 @@
+#include "recording/replay.h"
+
+#include <fmt/format.h>
+
+#include "crypto/keys.h"
+#include "match/replica.h"
+
+namespace tw::recording {
+namespace {
+
+using Kind = ReplayError::Kind;
+
+Replica first_state(const Opening& opening, const Game& game) {
+  if (opening.game != game.version()) {
+    throw ReplayError(Kind::kWrongGame, fmt::format("it was played with version {} of its game, not {}",
+                                                    to_hex(opening.game), to_hex(game.version())));
+  }
+  const std::size_t players = opening.setup.players.size();
+  const auto is_allowed = [](const GameSetup::Player& player) {
+    return player.team < TW_PLAYERS_MAX && player.blob.size() <= TW_PLAYER_SETUP_BYTES_MAX;
+  };
+  if (opening.tick_rate != game.table().tick_rate || players > game.table().players_max ||
+      opening.setup.blob.size() > TW_MATCH_SETUP_BYTES_MAX ||
+      !std::ranges::all_of(opening.setup.players, is_allowed)) {
+    throw ReplayError(Kind::kDamaged, "it is damaged: its game could not have hosted the match it describes");
+  }
+  Replica replica{Ledger(players, opening.tick_rate)};
+  if (const std::optional<std::string> complaint = game.init(opening.setup, replica.state))
+    throw ReplayError(Kind::kDiffers,
+                      fmt::format("tick 0 differs: the game refused its setup: {}", *complaint));
+  return replica;
+}
+
+/// The authority logs one hash for each record, and a record may seal several ticks.
+[[noreturn]] void fail_after(Tick agreed, Tick differs, const std::string& failure) {
+  const std::string where =
+      differs - agreed == 1
+          ? fmt::format("tick {} is the first that differs", differs.value)
+          : fmt::format("the first tick that differs is one of {} to {}", agreed.value + 1, differs.value);
+  throw ReplayError(
+      Kind::kDiffers,
+      fmt::format("{}: {}", where,
+                  failure.empty() ? "the state does not have the hash that the authority logged; "
+                                    "`tidewater game check` looks for nondeterminism"
+                                  : failure));
+}
+
+void check_result(const MatchResult& result, const MatchResult& saved, const Replica& replica,
+                  const Game& game) {
+  const auto require = [](bool same, std::string_view what) {
+    if (!same) throw ReplayError(Kind::kDiffers, fmt::format("every state matches, but {}", what));
+  };
+  require(result.final_tick == saved.final_tick && replica.ledger.sealed() == saved.final_tick,
+          fmt::format("the match ends at tick {}, and the saved result says {}",
+                      replica.ledger.sealed().value, saved.final_tick.value));
+  // If the game failed, the outcome is the relay's report of that.
+  if (result.reason < EndReason::kNondeterministic) {
+    require(game.outcome(replica.state) == saved.outcome, "the game's outcome is not the saved result's");
+  }
+  require(encode(result) == encode(saved), "the log does not add up to the saved result");
+}
+
+}  // namespace
+
+Replayed replay(FileReader& file, const Game& game) {
+  Replica replica = first_state(file.opening(), game);
+  Replayed replayed;
+  while (const std::optional<ByteView> payload = file.next()) {
+    if (payload->empty()) continue;
+    const Tick agreed = replica.ledger.sealed();
+    const std::string old_failure = Game::last_failure();
+    const std::optional<std::int64_t> steps = replica.replay(game, *payload);
+    if (!steps) {
+      throw ReplayError(Kind::kDamaged,
+                        fmt::format("it is damaged: the record after tick {} is malformed", agreed.value));
+    }
+    if (!replica.fit) {
+      const std::string failure = Game::last_failure();
+      fail_after(agreed, replica.ledger.sealed(), failure != old_failure ? failure : "");
+    }
+    replayed.hashes += *steps > 0 ? 1 : 0;
+  }
+  if (!replica.ledger.outcome())
+    throw ReplayError(Kind::kDamaged, "it is damaged: its log stops before the match's end");
+  replayed.result = result_of(file.match(), file.opening().spec(), game, replica.ledger);
+  check_result(replayed.result, file.saved_result(), replica, game);
+  return replayed;
+}
+
+}  // namespace tw::recording

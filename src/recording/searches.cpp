@@ -1,0 +1,139 @@
+#include "recording/searches.h"
+
+#include <fmt/format.h>
+
+namespace tw::recording {
+namespace {
+
+using Why = Missing::Why;
+
+constexpr Duration kRepeatPeriod = 200ms;
+/// For the homes, and again for the whole mesh. It outlasts a standby's wait with the last piece.
+constexpr Duration kSearchTimeMax = 3s;
+/// Counted in relays asked.
+constexpr Rate kWideRate{1000, 4000};
+
+/// What all who answered hold between them.
+struct Sum {
+  std::vector<Span> spans;
+  std::optional<Position> length;
+  std::size_t evicted = 0;
+  bool growing = false;
+
+  explicit Sum(const std::vector<std::pair<RelayId, Holdings>>& heard) {
+    for (const auto& [relay, holdings] : heard) {
+      spans.insert(spans.end(), holdings.spans.begin(), holdings.spans.end());
+      if (holdings.length) length = std::min(*holdings.length, length.value_or(*holdings.length));
+      evicted += holdings.evicted ? 1 : 0;
+      growing |= holdings.growing && !holdings.evicted;
+    }
+  }
+};
+
+auto find_relay(auto& heard, RelayId relay) {
+  return std::ranges::find(heard, relay, &std::pair<RelayId, Holdings>::first);
+}
+
+Missing incomplete(const Sum& sum) {
+  if (sum.spans.empty()) {
+    return {Why::kIncomplete,
+            "no relay holds any of the recording: no disk took it, it was lost, or it was "
+            "evicted long ago"};
+  }
+  return {Why::kIncomplete, fmt::format("the recording breaks off at record {}: no disk took what came next, "
+                                        "or its copies were lost",
+                                        reach(sum.spans, 0))};
+}
+
+}  // namespace
+
+void Searches::start(std::uint64_t request, const Locate& locate) {
+  if (open_.size() >= kOpenMax)
+    return host_.reply(request, Missing{Why::kUnavailable, "this relay has too many downloads open"});
+  judge(
+      open_.emplace(host_.new_question(), Search{request, locate.match, host_.now() + kSearchTimeMax}).first);
+}
+
+void Searches::on(RelayId from, Holdings holdings) {
+  const auto entry = open_.find(holdings.question);
+  if (entry == open_.end() || !holdings.readable) return;
+  auto& heard = entry->second.heard;
+  const bool news = !holdings.spans.empty() || holdings.length;
+  if (const auto known = find_relay(heard, from); known != heard.end()) {
+    known->second = std::move(holdings);
+  } else {
+    heard.emplace_back(from, std::move(holdings));
+  }
+  if (news) judge(entry);
+}
+
+void Searches::beat() {
+  for (auto next = open_.begin(); next != open_.end();) judge(next++);
+}
+
+std::vector<RelayId> Searches::asked_in(const Search& search) const {
+  const std::span<const RelayId> homes = host_.homes(search.match);
+  if (!search.wide) return {homes.begin(), homes.end()};
+  std::vector<RelayId> all(host_.mesh().relays.size());
+  std::ranges::transform(host_.mesh().relays, all.begin(), &Relay::id);
+  return all;
+}
+
+std::optional<Located> Searches::whole_in(const Search& search) const {
+  const Sum sum(search.heard);
+  if (!sum.length || *sum.length == 0 || reach(sum.spans, 0) < *sum.length) return std::nullopt;
+  Cursor cursor{.match = search.match, .length = *sum.length};
+  for (const auto& [relay, holdings] : search.heard) {
+    if (!holdings.spans.empty()) cursor.sources.push_back(relay);
+  }
+  // Those that have yet to answer may be needed if a source fails.
+  for (const RelayId home : host_.homes(search.match)) {
+    if (std::ranges::count(cursor.sources, home) == 0) cursor.sources.push_back(home);
+  }
+  return Located{std::move(cursor)};
+}
+
+void Searches::judge(Open::iterator entry) {
+  Search& search = entry->second;
+  if (std::optional<Located> located = whole_in(search)) return finish(entry, std::move(*located));
+
+  const Instant now = host_.now();
+  const Sum sum(search.heard);
+  const auto is_silent = [&](RelayId relay) { return find_relay(search.heard, relay) == search.heard.end(); };
+  const auto is_awaited = [&](RelayId relay) { return is_silent(relay) && !host_.is_lost(relay); };
+  const bool gone = sum.evicted >= host_.copies_wanted(search.match);
+  const std::vector<RelayId> asked = asked_in(search);
+  if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || (sum.growing && !gone))) {
+    if (now < search.ask_at) return;
+    search.ask_at = now + kRepeatPeriod;
+    for (const RelayId relay : asked) {
+      if (!search.wide || is_awaited(relay)) host_.send(relay, {Task{Seek{entry->first, search.match}}});
+    }
+    return;
+  }
+
+  const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};
+  if (gone) return finish(entry, evicted);
+  if (sum.growing) return finish(entry, Missing{Why::kStillWriting, "the recording is still being written"});
+  if (!search.wide && asked.size() < host_.mesh().relays.size()) {
+    if (!wide_questions_.take(kWideRate, now, static_cast<std::int64_t>(host_.mesh().relays.size())))
+      return finish(entry, Missing{Why::kUnavailable, "this relay is searching for too many recordings"});
+    search.wide = true;
+    search.deadline = now + kSearchTimeMax;
+    search.ask_at = now;
+    return;
+  }
+  if (std::ranges::any_of(host_.homes(search.match), is_silent)) {
+    return finish(entry,
+                  Missing{Why::kUnavailable,
+                          "some of the recording may be on a relay that is down or cannot read its disk"});
+  }
+  finish(entry, sum.evicted > 0 ? evicted : incomplete(sum));
+}
+
+void Searches::finish(Open::iterator entry, Reply reply) {
+  host_.reply(entry->second.request, std::move(reply));
+  open_.erase(entry);
+}
+
+}  // namespace tw::recording

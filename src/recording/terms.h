@@ -1,0 +1,105 @@
+// The words that all parts of recording share.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/wire.h"
+
+namespace tw::recording {
+
+/// A recorded match says so in its id. Every seat and home then knows, for good and without being told,
+/// and no snapshot, result or message has to carry the fact.
+inline constexpr std::array<std::uint8_t, 4> kMark{0x2e, 0xc0, 0x2d, 0xed};
+inline constexpr std::size_t kMarkAt = 8;
+
+inline bool is_recorded(const MatchId& match) {
+  return std::equal(kMark.begin(), kMark.end(), match.bytes.begin() + kMarkAt);
+}
+
+/// `match` is a freshly drawn id.
+inline MatchId marked(MatchId match, bool recorded) {
+  if (recorded) {
+    std::ranges::copy(kMark, match.bytes.begin() + kMarkAt);
+  } else if (is_recorded(match)) {
+    match.bytes[kMarkAt] ^= 1;
+  }
+  return match;
+}
+
+/// A recording is a row of items. Item 0 is the Opening, and item `n` is the payload of the log's record
+/// `n`. Committed records never change, so an item is the same whichever seat it came from.
+using Position = std::uint32_t;
+
+/// No piece reaches across a multiple of this, so seats that began at different times soon cut alike, and
+/// a download can ask for many pieces at once without knowing where each ends.
+inline constexpr Position kBlockItems = 256;
+
+constexpr Position block_of(Position position) {
+  return position - position % kBlockItems;
+}
+
+/// The items from `first` up to, but not including, `end`.
+struct Span {
+  Position first = 0;
+  Position end = 0;
+
+  auto operator<=>(const Span&) const = default;
+  void fields(auto& io) {
+    io(first, end);
+    io.require(first <= end);
+  }
+};
+
+/// Where the items that the spans hold from `from` on first have a gap.
+inline Position reach(std::vector<Span> spans, Position from) {
+  std::ranges::sort(spans);
+  for (const Span& span : spans) {
+    if (span.first <= from) from = std::max(from, span.end);
+  }
+  return from;
+}
+
+/// Names a piece: the unit that is compressed, sent and stored.
+struct Label {
+  MatchId match;
+  Span span;
+  bool last = false;  ///< The match's conclusion is before `span.end`. The span may be empty.
+
+  void fields(auto& io) {
+    io(match, span, last);
+    io.require(span.end - block_of(span.first) <= kBlockItems);
+  }
+};
+
+/// A piece as it leaves its seat, not yet compressed.
+struct Cut {
+  Label label;
+  bool leading = false;  ///< Its seat is the authority, whose relay sends it first.
+  Bytes items;           ///< Each after its length.
+};
+
+/// What a relay's disk holds.
+struct Usage {
+  std::uint64_t bytes = 0;
+  std::uint64_t allowed_bytes = 0;  ///< The budget, or less if the disk is nearly full.
+  std::uint64_t recordings = 0;
+  std::uint64_t evictions = 0;  ///< Since the relay started, like the next.
+  std::uint64_t damages = 0;
+  std::string trouble;  ///< Why the disk last failed. Empty if it has worked since.
+};
+
+/// Totals since the relay started, but for the last two.
+struct Figures {
+  std::uint64_t bytes_sent = 0;      ///< Of pieces, to homes.
+  std::uint64_t pieces_kept = 0;     ///< Cut here, and known to be on two sites.
+  std::uint64_t pieces_short = 0;    ///< Cut here, and given up on with fewer copies than that.
+  std::uint64_t pieces_refused = 0;  ///< As a home: its disk was full, failing or too slow.
+  std::uint64_t bytes_downloaded = 0;
+  std::uint64_t waiting_bytes = 0;
+  Usage usage;
+};
+
+}  // namespace tw::recording

@@ -1,0 +1,208 @@
+#include "store/recordings_file.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <limits>
+
+#include "base/wire.h"
+
+namespace tw {
+
+using namespace recording;
+
+namespace {
+
+constexpr std::int64_t kApplicationId = 0x54575243;  // "TWRC"
+constexpr std::int64_t kSchemaVersion = 1;
+constexpr std::int64_t kPageBytes = 4096;
+/// Evicted matches are remembered in about a sixteenth of the room, the latest first.
+constexpr std::uint64_t kBytesPerEvictedId = 1024;
+constexpr std::uint64_t kEvictedIdsMin = 1024;
+
+constexpr const char* kSchema = R"(
+  CREATE TABLE recordings(number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, length INTEGER NOT NULL,
+                          written INTEGER NOT NULL);
+  CREATE INDEX by_age ON recordings(written);
+  CREATE TABLE pieces(recording INTEGER NOT NULL, first INTEGER NOT NULL, after INTEGER NOT NULL,
+                      checksum INTEGER NOT NULL, frame BLOB NOT NULL);
+  CREATE INDEX by_position ON pieces(recording, first, after);
+  CREATE TABLE evicted(id BLOB NOT NULL UNIQUE);
+)";
+
+/// A commit outlives the process, and only a checkpoint syncs: against a power cut there is the copy on
+/// another site. Checkpoints are small, so that a result's sync never waits long behind one.
+constexpr const char* kSettings = R"(
+  PRAGMA journal_mode = WAL;
+  PRAGMA synchronous = NORMAL;
+  PRAGMA wal_autocheckpoint = 512;
+  PRAGMA journal_size_limit = 4194304;
+  PRAGMA secure_delete = OFF;
+)";
+
+/// SQLite checks its own structure, but not the bytes in a row.
+std::int64_t checksum_of(const MatchId& match, Span span, ByteView frame) {
+  const Bytes name = encode(match, span);
+  return static_cast<std::int64_t>(
+      XXH3_64bits_withSeed(frame.data(), frame.size(), XXH3_64bits(name.data(), name.size())));
+}
+
+Span span_in(const sqlite::Rows& rows) {
+  return {static_cast<Position>(rows.integer(0)), static_cast<Position>(rows.integer(1))};
+}
+
+}  // namespace
+
+RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
+    : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE), usage_(usage) {
+  check_format();
+  database_.run_script(kSettings);
+  writes_ = database_.integer("SELECT max(written) FROM recordings");
+  usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
+}
+
+void RecordingsFile::check_format() {
+  const bool ours = database_.integer("PRAGMA application_id") == kApplicationId;
+  const std::int64_t version = database_.integer("PRAGMA user_version");
+  if (ours && version == kSchemaVersion) return;
+  if (ours && version > kSchemaVersion) {
+    throw sqlite::Error(
+        SQLITE_MISMATCH,
+        fmt::format("its format is version {}, and this release reads up to {}", version, kSchemaVersion));
+  }
+  if (database_.integer("SELECT count(*) FROM sqlite_schema") != 0)
+    throw sqlite::Error(SQLITE_MISMATCH, "it is some other database");
+  database_.run_script(fmt::format(
+      "PRAGMA page_size = {}; PRAGMA auto_vacuum = INCREMENTAL; BEGIN; {} PRAGMA application_id = {}; "
+      "PRAGMA user_version = {}; COMMIT",
+      kPageBytes, kSchema, kApplicationId, kSchemaVersion));
+}
+
+std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks) {
+  std::vector<Answer> answers;
+  database_.run("BEGIN");
+  for (const Task& task : tasks)
+    answers.push_back(std::visit([this](const auto& kind) { return this->perform(kind); }, task));
+  make_room();
+  database_.run("COMMIT");
+  return answers;
+}
+
+Answer RecordingsFile::perform(const Offer& offer) {
+  using State = Offered::State;
+  const std::optional<Entry> entry = find(offer.label.match);
+  if (entry && holds(*entry, offer.label)) return Offered{offer.question, State::kHeld};
+  if (!entry && is_evicted(offer.label.match)) return Offered{offer.question, State::kEvicted};
+  if (usage_.allowed_bytes < kUsefulBytesMin) return Offered{offer.question, State::kRefused};
+  if (offer.frame.empty()) return Offered{offer.question, State::kLacking};
+  add(entry, offer);
+  return Offered{offer.question, State::kHeld};
+}
+
+Answer RecordingsFile::perform(const Seek& seek) {
+  const std::optional<Entry> entry = find(seek.match);
+  if (!entry) return Holdings{.question = seek.question, .readable = true, .evicted = is_evicted(seek.match)};
+  std::vector<Span> held = spans(*entry, {0, std::numeric_limits<Position>::max()});
+  held.resize(std::min(held.size(), Holdings::kSpansMax));
+  return Holdings{
+      .question = seek.question, .readable = true, .length = entry->length, .spans = std::move(held)};
+}
+
+Answer RecordingsFile::perform(const Pull& pull) {
+  const std::optional<Entry> entry = find(pull.match);
+  while (entry) {
+    std::int64_t damaged = 0;
+    {
+      sqlite::Rows rows = database_.query(
+          "SELECT first, after, checksum, frame, rowid FROM pieces WHERE rowid = (SELECT rowid FROM pieces "
+          "WHERE recording = ?1 AND first BETWEEN ?2 AND ?3 AND after > ?3 ORDER BY after DESC LIMIT 1)",
+          entry->number, block_of(pull.position), pull.position);
+      if (!rows.next()) break;
+      const ByteView frame = rows.blob(3);
+      if (checksum_of(pull.match, span_in(rows), frame) == rows.integer(2))
+        return Pulled{pull.question, span_in(rows), {frame.begin(), frame.end()}};
+      damaged = rows.integer(4);
+    }
+    ++usage_.damages;
+    database_.run("DELETE FROM pieces WHERE rowid = ?", damaged);
+  }
+  return Pulled{pull.question};
+}
+
+std::optional<RecordingsFile::Entry> RecordingsFile::find(const MatchId& match) {
+  sqlite::Rows rows =
+      database_.query("SELECT number, length FROM recordings WHERE id = ?", ByteView{match.bytes});
+  if (!rows.next()) return std::nullopt;
+  Entry entry{rows.integer(0)};
+  if (rows.integer(1) != 0) entry.length = static_cast<Position>(rows.integer(1));
+  return entry;
+}
+
+bool RecordingsFile::is_evicted(const MatchId& match) {
+  return database_.query("SELECT 1 FROM evicted WHERE id = ?", ByteView{match.bytes}).next();
+}
+
+/// Seats cut differently when they come or go, so it is the items that count, not the piece.
+bool RecordingsFile::holds(const Entry& entry, const Label& label) {
+  if (label.last && !entry.length) return false;
+  const Position end = std::min(label.span.end, entry.length.value_or(label.span.end));
+  return reach(spans(entry, {block_of(label.span.first), end}), label.span.first) >= end;
+}
+
+void RecordingsFile::add(std::optional<Entry> entry, const Offer& offer) {
+  const Label& label = offer.label;
+  if (!entry) {
+    database_.run("INSERT INTO recordings(id, length, written) VALUES(?, 0, 0)", ByteView{label.match.bytes});
+    entry = Entry{database_.integer("SELECT last_insert_rowid()")};
+    ++usage_.recordings;
+  }
+  if (label.last) entry->length = std::min(label.span.end, entry->length.value_or(label.span.end));
+  database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?", entry->length.value_or(0),
+                ++writes_, entry->number);
+  if (label.span.first == label.span.end) return;
+  database_.run("INSERT INTO pieces VALUES(?, ?, ?, ?, ?)", entry->number, label.span.first, label.span.end,
+                checksum_of(label.match, label.span, offer.frame), ByteView{offer.frame});
+}
+
+std::vector<Span> RecordingsFile::spans(const Entry& entry, Span starts) {
+  std::vector<Span> joined;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT first, after FROM pieces WHERE recording = ? AND first >= ? AND first < ? ORDER BY first",
+           entry.number, starts.first, starts.end);
+       rows.next();) {
+    const Span span = span_in(rows);
+    if (joined.empty() || span.first > joined.back().end) joined.push_back(span);
+    joined.back().end = std::max(joined.back().end, span.end);
+  }
+  return joined;
+}
+
+void RecordingsFile::make_room() {
+  const auto allowed_pages = static_cast<std::int64_t>(usage_.allowed_bytes / kPageBytes);
+  std::int64_t pages = database_.integer("PRAGMA page_count");
+  if (pages > allowed_pages) {
+    while (pages - database_.integer("PRAGMA freelist_count") > allowed_pages && evict_oldest()) {
+    }
+    // Free pages within the allowance stay, for the next pieces.
+    database_.run_script(fmt::format("PRAGMA incremental_vacuum({})", pages - allowed_pages));
+    pages = database_.integer("PRAGMA page_count");
+  }
+  usage_.bytes = pages * kPageBytes;
+}
+
+/// By the age of its newest piece, so a match that is still being played goes last.
+bool RecordingsFile::evict_oldest() {
+  const std::int64_t oldest = database_.integer("SELECT number FROM recordings ORDER BY written LIMIT 1");
+  if (oldest == 0) return false;
+  database_.run("INSERT OR IGNORE INTO evicted SELECT id FROM recordings WHERE number = ?", oldest);
+  database_.run("DELETE FROM pieces WHERE recording = ?", oldest);
+  database_.run("DELETE FROM recordings WHERE number = ?", oldest);
+  database_.run(
+      "DELETE FROM evicted WHERE rowid <= (SELECT max(rowid) FROM evicted) - ?",
+      static_cast<std::int64_t>(std::max(kEvictedIdsMin, usage_.allowed_bytes / kBytesPerEvictedId)));
+  --usage_.recordings;
+  ++usage_.evictions;
+  return true;
+}
+
+}  // namespace tw

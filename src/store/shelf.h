@@ -1,0 +1,37 @@
+// Where a relay keeps recordings: a file of their own beside the results, which gives way to them.
+#pragma once
+
+#include <functional>
+
+#include "store/recordings_file.h"
+
+namespace tw {
+
+/// Used by one thread, which may block for as long as the disk takes. It never throws: when the disk fails,
+/// tasks are refused. There is no file until the first piece comes.
+class Shelf {
+ public:
+  /// Recordings shrink to keep this much of the disk free, or a quarter of a small one.
+  static constexpr std::uint64_t kReserveBytes = 2ULL << 30;
+
+  using Measure = std::function<std::filesystem::space_info(const std::filesystem::path&)>;
+
+  Shelf(const std::filesystem::path& directory, std::uint64_t budget_bytes, Measure measure = measure_disk);
+
+  /// With no tasks, it still gives back room that the disk has come to need.
+  recording::Shelved execute(std::span<const recording::Task> tasks);
+
+ private:
+  static std::filesystem::space_info measure_disk(const std::filesystem::path& directory);
+
+  std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks);
+  void discard();
+
+  std::filesystem::path path_;
+  std::uint64_t budget_bytes_;
+  Measure measure_;
+  recording::Usage usage_;
+  std::optional<RecordingsFile> file_;
+};
+
+}  // namespace tw
