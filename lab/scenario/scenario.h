@@ -30,6 +30,7 @@ struct MatchPlan {
   std::size_t concurrent = 0;
   DurationRange length{30s, 60s};
   std::optional<SiteNumber> pin;
+  bool record = false;
   std::string preferred_relay;  ///< Set by a part that runs beside one.
   std::filesystem::path game;   ///< Empty for Skyline Brawl.
   std::string game_options;

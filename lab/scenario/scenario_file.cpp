@@ -134,11 +134,12 @@ class ScenarioReader {
 
   void read_matches(const TomlTable& table) {
     table.allow_only({"concurrent", "length_s", "pin", "game", "game_options", "setup", "players",
-                      "step_cost_us", "state_bytes"});
+                      "step_cost_us", "state_bytes", "record"});
     MatchPlan& plan = scenario_.matches;
     plan.concurrent = table.integer("concurrent", 0, kMatchesMax);
     plan.length = range(table, "length_s").value_or(plan.length);
     if (table.has("pin")) plan.pin = site(table, "pin", table.text("pin"));
+    plan.record = table.flag("record", false);
     if (table.has("game")) plan.game = table.path("game");
     plan.game_options = table.text("game_options", "");
     if (table.has("setup")) plan.setup = table.text("setup");

@@ -48,6 +48,7 @@ struct MatchPlan {
   std::uint32_t may_end_at = 0xffffffff;  ///< See Witness.
   std::uint32_t fails_at = 0;             ///< Likewise.
   std::string pin{};
+  bool record = false;
 };
 
 }  // namespace tw::sim

@@ -149,6 +149,17 @@ class Machine::ControlThread : public Thread, public ControlHost {
     });
   }
 
+  void shelve(recording::Task task) override {
+    shelving_.push_back(std::move(task));
+    if (shelving_.size() > 1) return;
+    timeline_.after(machine_.disk_latency, [this] {
+      if (process_.ended) return;
+      post([done = machine_.shelf.execute(std::exchange(shelving_, {}))](ControlPlane& plane, Instant now) {
+        plane.shelved(done, now);
+      });
+    });
+  }
+
   std::vector<store::Outcome> execute() {
     const std::vector<store::Job> jobs = std::exchange(writing_, {});
     std::vector<store::Outcome> outcomes = machine_.disk.execute(jobs);
@@ -164,6 +175,7 @@ class Machine::ControlThread : public Thread, public ControlHost {
   std::vector<std::function<void(ControlPlane&, Instant)>> errands_;
   std::vector<std::function<void(const Reply&)>> answers_;  ///< By RequestId.
   std::vector<store::Job> writing_;
+  std::vector<recording::Task> shelving_;
 };
 
 class Machine::ShardThread : public Thread, public ShardHost {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "control/control_plane.h"
+#include "lab/sim/memory_shelf.h"
 #include "lab/sim/network.h"
 #include "store/memory_store.h"
 
@@ -71,6 +72,7 @@ class Machine : public Host {
 
   LocalClock clock;
   MemoryStore disk;
+  MemoryShelf shelf;
   Duration disk_latency = kUsualDiskLatency;
   /// How long a shard works, on average, between one reading of the clock and the next.
   Duration work_per_reading{};

@@ -43,6 +43,7 @@ api::Json creation_request(const Scenario& scenario, const MatchRecord& record) 
                     {"setup", text_of(record.setup.blob)}};
   if (scenario.matches.pin) request["pin"] = scenario.site_name(*scenario.matches.pin);
   if (!scenario.matches.preferred_relay.empty()) request["prefer"] = scenario.matches.preferred_relay;
+  if (scenario.matches.record) request["record"] = true;
   api::Json& players = request["players"];
   for (const Entrant& player : record.lineup.players) {
     api::Json round_trips;

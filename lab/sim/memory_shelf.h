@@ -1,0 +1,23 @@
+#pragma once
+
+#include "store/recordings_file.h"
+
+namespace tw::sim {
+
+/// A simulated machine's recordings: the production tables, in memory.
+class MemoryShelf {
+ public:
+  recording::Shelved execute(std::span<const recording::Task> tasks) {
+    if (!file_) file_.emplace(":memory:", usage);
+    return {file_->execute(tasks), usage};
+  }
+
+  void wipe() { file_.reset(); }
+
+  recording::Usage usage{.allowed_bytes = 1U << 30};
+
+ private:
+  std::optional<RecordingsFile> file_;
+};
+
+}  // namespace tw::sim
