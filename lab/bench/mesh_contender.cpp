@@ -57,7 +57,10 @@ MeshMeasurement run_tidewater(const Stage& stage, MeshLoad load, Duration durati
                               const std::filesystem::path& out) {
   lab::Scenario scenario = lab::parse_scenario(kScenario, "the benchmark", lab::Geography::modelled());
   scenario.matches.concurrent = load.matches;
-  if (load.one_leader) scenario.matches.pin = lab::SiteNumber{};
+  if (load.one_leader) {
+    scenario.matches.pin = lab::SiteNumber{};
+    scenario.lobbies = {{.cities = {{scenario.sites.front()}}}};
+  }
   scenario.threads_per_relay = stage.venue().hosts.front().cpus.size();
   scenario.duration = duration;
 
