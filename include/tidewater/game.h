@@ -171,6 +171,10 @@ typedef struct tw_game {
 
   /* Optional, in the lab: writes a bot's next input and returns its size. */
   uint32_t (*bot)(const tw_bot_turn* turn, uint8_t* input);
+
+  /* Optional, for a game whose views differ: writes what anyone may see into zeroed memory of view_bytes.
+   * Without it, such a game's spectators need a ticket for the view of a team or a player. */
+  void (*public_view)(const void* state, void* view);
 } tw_game;
 
 /* Called once, before any other call. `options` is the text given with the module's path in the mesh

@@ -1,5 +1,6 @@
 #include "lab/sim/wiretap.h"
 
+#include "protocol/spectating.h"
 #include "protocol/ticket.h"
 
 namespace tw::sim {
@@ -49,7 +50,8 @@ bool Wiretap::learn_keys(const Datagram& datagram, TicketNumber tickets_tried, I
     Secret key{};
     std::optional<Welcome> welcome;
     for (TicketNumber ticket = 0; !welcome && ticket < tickets_tried; ++ticket) {
-      key = player_key(mesh_->secret, hello->match, hello->player, ticket);
+      key = is_spectator(hello->player) ? watch::spectator_key(mesh_->secret, hello->match, hello->connection)
+                                        : player_key(mesh_->secret, hello->match, hello->player, ticket);
       welcome = read_welcome(datagram.bytes, *hello, key);
     }
     if (!welcome) continue;
@@ -101,7 +103,7 @@ void Wiretap::queued(const Datagram& datagram, Instant process_started) {
       continue;
     opened_ = datagram.bytes;
     const std::optional<ByteView> payload = link->up.open(header->number, opened_, UpHeader::kBytes);
-    if (!payload) continue;
+    if (!payload || is_spectator(link->hello.player)) continue;
     const std::optional<up::Message> message = decode<up::Message>(*payload);
     if (!message) return listener_.misbehaved("a client sent a malformed message");
     return listener_.came_up(node_of(link->relay), link->hello, *message);

@@ -66,6 +66,11 @@ bool Game::view(ByteView state, tw_audience audience, ByteSpan view) const {
   return guarded("view", [&] { table_.view(state.data(), audience, view.data()); });
 }
 
+bool Game::public_view(ByteView state, ByteSpan view) const {
+  std::memset(view.data(), 0, view.size());
+  return guarded("public_view", [&] { table_.public_view(state.data(), view.data()); });
+}
+
 std::optional<bool> Game::is_over(ByteView state) const {
   bool over = false;
   if (!guarded("result", [&] { over = table_.result(state.data(), nullptr, nullptr) != 0; }))

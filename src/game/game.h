@@ -50,6 +50,8 @@ class Game {
   [[nodiscard]] bool step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events) const;
   /// Zeroes all of `view` first.
   [[nodiscard]] bool view(ByteView state, tw_audience audience, ByteSpan view) const;
+  /// Likewise. The table must have one.
+  [[nodiscard]] bool public_view(ByteView state, ByteSpan view) const;
   [[nodiscard]] std::optional<bool> is_over(ByteView state) const;
   [[nodiscard]] std::optional<std::string> outcome(ByteView state) const;
 

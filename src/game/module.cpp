@@ -50,8 +50,8 @@ bool is_name(const char* text) {
 void validate(const tw_game& table) {
   require(table.abi >= 1 && table.abi <= TW_GAME_ABI, "it was built for game ABI {}, and this is ABI {}",
           table.abi, TW_GAME_ABI);
-  require(table.struct_bytes == sizeof(tw_game), "struct_bytes is {}, and must be sizeof(tw_game), {}",
-          table.struct_bytes, sizeof(tw_game));
+  require(table.struct_bytes == sizeof(tw_game) || table.struct_bytes == offsetof(tw_game, public_view),
+          "struct_bytes is {}, and must be sizeof(tw_game), {}", table.struct_bytes, sizeof(tw_game));
   require(is_name(table.name), "name must be 1 to {} lower-case letters, digits and '-'", kNameBytesMax);
   require_range("players_max", table.players_max, 1, TW_PLAYERS_MAX);
   require_range("tick_rate", table.tick_rate, TW_TICK_RATE_MIN, TW_TICK_RATE_MAX);
@@ -129,7 +129,7 @@ void* open_copy(ByteView content, const std::string& label) {
   }
 }
 
-const tw_game& enter(void* library, const std::string& options) {
+tw_game enter(void* library, const std::string& options) {
   const auto entry = reinterpret_cast<decltype(&tw_game_entry)>(dlsym(library, "tw_game_entry"));
   require(entry != nullptr, "it does not export tw_game_entry (define it after including tidewater/game.h)");
   const tw_game* table = nullptr;
@@ -139,7 +139,9 @@ const tw_game& enter(void* library, const std::string& options) {
   if (!returned) throw Refusal(Game::last_failure());
   require(table != nullptr, "it refused the options \"{}\"", options);
   validate(*table);
-  return *table;
+  tw_game whole{};  // A module built before the table grew has a shorter one.
+  std::memcpy(&whole, table, table->struct_bytes);
+  return whole;
 }
 
 /// Every copy that was opened, with what came of it.

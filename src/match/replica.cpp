@@ -25,7 +25,8 @@ std::uint32_t hash_state(ByteView state) {
   return static_cast<std::uint32_t>(XXH3_64bits_dispatch(state.data(), state.size()));
 }
 
-std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload) {
+std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload,
+                                            const std::function<void()>& stepped) {
   Reader reader(payload);
   const auto summary = reader.read<Summary>();
   const std::int64_t steps = summary.sealed - ledger.sealed();
@@ -39,6 +40,7 @@ std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload) 
     fit = fit && game.step(state, ledger.tick(ledger.sealed() + 1), emitted);
     if (!fit) emitted.clear();
     ledger.seal_next(emitted);
+    if (stepped && fit) stepped();
   }
   fit = fit && (steps == 0 || hash_state(state) == summary.state_hash);
   return steps;

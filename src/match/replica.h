@@ -1,6 +1,8 @@
 // A match as of one record: its ledger, and the game's state at the seal.
 #pragma once
 
+#include <functional>
+
 #include "game/game.h"
 #include "match/ledger.h"
 
@@ -16,7 +18,9 @@ struct Replica {
 
   /// Applies the next record as a standby does: it steps sealed ticks only, and so never rewinds.
   /// Returns the steps taken, or nothing if the record is malformed.
-  [[nodiscard]] std::optional<std::int64_t> replay(const Game& game, ByteView payload);
+  /// `stepped` is called after each, before the record's hash has been compared.
+  [[nodiscard]] std::optional<std::int64_t> replay(const Game& game, ByteView payload,
+                                                   const std::function<void()>& stepped = {});
 
   void fields(auto& io) { io(ledger, state, fit); }
 };

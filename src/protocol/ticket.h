@@ -8,12 +8,19 @@
 
 #include "base/address.h"
 #include "crypto/keys.h"
-#include "protocol/terms.h"
+#include "protocol/link.h"
 
 namespace tw {
 
 /// The player of a ping ticket, which is good only for timing handshakes with sites.
 inline constexpr PlayerIndex kPingPlayer = 255;
+/// The player of a spectator's ticket, and the one that its client names when it only times a relay.
+inline constexpr PlayerIndex kSpectatorPlayer = 254;
+inline constexpr PlayerIndex kScoutPlayer = 253;
+
+constexpr bool is_spectator(PlayerIndex player) {
+  return player == kSpectatorPlayer || player == kScoutPlayer;
+}
 
 struct TicketRelay {
   RelayId relay{};
@@ -38,10 +45,15 @@ struct Ticket {
   std::uint8_t detour_count = 0;
   std::vector<TicketRelay> relays;
 
+  /// Only in a spectator's ticket, whose `relays` are all ways in: a watch::Grant, and the match's seats.
+  ConnectionId pass{};
+  std::vector<RelayId> sources;
+
   void fields(auto& io) {
     io(match, player, key, team, player_count, tick_rate, view_bytes, seat_count, detour_count, relays);
     io.require(!relays.empty() && std::size_t{seat_count} + detour_count <= relays.size());
-    io.require(player == kPingPlayer ||
+    if (player == kSpectatorPlayer) io(Fixed<8>(pass), sources);
+    io.require(player == kPingPlayer || player == kSpectatorPlayer ||
                (player < player_count && player_count <= TW_PLAYERS_MAX && tick_rate >= TW_TICK_RATE_MIN &&
                 tick_rate <= TW_TICK_RATE_MAX && view_bytes <= TW_VIEW_BYTES_MAX));
   }

@@ -46,11 +46,15 @@ class Links {
  public:
   static constexpr std::size_t kCountMax = 1 << 18;
 
-  Links(const Secret& seed, Outlet& outlet) : random_(seed), outlet_(outlet) {}
+  /// Set in the handles of spectators' links, which a shard keeps in a table of their own.
+  static constexpr std::uint32_t kSpectatorBit = 1U << 31;
+
+  Links(const Secret& seed, Outlet& outlet, std::uint32_t handle_bit = 0)
+      : random_(seed), outlet_(outlet), handle_bit_(handle_bit) {}
 
   /// Answers an authentic Hello. `siblings` are the room's links, to which a new one may be added.
   void welcome(const Hello& hello, const Secret& player_key, TicketNumber ticket, const Address& from,
-               Room& room, std::vector<Link*>& siblings, Instant now);
+               Room* room, std::vector<Link*>& siblings, Instant now);
   /// Answers the Hello of a ping ticket, and remembers nothing.
   void pong(const Hello& hello, const Secret& player_key, const Address& from);
 
@@ -88,11 +92,12 @@ class Links {
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
-  Link* open(const Hello& hello, const Secret& player_key, const Address& from, Room& room, Instant now);
+  Link* open(const Hello& hello, const Secret& player_key, const Address& from, Room* room, Instant now);
   void send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after);
 
   Random random_;
   Outlet& outlet_;
+  std::uint32_t handle_bit_;
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_slots_;
   std::size_t swept_ = 0;

@@ -63,7 +63,7 @@ void Doorway::receive_hello(ByteView datagram, const Address& from, Instant arri
 
   Room* const room = rooms_.find_or_add(hello->match);
   if (room == nullptr) return void(++counters.throttled_datagrams);
-  commons_.post.links.welcome(*hello, proof->key, proof->ticket, from, *room, room->links, arrival);
+  commons_.post.links.welcome(*hello, proof->key, proof->ticket, from, room, room->links, arrival);
   rooms_.remove_if_empty(*room);
 }
 
