@@ -15,6 +15,8 @@ using Omitted = std::vector<const Landed*>;
 
 /// A frame may have been published this much before the time that its recorder worked out.
 constexpr Duration kPublicationSlack = 100ms;
+/// Lapses add their length, up to this. A relay that wakes from a pause and publishes is later still.
+constexpr Duration kLapseSlackMax = 1s;
 /// Beyond so many, they are tried only one at a time.
 constexpr int kBorderlinePlayersMax = 7;
 /// Bounds the work on a match whose views cannot be explained.
@@ -68,13 +70,22 @@ class Inquiry {
     const bool same_frame = fact.judged_with == position && fact.judged_with_view == frame_.view;
     const bool later_frame = fact.judged_with && *fact.judged_with < position;
     const bool deposed = fact.judged_with && fact.judged_with->epoch > frame_.epoch &&
-                         fact.judged_at + kPublicationSlack < frame_.at;
+                         fact.judged_at + slack_since(fact.judged_at) < frame_.at;
     if (same_frame || later_frame || deposed) return Promise::kOnce;
     if (input.tick < frame_.tick - facts_.window()) return Promise::kOrder;
     return std::nullopt;
   }
 
  private:
+  [[nodiscard]] Duration slack_since(Instant then) const {
+    Duration held_up{};
+    for (const history::Trouble& trouble : facts_.history.troubles) {
+      if (trouble.lapse && trouble.from < frame_.at && trouble.until > then)
+        held_up += trouble.until - trouble.from;
+    }
+    return kPublicationSlack + std::min(held_up, kLapseSlackMax);
+  }
+
   Omitted select(auto&& wanted) const {
     Omitted chosen;
     for (const Landed& input : recent_) {

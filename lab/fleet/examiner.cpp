@@ -48,9 +48,13 @@ void Examiner::file(MatchRecord record) {
 Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
   Tally tally{.figures = measure_match(record, Story(record, around_), around_)};
   find_stalls(record, tally);
-  // On a real network, a datagram that has left may not arrive. To the checker that is one long trouble.
-  history::MatchHistory history{
-      record.match, record.setup, {}, record.answers, {{record.requested, net::now()}}};
+  // On a real network, a datagram that has left may arrive late or never. To the checker that is one long
+  // lapse.
+  history::MatchHistory history{record.match,
+                                record.setup,
+                                {},
+                                record.answers,
+                                {{.from = record.requested, .until = net::now(), .lapse = true}}};
   for (Session& session : record.sessions) history.diaries.push_back(std::move(session.diary));
   tally.add(check::check_match(history, game_));
   if (is_sample || !tally.violations.empty()) history::save_match(options_.out, history);

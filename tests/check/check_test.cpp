@@ -149,6 +149,22 @@ TEST_F(Checker, OnceCatchesAnAcknowledgedInputMissingFromAProvisionalState) {
   expect_broken(Promise::kOnce, "head 100 of epoch 1 lacks player 1's seq 92");
 }
 
+TEST_F(Checker, ALapseExcusesADeposedAuthoritysFramesForASecondAtMost) {
+  const auto delay_old_frames = [&](Duration delay) {
+    for (auto& [at, written] : lines_[0]) at += std::holds_alternative<Provisional>(written) ? delay : 0s;
+  };
+  for (auto& [at, written] : lines_[1]) {
+    if (auto* frame = std::get_if<Provisional>(&written); frame != nullptr && at >= due(90))
+      frame->epoch = {2};
+  }
+  delay_old_frames(300ms);
+  expect_broken(Promise::kOnce, "of epoch 1 lacks player 1");
+  match_.troubles = {{.from = due(0), .until = due(600), .lapse = true}};
+  EXPECT_TRUE(check().violations.empty());
+  delay_old_frames(1s);
+  expect_broken(Promise::kOnce, "of epoch 1 lacks player 1");
+}
+
 TEST_F(Checker, OnceCatchesAVerdictThatChanges) {
   lines_[0].emplace_back(due(250), Judged{{198}, {Fate::kTooLate, 12}});
   expect_broken(Promise::kOnce, "seq 198 changed");
