@@ -102,6 +102,16 @@ void strain(World& world, Node relay, Duration work_per_reading, Duration span) 
   world.excuse_fault();
 }
 
+void starve(World& world, Node relay, Starvation starvation, Duration span) {
+  Machine& machine = *world.machines[relay];
+  machine.starvation = starvation;
+  note(world, relay,
+       fmt::format("works {} us on a datagram, and waits {} ms for a core", to_us(starvation.per_datagram),
+                   to_ms(starvation.wait_for_core)),
+       span, [&machine] { machine.starvation = {}; });
+  world.excuse_fault();
+}
+
 void retire_site(World& world, Node relay, Duration span) {
   if (world.mesh->sites.size() <= world.mesh->seats || std::exchange(world.site_retired, true)) return;
   const SiteIndex site = world.mesh->relays[relay].site;

@@ -7,6 +7,8 @@ namespace tw::sim {
 namespace {
 
 constexpr std::size_t kSocketDatagramsMax = 512;
+/// So many bytes cost a starved shard as much as one more datagram.
+constexpr std::int64_t kBytesPerDatagramOfWork = 200;
 /// As in the real threads.
 constexpr Duration kSleepMax = 50ms;
 constexpr Duration kWakeLatencyMin = 20us;
@@ -23,7 +25,7 @@ struct Machine::Process {
   std::vector<std::unique_ptr<ShardThread>> shards;
 };
 
-/// A thread with one socket. Its work takes no time, unless the machine is strained.
+/// A thread with one socket. Its work takes no time, unless the machine is strained or starved.
 class Machine::Thread {
  public:
   Thread(Machine& machine, Process& process, PortIndex port)
@@ -36,8 +38,8 @@ class Machine::Thread {
     return true;
   }
 
-  void wake_after(Duration span) {
-    const Instant when = timeline_.now() + machine_.clock.true_span(std::clamp(span, 0ns, kSleepMax)) +
+  void wake_after(Duration span, Duration busy = {}) {
+    const Instant when = timeline_.now() + busy + machine_.clock.true_span(std::clamp(span, 0ns, kSleepMax)) +
                          machine_.dice_.between(kWakeLatencyMin, kWakeLatencyMax);
     if (when < next_turn_) turn_at(when);
   }
@@ -52,10 +54,21 @@ class Machine::Thread {
   }
 
   void send_held() {
-    for (auto& [datagram, not_after] : outbox_) {
-      if (!process_.ended && machine_.now() <= not_after) machine_.around_.network.send(std::move(datagram));
+    for (auto& held : outbox_) {
+      after_work([this, letter = std::move(held)]() mutable {
+        if (machine_.now() <= letter.second) machine_.around_.network.send(std::move(letter.first));
+      });
     }
     outbox_.clear();
+  }
+
+  /// A turn runs in one instant, so what it does after some work is put off by as much.
+  void after_work(auto effect) {
+    if (process_.ended) return;
+    if (worked_ == 0ns) return effect();
+    timeline_.after(worked_, [this, later = std::move(effect)]() mutable {
+      if (!process_.ended) later();
+    });
   }
 
   /// Takes what is there now: more may come while `read` runs, if the thread is stopped inside it.
@@ -69,6 +82,7 @@ class Machine::Thread {
   Process& process_;
   Timeline& timeline_;
   PortIndex port_;
+  Duration worked_{};  ///< In this turn.
 
  private:
   void turn_at(Instant when) {
@@ -77,6 +91,7 @@ class Machine::Thread {
       if (process_.ended || timeline_.now() != next_turn_) return;
       if (timeline_.now() < process_.paused_until) return turn_at(process_.paused_until);
       next_turn_ = kNever;
+      worked_ = {};
       turn();
     });
   }
@@ -199,12 +214,23 @@ class Machine::ShardThread : public Thread, public ShardHost {
     const Duration slept = std::min(machine_.now() - finished_, meant_to_sleep_);
     for (Order& order : std::exchange(orders_, {})) shard_.obey(std::move(order));
     const Instant heard_until = machine_.now();
-    read_inbox([&](Datagram& datagram, Instant at) { shard_.receive(datagram.bytes, datagram.from, at); });
+    read_inbox([&](Datagram& datagram, Instant at) {
+      work_on(datagram.bytes.size(), 1);
+      shard_.receive(datagram.bytes, datagram.from, at);
+    });
     const Instant next = shard_.run(heard_until, slept);
-    finished_ = machine_.now();
+    finished_ = clock_after_work();
     meant_to_sleep_ = std::clamp(next - finished_, 0ns, kSleepMax);
-    wake_after(meant_to_sleep_);
+    const Duration wait = machine_.starvation.wait_for_core;
+    wake_after(meant_to_sleep_, worked_ + (wait > 0ns ? machine_.dice_.exponential(wait) : 0ns));
   }
+
+  void work_on(std::size_t bytes, std::int64_t weight) {
+    const Duration each = machine_.starvation.per_datagram;
+    worked_ += each * weight + each * static_cast<std::int64_t>(bytes) / kBytesPerDatagramOfWork;
+  }
+
+  [[nodiscard]] Instant clock_after_work() const { return machine_.clock.read(timeline_.now() + worked_); }
 
   /// The thread stops after it has read the clock, so what it gets is stale.
   Instant now() override {
@@ -212,7 +238,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     if (machine_.work_per_reading > 0ns && constructed && timeline_.may_suspend()) {
       timeline_.suspend_action_until(timeline_.now() + machine_.dice_.exponential(machine_.work_per_reading));
     }
-    const Instant reading = machine_.now();
+    const Instant reading = clock_after_work();
     if (trap_.readings > 0 && timeline_.may_suspend() && --trap_.readings == 0) {
       timeline_.note("{} stops inside shard {}", machine_.relay().name, port_);
       const Instant until = timeline_.now() + trap_.span;
@@ -224,14 +250,16 @@ class Machine::ShardThread : public Thread, public ShardHost {
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
+    work_on(size, 2);
     return hold(to, size, not_after);
   }
   void flush() override { send_held(); }
   void report(Report report) override {
     if (process_.ended) return;
     machine_.around_.observer.reported(machine_, report);
-    process_.control->post([port = port_, news = std::move(report)](ControlPlane& plane, Instant now) {
-      plane.hear(port, news, now);
+    after_work([this, news = std::move(report)] {
+      process_.control->post(
+          [this, news](ControlPlane& plane, Instant now) { plane.hear(port_, news, now); });
     });
   }
 
@@ -311,7 +339,7 @@ void Machine::arrive(Datagram datagram) {
 }
 
 bool Machine::is_working() const {
-  return is_running() && work_per_reading == 0ns &&
+  return is_running() && work_per_reading == 0ns && starvation == Starvation{} &&
          around_.timeline.now() >= process_->any_thread_stopped_until;
 }
 

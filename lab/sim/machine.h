@@ -26,6 +26,17 @@ class MachineObserver {
   virtual void made_durable(const Machine& machine, const store::Copy& copy) = 0;
 };
 
+/// Shards whose work takes time in proportion to their traffic, so that overload can feed on itself. Any
+/// number of machines can be starved at once.
+struct Starvation {
+  /// What a small datagram takes to read. A long one takes more, and sending takes double.
+  Duration per_datagram{};
+  /// How long a shard waits for a core, on average, before each turn.
+  Duration wait_for_core{};
+
+  bool operator==(const Starvation&) const = default;
+};
+
 class Machine : public Host {
  public:
   static constexpr Duration kUsualDiskLatency = 3ms;
@@ -76,6 +87,7 @@ class Machine : public Host {
   Duration disk_latency = kUsualDiskLatency;
   /// How long a shard works, on average, between one reading of the clock and the next.
   Duration work_per_reading{};
+  Starvation starvation;
 
  private:
   class Thread;
