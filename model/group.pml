@@ -8,6 +8,7 @@ inline step_down(s) {
     own_office(s).over = true;
     own_office(s).committed = 0;
     own_office(s).granted = 0;
+    own_office(s).waived = 0;
     for (i : 0 .. SEATS - 1) { own_office(s).acked[i] = 0 }
   :: else
   fi;
@@ -20,12 +21,33 @@ inline step_down(s) {
   seats[s].voted = seats[s].voted && seats[s].epoch == (e); \
   seats[s].epoch = (e)
 
+/* An authority in doubt gives up the leases of all its records so far, and stays in office. */
+inline waive(s) {
+  own_office(s).waived = seats[s].length;
+#ifndef WAIVER_KEEPS_LEASE
+  own_office(s).granted = 0
+#endif
+}
+
+#ifdef WAIVER_FREES_ALL
+#define is_waived(s, e) (office(e).waived > 0)
+#else
+#define is_waived(s, e) (office(e).waived > 0 && seats[s].length <= office(e).waived)
+#endif
+
+#ifdef WAIVED_RECORDS_GRANT
+#define earns_lease(e, count) true
+#else
+#define earns_lease(e, count) ((count) > office(e).waived)
+#endif
+
 /* The lease. A standby counts it from when it accepts an append, and the authority from when it made
  * the record, which is earlier. The worst case is that the two end together, at the last moment:
- * just as the standby wants to vote. A release frees the standby without ending the authority's count. */
+ * just as the standby wants to vote. A release or a waiver frees the standby without ending the
+ * authority's count. */
 inline wait_out_lease(s) {
   for (i : 1 .. EPOCHS) {
-    office(i).granted = office(i).granted & ~(office(i).released -> 0 : bit_of(s))
+    office(i).granted = office(i).granted & ~((office(i).released || is_waived(s, i)) -> 0 : bit_of(s))
   }
 }
 
@@ -54,7 +76,7 @@ inline accept_append(s, e, count) {
   :: office(e).acked[s] < count && is_in_office(e) -> office(e).acked[s] = count
   :: else
   fi;
-  office(e).granted = office(e).granted | (is_in_office(e) -> bit_of(s) : 0)
+  office(e).granted = office(e).granted | ((is_in_office(e) && earns_lease(e, count)) -> bit_of(s) : 0)
 }
 
 #ifdef COMMIT_OLD_EPOCHS

@@ -30,6 +30,9 @@
 #ifndef EARLY_SEAL
 #define EARLY_SEAL 0 /* 1 lets a tick be sealed before its window closes. */
 #endif
+#ifndef WAIVERS
+#define WAIVERS 0 /* 1 lets an authority in doubt waive its leases, and carry on. */
+#endif
 #ifndef CANDIDATES
 #define CANDIDATES 31 /* One bit for each seat that may stand. */
 #endif
@@ -64,6 +67,7 @@ typedef Office {
   byte acked[SEATS]; /* The longest prefix that each seat has accepted; the authority hears later. */
   byte granted;      /* The seats whose grant of the lease has not yet run out. */
   bool released;     /* The authority has told the standbys that they need not wait for that. */
+  byte waived;       /* It counts on no lease that came with a record up to this one. */
   bool over
 }
 

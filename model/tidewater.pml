@@ -60,7 +60,10 @@ end:
       :: leads(me) && records_left > 0 && is_serving(me) ->
         d_step { records_left--; hand_off(me) }
 
-      :: leads(me) -> /* It has heard from no majority for a lease. */
+      :: WAIVERS && leads(me) -> /* It has heard from no majority for a lease. */
+        d_step { waive(me) }
+
+      :: leads(me) -> /* It has gone on like that for seconds. */
         d_step { step_down(me) }
 
 #ifdef SEAT_REOCCUPIED

@@ -79,6 +79,10 @@ std::string describe(const seat::Vote& vote) {
                      vote.trial ? "pre-vote" : "vote", vote.epoch);
 }
 
+std::string describe(const seat::Call& call) {
+  return fmt::format("calls in epoch {}, and waives its leases up to {}", call.heading.epoch, call.waived);
+}
+
 /// A message with nothing worth telling goes by its name alone.
 template <class Variant, std::size_t N>
 std::string describe_any(const Variant& message, const std::array<const char*, N>& names) {

@@ -6,9 +6,8 @@
 namespace tw {
 namespace {
 
-/// A pre-vote starts after this much silence. That leaves a round trip of the lease, so it adds nothing to an
-/// outage.
-constexpr Duration kSuspicion = 100ms;
+/// A pre-vote starts a round trip and this long before the lease ends, so it adds nothing to an outage.
+constexpr Duration kPreVoteSlack = 50ms;
 /// Others have this head start on an authority that resigns.
 constexpr Duration kHeadStart = 50ms;
 /// Its last words are sent this many times, since an heir that misses them waits out the lease.
@@ -19,8 +18,9 @@ constexpr Duration kAskPeriodMax = 200ms;
 }  // namespace
 
 Instant Group::poll(const Moment& moment) {
-  if (const Leader* const leading = leader()) {
+  if (Leader* const leading = leader()) {
     in_touch_at_ = moment.now;
+    leading->review(moment);
     if (!moment.silence_reached(leading->abandoned_at())) return kNever;
     resign(std::nullopt, false, moment.now);
     // It may be deaf, so nobody should defer to it. Having been out of touch for a lease, it insists.
@@ -29,12 +29,33 @@ Instant Group::poll(const Moment& moment) {
   if (say_farewell(moment.now) && moment.now < defer_until_) return farewell_.next;
   if (!log_.seating().has(self_) || log_.closed()) return moment.now + lease_;
 
-  const Instant stand_at = std::max(lease_end_ - lease_ + kSuspicion, defer_until_);
   if (std::holds_alternative<Follower>(role_)) {
+    const Instant stand_at = std::max(suspect_at(moment.lag), defer_until_);
     if (!moment.silence_reached(stand_at)) return std::max(stand_at, moment.now + kAskPeriodMin);
     stand(true, moment.now);
   }
-  return campaign(moment.now);
+  return campaign(moment);
+}
+
+Duration Group::distance() const {
+  Duration farthest{};
+  for (const SeatId seat : log_.seating().seats) {
+    if (seat != self_) farthest = std::max(farthest, courier_.round_trip(seat.relay));
+  }
+  return farthest;
+}
+
+bool Group::is_strained() const {
+  return lease_ > 2 * kLeaseMin && lease_ > 2 * kLeaseMin + distance();
+}
+
+Instant Group::suspect_at(Duration lag) const {
+  const Instant renewed = lease_end_ - lease_;
+  if (lease_ == kLeaseMin && lag == Duration{}) return renewed + kSuspicion;
+  const Duration farthest = distance();
+  // A seat that is itself behind would make a poor heir, and its own socket may have lost what it misses.
+  const Duration borne = resignation_.epoch == epoch_ ? Duration{} : patience_after(lag, farthest);
+  return renewed + std::max(kSuspicion, std::max(lease_, borne) - farthest - kPreVoteSlack);
 }
 
 void Group::resign(std::optional<SeatId> heir, bool lost_players, Instant now) {
@@ -92,12 +113,15 @@ Group::Candidate& Group::stand(bool trial, Instant now) {
   return role_.emplace<Candidate>(Candidate{.trial = trial, .round_end = now + round, .supporters = {self_}});
 }
 
-Instant Group::campaign(Instant now) {
+Instant Group::campaign(const Moment& moment) {
+  const Instant now = moment.now;
   Candidate* candidate = &std::get<Candidate>(role_);
   if (now >= candidate->round_end) candidate = &stand(true, now);
 
   const auto has_majority = [&] { return candidate->supporters.size() >= log_.seating().majority(); };
-  if (candidate->trial && now >= lease_end_ &&
+  // Word from the authority may be waiting unread, unless it has resigned.
+  const bool lease_over = (resignation_.epoch == epoch_ ? now : moment.heard_until) >= lease_end_;
+  if (candidate->trial && lease_over &&
       (has_majority() || (candidate->heir && log_.last() >= resignation_.last))) {
     candidate = &stand(false, now);
   }
@@ -109,7 +133,8 @@ Instant Group::campaign(Instant now) {
 
   if (now >= candidate->next_ask) {
     const Duration adrift = now - std::max(in_touch_at_, lease_end_);
-    candidate->next_ask = now + std::clamp(adrift / 8, kAskPeriodMin, kAskPeriodMax);
+    candidate->next_ask =
+        now + std::clamp(std::max(adrift / 8, moment.lag / 4), kAskPeriodMin, kAskPeriodMax);
     const seat::VoteRequest request{.from = self_.token,
                                     .epoch = candidate->trial ? epoch_ + 1 : epoch_,
                                     .trial = candidate->trial,
@@ -124,7 +149,7 @@ Instant Group::campaign(Instant now) {
     }
   }
   // A round must end on time: two that ended only when it was time to ask again would start in step.
-  return std::min({candidate->next_ask, candidate->round_end, now < lease_end_ ? lease_end_ : kNever});
+  return std::min({candidate->next_ask, candidate->round_end, lease_over ? kNever : lease_end_});
 }
 
 void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant now) {

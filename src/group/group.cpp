@@ -23,10 +23,17 @@ std::optional<Snapshot> Group::receive(RelayId from, const seat::Message& messag
   };
   std::visit(Overloaded{
                  [&](const seat::Append& append) {
-                   if (follow(from, append.heading, now)) accept(append, now);
+                   if (!obeys(from, append.heading, arrival, now)) return;
+                   follow(now);
+                   accept(append, now);
+                 },
+                 [&](const seat::Call& call) {
+                   if (obeys(from, call.heading, arrival, now)) answer_call(call, now);
                  },
                  [&](const seat::SnapshotPart& part) {
-                   if (follow(from, part.heading, now)) snapshot = accept(part, now);
+                   if (!obeys(from, part.heading, arrival, now)) return;
+                   follow(now);
+                   snapshot = accept(part, now);
                  },
                  [&](const seat::Ack& ack) { answer(ack); },
                  [&](const seat::PartAck& ack) { answer(ack); },
@@ -48,7 +55,7 @@ std::optional<Snapshot> Group::receive(RelayId from, const seat::Message& messag
 }
 
 /// The fence: whether the sender is an authority that we must obey.
-bool Group::follow(RelayId from, const seat::Heading& heading, Instant now) {
+bool Group::obeys(RelayId from, const seat::Heading& heading, Instant arrival, Instant now) {
   const bool known = heading.epoch == last_authority_.epoch && from == last_authority_.id.relay;
   if (!known && !heading.introduces) return false;
   const SeatId sender = known ? last_authority_.id : SeatId{from, heading.from};
@@ -64,12 +71,24 @@ bool Group::follow(RelayId from, const seat::Heading& heading, Instant now) {
 
   if (!known) lease_end_ = kLongAgo;  // A majority has let every earlier lease go.
   last_authority_ = {sender, epoch_};
-  // What an authority sent before it resigned still completes our log, but holds back no election.
-  if (resignation_.epoch != epoch_) {
-    role_.emplace<Follower>();
-    in_touch_at_ = now;
-  }
+  const Instant before = std::exchange(word_arrived_, arrival);
+  if (known && now - before > kSuspicion) held_up_at_ = now;
   return true;
+}
+
+void Group::follow(Instant now) {
+  // What an authority sent before it resigned still completes our log, but holds back no election.
+  if (resignation_.epoch == epoch_) return;
+  role_.emplace<Follower>();
+  in_touch_at_ = now;
+}
+
+/// If its word has come without a break, our answers left on time too, and so it must be deaf. Otherwise they
+/// may only be late, and the lease is left to run.
+void Group::answer_call(const seat::Call& call, Instant now) {
+  courier_.send(last_authority_.id,
+                seat::Ack{.epoch = epoch_, .tag = call.heading.tag, .condition = condition});
+  if (log_.last() <= call.waived && now - held_up_at_ > 2 * lease_) lease_end_ = std::min(lease_end_, now);
 }
 
 void Group::accept(const seat::Append& append, Instant now) {

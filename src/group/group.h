@@ -12,19 +12,6 @@
 
 namespace tw {
 
-/// The time, as a thread that may be running late must see it.
-struct Moment {
-  Instant now;
-  /// Everything that arrived before this has been read. Silence is judged against it.
-  Instant heard_until;
-  /// This thread was itself stalled lately. So, perhaps, were its peers: it waits before blaming them.
-  Instant patient_until = kLongAgo;
-
-  [[nodiscard]] bool silence_reached(Instant deadline) const {
-    return heard_until >= std::clamp(patient_until, deadline, deadline + kLeaseMin);
-  }
-};
-
 class Group {
  public:
   /// A seat with no state, waiting for a snapshot.
@@ -64,6 +51,8 @@ class Group {
   [[nodiscard]] const seat::Resign& resignation() const { return resignation_; }
   /// Where players' inputs should go: here, to a live authority, or to an heir. Else kNoRelay.
   [[nodiscard]] RelayId authority(Instant now) const;
+  /// That authority asks for a far longer lease than the distances call for.
+  [[nodiscard]] bool is_strained() const;
   /// When it last led or heard from an authority.
   [[nodiscard]] Instant in_touch_at() const { return in_touch_at_; }
   [[nodiscard]] bool dismissed() const { return dismissed_; }
@@ -85,7 +74,9 @@ class Group {
   };
 
   // group.cpp: following an authority.
-  bool follow(RelayId from, const seat::Heading& heading, Instant now);
+  bool obeys(RelayId from, const seat::Heading& heading, Instant arrival, Instant now);
+  void follow(Instant now);
+  void answer_call(const seat::Call& call, Instant now);
   void accept(const seat::Append& append, Instant now);
   std::optional<Snapshot> accept(const seat::SnapshotPart& part, Instant now);
   void enter_epoch(Epoch epoch, Instant now);
@@ -98,7 +89,10 @@ class Group {
   bool say_farewell(Instant now);
   void release_lease(Epoch epoch, Instant now);
   Candidate& stand(bool trial, Instant now);
-  Instant campaign(Instant now);
+  /// The round trip to the farthest other seat.
+  [[nodiscard]] Duration distance() const;
+  [[nodiscard]] Instant suspect_at(Duration lag) const;
+  Instant campaign(const Moment& moment);
 
   SeatId self_;
   Courier& courier_;
@@ -107,11 +101,13 @@ class Group {
   Log log_;
   std::variant<Follower, Candidate, Leader> role_;
 
-  /// No vote is cast before this, not even for itself, unless last_authority_ resigns.
+  /// No vote is cast before this, not even for itself, unless last_authority_ resigns or waives it.
   Instant lease_end_ = kLongAgo;
   Duration lease_ = kLeaseMin;  ///< The last one asked for. It is also the length of a round.
   Predecessor last_authority_;
   Instant in_touch_at_;
+  Instant word_arrived_;            ///< The last of any kind from last_authority_.
+  Instant held_up_at_ = kLongAgo;   ///< When a break in that, or in our reading of it, last ended.
   Instant defer_until_ = kLongAgo;  ///< A better candidate is standing.
   Epoch stood_aside_in_;            ///< For a candidate that we refused.
   Epoch gave_way_in_;               ///< To a candidate of better rank that insisted.

@@ -11,6 +11,8 @@ constexpr std::size_t kAppendBytesMax = 4096;
 constexpr Duration kLeaseBeyondRoundTrip = 100ms;
 /// In leases. On a bad enough link an authority hears answers, but too late for any to let it publish.
 constexpr int kLeaselessMax = 5;
+/// An authority in doubt is replaced without its help, so it resigns only when hope is gone.
+constexpr Duration kDoubtMax = 3s;
 constexpr Duration kAnswerSlack = 10ms;
 constexpr Duration kPairedWithin = 22ms;
 /// An answer within this is in time for the next tick.
@@ -48,6 +50,7 @@ Leader::Standby& Leader::add_standby(SeatId id, Instant now) {
                        .tag = next_tag_,
                        .sent = log_.last(),
                        .heard = now,
+                       .distance = courier_.round_trip(id.relay),
                        .round_trip = courier_.round_trip(id.relay)});
   return standbys_.back();
 }
@@ -87,7 +90,29 @@ seat::Heading Leader::heading(const Standby& standby) const {
   return {epoch_, standby.tag, !standby.answered, self_.token};
 }
 
+void Leader::review(const Moment& moment) {
+  const Duration delay = delay_.at(moment.now) + moment.lag;
+  patience_ = delay > kDelayOrdinary ? patience_after(delay, distance()) : Duration{};
+  const Instant since = unanswered_since();
+  in_doubt_ =
+      moment.heard_until - since > kSuspicion && moment.silence_reached(since + lease() - kAnswerSlack);
+  if (!in_doubt_) return;
+  waived_ = log_.last();
+  for (Standby& standby : standbys_) {
+    standby.lease_end = kLongAgo;
+    if (standby.member) courier_.send(standby.id, seat::Call{heading(standby), waived_});
+  }
+}
+
+Duration Leader::distance() const {
+  Duration farthest{};
+  for (const Standby& standby : standbys_) farthest = std::max(farthest, standby.distance);
+  return farthest;
+}
+
 void Leader::replicate(Standby& standby, Instant now) {
+  if (in_doubt_) return;
+  standby.asked = std::min(standby.asked, now);
   if (standby.snapshot) {
     standby.snapshot->pump(courier_, standby.id, heading(standby), 2 * standby.round_trip + kAnswerSlack,
                            now);
@@ -113,6 +138,7 @@ Leader::Standby* Leader::answering(RelayId from, Epoch epoch, std::uint8_t tag, 
   if (epoch != epoch_ || found == standbys_.end() || found->id.relay != from) return nullptr;
   found->answered = true;
   found->heard = std::max(found->heard, arrival);
+  found->asked = kNever;
   return &*found;
 }
 
@@ -132,19 +158,28 @@ void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instan
     return;
   }
   if (ack.index <= standby->held) return;
-  if (standby->timed > standby->held && ack.index == standby->timed) {
-    const Duration sample =
-        std::clamp(arrival - standby->timed_from, Duration{}, 2 * standby->round_trip + 20ms);
-    standby->round_trip += (sample - standby->round_trip) / 8;
-  }
+  if (standby->timed > standby->held && ack.index >= standby->timed)
+    time_answer(*standby, ack.index, arrival);
   standby->held = ack.index;
   standby->sent = std::max(standby->sent, ack.index);
-  if (ack.index > log_.base() && log_.epoch_at(ack.index) == epoch_) {
+  if (ack.index > std::max(log_.base(), waived_) && log_.epoch_at(ack.index) == epoch_) {
     standby->lease_end = std::max(standby->lease_end, log_.lease_end(ack.index));
     if (lease_end() > arrival) excused_at_ = arrival;
   }
   advance_commit();
   if (standby->sent + 1 < log_.last()) replicate(*standby, now);
+}
+
+void Leader::time_answer(Standby& standby, LogIndex index, Instant arrival) {
+  const Duration trip = std::max(arrival - standby.timed_from, Duration{});
+  if (index == standby.timed)
+    standby.round_trip += (std::min(trip, 2 * standby.round_trip + 20ms) - standby.round_trip) / 8;
+  if (trip + kAnswerSlack < standby.distance)
+    standby.distance = std::clamp(courier_.round_trip(standby.id.relay), trip, standby.distance);
+  if (trip - standby.distance <= kDelayOrdinary || !standby.member) return;
+  standby.distance += (trip - standby.distance) / 256;  // It may be a longer route.
+  standby.missed_at = arrival;
+  if (index > log_.committed()) delay_.note(trip - standby.distance, arrival);
 }
 
 void Leader::receive(RelayId from, const seat::PartAck& ack, Instant arrival, Instant now) {
@@ -188,9 +223,9 @@ Instant Leader::lease_end() const {
 }
 
 Instant Leader::abandoned_at() const {
-  const Instant unheard = majority_value(kNever, &Standby::heard) + lease();
-  if (log_.seating().seats.size() == 1) return unheard;
-  return std::min(unheard, excused_at_ + kLeaselessMax * lease());
+  if (log_.seating().seats.size() == 1) return kNever;
+  if (!in_doubt_) return excused_at_ + kLeaselessMax * lease();
+  return unanswered_since() + kDoubtMax;
 }
 
 Duration Leader::lease() const {
@@ -200,6 +235,7 @@ Duration Leader::lease() const {
   // An epoch that never served may have had too short a lease for this network.
   const std::int64_t unserved = epoch_ - log_.epoch_at(log_.committed()) - 1;
   lease *= 1 << std::clamp<std::int64_t>(unserved, 0, 3);
+  lease = std::max(lease, patience_);
   return std::min(kLeaseMax, (lease + kLeaseUnit - 1ns) / kLeaseUnit * kLeaseUnit);
 }
 

@@ -5,7 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "base/recent_peak.h"
 #include "group/log.h"
+#include "group/patience.h"
 #include "group/snapshot.h"
 
 namespace tw {
@@ -31,10 +33,12 @@ class Leader {
     LogIndex held;  ///< Its log is known to agree with ours up to here.
     LogIndex sent;
     Instant heard;                  ///< Starts as when we began to expect answers.
+    Instant asked = kNever;         ///< When we first sent it something after that.
     Instant lease_end = kLongAgo;   ///< It has promised not to vote until then, on our clock.
     Instant may_rewind = kLongAgo;  ///< Several answers report one gap; only the first is acted on.
     Instant may_reseed = kLongAgo;
-    Instant missed_at = kLongAgo;  ///< When, as a member, it last reported a gap.
+    Instant missed_at = kLongAgo;  ///< When, as a member, it last reported a gap or answered late.
+    Duration distance{};           ///< The round trip when nothing is queued.
     Duration round_trip{};
     LogIndex timed;  ///< The append whose round trip is being measured, if it is past `held`.
     Instant timed_from;
@@ -52,7 +56,12 @@ class Leader {
   [[nodiscard]] bool established() const { return log_.epoch_at(log_.committed()) == epoch_; }
   /// No other seat can be elected before this instant.
   [[nodiscard]] Instant lease_end() const;
-  /// When a majority will have been silent for a whole lease, or have granted none for several.
+  /// Before each tick: fits the lease to the delays of late, and calls the standbys if it is in doubt.
+  void review(const Moment& moment);
+  /// No majority has answered for a lease. They may be late, or we may be deaf, so it sends calls and no
+  /// records. Standbys that were answering all along then elect a successor, and late ones answer.
+  [[nodiscard]] bool in_doubt() const { return in_doubt_; }
+  /// When it should give up, if no majority grants it a lease.
   [[nodiscard]] Instant abandoned_at() const;
   [[nodiscard]] Duration lease() const;
   [[nodiscard]] Instant last_append() const { return last_append_; }
@@ -87,7 +96,11 @@ class Leader {
   [[nodiscard]] seat::Heading heading(const Standby& standby) const;
   void replicate(Standby& standby, Instant now);
   [[nodiscard]] bool can_wait(const Standby& standby, Instant now) const;
+  void time_answer(Standby& standby, LogIndex index, Instant arrival);
   void advance_commit();
+  /// Since when a majority has owed an answer.
+  [[nodiscard]] Instant unanswered_since() const { return majority_value(kNever, &Standby::asked); }
+  [[nodiscard]] Duration distance() const;
   /// The greatest value that a majority of the seating has reached, given our own.
   template <class Value>
   Value majority_value(Value own, Value Standby::*field) const;
@@ -102,6 +115,10 @@ class Leader {
   Instant last_append_ = kLongAgo;
   /// When we last held a lease, or had a reason not to: we were just elected, or seeding a member.
   Instant excused_at_;
+  RecentPeak delay_;     ///< Of the answers that commits waited for, beyond the distance.
+  Duration patience_{};  ///< What that and our own lag call for.
+  bool in_doubt_ = false;
+  LogIndex waived_;  ///< No record up to this one earns a lease.
   Encoder encoder_;
 };
 

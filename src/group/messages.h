@@ -140,7 +140,16 @@ struct Dismiss {
   void fields(auto& io) { io(as_of); }
 };
 
-using Message = std::variant<Append, Ack, SnapshotPart, PartAck, VoteRequest, Vote, Resign, Dismiss>;
+/// The authority hears no majority, and asks for an answer. It will never count on a lease that came with a
+/// record up to `waived`, so a standby that holds no later one is free to vote.
+struct Call {
+  Heading heading;
+  LogIndex waived;
+
+  void fields(auto& io) { io(heading, waived); }
+};
+
+using Message = std::variant<Append, Ack, SnapshotPart, PartAck, VoteRequest, Vote, Resign, Dismiss, Call>;
 
 }  // namespace tw::seat
 

@@ -27,6 +27,7 @@ struct Link {
   Opener opener;
   Sealer sealer;
   LinkNonce nonce{};
+  Instant passed_on = kLongAgo;  ///< When its inputs last went on to the authority, under strain.
 
   struct Move {
     Address to;

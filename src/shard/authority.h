@@ -80,7 +80,7 @@ class Authority {
   void attend_to_duties(const Moment& moment);
   void report_whereabouts(Instant now);
   void see_to_the_end(Instant now);
-  void consider_leaving(Instant now);
+  void consider_leaving(const Moment& moment);
   [[nodiscard]] std::optional<RelayId> players_way_in(Instant now);
   [[nodiscard]] std::optional<SeatId> at_a_good_moment(std::optional<SeatId> heir, Instant now);
   void hand_off(SeatId heir, bool lost_players, Instant now);

@@ -13,6 +13,11 @@ constexpr Rate kHandshakeRate{10'000, 400};
 constexpr Rate kLinkRate{600, 400};
 /// Only up::Inputs is longer than this, and the rest want an answer at once.
 constexpr std::size_t kUrgentBytesMax = 9;
+/// Under strain, inputs are passed on no more often: those that have no other path, and copies.
+constexpr Duration kStrainedGap = 45ms;
+constexpr Duration kStrainedCopyGap = 400ms;
+/// The datagrams of one long run of inputs come together, and are of no use apart.
+constexpr Duration kOneBurst = 3ms;
 constexpr Duration kSeekPeriod = 200ms;
 /// A little over the period of a client's keepalives.
 constexpr Duration kLinkFresh = 6500ms;
@@ -118,7 +123,8 @@ void Doorway::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
         {link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost, link->ticket},
         *message);
   }
-  if (seat == nullptr || seat->authority() == nullptr) pass_on(*link, *payload, arrival);
+  if ((seat == nullptr || seat->authority() == nullptr) && may_pass_on(*link, *message, arrival))
+    pass_on(*link, *payload, arrival);
 }
 
 void Doorway::receive_relayed(RelayId via, const between::Up& up, TicketNumber ticket, Instant arrival) {
@@ -138,6 +144,20 @@ void Doorway::answer_where(Link& link, const up::Where& where, Instant now) {
   }
   if (room.seat && !room.seat->adrift(now)) return tell(link, room.seat->route(now));
   seek(room, now);
+}
+
+/// Players whose frames are late send their inputs by every way that they have. If lateness is the trouble,
+/// passing all that on would only make it last. Each datagram repeats what the ones before it held.
+bool Doorway::may_pass_on(Link& link, const up::Message& message, Instant arrival) const {
+  const Seat* const seat = link.room->seat.get();
+  const auto* const inputs = std::get_if<up::Inputs>(&message);
+  if (inputs == nullptr || (moment_.lag == Duration{} && (seat == nullptr || !seat->group().is_strained())))
+    return true;
+  const Duration since = arrival - link.passed_on;
+  if (since < kOneBurst) return true;
+  if (since < (inputs->primary ? kStrainedGap : kStrainedCopyGap)) return false;
+  link.passed_on = arrival;
+  return true;
 }
 
 void Doorway::pass_on(Link& link, ByteView message, Instant now) {

@@ -34,6 +34,7 @@ class Doorway {
   [[nodiscard]] std::optional<Proof> prove(const Hello& hello, ByteView datagram, Instant now);
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
   void answer_where(Link& link, const up::Where& where, Instant now);
+  [[nodiscard]] bool may_pass_on(Link& link, const up::Message& message, Instant arrival) const;
   void pass_on(Link& link, ByteView message, Instant now);
   void seek(Room& room, Instant now);
   void tell(Link& link, const down::Message& message);

@@ -60,7 +60,7 @@ void Authority::attend_to_duties(const Moment& moment) {
   const bool urgent = !steward_.whole() || routes_owed_ > 0 || referee_.ledger().ending() ||
                       commons_.draining || all_indirect_since_ || referee_.aborted();
   next_duties_ = now + (urgent ? kUrgentDutiesPeriod : kDutiesPeriod);
-  if (!saved_at_) consider_leaving(now);
+  if (!saved_at_) consider_leaving(moment);
 }
 
 Whereabouts Authority::whereabouts() const {
@@ -118,7 +118,8 @@ void Authority::saved(Instant now) {
   next_duties_ = kLongAgo;
 }
 
-void Authority::consider_leaving(Instant now) {
+void Authority::consider_leaving(const Moment& moment) {
+  const Instant now = moment.now;
   const auto hand_to = [&](std::optional<SeatId> heir, bool lost_players = false) {
     if (heir) hand_off(*heir, lost_players, now);
   };
@@ -135,7 +136,8 @@ void Authority::consider_leaving(Instant now) {
   }
   if (commons_.draining) return hand_to(at_a_good_moment(steward_.heir(now), now));
   if (concluded) return;
-  if (const std::optional<RelayId> way_in = players_way_in(now))
+  // Players also try other ways in when frames are late, which says nothing about their paths.
+  if (const std::optional<RelayId> way_in = players_way_in(now); way_in && moment.lag == Duration{})
     return hand_to(steward_.heir(now, *way_in), true);
   if (now - *serving_since_ < kTenureMin || referee_.ledger().ending()) return;
 

@@ -11,6 +11,13 @@ namespace {
 
 /// Work that can wait runs for this long before the shard looks at its socket and its agenda again.
 constexpr Duration kSliceMax = 300us;
+/// Due ticks run for this long. A shard with more of them than time thus answers its trunks first, and the
+/// ticks that are left come round less often, each frame serving several.
+constexpr Duration kTickSliceMax = 3ms;
+/// Once ticks are this late they get as much time as reading took, or a flood would keep leases from renewal.
+constexpr Duration kTickLagMax = 100ms;
+/// Work that has waited this long for spare time shares the thread equally with the ticks.
+constexpr Duration kWaitMax = 50ms;
 constexpr std::int64_t kRecordsPerSlice = 24;
 /// Frames do not wait in the outlet for longer than this while others are made.
 constexpr Duration kFlushPeriod = 250us;
@@ -59,8 +66,9 @@ class Shard::Parts {
   void handle(RelayId from, const Letter& letter, Instant arrival);
   void answer_invite(RelayId from, const between::Invite& invite);
   Authority* authority_of(const MatchId& match);
-  void run_due();
-  void run_waiting();
+  void run_due(Duration reading);
+  void run_waiting(Duration fair_share);
+  void note_lag(Instant due);
   void run_seat(Room& room);
   /// After anything that a seat has done: puts it where it now belongs, or ends it.
   void tend(Room& room);
@@ -75,9 +83,11 @@ class Shard::Parts {
   Doorway doorway_;
   Governor governor_;
   std::priority_queue<Appointment> agenda_;  ///< An entry counts only if its room is still scheduled for it.
-  std::deque<SeatToken> waiting_;
+  std::deque<Appointment> waiting_;
+  RecentPeak lag_;
   std::vector<Letter> letters_;
   Instant flushed_ = kLongAgo;
+  Instant turn_ended_ = kNever;
 };
 
 void Shard::Parts::read_clock() {
@@ -226,26 +236,32 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
 Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   read_clock();
   moment_.heard_until = std::max(moment_.heard_until, std::min(heard_until, moment_.now));
-  flushed_ = moment_.now;
-  run_due();
+  moment_.lag = lag_.at(moment_.now) > kDelayOrdinary ? lag_.at(moment_.now) : Duration{};
+  const Instant start = flushed_ = moment_.now;
+  run_due(start - turn_ended_ - slept);
   flush();
-  run_waiting();
+  run_waiting(std::min(moment_.now - start, kWaitMax));
   doorway_.sweep(moment_.heard_until);
   governor_.account(slept, moment_.now);
+  turn_ended_ = moment_.now;
 
   if (!waiting_.empty()) return moment_.now;
   const Instant beat = on_the_beat(moment_.now + (rooms_.empty() ? 2ms : 1ns));
   return agenda_.empty() ? beat : std::min(beat, agenda_.top().when);
 }
 
-void Shard::Parts::run_due() {
-  while (!agenda_.empty() && agenda_.top().when <= moment_.heard_until) {
+void Shard::Parts::run_due(Duration reading) {
+  const bool overdue = !agenda_.empty() && moment_.heard_until - agenda_.top().when > kTickLagMax;
+  const Instant slice_end =
+      moment_.now + std::clamp(reading, kTickSliceMax, overdue ? kWaitMax : kTickSliceMax);
+  while (!agenda_.empty() && agenda_.top().when <= moment_.heard_until && moment_.now < slice_end) {
     const Appointment appointment = agenda_.top();
     agenda_.pop();
     Room* const room = rooms_.find(appointment.seat);
     if (room == nullptr || room->scheduled != appointment.when) continue;
     room->scheduled = kNever;
     room->seat->prefetch_self();
+    note_lag(appointment.when);
     const Authority* const authority = room->seat->authority();
     if (authority != nullptr && room->stormy) {
       wait_for_spare_time(*room);
@@ -255,18 +271,31 @@ void Shard::Parts::run_due() {
   }
 }
 
-void Shard::Parts::run_waiting() {
+void Shard::Parts::run_waiting(Duration fair_share) {
   if (waiting_.empty()) return;
-  const Instant slice_end = std::min(moment_.now + kSliceMax, on_the_beat(moment_.now));
+  const bool crowded_out = on_the_beat(moment_.heard_until) < moment_.now - kSliceMax &&
+                           moment_.now - waiting_.front().when > kWaitMax;
+  const Instant slice_end =
+      crowded_out ? moment_.now + fair_share : std::min(moment_.now + kSliceMax, on_the_beat(moment_.now));
   do {
-    Room* const room = rooms_.find(waiting_.front());
+    const Appointment waiter = waiting_.front();
     waiting_.pop_front();
+    Room* const room = rooms_.find(waiter.seat);
     if (room == nullptr) continue;
     room->queued = false;
+    if (room->seat->authority() != nullptr) note_lag(waiter.when);
     room->seat->catch_up(kRecordsPerSlice);
     run_seat(*room);
   } while (!waiting_.empty() && moment_.now < slice_end);
   flush();
+}
+
+/// A pause of over a second was no load, and says nothing of the next few.
+void Shard::Parts::note_lag(Instant due) {
+  const Duration lag = moment_.now - std::max(due, commons_.awake_since);
+  if (lag <= kDelayOrdinary) return;
+  lag_.note(lag, moment_.now);
+  moment_.lag = lag_.at(moment_.now);
 }
 
 void Shard::Parts::run_seat(Room& room) {
@@ -301,7 +330,7 @@ void Shard::Parts::tend(Room& room) {
 }
 
 void Shard::Parts::wait_for_spare_time(Room& room) {
-  if (!std::exchange(room.queued, true)) waiting_.push_back(room.seat->group().self().token);
+  if (!std::exchange(room.queued, true)) waiting_.push_back({moment_.now, room.seat->group().self().token});
 }
 
 void Shard::Parts::flush() {

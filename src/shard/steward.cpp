@@ -50,6 +50,7 @@ Placing Steward::placing(Instant now) {
 void Steward::review(const Moment& moment) {
   const Instant now = moment.now;
   heard_until_ = moment.heard_until;
+  if (leader().in_doubt()) return;  // No change of seats could commit, and the fault may be ours.
   if (successor_ && now >= successor_->until) successor_.reset();
   notice_losses(now);
 
@@ -114,7 +115,8 @@ void Steward::release_leavers(Instant now) {
 }
 
 void Steward::invite(RelayId relay, Instant now) {
-  invitations_.push_back({relay, now + kInviteMax + 2 * round_trip_to(*commons_.view, relay)});
+  invitations_.push_back(
+      {relay, now + std::max(kInviteMax, leader().lease()) + 2 * round_trip_to(*commons_.view, relay)});
 }
 
 void Steward::send_invitations(Instant now) {
@@ -202,7 +204,7 @@ void Steward::look_for_better(Instant now) {
 std::optional<SeatId> Steward::ready_successor(std::size_t linked_players) const {
   if (!successor_ || !leader().may_change_seats()) return std::nullopt;
   for (const Standby& standby : leader().standbys()) {
-    // Placement goes by distance. A relay whose link is losing or reordering appends would lead badly.
+    // Placement goes by distance. A relay whose link is losing or delaying appends would lead badly.
     const bool steady = leader().last_append() - standby.missed_at > kSteadyMin;
     if (standby.id.relay == successor_->relay && can_lead(standby) && steady &&
         standby.condition.linked_players >= linked_players) {
