@@ -5,12 +5,6 @@
 
 #include "net/clock.h"
 
-/// Read by jemalloc. A shard walks tens of megabytes every tick, far more than the TLB covers in small pages.
-/// Freed memory is kept, because giving it back splits huge pages and faults in a later tick.
-extern "C" {
-[[gnu::visibility("default")]] const char* malloc_conf = "thp:always,dirty_decay_ms:-1";
-}
-
 namespace tw {
 namespace {
 
@@ -30,6 +24,7 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
     pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
     net::use_precise_timers();
     net::raise_priority();
+    heap_.adopt();
     // Built here, so that its memory comes from this thread's arena and NUMA node.
     Shard shard(settings, view, std::move(games), *this);
     run(shard, stop);

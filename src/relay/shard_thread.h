@@ -5,6 +5,7 @@
 #include "net/doorbell.h"
 #include "net/port.h"
 #include "relay/channel.h"
+#include "relay/shard_heap.h"
 #include "shard/shard.h"
 
 namespace tw {
@@ -40,6 +41,7 @@ class ShardThread final : private ShardHost {
   Channel<News> news_;
   bool urgent_news_ = false;
   Instant next_counters_ = kLongAgo;
+  ShardHeap heap_;
   std::jthread thread_;
 };
 
