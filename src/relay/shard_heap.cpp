@@ -59,14 +59,14 @@ void* fault_in_chunk(unsigned node) {
 template <class Value>
 Value read_setting(const std::string& name) {
   Value value{};
-  std::size_t size = sizeof value;
+  std::size_t size = sizeof(Value);
   TW_CHECK(mallctl(name.c_str(), &value, &size, nullptr, 0) == 0);
   return value;
 }
 
 template <class Value>
 void write_setting(const std::string& name, Value value) {
-  TW_CHECK(mallctl(name.c_str(), nullptr, nullptr, &value, sizeof value) == 0);
+  TW_CHECK(mallctl(name.c_str(), nullptr, nullptr, &value, sizeof(Value)) == 0);
 }
 
 /// jemalloc's own ways of managing memory, but for where it gets a chunk.
