@@ -31,17 +31,16 @@ void Compressor::Free::operator()(ZSTD_CCtx* context) const {
   ZSTD_freeCCtx(context);
 }
 
-Bytes Compressor::operator()(const Section& section) {
+Bytes Compressor::operator()(ByteView plain) {
   if (!context_) {
     context_.reset(ZSTD_createCCtx());
     TW_CHECK(context_ != nullptr);
     ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
     ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_checksumFlag, 1);
   }
-  encode_into(plain_, section);
-  Bytes frame(ZSTD_compressBound(plain_.size()));
+  Bytes frame(ZSTD_compressBound(plain.size()));
   const std::size_t size =
-      ZSTD_compress2(context_.get(), frame.data(), frame.size(), plain_.data(), plain_.size());
+      ZSTD_compress2(context_.get(), frame.data(), frame.size(), plain.data(), plain.size());
   TW_CHECK(ZSTD_isError(size) == 0);
   frame.resize(size);
   return frame;
@@ -66,7 +65,7 @@ void append_section(Bytes& file, ByteView frame) {
 
 void append_closing(Bytes& file, const MatchResult& result, Position length) {
   const Bytes closing = encode(result);
-  append_section(file, Compressor{}({Section::Kind::kClosing, result.match, length, closing}));
+  append_section(file, Compressor{}(Section{Section::Kind::kClosing, result.match, length, closing}));
 }
 
 }  // namespace tw::recording

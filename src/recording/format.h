@@ -56,7 +56,8 @@ struct Section {
 
 class Compressor {
  public:
-  Bytes operator()(const Section& section);
+  Bytes operator()(const Section& section) { return (*this)(encode_into(plain_, section)); }
+  Bytes operator()(ByteView plain);
 
  private:
   struct Free {

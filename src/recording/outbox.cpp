@@ -86,7 +86,7 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
   if (with_frame) {
     if (parcel.frame.empty()) {
       parcel.frame = compress_(
-          {Section::Kind::kItems, label.match, label.span.first, std::exchange(parcel.cut.items, {})});
+          Section{Section::Kind::kItems, label.match, label.span.first, std::exchange(parcel.cut.items, {})});
     }
     if (!sent_bytes_.take(kSendRate, host_.now(), static_cast<std::int64_t>(parcel.frame.size()))) {
       attempt.again_at = host_.now() + kPacedPause;

@@ -31,18 +31,20 @@ Replica first_state(const Opening& opening, const Game& game) {
   return replica;
 }
 
-/// The authority logs one hash for each record, and a record may seal several ticks.
-[[noreturn]] void fail_after(Tick agreed, Tick differs, const std::string& failure) {
+/// `stepped` is the last tick that the game stepped without failing.
+[[noreturn]] void fail_between(Tick agreed, Tick stepped, Tick sealed) {
+  if (stepped < sealed) {
+    throw ReplayError(Kind::kDiffers, fmt::format("tick {} is the first that differs: {}", stepped.value + 1,
+                                                  Game::last_failure()));
+  }
+  // The authority logs one hash for each record, and a record may seal several ticks.
   const std::string where =
-      differs - agreed == 1
-          ? fmt::format("tick {} is the first that differs", differs.value)
-          : fmt::format("the first tick that differs is one of {} to {}", agreed.value + 1, differs.value);
-  throw ReplayError(
-      Kind::kDiffers,
-      fmt::format("{}: {}", where,
-                  failure.empty() ? "the state does not have the hash that the authority logged; "
-                                    "`tidewater game check` looks for nondeterminism"
-                                  : failure));
+      sealed - agreed == 1
+          ? fmt::format("tick {} is the first that differs", sealed.value)
+          : fmt::format("the first tick that differs is one of {} to {}", agreed.value + 1, sealed.value);
+  throw ReplayError(Kind::kDiffers, where +
+                                        ": the state does not have the hash that the authority logged; "
+                                        "`tidewater game check` looks for nondeterminism");
 }
 
 void check_result(const MatchResult& result, const MatchResult& saved, const Replica& replica,
@@ -65,19 +67,17 @@ void check_result(const MatchResult& result, const MatchResult& saved, const Rep
 Replayed replay(FileReader& file, const Game& game) {
   Replica replica = first_state(file.opening(), game);
   Replayed replayed;
+  Tick stepped;
+  const std::function<void()> count_step = [&] { ++stepped; };
   while (const std::optional<ByteView> payload = file.next()) {
     if (payload->empty()) continue;
     const Tick agreed = replica.ledger.sealed();
-    const std::string old_failure = Game::last_failure();
-    const std::optional<std::int64_t> steps = replica.replay(game, *payload);
+    const std::optional<std::int64_t> steps = replica.replay(game, *payload, count_step);
     if (!steps) {
       throw ReplayError(Kind::kDamaged,
                         fmt::format("it is damaged: the record after tick {} is malformed", agreed.value));
     }
-    if (!replica.fit) {
-      const std::string failure = Game::last_failure();
-      fail_after(agreed, replica.ledger.sealed(), failure != old_failure ? failure : "");
-    }
+    if (!replica.fit) fail_between(agreed, stepped, replica.ledger.sealed());
     replayed.hashes += *steps > 0 ? 1 : 0;
   }
   if (!replica.ledger.outcome())

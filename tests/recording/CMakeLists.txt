@@ -1,0 +1,1 @@
+tidewater_tests(recording tw_sim)

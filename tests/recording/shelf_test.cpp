@@ -1,0 +1,174 @@
+#include "store/shelf.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "tests/recording/studio.h"
+
+namespace tw::recording {
+namespace {
+
+namespace fs = std::filesystem;
+using State = Offered::State;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::uint64_t kMib = 1 << 20;
+
+class OnDisk : public testing::Test {
+ protected:
+  OnDisk() {
+    fs::create_directories(folder);
+    reopen();
+  }
+  ~OnDisk() override { fs::remove_all(folder); }
+
+  /// On a disk of 100 GiB, which holds `others_bytes` besides our file.
+  void reopen(std::uint64_t budget_bytes = 2 * kMib) {
+    shelf.emplace(folder, budget_bytes, [this](const fs::path& /*directory*/) {
+      const std::uint64_t free = kCapacity - others_bytes - (fs::exists(file) ? fs::file_size(file) : 0);
+      return fs::space_info{kCapacity, free, free};
+    });
+  }
+
+  template <class Kind>
+  Kind ask(const Task& task) {
+    Shelved shelved = shelf->execute({&task, 1});
+    usage = shelved.usage;
+    return std::get<Kind>(shelved.answers.at(0));
+  }
+  State put(std::uint8_t match, Span span, std::size_t bytes = 100, bool last = false) {
+    return ask<Offered>(Offer{0, {recorded_id(match), span, last}, Bytes(bytes, match)}).state;
+  }
+  Holdings seek(std::uint8_t match) { return ask<Holdings>(Seek{0, recorded_id(match)}); }
+  Pulled pull(std::uint8_t match, Position position) {
+    return ask<Pulled>(Pull{0, recorded_id(match), position});
+  }
+  /// About 400 KB.
+  void fill(std::uint8_t match) {
+    for (Position first = 0; first < 8; ++first)
+      ASSERT_EQ(put(match, {first, first + 1}, 50'000), State::kHeld);
+  }
+  void tamper(const std::string& sql) {
+    shelf.reset();
+    sqlite::Database(file, SQLITE_OPEN_READWRITE).run_script(sql);
+    reopen();
+  }
+
+  static constexpr std::uint64_t kCapacity = 100ULL << 30;
+  fs::path folder = fs::path(testing::TempDir()) / fmt::format("tidewater-shelf-{}", getpid());
+  fs::path file = folder / "recordings.db";
+  std::uint64_t others_bytes = 0;
+  std::optional<Shelf> shelf;
+  Usage usage;
+};
+
+TEST_F(OnDisk, ThereIsNoFileUntilAPieceComes) {
+  EXPECT_TRUE(seek(1).readable);
+  EXPECT_EQ(put(1, {0, 1}, 0), State::kLacking);
+  EXPECT_TRUE(fs::is_empty(folder));
+}
+
+TEST_F(OnDisk, PiecesCutDifferentlyAddUpAndOutliveARestart) {
+  put(1, {0, 100});
+  put(1, {90, 256});
+  put(1, {300, 400}, 100, true);
+  reopen();
+  EXPECT_EQ(put(1, {50, 200}, 0), State::kHeld);
+  EXPECT_EQ(put(1, {256, 400}, 0), State::kLacking);
+  EXPECT_EQ(put(1, {300, 410}, 0, true), State::kHeld) << "what follows the conclusion is not needed";
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 256}, Span{300, 400}));
+  EXPECT_EQ(seek(1).length, 400U);
+  EXPECT_EQ(pull(1, 95).span, (Span{90, 256}));
+  EXPECT_EQ(pull(1, 256).span, Span{});
+}
+
+TEST_F(OnDisk, TheOldestGoFirstAndAMatchInPlayLast) {
+  for (std::uint8_t match = 1; match <= 20; ++match) {
+    fill(match);
+    put(99, {match, match + 1U});
+    EXPECT_LE(usage.bytes, 2 * kMib);
+  }
+  EXPECT_THAT(seek(99).spans, ElementsAre(Span{1, 21}));
+  reopen();
+  EXPECT_LE(fs::file_size(file), 2 * kMib);
+  for (std::uint8_t match = 1; match <= 20; ++match) {
+    EXPECT_EQ(seek(match).evicted, match <= 15) << int{match};
+    EXPECT_EQ(seek(match).spans.empty(), match <= 15);
+  }
+  EXPECT_EQ(put(1, {8, 9}), State::kEvicted);
+  EXPECT_EQ(usage.recordings, 6U);
+}
+
+TEST_F(OnDisk, RecordingsShrinkUnaskedAsSomethingElseFillsTheDisk) {
+  reopen(100 * kMib);
+  for (std::uint8_t match = 1; match <= 20; ++match) fill(match);
+  others_bytes = kCapacity - Shelf::kReserveBytes - kMib;
+  shelf->execute({});
+  EXPECT_LE(fs::file_size(file), kMib);
+  EXPECT_TRUE(seek(18).evicted);
+  EXPECT_FALSE(seek(19).evicted);
+
+  others_bytes += 2 * kMib;
+  EXPECT_EQ(put(21, {0, 1}), State::kRefused);
+  EXPECT_EQ(usage.recordings, 0U);
+  others_bytes = 0;
+  EXPECT_EQ(put(21, {0, 1}), State::kHeld);
+}
+
+TEST_F(OnDisk, ABudgetOfNothingRefusesEverything) {
+  reopen(0);
+  EXPECT_EQ(put(1, {0, 1}), State::kRefused);
+  EXPECT_TRUE(fs::is_empty(folder));
+}
+
+TEST_F(OnDisk, AWriteThatFailsIsRefusedAndLosesNothing) {
+  fill(1);
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tight{1, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &tight);
+  const State state = put(2, {0, 1});
+  setrlimit(RLIMIT_FSIZE, &usual);
+  static_cast<void>(std::signal(SIGXFSZ, handler));
+
+  EXPECT_EQ(state, State::kRefused);
+  EXPECT_THAT(usage.trouble, HasSubstr("recordings.db"));
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
+  EXPECT_EQ(usage.trouble, "");
+}
+
+TEST_F(OnDisk, ADamagedPieceIsNeverServedAndStopsBeingClaimed) {
+  put(1, {0, 50});
+  put(1, {0, 100});
+  tamper("UPDATE pieces SET frame = zeroblob(100) WHERE after = 100");
+  EXPECT_EQ(pull(1, 0).span, (Span{0, 50}));
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 50}));
+  EXPECT_EQ(usage.damages, 1U);
+}
+
+TEST_F(OnDisk, ACorruptOrDeletedFileIsBegunAgain) {
+  std::ofstream(file) << std::string(8192, 'x');
+  EXPECT_FALSE(seek(1).readable);
+  EXPECT_EQ(put(1, {0, 1}), State::kHeld);
+  fs::remove(file);
+  EXPECT_EQ(put(1, {0, 1}, 0), State::kLacking);
+}
+
+TEST_F(OnDisk, ANewerReleasesFileIsLeftAlone) {
+  put(1, {0, 1});
+  tamper("PRAGMA user_version = 2");
+  EXPECT_EQ(put(2, {0, 1}), State::kRefused);
+  EXPECT_FALSE(seek(1).readable);
+  EXPECT_THAT(usage.trouble, HasSubstr("version 2"));
+  tamper("PRAGMA user_version = 1");
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 1}));
+}
+
+}  // namespace
+}  // namespace tw::recording

@@ -1,0 +1,259 @@
+// Recordings in the simulator: the production shards, control plane and tables, under faults.
+#include "control/homes.h"
+#include "lab/sim/storm.h"
+#include "tests/recording/studio.h"
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+using recording::Missing;
+using Why = Missing::Why;
+
+class Recorded : public Story {
+ public:
+  explicit Recorded(Layout mesh_layout = region(), std::uint64_t seed = 1)
+      : Story(std::move(mesh_layout), seed) {}
+
+  Fixture& play_recorded() {
+    MatchPlan plan = wired(2);
+    plan.record = true;
+    return play(plan);
+  }
+
+  void finish(Fixture& match) {
+    match.end();
+    ASSERT_TRUE(run_until([&] { return match.result().has_value(); }, 10s));
+  }
+
+  Reply ask(Node relay, Request request) {
+    const auto answer = std::make_shared<std::optional<Reply>>();
+    machines[relay]->ask(std::move(request), [answer](const Reply& reply) { *answer = reply; });
+    EXPECT_TRUE(run_until([&] { return answer->has_value(); }, kRequestTimeout));
+    return answer->value();
+  }
+
+  /// Downloads as the API does, and replays. Returns why not, if it cannot be had.
+  std::optional<Why> verify(
+      const Fixture& match, Node relay, const std::function<void()>& once_located = [] {}) {
+    Reply reply = ask(relay, recording::Locate{match.id()});
+    if (const auto* const missing = std::get_if<Missing>(&reply)) return missing->why;
+    recording::Cursor cursor = std::get<recording::Located>(reply).cursor;
+    once_located();
+    Bytes file = recording::file_header();
+    while (cursor.next < cursor.length) {
+      reply = ask(relay, recording::Read{cursor});
+      if (const auto* const missing = std::get_if<Missing>(&reply)) return missing->why;
+      const auto& sections = std::get<recording::Sections>(reply);
+      file.insert(file.end(), sections.bytes.begin(), sections.bytes.end());
+      cursor = sections.cursor;
+    }
+    recording::append_closing(file, match.result().value(), cursor.length);
+    EXPECT_GT(recording::replay_bytes(file, *game).hashes, 0U);
+    return std::nullopt;
+  }
+
+  Node home(const Fixture& match, std::size_t rank) const {
+    return node_of(Homes(*mesh).of(match.id())[rank]);
+  }
+
+  void lose_with_its_disk(Node relay, Duration span) {
+    fault::crash(*this, relay, span, fault::Disk::kEmpty);
+    machines[relay]->shelf.wipe();
+  }
+
+  recording::Figures figures(Node relay) {
+    return std::get<reply::Status>(ask(relay, request::Status{})).recordings;
+  }
+};
+
+TEST(Recordings, OnlyTheAuthoritySendsAndOnlyTwoHomesStore) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  story.run_for(10s);
+  story.finish(match);
+  for (Node relay = 0; relay < 5; ++relay) EXPECT_EQ(story.verify(match, relay), std::nullopt);
+  story.run_for(8s);
+  for (Node relay = 0; relay < 5; ++relay) {
+    const recording::Figures figures = story.figures(relay);
+    EXPECT_EQ(figures.bytes_sent > 0, relay == match.authority());
+    EXPECT_EQ(figures.usage.recordings,
+              relay == story.home(match, 0) || relay == story.home(match, 1) ? 1U : 0U);
+    EXPECT_EQ(figures.waiting_bytes, 0U);
+    EXPECT_EQ(figures.pieces_short, 0U);
+  }
+}
+
+TEST(Recordings, AnUnrecordedMatchCutsNothing) {
+  Recorded story;
+  bool cut = false;
+  story.on_report = [&](Node /*relay*/, const Report& report) {
+    cut |= std::holds_alternative<recording::Cut>(report);
+  };
+  Fixture& match = story.play(wired(2));
+  story.finish(match);
+  EXPECT_FALSE(recording::is_recorded(match.id()));
+  EXPECT_FALSE(cut);
+}
+
+TEST(Recordings, SurviveTheLossOfAnySiteDuringTheMatchOrAfterIt) {
+  for (Node lost = 0; lost < 5; ++lost) {
+    for (const bool during : {true, false}) {
+      Recorded story(region(), lost + 1);
+      Fixture& match = story.play_recorded();
+      story.run_for(3s + lost * 700ms);
+      if (during) story.lose_with_its_disk(lost, kForGood);
+      story.run_for(3s);
+      story.finish(match);
+      if (!during) story.lose_with_its_disk(lost, kForGood);
+      EXPECT_EQ(story.verify(match, lost == 0 ? 1 : 0), std::nullopt) << int{lost} << during;
+    }
+  }
+}
+
+TEST(Recordings, SurviveEverySeatBeingReplacedWithinOneBlock) {
+  for (const bool gently : {true, false}) {
+    Recorded story(
+        {.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}, {{14, 8}}, {{12, 16}}}, .rules = {.tick_rate = 20}});
+    Fixture& match = story.play_recorded();
+    for (const RelayId seat : std::vector(match.roll().newest().seats)) {
+      if (gently) {
+        fault::drain(story, node_of(seat), 2s);
+      } else {
+        fault::crash(story, node_of(seat), 2s);
+      }
+      story.run_for(3s);
+    }
+    story.finish(match);
+    EXPECT_LT(match.result()->final_tick.value, recording::kBlockItems);
+    EXPECT_EQ(story.verify(match, 0), std::nullopt) << gently;
+  }
+}
+
+TEST(Recordings, StandbysSupplyWhatAnAuthorityTookWithIt) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  story.on_report = [&](Node relay, const Report& report) {
+    const auto* const cut = std::get_if<recording::Cut>(&report);
+    if (cut != nullptr && cut->leading && cut->label.last)
+      story.timeline.after({}, [&, relay] { story.lose_with_its_disk(relay, kForGood); });
+  };
+  story.finish(match);
+  story.run_for(1s);
+  story.on_report = nullptr;
+  ASSERT_FALSE(story.machines[0]->is_running());
+  EXPECT_EQ(story.verify(match, 1), std::nullopt);
+}
+
+TEST(Recordings, ADownloadOutlivesItsSourceAndALossyBackbone) {
+  for (const std::size_t rank : {0, 1}) {
+    Recorded story;
+    Fixture& match = story.play_recorded();
+    story.run_for(20s);
+    story.finish(match);
+    const Node reader = story.home(match, 4);
+    fault::degrade(story, reader, {.jitter = 20ms, .loss_pct = 5, .duplicate_pct = 5}, kForGood);
+    EXPECT_EQ(story.verify(match, reader, [&] { fault::crash(story, story.home(match, rank), kForGood); }),
+              std::nullopt);
+  }
+}
+
+TEST(Recordings, AreUnavailableWhileBothCopiesAreAwayAndIncompleteOnceBothAreGone) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  story.finish(match);
+  story.run_for(40s);
+  const Node reader = story.home(match, 2);
+  for (const std::size_t rank : {0, 1}) fault::crash(story, story.home(match, rank), kForGood);
+  EXPECT_EQ(story.verify(match, reader), Why::kUnavailable);
+  story.heal();
+  story.run_for(2s);
+  EXPECT_EQ(story.verify(match, reader), std::nullopt);
+  for (const std::size_t rank : {0, 1}) story.machines[story.home(match, rank)]->shelf.wipe();
+  EXPECT_EQ(story.verify(match, reader), Why::kIncomplete);
+}
+
+TEST(Recordings, AreFoundAfterTheirHomesHaveMoved) {
+  Layout layout = region();
+  layout.sites.resize(9, {{5, 5}});
+  Recorded story(layout);
+  Fixture& match = story.play_recorded();
+  story.finish(match);
+  story.run_for(40s);
+  // Homes follow the names of sites.
+  Mesh moved = *story.mesh;
+  const auto is_still_a_home = [&](std::size_t rank) {
+    return Homes(moved).includes(slot_of(match.id()), story.machines[story.home(match, rank)]->relay().id);
+  };
+  while (is_still_a_home(0) || is_still_a_home(1)) {
+    for (Site& site : moved.sites) site.name += "x";
+  }
+  for (const auto& machine : story.machines) machine->reload(std::make_shared<const Mesh>(moved));
+  story.run_for(1s);
+  EXPECT_EQ(story.verify(match, story.home(match, 3)), std::nullopt);
+}
+
+TEST(Recordings, GoToOtherHomesWhileADiskIsFullAndCostNoResultIfAllAre) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  for (const auto& machine : story.machines) machine->shelf.usage.allowed_bytes = 0;
+  story.run_for(6s);
+  story.expect_smooth_play(*match.players[0]);
+  story.finish(match);
+  story.run_for(40s);
+  EXPECT_EQ(story.verify(match, 0), Why::kEvicted);
+
+  Fixture& refused = story.play_recorded();
+  story.finish(refused);
+  EXPECT_EQ(story.verify(refused, 0), Why::kIncomplete);
+  EXPECT_GT(story.figures(refused.authority()).pieces_short, 0U);
+
+  story.machines[4]->shelf.usage.allowed_bytes = 1 << 20;
+  Fixture& lucky = story.play_recorded();
+  story.finish(lucky);
+  EXPECT_EQ(story.verify(lucky, 0), std::nullopt);
+}
+
+TEST(Recordings, OfAGameThatFailedReplayUpToItsLastGoodTick) {
+  Recorded story;
+  MatchPlan plan = wired(2);
+  plan.record = true;
+  plan.fails_at = 100;
+  Fixture& match = story.play(plan);
+  story.finish(match);
+  EXPECT_EQ(match.result()->reason, EndReason::kGameFault);
+  EXPECT_EQ(story.verify(match, 0), std::nullopt);
+}
+
+/// A storm may take every copy of something. It may never make a wrong file, and one fault may take nothing.
+TEST(Recordings, AreRightOrSaySoAfterAnyStorm) {
+  const char* const asked = std::getenv("SEEDS");
+  const std::uint64_t seeds = asked != nullptr ? std::stoull(asked) : 40;
+  std::map<std::string, int> outcomes;
+  for (std::uint64_t seed = 0; seed < seeds; ++seed) {
+    Recorded story(region(), seed);
+    Fixture& match = story.play_recorded();
+    Storm storm(story);
+    const bool lone = seed % 2 == 0;
+    story.run_for(story.dice.between({}, 4s));
+    if (lone) {
+      storm.strike_once();
+    } else {
+      storm.rage_until(story.timeline.now() + 5s);
+    }
+    story.run_for(5s);
+    story.conclude();
+    if (!match.result()) continue;
+    story.run_for(3s);
+    const std::optional<Why> why = story.verify(match, 0);
+    if (lone) {
+      EXPECT_EQ(why, std::nullopt) << seed;
+    }
+    ++outcomes[fmt::format("{} {}", lone ? "one fault" : "storm", why ? "missing" : "verified")];
+  }
+  for (const auto& [outcome, count] : outcomes) std::cout << outcome << ": " << count << '\n';
+  EXPECT_GT(outcomes["storm verified"], 10 * outcomes["storm missing"]);
+}
+
+}  // namespace
+}  // namespace tw::sim

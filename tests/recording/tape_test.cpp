@@ -1,0 +1,84 @@
+#include <gmock/gmock.h>
+
+#include "tests/recording/studio.h"
+
+namespace tw::recording {
+namespace {
+
+using testing::ElementsAre;
+
+class Taping : public testing::Test {
+ protected:
+  void play(int records, std::size_t payload_bytes = 10) {
+    for (; records > 0; --records) {
+      append(log, Record::Kind::kPlay, Bytes(payload_bytes));
+      tape.follow(log, false);
+      log.cut_through(log.committed() - 96);
+    }
+  }
+
+  [[nodiscard]] std::vector<Span> spans() const {
+    std::vector<Span> all(cuts.size());
+    std::ranges::transform(cuts, all.begin(), [](const Cut& cut) { return cut.label.span; });
+    return all;
+  }
+
+  Log log;
+  std::vector<Cut> cuts;
+  Tape tape{recorded_id(1), {}, log, false, [this](Cut cut) { cuts.push_back(std::move(cut)); }};
+};
+
+TEST(Mark, IsOnAnIdOnlyIfItWasAskedFor) {
+  EXPECT_FALSE(is_recorded({}));
+  EXPECT_TRUE(is_recorded(marked({}, true)));
+  EXPECT_FALSE(is_recorded(marked(marked({}, true), false)));
+}
+
+TEST_F(Taping, CutsAtBlocksAndEndsWhenTheLogCloses) {
+  play(600);
+  append(log, Record::Kind::kClosed, {});
+  play(40);
+  tape.finish(log);
+  EXPECT_THAT(spans(), ElementsAre(Span{0, 1}, Span{1, 256}, Span{256, 512}, Span{512, 603}));
+  EXPECT_TRUE(cuts.back().label.last);
+}
+
+TEST_F(Taping, NeverTakesARecordThatMayYetBeUndone) {
+  play(20);
+  const Record doubtful{Epoch{1}, Record::Kind::kPlay, kLeaseMin};
+  ASSERT_TRUE(log.append(doubtful, encode(doubtful)));
+  tape.finish(log);
+  EXPECT_EQ(spans().back(), (Span{1, 21}));
+  EXPECT_FALSE(cuts.back().label.last);
+}
+
+TEST_F(Taping, CutsWhenTheSeatsChangeAndKeepsTheirTokensOut) {
+  play(3, 0);
+  append(log, Record::Kind::kSeats, encode(std::vector<SeatId>{{RelayId{1}, SeatToken{0xabcdef}}}));
+  tape.follow(log, true);
+  EXPECT_EQ(spans().back(), (Span{1, 5}));
+  EXPECT_EQ(cuts.back().items, Bytes(4));
+  EXPECT_TRUE(cuts.back().leading);
+}
+
+TEST_F(Taping, GoesOnFromASnapshot) {
+  play(100);
+  log.restart_after(LogIndex{700}, Epoch{1}, {});
+  play(100);
+  EXPECT_THAT(spans(), ElementsAre(Span{0, 1}, testing::Field(&Span::first, 1), Span{701, 768}));
+}
+
+TEST_F(Taping, BoundsAPieceWhateverTheRecordsHold) {
+  play(100, 1000);
+  play(3, 50'000);
+  play(100, 1000);
+  tape.finish(log);
+  EXPECT_EQ(reach(spans(), 0), 204U);
+  for (const Cut& cut : cuts) {
+    const bool single = cut.label.span.end - cut.label.span.first == 1;
+    EXPECT_LE(cut.items.size(), single ? kSectionBytesMax : Tape::kPieceBytesMax + 3);
+  }
+}
+
+}  // namespace
+}  // namespace tw::recording
