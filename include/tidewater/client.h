@@ -47,7 +47,8 @@ enum {
   TW_OPEN_COMMANDS_MAX = 8,
   TW_INTERFACES_MAX = 2,
   TW_DATAGRAM_BYTES_MAX = 1200,
-  TW_SEED_BYTES = 32
+  TW_SEED_BYTES = 32,
+  TW_PREFETCH_STAGES = 3
 };
 
 /* Why something could not be opened, in words for a developer. */
@@ -139,8 +140,8 @@ TW_EXPORT void tw_client_receive(tw_client* client, int64_t arrived_ns, const ui
 TW_EXPORT int64_t tw_client_next_call_ns(const tw_client* client);
 
 /* For a program that drives thousands of clients, each of which is out of the processor's cache when its turn
- * comes: starts to fetch what a tick will touch, and changes nothing. Call it with `stage` 0, and then with
- * 1, working on another client after each. */
+ * comes: starts to fetch what a tick will touch, and changes nothing. Call it with each `stage` from 0 up to
+ * TW_PREFETCH_STAGES, working on another client after each. */
 TW_EXPORT void tw_client_prefetch(const tw_client* client, uint32_t stage);
 
 /* Tells the match that the player is going. Keep updating until TW_EVENT_CLOSED, a round trip later. */

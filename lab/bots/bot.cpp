@@ -23,21 +23,21 @@ Bot::Bot(const Entrant& entrant, std::string ticket, const tw_game& game, Networ
       seed_(dice_.next()),
       born_(now),
       clock_rate_(1 + kind_.clock_drift_ppm * 1e-6 * (2 * dice_.unit() - 1)),
-      ticket_(std::move(ticket)),
-      transport_{.context = this,
-                 .interface_count = static_cast<std::uint32_t>(kind_.links.size()),
-                 .send = [](void* bot, std::uint32_t via, const tw_address* to, const std::uint8_t* data,
-                            std::uint32_t size) {
-                   static_cast<Bot*>(bot)->send(via, *to, {data, size});
-                 }} {
+      ticket_(std::move(ticket)) {
   open(now);
 }
 
 void Bot::open(Instant now) {
   std::array<std::uint64_t, TW_SEED_BYTES / 8> seed{};
   std::ranges::generate(seed, [this] { return dice_.next(); });
+  const tw_transport transport{.context = this,
+                               .interface_count = static_cast<std::uint32_t>(kind_.links.size()),
+                               .send = [](void* bot, std::uint32_t via, const tw_address* to,
+                                          const std::uint8_t* data, std::uint32_t size) {
+                                 static_cast<Bot*>(bot)->send(via, *to, {data, size});
+                               }};
   const tw_client_options options{.ticket = ticket_.c_str(),
-                                  .transport = &transport_,
+                                  .transport = &transport,
                                   .seed = reinterpret_cast<const std::uint8_t*>(seed.data()),
                                   .fixed_lead_us = -static_cast<std::int32_t>(to_us(kind_.late_by))};
   tw_error error{};
@@ -46,7 +46,7 @@ void Bot::open(Instant now) {
   tw_match_info info{};
   tw_client_info(client_.get(), &info);
   player_ = info.player;
-  sessions_.push_back({.diary = history::Diary(player_), .started = now, .is_restart = !sessions_.empty()});
+  session_ = {.diary = history::Diary(player_), .started = now, .is_restart = !earlier_sessions_.empty()};
   restart_at_ = kind_.reconnect_every > 0s ? now + dice_.exponential(kind_.reconnect_every) : kNever;
 }
 
@@ -95,12 +95,12 @@ void Bot::receive(Instant sent, Instant arrived, ByteView datagram) {
 }
 
 void Bot::delivered(Instant now, InputSeq through) {
-  if (!stopped()) sessions_.back().diary.write(now, history::Delivered{through});
+  if (!stopped()) session_.diary.write(now, history::Delivered{through});
 }
 
 void Bot::stop(Instant now) {
   if (stopped()) return;
-  sessions_.back().diary.write(now, history::Stopped{});
+  session_.diary.write(now, history::Stopped{});
   end_play(now, false);
   client_.reset();
 }
@@ -108,11 +108,15 @@ void Bot::stop(Instant now) {
 void Bot::prefetch(std::uint32_t stage) const {
   if (stopped()) return;
   tw_client_prefetch(client_.get(), stage);
-  const Session& session = sessions_.back();
-  if (stage == 0) return prefetch_object(session);
-  session.diary.prefetch();
-  if (!session.traffic.empty()) prefetch_object(session.traffic.back());
-  if (!session.leads.empty()) prefetch_object(session.leads.back());
+  if (stage != 1) return;
+  session_.diary.prefetch();
+  if (!session_.traffic.empty()) prefetch_object(session_.traffic.back());
+  if (!session_.leads.empty()) prefetch_object(session_.leads.back());
+}
+
+std::vector<Session> Bot::take_sessions() {
+  earlier_sessions_.push_back(std::move(session_));
+  return std::move(earlier_sessions_);
 }
 
 void Bot::restart(Instant now) {
@@ -120,23 +124,23 @@ void Bot::restart(Instant now) {
   if (silent_ || saw_the_end_) return;
   end_play(now, true);
   stop(now);
+  earlier_sessions_.push_back(std::move(session_));
   network_.move();
   open(now);
 }
 
 void Bot::end_play(Instant now, bool cut_short) {
-  Session& session = sessions_.back();
-  if (session.ended != kNever) return;
-  session.ended = now;
-  session.cut_short = cut_short;
+  if (session_.ended != kNever) return;
+  session_.ended = now;
+  session_.cut_short = cut_short;
 }
 
 void Bot::poll(Instant now, Duration age) {
-  Session& session = sessions_.back();
   for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
-    session.diary.write_event(now, event, game_.view_bytes, age);
+    session_.diary.write_event(now, event, game_.view_bytes, age);
     if (event.kind == TW_EVENT_LEAD) {
-      session.leads.push_back({static_cast<std::uint32_t>(to_ms(now - session.started)), event.lead.lead_us});
+      session_.leads.push_back(
+          {static_cast<std::uint32_t>(to_ms(now - session_.started)), event.lead.lead_us});
     } else if (event.kind == TW_EVENT_JOINED) {
       next_seq_ = {event.joined.next_seq};
       if (!std::exchange(joined_, true) && kind_.leave_after) {
@@ -167,7 +171,7 @@ void Bot::submit(Instant now, Tick stamp) {
                        input.if_late == IfLate::kMove ? TW_IF_LATE_MOVE : TW_IF_LATE_REFUSE, &seq.value);
   cargo_ = {};
   if (status != TW_SUBMITTED) return;
-  sessions_.back().diary.write(now, history::Submitted{seq, input});
+  session_.diary.write(now, history::Submitted{seq, input});
   next_seq_ = seq + 1;
 }
 
@@ -195,11 +199,10 @@ void Bot::send(std::uint32_t via, const tw_address& to, ByteView datagram) {
 }
 
 Session::Traffic& Bot::traffic_at(Instant now) {
-  Session& session = sessions_.back();
   const auto period =
-      static_cast<std::size_t>(std::max(now - session.started, Duration{}) / Session::kTrafficPeriod);
-  if (period >= session.traffic.size()) session.traffic.resize(period + 1);
-  return session.traffic[period];
+      static_cast<std::size_t>(std::max(now - session_.started, Duration{}) / Session::kTrafficPeriod);
+  if (period >= session_.traffic.size()) session_.traffic.resize(period + 1);
+  return session_.traffic[period];
 }
 
 }  // namespace tw::lab

@@ -26,6 +26,9 @@ class Bot {
     virtual void move() = 0;
   };
 
+  /// How much of its end a tick seldom touches: nearly all of a game's memory for it, and what follows.
+  static constexpr std::size_t kColdBytes = TW_BOT_MEMORY_BYTES + 32;
+
   /// `game` and `network` outlive it. Throws std::runtime_error if the client refuses the ticket.
   Bot(const Entrant& entrant, std::string ticket, const tw_game& game, Network& network, Instant now);
   Bot(const Bot&) = delete;
@@ -51,7 +54,8 @@ class Bot {
 
   [[nodiscard]] bool saw_the_end() const { return saw_the_end_; }
   [[nodiscard]] bool stopped() const { return client_ == nullptr; }
-  std::vector<Session> take_sessions() { return std::move(sessions_); }
+  /// Once it has stopped.
+  std::vector<Session> take_sessions();
 
  private:
   struct CloseClient {
@@ -74,7 +78,7 @@ class Bot {
   const tw_game& game_;
   Network& network_;
   std::unique_ptr<tw_client, CloseClient> client_;
-  std::vector<Session> sessions_;
+  Session session_;
   Dice dice_;
   std::uint64_t seed_;
   PlayerIndex player_ = 0;
@@ -89,9 +93,9 @@ class Bot {
   bool joined_ = false;
   bool silent_ = false;
   bool saw_the_end_ = false;
-  std::string ticket_;
-  tw_transport transport_;
   alignas(8) std::array<std::uint8_t, TW_BOT_MEMORY_BYTES> memory_{};
+  std::string ticket_;
+  std::vector<Session> earlier_sessions_;
 };
 
 }  // namespace tw::lab

@@ -15,7 +15,9 @@ using HostNumber = std::uint16_t;
 /// Carries the datagrams of many bots, so that a relay sees each at an address of its own.
 class BotSockets {
  public:
-  static constexpr std::size_t kBatch = 32;
+  static constexpr std::size_t kBatch = 64;
+  /// With the kernel's default limit on buffers, one socket holds a frame or two for this many.
+  static constexpr std::size_t kRoomMin = 256;
 
   struct Datagram {
     ByteView bytes;
@@ -31,6 +33,8 @@ class BotSockets {
   virtual void flush() = 0;
   /// Good until the next call. More may be waiting if there are kBatch or more.
   virtual std::span<const Datagram> receive() = 0;
+  /// How many bots it should carry at the most.
+  [[nodiscard]] virtual std::size_t room() const { return kRoomMin; }
   /// Those that the kernel would not send, or had no room to keep.
   [[nodiscard]] virtual std::uint64_t dropped() const = 0;
 };

@@ -1,6 +1,7 @@
 #include "lab/bots/bot_thread.h"
 
 #include <absl/container/inlined_vector.h>
+#include <sched.h>
 
 #include <algorithm>
 
@@ -12,35 +13,41 @@
 namespace tw::lab {
 namespace {
 
-/// With the kernel's default limit on buffers, one socket holds a few milliseconds for this many.
-constexpr std::size_t kBotsPerSocket = 256;
 constexpr std::size_t kHostCount = 1U << 16;
 constexpr Duration kSleepMax = 100ms;
-/// A Player's own fields, which come before its Bot.
-constexpr std::size_t kPlayerHotBytes = 320;
+/// A steady stream's frame waits no longer for the bot's next tick, which at 60 Hz comes sooner.
+constexpr Duration kReadWaitMax = 18ms;
+
+/// Players do not take a relay's cores. A thread of this class leaves its core the moment that another wants
+/// it, where one that is merely nice may first finish a slice of 3 ms.
+void give_way() {
+  const sched_param none{};
+  sched_setscheduler(0, SCHED_IDLE, &none);
+}
 
 }  // namespace
 
 struct BotThread::Party {
   MatchId match;
+  std::uint16_t socket = 0;  ///< One for all, since a relay sends their frames together.
   std::deque<std::unique_ptr<Player>> players;
   bool over = false;
 };
 
 /// A bot and its links.
-class BotThread::Player final : public Bot::Network {
- public:
+struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   struct Interface {
     Shaper up;
     Shaper down;
     HostNumber host = 0;
   };
 
-  Player(BotThread& thread, Party& its_party, const Entrant& entrant, std::string ticket, Instant now)
-      : party(its_party),
-        city(entrant.city),
-        bot(entrant, std::move(ticket), thread.setting_.game, *this, now),
-        thread_(thread) {
+  Player(BotThread& its_thread, Party& its_party, const Entrant& entrant, std::string ticket, Instant now)
+      : city(entrant.city),
+        party(its_party),
+        thread(its_thread),
+        socket(its_party.socket),
+        bot(entrant, std::move(ticket), thread.setting_.game, *this, now) {
     Dice dice(~entrant.seed);
     for (const Link& link : entrant.kind->links) {
       const Duration phase = draw_trace_phase(link, dice);
@@ -51,70 +58,102 @@ class BotThread::Player final : public Bot::Network {
   }
 
   ~Player() override {
-    for (const Interface& interface : interfaces) thread_.hosts_[interface.host] = {};
+    for (const Interface& interface : interfaces) thread.hosts_[interface.host] = {};
   }
 
   void send(std::size_t via, const Address& to, ByteView datagram, Bot::Cargo cargo) override {
-    const std::optional<RelayNumber> relay = thread_.finder_.at(to);
+    const std::optional<RelayNumber> relay = thread.finder_.at(to);
     if (!relay) return;
-    Up label{interfaces[via].host, to, static_cast<std::uint16_t>(*relay)};
+    Up label{interfaces[via].host, socket, to, static_cast<std::uint16_t>(*relay)};
     if (cargo.authority == id_of(*relay)) label.through = cargo.through;
     for (const Instant at : interfaces[via].up.pass(acting_at)) {
-      if (!thread_.up_.push(at + thread_.distance(city, *relay), label, datagram)) ++thread_.figures_.dropped;
+      if (!thread.up_.push(at + thread.distance(city, *relay), label, datagram)) ++thread.figures_.dropped;
     }
   }
 
   void move() override {
     for (Interface& interface : interfaces) {
-      const HostNumber fresh = thread_.assign(thread_.hosts_[interface.host]);
-      thread_.hosts_[std::exchange(interface.host, fresh)] = {};
+      const HostNumber fresh = thread.assign(thread.hosts_[interface.host]);
+      thread.hosts_[std::exchange(interface.host, fresh)] = {};
     }
+    inbox.clear();
   }
 
   /// Like a game's loop, a bot reads a steady stream of frames just before it stamps a tick, with the times
-  /// at which they came. Its memory is then fetched once a tick, and that fetching is most of its cost.
-  Instant when_to_read(RelayNumber relay, Instant arrived) {
+  /// at which they came. Anything else it reads at once.
+  Duration patience_for(RelayNumber relay, Instant sent) {
     constexpr std::uint32_t kSteadyAfter = 8;
-    constexpr Duration kWaitMax = 17ms;
-    streak = relay == last_relay && arrived - last_arrived < 3 * kWaitMax ? streak + 1 : 0;
-    const bool in_order = arrived >= last_arrived;
-    last_relay = relay;
-    last_arrived = std::max(last_arrived, arrived);
-    return in_order && streak >= kSteadyAfter && alarm - arrived < kWaitMax ? std::max(alarm, arrived)
-                                                                            : arrived;
+    const Duration gap = sent - std::exchange(last_sent, sent);
+    streak = std::exchange(last_relay, relay) == relay && gap < 3 * kReadWaitMax ? streak + 1 : 0;
+    return streak >= kSteadyAfter && gap > kReadWaitMax / 4 ? kReadWaitMax : Duration{};
   }
 
-  Party& party;
-  City city;
+  /// It goes in the diary at the bot's next visit.
+  void note_delivery(Instant at, InputSeq through) {
+    write_delivery();
+    delivered_at = at;
+    delivered_through = through;
+  }
+
+  void write_delivery() {
+    if (delivered_at != kNever) bot.delivered(std::exchange(delivered_at, kNever), delivered_through);
+  }
+
+  void visit(Instant now) {
+    write_delivery();
+    inbox.read(thread.spares_, now, [&](Instant sent, Instant arrived, ByteView bytes) {
+      bot.count_down(sent, std::exchange(uncounted_bytes, 0));
+      bot.receive(sent, arrived, bytes);
+    });
+    acting_at = now;
+    if (bot.next_act() <= now) bot.act(now);
+  }
+
+  /// What a datagram for it touches: the fields as far as its first link.
+  void prefetch_door() const { prefetch_bytes(this, 4 * kCacheLineBytes); }
+
+  /// Each stage fetches the pointers that the next follows.
+  void prefetch(std::uint32_t stage) const {
+    if (stage == 0) return prefetch_bytes(this, sizeof *this - Bot::kColdBytes);
+    if (stage == 2) inbox.prefetch();
+    bot.prefetch(stage - 1);
+  }
+
+  Instant alarm = kNever;
+  Instant delivered_at = kNever;
+  InputSeq delivered_through;
   std::uint32_t streak = 0;
   RelayNumber last_relay = 0;
-  Instant last_arrived;
-  Instant alarm = kNever;
-  Instant acting_at;
+  Instant last_sent;
+  bool stopped = false;
+  City city;
   std::size_t uncounted_bytes = 0;
-  absl::InlinedVector<Interface, TW_INTERFACES_MAX> interfaces;
-  Bot bot;
+  Inbox inbox;
+  absl::InlinedVector<Interface, 1> interfaces;
 
- private:
-  BotThread& thread_;
+  Party& party;
+  BotThread& thread;
+  std::uint16_t socket;
+  Instant acting_at;
+  Bot bot;
 };
 
-BotThread::BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host,
+BotThread::BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host, bool gives_way,
                      Mailbox<Swarm::News>& news)
     : setting_(setting),
+      gives_way_(gives_way),
       finder_(setting.mesh),
       deaf_(setting.mesh.relays.size()),
       mute_(setting.mesh.relays.size()),
       hosts_(kHostCount),
       next_host_(first_host),
       up_(net::now()),
-      down_(up_.next_release()),
       alarms_(up_.next_release()),
       news_(news) {
-  while (sockets_.size() <= bots / kBotsPerSocket) {
+  do {
     sockets_.push_back(setting.beside ? std::make_unique<SplitSockets>(*setting.beside, setting.prefix)
                                       : open_bot_sockets(setting.prefix));
-  }
+  } while (sockets_.size() * sockets_.front()->room() < bots);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -129,6 +168,7 @@ CarrierFigures BotThread::stop() {
 void BotThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "lab-bots");
   net::use_precise_timers();
+  if (gives_way_) give_way();
   try {
     while (!stop.stop_requested()) turn();
   } catch (...) {
@@ -144,27 +184,7 @@ void BotThread::turn() {
   // A thread that is behind does all its overdue slots in one turn, where each bot acts only once.
   const Instant start = net::now();
   take_in();
-  down_.release(
-      start,
-      [&](Instant /*due*/, const Down& label, ByteView bytes) {
-        Player* player = hosts_[label.to].player;
-        if (player == nullptr) return;
-        player->bot.count_down(label.sent, std::exchange(player->uncounted_bytes, 0));
-        player->bot.receive(label.sent, std::min(label.arrived, start), bytes);
-        attend(*player, start);
-      },
-      [this](const Down& label, std::size_t ahead) { foresee(label.to, ahead); });
-  alarms_.release(
-      start,
-      [&](Instant at, HostNumber host, ByteView /*none*/) {
-        Player* player = hosts_[host].player;
-        if (player == nullptr || player->alarm != at) return;
-        player->alarm = kNever;
-        player->acting_at = net::now();
-        player->bot.act(player->acting_at);
-        attend(*player, player->acting_at);
-      },
-      [this](HostNumber host, std::size_t ahead) { foresee(host, ahead); });
+  visit_due(start);
   pass_up(start);
   figures_.note_turn(due, up_.next_release(), setting_.weather, outlook_.timed);
 
@@ -177,18 +197,33 @@ void BotThread::turn() {
   }
 }
 
-/// Each stage fetches the pointers that the next follows.
-void BotThread::foresee(HostNumber host, std::size_t ahead) {
-  const Player* player = hosts_[host].player;
-  if (player == nullptr) return;
-  if (ahead == 3) return prefetch_object(*player);
-  player->bot.prefetch(ahead == 2 ? 0 : 1);
+void BotThread::visit_due(Instant until) {
+  constexpr std::uint32_t kStages = 1 + TW_PREFETCH_STAGES;
+  due_.clear();
+  alarms_.release(until, [&](Instant at, HostNumber host, ByteView /*none*/) {
+    Player* player = hosts_[host].player;
+    if (player == nullptr || player->alarm != at) return;
+    player->alarm = kNever;
+    due_.push_back(player);
+  });
+  for (std::size_t front = 0; front < due_.size() + kStages; ++front) {
+    for (std::uint32_t stage = 0; stage < kStages; ++stage) {
+      if (front - stage < due_.size()) due_[front - stage]->prefetch(stage);
+    }
+    if (front < kStages) continue;
+    // Its party outlives the visit to any bot that is still due, since only those that run have alarms.
+    Player& player = *due_[front - kStages];
+    const Instant now = net::now();
+    player.visit(now);
+    attend(player, now);
+  }
 }
 
 void BotThread::obey(const MatchId& match, Swarm::Order& order) {
   const Instant now = net::now();
   if (auto* join = std::get_if<Swarm::Join>(&order)) {
-    Party& party = *(parties_[match] = std::make_unique<Party>(Party{match}));
+    const auto socket = static_cast<std::uint16_t>(parties_joined_++ % sockets_.size());
+    Party& party = *(parties_[match] = std::make_unique<Party>(Party{match, socket}));
     for (const Entrant& entrant : join->lineup.players) {
       std::string& ticket = join->tickets.at(party.players.size());
       party.players.push_back(std::make_unique<Player>(*this, party, entrant, std::move(ticket), now));
@@ -203,7 +238,10 @@ void BotThread::obey(const MatchId& match, Swarm::Order& order) {
     players[restart->player]->bot.restart_by(restart->at);
     return attend(*players[restart->player], now);
   }
-  for (const auto& player : players) player->bot.stop(now);
+  for (const auto& player : players) {
+    player->write_delivery();
+    player->bot.stop(now);
+  }
   attend(*players.front(), now);
 }
 
@@ -223,7 +261,7 @@ void BotThread::take_in() {
       const std::span<const BotSockets::Datagram> batch = socket->receive();
       more = batch.size() >= BotSockets::kBatch;
       for (const BotSockets::Datagram& datagram : batch) {
-        if (const Player* player = hosts_[datagram.to].player) prefetch_bytes(player, kPlayerHotBytes);
+        if (const Player* player = hosts_[datagram.to].player) player->prefetch_door();
       }
       for (const BotSockets::Datagram& datagram : batch) admit(datagram);
     }
@@ -233,26 +271,31 @@ void BotThread::take_in() {
 void BotThread::admit(const BotSockets::Datagram& datagram) {
   const auto [player, via] = hosts_[datagram.to];
   const std::optional<RelayNumber> relay = finder_.at(datagram.from);
-  if (player == nullptr || !relay || mute_[*relay]) return;
+  if (player == nullptr || !relay || mute_[*relay] || player->stopped) return;
   player->uncounted_bytes += datagram.bytes.size();
+  const Duration patience = player->patience_for(*relay, datagram.arrival);
   for (const Instant at : player->interfaces[via].down.pass(datagram.arrival)) {
-    const Down label{datagram.to, datagram.arrival, at + distance(player->city, *relay)};
-    if (!down_.push(player->when_to_read(*relay, label.arrived), label, datagram.bytes)) ++figures_.dropped;
+    const Instant arrives = at + distance(player->city, *relay);
+    if (!player->inbox.add(spares_, datagram.arrival, arrives, arrives + patience, datagram.bytes)) {
+      ++figures_.dropped;
+    }
+    wake_by(*player, arrives + patience);
   }
 }
 
 void BotThread::pass_up(Instant until) {
   up_.release(until, [&](Instant /*due*/, const Up& label, ByteView bytes) {
     if (deaf_[label.relay]) return;
-    sockets_[label.from % sockets_.size()]->send(label.from, label.to, bytes);
-    if (label.through) deliveries_.emplace_back(label.from, *label.through);
+    sockets_[label.socket]->send(label.from, label.to, bytes);
+    Player* player = hosts_[label.from].player;
+    if (!label.through || player == nullptr) return;
+    prefetch_object(player->alarm);
+    deliveries_.emplace_back(player, *label.through);
   });
   for (const auto& socket : sockets_) socket->flush();
   // Read after the kernel has them, so that a slow lab never blames a relay.
   const Instant now = net::now();
-  for (const auto& [host, through] : deliveries_) {
-    if (hosts_[host].player != nullptr) hosts_[host].player->bot.delivered(now, through);
-  }
+  for (const auto& [player, through] : deliveries_) player->note_delivery(now, through);
   deliveries_.clear();
 }
 
@@ -261,11 +304,10 @@ void BotThread::attend(Player& player, Instant now) {
   if (player.bot.saw_the_end() && !std::exchange(party.over, true))
     news_.post({party.match, Swarm::Over{now}});
   if (!player.bot.stopped()) {
-    // A line may release half a slot early, and a bot that is woken early has nothing to do.
-    const Instant alarm = std::clamp(player.bot.next_act(), now, now + kSleepMax) + kSlot / 2;
-    if (alarm < player.alarm) alarms_.push(player.alarm = alarm, player.interfaces.front().host);
-    return;
+    return wake_by(player,
+                   std::clamp(std::min(player.bot.next_act(), player.inbox.read_by()), now, now + kSleepMax));
   }
+  player.stopped = true;
   if (!std::ranges::all_of(party.players, [](const auto& other) { return other->bot.stopped(); })) return;
   Swarm::Gone gone;
   for (const auto& other : party.players) {
@@ -274,6 +316,12 @@ void BotThread::attend(Player& player, Instant now) {
   const MatchId match = party.match;
   news_.post({match, std::move(gone)});
   parties_.erase(match);
+}
+
+void BotThread::wake_by(Player& player, Instant at) {
+  // A line may release half a slot early, and a bot that is woken early has nothing to do.
+  const Instant alarm = at + kSlot / 2;
+  if (alarm < player.alarm) alarms_.push(player.alarm = alarm, player.interfaces.front().host);
 }
 
 HostNumber BotThread::assign(Host host) {

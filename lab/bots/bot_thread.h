@@ -6,6 +6,7 @@
 
 #include "lab/bots/bot.h"
 #include "lab/bots/bot_sockets.h"
+#include "lab/bots/inbox.h"
 #include "lab/bots/swarm.h"
 #include "lab/shaping/delay_line.h"
 
@@ -14,8 +15,8 @@ namespace tw::lab {
 /// Runs some bots and their access links. A bot costs nothing until a datagram or its own timer is due.
 class BotThread {
  public:
-  /// Its bots take addresses in rotation from `first_host`.
-  BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host,
+  /// Its bots take addresses in rotation from `first_host`. If it `gives_way`, it runs only on idle cores.
+  BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host, bool gives_way,
             Mailbox<Swarm::News>& news);
   ~BotThread();
 
@@ -23,7 +24,7 @@ class BotThread {
   CarrierFigures stop();
 
  private:
-  class Player;
+  struct Player;
   struct Party;
 
   /// What is behind an address. One that is not in use has no player.
@@ -34,19 +35,15 @@ class BotThread {
 
   struct Up {
     HostNumber from;
+    std::uint16_t socket;
     Address to;
     std::uint16_t relay;
     std::optional<InputSeq> through;  ///< If it takes the bot's open inputs straight to the authority.
   };
-  struct Down {
-    HostNumber to;
-    Instant sent;
-    Instant arrived;
-  };
 
   void run(const std::stop_token& stop);
   void turn();
-  void foresee(HostNumber host, std::size_t ahead);
+  void visit_due(Instant until);
   void obey(const MatchId& match, Swarm::Order& order);
   void obey_weather();
   void take_in();
@@ -54,10 +51,12 @@ class BotThread {
   void pass_up(Instant until);
   /// Follows up anything that a bot did.
   void attend(Player& player, Instant now);
+  void wake_by(Player& player, Instant at);
   HostNumber assign(Host host);
   [[nodiscard]] Duration distance(City city, RelayNumber relay) const;
 
   Swarm::Setting setting_;
+  bool gives_way_;
   RelayFinder finder_;
   Weather::Outlook outlook_;
   std::vector<bool> deaf_;  ///< By relay: whether what players send to it is lost,
@@ -66,9 +65,11 @@ class BotThread {
   std::vector<Host> hosts_;
   HostNumber next_host_;
   DelayLine<Up> up_;
-  DelayLine<Down> down_;
   DelayLine<HostNumber> alarms_;
-  std::vector<std::pair<HostNumber, InputSeq>> deliveries_;
+  Inbox::Spares spares_;
+  std::vector<Player*> due_;
+  std::vector<std::pair<Player*, InputSeq>> deliveries_;
+  std::size_t parties_joined_ = 0;
   std::unordered_map<MatchId, std::unique_ptr<Party>> parties_;
   Mailbox<std::pair<MatchId, Swarm::Order>> orders_;
   std::deque<std::pair<MatchId, Swarm::Order>> backlog_;

@@ -9,7 +9,7 @@ namespace tw::lab {
 namespace {
 
 net::Descriptor open_socket() {
-  constexpr int kBufferBytes = 4 << 20;  // The kernel caps it, unless we have the right to force it.
+  constexpr int kBufferBytes = 16 << 20;  // The kernel caps it, unless we have the right to force it.
   const std::string what = "cannot open a socket for bots";
   net::Descriptor fd(net::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
   const auto set = [&](int level, int name, int value) {
@@ -97,6 +97,14 @@ SharedSocket::Datagram SharedSocket::unpack(std::size_t index) {
   }
   header = slot.header(kDatagramBytesMax, sizeof slot.notes);
   return datagram;
+}
+
+std::size_t SharedSocket::room() const {
+  constexpr std::size_t kBytesPerBot = 8192;  // Eight frames, as the kernel counts them.
+  int granted = 0;
+  socklen_t size = sizeof granted;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &granted, &size);
+  return std::max(kRoomMin, granted / kBytesPerBot);
 }
 
 std::uint64_t SharedSocket::dropped() const {

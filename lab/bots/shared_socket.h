@@ -22,6 +22,7 @@ class SharedSocket final : public BotSockets {
   void send(HostNumber from, const Address& to, ByteView bytes) override;
   void flush() override;
   std::span<const Datagram> receive() override;
+  [[nodiscard]] std::size_t room() const override;
   [[nodiscard]] std::uint64_t dropped() const override;
 
  private:

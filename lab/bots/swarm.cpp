@@ -6,26 +6,38 @@
 
 namespace tw::lab {
 
-Swarm::Swarm(const Setting& setting, std::size_t bots) {
-  // A thread that is a third busy keeps time well. At the most, bots take somewhat more CPU than relays.
-  constexpr std::size_t kBotsPerThread = 400;
-  const std::size_t count =
-      std::min(1 + bots / kBotsPerThread, std::max<std::size_t>(1, core_count() * 5 / 8));
+Swarm::Swarm(const Setting& setting, std::size_t bots) : shards_(setting.scenario.threads_per_relay) {
+  // A thread that is a third busy keeps time well. With more than that for every second core, the trial has
+  // the machine to itself. Shards all work at the same moments, and between those the bots need every core.
+  constexpr std::size_t kBotsPerThread = 700;
+  const std::size_t cores = core_count();
+  const std::size_t wanted = 1 + bots / kBotsPerThread;
+  const bool crowded = wanted > 1 + cores / 2;
+  const std::size_t count = crowded ? cores : wanted;
   matches_by_thread_.resize(count);
   for (std::size_t index = 0; index < count; ++index) {
     const auto first_host = static_cast<HostNumber>((index << 16) / count);
-    threads_.push_back(std::make_unique<BotThread>(setting, bots / count, first_host, news_));
+    threads_.push_back(std::make_unique<BotThread>(setting, bots / count, first_host, crowded, news_));
   }
 }
 
 Swarm::~Swarm() = default;
 
+/// A thread that serves few shards sends a batch to few sockets, and shares its own with few senders.
+std::size_t Swarm::choose_thread(const MatchId& match) const {
+  const auto load = [this](std::size_t thread) { return matches_by_thread_[thread]; };
+  const std::size_t count = threads_.size();
+  const std::size_t shard = match.lane() % shards_;
+  std::size_t usual = shard % count;
+  for (std::size_t other = shard; other < count; other += shards_)
+    usual = std::ranges::min(usual, other, {}, load);
+  const auto lightest =
+      static_cast<std::size_t>(std::ranges::min_element(matches_by_thread_) - matches_by_thread_.begin());
+  return load(usual) <= load(lightest) * 9 / 8 + 1 ? usual : lightest;
+}
+
 void Swarm::order(const MatchId& match, Order order) {
-  if (std::holds_alternative<Join>(order)) {
-    const auto lightest = std::ranges::min_element(matches_by_thread_);
-    thread_of_[match] = static_cast<std::size_t>(lightest - matches_by_thread_.begin());
-    ++*lightest;
-  }
+  if (std::holds_alternative<Join>(order)) ++matches_by_thread_[thread_of_[match] = choose_thread(match)];
   const auto found = thread_of_.find(match);
   if (found != thread_of_.end()) threads_[found->second]->post(match, std::move(order));
 }

@@ -61,6 +61,9 @@ class Swarm {
   CarrierFigures stop();
 
  private:
+  [[nodiscard]] std::size_t choose_thread(const MatchId& match) const;
+
+  std::size_t shards_;
   Mailbox<News> news_;
   std::unordered_map<MatchId, std::size_t> thread_of_;
   std::vector<std::size_t> matches_by_thread_;

@@ -1,6 +1,6 @@
 #include "lab/history/diary.h"
 
-#include <xxhash.h>
+#include <xxh_x86dispatch.h>  // The same hashes, with the widest vectors that the processor has.
 
 namespace tw::history {
 namespace {
@@ -44,6 +44,27 @@ std::optional<down::Closed> closing(const tw_closed& closed) {
 
 ViewHash hash_view(ByteView view) {
   return hash_of(view.data(), view.size());
+}
+
+Encoder& Diary::encoder() {
+  thread_local Encoder encoder;
+  return encoder;
+}
+
+void Diary::append(ByteView entry) {
+  constexpr std::size_t kPageBytes = 4096;
+  if (page_.size() + entry.size() > page_.capacity()) {
+    if (!page_.empty()) full_pages_.push_back(std::exchange(page_, {}));
+    page_.reserve(kPageBytes);
+  }
+  page_.insert(page_.end(), entry.begin(), entry.end());
+}
+
+Bytes Diary::joined_pages() const {
+  Bytes all;
+  for (const Bytes& page : full_pages_) all.insert(all.end(), page.begin(), page.end());
+  all.insert(all.end(), page_.begin(), page_.end());
+  return all;
 }
 
 void Diary::write_event(Instant at, const tw_event& event, std::size_t view_bytes, Duration age) {

@@ -107,8 +107,14 @@ class Diary {
   explicit Diary(PlayerIndex player) : player_(player) {}
 
   void write(Instant at, const Entry& entry) {
+    std::visit([&](const auto& kind) { this->write(at, kind); }, entry);
+  }
+
+  template <class Kind>
+  void write(Instant at, const Kind& entry) {
+    static const auto kIndex = static_cast<std::uint8_t>(Entry{Kind{}}.index());
     const std::int64_t at_us = to_us(at.time_since_epoch());
-    Writer{packed_}(at_us - std::exchange(last_us_, at_us), entry);
+    append(encoder()(at_us - std::exchange(last_us_, at_us), kIndex, entry));
   }
 
   /// Writes what one event of the client library says. `age` is as in Provisional, for a frame.
@@ -116,32 +122,45 @@ class Diary {
 
   /// Calls `visit(Instant, const Entry&)` for each entry. False if the diary is damaged.
   bool read(auto&& visit) const {
-    Reader reader(packed_);
     std::uint64_t at_us = 0;
     Entry entry;
-    while (!reader.empty()) {
-      at_us += reader.read<std::int64_t>();
-      reader(entry);
-      reader.require(at_us < std::uint64_t{1} << 50);
-      if (reader.ok()) visit(Instant{std::chrono::microseconds{at_us}}, std::as_const(entry));
+    for (std::size_t page = 0; page <= full_pages_.size(); ++page) {
+      Reader reader(page < full_pages_.size() ? full_pages_[page] : page_);
+      while (!reader.empty()) {
+        at_us += reader.read<std::int64_t>();
+        reader(entry);
+        reader.require(at_us < std::uint64_t{1} << 50);
+        if (reader.ok()) visit(Instant{std::chrono::microseconds{at_us}}, std::as_const(entry));
+      }
+      if (!reader.ok()) return false;
     }
-    return reader.ok();
+    return true;
   }
 
   /// Fetches the memory that the next entries will go to.
-  void prefetch() const {
-    prefetch_bytes(packed_.data() + packed_.size(),
-                   std::min<std::size_t>(packed_.capacity() - packed_.size(), 128));
-  }
+  void prefetch() const { prefetch_end(page_); }
 
   [[nodiscard]] PlayerIndex player() const { return player_; }
 
-  void fields(auto& io) { io(player_, last_us_, packed_); }
+  void fields(auto& io) {
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      io(player_, last_us_, page_);
+    } else {
+      io(player_, last_us_, joined_pages());
+    }
+  }
 
  private:
+  /// The calling thread's.
+  static Encoder& encoder();
+  void append(ByteView entry);
+  [[nodiscard]] Bytes joined_pages() const;
+
   PlayerIndex player_ = 0;
   std::int64_t last_us_ = 0;
-  Bytes packed_;
+  /// Pages hold whole entries, and never move. One array would double, for all of a trial's bots at once.
+  Bytes page_;
+  std::vector<Bytes> full_pages_;
 };
 
 }  // namespace tw::history

@@ -73,6 +73,7 @@ class TrunkProxy::Lane {
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "lab-trunks");
     net::use_precise_timers();
+    net::raise_priority();  // As shards do: a trunk that waits for them is a fault of our making.
     while (!stop.stop_requested()) {
       const Instant due = line_.next_release();
       net::sleep_until(due);

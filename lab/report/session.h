@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "lab/history/diary.h"
@@ -26,7 +27,7 @@ struct Session {
   bool is_restart = false;       ///< An earlier session of this player came before it.
   bool cut_short = false;        ///< It restarted or fell silent, with its open inputs abandoned.
   std::vector<Traffic> traffic;  ///< For each kTrafficPeriod from `started`.
-  std::vector<Lead> leads;
+  std::deque<Lead> leads;
 };
 
 }  // namespace tw::lab

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace tw::lab {
@@ -20,9 +21,8 @@ class DelayLine {
   /// Like a router, it drops what it has no room for.
   static constexpr std::size_t kBytesMax = std::size_t{256} << 20;
 
-  static constexpr std::size_t kForesight = 3;
-
-  explicit DelayLine(Instant start) : next_(slot_of(start)) {}
+  /// Slots are counted from `start`, so threads that started at different times do not all wake at once.
+  explicit DelayLine(Instant start) : start_(start) {}
 
   /// False if the line is full. A label with no bytes, such as a timer, always fits.
   bool push(Instant due, const Label& label, ByteView bytes = {}) {
@@ -31,37 +31,28 @@ class DelayLine {
     slot.entries.push_back({due, label, bytes.size()});
     slot.bytes.insert(slot.bytes.end(), bytes.begin(), bytes.end());
     bytes_held_ += bytes.size();
+    // A slot's memory has been idle for a turn of the wheel, and a store that misses holds up all later ones.
+    prefetch_end(slot.entries);
+    prefetch_end(slot.bytes);
     return true;
   }
 
   /// When the next slot is to be released.
-  [[nodiscard]] Instant next_release() const { return Instant{next_ * kSlot}; }
+  [[nodiscard]] Instant next_release() const { return start_ + next_ * kSlot; }
 
   /// Calls `take(due, label, bytes)` for the packets of every slot that is due, in the order pushed within
   /// a slot. It may push.
   void release(Instant now, auto&& take) {
-    release(now, take, [](const Label& /*label*/, std::size_t /*ahead*/) {});
-  }
-
-  /// Also calls `foresee(label, ahead)` for each, when it is kForesight places ahead, then one fewer, down
-  /// to 1.
-  void release(Instant now, auto&& take, auto&& foresee) {
-    while (next_release() <= now) release_slot(take, foresee);
+    while (next_release() <= now) release_slot(take);
   }
 
  private:
-  void release_slot(auto& take, auto& foresee) {
+  void release_slot(auto& take) {
     const std::int64_t current = next_++;
     std::swap(leaving_, slots_[static_cast<std::size_t>(current) % kSlots]);
     bytes_held_ -= leaving_.bytes.size();
     ByteView rest = leaving_.bytes;
-    const std::vector<Entry>& entries = leaving_.entries;
-    for (std::size_t front = 0; front < entries.size() + kForesight; ++front) {
-      for (std::size_t back = 0; back < kForesight; ++back) {
-        if (front - back < entries.size()) foresee(entries[front - back].label, kForesight - back);
-      }
-      if (front < kForesight) continue;
-      const Entry& entry = entries[front - kForesight];
+    for (const Entry& entry : leaving_.entries) {
       const ByteView bytes = rest.first(entry.size);
       rest = rest.subspan(entry.size);
       if (slot_of(entry.due) > current) {
@@ -86,11 +77,12 @@ class DelayLine {
     Bytes bytes;
   };
 
-  static std::int64_t slot_of(Instant at) { return (at.time_since_epoch() + kSlot / 2) / kSlot; }
+  [[nodiscard]] std::int64_t slot_of(Instant at) const { return (at - start_ + kSlot / 2) / kSlot; }
 
   std::vector<Slot> slots_{kSlots};
   Slot leaving_;
-  std::int64_t next_;
+  Instant start_;
+  std::int64_t next_ = 0;
   std::size_t bytes_held_ = 0;
 };
 

@@ -98,13 +98,13 @@ class Trial {
     injector_.relent(net::now());
     log_ << "Ending the matches that are still running.\n" << std::flush;
     matchmaker_.wind_down();
-    archive_.hasten();
     Instant progressed = net::now();
     std::size_t saved = 0;
     turn_until([&] {
       if (std::exchange(saved, matchmaker_.progress().saved) != matchmaker_.progress().saved)
         progressed = net::now();
       if (net::now() - progressed > kPatience) matchmaker_.give_up();
+      if (matchmaker_.done()) archive_.hasten();  // Any sooner, it would hold up the last bots.
       return matchmaker_.done() && archive_.idle();
     });
   }

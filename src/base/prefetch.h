@@ -17,6 +17,12 @@ inline void prefetch_bytes(const void* start, std::size_t count) {
   if (count > 0) asm volatile("prefetcht0 %0" : : "m"(bytes[count - 1]));
 }
 
+/// Some neighbouring fields of one object.
+inline void prefetch_between(const void* first, const void* end) {
+  prefetch_bytes(first,
+                 static_cast<std::size_t>(static_cast<const char*>(end) - static_cast<const char*>(first)));
+}
+
 void prefetch_object(const auto& object) {
   prefetch_bytes(&object, sizeof object);
 }

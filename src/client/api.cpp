@@ -134,7 +134,7 @@ int64_t tw_client_next_call_ns(const tw_client* client) {
 }
 
 void tw_client_prefetch(const tw_client* client, uint32_t stage) {
-  stage == 0 ? client->client.prefetch_fields() : client->client.prefetch_buffers();
+  client->client.prefetch(stage);
 }
 
 void tw_client_leave(tw_client* client) {

@@ -109,6 +109,20 @@ void Client::leave() {
   phase_ends_at_ = updated_at_ + kFinishWait;
 }
 
+void Client::prefetch(std::uint32_t stage) const {
+  if (stage == 0) {
+    prefetch_between(this, &ticket_);
+    prefetch_object(context_.network);
+    prefetch_between(&paths_, &play_);
+    play_.prefetch_fields();
+  } else if (stage == 1) {
+    if (const Path* primary = paths_.primary()) primary->prefetch();
+    play_.prefetch_buffers();
+  } else {
+    play_.prefetch_views();
+  }
+}
+
 void Client::advance_phase(Instant now) {
   if (phase_ != Phase::kFinishing) return;
   if ((play_.inputs().count() > 0 || !commands_.empty()) && now < phase_ends_at_) return;

@@ -22,16 +22,8 @@ class Client {
   [[nodiscard]] Instant next_call() const;
   void leave();
 
-  /// All but the ring of open inputs, of which a tick touches little.
-  void prefetch_fields() const {
-    prefetch_bytes(this, sizeof *this - sizeof play_);
-    play_.prefetch_fields();
-  }
-  void prefetch_buffers() const {
-    if (const Path* primary = paths_.primary()) primary->prefetch();
-    play_.prefetch_buffers();
-    uplink_.prefetch_buffers();
-  }
+  /// As tw_client_prefetch.
+  void prefetch(std::uint32_t stage) const;
 
   std::optional<Tick> take_tick(Instant now);
   tw_submit_status submit(const Input& input, Instant now, InputSeq& seq);
@@ -85,7 +77,7 @@ class Client {
   Paths paths_;
   Commands commands_;
   Uplink uplink_;
-  Play play_;  ///< Last, for prefetch_fields().
+  Play play_;  ///< Last, for prefetch().
 };
 
 }  // namespace tw::client

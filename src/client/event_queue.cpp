@@ -1,7 +1,5 @@
 #include "client/event_queue.h"
 
-#include "protocol/delta.h"
-
 namespace tw::client {
 namespace {
 
@@ -11,6 +9,11 @@ std::uint32_t earlier(std::uint32_t a, std::uint32_t b) {
 }
 
 }  // namespace
+
+EventQueue::EventQueue() {
+  queue_.reserve(kUsualEvents);
+  bytes_.reserve(kUsualBytes);
+}
 
 tw_event& EventQueue::push(tw_event_kind kind, Instant arrived, ViewSerial view, ByteView bytes) {
   if (queue_.empty()) bytes_.clear();
@@ -24,7 +27,7 @@ tw_event& EventQueue::push(tw_event_kind kind, Instant arrived, ViewSerial view,
   return waiting.event;
 }
 
-bool EventQueue::poll(const Views& views, tw_event& event) {
+bool EventQueue::poll(Views& views, tw_event& event) {
   bool found = false;
   for (; !found && next_ < queue_.size(); ++next_) {
     found = complete(queue_[next_], views);
@@ -38,7 +41,7 @@ bool EventQueue::poll(const Views& views, tw_event& event) {
   return found;
 }
 
-bool EventQueue::complete(Waiting& waiting, const Views& views) {
+bool EventQueue::complete(Waiting& waiting, Views& views) {
   tw_event& event = waiting.event;
   const ByteView bytes = ByteView{bytes_}.subspan(waiting.offset, waiting.size);
   switch (event.kind) {
@@ -48,15 +51,9 @@ bool EventQueue::complete(Waiting& waiting, const Views& views) {
       event.frame.corrected_from = std::exchange(corrected_from_, 0);
       event.frame.view = views.view(waiting.view).data();
       return true;
-    case TW_EVENT_CONFIRMED: {
-      if (!views.holds(waiting.view)) return false;
-      const ByteView reference = views.view(waiting.view);
-      event.confirmed.view = reference.data();
-      if (bytes.empty()) return true;
-      confirmed_view_.assign(reference.begin(), reference.end());
-      event.confirmed.view = confirmed_view_.data();
-      return apply_delta(bytes, confirmed_view_);
-    }
+    case TW_EVENT_CONFIRMED:
+      event.confirmed.view = views.holds(waiting.view) ? views.amended(waiting.view, bytes) : nullptr;
+      return event.confirmed.view != nullptr;
     case TW_EVENT_MATCH:
       event.match.bytes = {bytes.data(), waiting.size};
       return true;

@@ -1,6 +1,7 @@
 // Events that wait for the game to poll. They name views instead of copying them.
 #pragma once
 
+#include <memory_resource>
 #include <vector>
 
 #include "client/views.h"
@@ -15,21 +16,27 @@ class EventQueue {
   static constexpr std::size_t kEventsMax = 4096;
   static constexpr std::size_t kBytesMax = 1 << 20;
 
+  EventQueue();
+
   [[nodiscard]] bool is_full() const { return queue_.size() >= kEventsMax || bytes_.size() >= kBytesMax; }
 
   /// The caller fills in the member that `kind` names, but for pointers to `view` and `bytes`.
   /// For a confirmed state, `bytes` is its delta from `view`.
   tw_event& push(tw_event_kind kind, Instant arrived, ViewSerial view = 0, ByteView bytes = {});
 
-  bool poll(const Views& views, tw_event& event);
+  bool poll(Views& views, tw_event& event);
 
   void prefetch() const {
-    prefetch_bytes(queue_.data(), std::min<std::size_t>(queue_.capacity(), 4) * sizeof(Waiting));
-    prefetch_bytes(bytes_.data(), std::min<std::size_t>(bytes_.capacity(), 128));
-    prefetch_elements(confirmed_view_);
+    prefetch_between(&queue_, this + 1);
+    prefetch_bytes(near_.data(), 4 * sizeof(Waiting));
+    prefetch_bytes(&near_[kUsualEvents * sizeof(Waiting)], 2 * kCacheLineBytes);
   }
 
  private:
+  /// So much fits inside the client, where it costs no further page of memory to reach.
+  static constexpr std::size_t kUsualEvents = 16;
+  static constexpr std::size_t kUsualBytes = 512;
+
   struct Waiting {
     tw_event event;
     ViewSerial view;
@@ -38,12 +45,13 @@ class EventQueue {
   };
 
   /// Sets the event's pointers. False if newer frames have replaced its view.
-  bool complete(Waiting& waiting, const Views& views);
+  bool complete(Waiting& waiting, Views& views);
 
-  std::vector<Waiting> queue_;
+  alignas(Waiting) std::array<std::byte, kUsualEvents * sizeof(Waiting) + kUsualBytes> near_;
+  std::pmr::monotonic_buffer_resource memory_{near_.data(), near_.size(), std::pmr::new_delete_resource()};
+  std::pmr::vector<Waiting> queue_{&memory_};
+  std::pmr::vector<std::uint8_t> bytes_{&memory_};
   std::size_t next_ = 0;
-  Bytes bytes_;
-  Bytes confirmed_view_;
   std::uint32_t corrected_from_ = 0;  ///< Of frames that were skipped.
 };
 

@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kGuard = 2ms;
 constexpr Duration kJitterGuess = 8ms;
 constexpr std::size_t kSamplesForJitter = 16;
-constexpr std::size_t kSamplesPerSummary = 8;
 
 /// A change this large is a new route or a slipped match clock, and is followed at once.
 constexpr Duration kStep = 40ms;
@@ -23,6 +22,20 @@ constexpr int kDelayedForStep = 10;
 /// While it glides, a tick is longer or shorter by at most one part in this many.
 constexpr int kGlideRatio = 16;
 constexpr unsigned kHeadsForGuess = 30;
+
+/// What would be at `rank` if they were sorted. It halves the range of values, with no branch on the data:
+/// std::nth_element mispredicts so often that it takes four times as long.
+template <std::size_t N>
+std::int32_t at_rank(const std::array<std::int32_t, N>& values, std::size_t rank) {
+  std::int64_t found = INT32_MIN;
+  for (std::int64_t step = std::int64_t{1} << 31; step > 0; step /= 2) {
+    const auto limit = static_cast<std::int32_t>(found + step);
+    std::uint32_t below = 0;
+    for (const std::int32_t value : values) below += value < limit ? 1 : 0;
+    found += below <= rank ? step : 0;
+  }
+  return static_cast<std::int32_t>(found);
+}
 
 }  // namespace
 
@@ -69,15 +82,17 @@ void InputClock::add_sample(Instant origin) {
 }
 
 void InputClock::summarise() {
-  auto copy = samples_;
-  const std::span kept{copy.data(), std::min(sample_count_, kSamplesKept)};
-  const auto median = kept.begin() + static_cast<std::ptrdiff_t>(kept.size() / 2);
-  std::nth_element(kept.begin(), median, kept.end());
-  origin_ = *median;
+  const std::span kept = std::span(samples_).first(std::min(sample_count_, kSamplesKept));
+  // Offsets from the old median are small enough to be compared several at once.
+  std::array<std::int32_t, kSamplesKept> offsets_ns{};
+  offsets_ns.fill(INT32_MAX);
+  std::ranges::transform(kept, offsets_ns.begin(), [this](Instant sample) {
+    return static_cast<std::int32_t>(std::clamp<Duration>(sample - origin_, -2s, 2s).count());
+  });
+  const Duration median{at_rank(offsets_ns, kept.size() / 2)};
+  origin_ += median;
   if (kept.size() < kSamplesForJitter) return;
-  const auto bad = kept.begin() + static_cast<std::ptrdiff_t>(kept.size() / 20);
-  std::nth_element(kept.begin(), bad, median);
-  jitter_ = origin_ - *bad;
+  jitter_ = median - Duration{at_rank(offsets_ns, kept.size() / 20)};
   // Where delays differ by over a tick, the slowest datagrams are overtaken and their leads never reported.
   jitter_ += std::max(jitter_ - rate_.period() / 2, Duration{});
 }

@@ -8,6 +8,7 @@
 #include <array>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "client/estimates.h"
 
 namespace tw::client {
@@ -37,7 +38,14 @@ class InputClock {
 
   [[nodiscard]] Duration target_lead() const;
 
+  void prefetch_fields() const { prefetch_between(this, &samples_); }
+  void prefetch_samples() const {
+    if ((sample_count_ + 1) % kSamplesPerSummary == 0) return prefetch_elements(samples_);
+    prefetch_object(samples_[sample_count_ % kSamplesKept]);
+  }
+
  private:
+  static constexpr std::size_t kSamplesPerSummary = 8;
   static constexpr std::size_t kSamplesKept = 64;
 
   void reset(Instant origin);

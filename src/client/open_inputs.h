@@ -60,7 +60,8 @@ class OpenInputs {
     return from;
   }
 
-  void prefetch() const {
+  void prefetch_fields() const { prefetch_between(this, &entries_); }
+  void prefetch_entries() const {
     for (InputSeq seq = first_; seq <= end_; ++seq) prefetch_object((*this)[seq]);
   }
 

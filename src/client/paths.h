@@ -57,6 +57,7 @@ class Paths {
   /// The best that shares least with the primary, if any is open.
   [[nodiscard]] Path* secondary(Instant now) const;
 
+  [[nodiscard]] std::uint32_t interface_count() const { return context_.network.interface_count(); }
   [[nodiscard]] RelayId authority() const { return route_.authority; }
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
   [[nodiscard]] std::uint32_t changes() const { return changes_; }

@@ -48,12 +48,19 @@ class Play {
   const void* predict(void (*move)(void* view, const tw_input* input));
   void add_stats(tw_client_stats& stats) const;
 
-  void prefetch_fields() const { prefetch_bytes(this, sizeof *this - sizeof inputs_ + kCacheLineBytes); }
+  void prefetch_fields() const {
+    prefetch_between(this, &events_);
+    views_.prefetch_fields();
+    clock_.prefetch_fields();
+    inputs_.prefetch_fields();
+  }
   void prefetch_buffers() const {
     events_.prefetch();
-    views_.prefetch();
-    inputs_.prefetch();
+    views_.prefetch_labels();
+    clock_.prefetch_samples();
+    inputs_.prefetch_entries();
   }
+  void prefetch_views() const { views_.prefetch_views(); }
 
  private:
   void take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived);
@@ -86,7 +93,7 @@ class Play {
   InputClock clock_;
   std::vector<tw_verdict> earlier_verdicts_;
   Bytes predicted_;
-  OpenInputs inputs_;  ///< Last, for prefetch_fields().
+  OpenInputs inputs_;
 };
 
 }  // namespace tw::client

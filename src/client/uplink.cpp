@@ -17,6 +17,10 @@ constexpr Duration kLongSilenceGap = 200ms;
 /// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
 constexpr Duration kHandoffSettles = 250ms;
 
+/// A thread's clients share these, which keeps them in cache. Nothing stays in them between calls.
+thread_local Bytes run;
+thread_local Encoder encoder;
+
 }  // namespace
 
 void Uplink::update(Instant now) {
@@ -64,7 +68,8 @@ void Uplink::assess(Instant now) {
 bool Uplink::wants_second_path(Instant now) const {
   if (play_.is_second_path_withdrawn()) return false;
   return multipath_ == TW_MULTIPATH_ALWAYS ||
-         (multipath_ == TW_MULTIPATH_AUTO && now < unheard_at_ + kSecondPathHold);
+         (multipath_ == TW_MULTIPATH_AUTO && paths_.interface_count() > 1 &&
+          now < unheard_at_ + kSecondPathHold);
 }
 
 void Uplink::send(Instant now) {
@@ -81,10 +86,10 @@ void Uplink::send(Instant now) {
   up::Inputs inputs = play_.acknowledgement(now);
   do {
     inputs.skipped = from < open.end() ? static_cast<std::uint8_t>(from - open.first()) : 0;
-    from = open.write_run(from, kRunBytesMax, run_);
-    inputs.run = run_;
+    from = open.write_run(from, kRunBytesMax, run);
+    inputs.run = run;
     inputs.primary = true;
-    primary->link.send(encode_into(payload_, up::Message{inputs}), now);
+    primary->link.send(encoder(up::Message{inputs}), now);
     inputs.primary = false;
     duplicate(inputs, now);
   } while (from < open.end());
@@ -102,7 +107,7 @@ void Uplink::duplicate(const up::Inputs& inputs, Instant now) {
   }
   if (!to_seats && second == nullptr) return;
 
-  const ByteView payload = encode_into(payload_, up::Message{inputs});
+  const ByteView payload = encoder(up::Message{inputs});
   for (const auto& path : paths_.all()) {
     if (path.get() == paths_.primary() || !path->link.is_open()) continue;
     if (path.get() != second && !(to_seats && path->to_seat)) continue;

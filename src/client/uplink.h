@@ -20,11 +20,6 @@ class Uplink {
   [[nodiscard]] Instant alarmed_at() const { return alarmed_at_; }
   [[nodiscard]] std::uint64_t duplicates() const { return duplicates_; }
 
-  void prefetch_buffers() const {
-    prefetch_elements(run_);
-    prefetch_elements(payload_);
-  }
-
  private:
   void assess(Instant now);
   void send(Instant now);
@@ -42,8 +37,6 @@ class Uplink {
   Instant alarmed_at_ = kNever;
   Instant seats_sent_at_ = kLongAgo;
   std::uint64_t duplicates_ = 0;
-  Bytes run_;
-  Bytes payload_;
 };
 
 }  // namespace tw::client

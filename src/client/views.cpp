@@ -14,7 +14,7 @@ constexpr unsigned kStraysForReset = 8;
 Views::Views(TickRate rate, std::size_t view_bytes)
     : rate_(rate),
       padded_bytes_(padded_view_bytes(std::max<std::size_t>(view_bytes, 1))),
-      bytes_(padded_bytes_ * kFramesRemembered) {
+      bytes_(padded_bytes_ * kPlaces) {
   static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= 16);
 }
 
@@ -42,8 +42,8 @@ Views::Added Views::add(const down::FrameBody& body, Instant arrived) {
 
   // The place is never the newest's, nor the baseline's: each is less than 32 from it.
   const Label last = label(newest_);
-  Label& place = labels_[*serial % kFramesRemembered] = {};
-  const ByteSpan head = ByteSpan{bytes_}.subspan(*serial % kFramesRemembered * padded_bytes_, padded_bytes_);
+  Label& place = labels_[*serial % kPlaces] = {};
+  const ByteSpan head = room(*serial);
   if (baseline) {
     std::ranges::copy(view(*baseline), head.begin());
   } else {
@@ -57,7 +57,16 @@ Views::Added Views::add(const down::FrameBody& body, Instant arrived) {
   if (body.epoch != last.epoch || body.number - last.number >= kFramesRemembered) run_start_ = *serial;
   newest_ = *serial;
   stride_ = body.stride;
+  baseline_age_ = body.baseline_age;
+  reference_age_ = body.reference_age;
   return Added::kNewest;
+}
+
+const void* Views::amended(ViewSerial serial, ByteView delta) {
+  if (delta.empty()) return view(serial).data();
+  const ByteSpan spare = room(newest_ + 1);
+  std::ranges::copy(view(serial), spare.begin());
+  return apply_delta(delta, spare) ? spare.data() : nullptr;
 }
 
 /// Rises quickly and sinks slowly, so that it settles where about one head in thirty is later.

@@ -34,26 +34,43 @@ class Views {
 
   /// 0 before the first frame.
   [[nodiscard]] ViewSerial newest() const { return newest_; }
-  [[nodiscard]] const Label& label(ViewSerial serial) const { return labels_[serial % kFramesRemembered]; }
-  [[nodiscard]] bool holds(ViewSerial serial) const { return serial != 0 && label(serial).serial == serial; }
+  [[nodiscard]] const Label& label(ViewSerial serial) const { return labels_[serial % kPlaces]; }
+  [[nodiscard]] bool holds(ViewSerial serial) const {
+    return serial != 0 && label(serial).serial == serial && serial + kFramesRemembered > newest_;
+  }
   /// Padded to whole blocks.
   [[nodiscard]] ByteView view(ViewSerial serial) const {
-    return ByteView{bytes_}.subspan(serial % kFramesRemembered * padded_bytes_, padded_bytes_);
+    return ByteView{bytes_}.subspan(serial % kPlaces * padded_bytes_, padded_bytes_);
   }
   [[nodiscard]] std::optional<ViewSerial> find(Epoch epoch, FrameNumber number) const;
 
   /// Decodes a frame's head.
   [[nodiscard]] Added add(const down::FrameBody& body, Instant arrived);
 
+  /// A view with a delta applied, or null if that is malformed. It is good until the next call of this or
+  /// add().
+  [[nodiscard]] const void* amended(ViewSerial serial, ByteView delta);
+
   /// There must be a frame.
   tw_screen screen(Instant now);
 
-  /// The next frame's place, and its likeliest baselines.
-  void prefetch() const {
-    for (const ViewSerial serial : {newest_ + 1, newest_, newest_ - 1}) prefetch_elements(view(serial));
+  void prefetch_fields() const { prefetch_between(this, &labels_); }
+  void prefetch_labels() const {
+    for (const ViewSerial age : {0U, 1U, 2U, 3U, reference_age_}) prefetch_object(label(newest_ + 1 - age));
+  }
+  /// The next frame's place, the spare after it, and the views that it will use if it is like the last.
+  void prefetch_views() const {
+    for (const ViewSerial age : {0U, 1U, baseline_age_ + 1, reference_age_ + 1})
+      prefetch_elements(view(newest_ + 2 - age));
   }
 
  private:
+  /// One is spare: the next frame's, which amended() borrows because it will soon be needed in cache anyway.
+  static constexpr std::size_t kPlaces = kFramesRemembered + 1;
+
+  [[nodiscard]] ByteSpan room(ViewSerial serial) {
+    return ByteSpan{bytes_}.subspan(serial % kPlaces * padded_bytes_, padded_bytes_);
+  }
   /// Where a frame belongs, or nothing if it is too old to have a place.
   [[nodiscard]] std::optional<ViewSerial> place_of(Epoch epoch, FrameNumber number) const;
   void time_arrival(Tick head, Instant arrived);
@@ -63,6 +80,8 @@ class Views {
   ViewSerial run_start_ = 0;  ///< From here on, serials and frame numbers keep step.
   ViewSerial newest_ = 0;
   std::uint8_t stride_ = 1;
+  unsigned baseline_age_ = 0;  ///< Of the newest frame.
+  unsigned reference_age_ = 0;
 
   /// Nearly every head has arrived by this plus its tick's time.
   Instant arrival_origin_ = kLongAgo;
@@ -70,7 +89,7 @@ class Views {
   Duration shown_{};  ///< The match time last drawn. The picture may stand still, but never runs backwards.
 
   Bytes bytes_;
-  std::array<Label, kFramesRemembered> labels_{};
+  std::array<Label, kPlaces> labels_{};
 };
 
 }  // namespace tw::client

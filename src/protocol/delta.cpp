@@ -2,6 +2,7 @@
 
 #include <immintrin.h>
 
+#include <algorithm>
 #include <bit>
 
 #include "base/check.h"
@@ -12,9 +13,11 @@ namespace {
 constexpr std::size_t kWordBytes = 8;
 constexpr std::size_t kStretchBytes = 8 * kDeltaBlockBytes;
 
-/// For each bitmap, the shuffle that gathers a word's marked bytes at its front, and how many they are.
+/// For each bitmap, the shuffle that gathers a word's marked bytes at its front, the one that puts them back
+/// (negative where there is no mark), and how many they are.
 struct Gather {
   std::array<std::uint8_t, kWordBytes> shuffle;
+  std::array<std::uint8_t, kWordBytes> scatter;
   std::uint8_t count;
 };
 
@@ -22,7 +25,10 @@ constexpr std::array<Gather, 256> kGathers = [] {
   std::array<Gather, 256> gathers{};
   for (unsigned bitmap = 0; bitmap < gathers.size(); ++bitmap) {
     for (std::uint8_t byte = 0; byte < kWordBytes; ++byte) {
-      if (((bitmap >> byte) & 1) != 0) gathers[bitmap].shuffle[gathers[bitmap].count++] = byte;
+      Gather& gather = gathers[bitmap];
+      const bool marked = ((bitmap >> byte) & 1) != 0;
+      gather.scatter[byte] = marked ? gather.count : 0x80;
+      if (marked) gather.shuffle[gather.count++] = byte;
     }
   }
   return gathers;
@@ -71,6 +77,24 @@ void for_each_marked(Reader& reader, std::size_t start, std::size_t part_bytes, 
   }
 }
 
+/// Reads a word's bitmap and the bytes that it marks, with no branch on either while a whole word is left.
+[[gnu::target("ssse3")]] void read_word(Reader& reader, std::uint8_t* word) {
+  const Gather& gather = kGathers[reader.read<std::uint8_t>()];
+  const ByteView rest = reader.rest();
+  std::uint64_t marked = 0;
+  if (rest.size() >= kWordBytes) [[likely]] {
+    std::memcpy(&marked, rest.data(), kWordBytes);
+  } else {
+    std::ranges::copy(rest, reinterpret_cast<std::uint8_t*>(&marked));
+  }
+  reader.raw(gather.count);
+  const __m128i scatter = _mm_loadl_epi64(as_vector(gather.scatter.data()));
+  const __m128i kept =
+      _mm_and_si128(_mm_loadl_epi64(as_vector(word)), _mm_cmplt_epi8(scatter, _mm_setzero_si128()));
+  const __m128i changed = _mm_shuffle_epi8(_mm_cvtsi64_si128(static_cast<std::int64_t>(marked)), scatter);
+  _mm_storel_epi64(reinterpret_cast<__m128i*>(word), _mm_or_si128(kept, changed));
+}
+
 }  // namespace
 
 ByteView write_delta(ByteView baseline, ByteView view, Bytes& out) {
@@ -99,9 +123,7 @@ bool apply_delta(ByteView delta, ByteSpan view) {
   for (std::size_t stretch = 0; !reader.empty(); stretch += kStretchBytes) {
     for_each_marked(reader, stretch, kDeltaBlockBytes, [&](std::size_t block) {
       reader.require(block + kDeltaBlockBytes <= view.size());
-      for_each_marked(reader, block, kWordBytes, [&](std::size_t word) {
-        for_each_marked(reader, word, 1, [&](std::size_t byte) { view[byte] = reader.read<std::uint8_t>(); });
-      });
+      for_each_marked(reader, block, kWordBytes, [&](std::size_t word) { read_word(reader, &view[word]); });
     });
   }
   return reader.ok();
