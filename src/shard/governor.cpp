@@ -78,7 +78,13 @@ void Governor::account(Duration slept, Instant now) {
     time_demand_ += (unslowed(busy / kBusyMax, time_share) - time_demand_) / 2;
   }
   const double egress_pressure = egress_budget_ > 0 ? egress / egress_budget_ : 0;
-  const double egress_demand = egress_budget_ > 0 ? unslowed(egress_pressure, egress_share) : 0;
+  double egress_demand = 0;
+  if (egress_budget_ > 0) {
+    for (const Authority* const match : led_) egress_demand += egress_share(*match, 1);
+    // Now and then a period holds one frame more of a slowed match, which is no reason to slow another.
+    egress_beyond_ += (unslowed(egress_pressure, egress_share) - egress_demand - egress_beyond_) / 8;
+    egress_demand += egress_beyond_;
+  }
   commons_.one_path = std::max(busy_ / kBusyMax, egress_pressure) > kOnePathFrom;
   load.busy = std::clamp(egress_pressure * kBusyMax, busy_, 1.0);  // So that admission heeds the budget too.
   if (egress_demand > time_demand_) {

@@ -40,6 +40,7 @@ class Governor {
   Duration slept_{};
   std::uint64_t bytes_before_ = 0;
   double busy_ = 0;
+  double egress_beyond_ = 0;  ///< The share of the budget that its matches' paces do not account for.
   double time_demand_ = 0;
   std::vector<Authority*> led_;
   std::array<Duration, kBeatsPerCycle> beat_costs_{};
