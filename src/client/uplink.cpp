@@ -11,8 +11,15 @@ constexpr Duration kSecondPathHold = 1s;
 /// In an alarm the other seats get inputs in batches. An input that a standby keeps is in time whenever it
 /// came, and a relay that is merely slow must not be sent three times the traffic for it.
 constexpr Duration kSeatsGap = 40ms;
+/// An authority that has withdrawn second paths is busy, and more likely late than gone. An alarm that added
+/// to its neighbours' work and its own would keep it so. Inputs still reach a successor within their window.
+constexpr Duration kBusySeatsGap = 100ms;
+constexpr Duration kBusyPathPatience = 200ms;
+/// Most takeovers are done by then. Through a longer silence the client sends less than it does in play.
+constexpr Duration kSilence = 300ms;
+constexpr Duration kSilenceGap = 50ms;
 /// Any takeover is done by then. Through a longer silence the client only keeps its place.
-constexpr Duration kLongSilence = 2s;
+constexpr Duration kLongSilence = 1s;
 constexpr Duration kLongSilenceGap = 200ms;
 /// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
 constexpr Duration kHandoffSettles = 250ms;
@@ -46,7 +53,7 @@ void Uplink::take_input(Instant now) {
 void Uplink::assess(Instant now) {
   const Duration patience = play_.frame_patience();
   const bool silent = now > play_.frame_at() + patience;
-  paths_.expect_frames(now, patience);
+  paths_.expect_frames(now, patience + (play_.is_second_path_withdrawn() ? kBusyPathPatience : Duration{}));
 
   if (play_.is_hearing_overdue(now)) {
     // With frames still coming, the fault is the way up and not the authority.
@@ -61,7 +68,11 @@ void Uplink::assess(Instant now) {
     alarmed_at_ = kNever;
   } else if (alarmed_at_ == kNever) {
     alarmed_at_ = now;
-    send_at_ = now;
+    if (play_.is_second_path_withdrawn()) {
+      seats_sent_at_ = std::max(seats_sent_at_, now - kBusySeatsGap / 2);
+    } else {
+      send_at_ = now;
+    }
   }
 }
 
@@ -75,13 +86,17 @@ bool Uplink::wants_second_path(Instant now) const {
 void Uplink::send(Instant now) {
   Path* const primary = paths_.primary();
   if (primary == nullptr) return;
-  const Instant news_at = std::max(play_.frame_at(), paths_.authority_changed_at());
-  if (now > news_at + kLongSilence && now < seats_sent_at_ + kLongSilenceGap) return;
+  const Duration silence = now - std::max(play_.frame_at(), paths_.authority_changed_at());
+  if (silence > kSilence && now < sent_at_ + (silence > kLongSilence ? kLongSilenceGap : kSilenceGap)) return;
+  sent_at_ = now;
+  const bool busy = play_.is_second_path_withdrawn();
+  const bool to_seats = alarmed_at_ != kNever && now >= seats_sent_at_ + (busy ? kBusySeatsGap : kSeatsGap);
+  if (to_seats) seats_sent_at_ = now;
   OpenInputs& open = play_.inputs();
   open.mark_sent(now);
 
   // What the authority has heard needs repeating only to its successor.
-  const bool steady = alarmed_at_ == kNever && now > paths_.authority_changed_at() + kHandoffSettles;
+  const bool steady = (alarmed_at_ == kNever || (busy && !to_seats)) && now > paths_.authority_changed_at() + kHandoffSettles;
   InputSeq from = steady ? open.heard_end() : open.first();
   up::Inputs inputs = play_.acknowledgement(now);
   do {
@@ -91,14 +106,11 @@ void Uplink::send(Instant now) {
     inputs.primary = true;
     primary->link.send(encoder(up::Message{inputs}), now);
     inputs.primary = false;
-    duplicate(inputs, now);
+    duplicate(inputs, to_seats, now);
   } while (from < open.end());
 }
 
-void Uplink::duplicate(const up::Inputs& inputs, Instant now) {
-  const bool to_seats = alarmed_at_ != kNever && (now == seats_sent_at_ || now >= seats_sent_at_ + kSeatsGap);
-  if (to_seats) seats_sent_at_ = now;
-
+void Uplink::duplicate(const up::Inputs& inputs, bool to_seats, Instant now) {
   const Path* second = wants_second_path(now) ? paths_.secondary(now) : nullptr;
   // Most loss is in the first mile, which another relay does nothing for.
   if (second != nullptr && multipath_ == TW_MULTIPATH_AUTO &&

@@ -24,7 +24,7 @@ class Uplink {
   void assess(Instant now);
   void send(Instant now);
   /// Sends the same inputs on the paths other than the primary that deserve them.
-  void duplicate(const up::Inputs& inputs, Instant now);
+  void duplicate(const up::Inputs& inputs, bool to_seats, Instant now);
   [[nodiscard]] bool wants_second_path(Instant now) const;
 
   Paths& paths_;
@@ -35,6 +35,7 @@ class Uplink {
   Instant send_at_ = kLongAgo;
   Instant unheard_at_ = kLongAgo;  ///< When inputs were last overdue at the authority.
   Instant alarmed_at_ = kNever;
+  Instant sent_at_ = kLongAgo;
   Instant seats_sent_at_ = kLongAgo;
   std::uint64_t duplicates_ = 0;
 };
