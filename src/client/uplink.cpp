@@ -96,7 +96,8 @@ void Uplink::send(Instant now) {
   open.mark_sent(now);
 
   // What the authority has heard needs repeating only to its successor.
-  const bool steady = (alarmed_at_ == kNever || (busy && !to_seats)) && now > paths_.authority_changed_at() + kHandoffSettles;
+  const bool steady =
+      (alarmed_at_ == kNever || (busy && !to_seats)) && now > paths_.authority_changed_at() + kHandoffSettles;
   InputSeq from = steady ? open.heard_end() : open.first();
   up::Inputs inputs = play_.acknowledgement(now);
   do {

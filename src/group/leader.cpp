@@ -93,6 +93,7 @@ seat::Heading Leader::heading(const Standby& standby) const {
 void Leader::review(const Moment& moment) {
   const Duration delay = delay_.at(moment.now) + moment.lag;
   patience_ = delay > kDelayOrdinary ? patience_after(delay, distance()) : Duration{};
+  for (Standby& standby : standbys_) standby.link.review(moment.now);
   const Instant since = unanswered_since();
   in_doubt_ =
       moment.heard_until - since > kSuspicion && moment.silence_reached(since + lease() - kAnswerSlack);
@@ -100,7 +101,9 @@ void Leader::review(const Moment& moment) {
   waived_ = log_.last();
   for (Standby& standby : standbys_) {
     standby.lease_end = kLongAgo;
-    if (standby.member) courier_.send(standby.id, seat::Call{heading(standby), waived_});
+    if (!standby.member) continue;
+    courier_.send(standby.id, seat::Call{heading(standby), waived_});
+    standby.link.asked();
   }
 }
 
@@ -126,6 +129,7 @@ void Leader::replicate(Standby& standby, Instant now) {
 
   const Shipment run = append_after(standby.sent, heading(standby), log_);
   courier_.send(standby.id, run.message);
+  standby.link.asked();
   standby.sent = run.last;
   if (standby.timed <= standby.held) {
     standby.timed = run.last;
@@ -148,6 +152,7 @@ void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instan
   standby->condition = ack.condition;
   if (!ack.condition.fit && now >= standby->may_reseed && !standby->snapshot) standby->needs_snapshot = true;
 
+  standby->link.answered(!standby->late && (!ack.gap || now < standby->may_rewind));
   if (ack.gap) {
     if (standby->member) standby->missed_at = now;
     if (now < standby->may_rewind) return;
@@ -176,6 +181,7 @@ void Leader::time_answer(Standby& standby, LogIndex index, Instant arrival) {
     standby.round_trip += (std::min(trip, 2 * standby.round_trip + 20ms) - standby.round_trip) / 8;
   if (trip + kAnswerSlack < standby.distance)
     standby.distance = std::clamp(courier_.round_trip(standby.id.relay), trip, standby.distance);
+  standby.late = trip - standby.distance > kLeaseBeyondRoundTrip;
   if (trip - standby.distance <= kDelayOrdinary || !standby.member) return;
   standby.distance += (trip - standby.distance) / 256;  // It may be a longer route.
   standby.missed_at = arrival;

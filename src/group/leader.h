@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/recent_peak.h"
+#include "group/link_grade.h"
 #include "group/log.h"
 #include "group/patience.h"
 #include "group/snapshot.h"
@@ -29,6 +30,7 @@ class Leader {
     bool member = false;
     bool answered = false;  ///< In this epoch.
     bool needs_snapshot = false;
+    bool late = false;  ///< The last answer that was timed came too late to play by.
     seat::Condition condition;
     LogIndex held;  ///< Its log is known to agree with ours up to here.
     LogIndex sent;
@@ -42,6 +44,7 @@ class Leader {
     Duration round_trip{};
     LogIndex timed;  ///< The append whose round trip is being measured, if it is past `held`.
     Instant timed_from;
+    LinkGrade link;
     std::unique_ptr<SnapshotSender> snapshot;
   };
 

@@ -134,6 +134,10 @@ void Authority::consider_leaving(const Moment& moment) {
       referee_.abort(EndReason::kNondeterministic);
     return hand_to(heir);
   }
+  if (moment.lag == Duration{} && steward_.limps(now)) {
+    const std::optional<SeatId> heir = steward_.heir(now);
+    return heir ? hand_off(*heir, true, now) : group_.resign(std::nullopt, true, now);
+  }
   if (commons_.draining) return hand_to(at_a_good_moment(steward_.heir(now), now));
   if (concluded) return;
   // Players also try other ways in when frames are late, which says nothing about their paths.

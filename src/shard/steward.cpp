@@ -11,6 +11,8 @@ constexpr Duration kAvoidRefuser = 1s;
 constexpr Duration kReplacementWait = 1200ms;
 constexpr Duration kSuccessionMax = 4s;
 constexpr Duration kSteadyMin = 500ms;
+/// A relay that was pressed this lately may be to blame for its own late answers.
+constexpr Duration kPressedLately = 3s;
 
 }  // namespace
 
@@ -205,13 +207,24 @@ std::optional<SeatId> Steward::ready_successor(std::size_t linked_players) const
   if (!successor_ || !leader().may_change_seats()) return std::nullopt;
   for (const Standby& standby : leader().standbys()) {
     // Placement goes by distance. A relay whose link is losing or delaying appends would lead badly.
-    const bool steady = leader().last_append() - standby.missed_at > kSteadyMin;
+    const bool steady = leader().last_append() - standby.missed_at > kSteadyMin && standby.link.is_good();
     if (standby.id.relay == successor_->relay && can_lead(standby) && steady &&
         standby.condition.linked_players >= linked_players) {
       return standby.id;
     }
   }
   return std::nullopt;
+}
+
+bool Steward::limps(Instant now) const {
+  std::size_t bad = 0;
+  for (const Standby& standby : leader().standbys()) {
+    if (standby.member && standby.link.is_good()) return false;
+    if (!standby.member || !standby.link.is_bad()) continue;
+    const Relay* const relay = commons_.mesh().find(standby.id.relay);
+    bad += relay != nullptr && now >= commons_.view->of(*relay).pressed_at + kPressedLately ? 1 : 0;
+  }
+  return bad >= group_.log().seating().majority();
 }
 
 std::optional<SeatId> Steward::heir(Instant now, RelayId preferred) {

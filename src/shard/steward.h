@@ -28,6 +28,10 @@ class Steward {
   /// The standby best able to lead at once, or the one at `preferred` if it is.
   [[nodiscard]] std::optional<SeatId> heir(Instant now, RelayId preferred = kNoRelay);
 
+  /// Its links to a majority are bad and none is good, though those relays are not busy. Its own line is what
+  /// they have in common, and its players' datagrams most likely cross that too.
+  [[nodiscard]] bool limps(Instant now) const;
+
   /// The group is at full strength, every seat has answered, and that is committed.
   [[nodiscard]] bool whole() const { return whole_; }
   /// Something is under way, so every answer from a standby is worth a review.

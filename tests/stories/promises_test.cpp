@@ -128,6 +128,31 @@ TEST(Resumed, AfterAnAuthorityWhoseAnswersAllComeTooLate) {
   }
 }
 
+TEST(Resumed, AfterAnAuthorityWhoseLinkLosesAThirdOfItsDatagrams) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(2));
+    const Node limping = match.authority();
+    fault::degrade(story, limping, {.loss_pct = 31, .loss_burst = seed % 2 == 0 ? 5.0 : 0.0}, kForGood);
+    story.run_for(3s);
+    story.expect_smooth_play(*match.players[0]);
+    story.run_for(15s);
+    EXPECT_NE(match.authority(), limping);
+    EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 1);
+    story.conclude();
+  }
+}
+
+TEST(Resumed, ALossyBackboneMovesNoMatch) {
+  Layout layout = region();
+  layout.backbone = {.jitter = 5ms, .loss_pct = 5, .loss_burst = 3};
+  Story story(layout);
+  story.play(wired(2));
+  story.run_for(60s);
+  EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
+  story.conclude();
+}
+
 TEST(Resumed, WhenTwoCandidatesStandInStepAndEveryVoteIsNeeded) {
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {
     Story story(far_flung(), seed);
