@@ -20,6 +20,7 @@ add_subdirectory(src/group)
 add_subdirectory(src/match)
 add_subdirectory(src/recording)
 add_subdirectory(src/session)
+add_subdirectory(src/spectate)
 add_subdirectory(src/shard)
 add_subdirectory(src/control)
 

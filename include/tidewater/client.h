@@ -278,7 +278,8 @@ typedef enum tw_close_cause {
   TW_CLOSE_PRESUMED_LOST, /* The match lost most of its relays for good. */
   TW_CLOSE_NO_SUCH_MATCH,
   TW_CLOSE_UNREACHABLE, /* For two minutes of trying, no relay led to the match. */
-  TW_CLOSE_REVOKED      /* The backend kicked or replaced the player, or issued it a newer ticket. */
+  TW_CLOSE_REVOKED,     /* The backend kicked or replaced the player, or issued it a newer ticket. */
+  TW_CLOSE_NO_VIEW      /* To a spectator: the game has no view for its ticket's audience. */
 } tw_close_cause;
 
 typedef struct tw_closed {

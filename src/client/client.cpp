@@ -1,5 +1,7 @@
 #include "client/client.h"
 
+#include "client/closure.h"
+
 namespace tw::client {
 namespace {
 
@@ -29,27 +31,6 @@ LinkContext make_context(const Ticket& ticket, const tw_transport& transport, co
 std::optional<Duration> fixed_lead(const tw_client_options& options) {
   if (options.fixed_lead_us == 0) return std::nullopt;
   return std::chrono::microseconds{options.fixed_lead_us};
-}
-
-const char* describe(tw_close_cause cause) {
-  switch (cause) {
-    case TW_CLOSE_SAVED:
-      return "the match is over, and its result is saved";
-    case TW_CLOSE_LEFT:
-      return "the player left the match";
-    case TW_CLOSE_REPLACED:
-      return "the same player joined from another client";
-    case TW_CLOSE_PRESUMED_LOST:
-      return "the match lost most of its relays, and is presumed lost";
-    case TW_CLOSE_NO_SUCH_MATCH:
-      return "the mesh knows no such match";
-    case TW_CLOSE_REVOKED:
-      return "the ticket is revoked: the player was kicked or replaced, or has a newer one";
-    case TW_CLOSE_UNREACHABLE:
-      break;
-  }
-  return "no relay led to the match for two minutes: UDP is blocked, the relays are down, or the ticket is "
-         "from another mesh";
 }
 
 }  // namespace
@@ -157,18 +138,12 @@ std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
     return done ? std::optional(TW_CLOSE_SAVED) : std::nullopt;
   }
   if (now < std::max(quiet_since, located_at_) + kDenialStands) return std::nullopt;
-  return ending_->why == down::Closed::Why::kPresumedLost ? TW_CLOSE_PRESUMED_LOST : TW_CLOSE_NO_SUCH_MATCH;
+  return cause_of(*ending_);
 }
 
 void Client::close(tw_close_cause cause, Instant now) {
   phase_ = Phase::kClosed;
-  tw_closed closed{.cause = cause, .message = describe(cause), .outcome = ""};
-  if (cause == TW_CLOSE_SAVED) {
-    closed.reason = static_cast<std::uint32_t>(ending_->reason);
-    closed.final_tick = ending_->final_tick.value;
-    closed.outcome = ending_->outcome.c_str();
-  }
-  play_.events().push(TW_EVENT_CLOSED, now).closed = closed;
+  play_.events().push(TW_EVENT_CLOSED, now).closed = closure(cause, ending_ ? &*ending_ : nullptr);
 }
 
 void Client::receive(ByteSpan datagram, Instant arrived) {
@@ -207,7 +182,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](const down::Echo& echo) { paths_.take_echo(*path, echo, arrived); },
                         [&](const down::Challenge& challenge) { paths_.take_challenge(*path, challenge); },
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
-                        [](const Piece& /*incomplete*/) {}},
+                        [](const auto& /*a Piece, or for spectators*/) {}},
              *message);
   return true;
 }

@@ -27,6 +27,20 @@ tw_event& EventQueue::push(tw_event_kind kind, Instant arrived, ViewSerial view,
   return waiting.event;
 }
 
+void EventQueue::push_batch(const down::EventBatch& batch, EventNumber& next, Instant arrived) {
+  if (batch.begin > next) {
+    push(TW_EVENT_GAP, arrived).gap = {next.value, batch.begin.value};
+    next = batch.begin;
+  }
+  for (const MatchEvent& event : batch.events) {
+    if (event.number < next) continue;
+    next = event.number + 1;
+    push(TW_EVENT_MATCH, arrived, 0, event.bytes).match = {
+        event.number.value, event.tick.value, static_cast<std::uint8_t>(event.kind), event.player};
+  }
+  next = std::max(next, batch.end);
+}
+
 bool EventQueue::poll(Views& views, tw_event& event) {
   bool found = false;
   for (; !found && next_ < queue_.size(); ++next_) {

@@ -71,7 +71,7 @@ void Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {
   take_hearing(frame.tail, arrived);
   take_verdicts(frame.tail, arrived);
   events_pending_ = frame.tail.events.has_value();
-  if (frame.tail.events) take_events(*frame.tail.events, arrived);
+  if (frame.tail.events) events_.push_batch(*frame.tail.events, next_event_, arrived);
 }
 
 void Play::take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived) {
@@ -134,20 +134,6 @@ void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
     events_.push(TW_EVENT_VERDICT, arrived).verdict = to_api(seq, stamp, verdict);
   }
   if (inputs_.count() == 0) clock_.release_stamps_after(accepted_, arrived);
-}
-
-void Play::take_events(const down::EventBatch& batch, Instant arrived) {
-  if (batch.begin > next_event_) {
-    events_.push(TW_EVENT_GAP, arrived).gap = {next_event_.value, batch.begin.value};
-    next_event_ = batch.begin;
-  }
-  for (const MatchEvent& event : batch.events) {
-    if (event.number < next_event_) continue;
-    next_event_ = event.number + 1;
-    events_.push(TW_EVENT_MATCH, arrived, 0, event.bytes).match = {
-        event.number.value, event.tick.value, static_cast<std::uint8_t>(event.kind), event.player};
-  }
-  next_event_ = std::max(next_event_, batch.end);
 }
 
 std::optional<Tick> Play::take_tick(Instant now) {

@@ -67,7 +67,6 @@ class Play {
   void take_confirmed(const down::FrameBody& body, Instant arrived);
   void take_hearing(const down::FrameTail& tail, Instant arrived);
   void take_verdicts(const down::FrameTail& tail, Instant arrived);
-  void take_events(const down::EventBatch& batch, Instant arrived);
 
   TickRate rate_;
   PlayerIndex player_;

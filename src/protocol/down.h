@@ -198,7 +198,47 @@ struct Closed {
   void fields(auto& io) { io(why, reason, final_tick, outcome); }
 };
 
+/// To a spectator: what this relay can show it. It answers watch::Watch, though seldom while scenes flow.
+struct Programme {
+  enum class Status : std::uint8_t {
+    kSeeking,  ///< The relay is not in touch with the match.
+    kWaiting,  ///< The oldest state that the mesh has kept is not yet as old as the delay.
+    kLive,
+    kElsewhere,  ///< It is loaded or draining, or cannot or may not replay the match: try another.
+    kNoView,     ///< The game has no view for the ticket's audience, so no relay would do better.
+    kLast = kNoView
+  };
+
+  Status status = Status::kSeeking;
+  std::uint32_t wait_ms = 0;   ///< If it is waiting.
+  std::uint8_t tick_rate = 0;  ///< This and the next two, if it is live.
+  std::uint8_t player_count = 0;
+  std::uint16_t view_bytes = 0;
+  std::vector<RelayId> sources;  ///< For the next relay, should this one fail.
+
+  void fields(auto& io) {
+    io(status, wait_ms, tick_rate, player_count, view_bytes, sources);
+    io.require(status != Status::kLive || (tick_rate >= TW_TICK_RATE_MIN && tick_rate <= TW_TICK_RATE_MAX &&
+                                           view_bytes <= TW_VIEW_BYTES_MAX));
+  }
+};
+
+/// To a spectator: the view of a confirmed tick, and the events up to it.
+struct Scene {
+  Tick tick;
+  bool final = false;
+  /// The view is `delta` applied to the scene so many numbers before this one, or to zeros if it is 0.
+  std::uint8_t baseline_age = 0;
+  ByteView delta;
+  std::optional<EventBatch> events;
+
+  void fields(auto& io) {
+    io(tick, final, baseline_age, delta, events);
+    io.require(baseline_age < kFramesRemembered);
+  }
+};
+
 /// One that is too large for a datagram is sent as Pieces.
-using Message = std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece>;
+using Message = std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene>;
 
 }  // namespace tw::down

@@ -1,0 +1,41 @@
+// Finds the nearest of a spectator's relays that will have it: all are greeted at once, and the first to
+// answer wins. The relays remember nothing of it.
+#pragma once
+
+#include "client/link.h"
+#include "protocol/ticket.h"
+
+namespace tw::client {
+
+class Scout {
+ public:
+  Scout(LinkContext& context, const Ticket& ticket)
+      : context_(context),
+        relays_(ticket.relays),
+        sources_(ticket.sources),
+        shunned_until_(relays_.size(), kLongAgo) {}
+
+  /// Greets the relays, if it is time to. Call it for as long as a relay is wanted.
+  void update(Instant now);
+  /// The position of the relay, if the datagram is its answer to the last round. That ends the round.
+  std::optional<std::size_t> take_answer(ByteView datagram);
+  /// It answers, but is of no use for now.
+  void shun(std::size_t relay, Instant now);
+  /// Scenes are coming: the next search starts afresh.
+  void rest();
+
+  [[nodiscard]] Instant next_round() const { return next_round_; }
+
+ private:
+  LinkContext& context_;
+  const std::vector<TicketRelay>& relays_;
+  const std::vector<RelayId>& sources_;
+  std::vector<Instant> shunned_until_;
+  std::optional<Hello> hello_;  ///< Its tag is each relay's position.
+  unsigned rounds_ = 0;
+  unsigned refusals_ = 0;
+  bool rested_ = false;
+  Instant next_round_ = kLongAgo;
+};
+
+}  // namespace tw::client

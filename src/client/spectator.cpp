@@ -1,0 +1,184 @@
+#include "client/spectator.h"
+
+#include "client/closure.h"
+
+namespace tw::client {
+namespace {
+
+using Status = down::Programme::Status;
+
+/// A relay answers every Watch unless scenes are coming, so this is several answers missed.
+constexpr Duration kSilenceMax = 600ms;
+/// A handshake and the first answer, from anywhere.
+constexpr Duration kOpeningMax = 1500ms;
+constexpr Duration kUselessMax = 2s;
+constexpr Duration kUnreachableAfter = 120s;
+/// A longer time between updates was the game's pause, and no silence of the match.
+constexpr Duration kPause = 1s;
+constexpr Duration kUpdateGapMax = 100ms;
+
+}  // namespace
+
+Spectator::Spectator(Ticket ticket, const tw_transport& transport, const Secret& seed)
+    : ticket_(std::move(ticket)),
+      context_{
+          Network(transport), Random(seed), ticket_.key, {ticket_.match, kSpectatorPlayer, ticket_.pass}},
+      scout_(context_, ticket_) {}
+
+void Spectator::update(Instant now) {
+  if (phase_ == TW_SPECTATOR_CLOSED) return;
+  if (const Duration pause = now - std::exchange(updated_at_, now); pause > kPause) {
+    alive_at_ += pause;
+    useful_at_ += pause;
+  }
+  alive_at_ = std::min(alive_at_, now);
+  useful_at_ = std::min(useful_at_, now);
+  context_.network.read(now, [this](ByteSpan datagram, Instant arrived) { receive(datagram, arrived); });
+  if (phase_ == TW_SPECTATOR_CLOSED) return;
+  if (now - alive_at_ > kUnreachableAfter) return close(TW_CLOSE_UNREACHABLE, now);
+
+  if (link_ && now - useful_at_ > kUselessMax) leave_relay(now);
+  if (wants_relay(now)) {
+    phase_ = TW_SPECTATOR_SEEKING;
+    scout_.update(now);
+  }
+  if (!link_) return;
+  greet_at_ = link_->update(now);
+  if (challenge_) link_->send(encode(watch::Message{up::Response{*std::exchange(challenge_, {})}}), now);
+  if (link_->is_open() && now >= watch_at_) send_watch(now);
+}
+
+bool Spectator::wants_relay(Instant now) const {
+  return !link_ || now - heard_at_ > kSilenceMax;
+}
+
+Instant Spectator::next_call() const {
+  if (phase_ == TW_SPECTATOR_CLOSED) return kNever;
+  if (updated_at_ == kNever) return {};
+  Instant next = updated_at_ + kUpdateGapMax;
+  if (wants_relay(updated_at_)) next = std::min(next, scout_.next_round());
+  if (link_) next = std::min(next, challenge_ ? kLongAgo : link_->is_open() ? watch_at_ : greet_at_);
+  return std::max(next, updated_at_);
+}
+
+void Spectator::connect(std::size_t relay, Instant now) {
+  relay_changes_ += std::exchange(relay_, relay) != relay && links_made_ > 0 ? 1 : 0;
+  link_.emplace(context_, static_cast<std::uint8_t>(links_made_++), 0, ticket_.relays[relay].address);
+  heard_at_ = now + kOpeningMax - kSilenceMax;
+  useful_at_ = now;
+  watch_at_ = greet_at_ = kLongAgo;
+  challenge_.reset();
+}
+
+void Spectator::leave_relay(Instant now) {
+  scout_.shun(relay_, now);
+  link_.reset();
+  phase_ = TW_SPECTATOR_SEEKING;
+}
+
+void Spectator::send_watch(Instant now) {
+  watch::Watch message{held_, next_event_, has_final_};
+  if (phase_ != TW_SPECTATOR_WATCHING) message.sources = ticket_.sources;
+  message.sources.resize(std::min(message.sources.size(), watch::kSourcesMax));
+  link_->send(encode(watch::Message{std::move(message)}), now);
+  watch_at_ = now + watch::kWatchPeriod;
+}
+
+void Spectator::receive(ByteSpan datagram, Instant arrived) {
+  if (phase_ == TW_SPECTATOR_CLOSED) return;
+  bytes_received_ += datagram.size();
+  const std::optional<DownHeader> header = DownHeader::peek(datagram);
+  if (!header) {
+    if (const std::optional<std::size_t> relay = scout_.take_answer(datagram))
+      return connect(*relay, arrived);
+    if (link_ && link_->take_welcome(datagram, arrived) == Link::Welcomed::kOpened) watch_at_ = kLongAgo;
+    return;
+  }
+
+  std::optional<down::Message> message = link_ ? link_->take(*header, datagram) : std::nullopt;
+  if (!message) return;
+  heard_at_ = arrived;
+  std::visit(Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
+                        [&](down::Programme& programme) { take_programme(programme, arrived); },
+                        [&](const down::Challenge& challenge) { challenge_ = challenge.token; },
+                        [&](down::Closed& closed) {
+                          ending_ = std::move(closed);
+                          close(cause_of(ending_), arrived);
+                        },
+                        [](const auto& /*a Piece, or for players*/) {}},
+             *message);
+}
+
+void Spectator::take_programme(down::Programme& programme, Instant arrived) {
+  if (programme.status == Status::kNoView) return close(TW_CLOSE_NO_VIEW, arrived);
+  if (!programme.sources.empty()) ticket_.sources = std::move(programme.sources);
+  if (programme.status == Status::kElsewhere) return leave_relay(arrived);
+  wait_ms_ = programme.wait_ms;
+  phase_ = programme.status == Status::kLive      ? TW_SPECTATOR_WATCHING
+           : programme.status == Status::kWaiting ? TW_SPECTATOR_WAITING
+                                                  : TW_SPECTATOR_SEEKING;
+  if (phase_ == TW_SPECTATOR_SEEKING) return;
+  alive_at_ = useful_at_ = arrived;
+  scout_.rest();
+  if (phase_ != TW_SPECTATOR_WATCHING || live_) return;
+  views_ = Views(TickRate(programme.tick_rate), programme.view_bytes);
+  live_ = std::move(programme);
+}
+
+void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
+  if (!live_) {
+    watch_at_ = kLongAgo;  // The answer will say how to read it.
+    return;
+  }
+  alive_at_ = useful_at_ = arrived;
+  phase_ = TW_SPECTATOR_WATCHING;
+  scout_.rest();
+  if (events_.is_full()) return;
+
+  const std::uint32_t stride = watch::scene_stride(live_->tick_rate);
+  const FrameNumber number = watch::scene_number(scene.tick, stride);
+  const Views::Added added = views_.add({.number = number,
+                                         .head = scene.tick,
+                                         .stride = static_cast<std::uint8_t>(stride),
+                                         .baseline_age = scene.baseline_age,
+                                         .head_delta = scene.delta},
+                                        arrived);
+  if (added == Views::Added::kNewest) {
+    held_ = number;
+    events_.push(TW_EVENT_CONFIRMED, arrived, views_.newest()).confirmed = {0, scene.tick.value,
+                                                                            scene.final ? 1 : 0};
+  }
+  if (number > held_) return;
+  if (scene.events) events_.push_batch(*scene.events, next_event_, arrived);
+  has_final_ = has_final_ || scene.final;
+}
+
+void Spectator::close(tw_close_cause cause, Instant now) {
+  phase_ = TW_SPECTATOR_CLOSED;
+  events_.push(TW_EVENT_CLOSED, now).closed = closure(cause, &ending_);
+}
+
+std::optional<tw_screen> Spectator::screen(Instant now) {
+  return views_.newest() == 0 ? std::nullopt : std::optional(views_.screen(now));
+}
+
+tw_spectator_status Spectator::status() const {
+  const auto grant = watch::Grant::of(ticket_.pass);
+  tw_spectator_status status{.audience = grant.audience,
+                             .delay_s = grant.delay_s,
+                             .phase = phase_,
+                             .wait_ms = phase_ == TW_SPECTATOR_WAITING ? wait_ms_ : 0,
+                             .relay = link_ ? static_cast<std::uint32_t>(ticket_.relays[relay_].relay) : 0,
+                             .relay_changes = relay_changes_,
+                             .bytes_sent = context_.network.bytes_sent(),
+                             .bytes_received = bytes_received_};
+  to_string(ticket_.match).copy(status.match, sizeof status.match - 1);
+  if (live_) {
+    status.player_count = live_->player_count;
+    status.tick_rate = live_->tick_rate;
+    status.view_bytes = live_->view_bytes;
+  }
+  return status;
+}
+
+}  // namespace tw::client

@@ -1,0 +1,64 @@
+// One spectator's life. spectator_api.cpp gives it its C face.
+#pragma once
+
+#include "client/event_queue.h"
+#include "client/scout.h"
+#include "protocol/spectating.h"
+#include "tidewater/spectator.h"
+
+namespace tw::client {
+
+/// Scenes and events are numbered alike at every relay, so a change of relay changes nothing but the link.
+class Spectator {
+ public:
+  Spectator(Ticket ticket, const tw_transport& transport, const Secret& seed);
+  Spectator(const Spectator&) = delete;
+  Spectator& operator=(const Spectator&) = delete;
+
+  void update(Instant now);
+  /// Decrypts in place.
+  void receive(ByteSpan datagram, Instant arrived);
+  [[nodiscard]] Instant next_call() const;
+
+  bool poll(tw_event& event) { return events_.poll(views_, event); }
+  [[nodiscard]] std::optional<tw_screen> screen(Instant now);
+  [[nodiscard]] tw_spectator_status status() const;
+
+ private:
+  void connect(std::size_t relay, Instant now);
+  void leave_relay(Instant now);
+  [[nodiscard]] bool wants_relay(Instant now) const;
+  void send_watch(Instant now);
+  void take_programme(down::Programme& programme, Instant arrived);
+  void take_scene(const down::Scene& scene, Instant arrived);
+  void close(tw_close_cause cause, Instant now);
+
+  Ticket ticket_;
+  LinkContext context_;
+  Scout scout_;
+  std::optional<Link> link_;
+  std::size_t relay_ = 0;  ///< Of the link, or of the last one.
+  std::uint32_t links_made_ = 0;
+  std::uint32_t relay_changes_ = 0;
+  std::optional<std::uint64_t> challenge_;
+
+  Instant updated_at_ = kNever;
+  Instant heard_at_ = kLongAgo;  ///< On the link, or else when it was made.
+  Instant useful_at_ = kNever;   ///< When the link's relay last had a hold of the match, or was chosen.
+  Instant alive_at_ = kNever;    ///< When any relay had.
+  Instant watch_at_ = kLongAgo;
+  Instant greet_at_ = kLongAgo;
+  std::uint64_t bytes_received_ = 0;
+
+  tw_spectator_phase phase_ = TW_SPECTATOR_SEEKING;
+  std::uint32_t wait_ms_ = 0;
+  std::optional<down::Programme> live_;  ///< The first that gave the game's figures.
+  FrameNumber held_;
+  EventNumber next_event_;
+  bool has_final_ = false;
+  down::Closed ending_;
+  Views views_{TickRate(TW_TICK_RATE_MIN), 0};  ///< Made anew with `live_`.
+  EventQueue events_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,1 @@
+tidewater_component(spectate tw_group tw_session)

@@ -1,0 +1,127 @@
+#include "spectate/channel.h"
+
+#include "protocol/delta.h"
+
+namespace tw::spectate {
+namespace {
+
+constexpr std::size_t kEventsPerSceneMax = 64;
+
+}  // namespace
+
+Channel::Channel(const Game& game, const Key& key)
+    : game_(&game),
+      replica_(&key.replica),
+      stride_(watch::scene_stride(game.table().tick_rate)),
+      zeros_(padded_view_bytes(game.table().view_bytes)) {}
+
+std::optional<Channel> Channel::open(const Game& game, const Key& key, tw_audience audience) {
+  Channel channel(game, key);
+  if (audience.scope == TW_SCOPE_PLAYER && audience.index < key.teams.size()) {
+    channel.player_ = audience.index;
+    channel.team_ = key.teams[audience.index];
+  } else if (audience.scope == TW_SCOPE_TEAM && std::ranges::count(key.teams, audience.index) != 0) {
+    channel.team_ = audience.index;
+  } else if (audience.scope != TW_SCOPE_EVERYONE) {
+    return std::nullopt;
+  }
+
+  const tw_game& table = game.table();
+  // A game's `view` knows only its own scope: it would take "everyone" for team or player 0.
+  if (table.view_scope == TW_SCOPE_EVERYONE) {
+    channel.viewer_ = {TW_SCOPE_EVERYONE, 0};
+  } else if (table.view_scope == TW_SCOPE_PLAYER && channel.player_) {
+    channel.viewer_ = {TW_SCOPE_PLAYER, *channel.player_};
+  } else if (table.view_scope == TW_SCOPE_TEAM && channel.team_) {
+    channel.viewer_ = {TW_SCOPE_TEAM, *channel.team_};
+  } else if (table.public_view == nullptr) {
+    return std::nullopt;
+  }
+  channel.take_shot();
+  return channel;
+}
+
+void Channel::capture() {
+  if (replica_->ledger.sealed().value % stride_ == 0) take_shot();
+}
+
+/// A tick that is off the stride borrows the next one's number, so it is kept only if there is no next.
+void Channel::take_shot() {
+  const Ledger& ledger = replica_->ledger;
+  if (ledger.sealed().value % stride_ != 0 && !ledger.outcome()) return;
+  const FrameNumber number = watch::scene_number(ledger.sealed(), stride_);
+  Shot& shot = shots_[number.value % kViewsKept];
+  if (shot.number == number || failed_) return;
+  shot.view.resize(zeros_.size());
+  failed_ = !(viewer_ ? game_->view(replica_->state, *viewer_, shot.view)
+                      : game_->public_view(replica_->state, shot.view));
+  shot.number = failed_ ? FrameNumber{} : number;
+  shot.tick = ledger.sealed();
+}
+
+const Channel::Shot* Channel::shot(FrameNumber number) const {
+  const Shot& shot = shots_[number.value % kViewsKept];
+  return number != FrameNumber{} && shot.number == number ? &shot : nullptr;
+}
+
+/// The seal moves in fits, as the slowest player's inputs come, but is never more than a window behind the
+/// head. Scenes keep that distance, so they are evenly spaced.
+void Channel::reveal() {
+  const Ledger& ledger = replica_->ledger;
+  Tick tick = ledger.sealed();
+  if (ledger.outcome()) {
+    take_shot();
+  } else {
+    tick = std::min(tick, ledger.head() - std::int64_t{window_ticks(game_->table().tick_rate)});
+    tick.value -= tick.value % stride_;
+  }
+  const FrameNumber number = watch::scene_number(tick, stride_);
+  if (final_ || shot(number) == nullptr || (number <= shown_ && !ledger.outcome())) return;
+
+  shown_ = number;
+  final_ = ledger.outcome().has_value();
+  encoded_ = 0;
+  const std::span<const Ledger::Event> kept = ledger.events();
+  const auto later =
+      std::ranges::partition_point(kept, [&](const auto& one) { return one.event.tick <= tick; });
+  events_end_ = ledger.next_event() - (kept.end() - later);
+}
+
+ByteView Channel::scene_for(FrameNumber held, EventNumber next_event, Figures& figures) {
+  const Shot* const showing = shot(shown_);
+  if (showing == nullptr) return {};
+  const Shot* const baseline = held < shown_ && shown_ - held < kFramesRemembered ? shot(held) : nullptr;
+  const auto baseline_age = static_cast<std::uint8_t>(baseline != nullptr ? shown_ - held : 0);
+  next_event = std::min(next_event, events_end_);
+  for (const Encoding& made : std::span(encodings_).first(std::min(encoded_, kEncodingsMax))) {
+    if (made.baseline_age == baseline_age && made.next_event == next_event) return made.bytes;
+  }
+
+  ++figures.scenes_encoded;
+  Encoding& made = encodings_[encoded_++ % kEncodingsMax];
+  made.baseline_age = baseline_age;
+  made.next_event = next_event;
+  const ByteView delta = write_delta(baseline != nullptr ? baseline->view : zeros_, showing->view, delta_);
+  return encode_into(made.bytes, down::Message{down::Scene{showing->tick, final_, baseline_age, delta,
+                                                           events_from(next_event)}});
+}
+
+bool Channel::may_hear(tw_audience audience) const {
+  return audience.scope == TW_SCOPE_EVERYONE ||
+         audience.index == (audience.scope == TW_SCOPE_TEAM ? team_ : player_);
+}
+
+std::optional<down::EventBatch> Channel::events_from(EventNumber wanted) const {
+  if (wanted >= events_end_) return std::nullopt;
+  const std::span<const Ledger::Event> kept = replica_->ledger.events();
+  const EventNumber oldest = replica_->ledger.next_event() - std::ssize(kept);
+  const EventNumber begin = std::clamp(oldest, wanted, events_end_);
+  down::EventBatch batch{begin, begin};
+  for (; batch.end < events_end_ && batch.events.size() < kEventsPerSceneMax; ++batch.end) {
+    if (const Ledger::Event& next = kept[batch.end - oldest]; may_hear(next.audience))
+      batch.events.push_back(next.event);
+  }
+  return batch;
+}
+
+}  // namespace tw::spectate

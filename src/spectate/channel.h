@@ -1,0 +1,77 @@
+// One audience's scenes of one showing, encoded once for all the spectators who hold the same past.
+#pragma once
+
+#include <array>
+
+#include "protocol/down.h"
+#include "spectate/figures.h"
+#include "spectate/letters.h"
+
+namespace tw::spectate {
+
+class Channel {
+ public:
+  /// Nothing if the game has no view for the audience. `key` is kept up to date by the caller, and it and
+  /// `game` outlive the channel.
+  static std::optional<Channel> open(const Game& game, const Key& key, tw_audience audience);
+
+  /// Keeps the view of the tick just stepped, if it is one that spectators get.
+  void capture();
+  /// After a whole record, whose hash has matched: moves on to the newest scene that may be shown.
+  void reveal();
+
+  /// 0 before the first.
+  [[nodiscard]] FrameNumber shown() const { return shown_; }
+  [[nodiscard]] bool is_final() const { return final_; }
+  /// The events before this belong to the ticks shown.
+  [[nodiscard]] EventNumber events_end() const { return events_end_; }
+  /// The game crashed in making a view.
+  [[nodiscard]] bool failed() const { return failed_; }
+
+  /// The down::Message for a spectator who holds this much. Good until the next call.
+  ByteView scene_for(FrameNumber held, EventNumber next_event, Figures& figures);
+
+ private:
+  /// Baselines, and the views that are captured but not yet shown.
+  static constexpr std::size_t kViewsKept = kFramesRemembered + 8;
+  static constexpr std::size_t kEncodingsMax = 8;
+
+  struct Shot {
+    FrameNumber number;
+    Tick tick;
+    Bytes view;
+  };
+
+  struct Encoding {
+    std::uint8_t baseline_age = 0;
+    EventNumber next_event;
+    Bytes bytes;
+  };
+
+  Channel(const Game& game, const Key& key);
+
+  [[nodiscard]] const Shot* shot(FrameNumber number) const;
+  void take_shot();
+  [[nodiscard]] bool may_hear(tw_audience audience) const;
+  [[nodiscard]] std::optional<down::EventBatch> events_from(EventNumber wanted) const;
+
+  const Game* game_;
+  const Replica* replica_;
+  std::uint32_t stride_;
+  std::optional<tw_audience> viewer_;  ///< Nothing for the public view of a game whose views differ.
+  std::optional<std::uint8_t> team_;   ///< Whose private events it gets.
+  std::optional<PlayerIndex> player_;
+
+  std::array<Shot, kViewsKept> shots_;
+  FrameNumber shown_;
+  EventNumber events_end_;
+  bool final_ = false;
+  bool failed_ = false;
+
+  std::array<Encoding, kEncodingsMax> encodings_;
+  std::size_t encoded_ = 0;  ///< Of this scene. Past kEncodingsMax, the oldest is overwritten.
+  Bytes zeros_;
+  Bytes delta_;
+};
+
+}  // namespace tw::spectate

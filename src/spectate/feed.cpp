@@ -1,0 +1,116 @@
+#include "spectate/feed.h"
+
+namespace tw::spectate {
+namespace {
+
+constexpr int kRecordsPerVisitMax = 64;
+/// After so many keys that led nowhere, the spectators are sent to another relay.
+constexpr int kFailuresMax = 2;
+constexpr Duration kSeekPeriod = 250ms;
+constexpr Duration kSeekAfter = 1s;
+/// Time enough to find a spool, if there is one.
+constexpr Duration kClosedStands = 3s;
+
+}  // namespace
+
+Stand& Feed::add_stand(Audience audience) {
+  Stand& stand = stands[audience];
+  tune(audience, stand);
+  return stand;
+}
+
+void Feed::tune(Audience audience, Stand& stand) {
+  if (!key_) return;
+  stand.channel = Channel::open(*game_, *key_, {audience.first, audience.second});
+  if (stand.channel) stand.channel->reveal();
+}
+
+void Feed::hear_homes(std::optional<down::Closed> closed, Instant now) {
+  if (closed_ && closed_->why == down::Closed::Why::kSaved) return;
+  if (closed && (!closed_ || closed_->why != closed->why)) closed_at_ = now;
+  closed_ = std::move(closed);
+}
+
+void Feed::tend(Instant now, Instant deadline) {
+  if (const std::optional<Bytes> key = intake.take_key()) start(*key);
+  for (int records = 0; records < kRecordsPerVisitMax && (records == 0 || venue_.now() < deadline);
+       ++records) {
+    const std::optional<Bytes> payload = intake.take_record();
+    if (!payload) break;
+    if (!payload->empty()) replay(*payload);
+  }
+  if (!is_concluded()) intake.tend(now);
+
+  if (now - sought_ < kSeekPeriod || (closed_ && closed_->why == down::Closed::Why::kSaved)) return;
+  sought_ = now;
+  const bool lost = key_ ? intake.stalled_for(kSeekAfter, now) : !intake.outlook(now).more;
+  if (lost || is_concluded()) venue_.seek(showing_.match);
+}
+
+void Feed::start(ByteView key) {
+  for (auto& [audience, stand] : stands) stand.channel.reset();
+  key_ = decode<Key>(key);
+  game_ = key_ ? venue_.game(key_->game) : nullptr;
+  if (!game_ || !key_->replica.fit || key_->replica.state.size() != game_->table().state_bytes ||
+      key_->teams.size() != key_->replica.ledger.players().size() ||
+      key_->teams.size() > game_->table().players_max) {
+    failures_ = kFailuresMax;
+    return stop();
+  }
+  for (auto& [audience, stand] : stands) tune(audience, stand);
+}
+
+void Feed::replay(ByteView payload) {
+  const auto for_each_channel = [this](void (Channel::*act)()) {
+    for (auto& [audience, stand] : stands) {
+      if (stand.channel) (*stand.channel.*act)();
+    }
+  };
+  Replica& replica = key_->replica;
+  if (!replica.replay(*game_, payload, [&] { for_each_channel(&Channel::capture); }) || !replica.fit) {
+    ++failures_;
+    return stop();
+  }
+  if (intake.caught_up()) failures_ = 0;
+  for_each_channel(&Channel::reveal);
+}
+
+void Feed::stop() {
+  for (auto& [audience, stand] : stands) stand.channel.reset();
+  key_.reset();
+  intake.start_over();
+}
+
+Instant Feed::closed_ripens_at() const {
+  const bool secret = closed_->why != down::Closed::Why::kNoSuchMatch;
+  return closed_at_ + std::max(secret ? showing_.delay() : Duration{}, kClosedStands);
+}
+
+down::Programme Feed::programme(const Stand& stand, Instant now) const {
+  using Status = down::Programme::Status;
+  Intake::Outlook outlook = intake.outlook(now);
+  down::Programme programme{Status::kWaiting, outlook.wait_ms};
+  if (failures_ >= kFailuresMax || outlook.barred) {
+    programme.status = Status::kElsewhere;
+  } else if (key_ && (!stand.channel || stand.channel->failed())) {
+    programme.status = Status::kNoView;
+  } else if (is_live() && (outlook.more || is_concluded())) {
+    programme = {Status::kLive, 0, static_cast<std::uint8_t>(game_->table().tick_rate),
+                 static_cast<std::uint8_t>(key_->teams.size()),
+                 static_cast<std::uint16_t>(game_->table().view_bytes)};
+  } else if (!outlook.more && !closed_) {
+    programme.status = Status::kSeeking;
+  }
+  programme.sources = std::move(outlook.sources);
+  return programme;
+}
+
+const down::Closed* Feed::end_for(const Stand& stand, const Spectator& spectator, Instant now) const {
+  if (!closed_) return nullptr;
+  if (!is_concluded()) return now >= closed_ripens_at() && !intake.outlook(now).more ? &*closed_ : nullptr;
+  const bool seen =
+      stand.channel && spectator.has_final && spectator.next_event >= stand.channel->events_end();
+  return seen && closed_->why == down::Closed::Why::kSaved ? &*closed_ : nullptr;
+}
+
+}  // namespace tw::spectate

@@ -1,0 +1,78 @@
+// One showing at a relay that has spectators for it: the replay, and a channel for each audience.
+#pragma once
+
+#include <map>
+
+#include "spectate/channel.h"
+#include "spectate/intake.h"
+
+namespace tw::spectate {
+
+/// All that is kept for a spectator beyond its link. Nothing is queued for it, so being slow costs nothing.
+struct Spectator {
+  ConnectionId pass{};
+  FrameNumber held;
+  EventNumber next_event;
+  bool has_final = false;
+  FrameNumber sent;
+  Instant heard;
+  Instant progressed;  ///< When `held` last rose.
+  Instant sent_at = kLongAgo;
+  Instant told_at = kLongAgo;  ///< Of its last Programme.
+};
+
+/// The spectators of one audience.
+struct Stand {
+  std::optional<Channel> channel;  ///< Absent without a replay, or if the game has no such view.
+  std::map<std::uint32_t, Spectator> spectators;  ///< By their links' handles.
+  bool in_round = false;
+  Instant round_at = kLongAgo;
+  FrameNumber round_scene;
+};
+
+/// A tw_audience's scope and index.
+using Audience = std::pair<std::uint8_t, std::uint8_t>;
+
+class Feed {
+ public:
+  Feed(Venue& venue, Mail& mail, const Showing& showing)
+      : intake(venue, mail, showing), venue_(venue), showing_(showing) {}
+  Feed(const Feed&) = delete;
+  Feed& operator=(const Feed&) = delete;
+
+  Stand& add_stand(Audience audience);
+  /// The homes' word that the match is no more, or nothing if they say that it lives.
+  void hear_homes(std::optional<down::Closed> closed, Instant now);
+  /// Replays what has come, stopping soon after `deadline`, and asks for more.
+  void tend(Instant now, Instant deadline);
+
+  /// Scenes may be sent.
+  [[nodiscard]] bool is_live() const { return key_ && intake.caught_up(); }
+  [[nodiscard]] down::Programme programme(const Stand& stand, Instant now) const;
+  /// The end of the match, once this spectator has seen all that it will.
+  [[nodiscard]] const down::Closed* end_for(const Stand& stand, const Spectator& spectator,
+                                            Instant now) const;
+
+  Intake intake;
+  std::map<Audience, Stand> stands;
+
+ private:
+  void start(ByteView key);
+  void replay(ByteView payload);
+  void stop();
+  void tune(Audience audience, Stand& stand);
+  [[nodiscard]] bool is_concluded() const { return key_ && key_->replica.ledger.outcome(); }
+  /// When the homes' word may be passed on although the replay has not reached the end.
+  [[nodiscard]] Instant closed_ripens_at() const;
+
+  Venue& venue_;
+  Showing showing_;
+  std::shared_ptr<const Game> game_;
+  std::optional<Key> key_;  ///< Its replica is the replay.
+  int failures_ = 0;        ///< In a row.
+  std::optional<down::Closed> closed_;
+  Instant closed_at_;
+  Instant sought_ = kLongAgo;
+};
+
+}  // namespace tw::spectate

@@ -1,0 +1,230 @@
+#include "spectate/gallery.h"
+
+namespace tw::spectate {
+namespace {
+
+using Status = down::Programme::Status;
+
+constexpr Duration kSliceMax = 200us;
+/// A step is what runs between two looks at the clock.
+constexpr std::uint64_t kDatagramsPerStep = 16;
+constexpr int kSpectatorsPerStepMax = 64;
+constexpr int kCallsPerStep = 4;
+
+/// A smaller jump is less than the window, by which scenes trail the players anyway.
+constexpr Duration kClockStepMax = 100ms;
+
+constexpr Duration kSilenceMax = 2s;
+constexpr Duration kProgrammePeriod = 2s;
+/// A spectator who has taken no scene for this long gets one only each kWatchPeriod.
+constexpr Duration kSlowAfter = 1s;
+
+/// Rounds that take longer than this give under ten scenes a second.
+constexpr Duration kRoundMax = 100ms;
+constexpr Duration kShedAfter = 500ms;
+constexpr std::uint32_t kShedOneIn = 4;
+constexpr Duration kFullAfterShedding = 5s;
+
+}  // namespace
+
+void Gallery::receive(ByteView datagram, const Address& from, Instant arrival) {
+  idle_ = false;
+  turnstile_.put(datagram, from, arrival);
+}
+
+void Gallery::receive(RelayId from, ByteView letter) {
+  idle_ = false;
+  if (!mail_.put(from, letter)) ++figures_.dropped;
+}
+
+void Gallery::hear_homes(const MatchId& match, std::span<const RelayId> seats, const down::Closed* closed) {
+  for (auto entry = feeds_.lower_bound({match}); entry != feeds_.end() && entry->first.match == match;
+       ++entry) {
+    entry->second.intake.learn(seats, false, steady_);
+    entry->second.hear_homes(closed != nullptr ? std::optional(*closed) : std::nullopt, steady_);
+  }
+}
+
+/// A clock that jumps must not shorten a delay, so time passes only while the thread is seen to run.
+Instant Gallery::steady(Instant reading) {
+  const Duration step = reading - std::exchange(last_reading_, reading);
+  return steady_ += step < kClockStepMax ? step : Duration{};
+}
+
+Gallery::Worked Gallery::run(const Turn& turn) {
+  const Instant start = venue_.now();
+  allowance_.refill(turn.slept, turn.player_bytes, start);
+  if (rounds_.empty()) calm_at_ = steady(start);
+  if (steady(start) - calm_at_ > kShedAfter) shed(steady_);
+
+  const Instant deadline = std::min(turn.deadline, start + kSliceMax);
+  Instant now = start;
+  bool more = allowance_.has_time();
+  for (; more && now < deadline; now = venue_.now()) {
+    const std::uint64_t sent = turnstile_.links.datagrams_sent();
+    more = step(steady(now), deadline);
+    if (turnstile_.links.datagrams_sent() != sent) venue_.flush();
+  }
+  // While datagrams wait, a link's silence may be ours.
+  if (!turnstile_.has_calls()) turnstile_.sweep(now);
+
+  allowance_.spend(now - start);
+  busy_ += now - start;
+  figures_.showings = feeds_.size();
+  figures_.spool_bytes = supplier_.bytes();
+  figures_.datagrams_out = turnstile_.links.datagrams_sent();
+  figures_.bytes_out = turnstile_.links.bytes_sent();
+  figures_.busy_us = static_cast<std::uint64_t>(to_us(busy_));
+  idle_ = feeds_.empty() && rounds_.empty() && supplier_.empty() && turnstile_.empty() && mail_.empty();
+  return {now - start, more && allowance_.has_time()};
+}
+
+bool Gallery::step(Instant now, Instant deadline) {
+  bool worked = !mail_.empty() || turnstile_.has_calls();
+  if (!mail_.empty()) read_letter(now);
+  for (int calls = 0; calls < kCallsPerStep && turnstile_.has_calls(); ++calls) {
+    if (const std::optional<Turnstile::Call> call = turnstile_.take_call())
+      answer(call->link, call->watch, now);
+  }
+  worked |= turnstile_.greet(is_admitting(now));
+  worked |= supplier_.step(now);
+  worked |= rota_.step(
+      feeds_, now, [&](const Showing& showing, Feed& feed) { return tend(showing, feed, now, deadline); });
+  return go_round(now) || worked;
+}
+
+void Gallery::read_letter(Instant now) {
+  const Mail::Delivery delivery = mail_.take();
+  const std::optional<Letter> letter = decode<Letter>(delivery.letter);
+  if (!letter) return void(++figures_.dropped);
+  const auto feed = feeds_.find(letter->showing);
+  std::visit(
+      Overloaded{[&](const Want& want) { supplier_.hear(delivery.from, letter->showing, want, now); },
+                 [&](const Fetch& fetch) { supplier_.hear(delivery.from, letter->showing, fetch, now); },
+                 [&](const auto& answer) {
+                   if (feed != feeds_.end()) feed->second.intake.hear(delivery.from, answer, now);
+                 }},
+      letter->body);
+}
+
+void Gallery::answer(Link& link, const watch::Watch& watch, Instant now) {
+  // All that decides what a spectator sees comes from its Hello, which the ticket's key vouches for.
+  const auto grant = watch::Grant::of(link.hello.connection);
+  const Showing showing{link.hello.match, grant.delay_s};
+  Stand* const stand = admit(showing, {grant.audience.scope, grant.audience.index}, now);
+  if (stand == nullptr || (!stand->spectators.contains(link.handle) && !is_admitting(now)))
+    return tell(link, down::Programme{Status::kElsewhere});
+
+  const auto [entry, fresh] = stand->spectators.try_emplace(link.handle);
+  figures_.spectators += fresh ? 1 : 0;
+  Spectator& spectator = entry->second;
+  if (fresh || watch.scene > spectator.held) spectator.progressed = now;
+  spectator.pass = link.hello.connection;
+  spectator.held = watch.scene;
+  spectator.next_event = watch.next_event;
+  spectator.has_final = watch.has_final;
+  spectator.heard = now;
+
+  Feed& feed = feeds_.at(showing);
+  feed.intake.learn(watch.sources, true, now);
+  if (const down::Closed* const end = feed.end_for(*stand, spectator, now)) return tell(link, *end);
+  const bool flowing = watch.sources.empty() && spectator.progressed == now;
+  if (flowing && now - spectator.told_at < kProgrammePeriod) return;
+  spectator.told_at = now;
+  tell(link, feed.programme(*stand, now));
+}
+
+Stand* Gallery::admit(const Showing& showing, Audience audience, Instant now) {
+  if (venue_.draining()) return nullptr;
+  if (const auto feed = feeds_.find(showing); feed != feeds_.end()) {
+    if (const auto stand = feed->second.stands.find(audience); stand != feed->second.stands.end())
+      return &stand->second;
+  }
+  if (stand_count_ == kStandsMax || !is_admitting(now)) return nullptr;
+  ++stand_count_;
+  return &feeds_.try_emplace(showing, venue_, mail_, showing).first->second.add_stand(audience);
+}
+
+void Gallery::tell(Link& link, const down::Message& message) {
+  turnstile_.links.send(link, encode_into(encoded_, message));
+}
+
+bool Gallery::tend(const Showing& showing, Feed& feed, Instant now, Instant deadline) {
+  stand_count_ -= std::erase_if(feed.stands, [](const auto& entry) {
+    return entry.second.spectators.empty() && !entry.second.in_round;
+  });
+  if (feed.stands.empty()) return false;
+  feed.tend(now, deadline);
+
+  for (auto& [audience, stand] : feed.stands) {
+    const FrameNumber scene = feed.is_live() && stand.channel ? stand.channel->shown() : FrameNumber{};
+    if (stand.in_round || (scene == stand.round_scene && now - stand.round_at < watch::kWatchPeriod / 2))
+      continue;
+    stand.in_round = true;
+    stand.round_at = now;
+    stand.round_scene = scene;
+    rounds_.push_back({showing, audience, now});
+  }
+  return true;
+}
+
+bool Gallery::go_round(Instant now) {
+  if (rounds_.empty() || !allowance_.has_bytes()) return false;
+  Round& round = rounds_.front();
+  Feed& feed = feeds_.at(round.showing);
+  Stand& stand = feed.stands.at(round.audience);
+  const Links& links = turnstile_.links;
+  const std::uint64_t enough = links.datagrams_sent() + kDatagramsPerStep;
+
+  auto entry = stand.spectators.lower_bound(round.next_handle);
+  for (int seen = 0; entry != stand.spectators.end(); ++seen) {
+    auto& [handle, spectator] = *entry;
+    round.next_handle = handle;
+    if (seen == kSpectatorsPerStepMax || links.datagrams_sent() >= enough) return true;
+    // A closed link's handle may have gone to the holder of another ticket.
+    Link* const link = links.find(handle);
+    if (link == nullptr || link->hello.connection != spectator.pass ||
+        link->hello.match != round.showing.match || now - spectator.heard > kSilenceMax) {
+      entry = stand.spectators.erase(entry);
+      --figures_.spectators;
+      continue;
+    }
+    if (feed.is_live() && stand.channel) serve(*link, *stand.channel, spectator, now);
+    ++entry;
+  }
+  if (now - round.queued <= kRoundMax) calm_at_ = now;
+  stand.in_round = false;
+  rounds_.pop_front();
+  return true;
+}
+
+void Gallery::serve(Link& link, Channel& channel, Spectator& spectator, Instant now) {
+  const FrameNumber scene = channel.shown();
+  const bool lacks =
+      scene > spectator.held || (scene == spectator.held && (spectator.next_event < channel.events_end() ||
+                                                             (channel.is_final() && !spectator.has_final)));
+  const bool eager = scene > spectator.sent && now - spectator.progressed < kSlowAfter;
+  if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
+  const ByteView message = channel.scene_for(spectator.held, spectator.next_event, figures_);
+  if (message.empty()) return;
+  turnstile_.links.send(link, message);
+  allowance_.spend(DownHeader::datagram_bytes(message.size()));
+  spectator.sent = scene;
+  spectator.sent_at = now;
+}
+
+/// Those who are shed learn of it in answer to their next Watch.
+void Gallery::shed(Instant now) {
+  calm_at_ = now;
+  full_until_ = now + kFullAfterShedding;
+  for (auto& [showing, feed] : feeds_) {
+    for (auto& [audience, stand] : feed.stands) {
+      const std::size_t count = std::erase_if(
+          stand.spectators, [&](const auto& /*entry*/) { return ++shed_turn_ % kShedOneIn == 0; });
+      figures_.spectators -= count;
+      figures_.shed += count;
+    }
+  }
+}
+
+}  // namespace tw::spectate

@@ -1,0 +1,90 @@
+// All that one shard does for spectators, as their relay and as a seat of the matches that they watch.
+#pragma once
+
+#include "spectate/allowance.h"
+#include "spectate/feed.h"
+#include "spectate/supplier.h"
+#include "spectate/turnstile.h"
+
+namespace tw::spectate {
+
+/// What arrives is only queued. Everything else happens in run(), in short slices of the time that players
+/// leave. When that is not enough, scenes come less often, and then spectators are sent to other relays.
+class Gallery {
+ public:
+  /// Showings times their audiences.
+  static constexpr std::size_t kStandsMax = 1024;
+
+  Gallery(Venue& venue, Outlet& outlet, Figures& figures, const Secret& seed,
+          std::uint64_t egress_bytes_per_s)
+      : venue_(venue),
+        figures_(figures),
+        mail_(venue),
+        supplier_(venue, mail_),
+        turnstile_(seed, outlet, venue, figures),
+        allowance_(egress_bytes_per_s) {}
+
+  /// A spectator's Hello or Up.
+  void receive(ByteView datagram, const Address& from, Instant arrival);
+  void receive(RelayId from, ByteView letter);
+  /// What the homes answered: the match's seats, or its end.
+  void hear_homes(const MatchId& match, std::span<const RelayId> seats, const down::Closed* closed);
+
+  /// There is no need to call run().
+  [[nodiscard]] bool idle() const { return idle_; }
+
+  struct Turn {
+    Instant deadline;                ///< When players next need the thread.
+    Duration slept;                  ///< Since the last turn.
+    std::uint64_t player_bytes = 0;  ///< Sent since the shard started.
+  };
+  struct Worked {
+    Duration time{};
+    bool more = false;  ///< It could use another turn at once.
+  };
+  Worked run(const Turn& turn);
+
+ private:
+  /// One pass over a stand, which sends each spectator the scene that is newest when its turn comes.
+  struct Round {
+    Showing showing;
+    Audience audience;
+    Instant queued;
+    std::uint32_t next_handle = 0;
+  };
+
+  /// Every `now` below is on this clock, and every deadline on the venue's.
+  Instant steady(Instant reading);
+  /// A little of each kind of work. False if there was none.
+  bool step(Instant now, Instant deadline);
+  void read_letter(Instant now);
+  void answer(Link& link, const watch::Watch& watch, Instant now);
+  Stand* admit(const Showing& showing, Audience audience, Instant now);
+  void tell(Link& link, const down::Message& message);
+  bool tend(const Showing& showing, Feed& feed, Instant now, Instant deadline);
+  bool go_round(Instant now);
+  void serve(Link& link, Channel& channel, Spectator& spectator, Instant now);
+  void shed(Instant now);
+  [[nodiscard]] bool is_admitting(Instant now) const { return now >= full_until_ && !venue_.draining(); }
+
+  bool idle_ = true;
+  Venue& venue_;
+  Figures& figures_;
+  Mail mail_;
+  Supplier supplier_;
+  Turnstile turnstile_;
+  Allowance allowance_;
+  std::map<Showing, Feed> feeds_;
+  Rota<Showing> rota_;
+  std::size_t stand_count_ = 0;
+  std::deque<Round> rounds_;  ///< At most one for each stand.
+  Instant calm_at_;           ///< When rounds last kept up.
+  Instant full_until_ = kLongAgo;
+  std::uint32_t shed_turn_ = 0;
+  Instant steady_;
+  Instant last_reading_;
+  Duration busy_{};
+  Bytes encoded_;
+};
+
+}  // namespace tw::spectate

@@ -1,0 +1,158 @@
+#include "spectate/intake.h"
+
+namespace tw::spectate {
+namespace {
+
+constexpr Duration kAskPeriod = 500ms;
+constexpr Duration kUrgentAskPeriod = 100ms;
+/// With no new record for this long, every source is asked, and the first that has one is taken.
+constexpr Duration kStall = 150ms;
+/// A source that has just been chosen gets a round trip to anywhere.
+constexpr Duration kChoiceStands = 400ms;
+/// With none for this long, what lies between is given up for a later key.
+constexpr Duration kSkipAfter = 1500ms;
+constexpr Duration kSourceSilenceMax = 3s;
+constexpr Duration kFetchPeriod = 200ms;
+constexpr Duration kDownloadStallMax = 1s;
+
+}  // namespace
+
+void Intake::learn(std::span<const RelayId> relays, bool from_spectator, Instant now) {
+  const Instant named = from_spectator ? now - kSourceSilenceMax / 2 : now;
+  for (const RelayId relay : relays) {
+    if (venue_.view().mesh->find(relay) == nullptr) continue;
+    if (const auto known = std::ranges::find(sources_, relay, &Source::relay); known != sources_.end()) {
+      known->named = std::max(known->named, named);
+    } else if (sources_.size() < watch::kSourcesMax) {
+      sources_.push_back({relay, named});
+    } else if (Source& stalest = *std::ranges::min_element(sources_, {}, &Source::named);
+               stalest.named < named) {
+      stalest = {relay, named};
+    }
+  }
+}
+
+void Intake::tend(Instant now) {
+  std::erase_if(sources_, [&](const Source& source) { return now - source.named > kSourceSilenceMax; });
+  for (Source& source : sources_) {
+    // While the delay runs down there is nothing to hurry for.
+    const bool urgent = stalled_for(kStall, now) && source.offer.wait_ms * 1ms < 2 * kAskPeriod;
+    if (now - source.asked < (urgent ? kUrgentAskPeriod : kAskPeriod)) continue;
+    ask(source, source.relay == streaming_from_ ? Want::Ask::kStream : Want::Ask::kKeep, now);
+  }
+  if (download_ && now - download_->progressed > kDownloadStallMax) download_.reset();
+  if (download_ && now - download_->asked > kFetchPeriod) fetch(now);
+}
+
+void Intake::ask(Source& source, Want::Ask ask, Instant now) {
+  source.asked = now;
+  mail_.send(source.relay, {showing_, Want{ask, received_}});
+}
+
+void Intake::hear(RelayId from, const Offer& offer, Instant now) {
+  learn(offer.seats, false, now);
+  const auto source = std::ranges::find(sources_, from, &Source::relay);
+  if (source == sources_.end()) return;
+  source->named = source->heard = now;
+  source->offer = offer;
+  if (!stalled_for(kStall, now) && streaming_from_ != kNoRelay) return;
+
+  if (started_ && offer.follows && offer.ripe > received_) {
+    if (now - chosen_ < kChoiceStands) return;
+    chosen_ = now;
+    streaming_from_ = from;
+    return ask(*source, Want::Ask::kRewind, now);
+  }
+  const bool needed = !started_ || (offer.key > received_ && stalled_for(kSkipAfter, now));
+  if (!needed || download_ || offer.key_bytes == 0 || offer.key < least_key_) return;
+  download_ = {from,
+               offer.key,
+               offer.ripe,
+               Bytes(offer.key_bytes),
+               std::vector<bool>((offer.key_bytes + kChunkBytes - 1) / kChunkBytes),
+               now};
+  fetch(now);
+}
+
+void Intake::fetch(Instant now) {
+  Fetch fetch{download_->key};
+  for (std::size_t number = 0; number < download_->held.size() && fetch.chunks.size() < kChunksPerFetchMax;
+       ++number) {
+    if (!download_->held[number]) fetch.chunks.push_back(static_cast<std::uint16_t>(number));
+  }
+  download_->asked = now;
+  download_->awaited = fetch.chunks.size();
+  mail_.send(download_->from, {showing_, std::move(fetch)});
+}
+
+void Intake::hear(RelayId from, const Chunk& chunk, Instant now) {
+  if (!download_ || from != download_->from || chunk.key != download_->key) return;
+  Download& download = *download_;
+  const std::size_t offset = chunk.number * kChunkBytes;
+  if (chunk.number >= download.held.size() || download.held[chunk.number] ||
+      chunk.bytes.size() != std::min(kChunkBytes, download.bytes.size() - offset)) {
+    return;
+  }
+  std::ranges::copy(chunk.bytes, &download.bytes[offset]);
+  download.held[chunk.number] = true;
+  download.progressed = now;
+  if (std::ranges::count(download.held, false) != 0) {
+    if (--download.awaited == 0) fetch(now);
+    return;
+  }
+
+  if (!started_ || download.key > received_) {
+    start_over();
+    started_ = true;
+    received_ = download.key;
+    goal_ = download.ripe;
+    key_ = std::move(download.bytes);
+    progressed_ = chosen_ = now;
+    streaming_from_ = from;
+    mail_.send(from, {showing_, Want{Want::Ask::kRewind, received_}});
+  }
+  download_.reset();
+}
+
+void Intake::hear(RelayId /*from*/, const Reel& reel, Instant now) {
+  if (!started_ || reel.after > received_) return;
+  LogIndex index = reel.after;
+  for (Reader reader(reel.payloads); !reader.empty() && waiting_bytes_ < kWaitingBytesMax;) {
+    const auto payload = reader.read<ByteView>();
+    if (!reader.ok() || ++index <= received_) continue;
+    received_ = index;
+    progressed_ = now;
+    waiting_.emplace_back(payload.begin(), payload.end());
+    waiting_bytes_ += sizeof(Bytes) + payload.size();
+  }
+}
+
+std::optional<Bytes> Intake::take_record() {
+  if (waiting_.empty()) return std::nullopt;
+  Bytes payload = std::move(waiting_.front());
+  waiting_.pop_front();
+  waiting_bytes_ -= sizeof(Bytes) + payload.size();
+  return payload;
+}
+
+void Intake::start_over() {
+  if (std::exchange(started_, false)) least_key_ = received_ - std::ssize(waiting_) + 1;
+  streaming_from_ = kNoRelay;
+  waiting_.clear();
+  waiting_bytes_ = 0;
+}
+
+Intake::Outlook Intake::outlook(Instant now) const {
+  Outlook outlook{.more = !waiting_.empty()};
+  for (const Source& source : sources_) {
+    if (now - source.heard > kSourceSilenceMax / 2) continue;
+    outlook.wait_ms =
+        outlook.sources.empty() ? source.offer.wait_ms : std::min(outlook.wait_ms, source.offer.wait_ms);
+    outlook.more = outlook.more || source.offer.seated || source.offer.newest > received_;
+    outlook.barred = outlook.barred || source.offer.barred;
+    outlook.sources.push_back(source.relay);
+  }
+  return outlook;
+}
+
+}  // namespace tw::spectate

@@ -1,0 +1,88 @@
+// How a relay with spectators gets a match: it finds the spools, fetches a key from one, and takes the
+// records from whichever has them.
+#pragma once
+
+#include <deque>
+
+#include "spectate/venue.h"
+
+namespace tw::spectate {
+
+/// Committed records are the same on every spool, so it can change source at any record. It never asks who
+/// leads: a takeover or a handoff is only a pause in the stream.
+class Intake {
+ public:
+  /// Beyond this, records are left with the source until the replay has caught up.
+  static constexpr std::size_t kWaitingBytesMax = 256 << 10;
+
+  Intake(Venue& venue, Mail& mail, const Showing& showing) : venue_(venue), mail_(mail), showing_(showing) {}
+
+  /// Relays that may have a spool. Those that a spectator names cannot displace one that answers.
+  void learn(std::span<const RelayId> relays, bool from_spectator, Instant now);
+  void hear(RelayId from, const Offer& offer, Instant now);
+  void hear(RelayId from, const Reel& reel, Instant now);
+  void hear(RelayId from, const Chunk& chunk, Instant now);
+  /// Asks for what is due.
+  void tend(Instant now);
+
+  /// Once, when a key has arrived. The records that follow are the ones after it.
+  [[nodiscard]] std::optional<Bytes> take_key() { return std::exchange(key_, std::nullopt); }
+  [[nodiscard]] std::optional<Bytes> take_record();
+  /// The replay has gone wrong, and needs a later key.
+  void start_over();
+
+  /// What has been taken reaches as far as the spool was ripe when the key was fetched.
+  [[nodiscard]] bool caught_up() const { return started_ && received_ - std::ssize(waiting_) >= goal_; }
+  [[nodiscard]] bool stalled_for(Duration span, Instant now) const { return now - progressed_ > span; }
+
+  /// What the sources have lately said.
+  struct Outlook {
+    std::vector<RelayId> sources;
+    bool barred = false;
+    bool more = false;  ///< Some spool is growing, or has records that have not come yet.
+    std::uint32_t wait_ms = 0;
+  };
+  [[nodiscard]] Outlook outlook(Instant now) const;
+
+ private:
+  struct Source {
+    RelayId relay{};
+    Instant named;
+    Instant asked = kLongAgo;
+    Instant heard = kLongAgo;
+    Offer offer{};
+  };
+
+  struct Download {
+    RelayId from{};
+    LogIndex key;
+    LogIndex ripe;
+    Bytes bytes;
+    std::vector<bool> held;  ///< By chunk.
+    Instant progressed;
+    Instant asked = kLongAgo;
+    std::size_t awaited = 0;
+  };
+
+  void ask(Source& source, Want::Ask ask, Instant now);
+  void fetch(Instant now);
+
+  Venue& venue_;
+  Mail& mail_;
+  Showing showing_;
+  std::vector<Source> sources_;
+  RelayId streaming_from_ = kNoRelay;
+  Instant chosen_ = kLongAgo;
+  std::optional<Download> download_;
+  std::optional<Bytes> key_;
+
+  bool started_ = false;
+  LogIndex least_key_;
+  LogIndex goal_;
+  LogIndex received_;
+  Instant progressed_ = kLongAgo;
+  std::deque<Bytes> waiting_;  ///< The records up to received_.
+  std::size_t waiting_bytes_ = 0;
+};
+
+}  // namespace tw::spectate

@@ -1,0 +1,107 @@
+// What relays say to each other for spectators' sake.
+//
+// A relay with spectators replays the match itself: it fetches a key, which is a seat's replica, and is then
+// streamed the committed records that follow it. Nothing is sent before it is as old as the delay.
+#pragma once
+
+#include <variant>
+
+#include "game/game.h"
+#include "match/replica.h"
+#include "protocol/spectating.h"
+
+namespace tw::spectate {
+
+inline constexpr std::size_t kChunkBytes = 1024;
+inline constexpr std::size_t kKeyBytesMax = 2 << 20;
+inline constexpr std::size_t kChunksPerFetchMax = 32;
+
+/// All that a replay starts from.
+struct Key {
+  GameVersion game{};
+  Bytes teams;  ///< By player.
+  Replica replica;
+
+  void fields(auto& io) { io(game, teams, replica); }
+};
+
+/// Goes to every seat, so that each keeps a spool. Answered by an Offer.
+struct Want {
+  enum class Ask : std::uint8_t {
+    kKeep,
+    kStream,  ///< And send the records after `after` as they ripen.
+    kRewind,  ///< The same, and what was already sent did not all arrive.
+    kLast = kRewind
+  };
+
+  Ask ask = Ask::kKeep;
+  LogIndex after;  ///< The sender has every record up to this.
+
+  void fields(auto& io) { io(ask, after); }
+};
+
+/// What a spool holds. A record or a key is *ripe* once it has been on the spool for the delay.
+struct Offer {
+  bool barred = false;   ///< The match is limited to other sites. Nothing else is said.
+  bool follows = false;  ///< The record after Want::after is ripe here.
+  bool seated = false;   ///< The spool is still growing.
+  LogIndex ripe;
+  LogIndex newest;
+  LogIndex key;                 ///< The newest that is ripe.
+  std::uint32_t key_bytes = 0;  ///< 0 if none is.
+  std::uint32_t wait_ms = 0;    ///< And then, until one will be.
+  std::vector<RelayId> seats;
+
+  void fields(auto& io) {
+    io(barred, follows, seated, ripe, newest, key, key_bytes, wait_ms, seats);
+    io.require(key_bytes <= kKeyBytesMax && seats.size() <= watch::kSourcesMax);
+  }
+};
+
+struct Reel {
+  LogIndex after;
+  ByteView payloads;  ///< Of the records that follow, each after its length.
+
+  void fields(auto& io) { io(after, Rest{payloads}); }
+};
+
+struct Fetch {
+  LogIndex key;
+  std::vector<std::uint16_t> chunks;
+
+  void fields(auto& io) {
+    io(key, chunks);
+    io.require(chunks.size() <= kChunksPerFetchMax);
+  }
+};
+
+struct Chunk {
+  LogIndex key;
+  std::uint16_t number = 0;
+  ByteView bytes;
+
+  void fields(auto& io) { io(key, number, Rest{bytes}); }
+};
+
+/// A match at one delay. All its audiences share one stream.
+struct Showing {
+  MatchId match;
+  std::uint16_t delay_s = 0;
+
+  auto operator<=>(const Showing&) const = default;
+  [[nodiscard]] Duration delay() const { return std::chrono::seconds{delay_s}; }
+
+  void fields(auto& io) {
+    io(match, delay_s);
+    io.require(delay_s <= watch::kDelaySecondsMax);
+  }
+};
+
+struct Letter {
+  Showing showing;
+  std::variant<Want, Offer, Reel, Fetch, Chunk> body;
+
+  void fields(auto& io) { io(showing, body); }
+};
+
+}  // namespace tw::spectate

@@ -1,0 +1,50 @@
+// A watched match's recent past, as one seat saw it committed.
+#pragma once
+
+#include <deque>
+
+#include "spectate/venue.h"
+
+namespace tw::spectate {
+
+/// It holds records and a few keys, never views, so its size does not depend on the audiences. Each is
+/// stamped when it is copied from the seat, which is after the players could have seen it: nothing ripens
+/// early, and no clocks are compared.
+class Spool {
+ public:
+  struct Item {
+    LogIndex index;
+    Instant at;
+    Bytes bytes;
+  };
+
+  /// Copies what the seat has committed since the last call. If its log has moved on meanwhile, the spool has
+  /// a hole, and goes on from a new key. `span` is the longest delay that the spool must serve.
+  void follow(const SeatView& seat, Duration span, Instant now);
+  /// Forgets what no showing with a delay of up to `span` can need.
+  void trim(Duration span, Instant now);
+
+  /// Null if it is not held. These are payloads, and empty for records that are not the match's own.
+  [[nodiscard]] const Item* record(LogIndex index) const { return find(records_, index); }
+  [[nodiscard]] const Item* key(LogIndex index) const { return find(keys_, index); }
+  /// The newest record that was copied by then, or 0.
+  [[nodiscard]] LogIndex ripe(Instant by) const;
+  [[nodiscard]] Offer offer(LogIndex after, Instant ripe_by) const;
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+ private:
+  using Items = std::deque<Item>;  ///< In rising order of both index and time.
+
+  static const Item* find(const Items& items, LogIndex index);
+  static const Item* newest_by(const Items& items, Instant by);
+  void add(Items& items, Item item);
+  void drop_first(Items& items);
+  bool add_key(const SeatView& seat, Instant now);
+
+  Items records_;
+  Items keys_;
+  LogIndex newest_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tw::spectate

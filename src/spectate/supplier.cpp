@@ -1,0 +1,112 @@
+#include "spectate/supplier.h"
+
+namespace tw::spectate {
+namespace {
+
+constexpr Duration kStreamUnwantedMax = 1500ms;
+/// Long enough for the spectators of a relay that died to turn up at another.
+constexpr Duration kSpoolUnwantedMax = 30s;
+
+/// A reel fits one datagram, unless a single record does not.
+constexpr std::size_t kReelBytes = 1000;
+constexpr int kReelsPerVisitMax = 4;
+constexpr std::int64_t kUnackedRecordsMax = 512;
+/// For keys, and for records beyond one reel a visit.
+constexpr Rate kBulkRate{8'000'000, 64'000};
+
+}  // namespace
+
+void Supplier::hear(RelayId from, const Showing& showing, const Want& want, Instant now) {
+  const std::optional<SeatView> seat = venue_.seat(showing.match);
+  if (!decks_.contains(showing.match) && (!seat || decks_.size() == kSpoolsMax)) return;
+  Deck& deck = decks_[showing.match];
+  if (seat) deck.allowed_sites = seat->spec.allowed_sites;
+  if (is_barred(from, deck)) return mail_.send(from, {showing, Offer{.barred = true}});
+  deck.span = std::max(deck.span, showing.delay());
+  deck.wanted = now;
+  if (seat) follow(deck, *seat, now);
+
+  auto stream = std::ranges::find_if(
+      deck.streams, [&](const Stream& one) { return one.to == from && one.delay_s == showing.delay_s; });
+  if (stream != deck.streams.end() && want.ask != Want::Ask::kStream) {
+    deck.streams.erase(stream);
+    stream = deck.streams.end();
+  }
+  if (stream != deck.streams.end()) {
+    stream->wanted = now;
+    stream->acked = std::max(stream->acked, want.after);
+  } else if (want.ask != Want::Ask::kKeep && deck.streams.size() < kStreamsPerSpoolMax) {
+    deck.streams.push_back({from, showing.delay_s, now, want.after, want.after, want.after});
+  }
+
+  Offer offer = deck.spool.offer(want.after, now - showing.delay());
+  offer.seated = seat.has_value();
+  if (seat) {
+    for (const SeatId id : seat->log.seating().seats) offer.seats.push_back(id.relay);
+  }
+  mail_.send(from, {showing, std::move(offer)});
+}
+
+void Supplier::hear(RelayId from, const Showing& showing, const Fetch& fetch, Instant now) {
+  const auto deck = decks_.find(showing.match);
+  const Spool::Item* const key = deck != decks_.end() ? deck->second.spool.key(fetch.key) : nullptr;
+  if (key == nullptr || key->at + showing.delay() > now || is_barred(from, deck->second)) return;
+  for (const std::uint16_t number : fetch.chunks) {
+    if (number * kChunkBytes >= key->bytes.size() || !bulk_.take(kBulkRate, now, kChunkBytes)) return;
+    const ByteView rest = ByteView{key->bytes}.subspan(number * kChunkBytes);
+    mail_.send(from, {showing, Chunk{fetch.key, number, rest.first(std::min(rest.size(), kChunkBytes))}});
+  }
+}
+
+/// A replay holds the whole state, as a seat does, so it is held to the same sites.
+bool Supplier::is_barred(RelayId relay, const Deck& deck) const {
+  const Mesh& mesh = *venue_.view().mesh;
+  const Relay* const known = mesh.find(relay);
+  return known == nullptr || (!deck.allowed_sites.empty() &&
+                              std::ranges::count(deck.allowed_sites, mesh.sites[known->site].name) == 0);
+}
+
+bool Supplier::step(Instant now) {
+  return rota_.step(decks_, now, [&](const MatchId& match, Deck& deck) { return tend(match, deck, now); });
+}
+
+void Supplier::follow(Deck& deck, const SeatView& seat, Instant now) {
+  deck.seated = now;
+  const std::size_t before = deck.spool.bytes();
+  if (before < kSpoolBytesMax && bytes_ < kBytesMax) deck.spool.follow(seat, deck.span, now);
+  bytes_ += deck.spool.bytes() - before;
+}
+
+bool Supplier::tend(const MatchId& match, Deck& deck, Instant now) {
+  if (const std::optional<SeatView> seat = venue_.seat(match)) follow(deck, *seat, now);
+  bytes_ -= deck.spool.bytes();
+  if (now > std::min(deck.wanted, deck.seated + deck.span) + kSpoolUnwantedMax) return false;
+  deck.spool.trim(deck.span, now);
+  bytes_ += deck.spool.bytes();
+
+  std::erase_if(deck.streams, [&](const Stream& stream) { return now - stream.wanted > kStreamUnwantedMax; });
+  for (Stream& stream : deck.streams) send_reels(match, deck.spool, stream, now);
+  return true;
+}
+
+void Supplier::send_reels(const MatchId& match, const Spool& spool, Stream& stream, Instant now) {
+  const Showing showing{match, stream.delay_s};
+  const LogIndex last = std::min(spool.ripe(now - showing.delay()), stream.acked + kUnackedRecordsMax);
+  for (int reels = 0; reels < kReelsPerVisitMax && stream.sent < last; ++reels) {
+    if (reels > 0 && !bulk_.take(kBulkRate, now, kReelBytes)) return;
+    LogIndex index = stream.repeat_after;
+    payloads_.clear();
+    for (; index < last; ++index) {
+      const Spool::Item* const record = spool.record(index + 1);
+      if (record == nullptr || (!payloads_.empty() && payloads_.size() + record->bytes.size() > kReelBytes))
+        break;
+      Writer{payloads_}(record->bytes);
+    }
+    if (index > stream.sent) mail_.send(stream.to, {showing, Reel{stream.repeat_after, payloads_}});
+    // A full reel is not repeated: it would leave no room for anything new.
+    const LogIndex before = std::exchange(stream.sent, std::max(stream.sent, index));
+    stream.repeat_after = index == last && payloads_.size() < kReelBytes / 2 ? before : stream.sent;
+  }
+}
+
+}  // namespace tw::spectate

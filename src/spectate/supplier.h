@@ -1,0 +1,65 @@
+// The seats' side: a spool of each match that some relay wants, and the streams that are sent from it.
+#pragma once
+
+#include <map>
+
+#include "base/token_bucket.h"
+#include "spectate/rota.h"
+#include "spectate/spool.h"
+
+namespace tw::spectate {
+
+/// A spool outlives its seat, since delayed spectators have yet to see the end.
+class Supplier {
+ public:
+  static constexpr std::size_t kSpoolsMax = 4096;
+  static constexpr std::size_t kStreamsPerSpoolMax = 1024;
+  /// At either bound a spool stops growing until it has been trimmed, and its spectators skip that stretch.
+  static constexpr std::size_t kSpoolBytesMax = 64 << 20;
+  static constexpr std::size_t kBytesMax = 256 << 20;
+
+  Supplier(Venue& venue, Mail& mail) : venue_(venue), mail_(mail) {}
+
+  void hear(RelayId from, const Showing& showing, const Want& want, Instant now);
+  void hear(RelayId from, const Showing& showing, const Fetch& fetch, Instant now);
+
+  /// Tends one spool. False if none is due.
+  bool step(Instant now);
+
+  [[nodiscard]] bool empty() const { return decks_.empty(); }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+ private:
+  struct Stream {
+    RelayId to{};
+    std::uint16_t delay_s = 0;
+    Instant wanted;
+    LogIndex acked;
+    LogIndex sent;
+    LogIndex repeat_after;  ///< The next reel starts here, so that a lost one costs no round trip.
+  };
+
+  struct Deck {
+    Spool spool;
+    std::vector<std::string> allowed_sites;
+    Duration span{};
+    Instant wanted = kLongAgo;
+    Instant seated = kLongAgo;
+    std::vector<Stream> streams;
+  };
+
+  [[nodiscard]] bool is_barred(RelayId relay, const Deck& deck) const;
+  void follow(Deck& deck, const SeatView& seat, Instant now);
+  bool tend(const MatchId& match, Deck& deck, Instant now);
+  void send_reels(const MatchId& match, const Spool& spool, Stream& stream, Instant now);
+
+  Venue& venue_;
+  Mail& mail_;
+  std::map<MatchId, Deck> decks_;
+  Rota<MatchId> rota_;
+  std::size_t bytes_ = 0;
+  TokenBucket bulk_;
+  Bytes payloads_;
+};
+
+}  // namespace tw::spectate
