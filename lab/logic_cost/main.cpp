@@ -164,7 +164,8 @@ class Host final : public ShardHost {
     inbox.clear();
 
     const auto start = std::chrono::steady_clock::now();
-    for (const Waiting& waiting : batch_) shard.receive(waiting.bytes, waiting.from, waiting.arrival);
+    for (std::size_t at = 0; at < batch_.size(); at += kBatch)
+      shard.receive(std::span(batch_).subspan(at, std::min(kBatch, batch_.size() - at)));
     do {
       wake_ = shard.run(network_.now, 2ms);
     } while (wake_ <= network_.now);
@@ -179,11 +180,7 @@ class Host final : public ShardHost {
   }
 
  private:
-  struct Waiting {
-    ByteSpan bytes;
-    Address from;
-    Instant arrival;
-  };
+  static constexpr std::size_t kBatch = 64;
 
   static inline const Link kTrunk{.delay = 4ms, .jitter = 1ms, .loss_pct = 0.05};
 
@@ -193,7 +190,7 @@ class Host final : public ShardHost {
   Instant wake_ = kLongAgo;
   Bytes in_ = Bytes(64 << 20);
   Bytes out_ = Bytes(64 << 20);
-  std::vector<Waiting> batch_;
+  std::vector<Received> batch_;
   std::vector<std::pair<std::size_t, ByteSpan>> sent_;
 
  public:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -15,6 +16,13 @@ struct Address {
   std::uint16_t port = 0;
 
   auto operator<=>(const Address&) const = default;
+  /// The default would call the C library.
+  bool operator==(const Address& other) const {
+    using Words = std::array<std::uint64_t, 2>;
+    const auto ours = std::bit_cast<Words>(ip);
+    const auto theirs = std::bit_cast<Words>(other.ip);
+    return ours[0] == theirs[0] && ours[1] == theirs[1] && port == other.port;
+  }
 
   /// Reads "192.0.2.1:7000" or "[2001:db8::1]:7000".
   static std::optional<Address> parse(std::string_view text);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -26,5 +27,10 @@ struct Overloaded : Cases... {
 };
 template <class... Cases>
 Overloaded(Cases...) -> Overloaded<Cases...>;
+
+/// Returns the end of the copy. For a view of constant bytes, std::ranges::copy is a loop and not a memmove.
+inline std::uint8_t* copy_bytes(ByteView from, std::uint8_t* to) {
+  return std::copy_n(from.data(), from.size(), to);
+}
 
 }  // namespace tw

@@ -309,6 +309,13 @@ ByteView encode_into(Bytes& out, const auto&... values) {
   return out;
 }
 
+/// The same as `Writer{out}(bytes)`, without clearing memory beyond them that may be cold.
+inline void append_with_length(Bytes& out, ByteView bytes) {
+  if (bytes.size() >= 0x80) return Writer{out}(bytes);
+  out.push_back(static_cast<std::uint8_t>(bytes.size()));
+  out.insert(out.end(), bytes.data(), bytes.data() + bytes.size());
+}
+
 Bytes encode(const auto&... values) {
   Bytes out;
   encode_into(out, values...);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "client/network.h"
 #include "protocol/down.h"
 #include "protocol/link.h"
@@ -51,8 +52,8 @@ class Link {
   void prefetch() const {
     prefetch_bytes(this, sizeof *this - sizeof sealer_ - sizeof opener_);
     if (sealer_ && opener_) {
-      sealer_->prefetch();
-      opener_->prefetch();
+      for (const ByteView part : sealer_->hot_parts()) prefetch_elements(part);
+      for (const ByteView part : opener_->hot_parts()) prefetch_elements(part);
     }
   }
 

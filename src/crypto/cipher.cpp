@@ -36,6 +36,12 @@ CipherKey::CipherKey(const Secret& secret) {
   IMB_AES128_GCM_PRE(routines(), secret.data(), reinterpret_cast<gcm_key_data*>(schedule_.data()));
 }
 
+/// The powers are stored highest first, and the widest routines keep 48 where the others keep 8.
+std::size_t CipherKey::low_powers_at() {
+  const bool widest = (routines()->features & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
+  return offsetof(gcm_key_data, ghash_keys) + (widest ? 40 * IMB_AES_BLOCK_SIZE : 0);
+}
+
 void CipherKey::seal(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const {
   TW_CHECK(datagram.size() >= header_bytes + kTagBytes);
   const ByteSpan payload = datagram.subspan(header_bytes, datagram.size() - header_bytes - kTagBytes);

@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "base/prefetch.h"
 #include "crypto/keys.h"
 
 namespace tw {
@@ -24,13 +23,15 @@ class CipherKey {
   void seal(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
   [[nodiscard]] bool open(std::uint64_t number, ByteSpan datagram, std::size_t header_bytes) const;
 
-  /// What a short message reads: the round keys, and the lowest powers of the hash key, which come last.
-  void prefetch() const {
-    prefetch_bytes(schedule_.data(), 176);
-    prefetch_bytes(&schedule_[864], 144);
+  /// What a short message reads: all from `owner` to the end of the round keys, and the lowest powers of
+  /// the hash key.
+  [[nodiscard]] std::array<ByteView, 2> hot_parts_after(const void* owner) const {
+    return {{{static_cast<const std::uint8_t*>(owner), &schedule_[176]}, {&schedule_[low_powers_at()], 128}}};
   }
 
  private:
+  [[nodiscard, gnu::const]] static std::size_t low_powers_at();
+
   alignas(64) std::array<std::uint8_t, 1024> schedule_;
 };
 
@@ -46,10 +47,7 @@ class Sealer {
     key_.seal(next_number_++, datagram, header_bytes);
   }
 
-  void prefetch() const {
-    prefetch_object(next_number_);
-    key_.prefetch();
-  }
+  [[nodiscard]] std::array<ByteView, 2> hot_parts() const { return key_.hot_parts_after(this); }
 
  private:
   std::uint64_t next_number_ = 0;
@@ -85,10 +83,7 @@ class WindowedOpener {
   /// One past the greatest number accepted.
   [[nodiscard]] std::uint64_t end() const { return end_; }
 
-  void prefetch() const {
-    prefetch_object(end_);
-    key_.prefetch();
-  }
+  [[nodiscard]] std::array<ByteView, 2> hot_parts() const { return key_.hot_parts_after(this); }
 
  private:
   std::uint64_t end_ = 0;

@@ -19,7 +19,7 @@ bool Log::append(const Record& record, ByteView encoded, Instant lease_end) {
     seatings_.push_back({last() + 1, *std::move(seats)});
   }
   closed_ = closed_ || record.kind == Record::Kind::kClosed;
-  Writer{bytes_}(encoded);
+  append_with_length(bytes_, encoded);
   slots_.push_back({static_cast<std::uint32_t>(bytes_.size()), record.epoch, lease_end});
   return true;
 }

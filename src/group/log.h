@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/prefetch.h"
+#include "base/footprint.h"
 #include "group/record.h"
 
 namespace tw {
@@ -44,10 +44,11 @@ class Log {
   [[nodiscard]] bool closed() const { return closed_; }
 
   /// What the next append will touch.
-  void prefetch() const {
-    prefetch_end(slots_);
-    prefetch_end(bytes_);
-    prefetch_elements(seating().seats);
+  void trace(Footprint& footprint) const {
+    footprint.add_end(slots_);
+    footprint.add_end(bytes_);
+    footprint.add_object(seating());
+    footprint.add_elements(seating().seats);
   }
 
  private:

@@ -2,7 +2,6 @@
 
 #include <limits>
 
-#include "base/prefetch.h"
 #include "protocol/input_coding.h"
 #include "protocol/up.h"
 
@@ -20,8 +19,9 @@ std::uint8_t opening(PlayerIndex player, unsigned form) {
 void count(PlayerFigures& figures, Verdict verdict) {
   if (verdict.fate == Fate::kMatchOver) return;
   ++figures.inputs;
+  if (verdict == Verdict{}) return;
   if (verdict.fate == Fate::kApplied) {
-    figures.late_inputs += verdict.late_ticks != 0 ? 1 : 0;
+    ++figures.late_inputs;
     figures.late_ticks += verdict.late_ticks;
   } else if (verdict.fate == Fate::kMoved) {
     ++figures.moved_inputs;
@@ -130,18 +130,29 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
                     entry);
 }
 
-bool Ledger::apply_input(PlayerIndex player, Verdict verdict, Tick stamp) {
+void Ledger::end_streak(PlayerIndex player, Ruling ruling) {
+  Player& entrant = players_[player];
+  const std::int64_t length = std::min<std::int64_t>(entrant.next_seq - entrant.streak.from, kOpenInputsMax);
+  for (InputSeq seq = entrant.next_seq - length; seq < entrant.next_seq; ++seq) {
+    rulings_[ruling_slot(player, seq)] = {entrant.streak.tick_of(seq)};
+  }
+  rulings_[ruling_slot(player, entrant.next_seq)] = ruling;
+  entrant.streak = {entrant.next_seq + 1, ruling.applied_at + 1};
+}
+
+inline bool Ledger::apply_input(PlayerIndex player, Verdict verdict, Tick stamp) {
   Player& entrant = players_[player];
   const InputSeq seq = entrant.next_seq;
+  const Tick applied_at = verdict.fate == Fate::kMoved ? stamp + verdict.late_ticks : stamp;
+  const bool accepted = is_accepted(verdict.fate);
+  if (verdict != Verdict{} || stamp != entrant.streak.tick_of(seq)) [[unlikely]]
+    end_streak(player, {accepted ? applied_at : Tick{}, verdict});
   ++entrant.next_seq;
   if (!outcome_) count(entrant.figures, verdict);
-  Ruling& ruling = rulings_[ruling_slot(player, seq)];
-  ruling = {.verdict = verdict};
-  if (!is_accepted(verdict.fate)) return true;
+  if (!accepted) return true;
 
-  ruling.applied_at = verdict.fate == Fate::kMoved ? stamp + verdict.late_ticks : stamp;
   entrant.last_stamp = stamp;
-  OpenTick* const open = open_tick(ruling.applied_at);
+  OpenTick* const open = open_tick(applied_at);
   if (open == nullptr) return false;
 
   std::vector<tw_input>& inputs = open->inputs;
@@ -186,7 +197,7 @@ bool Ledger::apply_command(PlayerIndex player, const entry::Commanded& commanded
   return open != nullptr;
 }
 
-Ledger::OpenTick* Ledger::open_tick(Tick number) {
+Ledger::OpenTick* Ledger::open_through(Tick number) {
   if (number <= sealed_ || number - sealed_ > kOpenTicksMax) return nullptr;
   while (last_used() < number) {
     OpenTick& added = open_.push_back();
@@ -238,15 +249,11 @@ void Ledger::seal_next(std::span<const tw_game_event> emitted) {
                                               [&](const Event& kept) { return kept.event.tick >= oldest; }));
 }
 
-void Ledger::prefetch(std::int64_t ticks) const {
-  prefetch_elements(players_);
-  // From the oldest that a healthy player has yet to acknowledge.
-  const InputSeq next = players_.front().next_seq;
-  for (InputSeq seq = next - 2; seq <= next + ticks; ++seq) {
-    prefetch_bytes(&ruling(0, seq), players_.size() * sizeof(Ruling));
-  }
+void Ledger::trace(Footprint& footprint) const {
+  footprint.add_elements(players_);
+  footprint.add_elements(open_.items_and_next());
   for (const OpenTick& open : open_.items_and_next()) {
-    prefetch_bytes(open.inputs.data(), std::min(open.inputs.capacity(), players_.size()) * sizeof(tw_input));
+    footprint.add(open.inputs.data(), std::min(open.inputs.capacity(), players_.size()) * sizeof(tw_input));
   }
 }
 
@@ -256,8 +263,15 @@ void Ledger::Player::fields(auto& io) {
   io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
 }
 
+// On the wire every ruling is written out, and those of one place in the players' rings lie together.
 void Ledger::fields(Writer& io) const {
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_,
+  std::vector<Ruling> rulings(rulings_.size());
+  for (PlayerIndex player = 0; player < players_.size(); ++player) {
+    const InputSeq next = players_[player].next_seq;
+    for (InputSeq seq = next - std::int64_t{kOpenInputsMax}; seq < next; ++seq)
+      rulings[seq.value % kOpenInputsMax * players_.size() + player] = ruling(player, seq);
+  }
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_,
      Addition{AdditionTag::kOrderBook, orders_}, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
@@ -273,13 +287,19 @@ void Ledger::fields(Writer& io) const {
 }
 
 void Ledger::fields(Reader& io) {
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings_, next_event_, events_, outcome_,
+  std::vector<Ruling> rulings;
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_,
      Addition{AdditionTag::kOrderBook, orders_});
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());
   const auto open_count = io.read<std::size_t>();
-  io.require(open_count <= kOpenTicksMax && rulings_.size() == players_.size() * kOpenInputsMax);
+  io.require(open_count <= kOpenTicksMax && players_.size() <= TW_PLAYERS_MAX &&
+             rulings.size() == players_.size() * kOpenInputsMax);
+  rulings_.resize(rulings.size());
+  for (std::size_t at = 0; io.ok() && at < rulings.size(); ++at)
+    rulings_[at % players_.size() * kOpenInputsMax + at / players_.size()] = rulings[at];
+  for (Player& player : players_) player.streak = {player.next_seq};
   io.require(sealed_ <= head_ && head_ - sealed_ <= kOpenTicksMax && (ending_ || !outcome_));
   while (io.ok() && open_.size() < open_count) {
     OpenTick& open = open_.push_back();

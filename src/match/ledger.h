@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/footprint.h"
 #include "base/recycler.h"
 #include "match/entries.h"
 #include "match/order_book.h"
@@ -26,6 +27,15 @@ class Ledger {
     void fields(auto& io) { io(applied_at, verdict); }
   };
 
+  /// A player's newest inputs, if they were all on time and for one tick after another. Most are, and their
+  /// rulings are not written down until it ends.
+  struct Streak {
+    InputSeq from;
+    Tick tick;
+
+    [[nodiscard]] Tick tick_of(InputSeq seq) const { return tick + (seq - from); }
+  };
+
   struct Player {
     Presence presence = Presence::kNeverJoined;
     InputBytes last_bytes;
@@ -33,6 +43,7 @@ class Ledger {
     InputSeq next_seq;
     /// No input of this player's is accepted at or before this stamp, so those ticks need not wait for it.
     Tick last_stamp;
+    Streak streak;
     ConnectionId connection{};
     PlayerFigures figures;
     std::uint32_t generation = 0;  ///< Counts its connections.
@@ -75,8 +86,9 @@ class Ledger {
   [[nodiscard]] Tick last_used() const { return sealed_ + static_cast<std::int64_t>(open_.size()); }
   [[nodiscard]] std::span<const Player> players() const { return players_; }
   /// For one of a player's last kOpenInputsMax inputs.
-  [[nodiscard]] const Ruling& ruling(PlayerIndex player, InputSeq seq) const {
-    return rulings_[ruling_slot(player, seq)];
+  [[nodiscard]] Ruling ruling(PlayerIndex player, InputSeq seq) const {
+    const Streak& streak = players_[player].streak;
+    return seq >= streak.from ? Ruling{streak.tick_of(seq)} : rulings_[ruling_slot(player, seq)];
   }
   /// The recent events of sealed ticks, in order, and the number that the next will have.
   [[nodiscard]] std::span<const Event> events() const { return events_; }
@@ -86,8 +98,8 @@ class Ledger {
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
 
-  /// What the entries of so many ticks will touch.
-  void prefetch(std::int64_t ticks) const;
+  /// What the next entries will touch.
+  void trace(Footprint& footprint) const;
 
   void fields(Writer& io) const;
   void fields(Reader& io);
@@ -99,25 +111,30 @@ class Ledger {
     std::vector<tw_command> commands;
   };
 
-  /// One seq's rulings lie together, because players advance in step.
-  [[nodiscard]] std::size_t ruling_slot(PlayerIndex player, InputSeq seq) const {
-    return seq.value % kOpenInputsMax * players_.size() + player;
+  static std::size_t ruling_slot(PlayerIndex player, InputSeq seq) {
+    return player * kOpenInputsMax + seq.value % kOpenInputsMax;
   }
+  /// Notes the ruling on a player's next input, which does not continue its streak.
+  void end_streak(PlayerIndex player, Ruling ruling);
   [[nodiscard]] bool apply(PlayerIndex player, const Entry& entry);
   /// If it was accepted, its bytes are already the player's last.
   [[nodiscard]] bool apply_input(PlayerIndex player, Verdict verdict, Tick stamp);
   [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
   [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
   [[nodiscard]] bool apply_order(PlayerIndex player, const entry::Ordered& ordered);
-  OpenTick* open_tick(Tick number);
+  OpenTick* open_tick(Tick number) {
+    const auto index = static_cast<std::size_t>(number - sealed_ - 1);
+    return index < open_.size() ? &open_[index] : open_through(number);
+  }
+  OpenTick* open_through(Tick number);
 
   std::uint32_t tick_rate_ = 0;
   Tick head_;
   Tick sealed_;
   std::optional<entry::Ending> ending_;
   std::vector<Player> players_;
-  std::vector<Ruling> rulings_;
-  Recycler<OpenTick> open_;  ///< From the tick after the seal.
+  std::vector<Ruling> rulings_;  ///< A ring for each player, of those before its streak.
+  Recycler<OpenTick> open_;      ///< From the tick after the seal.
   OrderBook orders_;
   EventNumber next_event_;
   std::vector<Event> events_;

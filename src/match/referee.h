@@ -60,10 +60,13 @@ class Referee {
   /// The replica as of the record just written.
   void copy_to(Replica& replica) const;
 
-  void prefetch() const {
-    prefetch_elements(gate_.pending());
-    ledger_.prefetch(1);
-    rollback_.prefetch();
+  /// What the next tick will touch.
+  void trace(Footprint& footprint) const {
+    footprint.add_elements(gate_.pending());
+    footprint.add(draft_.entries.data(), kCacheLineBytes);
+    footprint.add_elements(payload_);
+    ledger_.trace(footprint);
+    rollback_.trace(footprint);
   }
 
   [[nodiscard]] const Game& game() const { return game_; }

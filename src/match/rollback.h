@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
+#include "base/footprint.h"
 #include "game/game.h"
 #include "match/ledger.h"
 
@@ -33,11 +33,11 @@ class Rollback {
     return true;
   }
 
-  /// The states that the next step copies from and to. Large ones stream anyway.
-  void prefetch() const {
-    for (const Saved& saved : saved_.items_and_next().subspan(saved_.size() - 1)) {
-      prefetch_bytes(saved.state.data(), std::min<std::size_t>(saved.state.size(), 2048));
-    }
+  /// The states that the next step copies from and to. By then a commit has usually freed the oldest.
+  void trace(Footprint& footprint) const {
+    footprint.add_elements(saved_.items_and_next());
+    footprint.add_elements(saved_.items().back().state);
+    if (saved_.size() > 1) footprint.add_elements(saved_[0].state);
   }
 
   void forget_before(Tick tick) {

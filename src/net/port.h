@@ -3,20 +3,18 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "base/outlet.h"
+#include "base/received.h"
 
 namespace tw::net {
 
 /// The largest UDP payload that a port sends or delivers: what fits an Ethernet frame over IPv6.
 inline constexpr std::size_t kPayloadBytesMax = 1452;
 
-struct Datagram {
-  ByteSpan bytes;
-  Address from;
-  Instant arrival;  ///< When the kernel first saw it, however long it then waited.
-};
+using Datagram = Received;
 
 /// Totals since the port was opened.
 struct PortCounters {
@@ -71,15 +69,21 @@ class Port : public Outlet {
   [[nodiscard]] virtual int descriptor() const = 0;
   [[nodiscard]] virtual PortCounters counters() const = 0;
 
-  /// Hands `take` each waiting Datagram, and stops early once it has had about `budget` of them.
-  Turn receive_turn(auto&& take, std::size_t budget = kDatagramsPerTurn) {
+  /// Hands `take` the waiting datagrams a batch at a time, and stops early once it has had about `budget`.
+  Turn receive_batches(auto&& take, std::size_t budget = kDatagramsPerTurn) {
     for (std::size_t taken = 0;;) {
       const Batch batch = receive();
-      for (const Datagram& datagram : batch.datagrams) take(datagram);
+      take(batch.datagrams);
       // A batch that held only junk took time too.
       taken += std::max(batch.datagrams.size(), kBatchCostMin);
       if (!batch.more || taken >= budget) return {batch.heard_until, batch.more};
     }
+  }
+
+  /// The same, one Datagram at a time.
+  Turn receive_turn(auto&& take, std::size_t budget = kDatagramsPerTurn) {
+    return receive_batches(
+        [&](std::span<const Datagram> batch) { std::ranges::for_each(batch, std::ref(take)); }, budget);
   }
 
  private:

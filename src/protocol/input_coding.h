@@ -16,14 +16,24 @@ namespace tw {
 /// How many leading bytes of `next` must be sent to one who has `previous`, if the two are as long.
 inline std::optional<std::uint8_t> changed_prefix(const InputBytes& previous, const InputBytes& next) {
   if (previous.size != next.size) return std::nullopt;
-  std::uint8_t count = next.size;
-  while (count > 0 && previous.data[count - 1] == next.data[count - 1]) --count;
-  return count;
+  for (std::size_t word = TW_INPUT_BYTES_MAX / 8; word-- > 0;) {
+    if (const std::uint64_t changed = previous.word(word) ^ next.word(word))
+      return static_cast<std::uint8_t>(8 * word + 8 - std::countl_zero(changed) / 8);
+  }
+  return 0;
 }
 
 inline void read_prefix(Reader& reader, std::size_t count, InputBytes& bytes) {
   reader.require(count <= bytes.size);
-  std::ranges::copy(reader.raw(count), bytes.data.begin());
+  const ByteView ahead = reader.rest();
+  const ByteView prefix = reader.raw(count);
+  if (count >= 8 || ahead.size() < 8) return void(std::ranges::copy(prefix, bytes.data.begin()));
+  // The usual few bytes, with no branch on how many.
+  std::uint64_t word = 0;
+  std::memcpy(&word, ahead.data(), sizeof word);
+  const std::uint64_t kept = ~std::uint64_t{0} << 8 * count;
+  word = (word & ~kept) | (bytes.word(0) & kept);
+  std::memcpy(bytes.data.data(), &word, sizeof word);
 }
 
 /// The size, then the bytes.
@@ -34,6 +44,13 @@ inline void read_whole(Reader& reader, InputBytes& bytes) {
   read_prefix(reader, bytes.size, bytes);
 }
 
+/// An input opens with one byte: these flags, and for a plain input the length of its prefix.
+namespace input_opening {
+inline constexpr std::uint8_t kMoveIfLate = 0x80;
+inline constexpr std::uint8_t kInFull = 0x40;
+inline constexpr std::uint8_t kPrefixMask = 0x3f;
+}  // namespace input_opening
+
 /// The most bytes that write_input adds.
 inline constexpr std::size_t kCodedInputBytesMax = 1 + 5 + 1 + TW_INPUT_BYTES_MAX;
 
@@ -41,6 +58,16 @@ inline constexpr std::size_t kCodedInputBytesMax = 1 + 5 + 1 + TW_INPUT_BYTES_MA
 void write_input(Writer& writer, const Input& previous, const Input& input);
 
 /// Turns the previous input of a run into the next.
-void read_input(Reader& reader, Input& input);
+inline void read_input(Reader& reader, Input& input) {
+  const auto opening = reader.read<std::uint8_t>();
+  input.if_late = (opening & input_opening::kMoveIfLate) != 0 ? IfLate::kMove : IfLate::kRefuse;
+  if ((opening & input_opening::kInFull) != 0) {
+    reader(input.stamp);
+    read_whole(reader, input.bytes);
+  } else {
+    ++input.stamp;
+    read_prefix(reader, opening & input_opening::kPrefixMask, input.bytes);
+  }
+}
 
 }  // namespace tw

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -47,6 +48,11 @@ struct InputBytes {
 
   bool operator==(const InputBytes&) const = default;
   [[nodiscard]] ByteView view() const { return {data.data(), size}; }
+  [[nodiscard]] std::uint64_t word(std::size_t index) const {
+    std::uint64_t value = 0;
+    std::memcpy(&value, &data[8 * index], sizeof value);
+    return value;
+  }
 };
 
 struct Input {

@@ -50,9 +50,8 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
           ++obeyed;
         },
         kOrdersPerTurn);
-    const net::Port::Turn turn = port_->receive_turn([&](const net::Datagram& datagram) {
-      shard.receive(datagram.bytes, datagram.from, datagram.arrival);
-    });
+    const net::Port::Turn turn =
+        port_->receive_batches([&](std::span<const Received> batch) { shard.receive(batch); });
     const Instant next = shard.run(turn.heard_until, slept);
     const Instant finished = net::now();
     pass_news(finished);

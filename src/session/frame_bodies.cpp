@@ -5,7 +5,7 @@
 namespace tw {
 namespace {
 
-constexpr std::size_t kPrefetchedViewBytesMax = 2048;
+constexpr std::size_t kTracedViewBytesMax = 2048;
 constexpr std::uint8_t kFrameMessage = 0;
 static_assert(std::is_same_v<std::variant_alternative_t<kFrameMessage, down::Message>, down::Frame>);
 
@@ -44,15 +44,15 @@ std::optional<Instant> FrameBodies::sent_at(FrameNumber number) const {
 }
 
 ByteSpan FrameBodies::view(std::uint8_t audience, FrameNumber number) {
-  return ByteSpan{audiences_[audience].views}.subspan(number.value % kFramesRemembered * view_bytes_,
-                                                      view_bytes_);
+  return ByteSpan{audiences_[audience].views}.subspan(view_offset(number), view_bytes_);
 }
 
-void FrameBodies::prefetch() {
-  if (view_bytes_ * audiences_.size() > kPrefetchedViewBytesMax) return;
-  for (std::size_t audience = 0; audience < audiences_.size(); ++audience) {
-    for (FrameNumber number = frame_.number - 1; number <= frame_.number + 1; ++number) {
-      prefetch_elements(view(static_cast<std::uint8_t>(audience), number));
+void FrameBodies::trace(Footprint& footprint) const {
+  footprint.add_elements(audiences_);
+  if (view_bytes_ * audiences_.size() > kTracedViewBytesMax) return;
+  for (const Audience& audience : audiences_) {
+    for (std::uint32_t ages = ages_used_; ages != 0; ages &= ages - 1) {
+      footprint.add(&audience.views[view_offset(frame_.number + 1 - std::countr_zero(ages))], view_bytes_);
     }
   }
 }
@@ -79,6 +79,7 @@ void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from, bool one_
   if (past(reference_).head > frame_.confirmed) reference_ = frame_.number;
   body_count_ = 0;
   head_viewed_ = confirmed_viewed_ = 0;
+  ages_used_ = 1;
 }
 
 std::optional<ByteView> FrameBodies::body(PlayerIndex player, FrameNumber acked, FrameNumber unbroken_from,
@@ -104,6 +105,7 @@ bool FrameBodies::encode_body(Scratch::Body& made) {
   if (claim(head_viewed_, shape.audience) && !game.view(referee_.state(frame_.head), who, head_view))
     return false;
 
+  ages_used_ |= 1U << shape.baseline_age;
   down::FrameBody body = frame_;
   body.stride = shape.stride;
   body.baseline_age = shape.baseline_age;

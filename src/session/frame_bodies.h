@@ -49,7 +49,7 @@ class FrameBodies {
                                              std::uint8_t stride);
 
   /// The views that the next frame will write and, most likely, compare.
-  void prefetch();
+  void trace(Footprint& footprint) const;
 
   [[nodiscard]] FrameNumber number() const { return frame_.number; }
   [[nodiscard]] Tick head() const { return frame_.head; }
@@ -69,6 +69,9 @@ class FrameBodies {
 
   [[nodiscard]] bool remembers(FrameNumber number) const;
   Past& past(FrameNumber number) { return past_[number.value % kFramesRemembered]; }
+  [[nodiscard]] std::size_t view_offset(FrameNumber number) const {
+    return number.value % kFramesRemembered * view_bytes_;
+  }
   ByteSpan view(std::uint8_t audience, FrameNumber number);
   [[nodiscard]] bool encode_body(Scratch::Body& made);
 
@@ -83,6 +86,7 @@ class FrameBodies {
   std::size_t body_count_ = 0;
   std::uint32_t head_viewed_ = 0;  ///< For this frame, one bit for each audience.
   std::uint32_t confirmed_viewed_ = 0;
+  std::uint32_t ages_used_ = 0;  ///< One bit for the age of each view that this frame has read or written.
   std::array<Past, kFramesRemembered> past_;
 };
 

@@ -105,7 +105,7 @@ void Links::send_datagram(Link& link, const Address& to, ByteView first, ByteVie
   if (link.sealer.next_number() >= kLinkDatagramsMax) return;
   const ByteSpan datagram =
       outlet_.datagram(to, DownHeader::datagram_bytes(first.size() + second.size()), not_after);
-  std::ranges::copy(second, std::ranges::copy(first, &datagram[DownHeader::kBytes]).out);
+  copy_bytes(second, copy_bytes(first, &datagram[DownHeader::kBytes]));
   DownHeader::seal(link.hello.tag, link.sealer, datagram);
   ++datagrams_sent_;
   bytes_sent_ += datagram.size();

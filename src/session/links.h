@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/footprint.h"
 #include "base/outlet.h"
 #include "base/token_bucket.h"
 #include "protocol/link.h"
@@ -36,10 +37,10 @@ struct Link {
   };
   std::optional<Move> move;
 
-  void prefetch() const {
-    prefetch_bytes(this, offsetof(Link, hello) + sizeof hello);
-    opener.prefetch();
-    sealer.prefetch();
+  void trace(Footprint& footprint) const {
+    footprint.add(this, offsetof(Link, opener));
+    for (const ByteView part : opener.hot_parts()) footprint.add_elements(part);
+    for (const ByteView part : sealer.hot_parts()) footprint.add_elements(part);
   }
 };
 
@@ -71,6 +72,13 @@ class Links {
     const std::size_t index = handle % kCountMax;
     return index < slots_.size() && slots_[index].link && slots_[index].handle == handle ? &slots_[index]
                                                                                          : nullptr;
+  }
+  [[nodiscard]] const Slot* slot_for(ByteView datagram) const {
+    const std::optional<UpHeader> header = UpHeader::peek(datagram);
+    return header ? slot_of(header->link) : nullptr;
+  }
+  void prefetch_slot(std::uint32_t handle) const {
+    if (handle % kCountMax < slots_.size()) prefetch_object(slots_[handle % kCountMax]);
   }
   [[nodiscard]] Link* find(std::uint32_t handle) const {
     const Slot* const slot = slot_of(handle);

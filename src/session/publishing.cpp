@@ -48,7 +48,7 @@ ByteView Sessions::encode_tail(PlayerIndex player, Tick head) {
   scratch_.exceptions.clear();
   std::uint8_t count = 0;
   for (; session.first_open + count < committed; ++count) {
-    const Ledger::Ruling& ruling = referee_.ledger().ruling(player, session.first_open + count);
+    const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
     if (ruling.applied_at > head) break;  // A verdict is never ahead of the state that reflects it.
     if (ruling.verdict != Verdict{})
       Writer{scratch_.exceptions}(down::VerdictException{count, ruling.verdict});

@@ -44,9 +44,9 @@ class Sessions {
 
   [[nodiscard]] bool awaits_commit() const { return standing_awaited_; }
 
-  void prefetch() {
-    prefetch_elements(sessions_);
-    bodies_.prefetch();
+  void trace(Footprint& footprint) const {
+    footprint.add_elements(sessions_);
+    bodies_.trace(footprint);
   }
 
   /// The players heard since an instant.

@@ -47,9 +47,10 @@ class Authority {
 
   /// Nothing that a player or a standby can say would make it act before its next tick.
   [[nodiscard]] bool at_ease() const;
-  void prefetch() {
-    sessions_.prefetch();
-    referee_.prefetch();
+  void trace(Footprint& footprint) const {
+    footprint.add(this, reinterpret_cast<const char*>(&checkpoint_) - reinterpret_cast<const char*>(this));
+    sessions_.trace(footprint);
+    referee_.trace(footprint);
   }
 
   void end() { referee_.end(EndReason::kEndedByBackend); }
@@ -110,13 +111,16 @@ class Authority {
 
   Replica& committed_;
   LogIndex& committed_index_;
-  Replica checkpoint_;  ///< Becomes committed_ when checkpoint_index_ commits.
   LogIndex checkpoint_index_;
 
   std::vector<OwedAnswer> answers_owed_;
-
-  Steward steward_;
   Instant next_duties_ = kLongAgo;
+  std::optional<Instant> saved_at_;
+  bool done_ = false;
+  Steward steward_;
+
+  // An ordinary tick touches nothing from here on.
+  Replica checkpoint_;  ///< Becomes committed_ when checkpoint_index_ commits.
   Instant next_placement_ = kLongAgo;
   Instant next_measurements_;
   Instant next_refresh_ = kLongAgo;
@@ -126,8 +130,6 @@ class Authority {
   bool measured_for_the_end_ = false;
   std::optional<Instant> all_indirect_since_;
   std::optional<Instant> ready_to_go_since_;
-  std::optional<Instant> saved_at_;
-  bool done_ = false;
 };
 
 }  // namespace tw

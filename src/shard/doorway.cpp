@@ -26,6 +26,12 @@ constexpr Duration kLinkCountPeriod = 500ms;
 /// Of searches through all of a player's tickets: again about a tenth of the thread's time.
 constexpr Rate kSearchRate{1'000, 200};
 
+/// As it lies in an inbox.
+struct Answer {
+  RelayId from{};
+  seat::Ack ack;
+};
+
 /// The ticket may be from either side of a rotation of the mesh's secret.
 std::optional<Secret> key_proving(const Hello& hello, ByteView datagram, const Mesh& mesh,
                                   TicketNumber ticket) {
@@ -72,24 +78,44 @@ void Doorway::receive_hello(ByteView datagram, const Address& from, Instant arri
   rooms_.remove_if_empty(*room);
 }
 
-void Doorway::receive_up(ByteSpan datagram, const Address& from, Instant arrival) {
-  const std::optional<UpHeader> header = UpHeader::peek(datagram);
-  const Links::Slot* const slot = header ? commons_.post.links.slot_of(header->link) : nullptr;
-  if (slot == nullptr) return void(++commons_.counters.bad_datagrams);
-  if (datagram.size() > UpHeader::datagram_bytes(kUrgentBytesMax) &&
-      slot->room->inbox.put({.arrival = arrival, .from = from, .player = slot->player}, datagram)) {
-    return;
+void Doorway::expect(std::span<const Received> batch) {
+  const Links& links = commons_.post.links;
+  expected_.clear();
+  for (const Received& datagram : batch) {
+    if (const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes))
+      links.prefetch_slot(header->link);
   }
+  for (const Received& datagram : batch) {
+    const Links::Slot* const slot = links.slot_for(datagram.bytes);
+    if (slot != nullptr && slot->room != nullptr) prefetch_object(expected_.emplace_back(slot->room)->inbox);
+  }
+  for (const Room* const room : expected_) room->inbox.prefetch_end();
+}
+
+void Doorway::receive_up(const Received& datagram) {
+  const Links::Slot* const slot = commons_.post.links.slot_for(datagram.bytes);
+  if (slot == nullptr) return void(++commons_.counters.bad_datagrams);
+  if (datagram.bytes.size() > UpHeader::datagram_bytes(kUrgentBytesMax) &&
+      slot->room->inbox.put(slot->player, datagram))
+    return;
   empty_inbox(*slot->room);
-  open_up(datagram, from, arrival);
+  open_up(datagram.bytes, datagram.from, datagram.arrival);
+}
+
+bool Doorway::put_aside(Room& room, RelayId from, const seat::Ack& ack, Instant arrival) {
+  Answer answer{from, ack};
+  const ByteSpan bytes{reinterpret_cast<std::uint8_t*>(&answer), sizeof answer};
+  return !ack.gap && room.inbox.put(Inbox::kFromStandby, {bytes, {}, arrival});
 }
 
 void Doorway::empty_inbox(Room& room) {
   if (room.inbox.empty()) return;
   room.inbox.drain([&](const Inbox::Label& label, ByteSpan letter) {
-    if (label.relay == kNoRelay) return open_up(letter, label.from, label.arrival);
-    const std::optional<between::Message> message = decode<between::Message>(letter);
-    room.seat->receive(label.relay, std::get<between::ToSeat>(*message).message, label.arrival, moment_);
+    commons_.post.lookahead.sip();
+    if (label.sender != Inbox::kFromStandby) return open_up(letter, label.from, label.arrival);
+    Answer answer;
+    std::memcpy(&answer, letter.data(), sizeof answer);
+    room.seat->receive(answer.from, answer.ack, label.arrival, moment_);
   });
 }
 

@@ -11,10 +11,14 @@ class Doorway {
       : commons_(commons), rooms_(rooms), moment_(moment) {}
 
   void receive_hello(ByteView datagram, const Address& from, Instant arrival);
-  void receive_up(ByteSpan datagram, const Address& from, Instant arrival);
+  /// Asks for the memory that receive_up() will touch, for a whole batch at once.
+  void expect(std::span<const Received> batch);
+  void receive_up(const Received& datagram);
   /// The same from a link that ends at another relay.
   void receive_relayed(RelayId via, const between::Up& up, TicketNumber ticket, Instant arrival);
 
+  /// Whether a standby's answer can wait in the inbox, and now does.
+  [[nodiscard]] static bool put_aside(Room& room, RelayId from, const seat::Ack& ack, Instant arrival);
   /// Comes before anything else that is done with the room's seat, so that arrivals keep their order.
   void empty_inbox(Room& room);
 
@@ -45,6 +49,7 @@ class Doorway {
   TokenBucket handshakes_;
   TokenBucket searches_;
   Bytes encoded_;
+  std::vector<const Room*> expected_;
 };
 
 }  // namespace tw

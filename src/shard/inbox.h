@@ -1,14 +1,14 @@
 // Routine traffic for an authority, put aside unopened until its next tick.
 #pragma once
 
-#include <algorithm>
-#include <cstring>
+#include <array>
+#include <bit>
+#include <new>
+#include <utility>
 
-#include "base/address.h"
-#include "base/bytes.h"
-#include "base/ids.h"
 #include "base/prefetch.h"
-#include "base/time.h"
+#include "base/received.h"
+#include "tidewater/game.h"
 
 namespace tw {
 
@@ -16,12 +16,14 @@ namespace tw {
 /// next tick. Opening them all then costs one trip to the match's memory instead of five or six.
 class Inbox {
  public:
+  /// Who wrote a letter: a player by its index, or else a standby.
+  static constexpr std::uint8_t kFromStandby = TW_PLAYERS_MAX;
+
   struct Label {
     Instant arrival;
-    Address from;              ///< Of a player's datagram.
-    RelayId relay = kNoRelay;  ///< Of a standby's message.
-    std::uint8_t size = 0;
-    PlayerIndex player = 0;
+    Address from;  ///< Of a player's datagram.
+    std::uint8_t size;
+    std::uint8_t sender;
   };
 
   static constexpr std::size_t kLetterBytesMax = 255;
@@ -31,47 +33,56 @@ class Inbox {
   bool open = false;
 
   /// False if it must be handled at once, after everything that is here.
-  [[nodiscard]] bool put(Label label, ByteView letter) {
-    if (!open || letter.size() > kLetterBytesMax || count_ == kLettersMax) return false;
-    label.size = static_cast<std::uint8_t>(letter.size());
-    const std::size_t end = used_ + sizeof label + letter.size();
+  [[nodiscard]] bool put(std::uint8_t sender, const Received& letter) {
+    const std::size_t size = letter.bytes.size();
+    if (!open || size > kLetterBytesMax || count_ == kLettersMax) return false;
+    const std::size_t end = used_ + span_of(size);
     if (bytes_.size() < end) bytes_.resize(2 * end);
-    std::memcpy(&bytes_[used_], &label, sizeof label);
-    std::memcpy(&bytes_[used_ + sizeof label], letter.data(), letter.size());
+    new (&bytes_[used_]) Label{letter.arrival, letter.from, static_cast<std::uint8_t>(size), sender};
+    copy_bytes(letter.bytes, &bytes_[used_ + sizeof(Label)]);
     used_ = static_cast<std::uint16_t>(end);
     ++count_;
     return true;
   }
 
   [[nodiscard]] bool empty() const { return count_ == 0; }
-  void prefetch() const { prefetch_bytes(bytes_.data(), used_); }
+  [[nodiscard]] ByteView contents() const { return {bytes_.data(), used_}; }
+  /// Where the next letter will go.
+  void prefetch_end() const { prefetch_bytes(bytes_.data() + used_, kCacheLineBytes + sizeof(Label)); }
 
   /// Hands over each letter, player by player and each player's in order of arrival, which is the order
   /// that the game wants its inputs in. `take` puts nothing back.
   void drain(const auto& take) {
-    std::array<std::uint32_t, kLettersMax> order;
+    std::array<std::uint16_t, 64> places;
+    std::array<std::uint64_t, kFromStandby + 1> letters_of{};  // A bit for each.
+    std::uint64_t senders = 0;
     const std::size_t count = std::exchange(count_, 0);
-    for (std::uint32_t index = 0, at = 0; index < count; ++index) {
-      const Label label = label_at(at);
-      order[index] = std::uint32_t{label.player} << 16 | at;
-      at += static_cast<std::uint32_t>(sizeof label) + label.size;
+    for (std::size_t index = 0, at = 0; index < count; ++index) {
+      const Label& label = label_at(at);
+      places[index] = static_cast<std::uint16_t>(at);
+      letters_of[label.sender] |= std::uint64_t{1} << index;
+      senders |= std::uint64_t{1} << label.sender;
+      at += span_of(label.size);
     }
     used_ = 0;
-    std::sort(order.begin(), order.begin() + static_cast<std::ptrdiff_t>(count));
-    for (std::size_t index = 0; index < count; ++index) {
-      const std::size_t at = order[index] & 0xffff;
-      const Label label = label_at(at);
-      take(label, ByteSpan{bytes_}.subspan(at + sizeof label, label.size));
+    while (senders != 0) {
+      std::uint64_t& letters = letters_of[std::countr_zero(senders)];
+      const std::size_t at = places[std::countr_zero(letters) % places.size()];
+      letters &= letters - 1;
+      senders &= senders - (letters == 0 ? 1 : 0);
+      take(label_at(at), ByteSpan{bytes_}.subspan(at + sizeof(Label), label_at(at).size));
     }
   }
 
  private:
-  static_assert(kLettersMax * (sizeof(Label) + kLetterBytesMax) <= 0xffff);
+  static constexpr std::size_t span_of(std::size_t size) {
+    return (sizeof(Label) + size + alignof(Label) - 1) / alignof(Label) * alignof(Label);
+  }
+  static_assert(kLettersMax <= 64 &&
+                kLettersMax * (sizeof(Label) + kLetterBytesMax + alignof(Label)) <= 0xffff);
 
-  [[nodiscard]] Label label_at(std::size_t at) const {
-    Label label;
-    std::memcpy(&label, &bytes_[at], sizeof label);
-    return label;
+  [[nodiscard]] const Label& label_at(std::size_t at) const {
+    return *std::launder(reinterpret_cast<const Label*>(&bytes_[at]));
   }
 
   std::uint8_t count_ = 0;

@@ -33,6 +33,7 @@ void Post::send_encoded(RelayId to, const MatchId& match, ByteView message) {
 }
 
 void Post::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
+  lookahead.sip();
   if (path.direct()) {
     if (Link* const link = links.find(path.handle)) links.send(*link, shared, own, not_after);
     return;

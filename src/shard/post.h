@@ -29,6 +29,8 @@ class Post final : public Downlink {
 
   Links links;
   Trunks trunks;
+  /// Each datagram to or from a player is an occasion to fetch a little of the next match.
+  Lookahead lookahead;
 
  private:
   /// What is going to the players behind one relay.

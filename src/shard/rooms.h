@@ -12,7 +12,9 @@
 
 namespace tw {
 
-struct Room {
+struct alignas(kCacheLineBytes) Room {
+  /// As far as the end of a standby's footprint.
+  static constexpr std::size_t kStandbyBytes = 3 * kCacheLineBytes;
   Inbox inbox;
   std::unique_ptr<Seat> seat;
   Instant scheduled = kNever;  ///< When the seat is on the agenda for.
@@ -27,13 +29,15 @@ struct Room {
   RelayId rumoured_authority = kNoRelay;
   Instant sought = kLongAgo;
 
-  /// All that its authority's tick will touch, in the order that the addresses become known.
-  void prefetch_for_tick() const {
-    inbox.prefetch();
-    prefetch_elements(links);
-    seat->prefetch_log();
-    for (const Link* const link : links) link->prefetch();
-    seat->authority()->prefetch();
+  /// What the seat's next turn will touch, as of its last.
+  Footprint footprint;
+
+  void trace() {
+    footprint.clear();
+    seat->trace(footprint);
+    if (seat->authority() == nullptr) return;
+    footprint.add_elements(links);
+    for (const Link* const link : links) link->trace(footprint);
   }
 };
 

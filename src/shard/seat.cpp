@@ -163,8 +163,11 @@ void Seat::catch_up(std::int64_t records_max) {
   const LogIndex through = std::min(group_.log().committed(), replayed_ + records_max);
   const bool was_fit = replica_.fit;
   if (through > replayed_) {
-    prefetch_elements(replica_.state);
-    replica_.ledger.prefetch(std::min(through - replayed_, kRecordsPerBatch));
+    Footprint footprint;
+    footprint.add_elements(group_.log().run_from(replayed_ + 1, 1024).bytes);
+    replica_.ledger.trace(footprint);
+    footprint.add_elements(replica_.state);
+    footprint.fetch();
   }
   if (!replay(replica_, replayed_, through)) return;
   replayed_ = through;
@@ -187,11 +190,12 @@ bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {
   return !broken_;
 }
 
-void Seat::prefetch_log() {
-  group_.log().prefetch();
+void Seat::trace(Footprint& footprint) {
+  footprint.add(this, reinterpret_cast<const char*>(&replica_) - reinterpret_cast<const char*>(this));
+  group_.log().trace(footprint);
   if (!authority_) return;
-  group_.leader()->prefetch();
-  prefetch_object(*authority_);
+  footprint.add_elements(group_.leader()->standbys());
+  authority_->trace(footprint);
 }
 
 down::Route Seat::route(Instant now) const {

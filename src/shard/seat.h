@@ -50,11 +50,8 @@ class Seat final : private Courier {
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
 
-  /// In two rounds, since the first finds the addresses for the second.
-  void prefetch_self() const {
-    prefetch_bytes(this, reinterpret_cast<const char*>(&replica_) - reinterpret_cast<const char*>(this));
-  }
-  void prefetch_log();
+  /// What its next tick or append will touch.
+  void trace(Footprint& footprint);
 
   void set_linked_players(std::uint8_t count) { group_.condition.linked_players = count; }
 

@@ -1,8 +1,8 @@
 #include "shard/shard.h"
 
 #include <deque>
-#include <queue>
 
+#include "shard/agenda.h"
 #include "shard/doorway.h"
 #include "shard/governor.h"
 
@@ -40,22 +40,12 @@ class Shard::Parts {
         governor_(commons_, rooms_, settings.egress_bytes_per_s, moment_.now) {}
 
   void obey(Order order);
-  void receive(ByteSpan datagram, const Address& from, Instant arrival);
+  void receive(std::span<const Received> batch);
   Instant run(Instant heard_until, Duration slept);
 
  private:
-  struct Appointment {
-    Instant when;
-    SeatToken seat;
-
-    bool operator<(const Appointment& other) const {
-      return std::pair{when, seat} > std::pair{other.when, other.seat};
-    }
-  };
-
   /// One message in a trunk's datagram.
   struct Letter {
-    ByteView bytes;
     between::Message message;
     Room* room;  ///< Only a hint.
   };
@@ -68,6 +58,7 @@ class Shard::Parts {
   Authority* authority_of(const MatchId& match);
   void run_due(Duration reading);
   void run_waiting(Duration fair_share);
+  void look_ahead();
   void note_lag(Instant due);
   void run_seat(Room& room);
   /// After anything that a seat has done: puts it where it now belongs, or ends it.
@@ -82,7 +73,7 @@ class Shard::Parts {
   Moment moment_;
   Doorway doorway_;
   Governor governor_;
-  std::priority_queue<Appointment> agenda_;  ///< An entry counts only if its room is still scheduled for it.
+  Agenda agenda_;
   std::deque<Appointment> waiting_;
   RecentPeak lag_;
   std::vector<Letter> letters_;
@@ -149,16 +140,22 @@ void Shard::Parts::found(order::Found order) {
   tend(*room);
 }
 
-void Shard::Parts::receive(ByteSpan datagram, const Address& from, Instant arrival) {
-  switch (static_cast<DatagramType>(datagram.empty() ? 0 : datagram[0])) {
-    case DatagramType::kUp:
-      return doorway_.receive_up(datagram, from, arrival);
-    case DatagramType::kTrunk:
-      return receive_trunk(datagram, arrival);
-    case DatagramType::kHello:
-      return doorway_.receive_hello(datagram, from, arrival);
-    default:
-      ++commons_.counters.bad_datagrams;
+void Shard::Parts::receive(std::span<const Received> batch) {
+  doorway_.expect(batch);
+  for (const Received& datagram : batch) {
+    switch (static_cast<DatagramType>(datagram.bytes.empty() ? 0 : datagram.bytes[0])) {
+      case DatagramType::kUp:
+        doorway_.receive_up(datagram);
+        break;
+      case DatagramType::kTrunk:
+        receive_trunk(datagram.bytes, datagram.arrival);
+        break;
+      case DatagramType::kHello:
+        doorway_.receive_hello(datagram.bytes, datagram.from, datagram.arrival);
+        break;
+      default:
+        ++commons_.counters.bad_datagrams;
+    }
   }
 }
 
@@ -177,14 +174,12 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
     }
     const auto* const envelope = std::get_if<between::ToSeat>(&*message);
     Room* const room = envelope != nullptr ? rooms_.find(envelope->to) : nullptr;
-    if (room != nullptr) prefetch_object(*room);
-    letters_.push_back({bytes, *message, room});
+    if (room != nullptr) prefetch_bytes(room, Room::kStandbyBytes);
+    letters_.push_back({*message, room});
   }
   for (const Letter& letter : letters_) {
-    if (letter.room != nullptr && !letter.room->inbox.open) letter.room->seat->prefetch_self();
-  }
-  for (const Letter& letter : letters_) {
-    if (letter.room != nullptr && !letter.room->inbox.open) letter.room->seat->prefetch_log();
+    if (letter.room == nullptr) continue;
+    letter.room->inbox.open ? letter.room->inbox.prefetch_end() : letter.room->footprint.fetch();
   }
   for (const Letter& letter : letters_) handle(delivery->from.relay, letter, arrival);
 }
@@ -196,9 +191,7 @@ void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
             Room* const room = rooms_.find(envelope.to);  // An earlier letter may have ended the seat.
             if (room == nullptr) return;
             const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
-            if (ack != nullptr && !ack->gap &&
-                room->inbox.put({.arrival = arrival, .relay = from}, letter.bytes))
-              return;
+            if (ack != nullptr && Doorway::put_aside(*room, from, *ack, arrival)) return;
             doorway_.empty_inbox(*room);
             room->seat->receive(from, envelope.message, arrival, moment_);
             tend(*room);
@@ -247,20 +240,22 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
 
   if (!waiting_.empty()) return moment_.now;
   const Instant beat = on_the_beat(moment_.now + (rooms_.empty() ? 2ms : 1ns));
-  return agenda_.empty() ? beat : std::min(beat, agenda_.top().when);
+  return std::min(beat, agenda_.next());
 }
 
 void Shard::Parts::run_due(Duration reading) {
-  const bool overdue = !agenda_.empty() && moment_.heard_until - agenda_.top().when > kTickLagMax;
+  const bool overdue = agenda_.next() < moment_.heard_until - kTickLagMax;
   const Instant slice_end =
       moment_.now + std::clamp(reading, kTickSliceMax, overdue ? kWaitMax : kTickSliceMax);
-  while (!agenda_.empty() && agenda_.top().when <= moment_.heard_until && moment_.now < slice_end) {
-    const Appointment appointment = agenda_.top();
-    agenda_.pop();
+  agenda_.line_up(moment_.heard_until);
+  look_ahead();
+  while (!agenda_.line().empty() && moment_.now < slice_end) {
+    const Appointment appointment = agenda_.serve();
+    look_ahead();
     Room* const room = rooms_.find(appointment.seat);
     if (room == nullptr || room->scheduled != appointment.when) continue;
     room->scheduled = kNever;
-    room->seat->prefetch_self();
+
     note_lag(appointment.when);
     const Authority* const authority = room->seat->authority();
     if (authority != nullptr && room->stormy) {
@@ -269,6 +264,17 @@ void Shard::Parts::run_due(Duration reading) {
       run_seat(*room);
     }
   }
+}
+
+/// Fetches what is left of the seat whose turn it is, and starts on the next two.
+void Shard::Parts::look_ahead() {
+  const std::span<const Appointment> line = agenda_.line();
+  Lookahead& lookahead = commons_.post.lookahead;
+  lookahead.finish();
+  if (const Room* const next = !line.empty() ? rooms_.find(line[0].seat) : nullptr)
+    lookahead.aim(next->footprint, next->inbox.contents());
+  if (const Room* const after = line.size() > 1 ? rooms_.find(line[1].seat) : nullptr)
+    prefetch_object(*after);
 }
 
 void Shard::Parts::run_waiting(Duration fair_share) {
@@ -283,6 +289,7 @@ void Shard::Parts::run_waiting(Duration fair_share) {
     Room* const room = rooms_.find(waiter.seat);
     if (room == nullptr) continue;
     room->queued = false;
+    room->footprint.fetch();
     if (room->seat->authority() != nullptr) note_lag(waiter.when);
     room->seat->catch_up(kRecordsPerSlice);
     run_seat(*room);
@@ -300,7 +307,7 @@ void Shard::Parts::note_lag(Instant due) {
 
 void Shard::Parts::run_seat(Room& room) {
   const Instant start = moment_.now;
-  if (room.seat->authority() != nullptr) room.prefetch_for_tick();
+
   doorway_.empty_inbox(room);
   room.seat->run(moment_);
   read_clock();
@@ -320,13 +327,14 @@ void Shard::Parts::tend(Room& room) {
     seat.leave(moment_.now);
     return rooms_.remove_seat(room);
   }
+  room.trace();
   room.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
   if (seat.is_behind()) wait_for_spare_time(room);
   // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
   const Instant when = std::max(seat.next_run(), moment_.heard_until + 1ns);
   if (when >= room.scheduled || (room.queued && seat.authority() != nullptr)) return;
   room.scheduled = when;
-  agenda_.push({when, seat.group().self().token});
+  agenda_.add({when, seat.group().self().token, seat.authority() != nullptr});
 }
 
 void Shard::Parts::wait_for_spare_time(Room& room) {
@@ -362,8 +370,8 @@ void Shard::obey(Order order) {
   parts_->obey(std::move(order));
 }
 
-void Shard::receive(ByteSpan datagram, const Address& from, Instant arrival) {
-  parts_->receive(datagram, from, arrival);
+void Shard::receive(std::span<const Received> batch) {
+  parts_->receive(batch);
 }
 
 Instant Shard::run(Instant heard_until, Duration slept) {

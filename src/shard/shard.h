@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/received.h"
 #include "shard/exchange.h"
 
 namespace tw {
@@ -27,7 +28,10 @@ class Shard {
   void obey(Order order);
 
   /// Takes any bytes from anyone, and may overwrite them.
-  void receive(ByteSpan datagram, const Address& from, Instant arrival);
+  void receive(std::span<const Received> batch);
+  void receive(ByteSpan datagram, const Address& from, Instant arrival) {
+    receive({{{datagram, from, arrival}}});
+  }
 
   /// Does what is due, flushes, and says when to come back: within about 2 ms if it holds any match.
   /// Every datagram that arrived before `heard_until` has been received; no window closes past it.

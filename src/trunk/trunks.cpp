@@ -99,7 +99,7 @@ void Trunks::send(Peer to, ByteView message) {
     return;
   }
   if (channel->payload.empty()) waiting_.push_back(channel);
-  Writer{channel->payload}(message);
+  append_with_length(channel->payload, message);
 }
 
 void Trunks::flush() {
@@ -116,8 +116,7 @@ void Trunks::emit(Outbound& channel) {
   const Address to = mesh_->find(channel.to.relay)->trunk_address.plus_ports(channel.to.port);
   const ByteSpan datagram = outlet_.datagram(to, Header::kBytes + channel.payload.size() + kTagBytes, kNever);
   const Header header{.from = self_, .run = channel.run, .number = channel.sealer.next_number()};
-  std::ranges::copy(encode_into(header_, header), datagram.begin());
-  std::ranges::copy(channel.payload, datagram.begin() + Header::kBytes);
+  copy_bytes(channel.payload, copy_bytes(encode_into(header_, header), datagram.data()));
   channel.sealer.seal(datagram, Header::kBytes);
   bytes_sent_ += datagram.size();
   channel.payload.clear();

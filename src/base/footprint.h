@@ -1,0 +1,93 @@
+// A shard holds far more matches than its cache does, so each is cold when its turn comes, and finding
+// its parts would be one miss after another. Instead a match notes, while it is still warm, what its next
+// turn will touch. That is fetched a little at a time during the turn of the match before it.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/prefetch.h"
+
+namespace tw {
+
+/// Stretches of memory. It is only a hint: they may have been freed since, and those past its capacity
+/// are left out.
+class Footprint {
+ public:
+  struct Stretch {
+    std::uint64_t first_line : 48;
+    std::uint64_t lines : 16;
+
+    void fetch() const {
+      for (std::uintptr_t line = first_line, end = line + lines; line < end; ++line) {
+        asm volatile("prefetcht1 (%0)" : : "r"(line * kCacheLineBytes));
+      }
+    }
+  };
+
+  void clear() { count_ = 0; }
+
+  void add(const void* start, std::size_t bytes) {
+    if (bytes == 0 || count_ == stretches_.size()) return;
+    const auto address = reinterpret_cast<std::uintptr_t>(start);
+    const std::uintptr_t first = address / kCacheLineBytes;
+    const std::uintptr_t last = (address + std::min(bytes, kStretchBytesMax) - 1) / kCacheLineBytes;
+    stretches_[count_++] = std::bit_cast<Stretch>(first | (last + 1 - first) << 48);
+  }
+  void add_object(const auto& object) { add(&object, sizeof object); }
+  void add_elements(const auto& range) { add(std::data(range), std::span(range).size_bytes()); }
+  /// A vector's last element, and where the next few will go.
+  void add_end(const auto& vector) {
+    if (!vector.empty()) add(&vector.back(), kCacheLineBytes + 1);
+  }
+
+  /// All at once.
+  void fetch() const {
+    for (const Stretch stretch : stretches()) stretch.fetch();
+  }
+
+  [[nodiscard]] std::span<const Stretch> stretches() const { return {stretches_.data(), count_}; }
+
+ private:
+  /// The processor streams the rest of a longer one by itself.
+  static constexpr std::size_t kStretchBytesMax = 2048;
+
+  std::size_t count_ = 0;
+  std::array<Stretch, 79> stretches_{};
+};
+
+/// Fetches a footprint in sips. A core has only a dozen or two misses in flight: asked for more, it waits
+/// or forgets them.
+class Lookahead {
+ public:
+  /// Whatever was left of the last one is dropped.
+  void aim(const Footprint& footprint, ByteView also) {
+    target_ = footprint;
+    target_.add_elements(also);
+    next_ = 0;
+  }
+
+  /// To be called between pieces of work that each take about as long as a miss.
+  void sip() { fetch(kLinesPerSip); }
+  void finish() { fetch(~std::size_t{0}); }
+
+ private:
+  static constexpr std::size_t kLinesPerSip = 16;
+
+  void fetch(std::size_t lines) {
+    const std::span<const Footprint::Stretch> stretches = target_.stretches();
+    std::size_t next = next_;
+    for (std::size_t fetched = 0; fetched < lines && next < stretches.size(); ++next) {
+      stretches[next].fetch();
+      fetched += stretches[next].lines;
+    }
+    next_ = next;
+  }
+
+  Footprint target_;
+  std::size_t next_ = 0;
+};
+
+}  // namespace tw
