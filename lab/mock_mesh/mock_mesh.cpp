@@ -31,6 +31,7 @@ class MockMesh::Host : public ControlHost {
     jobs_.push_back(std::move(job));
     if (jobs_.size() > 1) return;
     world_.visit(*this, world_.now_ + machine.disk_delay, [this](ControlPlane& plane) {
+      machine.disk.set_time(to_ms(world_.now_.time_since_epoch() + machine.calendar_error) / 1000);
       for (store::Outcome& outcome : machine.disk.execute(std::exchange(jobs_, {}))) {
         plane.stored(std::move(outcome), world_.now_);
       }
@@ -128,6 +129,12 @@ void MockMesh::start(RelayId id) {
       std::make_unique<ControlPlane>(settings, mesh_, its.games, host, now_ - dice_.between(0ms, 25ms));
   shards_.obey(id, 1, order::UseView{its.plane->view()});
   visit(host, now_, [](ControlPlane&) {});
+}
+
+void MockMesh::rewrite_retention(std::uint32_t retention_s) {
+  auto mesh = std::make_shared<Mesh>(*mesh_);
+  mesh->retention_s = retention_s;
+  mesh_ = std::move(mesh);
 }
 
 void MockMesh::reload(RelayId id) {

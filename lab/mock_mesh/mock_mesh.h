@@ -38,6 +38,7 @@ class MockMesh {
     GameShelf games;
     MemoryStore disk;
     Duration disk_delay = 2ms;
+    Duration calendar_error{};
     bool cut_off = false;            ///< From other relays, both ways.
     bool mute = false;               ///< What it sends is lost.
     std::set<RelayId> out_of_reach;  ///< What it sends to these is lost.
@@ -79,6 +80,7 @@ class MockMesh {
   /// Makes a new mesh file, in which relays keep their ids by name, and starts those that it adds. The
   /// others load it when told to.
   void rewrite_mesh(const std::vector<SitePlan>& plan);
+  void rewrite_retention(std::uint32_t retention_s);
   void reload(RelayId id);
   /// Over all relays, since the start.
   [[nodiscard]] std::uint64_t bytes_sent() const;

@@ -101,6 +101,10 @@ Answer Client::end(const MatchId& match) {
   return post("/v1/matches/" + to_string(match) + "/end");
 }
 
+Answer Client::endings(const std::string& cursor) {
+  return get(httplib::append_query_params("/v1/endings", {{"cursor", cursor}}));
+}
+
 Answer Client::result(const MatchId& match) {
   return get("/v1/matches/" + to_string(match) + "/result");
 }

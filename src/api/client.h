@@ -49,6 +49,7 @@ class Client {
   Answer look_up(const MatchId& match);
   Answer end(const MatchId& match);
   Answer result(const MatchId& match);
+  Answer endings(const std::string& cursor);
   Answer ping_ticket() { return post("/v1/ping-tickets"); }
   Answer status() { return get("/v1/status"); }
   Answer activity(std::uint64_t cursor) { return get("/v1/activity?cursor=" + std::to_string(cursor)); }

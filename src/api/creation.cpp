@@ -20,25 +20,18 @@ bool has_site(const Mesh& mesh, std::string_view name) {
   return std::ranges::find(mesh.sites, name, &Site::name) != mesh.sites.end();
 }
 
-/// Either alphabet, padded or not: backends' libraries differ.
-std::optional<Bytes> from_any_base64(std::string text) {
-  std::ranges::replace(text, '+', '-');
-  std::ranges::replace(text, '/', '_');
-  text.erase(text.find_last_not_of("=\r\n") + 1);
-  return from_base64(text);
-}
-
-Bytes read_setup(const JsonObject& object, std::size_t bytes_max) {
-  if (object.find("setup_base64") == nullptr) {
-    const std::string text = object.text("setup", bytes_max);
-    return {text.begin(), text.end()};
+std::vector<std::string> read_sites(const JsonObject& match, const Mesh& mesh) {
+  const nlohmann::json* list = match.find("sites");
+  if (list == nullptr) return {};
+  // An empty list is more likely a backend's mistake than leave to go anywhere.
+  if (!list->is_array() || list->empty()) match.fail("sites", "must be a list of one or more sites");
+  std::set<std::string> sites;
+  for (const nlohmann::json& site : *list) {
+    if (!site.is_string() || !has_site(mesh, site.get<std::string>()))
+      match.fail("sites", fmt::format("holds {}, which is not a site of this mesh", excerpt(site.dump())));
+    sites.insert(site.get<std::string>());
   }
-  if (object.find("setup") != nullptr) object.fail("setup_base64", "cannot be given together with setup");
-  std::optional<Bytes> bytes = from_any_base64(object.text("setup_base64", kBodyBytesMax));
-  if (!bytes || bytes->size() > bytes_max) {
-    object.fail("setup_base64", fmt::format("must be the base64 of up to {} bytes", bytes_max));
-  }
-  return std::move(*bytes);
+  return {sites.begin(), sites.end()};
 }
 
 std::map<std::string, std::uint16_t> read_round_trips(const JsonObject& player, const Mesh& mesh,
@@ -90,7 +83,7 @@ void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation)
     creation.request.players.push_back(
         {.name = player.text("name", kNameBytesMax),
          .team = static_cast<std::uint8_t>(player.integer("team", TW_PLAYERS_MAX - 1).value_or(0)),
-         .setup = read_setup(player, TW_PLAYER_SETUP_BYTES_MAX),
+         .setup = player.blob("setup", TW_PLAYER_SETUP_BYTES_MAX),
          .rtt_ms = read_round_trips(player, mesh, creation.ignored_sites)});
   }
 }
@@ -101,14 +94,15 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   const nlohmann::json document = parse_body(body);
   const JsonObject match(
       document, "",
-      {"reference", "game", "seed", "setup", "setup_base64", "players", "pin", "prefer", "record"});
+      {"reference", "game", "seed", "setup", "setup_base64", "players", "sites", "pin", "prefer", "record"});
   Creation creation{.game = choose_game(match, context.games)};
   request::Create& request = creation.request;
   request.reference = match.text("reference", kNameBytesMax);
   request.game = to_hex(creation.game->version());
   request.seed =
       match.integer("seed", std::numeric_limits<std::uint64_t>::max()).value_or(entropy % kDrawnSeedsEnd);
-  request.setup = read_setup(match, TW_MATCH_SETUP_BYTES_MAX);
+  request.setup = match.blob("setup", TW_MATCH_SETUP_BYTES_MAX);
+  request.sites = read_sites(match, context.mesh);
   request.pin = match.text("pin", kNameBytesMax);
   if (!request.pin.empty() && !has_site(context.mesh, request.pin)) {
     match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", request.pin));

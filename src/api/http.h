@@ -51,9 +51,11 @@ inline constexpr Error kNoSuchRelay{404, "no_such_relay"};
 inline constexpr Error kMethodNotAllowed{405, "method_not_allowed"};
 inline constexpr Error kNotFinished{409, "not_finished"};
 inline constexpr Error kPresumedLost{410, "presumed_lost"};
+inline constexpr Error kResultExpired{410, "result_expired"};
 inline constexpr Error kTooLarge{413, "too_large"};
 inline constexpr Error kRejected{422, "rejected"};
 inline constexpr Error kNoRoom{503, "no_room"};
+inline constexpr Error kUpgradeNeeded{503, "upgrade_needed"};
 inline constexpr Error kUnavailable{503, "unavailable"};
 
 inline HttpResponse json_response(int status, const Json& body) {

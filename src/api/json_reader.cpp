@@ -6,6 +6,9 @@
 #include <cmath>
 #include <vector>
 
+#include "api/http.h"
+#include "crypto/keys.h"
+
 namespace tw::api {
 namespace {
 
@@ -16,6 +19,14 @@ bool is_natural(const json& value) {
   if (!value.is_number_float()) return value.is_number_unsigned();
   const auto number = value.get<double>();
   return number >= 0 && number < 0x1p53 && number == std::floor(number);
+}
+
+/// Either alphabet, padded or not: backends' libraries differ.
+std::optional<Bytes> from_any_base64(std::string text) {
+  std::ranges::replace(text, '+', '-');
+  std::ranges::replace(text, '/', '_');
+  text.erase(text.find_last_not_of("=\r\n") + 1);
+  return from_base64(text);
 }
 
 /// Watches a body as it is parsed, and throws at the first thing too many.
@@ -96,6 +107,19 @@ std::string JsonObject::text(std::string_view key, std::size_t bytes_max) const 
     fail(key, fmt::format("must be text of up to {} bytes", bytes_max));
   }
   return value->get<std::string>();
+}
+
+Bytes JsonObject::blob(const std::string& key, std::size_t bytes_max) const {
+  const std::string encoded = key + "_base64";
+  if (find(encoded) == nullptr) {
+    const std::string plain = text(key, bytes_max);
+    return {plain.begin(), plain.end()};
+  }
+  if (find(key) != nullptr) fail(encoded, "cannot be given together with " + key);
+  std::optional<Bytes> bytes = from_any_base64(text(encoded, kBodyBytesMax));
+  if (!bytes || bytes->size() > bytes_max)
+    fail(encoded, fmt::format("must be the base64 of up to {} bytes", bytes_max));
+  return std::move(*bytes);
 }
 
 std::optional<std::uint64_t> JsonObject::integer(std::string_view key, std::uint64_t max) const {

@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
+
 namespace tw::api {
 
 inline constexpr int kJsonDepthMax = 8;
@@ -35,6 +37,8 @@ class JsonObject {
   [[nodiscard]] const nlohmann::json* find(std::string_view key) const;
   /// Empty if it is absent.
   [[nodiscard]] std::string text(std::string_view key, std::size_t bytes_max) const;
+  /// From KEY as text, or from KEY_base64. Empty if both are absent.
+  [[nodiscard]] Bytes blob(const std::string& key, std::size_t bytes_max) const;
   [[nodiscard]] std::optional<std::uint64_t> integer(std::string_view key, std::uint64_t max) const;
 
   [[noreturn]] void fail(std::string_view key, std::string_view complaint) const;

@@ -85,21 +85,35 @@ Json live_json(const reply::Live& live) {
           {"players", std::move(players)}};
 }
 
+std::string_view name_of(EndReason reason) {
+  return kReasonNames.at(static_cast<std::size_t>(reason));
+}
+
 Json result_json(const MatchResult& result) {
   Json players = Json::array();
   for (const MatchResult::Player& player : result.players) {
-    players.push_back(
-        {{"name", player.name}, {"team", player.team}, {"network", network_json(player.figures)}});
+    players.push_back({{"name", player.name},
+                       {"team", player.team},
+                       {"kicked", (result.orders.kicked >> players.size() & 1) != 0},
+                       {"network", network_json(player.figures)}});
+  }
+  Json former_players = Json::array();
+  for (const OrderHistory::Former& former : result.orders.former_players) {
+    former_players.push_back({{"player", former.player},
+                              {"name", former.name},
+                              {"replaced_at_tick", former.until.value},
+                              {"network", network_json(former.figures)}});
   }
   return {{"match", to_string(result.match)},
           {"reference", result.reference},
           {"game", game_json(result.game_name, result.game)},
           {"seed", result.seed},
-          {"reason", kReasonNames.at(static_cast<std::size_t>(result.reason))},
+          {"reason", name_of(result.reason)},
           {"final_tick", result.final_tick.value},
           {"outcome", outcome_json(result.outcome)},
           {"outcome_text", result.outcome},
-          {"players", std::move(players)}};
+          {"players", std::move(players)},
+          {"former_players", std::move(former_players)}};
 }
 
 }  // namespace tw::api

@@ -10,6 +10,7 @@ namespace tw::api {
 Json echo_json(const Creation& creation);
 Json created_json(const reply::Created& created, const Json& echo);
 Json live_json(const reply::Live& live);
+std::string_view name_of(EndReason reason);
 Json result_json(const MatchResult& result);
 
 }  // namespace tw::api

@@ -7,9 +7,11 @@
 #include <charconv>
 #include <limits>
 
+#include "api/endings_route.h"
 #include "api/json_reader.h"
 #include "api/match_json.h"
 #include "api/metrics.h"
+#include "api/order_routes.h"
 #include "api/pages.h"
 #include "api/recording_route.h"
 #include "api/relay_json.h"
@@ -17,16 +19,7 @@
 namespace tw::api {
 namespace {
 
-using Outcome = std::variant<HttpResponse, Question>;
-
 constexpr std::uint32_t kFeedEventsMax = request::Feed{}.limit;
-
-/// A request that has passed screening.
-struct Call {
-  const HttpRequest& http;
-  const Context& context;
-  std::uint64_t entropy = 0;
-};
 
 HttpResponse with_header(HttpResponse response, std::string name, std::string value) {
   response.headers.emplace_back(std::move(name), std::move(value));
@@ -36,21 +29,6 @@ HttpResponse with_header(HttpResponse response, std::string name, std::string va
 HttpResponse forbidden(std::string_view what, Scope needed) {
   return error_response(kForbidden,
                         fmt::format("{} needs a token with the scope \"{}\"", what, to_string(needed)));
-}
-
-/// Each of `cases` renders one kind of reply that the call hopes for.
-Question ask(Request request, auto... cases) {
-  return {std::move(request),
-          [cases = Overloaded{std::move(cases)...}](const Reply& reply, const Context& context) {
-            const auto render = [&](const auto& kind) -> HttpResponse {
-              if constexpr (std::is_invocable_v<decltype(cases), decltype(kind), const Context&>) {
-                return cases(kind, context);
-              } else {
-                return failure(reply);
-              }
-            };
-            return std::visit(render, reply);
-          }};
 }
 
 constexpr std::string_view kMatchesPrefix = "/v1/matches/";
@@ -69,10 +47,6 @@ MatchId read_match_id(std::string_view text) {
   return *match;
 }
 
-MatchId match_of(const Call& call) {
-  return read_match_id(segment_after(kMatchesPrefix, call.http.path));
-}
-
 std::optional<MatchId> match_parameter(const Call& call, const std::string& name) {
   const auto found = call.http.query.find(name);
   return found == call.http.query.end() ? std::nullopt : std::optional(read_match_id(found->second));
@@ -84,19 +58,6 @@ auto means_state(const MatchId& match, int status, std::string_view state) {
   return [=](const Kind& /*reply*/, const Context& /*context*/) {
     return json_response(status, {{"match", to_string(match)}, {"state", state}});
   };
-}
-
-std::uint64_t parameter(const Call& call, const std::string& name, std::uint64_t max,
-                        std::uint64_t fallback) {
-  const auto found = call.http.query.find(name);
-  if (found == call.http.query.end()) return fallback;
-  const std::string& text = found->second;
-  std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc{} || end != text.data() + text.size() || value > max) {
-    throw BadRequest(fmt::format("{} must be an integer from 0 to {}", name, max));
-  }
-  return value;
 }
 
 Outcome create(const Call& call) {
@@ -118,13 +79,15 @@ Outcome look_up(const Call& call) {
       request::LookUp{match},
       [](const reply::Live& live, const Context&) { return json_response(200, live_json(live)); },
       means_state<reply::Saved>(match, 200, "saved"),
+      means_state<reply::Expired>(match, 200, "result_expired"),
       means_state<reply::PresumedLost>(match, 200, "presumed_lost"));
 }
 
 Outcome end(const Call& call) {
   const MatchId match = match_of(call);
   return ask(request::End{match}, means_state<reply::Ending>(match, 202, "ending"),
-             means_state<reply::Saved>(match, 200, "saved"));
+             means_state<reply::Saved>(match, 200, "saved"),
+             means_state<reply::Expired>(match, 200, "result_expired"));
 }
 
 Outcome read_result(const Call& call) {
@@ -211,20 +174,17 @@ Outcome readiness(const Call& /*call*/) {
   });
 }
 
-struct Route {
-  std::string_view method;
-  std::string_view path;
-  std::optional<Scope> scope;  ///< None if it needs no token.
-  Outcome (*handle)(const Call&);
-  std::array<std::string_view, 2> parameters;
-};
-
 constexpr std::array kRoutes{
     Route{"POST", "/v1/matches", Scope::kMatchmake, create},
     Route{"GET", "/v1/matches/ID", Scope::kRead, look_up},
     Route{"POST", "/v1/matches/ID/end", Scope::kMatchmake, end},
     Route{"GET", "/v1/matches/ID/result", Scope::kRead, read_result},
     Route{"GET", "/v1/matches/ID/recording", Scope::kRead, read_recording},
+    Route{"POST", "/v1/matches/ID/kick", Scope::kMatchmake, kick},
+    Route{"POST", "/v1/matches/ID/replace", Scope::kMatchmake, replace},
+    Route{"POST", "/v1/matches/ID/reissue", Scope::kMatchmake, reissue},
+    Route{"POST", "/v1/matches/ID/command", Scope::kMatchmake, command},
+    Route{"GET", "/v1/endings", Scope::kRead, read_endings, {"cursor", "limit"}},
     Route{"POST", "/v1/ping-tickets", Scope::kMatchmake, ping_ticket},
     Route{"GET", "/v1/status", Scope::kRead, status},
     Route{"GET", "/v1/activity", Scope::kRead, activity, {"cursor", "limit"}},
@@ -269,6 +229,14 @@ HttpResponse failure(const Reply& reply) {
           [](const reply::Running&) {
             return come_back(kNotFinished, "the match has no saved result yet", 1s);
           },
+          [](const reply::Expired&) {
+            return error_response(kResultExpired, "the match's result has outlived the mesh's retention");
+          },
+          [](const reply::Outdated& outdated) {
+            return error_response(
+                kUpgradeNeeded, fmt::format("this needs every relay upgraded, and {} runs the first release",
+                                            outdated.relay));
+          },
           [](const reply::NoSuchMatch&) { return error_response(kNoSuchMatch, "there is no such match"); },
           [](const reply::PresumedLost& lost) {
             return error_response(kPresumedLost, fmt::format("no authority has reported the match for {} s",
@@ -276,6 +244,27 @@ HttpResponse failure(const Reply& reply) {
           },
           [](const auto&) { return come_back(kUnavailable, "the mesh gave no answer to this call", 1s); }},
       reply);
+}
+
+MatchId match_of(const Call& call) {
+  return read_match_id(segment_after(kMatchesPrefix, call.http.path));
+}
+
+std::uint64_t parameter(const Call& call, const std::string& name, std::uint64_t max,
+                        std::uint64_t fallback) {
+  const auto found = call.http.query.find(name);
+  if (found == call.http.query.end()) return fallback;
+  const std::string& text = found->second;
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || end != text.data() + text.size() || value > max) {
+    throw BadRequest(fmt::format("{} must be an integer from 0 to {}", name, max));
+  }
+  return value;
+}
+
+std::span<const Route> routes() {
+  return kRoutes;
 }
 
 std::optional<HttpResponse> screen(const HttpRequest& request, const Context& context) {

@@ -16,6 +16,7 @@ namespace tw::api {
 namespace {
 
 constexpr Duration kFarewell = 200ms;
+constexpr const char* kStopping = "the relay is stopping; ask another";
 
 /// All that other threads hand to the server's. It holds at most one reply for each connection.
 class Inbox {
@@ -73,7 +74,8 @@ class Server::Parts final : Daemon::Handler {
   void serve() {
     pthread_setname_np(pthread_self(), "tw-api");
     while (!stopping_) turn(daemon_.patience());
-    for (const auto& [key, render] : std::exchange(waiting_, {})) daemon_.respond(key, stopped());
+    for (const auto& [key, render] : std::exchange(waiting_, {}))
+      daemon_.respond(key, render(reply::Unavailable{kStopping, 1s, true}, *context_));
     const Instant deadline = net::now() + kFarewell;
     do {
       turn(1ms);
@@ -121,7 +123,7 @@ class Server::Parts final : Daemon::Handler {
     return true;
   }
 
-  static HttpResponse stopped() { return error_response(kUnavailable, "the relay is stopping; ask another"); }
+  static HttpResponse stopped() { return error_response(kUnavailable, kStopping); }
 
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   std::shared_ptr<const Context> context_;

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/backend_commands.h"
 #include "cli/commands.h"
 #include "cli/recording_commands.h"
 #include "game/check/check.h"
@@ -20,6 +21,8 @@ struct Arguments {
   GameCheckRequest game_check;
   GameEntry game;
   std::filesystem::path file;
+  OrderArguments order;
+  EndingsArguments endings;
   std::string operand;
   bool flag = false;
 };
@@ -92,8 +95,40 @@ void add_mesh_commands(CLI::App& app, Arguments& args) {
   });
 }
 
+void add_order_commands(CLI::App& match, Arguments& args) {
+  const auto order = [&](const std::string& verb, const std::string& description) -> CLI::App& {
+    CLI::App& command = add_call(match, verb, description, args.target);
+    command.add_option("match", args.operand, "Its id")->required();
+    if (verb != "command")
+      command.add_option("player", args.order.player, "Its position in the match, from 0")->required();
+    command.add_option("--order-id", args.order.order_id,
+                       "A repeat with the same one is not applied again [random]");
+    command.callback([&args, verb] { give_order(args.target, args.operand, verb, args.order); });
+    return command;
+  };
+  order("kick", "Put a player out of a match, and revoke its ticket");
+  order("reissue", "Revoke a player's ticket, and print a new one");
+  CLI::App& replace = order("replace", "Give a player's place to another, and print the newcomer's ticket");
+  replace.add_option("--name", args.order.name, "The newcomer's");
+  replace.add_option("--setup", args.order.text, "The newcomer's blob for the game, as text");
+  order("command", "Send the game a command")
+      .add_option("text", args.order.text, "Up to 1,024 bytes")
+      ->required();
+}
+
+void add_endings_command(CLI::App& app, Arguments& args) {
+  CLI::App& endings = add_call(app, "endings", "Print how matches ended, a line of JSON each", args.target);
+  endings.add_option("--cursor", args.endings.cursor, "Where to start: a cursor, or `now` [the oldest]");
+  endings
+      .add_option("--cursor-file", args.endings.cursor_file,
+                  "Start from this if it exists, and keep it up to date")
+      ->type_name("FILE");
+  endings.add_flag("--follow", args.endings.follow, "Wait for more");
+  endings.callback([&] { print_endings(args.target, args.endings); });
+}
+
 void add_match_commands(CLI::App& app, Arguments& args) {
-  CLI::App& match = *app.add_subcommand("match", "Create, show or end a match, or read its result");
+  CLI::App& match = *app.add_subcommand("match", "Create, show, change or end a match, or read its result");
   match.require_subcommand(1);
 
   CLI::App& create = add_call(match, "create", "Create a match and print its tickets", args.target);
@@ -107,6 +142,7 @@ void add_match_commands(CLI::App& app, Arguments& args) {
   };
   about_one("show", "Say where a match is").callback([&] { show_match(args.target, args.operand); });
   about_one("end", "End a match").callback([&] { end_match(args.target, args.operand); });
+  add_order_commands(match, args);
   CLI::App& result = about_one("result", "Print a match's saved result");
   result.add_flag("--wait", args.flag, "Wait for the match to finish");
   result.callback([&] { print_result(args.target, args.operand, args.flag); });
@@ -156,6 +192,7 @@ int run(int argc, char** argv) {
   add_relay_commands(app, args);
   add_mesh_commands(app, args);
   add_match_commands(app, args);
+  add_endings_command(app, args);
   add_replay_command(app, args);
   add_game_commands(app, args.game_check);
   try {

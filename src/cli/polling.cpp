@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "api/http.h"
+#include "api/order_routes.h"
 
 namespace tw::cli {
 namespace {
@@ -32,7 +32,8 @@ api::Answer call(const Target& target, bool wait, const std::function<api::Answe
       last_heard = Clock::now();
       continue;
     }
-    const bool may_pass = answer.status == 0 || answer.code() == api::kUnavailable.code;
+    const bool may_pass = answer.status == 0 || answer.code() == api::kUnavailable.code ||
+                          answer.code() == api::kOutcomeUnknown.code;
     if (!may_pass || Clock::now() - last_heard > kOutageMax) return answer;
     if (target.relay.empty()) client.emplace(connect(target));
   }

@@ -1,6 +1,7 @@
 #include "config/mesh_file.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 
@@ -32,6 +33,7 @@ const RelayEntry* MeshFile::find(std::string_view relay_name) const {
 
 Mesh MeshFile::mesh() const {
   Mesh mesh{.secret = secret, .seats = seats, .other_secret = other_secret};
+  mesh.retention_s = static_cast<std::uint32_t>(std::ceil(retention_days.value_or(0) * 24 * 3600));
   for (const std::string& site : sites) mesh.sites.push_back({.name = site});
   for (const RelayEntry& entry : relays) {
     const auto site = std::ranges::find(sites, entry.site);

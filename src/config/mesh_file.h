@@ -81,7 +81,8 @@ struct MeshFile {
   std::string token;  ///< It has every scope.
   std::vector<ScopedToken> tokens;
   std::uint8_t seats = 3;
-  std::vector<GameEntry> games;  ///< None means Skyline Brawl.
+  std::optional<double> retention_days;  ///< Results are kept for ever without it.
+  std::vector<GameEntry> games;          ///< None means Skyline Brawl.
   std::vector<std::string> sites;
   std::map<std::string, Place> places;  ///< Of those sites that have one.
   std::vector<RelayEntry> relays;

@@ -21,6 +21,7 @@ constexpr std::size_t kTokensMax = 64;
 constexpr std::size_t kGamesMax = 32;
 constexpr std::size_t kSitesMax = 255;
 constexpr std::int64_t kRecordingsMibMax = 4 << 20;
+constexpr double kRetentionDaysMax = 36'500;
 constexpr std::uint16_t kPortMax = 65535;
 constexpr std::string_view kHowToMakeOne = "make one with `openssl rand -hex 32`";
 
@@ -277,14 +278,17 @@ MeshFile read_mesh(const TomlTable& top) {
   if (top.integer("version", 1, 1'000'000, kMeshFileVersion) != kMeshFileVersion) {
     top.fail("version", fmt::format("is newer than {}, which this release reads", kMeshFileVersion));
   }
-  top.allow_only(
-      {"version", "secret", "other_secret", "token", "tokens", "seats", "games", "sites", "relays"});
+  top.allow_only({"version", "secret", "other_secret", "token", "tokens", "seats", "retention_days", "games",
+                  "sites", "relays"});
   MeshFile file{.secret = read_secret(top, "secret")};
   if (top.has("other_secret")) file.other_secret = read_secret(top, "other_secret");
   read_tokens(top, file);
   file.seats = static_cast<std::uint8_t>(top.integer("seats", 3, 5, 3));
   if (file.seats == 4)
     top.fail("seats", "must be 3 or 5: a fourth seat survives no more failures than three");
+  if (top.has("retention_days")) file.retention_days = top.number("retention_days", 0, kRetentionDaysMax);
+  if (file.retention_days == 0.0)
+    top.fail("retention_days", "must be over 0; leave it out to keep results for ever");
   for (const TomlTable& table : tables_up_to(top, "games", kGamesMax)) {
     table.allow_only({"path", "options"});
     file.games.push_back({.path = table.path("path"), .options = table.text("options", "")});

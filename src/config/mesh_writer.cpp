@@ -75,6 +75,7 @@ std::string to_toml(const MeshFile& file) {
   if (file.other_secret) out.put("other_secret", to_hex(*file.other_secret));
   out.put("token", file.token);
   out.put("seats", std::int64_t{file.seats});
+  if (file.retention_days) out.line(fmt::format("retention_days = {}", *file.retention_days));
   for (const ScopedToken& token : file.tokens) {
     out.begin("tokens");
     out.put("name", token.name);

@@ -11,6 +11,7 @@ constexpr std::size_t kListedIdsMax = 256;
 constexpr std::size_t kFetchedBytesMax = 8 * 1024;
 
 constexpr Duration kCountPeriod = 1s;
+constexpr Duration kTidyPeriod = 1s;
 /// The first round begins at the start, when damage is likeliest.
 constexpr Duration kScrubRoundPeriod = 1h;
 constexpr Duration kScrubTimePerResult = 200us;
@@ -72,12 +73,17 @@ void Archive::on(RelayId from, const Fetch& fetch) {
     Fetched fetched{.question = question};
     std::size_t bytes = 0;
     for (store::Copy& copy : found->copies) {
+      copy.expire_after(context_.mesh->retention_s);
       bytes += copy.result.size();
       if (fetched.copies.empty() || bytes <= kFetchedBytesMax) {
         fetched.copies.push_back(std::move(copy));
       } else {
         fetched.left_out.push_back(copy.match);
       }
+    }
+    const Relay* const asker = context_.mesh->find(from);
+    if (asker != nullptr && !watch_.view()->of(*asker).is_outdated()) {
+      for (const store::Copy& copy : fetched.copies) fetched.ages_s.push_back(copy.age_s);
     }
     context_.send(from, fetched);
   });
@@ -112,7 +118,16 @@ void Archive::take_stock() {
   });
 }
 
+void Archive::tidy() {
+  tidy_at_ = kNever;
+  context_.on_disk(store::Tidy{context_.mesh->retention_s}, [this](const store::Answer& answer) {
+    const auto* const tidied = std::get_if<store::Tidied>(&answer);
+    tidy_at_ = context_.now + (tidied != nullptr && tidied->more ? Duration{} : kTidyPeriod);
+  });
+}
+
 void Archive::beat() {
+  if (context_.now >= tidy_at_) tidy();
   if (busy_) return;
   if (context_.now >= count_at_) return take_stock();
   if (to_scrub_.empty() || context_.now < scrub_at_) return;

@@ -1,5 +1,7 @@
 #include "control/births.h"
 
+#include "mesh/placement.h"
+
 namespace tw::control {
 namespace {
 
@@ -14,23 +16,27 @@ constexpr Duration kOfferLife = 300ms;
 
 }  // namespace
 
-std::size_t Births::sites_able_to_host(const GameVersion& game) const {
+std::size_t Births::sites_able_to_host(const MatchSpec& spec) const {
   const MeshView& view = *watch_.view();
   return std::ranges::count_if(view.site_relays, [&](const std::vector<const Relay*>& relays) {
-    return std::ranges::any_of(relays, [&](const Relay* relay) { return view.of(*relay).can_host(game); });
+    return std::ranges::any_of(relays, [&](const Relay* relay) {
+      return view.of(*relay).can_host(spec.game) && spec.allows(view.mesh->sites[relay->site].name);
+    });
   });
 }
 
 /// A relay that is alone may be the one that is cut off. It could neither save a result nor be replaced.
-std::size_t Births::seats_needed() const {
-  return std::min<std::size_t>(2, context_.mesh->group_size());
+std::size_t Births::seats_needed(const MatchSpec& spec) const {
+  return std::min<std::size_t>(2, group_size(*context_.mesh, spec));
 }
 
 std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   if (context_.draining) return "the relay is draining";
+  if (!spec.allows(context_.mesh->sites[context_.me().site].name))
+    return "the relay is not on an allowed site";
   if (!watch_.view()->of(watch_.view()->me()).can_host(spec.game))
     return "the relay does not have this version of the game";
-  if (sites_able_to_host(spec.game) < seats_needed()) return "no other site that has the game can be reached";
+  if (sites_able_to_host(spec) < seats_needed(spec)) return "no other site that has the game can be reached";
   return std::nullopt;
 }
 
@@ -66,7 +72,10 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     return context_.send(from, answer);
   }
   const MatchId match = recording::marked(mint(*port), found.record);
-  under_way_.emplace(match, Birth{offer, *port, found.spec.game, context_.now});
+  under_way_.emplace(
+      match,
+      Birth{
+          offer, *port, {.game = found.spec.game, .allowed_sites = found.spec.allowed_sites}, context_.now});
   answers_.emplace(offer, answer);
   forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
   context_.host.order(*port, order::Found{match, std::move(found.spec)});
@@ -89,10 +98,10 @@ void Births::review(const MatchId& match) {
   const Duration age = context_.now - birth.started_at;
 
   const Whereabouts* const whereabouts = leads_.whereabouts_of(match);
-  if (whereabouts != nullptr && whereabouts->seats.size() >= seats_needed()) {
+  if (whereabouts != nullptr && whereabouts->seats.size() >= seats_needed(birth.needs)) {
     const auto as_large_as_can_be = [&] {
-      const std::size_t able = sites_able_to_host(birth.game);
-      return able < context_.mesh->group_size() && whereabouts->seats.size() >= able;
+      const std::size_t able = sites_able_to_host(birth.needs);
+      return able < group_size(*context_.mesh, birth.needs) && whereabouts->seats.size() >= able;
     };
     if ((leads_.is_noted(match) || age >= kWaitForHomes) &&
         (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())) {

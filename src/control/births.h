@@ -33,12 +33,12 @@ class Births {
   struct Birth {
     Offer offer;
     PortIndex port = 0;
-    GameVersion game{};
+    MatchSpec needs;  ///< Only its game and its allowed sites.
     Instant started_at;
   };
 
-  [[nodiscard]] std::size_t sites_able_to_host(const GameVersion& game) const;
-  [[nodiscard]] std::size_t seats_needed() const;
+  [[nodiscard]] std::size_t sites_able_to_host(const MatchSpec& spec) const;
+  [[nodiscard]] std::size_t seats_needed(const MatchSpec& spec) const;
   [[nodiscard]] std::optional<std::string> excuse(const MatchSpec& spec) const;
   [[nodiscard]] MatchId mint(PortIndex port);
   void conclude(MatchId match, Founding answer);

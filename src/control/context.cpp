@@ -42,7 +42,9 @@ void Context::on_disk(store::Task task, Then then) {
     then(std::move(failed));
     return;
   }
-  jobs_.push_back({next_job_, std::holds_alternative<store::Put>(task), std::move(then)});
+  jobs_.push_back(
+      {next_job_, std::holds_alternative<store::Put>(task) || std::holds_alternative<store::LogEndings>(task),
+       std::move(then)});
   host.store({next_job_++, std::move(task)});
 }
 

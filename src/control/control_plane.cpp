@@ -4,12 +4,15 @@
 
 #include "control/archive.h"
 #include "control/births.h"
+#include "control/chronicle.h"
 #include "control/creations.h"
 #include "control/feed.h"
+#include "control/feed_readers.h"
 #include "control/home.h"
 #include "control/inquiries.h"
 #include "control/inspections.h"
 #include "control/recorder.h"
+#include "control/vigil.h"
 
 namespace tw {
 
@@ -62,8 +65,11 @@ class ControlPlane::Parts {
   Saver saver_{context, watch, [this](const MatchId& match) { saved(match); }};
   Inquiries inquiries_{context, watch, saver_};
   Repair repair_{context, watch};
-  Archive archive_{context};
+  Archive archive_{context, watch};
   Home home_{context, repair_};
+  Vigil vigil_{context, home_, inquiries_};
+  Chronicle chronicle_{context, watch};
+  FeedReaders feed_readers_{context, watch};
   Feed feed_;
   Inspections inspections_{context, watch, leads_, feed_};
 
@@ -93,6 +99,12 @@ void ControlPlane::Parts::deliver(RelayId from, Message& message, Instant arriva
                  [&](Vouch& vouch) { inquiries_.on(from, vouch); },
                  [&](Visit& visit) { leads_.on(from, visit); },
                  [&](Visited& visited) { inquiries_.on(from, std::move(visited)); },
+                 [&](Deliver& delivery) { leads_.on(from, std::move(delivery)); },
+                 [&](report::Obeyed& obeyed) { inquiries_.on(obeyed); },
+                 [&](ReadLog& read) { chronicle_.on(from, read); },
+                 [&](LogRead& read) {
+                   if (!feed_readers_.take(read)) chronicle_.on(from, std::move(read));
+                 },
                  [&](Survey& survey) { archive_.on(from, survey); },
                  [&](Surveyed& surveyed) { repair_.on(from, std::move(surveyed)); },
                  [&](Compare& compare) { archive_.on(from, compare); },
@@ -133,7 +145,7 @@ void ControlPlane::Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Finished& finished) { saver_.save(finished.result); },
                  [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
-                 [&](report::Obeyed& /*obeyed*/) {},
+                 [&](report::Obeyed& obeyed) { context.send(obeyed.asker, obeyed); },
                  [&](report::Load& load) { capacity_.on(shard, std::move(load)); },
                  [&](recording::Cut& cut) { recorder.outbox.add(std::move(cut)); },
                  [&](report::Activity& activity) { feed_.add(activity); },
@@ -149,6 +161,8 @@ void ControlPlane::Parts::ask(RequestId id, Request& request) {
                  [&](request::LookUp& look) { inquiries_.start(id, Purpose::kLookUp, look.match); },
                  [&](request::End& end) { inquiries_.start(id, Purpose::kEnd, end.match); },
                  [&](request::ReadResult& read) { inquiries_.start(id, Purpose::kReadResult, read.match); },
+                 [&](request::Order& order) { inquiries_.order(id, std::move(order)); },
+                 [&](request::Endings& endings) { feed_readers_.start(id, std::move(endings)); },
                  [&](request::PingTicket&) {
                    host.reply(id, reply::PingTicket{issue_ping_ticket(*watch.view(), context.random)});
                  },
@@ -174,6 +188,8 @@ void ControlPlane::Parts::damaged() {
   ++context.counters.store_damages;
   context.host.log(ControlHost::Severity::kWarning, "store_damaged action=repairing");
   saver_.distrust(context.self);
+  home_.distrust_disk();
+  chronicle_.start_over();
   repair_.start_over();
 }
 
@@ -207,6 +223,9 @@ void ControlPlane::Parts::beat() {
   repair_.beat();
   archive_.beat();
   home_.beat();
+  vigil_.beat();
+  chronicle_.beat();
+  feed_readers_.beat();
   recorder.beat();
   if (context.draining) review_drain();
 }

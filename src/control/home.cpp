@@ -5,6 +5,9 @@ namespace {
 
 constexpr Duration kLostRemembered = 24h;
 constexpr Duration kSweepPeriod = 30s;
+constexpr Duration kRecallRetryPeriod = 1s;
+/// So that a sweep does not fill the disk's queue.
+constexpr std::size_t kForgottenPerSweepMax = Context::kJobsMax / 2;
 
 }  // namespace
 
@@ -18,9 +21,55 @@ void Home::on(RelayId from, const Announce& announce) {
   Entry& entry = entries_[fresh.match];
   if (std::tie(fresh.epoch, fresh.revision) >=
       std::tie(entry.whereabouts.epoch, entry.whereabouts.revision)) {
-    entry = {fresh, context_.now};
+    entry = {fresh, context_.now, entry.on_disk};
   }
-  if (announce.wants_note) context_.send(from, Noted{fresh.match, fresh.epoch, fresh.revision});
+  const auto note = [this, from, wanted = announce.wants_note,
+                     noted = Noted{fresh.match, fresh.epoch, fresh.revision}] {
+    if (wanted) context_.send(from, noted);
+  };
+  if (entry.on_disk == Entry::OnDisk::kYes) return note();
+  if (std::exchange(entry.on_disk, Entry::OnDisk::kWriting) == Entry::OnDisk::kWriting) return;
+  // Tickets wait for the note. So even if every relay dies, some disk knows of a match that was played.
+  context_.on_disk(
+      store::MarkUnfinished{fresh.match}, [this, note, match = fresh.match](const store::Answer& answer) {
+        if (const auto known = entries_.find(match); known != entries_.end())
+          known->second.on_disk =
+              std::holds_alternative<store::Done>(answer) ? Entry::OnDisk::kYes : Entry::OnDisk::kNo;
+        note();
+      });
+}
+
+void Home::recall_unfinished() {
+  recall_at_ = kNever;
+  context_.on_disk(store::ListUnfinished{}, [this](const store::Answer& answer) {
+    const auto* const unfinished = std::get_if<store::Ids>(&answer);
+    if (unfinished == nullptr) return void(recall_at_ = context_.now + kRecallRetryPeriod);
+    for (const MatchId& match : unfinished->ids) {
+      if (entries_.size() < kEntriesMax)
+        entries_.try_emplace(match, Entry{{match}, context_.now, Entry::OnDisk::kYes});
+    }
+  });
+}
+
+void Home::distrust_disk() {
+  for (auto& [match, entry] : entries_) entry = {std::move(entry.whereabouts), entry.refreshed_at};
+}
+
+std::vector<MatchId> Home::overdue() const {
+  std::vector<MatchId> matches;
+  for (const auto& [match, entry] : entries_) {
+    if (!entry.mourned && is_overdue(entry)) matches.push_back(match);
+  }
+  return matches;
+}
+
+void Home::mourned(const MatchId& match) {
+  if (const auto entry = entries_.find(match); entry != entries_.end()) entry->second.mourned = true;
+}
+
+void Home::forget(const MatchId& match) {
+  entries_.erase(match);
+  context_.on_disk(store::MarkUnfinished{match, false}, [](const store::Answer&) {});
 }
 
 void Home::on(RelayId from, Keep keep) {
@@ -41,7 +90,9 @@ void Home::on(RelayId /*from*/, const Settled& settled) {
 
 Tell Home::recall(const Ask& ask) const {
   Tell tell{.question = ask.question};
-  if (const auto entry = entries_.find(ask.match); entry != entries_.end()) {
+  const auto entry = entries_.find(ask.match);
+  // Of a match that is only from the disk we know nothing, until it has stayed silent.
+  if (entry != entries_.end() && (!entry->second.whereabouts.seats.empty() || is_overdue(entry->second))) {
     tell.whereabouts = entry->second.whereabouts;
     tell.silent_ms = static_cast<std::uint32_t>(to_ms(context_.now - entry->second.refreshed_at));
   }
@@ -60,6 +111,7 @@ void Home::on(RelayId from, const Ask& ask) {
     if (found != nullptr && !found->copies.empty()) {
       tell.disk = Tell::Disk::kHeld;
       tell.copy = std::move(found->copies.front());
+      tell.copy.expire_after(context_.mesh->retention_s);
     } else if (found == nullptr) {
       tell.disk = Tell::Disk::kFailed;
     } else {
@@ -72,16 +124,24 @@ void Home::on(RelayId from, const Ask& ask) {
 }
 
 Home::Certainty Home::certainty(const Ask& ask) const {
+  const auto entry = entries_.find(ask.match);
+  if (entry != entries_.end() && entry->second.whereabouts.seats.empty()) return Certainty::kNone;
   if (ask.layout != context_.homes.layout() || !repair_.lacks_only_what_homes_hold()) return Certainty::kNone;
   return repair_.is_caught_up(slot_of(ask.match)) ? Certainty::kFull : Certainty::kButForHomes;
 }
 
 void Home::beat() {
+  if (context_.now >= recall_at_) recall_unfinished();
   if (context_.now < swept_at_ + kSweepPeriod) return;
   swept_at_ = context_.now;
   const Duration life = entries_.size() > kEntriesMax / 2 ? 2 * kLostAfter : kLostRemembered;
-  std::erase_if(entries_,
-                [&](const auto& entry) { return context_.now >= entry.second.refreshed_at + life; });
+  std::size_t forgotten = 0;
+  for (auto next = entries_.begin(); next != entries_.end() && forgotten < kForgottenPerSweepMax;) {
+    const auto& [match, entry] = *next++;
+    if (!entry.mourned || context_.now < entry.refreshed_at + life) continue;
+    forget(MatchId{match});
+    ++forgotten;
+  }
 }
 
 }  // namespace tw::control

@@ -22,18 +22,31 @@ class Home {
   void on(RelayId from, Keep keep);
   void on(RelayId from, const Settled& settled);
   void on(RelayId from, const Ask& ask);
+  /// The disk may have lost its record of the matches that we know.
+  void distrust_disk();
   void beat();
+
+  /// The matches that have been silent for long enough to be presumed lost, and are not yet logged as that.
+  [[nodiscard]] std::vector<MatchId> overdue() const;
+  void mourned(const MatchId& match);
+  void forget(const MatchId& match);
 
  private:
   struct Entry {
-    Whereabouts whereabouts;
+    Whereabouts whereabouts;  ///< Without seats if it is only from the disk.
     Instant refreshed_at;
+    enum class OnDisk : std::uint8_t { kNo, kWriting, kYes } on_disk = OnDisk::kNo;
+    bool mourned = false;
   };
 
   /// That a result which is not on our disk was never meant to be. In rising order.
   enum class Certainty : std::uint8_t { kNone, kButForHomes, kFull };
 
   [[nodiscard]] Certainty certainty(const Ask& ask) const;
+  [[nodiscard]] bool is_overdue(const Entry& entry) const {
+    return context_.now >= entry.refreshed_at + kLostAfter;
+  }
+  void recall_unfinished();
   [[nodiscard]] bool is_home_of(const MatchId& match) const;
   [[nodiscard]] Tell recall(const Ask& ask) const;
 
@@ -43,6 +56,7 @@ class Home {
       entries_;  ///< One leaves only when its result is on the disk, or long after it was lost.
   std::set<std::pair<MatchId, RelayId>> writing_;  ///< So that repeats do not bury a slow disk.
   Instant swept_at_ = kLongAgo;
+  Instant recall_at_ = kLongAgo;
 };
 
 }  // namespace tw::control

@@ -1,6 +1,7 @@
 #include "control/inquiries.h"
 
 #include "control/home.h"
+#include "control/order_replies.h"
 
 namespace tw::control {
 namespace {
@@ -18,17 +19,33 @@ std::optional<down::Closed> closure_in(const Reply& reply) {
     return down::Closed::saved(saved->result.reason, saved->result.final_tick, saved->result.outcome);
   }
   if (std::holds_alternative<reply::PresumedLost>(reply)) return down::Closed{Why::kPresumedLost};
-  if (std::holds_alternative<reply::NoSuchMatch>(reply)) return down::Closed{Why::kNoSuchMatch};
+  if (std::holds_alternative<reply::NoSuchMatch>(reply) || std::holds_alternative<reply::Expired>(reply))
+    return down::Closed{Why::kNoSuchMatch};
   return std::nullopt;
 }
 
 }  // namespace
 
 void Inquiries::start(RequestId id, Purpose purpose, const MatchId& match) {
+  admit({.id = id, .purpose = purpose, .match = match});
+}
+
+void Inquiries::order(RequestId id, request::Order order) {
+  if (const Relay* const outdated = watch_.view()->outdated_relay())
+    return context_.host.reply(id, reply::Outdated{outdated->name});
+  admit({.id = id, .purpose = Purpose::kOrder, .match = order.match, .order = std::move(order.order)});
+}
+
+void Inquiries::look_up(const MatchId& match, std::function<void(const Reply&)> then) {
+  open({.match = match, .then = std::move(then)});
+}
+
+void Inquiries::admit(Inquiry inquiry) {
   if (open_.size() >= kOpenMax) {
-    return context_.host.reply(id, reply::Unavailable{"this relay has too many requests open", kRetryAfter});
+    return context_.host.reply(inquiry.id,
+                               reply::Unavailable{"this relay has too many requests open", kRetryAfter});
   }
-  open({.id = id, .purpose = purpose, .match = match});
+  open(std::move(inquiry));
 }
 
 void Inquiries::seek(const MatchId& match) {
@@ -57,7 +74,12 @@ void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool
   Inquiry& inquiry = entry->second;
   inquiry.visited = whereabouts.epoch;
   for (const RelayId seat : whereabouts.seats) {
-    context_.send(seat, Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd});
+    if (inquiry.purpose == Purpose::kOrder) {
+      inquiry.sent = true;
+      context_.send(seat, Deliver{entry->first, inquiry.match, inquiry.order});
+    } else {
+      context_.send(seat, Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd});
+    }
     if (!every_seat) return;
   }
 }
@@ -103,6 +125,12 @@ void Inquiries::on(RelayId /*from*/, Visited visited) {
   }
 }
 
+void Inquiries::on(const report::Obeyed& obeyed) {
+  const auto entry = open_.find(obeyed.question);
+  if (entry != open_.end() && entry->second.purpose == Purpose::kOrder)
+    finish(entry, reply_to(entry->second.order, entry->second.match, obeyed, context_));
+}
+
 Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   Evidence evidence;
   std::size_t copies = 0;
@@ -119,7 +147,9 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
     evidence.unreadable |= tell.disk == Tell::Disk::kFailed;
     evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
     vouched += tell.disk == Tell::Disk::kUnsure && inquiry.vouched.contains(home) ? 1 : 0;
-    if (tell.disk == Tell::Disk::kHeld) {
+    if (tell.disk == Tell::Disk::kHeld && tell.copy.expired()) {
+      ++evidence.expired;
+    } else if (tell.disk == Tell::Disk::kHeld) {
       evidence.copy = &tell.copy;
       evidence.saved |= tell.copy.settled || ++copies >= context_.homes.copies_needed();
     }
@@ -133,6 +163,7 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   }
   const bool all_read = evidence.read == context_.homes.of(inquiry.match).size() && !evidence.unreadable;
   if (all_read && evidence.copy == nullptr) evidence.absent += vouched;
+  evidence.saved |= evidence.copy != nullptr && evidence.expired > 0;
   return evidence;
 }
 
@@ -143,11 +174,17 @@ void Inquiries::judge(Open::iterator entry) {
 
   if (evidence.saved) {
     std::optional<MatchResult> result = unpack_result(evidence.copy->result);
+    if (result && inquiry.purpose == Purpose::kOrder) return finish(entry, reply_to(inquiry.order, *result));
     if (result) return finish(entry, reply::Saved{std::move(*result)});
     return finish(entry,
                   reply::Unavailable{"the result is in a newer format than this relay reads", kRetryAfter});
   }
   if (context_.now >= inquiry.started_at + kInquiryTimeMax) return give_up(entry, evidence);
+  if (evidence.expired > 0) {
+    // One home's calendar may be wrong.
+    if (evidence.complete && evidence.expired >= needed) finish(entry, reply::Expired{});
+    return;
+  }
 
   const bool live = evidence.whereabouts != nullptr && evidence.silent_for < kLostAfter;
   if (live && inquiry.purpose == Purpose::kSeek) {
@@ -208,7 +245,12 @@ void Inquiries::beat() {
 
 void Inquiries::finish(Open::iterator entry, Reply reply) {
   const Inquiry& inquiry = entry->second;
-  if (inquiry.purpose != Purpose::kSeek) {
+  const bool undecided =
+      std::holds_alternative<reply::Unavailable>(reply) || std::holds_alternative<reply::PresumedLost>(reply);
+  if (inquiry.purpose == Purpose::kOrder && inquiry.sent && undecided) reply = reply::OutcomeUnknown{};
+  if (inquiry.then) {
+    inquiry.then(reply);
+  } else if (inquiry.purpose != Purpose::kSeek) {
     context_.host.reply(inquiry.id, std::move(reply));
   } else if (std::optional<down::Closed> closed = closure_in(reply)) {
     context_.host.order(context_.me().port_for(inquiry.match),

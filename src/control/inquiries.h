@@ -14,18 +14,22 @@ class Inquiries {
   /// Players get a share of their own, so that a crowd of them cannot lock the backend out.
   static constexpr std::size_t kSeekingMax = 5'000;
 
-  enum class Purpose : std::uint8_t { kLookUp, kEnd, kReadResult, kSeek };
+  enum class Purpose : std::uint8_t { kLookUp, kEnd, kReadResult, kSeek, kOrder };
 
   Inquiries(Context& context, const Watch& watch, Saver& saver)
       : context_(context), watch_(watch), saver_(saver) {}
 
   void start(RequestId id, Purpose purpose, const MatchId& match);
+  void order(RequestId id, request::Order order);
+  /// For the control plane itself, which bounds how many it has open.
+  void look_up(const MatchId& match, std::function<void(const Reply&)> then);
   /// Answered to the shard, by order::Sighting.
   void seek(const MatchId& match);
 
   void on(RelayId from, Tell tell);
   void on(RelayId from, const Vouch& vouch);
   void on(RelayId from, Visited visited);
+  void on(const report::Obeyed& obeyed);
   void beat();
 
   [[nodiscard]] bool idle() const { return open_.size() == seeking_.size(); }
@@ -41,6 +45,9 @@ class Inquiries {
     std::map<RelayId, Tell> told;
     std::set<RelayId> vouched;
     std::optional<Epoch> visited;  ///< The epoch whose seats were last visited.
+    BackendOrder order;
+    bool sent = false;  ///< The order has left for a seat, so it may be applied whatever we hear.
+    std::function<void(const Reply&)> then;  ///< In place of a reply to the host.
   };
   using Open = std::map<Question, Inquiry>;
 
@@ -53,9 +60,11 @@ class Inquiries {
     Duration silent_for = Duration::max();     ///< The least.
     std::size_t read = 0;                      ///< Homes whose disks have answered.
     std::size_t absent = 0;
-    bool complete = true;  ///< No home that may yet answer is worth waiting for.
+    std::size_t expired = 0;  ///< Homes whose copies have.
+    bool complete = true;     ///< No home that may yet answer is worth waiting for.
   };
 
+  void admit(Inquiry inquiry);
   void open(Inquiry inquiry);
   void ask(Open::iterator entry);
   void visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat);

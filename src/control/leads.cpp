@@ -64,6 +64,14 @@ void Leads::on(report::Details details) {
   context_.send(visit.mapped().first, Visited{visit.mapped().second, std::move(*details.live)});
 }
 
+void Leads::on(RelayId from, Deliver deliver) {
+  if (!leads_.contains(deliver.match)) return;
+  // A seat of the first release would drop out when it met the entry. The asker has looked, but may see less.
+  if (watch_.view()->outdated_relay(leads_.at(deliver.match).whereabouts.seats) != nullptr) return;
+  context_.host.order(context_.me().port_for(deliver.match),
+                      order::Obey{from, deliver.question, deliver.match, std::move(deliver.order)});
+}
+
 void Leads::remind(RelayId home) {
   for (auto& [match, lead] : leads_) {
     if (!context_.homes.includes(slot_of(match), home)) continue;

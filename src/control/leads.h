@@ -20,6 +20,7 @@ class Leads {
   void on(RelayId from, const Noted& noted);
   void on(RelayId from, const Visit& visit);
   void on(report::Details details);
+  void on(RelayId from, Deliver deliver);
 
   /// A home keeps whereabouts in memory, so one that was away needs them again.
   void remind(RelayId home);

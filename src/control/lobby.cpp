@@ -34,6 +34,12 @@ std::optional<std::string> fault_in(const request::Create& request, const Game& 
   if (!request.pin.empty() && !mesh.find_site(request.pin)) {
     return fmt::format("pin: the mesh has no site named \"{}\"", request.pin);
   }
+  for (const std::string& site : request.sites) {
+    if (!mesh.find_site(site)) return fmt::format("sites: the mesh has no site named \"{}\"", site);
+    if (std::ranges::count(request.sites, site) > 1) return fmt::format("sites: \"{}\" is repeated", site);
+  }
+  if (!request.pin.empty() && !request.sites.empty() && std::ranges::count(request.sites, request.pin) == 0)
+    return "pin must be one of sites";
   for (std::size_t index = 0; index < request.players.size(); ++index) {
     const request::Create::Player& player = request.players[index];
     const auto field = [&](std::string_view name) { return fmt::format("players[{}].{}", index, name); };
@@ -126,6 +132,8 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   lobby.record = request.record;
   lobby.sites = rank_sites(request, view);
   MatchSpec& spec = lobby.spec;
+  spec.allowed_sites = request.sites;
+  std::erase_if(lobby.sites, [&](const SiteLag& lag) { return !spec.allows(lag.site); });
   spec.reference = request.reference;
   spec.game = lobby.game->version();
   // Of 53 bits, which any JSON reader keeps exactly.
@@ -139,6 +147,11 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   }
   spec.pinned_site = request.pin;
   return lobby;
+}
+
+void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh) {
+  if (relay == nullptr || std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0) return;
+  ticket.relays.push_back(entry_for(*relay, ticket.match, mesh));
 }
 
 reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,
@@ -160,10 +173,7 @@ reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const 
                   .player_count = static_cast<std::uint8_t>(players.size()),
                   .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
                   .view_bytes = static_cast<std::uint16_t>(game.view_bytes)};
-    const auto list = [&](const Relay* relay) {
-      if (relay == nullptr || std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0) return;
-      ticket.relays.push_back(entry_for(*relay, born.match, mesh));
-    };
+    const auto list = [&](const Relay* relay) { list_in(ticket, relay, mesh); };
     for (const RelayId seat : born.seats) list(mesh.find(seat));
     ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
     if (direct != lobby.sites.end()) {

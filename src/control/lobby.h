@@ -15,7 +15,7 @@ struct Lobby {
 
   MatchSpec spec;
   std::shared_ptr<const Game> game;
-  std::vector<SiteLag> sites;  ///< All of them, the lowest worst-player lag first.
+  std::vector<SiteLag> sites;  ///< All that are allowed, the lowest worst-player lag first.
   std::string preferred_relay;
   bool record = false;
 };
@@ -26,6 +26,9 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
 
 reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,
                              const Context& context);
+
+/// Adds a relay to those that the ticket names, unless it is null or there already.
+void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh);
 
 /// Names one relay on each site.
 Ticket issue_ping_ticket(const MeshView& view, Random& random);

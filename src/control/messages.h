@@ -204,6 +204,33 @@ struct Visited {
   void fields(auto& io) { io(question, live); }
 };
 
+/// To the seats. Only the authority answers, with report::Obeyed.
+struct Deliver {
+  Question question = 0;
+  MatchId match;
+  BackendOrder order;
+
+  void fields(auto& io) { io(question, match, order); }
+};
+
+// ---- The feed of endings ----
+
+struct ReadLog {
+  Question question = 0;
+  std::optional<LogMark> after;  ///< If none, the newest.
+  std::uint16_t limit = 0;
+  bool for_backend = false;  ///< And not for a keeper.
+
+  void fields(auto& io) { io(question, after, limit, for_backend); }
+};
+
+struct LogRead {
+  Question question = 0;
+  EndingsPage page;
+
+  void fields(auto& io) { io(question, page); }
+};
+
 // ---- Repair: a home pulls what it lacks ----
 
 /// Of `span` slots from `first`, wrapping round: which do you hold for me?
@@ -264,9 +291,10 @@ struct Fetch {
 struct Fetched {
   Question question = 0;
   std::vector<store::Copy> copies;
-  std::vector<MatchId> left_out;  ///< Held, but they did not fit.
+  std::vector<MatchId> left_out;      ///< Held, but they did not fit.
+  std::vector<std::uint32_t> ages_s;  ///< Of the copies, unless either end runs the first release.
 
-  void fields(auto& io) { io(question, copies, left_out); }
+  void fields(auto& io) { io(question, copies, left_out, Addition{AdditionTag::kAges, ages_s}); }
 };
 
 /// Everything that you held in these slots, of which you are not a home, is durable here.
@@ -294,8 +322,9 @@ struct Inspected {
   void fields(auto& io) { io(question, inspection); }
 };
 
-using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
-                             Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
-                             Inspect, Inspected, Vouch, recording::Message>;
+using Message =
+    std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
+                 Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
+                 Vouch, recording::Message, Deliver, report::Obeyed, ReadLog, LogRead>;
 
 }  // namespace tw::control

@@ -200,6 +200,8 @@ void Repair::on(RelayId from, Fetched fetched) {
   if (fetched.copies.empty()) return close_errand(question);
   if (!fetched.left_out.empty()) passes_.at(from).chores.emplace_back(std::move(fetched.left_out));
 
+  for (std::size_t at = 0; at < std::min(fetched.copies.size(), fetched.ages_s.size()); ++at)
+    fetched.copies[at].age_s = fetched.ages_s[at];
   const bool other_site = context_.mesh->find(from)->site != context_.me().site;
   for (store::Copy& copy : fetched.copies) {
     copy.settled |= other_site;

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "control/endings.h"
 #include "control/inspection.h"
 #include "protocol/ticket.h"
 #include "recording/requests.h"
@@ -37,8 +38,9 @@ struct Create {
   std::optional<std::uint64_t> seed;  ///< Drawn at random if absent.
   Bytes setup;
   std::vector<Player> players;
-  std::string pin;     ///< If not empty, a site that leads the match while it is up, whatever its load.
-  std::string prefer;  ///< If not empty, a relay that is asked before the others of its site.
+  std::string pin;  ///< If not empty, a site that leads the match while it is up, whatever its load.
+  std::vector<std::string> sites;  ///< If not empty, no other site ever has a seat.
+  std::string prefer;              ///< If not empty, a relay that is asked before the others of its site.
   bool record = false;
 };
 
@@ -55,6 +57,22 @@ struct End {
 /// Saved, Running, PresumedLost, NoSuchMatch or Unavailable.
 struct ReadResult {
   MatchId match;
+};
+
+/// Applied, Refused, OutcomeUnknown, Outdated, or else Expired, PresumedLost, NoSuchMatch or Unavailable, all
+/// of which mean that this request did nothing. It is safe to repeat.
+struct Order {
+  MatchId match;
+  BackendOrder order;
+};
+
+/// Endings or Unavailable. Start with an empty cursor, then pass each reply's `next`.
+struct Endings {
+  static constexpr std::uint16_t kLimitMax = 1000;
+
+  FeedCursor cursor;
+  bool from_now = false;  ///< In place of the cursor.
+  std::uint16_t limit = kLimitMax;
 };
 
 /// PingTicket.
@@ -81,9 +99,10 @@ struct Inspect {
 
 }  // namespace request
 
-using Request = std::variant<request::Create, request::LookUp, request::End, request::ReadResult,
-                             request::PingTicket, request::Drain, request::Status, request::Feed,
-                             request::Inspect, recording::Locate, recording::Read>;
+using Request =
+    std::variant<request::Create, request::LookUp, request::End, request::ReadResult, request::PingTicket,
+                 request::Drain, request::Status, request::Feed, request::Inspect, recording::Locate,
+                 recording::Read, request::Order, request::Endings>;
 
 namespace reply {
 
@@ -118,6 +137,8 @@ struct Invalid {
 struct Unavailable {
   std::string why;
   Duration retry_after{};
+  bool interrupted =
+      false;  ///< The relay stopped while the request was under way, so it may have had its effect.
 };
 
 struct Live {
@@ -142,6 +163,37 @@ struct PresumedLost {
 };
 
 struct NoSuchMatch {};
+
+/// The result was saved, and has outlived the mesh's retention. Any request about a match may get this.
+struct Expired {};
+
+/// The order is committed in the match's log, by this request or an earlier one.
+struct Applied {
+  Tick tick;
+  std::optional<Ticket> ticket;  ///< If it issued one, and the match is still there to join.
+};
+
+/// It has not been applied, and never will be.
+struct Refused {
+  OrderRefusal why = OrderRefusal::kMatchOver;
+  bool maybe_earlier = false;  ///< Except that the result has too few receipts to speak for earlier requests.
+};
+
+/// The order may have been applied, or may yet be.
+struct OutcomeUnknown {};
+
+/// The request needs every relay to be of this release, and one is not.
+struct Outdated {
+  std::string relay;
+};
+
+struct Endings {
+  std::vector<MatchEnding> endings;
+  FeedCursor next;
+  bool more = false;
+  bool rewound = false;  ///< No keeper that answered knew the cursor, so this is from the oldest ending.
+  bool missed = false;   ///< Endings after the cursor may have outlived the retention unread.
+};
 
 struct PingTicket {
   Ticket ticket;
@@ -206,10 +258,12 @@ struct Inspected {
 
 }  // namespace reply
 
-using Reply = std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live,
-                           reply::Ending, reply::Running, reply::Saved, reply::PresumedLost,
-                           reply::NoSuchMatch, reply::PingTicket, reply::Status, reply::Feed,
-                           reply::Inspected, recording::Located, recording::Sections, recording::Missing>;
+using Reply =
+    std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live, reply::Ending,
+                 reply::Running, reply::Saved, reply::PresumedLost, reply::NoSuchMatch, reply::PingTicket,
+                 reply::Status, reply::Feed, reply::Inspected, recording::Located, recording::Sections,
+                 recording::Missing, reply::Applied, reply::Refused, reply::OutcomeUnknown, reply::Outdated,
+                 reply::Expired, reply::Endings>;
 
 /// Chosen by the host, and given back with the reply.
 using RequestId = std::uint64_t;

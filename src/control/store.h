@@ -7,20 +7,29 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "control/endings.h"
 #include "control/id_range.h"
 
 namespace tw::store {
 
-/// One copy of a result. The store never looks inside it.
+/// One copy of a result. Once it has expired it stays, empty, so that repair does not fetch it again.
 struct Copy {
   MatchId match;
   Bytes result;
-  bool settled = false;  ///< It is known to have been durable on two sites.
+  bool settled = false;     ///< It is known to have been durable on two sites.
+  std::uint32_t age_s = 0;  ///< Since a home first stored it. Only repair sends this.
+
+  [[nodiscard]] bool expired() const { return result.empty(); }
+  /// Whether or not the store has got round to it. A period of 0 is for ever.
+  void expire_after(std::uint32_t period_s) {
+    if (period_s != 0 && age_s >= period_s) *this = {match, {}, true, age_s};
+  }
 
   void fields(auto& io) { io(match, result, settled); }
 };
 
-/// Done. A result never changes: if there is a copy already, it can only become settled.
+/// Done. A result never changes: if there is a copy already, it can only become settled. Its ending is
+/// logged with it, and the match is no longer unfinished.
 struct Put {
   Copy copy;
 };
@@ -54,6 +63,45 @@ struct Drop {
   Digest digest = 0;
 };
 
+/// Done. Remembers that a match was born, or forgets it, so that its loss is noticed even after a restart.
+struct MarkUnfinished {
+  MatchId match;
+  bool unfinished = true;  ///< Ignored if there is a copy.
+};
+
+/// Ids, in rising order.
+struct ListUnfinished {};
+
+/// LogMark: how far we now have the log that they came from. Endings that are known are skipped, and so is
+/// the presumed loss of a match whose ending is known.
+struct LogEndings {
+  /// Of another relay's log. Nothing is logged unless we have that log exactly up to `after`.
+  struct Stretch {
+    LogMark after;
+    LogMark end;
+  };
+
+  std::vector<MatchEnding> endings;
+  std::optional<Stretch> stretch;
+};
+
+/// EndingsPage, whose `end.relay` is left to the caller.
+struct ReadEndings {
+  std::optional<LogMark> after;  ///< If none, the newest.
+  std::uint16_t limit = 0;
+  std::vector<RelayId> others;  ///< For `covered`.
+};
+
+/// Tidied. Does a little of the work that can wait: empties the copies that are older than the period, trims
+/// the log, and logs the endings of results from before there was one.
+struct Tidy {
+  std::uint32_t retention_s = 0;  ///< 0 is for ever.
+};
+
+struct Tidied {
+  bool more = false;
+};
+
 struct Done {};
 
 struct Copies {
@@ -84,8 +132,9 @@ struct Failed {
   std::string why;
 };
 
-using Task = std::variant<Put, Settle, Get, Summarize, List, Scrub, Drop>;
-using Answer = std::variant<Failed, Done, Copies, Summary, Ids>;
+using Task = std::variant<Put, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished, ListUnfinished,
+                          LogEndings, ReadEndings, Tidy>;
+using Answer = std::variant<Failed, Done, Copies, Summary, Ids, LogMark, EndingsPage, Tidied>;
 
 struct Job {
   std::uint64_t number = 0;

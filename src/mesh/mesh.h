@@ -49,6 +49,7 @@ struct Mesh {
   std::vector<Relay> relays;  ///< In rising order of id.
   /// While the secret is being rotated, the next or the last one. It is accepted, and never sent with.
   std::optional<Secret> other_secret;
+  std::uint32_t retention_s = 0;  ///< How long results are kept. 0 is for ever.
 
   [[nodiscard]] bool accepts(const Secret& candidate) const {
     return candidate == secret || candidate == other_secret;
@@ -131,6 +132,8 @@ struct MeshView {
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }
+  /// A relay of the first release that is up, or is one of `seats`. Null if there is none.
+  [[nodiscard]] const Relay* outdated_relay(std::span<const RelayId> seats = {}) const;
   [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
   [[nodiscard]] std::uint16_t rtt_ms(SiteIndex a, SiteIndex b) const {
     return site_rtt_ms[a * site_relays.size() + b];

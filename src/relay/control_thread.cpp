@@ -153,7 +153,8 @@ void ControlThread::run_tasks(bool running) {
 
 void ControlThread::finish() {
   run_tasks(false);
-  for (const auto& [id, done] : std::exchange(open_requests_, {})) done(unavailable(kStopped));
+  for (const auto& [id, done] : std::exchange(open_requests_, {}))
+    done(reply::Unavailable{kStopped, 1s, true});
   log_.write(port_counters());
   shards_.clear();
   disk_.reset();

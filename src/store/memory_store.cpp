@@ -26,7 +26,10 @@ store::Answer MemoryStore::perform(const store::Put& put) {
     return store::Done{};
   }
   if (full_) return store::Failed{"the disk is full"};
-  copies_.emplace(put.copy.match, put.copy);
+  copies_.emplace(put.copy.match, put.copy).first->second.age_s = 0;
+  if (!put.copy.expired()) stored_at_s_[put.copy.match] = now_s_ - put.copy.age_s;
+  if (const std::optional<MatchEnding> ending = ending_of(put.copy.result)) endings_.add(*ending, now_s_);
+  unfinished_.erase(put.copy.match);
   toggle(put.copy.match);
   return store::Done{};
 }
@@ -39,7 +42,11 @@ store::Answer MemoryStore::perform(const store::Settle& settle) {
 store::Answer MemoryStore::perform(const store::Get& get) {
   store::Copies found;
   for (const MatchId& match : get.matches) {
-    if (const auto held = copies_.find(match); held != copies_.end()) found.copies.push_back(held->second);
+    const auto held = copies_.find(match);
+    if (held == copies_.end()) continue;
+    store::Copy& copy = found.copies.emplace_back(held->second);
+    if (!copy.expired())
+      copy.age_s = static_cast<std::uint32_t>(std::max<std::int64_t>(0, now_s_ - stored_at_s_.at(match)));
   }
   return found;
 }
@@ -65,6 +72,33 @@ store::Answer MemoryStore::perform(const store::Drop& drop) {
   return store::Done{};
 }
 
+store::Answer MemoryStore::perform(const store::MarkUnfinished& mark) {
+  if (full_) return store::Failed{"the disk is full"};
+  if (!mark.unfinished) unfinished_.erase(mark.match);
+  if (mark.unfinished && !copies_.contains(mark.match)) unfinished_.insert(mark.match);
+  return store::Done{};
+}
+
+store::Answer MemoryStore::perform(const store::ListUnfinished& /*list*/) {
+  return store::Ids{{unfinished_.begin(), unfinished_.end()}};
+}
+
+store::Answer MemoryStore::perform(const store::LogEndings& log) {
+  if (full_) return store::Failed{"the disk is full"};
+  return endings_.add(log, now_s_);
+}
+
+store::Answer MemoryStore::perform(const store::Tidy& tidy) {
+  if (tidy.retention_s == 0) return store::Tidied{};
+  std::erase_if(stored_at_s_, [&](const auto& entry) {
+    if (entry.second > now_s_ - tidy.retention_s) return false;
+    copies_.at(entry.first) = {entry.first, {}, true};
+    return true;
+  });
+  endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS));
+  return store::Tidied{};
+}
+
 std::vector<MatchId> MemoryStore::ids_in(const IdRange& range) const {
   std::vector<MatchId> ids;
   const auto end = copies_.upper_bound(range.last());
@@ -75,6 +109,7 @@ std::vector<MatchId> MemoryStore::ids_in(const IdRange& range) const {
 void MemoryStore::erase(const MatchId& match) {
   toggle(match);
   copies_.erase(match);
+  stored_at_s_.erase(match);
 }
 
 void MemoryStore::toggle(const MatchId& match) {

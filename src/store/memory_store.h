@@ -2,8 +2,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/store.h"
+#include "store/memory_endings.h"
 
 namespace tw {
 
@@ -15,6 +17,8 @@ class MemoryStore : public Store {
   void set_full(bool full) { full_ = full; }
   /// While it is unreadable, every job fails.
   void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
+  /// By the machine's calendar.
+  void set_time(std::int64_t now_s) { now_s_ = now_s; }
   /// Loses one copy, as a failed checksum would. The next outcome says so.
   void corrupt(const MatchId& match);
 
@@ -28,12 +32,21 @@ class MemoryStore : public Store {
   store::Answer perform(const store::List& list);
   store::Answer perform(const store::Scrub& scrub);
   store::Answer perform(const store::Drop& drop);
+  store::Answer perform(const store::MarkUnfinished& mark);
+  store::Answer perform(const store::ListUnfinished& list);
+  store::Answer perform(const store::LogEndings& log);
+  store::Answer perform(const store::ReadEndings& read) { return endings_.read(read); }
+  store::Answer perform(const store::Tidy& tidy);
   [[nodiscard]] std::vector<MatchId> ids_in(const IdRange& range) const;
   void erase(const MatchId& match);
   void toggle(const MatchId& match);
 
   std::map<MatchId, store::Copy> copies_;
-  std::map<Slot, Digest> digests_;  ///< Of the slots that are not empty.
+  std::map<Slot, Digest> digests_;               ///< Of the slots that are not empty.
+  std::map<MatchId, std::int64_t> stored_at_s_;  ///< Of the copies that have not expired.
+  std::set<MatchId> unfinished_;
+  MemoryEndings endings_;
+  std::int64_t now_s_ = 0;
   bool full_ = false;
   bool unreadable_ = false;
   bool damaged_ = false;

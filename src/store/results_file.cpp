@@ -7,16 +7,28 @@ namespace tw {
 namespace {
 
 constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
-constexpr std::int64_t kFormatVersion = 1;
+constexpr std::int64_t kFormatVersion = 2;
 
 /// Rows are appended in the order that they come, and only the small index is in the random order of ids.
 /// `slots` holds what repair compares, so that a start reads no results.
-constexpr const char* kSchema = R"(
+constexpr const char* kSchemaOf1 = R"(
   CREATE TABLE results(id BLOB NOT NULL UNIQUE, settled INTEGER NOT NULL, checksum INTEGER NOT NULL,
                        result BLOB NOT NULL);
   CREATE TABLE slots(slot INTEGER PRIMARY KEY, count INTEGER NOT NULL, digest INTEGER NOT NULL);
 )";
 
+/// No row is rewritten. Those of version 1 have no date, so they count as stored now. `unlogged` holds the
+/// range of them whose endings have yet to be logged.
+constexpr const char* kFrom1To2 = R"(
+  ALTER TABLE results ADD COLUMN stored_at INTEGER NOT NULL DEFAULT {};
+  CREATE INDEX unexpired ON results(stored_at) WHERE length(result) > 0;
+  CREATE TABLE unfinished(id BLOB PRIMARY KEY) WITHOUT ROWID;
+  CREATE TABLE unlogged(after INTEGER NOT NULL, last INTEGER NOT NULL);
+  INSERT INTO unlogged SELECT 0, rowid FROM results ORDER BY rowid DESC LIMIT 1;
+)";
+
+/// A few milliseconds' work, so that saving is not held up.
+constexpr std::int64_t kTidiedPerJob = 256;
 constexpr std::size_t kSalvagedPerCommit = 10'000;
 
 /// SQLite checks its own structure, but not the bytes in a row.
@@ -40,7 +52,8 @@ std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
 
 bool writes(const store::Task& task) {
   return std::holds_alternative<store::Put>(task) || std::holds_alternative<store::Settle>(task) ||
-         std::holds_alternative<store::Drop>(task);
+         std::holds_alternative<store::Drop>(task) || std::holds_alternative<store::MarkUnfinished>(task) ||
+         std::holds_alternative<store::LogEndings>(task) || std::holds_alternative<store::Tidy>(task);
 }
 
 [[noreturn]] void fail_as_corrupt(const char* why) {
@@ -49,8 +62,11 @@ bool writes(const store::Task& task) {
 
 }  // namespace
 
-ResultsFile::ResultsFile(const std::filesystem::path& file)
-    : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE), tallies_(kSlotCount) {
+ResultsFile::ResultsFile(const std::filesystem::path& file, Calendar calendar)
+    : calendar_(std::move(calendar)),
+      now_s_(calendar_()),
+      database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE),
+      tallies_(kSlotCount) {
   check_format();
   for (sqlite::Rows rows = database_.query("SELECT slot, count, digest FROM slots"); rows.next();) {
     const auto slot = static_cast<std::size_t>(rows.integer(0));
@@ -69,20 +85,23 @@ void ResultsFile::check_format() {
         fmt::format("its format is version {}, and this release reads up to {}", version, kFormatVersion));
   }
   const bool empty = database_.integer("SELECT count(*) FROM sqlite_schema") == 0;
-  if (!empty && !(ours && version == kFormatVersion)) fail_as_corrupt("it is not a file of results");
+  if (!empty && !(ours && version >= 1)) fail_as_corrupt("it is not a file of results");
 
   database_.run_script(
       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;"
       "PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 16777216");
-  if (!empty) return;
-  database_.run_script(fmt::format("BEGIN; {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT",
-                                   kSchema, kApplicationId, kFormatVersion));
+  if (!empty && version == kFormatVersion) return;
+  // One transaction: a crash leaves the file as it was. A new file takes the same steps as an old one.
+  database_.run_script(fmt::format(
+      "BEGIN; {} {} {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT", empty ? kSchemaOf1 : "",
+      fmt::format(kFrom1To2, now_s_), EndingsTables::kSchema, kApplicationId, kFormatVersion));
 }
 
 std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& jobs,
                                                  const std::optional<store::Failed>& refusal) {
   std::vector<store::Outcome> outcomes;
   outcomes.reserve(jobs.size());
+  now_s_ = calendar_();
   database_.run("BEGIN");
   for (const store::Job& job : jobs) {
     store::Answer answer = refusal && writes(job.task)
@@ -94,15 +113,22 @@ std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& 
   return outcomes;
 }
 
+std::uint32_t ResultsFile::age_of(std::int64_t stored_at_s) const {
+  constexpr std::int64_t kAgeMaxS = std::numeric_limits<std::uint32_t>::max();
+  return static_cast<std::uint32_t>(now_s_ - std::clamp(stored_at_s, now_s_ - kAgeMaxS, now_s_));
+}
+
 std::optional<store::Copy> ResultsFile::read(const MatchId& match) {
   {
     // By way of the rowid, so that a damaged index cannot pass one row off as another.
-    sqlite::Rows rows = database_.query(
-        "SELECT id, settled, checksum, result FROM results WHERE rowid = (SELECT rowid FROM results WHERE id "
-        "= ?)",
-        ByteView(match.bytes));
+    sqlite::Rows rows =
+        database_.query("SELECT * FROM results WHERE rowid = (SELECT rowid FROM results WHERE id = ?)",
+                        ByteView(match.bytes));
     if (!rows.next()) return std::nullopt;
-    if (std::optional<store::Copy> copy = copy_in(rows); copy && copy->match == match) return copy;
+    if (std::optional<store::Copy> copy = copy_in(rows); copy && copy->match == match) {
+      if (!copy->expired()) copy->age_s = age_of(rows.integer(4));
+      return copy;
+    }
   }
   cleanse(slot_of(match));
   return std::nullopt;
@@ -138,8 +164,10 @@ void ResultsFile::set_tally(Slot slot, Tally tally) {
 store::Answer ResultsFile::perform(const store::Put& put) {
   const store::Copy& copy = put.copy;
   if (read(copy.match)) return copy.settled ? perform(store::Settle{copy.match}) : store::Done{};
-  database_.run("INSERT INTO results VALUES(?, ?, ?, ?)", ByteView(copy.match.bytes),
-                std::int64_t{copy.settled}, checksum_of(copy), ByteView(copy.result));
+  database_.run("INSERT INTO results VALUES(?, ?, ?, ?, ?)", ByteView(copy.match.bytes),
+                std::int64_t{copy.settled}, checksum_of(copy), ByteView(copy.result), now_s_ - copy.age_s);
+  database_.run("DELETE FROM unfinished WHERE id = ?", ByteView(copy.match.bytes));
+  if (const std::optional<MatchEnding> ending = ending_of(copy.result)) endings_.add(*ending, now_s_);
   const Slot slot = slot_of(copy.match);
   set_tally(slot, {tallies_[slot].count + 1, tallies_[slot].digest ^ digest_of(copy.match)});
   return store::Done{};
@@ -204,7 +232,69 @@ store::Answer ResultsFile::perform(const store::Drop& drop) {
   return store::Done{};
 }
 
+store::Answer ResultsFile::perform(const store::MarkUnfinished& mark) {
+  database_.run(mark.unfinished ? "INSERT OR IGNORE INTO unfinished SELECT ?1 WHERE NOT EXISTS (SELECT 1 "
+                                  "FROM results WHERE id = ?1)"
+                                : "DELETE FROM unfinished WHERE id = ?",
+                ByteView(mark.match.bytes));
+  return store::Done{};
+}
+
+store::Answer ResultsFile::perform(const store::ListUnfinished& /*list*/) {
+  store::Ids unfinished;
+  for (sqlite::Rows rows = database_.query("SELECT id FROM unfinished ORDER BY id"); rows.next();) {
+    if (const std::optional<MatchId> id = id_in(rows, 0)) unfinished.ids.push_back(*id);
+  }
+  return unfinished;
+}
+
+store::Answer ResultsFile::perform(const store::Tidy& tidy) {
+  // Nothing is emptied before its ending is logged.
+  if (log_older_results()) return store::Tidied{true};
+  if (tidy.retention_s == 0) return store::Tidied{};
+  const bool more = expire(now_s_ - tidy.retention_s);
+  return store::Tidied{endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS), kTidiedPerJob) ||
+                       more};
+}
+
+/// Returns whether there may be more to do, like the next.
+bool ResultsFile::log_older_results() {
+  std::int64_t count = 0;
+  std::int64_t last = 0;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT id, settled, checksum, result, results.rowid FROM unlogged CROSS JOIN results "
+           "WHERE results.rowid > after AND results.rowid <= last LIMIT ?",
+           kTidiedPerJob);
+       rows.next(); ++count) {
+    last = rows.integer(4);
+    const std::optional<store::Copy> copy = copy_in(rows);
+    if (const auto ending = copy ? ending_of(copy->result) : std::nullopt) endings_.add(*ending, now_s_);
+  }
+  if (count > 0) database_.run("UPDATE unlogged SET after = ?", last);
+  if (count > 0 && count < kTidiedPerJob) database_.run("DELETE FROM unlogged");
+  return count == kTidiedPerJob;
+}
+
+bool ResultsFile::expire(std::int64_t horizon_s) {
+  std::vector<std::pair<std::int64_t, std::optional<MatchId>>> due;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT rowid, id FROM results WHERE length(result) > 0 AND stored_at <= ? LIMIT ?", horizon_s,
+           kTidiedPerJob);
+       rows.next();) {
+    due.emplace_back(rows.integer(0), id_in(rows, 1));
+  }
+  for (const auto& [row, match] : due) {
+    if (!match) fail_as_corrupt("an id is damaged");
+    // An UPDATE would leave the pages in place, nearly empty. A DELETE gives them back.
+    database_.run("DELETE FROM results WHERE rowid = ?", row);
+    database_.run("INSERT INTO results VALUES(?, 1, ?, x'', 0)", ByteView(match->bytes),
+                  checksum_of({*match, {}, true}));
+  }
+  return std::ssize(due) == kTidiedPerJob;
+}
+
 std::size_t ResultsFile::salvage(const std::filesystem::path& wreck) {
+  now_s_ = calendar_();
   std::size_t count = 0;
   std::vector<store::Job> jobs;
   const auto commit = [&] { count += execute(std::exchange(jobs, {}), std::nullopt).size(); };
@@ -217,10 +307,14 @@ std::size_t ResultsFile::salvage(const std::filesystem::path& wreck) {
       sqlite::Database database(wreck, SQLITE_OPEN_READONLY);
       // Lets it read a file that is shorter than its header says.
       database.run("PRAGMA writable_schema = ON");
-      sqlite::Rows rows =
-          database.query("SELECT id, settled, checksum, result, rowid FROM results WHERE rowid > ?", after);
+      const bool dated = database.integer("PRAGMA user_version") > 1;
+      sqlite::Rows rows = database.query(
+          dated ? "SELECT id, settled, checksum, result, rowid, stored_at FROM results WHERE rowid > ?"
+                : "SELECT id, settled, checksum, result, rowid FROM results WHERE rowid > ?",
+          after);
       while (jobs.size() < kSalvagedPerCommit && !(ended = !rows.next())) {
         if (std::optional<store::Copy> copy = copy_in(rows)) {
+          copy->age_s = dated ? age_of(rows.integer(5)) : 0;
           jobs.push_back({0, store::Put{std::move(*copy)}});
           after = std::max(after + 1, std::min(rows.integer(4), after + (std::int64_t{1} << 32)));
           stride = 1;

@@ -41,7 +41,8 @@ bool is_corruption(const sqlite::Error& error) {
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
  public:
-  explicit SqliteStore(const fs::path& directory) : directory_(directory), path_(directory / "results.db") {}
+  SqliteStore(const fs::path& directory, Calendar calendar)
+      : directory_(directory), path_(directory / "results.db"), calendar_(std::move(calendar)) {}
 
   /// Returns why the relay cannot start, if it cannot.
   std::optional<std::string> start();
@@ -53,6 +54,7 @@ class SqliteStore : public Store {
 
   Directory directory_;
   fs::path path_;
+  Calendar calendar_;
   std::optional<ResultsFile> file_;
   bool corrupt_ = false;           ///< The file is to be set aside.
   std::optional<fs::path> wreck_;  ///< It has been, and is to be salvaged.
@@ -66,7 +68,7 @@ std::optional<std::string> SqliteStore::start() {
         errno == EWOULDBLOCK ? "another relay is using this data directory" : "cannot open and lock it");
   }
   try {
-    file_.emplace(path_);
+    file_.emplace(path_, calendar_);
   } catch (const ResultsFile::TooNew& error) {
     return fmt::format("{}: {}", path_.string(), error.what());
   } catch (const sqlite::Error&) {
@@ -100,7 +102,7 @@ void SqliteStore::open() {
   if (corrupt_) set_aside();
   if (!file_) {
     fs::create_directories(path_.parent_path());
-    file_.emplace(path_);
+    file_.emplace(path_, calendar_);
   }
   // Only one try: if the disk is too full for it, repair from the other homes must not be held up for good.
   if (const std::optional<fs::path> wreck = std::exchange(wreck_, std::nullopt)) file_->salvage(*wreck);
@@ -135,14 +137,15 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
 
 }  // namespace
 
-std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const fs::path& directory) {
+std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const fs::path& directory,
+                                                                    Calendar calendar) {
   std::error_code error;
   if (fs::create_directories(directory, error)) Directory(fs::absolute(directory) / "..").sync();
   if (!error && ::access(directory.c_str(), R_OK | W_OK | X_OK) != 0)
     error = {errno, std::generic_category()};
   if (error) return fmt::format("{}: cannot keep results there: {}", directory.string(), error.message());
 
-  auto store = std::make_unique<SqliteStore>(directory);
+  auto store = std::make_unique<SqliteStore>(directory, std::move(calendar));
   if (std::optional<std::string> why = store->start()) return std::move(*why);
   return store;
 }

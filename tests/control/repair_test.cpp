@@ -114,6 +114,7 @@ TEST_F(Repair, CostsWhatIsMissingNotWhatIsStored) {
     return match;
   };
   plant(10'000, in_one_slot);
+  world.run_for(3s);  // The feed's keepers pull their endings, which is no cost of repair.
   world.kill(paris);
   plant(3, in_one_slot);
   const std::uint64_t before = world.bytes_sent();

@@ -1,1 +1,2 @@
 tidewater_tests(store tw_store)
+target_compile_definitions(store_test PRIVATE RELEASED_RESULTS="${CMAKE_CURRENT_SOURCE_DIR}/released_results.sql")

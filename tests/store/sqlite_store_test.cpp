@@ -7,6 +7,7 @@
 #include <fstream>
 #include <random>
 
+#include "control/context.h"
 #include "store/memory_store.h"
 #include "store/sqlite.h"
 
@@ -31,9 +32,16 @@ Bytes flatten(const store::Answer& answer) {
   return std::visit(
       Overloaded{[](const store::Failed& failed) { return encode(0, failed.why); },
                  [](const store::Done&) { return encode(1); },
-                 [](const store::Copies& found) { return encode(2, found.copies); },
+                 [](const store::Copies& found) {
+                   Bytes bytes = encode(2);
+                   for (const store::Copy& copy : found.copies) Writer{bytes}(copy, copy.age_s);
+                   return bytes;
+                 },
                  [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
-                 [](const store::Ids& held) { return encode(4, held.ids); }},
+                 [](const store::Ids& held) { return encode(4, held.ids); },
+                 [](const LogMark& mark) { return encode(5, mark); },
+                 [](const EndingsPage& page) { return encode(6, page); },
+                 [](const store::Tidied& tidied) { return encode(7, tidied.more); }},
       answer);
 }
 
@@ -49,7 +57,7 @@ class SqliteStore : public testing::Test {
 
   void reopen() {
     store.reset();
-    store = std::get<std::unique_ptr<Store>>(open_sqlite_store(directory));
+    store = std::get<std::unique_ptr<Store>>(open_sqlite_store(directory, [this] { return now_s; }));
   }
 
   store::Answer run(store::Task task) {
@@ -98,6 +106,7 @@ class SqliteStore : public testing::Test {
     reopen();
   }
 
+  std::int64_t now_s = 1'800'000'000;
   fs::path directory;
   fs::path file;
   std::unique_ptr<Store> store;
@@ -142,6 +151,127 @@ TEST_F(SqliteStore, AgreesWithTheReferenceAcrossRestarts) {
     }
     if (batch % 20 == 0) reopen();
   }
+}
+
+store::Copy real_copy(std::uint64_t number) {
+  const MatchId match = copy_number(number).match;
+  return {match, control::pack_result({.match = match,
+                                       .reference = "lobby " + std::to_string(number),
+                                       .outcome = std::string(500, 'o')})};
+}
+
+TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
+  MemoryStore reference;
+  std::mt19937_64 random(2);
+  std::vector<LogMark> marks{{}, {.position = 3, .chain = 3}, {.position = 9999}};
+  const auto some_mark = [&](RelayId relay = kNoRelay) {
+    LogMark mark = marks[random() % marks.size()];
+    mark.relay = relay;
+    return mark;
+  };
+  LogMark pulled{RelayId{1}};
+  const auto some_task = [&]() -> store::Task {
+    store::Copy copy = real_copy(random() % 400);
+    copy.age_s = static_cast<std::uint32_t>(random() % 100'000);
+    switch (random() % 8) {
+      case 0:
+        return store::MarkUnfinished{copy.match, random() % 4 != 0};
+      case 1:
+        return store::ListUnfinished{};
+      case 2:
+        return store::LogEndings{
+            {{copy.match, random() % 2 == 0}},
+            {{random() % 4 == 0 ? some_mark(RelayId{1}) : pulled, some_mark(RelayId{1})}}};
+      case 3:
+        return store::ReadEndings{random() % 5 == 0 ? std::nullopt : std::optional(some_mark()),
+                                  static_cast<std::uint16_t>(random() % 50),
+                                  {RelayId{1}, RelayId{2}}};
+      case 4:
+        return store::Tidy{static_cast<std::uint32_t>(random() % 2 * 200'000)};
+      case 5:
+        return store::Get{{copy.match}};
+      default:
+        return store::Put{copy};
+    }
+  };
+  for (int batch = 0; batch < 100; ++batch) {
+    reference.set_time(now_s += 20'000);
+    std::vector<store::Job> jobs(20);
+    for (store::Job& job : jobs) job.task = some_task();
+    const std::vector<store::Outcome> expected = reference.execute(jobs);
+    const std::vector<store::Outcome> got = store->execute(jobs);
+    for (std::size_t index = 0; index < jobs.size(); ++index) {
+      ASSERT_EQ(flatten(got[index].answer), flatten(expected[index].answer)) << jobs[index].task.index();
+      if (const auto* const page = std::get_if<EndingsPage>(&got[index].answer)) marks.push_back(page->end);
+      if (const auto* const mark = std::get_if<LogMark>(&got[index].answer)) pulled = *mark;
+    }
+    if (batch % 20 == 0) reopen();
+  }
+  EXPECT_TRUE(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}})).trimmed);
+}
+
+TEST_F(SqliteStore, ExpiryFreesTheRoomForNewResults) {
+  const auto size_after_round = [&](std::uint64_t round) {
+    std::vector<store::Job> jobs;
+    for (std::uint64_t number = 0; number < 2000; ++number)
+      jobs.push_back({0, store::Put{real_copy(round * 2000 + number)}});
+    store->execute(jobs);
+    now_s += kEndingsKeptMinS;
+    while (std::get<store::Tidied>(run(store::Tidy{60})).more) {
+    }
+    reopen();
+    return fs::file_size(file);
+  };
+  const std::uintmax_t first = size_after_round(0);
+  EXPECT_LT(size_after_round(1) - first, first / 4);
+  scrub();
+  EXPECT_FALSE(damaged);
+  EXPECT_TRUE(std::get<store::Copies>(run(store::Get{{real_copy(5).match}})).copies.at(0).expired());
+}
+
+TEST_F(SqliteStore, ARottenEndingIsNeverReadAndItsLogIsMadeAgain) {
+  for (std::uint64_t number = 0; number < 20; ++number) run(store::Put{real_copy(number)});
+  store.reset();
+  sqlite::Database(file, SQLITE_OPEN_READWRITE)
+      .run("UPDATE endings SET ending = (SELECT ending FROM endings WHERE position = 1) WHERE position = 9");
+  reopen();
+  const auto page = std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100}));
+  EXPECT_TRUE(damaged);
+  ASSERT_EQ(page.endings.size(), 20U);
+  EXPECT_EQ(page.endings[8].reference, "lobby 8");
+}
+
+/// The file is the dump of one that a relay of the first release wrote.
+TEST_F(SqliteStore, OpensTheFirstReleasesFileWholeAndLogsItsEndings) {
+  store.reset();
+  fs::remove(file);
+  std::ifstream dump(RELEASED_RESULTS);
+  std::vector<store::Copy> before;
+  {
+    sqlite::Database old(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
+    old.run_script({std::istreambuf_iterator<char>(dump), {}});
+    for (sqlite::Rows rows = old.query("SELECT id, result FROM results ORDER BY rowid"); rows.next();)
+      before.push_back({decode<MatchId>(rows.blob(0)).value(), {rows.blob(1).begin(), rows.blob(1).end()}});
+  }
+  ASSERT_EQ(before.size(), 3U);
+  reopen();
+  now_s += 100;
+  run(store::Tidy{101});
+  for (const store::Copy& copy : before) {
+    const store::Copy now = std::get<store::Copies>(run(store::Get{{copy.match}})).copies.at(0);
+    EXPECT_EQ(now.result, copy.result);
+    EXPECT_EQ(now.age_s, 100U);
+    EXPECT_EQ(control::pack_result(control::unpack_result(now.result).value()), copy.result);
+    run(store::Scrub{slot_of(copy.match)});
+  }
+  const auto page = std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100}));
+  ASSERT_EQ(page.endings.size(), 3U);
+  EXPECT_THAT(page.endings[0].reference, testing::StartsWith("released"));
+  reopen();
+  run(store::Tidy{100});
+  EXPECT_TRUE(std::get<store::Copies>(run(store::Get{{before[0].match}})).copies.at(0).expired());
+  EXPECT_EQ(std::get<store::Summary>(run(store::Summarize{})).count, 3U);
+  EXPECT_FALSE(damaged);
 }
 
 TEST_F(SqliteStore, AResultNeverChanges) {
@@ -235,8 +365,8 @@ TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
   EXPECT_THAT(std::get<std::string>(open_sqlite_store(file / "inside")),
               HasSubstr("cannot keep results there"));
   store.reset();
-  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 2");
-  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 2"));
+  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 3");
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 3"));
 }
 
 }  // namespace

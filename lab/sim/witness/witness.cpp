@@ -51,6 +51,8 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
     std::uint32_t& hash = witness.commands[command.player];
     hash = with_command(hash, tick->number, command.number, {command.bytes, command.size});
   }
+  for (const tw_order& order : std::span(tick->orders, tick->order_count))
+    witness.orders += with_command(0, tick->number, order.kind, {order.bytes, order.size});
   witness.chains[++witness.tick % Witness::kTicksKept] = chain;
   if (witness.ended_at == 0 && witness.tick >= witness.may_end_at && chain % 8 == 0) {
     witness.ended_at = witness.tick;

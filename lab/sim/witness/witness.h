@@ -35,6 +35,7 @@ struct Witness {
                                                        /// By player, then by seq.
   std::array<std::array<Receipt, kInputsKept>, kPlayersMax> receipts{};
   std::array<std::uint32_t, kPlayersMax> commands{};  ///< By player: with_command of all so far.
+  std::uint32_t orders = 0;  ///< The sum of with_command(0, tick, kind, bytes) over the backend's orders.
 
   [[nodiscard]] std::uint32_t chain_at(std::uint32_t at) const { return chains[at % kTicksKept]; }
 };

@@ -1,0 +1,613 @@
+openapi: 3.1.0
+info:
+  title: Tidewater
+  version: "1"
+  description: |
+    Every relay serves this API, and any relay answers for any match. api.md is the manual.
+    An unknown key in a request is an error, a key whose value is null is absent, and replies may gain keys.
+    Lengths of text are in bytes of UTF-8. `x-scope` is the least scope that a call's token needs.
+servers:
+  - url: http://127.0.0.1:7000
+security:
+  - token: []
+
+paths:
+  /v1/matches:
+    post:
+      operationId: createMatch
+      summary: Create a match, and get its tickets
+      x-scope: matchmake
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewMatch"}}}}
+      responses:
+        "201": {description: Its standbys are seated., content: {application/json: {schema: {$ref: "#/components/schemas/CreatedMatch"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/matches/{match}:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    get:
+      operationId: lookUpMatch
+      summary: Say where a match is
+      x-scope: read
+      responses:
+        "200": {description: Its state., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/matches/{match}/end:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    post:
+      operationId: endMatch
+      summary: End a match
+      x-scope: matchmake
+      responses:
+        "200": {description: It is over already., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
+        "202": {description: The end is in its log., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/matches/{match}/result:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    get:
+      operationId: readResult
+      summary: Read a match's saved result
+      x-scope: read
+      responses:
+        "200": {description: It is durable on two sites., content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/NotFinished"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/matches/{match}/recording:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    get:
+      operationId: downloadRecording
+      summary: Download a finished match's recording
+      x-scope: read
+      responses:
+        "200": {description: It is whole only if the last chunk comes., content: {application/vnd.tidewater.recording: {}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/NotFinished"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/matches/{match}/kick:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    post:
+      operationId: kickPlayer
+      summary: Put a player out, and revoke its ticket
+      x-scope: matchmake
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PlayerOrder"}}}}
+      responses: &order-responses
+        "200": {description: It is committed in the match's log., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/matches/{match}/replace:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    post:
+      operationId: replacePlayer
+      summary: Give a player's place to another, and get the newcomer's ticket
+      x-scope: matchmake
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Replacement"}}}}
+      responses: *order-responses
+
+  /v1/matches/{match}/reissue:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    post:
+      operationId: reissueTicket
+      summary: Revoke a player's ticket, and get a new one
+      x-scope: matchmake
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PlayerOrder"}}}}
+      responses: *order-responses
+
+  /v1/matches/{match}/command:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    post:
+      operationId: sendCommand
+      summary: Send the game a command
+      x-scope: matchmake
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}}
+      responses: *order-responses
+
+  /v1/endings:
+    get:
+      operationId: readEndings
+      summary: Read how matches ended, each at least once
+      x-scope: read
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: "A `next_cursor`, or `now`. Without one, from the oldest."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 1000}}
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Endings"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/ping-tickets:
+    post:
+      operationId: createPingTicket
+      summary: Get a ticket with which a client times the sites
+      x-scope: matchmake
+      responses:
+        "201":
+          description: It joins no match.
+          content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/status:
+    get:
+      operationId: readStatus
+      summary: This relay's state and counters
+      x-scope: read
+      responses:
+        "200": {description: As of now., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/activity:
+    get:
+      operationId: readActivity
+      summary: This relay's recent events
+      x-scope: read
+      parameters:
+        - {name: cursor, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 10000}}
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/drain:
+    post:
+      operationId: drain
+      summary: Have this relay hand off its matches and exit
+      x-scope: operate
+      responses:
+        "202": {$ref: "#/components/responses/Draining"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/relays/{relay}:
+    parameters: [{$ref: "#/components/parameters/Relay"}]
+    get:
+      operationId: inspectRelay
+      summary: Any relay's load, trunks, matches and failovers
+      x-scope: read
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/MatchId"}, description: List the matches after this one.}
+        - {name: match, in: query, schema: {$ref: "#/components/schemas/MatchId"}, description: Give only this match's events.}
+      responses:
+        "200": {description: In its own words., content: {application/json: {schema: {$ref: "#/components/schemas/Inspection"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/relays/{relay}/drain:
+    parameters: [{$ref: "#/components/parameters/Relay"}]
+    post:
+      operationId: drainRelay
+      summary: Have any relay hand off its matches and exit
+      x-scope: operate
+      responses:
+        "202": {$ref: "#/components/responses/Draining"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /metrics:
+    get:
+      operationId: readMetrics
+      summary: Prometheus metrics
+      x-scope: read
+      responses:
+        "200": {description: The text format., content: {text/plain: {}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Whether the process serves
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content: {application/json: {schema: {type: object, required: [healthy], properties: {healthy: {const: true}}}}}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Whether it has heard from the mesh, and is not draining
+      security: []
+      responses:
+        "200":
+          description: It is ready.
+          content: {application/json: {schema: {type: object, required: [ready], properties: {ready: {const: true}}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A token from the mesh file.}
+
+  parameters:
+    Match: {name: match, in: path, required: true, schema: {$ref: "#/components/schemas/MatchId"}}
+    Relay: {name: relay, in: path, required: true, schema: {type: string}}
+
+  # `x-codes` lists the values of `error.code` that come with each.
+  responses:
+    Draining:
+      description: It has begun to drain.
+      content: {application/json: {schema: {type: object, required: [draining], properties: {draining: {const: true}}}}}
+    Invalid:
+      description: The message names the field or the line.
+      x-codes: [invalid_request]
+      content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unauthorized: {description: "No token, or an unknown one.", x-codes: [unauthorized], content: *error}
+    Forbidden: {description: The token's scope does not cover the call., x-codes: [forbidden], content: *error}
+    NotFound:
+      description: There is no such thing.
+      x-codes: [no_such_match, no_such_player, no_such_relay, not_recorded]
+      content: *error
+    NotFinished:
+      description: The match is running, or its result is not yet on two sites. Ask again.
+      x-codes: [not_finished]
+      headers: &retry {Retry-After: {description: In seconds., schema: {type: integer}}}
+      content: *error
+    Refused:
+      description: The order is not applied, and never will be; but see `maybe_applied`.
+      x-codes: [match_over, order_id_reused, limit_reached]
+      content: *error
+    Gone:
+      description: Only a match that is presumed lost may come back.
+      x-codes: [presumed_lost, result_expired, recording_evicted, recording_incomplete]
+      content: *error
+    TooLarge: {description: The body is over 256 KiB., x-codes: [too_large], content: *error}
+    Rejected: {description: The game cannot take it., x-codes: [rejected], content: *error}
+    Unavailable:
+      description: Ask again, or ask another relay. An order that gets this was not sent to its match.
+      x-codes: [unavailable, no_room, upgrade_needed]
+      headers: *retry
+      content: *error
+    OutcomeUnknown:
+      description: The order may have been applied, or may yet be. Send it again with the same `order_id`.
+      x-codes: [outcome_unknown]
+      headers: *retry
+      content: *error
+
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {type: string}
+            message: {type: string}
+            maybe_applied: {type: boolean, description: "With `match_over`: an earlier request with this `order_id` may have been applied."}
+    MatchId: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+    Count: {type: integer, minimum: 0}
+    Name: {type: string, maxLength: 256}
+    Index: {type: integer, minimum: 0, maximum: 31}
+    OrderId: {type: string, minLength: 1, maxLength: 256, description: "Your own name for the order, unique within its match."}
+    Game:
+      type: object
+      required: [name, version]
+      properties: {name: {type: string}, version: {type: string}}
+    Seats:
+      description: The authority first.
+      type: array
+      items: {type: object, required: [relay, site], properties: {relay: {type: string}, site: {type: string}}}
+    Reason:
+      type: string
+      enum: [finished, ended_by_backend, expired, abandoned, too_long, nondeterministic, game_fault]
+    Network:
+      type: object
+      required: [rtt_ms, loss_permille, inputs, late_inputs, late_ticks, moved_inputs, refused_inputs, joins, disconnects]
+      properties:
+        rtt_ms: &count {$ref: "#/components/schemas/Count"}
+        loss_permille: *count
+        inputs: *count
+        late_inputs: *count
+        late_ticks: *count
+        moved_inputs: *count
+        refused_inputs: *count
+        joins: *count
+        disconnects: *count
+
+    NewMatch:
+      type: object
+      additionalProperties: false
+      required: [players]
+      properties:
+        reference: &name {$ref: "#/components/schemas/Name"}
+        game: {type: string, description: A name or a version. By default the mesh file's first.}
+        seed: &seed {type: integer, minimum: 0, maximum: 18446744073709551615}
+        setup: {type: string, maxLength: 4096}
+        setup_base64: &base64 {type: string, contentEncoding: base64, description: In place of the key before. Either alphabet.}
+        sites: {type: array, minItems: 1, items: {type: string}, description: No other site ever has a seat.}
+        pin: {type: string, description: A site that leads the match whenever it is up. Needs the operate scope.}
+        prefer: {type: string, description: A relay that is asked before the others of its site.}
+        record: {type: boolean, default: false}
+        players:
+          type: array
+          minItems: 1
+          maxItems: 32
+          items:
+            type: object
+            additionalProperties: false
+            required: [rtt_ms]
+            properties:
+              name: *name
+              team: &index {$ref: "#/components/schemas/Index"}
+              setup: {type: string, maxLength: 256}
+              setup_base64: *base64
+              rtt_ms: {type: object, minProperties: 1, additionalProperties: {type: number, minimum: 0, maximum: 60000}}
+    CreatedMatch:
+      type: object
+      required: [match, seats, worst_rtt_ms, whole, far_flung, reference, game, seed, ignored_sites, players]
+      properties:
+        match: &match {$ref: "#/components/schemas/MatchId"}
+        seats: {$ref: "#/components/schemas/Seats"}
+        worst_rtt_ms: *count
+        whole: {type: boolean}
+        far_flung: {type: boolean, description: "The seats are too far apart, or too few, to resume within a second."}
+        reference: *name
+        game: {$ref: "#/components/schemas/Game"}
+        seed: *seed
+        ignored_sites: {type: array, items: {type: string}}
+        players:
+          type: array
+          items: {type: object, required: [name, team, ticket], properties: {name: *name, team: *index, ticket: {type: string}}}
+    Match:
+      type: object
+      required: [match, state]
+      properties:
+        match: *match
+        state: {type: string, enum: [running, ending, saved, presumed_lost, result_expired]}
+        reference: *name
+        epoch: *count
+        seats: {$ref: "#/components/schemas/Seats"}
+        whole: {type: boolean}
+        head: *count
+        confirmed: *count
+        players:
+          type: array
+          items:
+            type: object
+            required: [name, present, network]
+            properties: {name: *name, present: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
+    Result:
+      type: object
+      required: [match, reference, game, seed, reason, final_tick, outcome, outcome_text, players, former_players]
+      properties:
+        match: *match
+        reference: *name
+        game: {$ref: "#/components/schemas/Game"}
+        seed: *seed
+        reason: {$ref: "#/components/schemas/Reason"}
+        final_tick: *count
+        outcome: {description: "`outcome_text` read as JSON, or null."}
+        outcome_text: {type: string}
+        players:
+          type: array
+          items:
+            type: object
+            required: [name, team, kicked, network]
+            properties: {name: *name, team: *index, kicked: {type: boolean}, network: *network}
+        former_players:
+          type: array
+          items:
+            type: object
+            required: [player, name, replaced_at_tick, network]
+            properties: {player: *index, name: *name, replaced_at_tick: *count, network: *network}
+
+    PlayerOrder:
+      type: object
+      additionalProperties: false
+      required: [order_id, player]
+      properties: {order_id: &order-id {$ref: "#/components/schemas/OrderId"}, player: *index}
+    Replacement:
+      type: object
+      additionalProperties: false
+      required: [order_id, player]
+      properties: {order_id: *order-id, player: *index, name: *name, setup: {type: string, maxLength: 256}, setup_base64: *base64}
+    Command:
+      type: object
+      additionalProperties: false
+      required: [order_id]
+      oneOf: [{required: [command]}, {required: [command_base64]}]
+      properties: {order_id: *order-id, command: {type: string, maxLength: 1024}, command_base64: *base64}
+    Receipt:
+      type: object
+      required: [match, order_id, tick]
+      properties:
+        match: *match
+        order_id: *order-id
+        player: *index
+        tick: {type: integer, minimum: 1, description: At which the game is told.}
+        ticket: {type: [string, "null"], description: For a replacement or a reissue. Null once the result is saved.}
+    Endings:
+      type: object
+      required: [endings, next_cursor, more, rewound, missed]
+      properties:
+        endings:
+          type: array
+          items:
+            type: object
+            required: [match, reason]
+            properties:
+              match: *match
+              reason: {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: string, const: presumed_lost}]}
+              reference: *name
+              final_tick: *count
+        next_cursor: {type: string}
+        more: {type: boolean, description: Ask again at once.}
+        rewound: {type: boolean, description: "The cursor was not known, so this page starts at the oldest ending."}
+        missed: {type: boolean, description: Endings after the cursor may have outlived the retention unread.}
+
+    Counters:
+      description: Totals since the relay started. /metrics explains each.
+      type: object
+      required: [ticks, late_ticks, gated_ticks, ticks_by_steps]
+      properties: {ticks: *count, late_ticks: *count, gated_ticks: *count, ticks_by_steps: {type: array, items: *count}}
+      additionalProperties: *count
+    EventKind:
+      type: string
+      enum: [born, took_over, inherited, handing_off, stepped_down, seat_lost, whole, nondeterminism, game_fault, tally]
+    Status:
+      type: object
+      required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, reloads, reload_refusal, leading,
+                 standing_by, slowed, results, threads, games, sites, peers, counters]
+      properties:
+        relay: {type: string}
+        id: *count
+        site: {type: string}
+        version: {type: string}
+        run: {type: string}
+        now_us: *count
+        uptime_us: *count
+        ready: {type: boolean}
+        draining: {type: boolean}
+        io: {type: string}
+        reloads: *count
+        reload_refusal: {type: string}
+        leading: *count
+        standing_by: *count
+        slowed: *count
+        results:
+          type: object
+          required: [stored, unsaved, caught_up, awaited, trouble]
+          properties:
+            stored: *count
+            unsaved: *count
+            caught_up: {type: boolean}
+            awaited: {type: array, items: {type: string}}
+            trouble: {type: string}
+        threads:
+          type: array
+          items:
+            type: object
+            required: [busy, leading, standing_by]
+            properties: {busy: {type: number}, leading: *count, standing_by: *count}
+        games:
+          type: array
+          items:
+            type: object
+            required: [name, version, players_max, tick_rate]
+            properties: {name: {type: string}, version: {type: string}, players_max: *count, tick_rate: *count}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [site, latitude, longitude]
+            properties: {site: {type: string}, latitude: &maybe-number {type: [number, "null"]}, longitude: *maybe-number}
+        peers:
+          type: array
+          items:
+            type: object
+            required: [relay, site, up, draining, same_mesh, rtt_ms, busy, leading, standing_by, room, spare_cores]
+            properties:
+              relay: {type: string}
+              site: {type: string}
+              up: {type: boolean}
+              draining: {type: boolean}
+              same_mesh: {type: boolean}
+              rtt_ms: *maybe-number
+              busy: {type: number}
+              leading: *count
+              standing_by: *count
+              room: *count
+              spare_cores: {type: number}
+        counters: {$ref: "#/components/schemas/Counters"}
+    Activity:
+      type: object
+      required: [run, now_us, next_cursor, missed, events]
+      properties:
+        run: {type: string}
+        now_us: *count
+        next_cursor: *count
+        missed: *count
+        events:
+          type: array
+          items:
+            type: object
+            required: [kind, at_us, match, epoch]
+            properties:
+              kind: {$ref: "#/components/schemas/EventKind"}
+              at_us: *count
+              match: *match
+              epoch: *count
+              other: {type: string}
+              ticks: *count
+              late_ticks: *count
+              gated_ticks: *count
+              deep_ticks: *count
+    Inspection:
+      type: object
+      required: [relay, uptime_us, draining, busy, leading, standing_by, room, results, counters, trunks, matches, more_matches, events]
+      properties:
+        relay: &maybe-relay {type: [string, "null"]}
+        uptime_us: *count
+        draining: {type: boolean}
+        busy: {type: number}
+        leading: *count
+        standing_by: *count
+        room: *count
+        results: {type: object, required: [stored, trouble], properties: {stored: *count, trouble: {type: string}}}
+        counters: {$ref: "#/components/schemas/Counters"}
+        trunks:
+          type: array
+          items:
+            type: object
+            required: [site, relays, heard, rtt_ms]
+            properties: {site: {type: string}, relays: *count, heard: *count, rtt_ms: *maybe-number}
+        matches:
+          type: array
+          items:
+            type: object
+            required: [match, epoch, seats, whole]
+            properties: {match: *match, epoch: *count, seats: {type: array, items: *maybe-relay}, whole: {type: boolean}}
+        more_matches: {type: boolean}
+        events:
+          type: array
+          items:
+            type: object
+            required: [kind, age_ms, match, epoch, other]
+            properties:
+              kind: {$ref: "#/components/schemas/EventKind"}
+              age_ms: *count
+              match: *match
+              epoch: *count
+              other: *maybe-relay

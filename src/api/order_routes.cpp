@@ -1,0 +1,107 @@
+#include "api/order_routes.h"
+
+#include <fmt/format.h>
+
+#include "api/json_reader.h"
+
+namespace tw::api {
+namespace {
+
+using Kind = BackendOrder::Kind;
+
+HttpResponse refusal(const reply::Refused& refused) {
+  const auto limit = [](std::string_view what, std::size_t most) {
+    return error_response(kLimitReached, fmt::format("{} at most {}", what, most));
+  };
+  switch (refused.why) {
+    case OrderRefusal::kNoSuchPlayer:
+      return error_response(kNoSuchPlayer, "the match has no player with that index");
+    case OrderRefusal::kKeyReused:
+      return error_response(kOrderIdReused, "the match has had a different order with this order_id");
+    case OrderRefusal::kTooManyOrders:
+      return error_response(
+          kLimitReached, fmt::format("a match takes at most {} orders, and no command after {}", kOrdersMax,
+                                     kOrdersBeforeLastCommand));
+    case OrderRefusal::kTooManyReplacements:
+      return limit("the replacements in one match are", kReplacementsMax);
+    case OrderRefusal::kTooManyTickets:
+      return limit("the tickets for one player's place are", kTicketsPerPlayerMax);
+    case OrderRefusal::kGameTooOld:
+      return error_response(kRejected,
+                            "the game was built for ABI 1, which has no commands from the backend");
+    case OrderRefusal::kMatchOver:
+      break;
+  }
+  return json_response(kMatchOver.status, {{"error",
+                                            {{"code", kMatchOver.code},
+                                             {"message", "the match is ending or over"},
+                                             {"maybe_applied", refused.maybe_earlier}}}});
+}
+
+HttpResponse outcome_unknown() {
+  return come_back(kOutcomeUnknown,
+                   "the order may or may not be applied; send it again with the same order_id", 1s);
+}
+
+Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
+  const MatchId match = match_of(call);
+  const std::string id = body.text("order_id", kNameBytesMax);
+  if (id.empty())
+    body.fail("order_id", "is required: a name of your own, so that a repeat is not applied twice");
+  std::copy_n(derive({}, "order", id).begin(), order.key.size(), order.key.begin());
+
+  Json echo{{"match", to_string(match)}, {"order_id", id}};
+  if (order.kind != Kind::kCommand) {
+    const std::optional<std::uint64_t> player = body.integer("player", TW_PLAYERS_MAX - 1);
+    if (!player) body.fail("player", "is required: its position among the match's players, from 0");
+    echo["player"] = order.player = static_cast<PlayerIndex>(*player);
+  }
+  const bool issues_ticket = order.issues_ticket();
+  return ask(
+      request::Order{match, std::move(order)},
+      [echo = std::move(echo), issues_ticket](const reply::Applied& applied, const Context&) {
+        Json json = echo;
+        json["tick"] = applied.tick.value;
+        if (issues_ticket) json["ticket"] = applied.ticket ? Json(ticket_to_text(*applied.ticket)) : Json();
+        return json_response(200, json);
+      },
+      [](const reply::Refused& refused, const Context&) { return refusal(refused); },
+      [](const reply::OutcomeUnknown&, const Context&) { return outcome_unknown(); },
+      [](const reply::Unavailable& away, const Context&) {
+        return away.interrupted ? outcome_unknown() : failure(away);
+      });
+}
+
+Outcome give_about_player(const Call& call, Kind kind) {
+  const nlohmann::json document = parse_body(call.http.body);
+  return give(call, {document, "", {"order_id", "player"}}, {.kind = kind});
+}
+
+}  // namespace
+
+Outcome kick(const Call& call) {
+  return give_about_player(call, Kind::kKick);
+}
+
+Outcome reissue(const Call& call) {
+  return give_about_player(call, Kind::kReissue);
+}
+
+Outcome replace(const Call& call) {
+  const nlohmann::json document = parse_body(call.http.body);
+  const JsonObject body(document, "", {"order_id", "player", "name", "setup", "setup_base64"});
+  return give(call, body,
+              {.kind = Kind::kReplace,
+               .name = body.text("name", kNameBytesMax),
+               .bytes = body.blob("setup", TW_PLAYER_SETUP_BYTES_MAX)});
+}
+
+Outcome command(const Call& call) {
+  const nlohmann::json document = parse_body(call.http.body);
+  const JsonObject body(document, "", {"order_id", "command", "command_base64"});
+  if (body.find("command") == nullptr && body.find("command_base64") == nullptr)
+    body.fail("command", "or command_base64 is required");
+  return give(call, body, {.kind = Kind::kCommand, .bytes = body.blob("command", TW_COMMAND_BYTES_MAX)});
+}
+
+}  // namespace tw::api

@@ -1,0 +1,89 @@
+#include "cli/backend_commands.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <thread>
+
+#include "api/order_routes.h"
+#include "cli/polling.h"
+
+namespace tw::cli {
+namespace {
+
+constexpr Duration kFollowPeriod = 250ms;
+
+std::string read_cursor(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  if (!file) throw std::system_error(errno, std::generic_category(), path.string());
+  std::string cursor;
+  file >> cursor;
+  return cursor;
+}
+
+/// Whole or not at all. If a crash loses it, the one before only repeats some endings.
+void write_cursor(const std::filesystem::path& path, const std::string& cursor) {
+  const std::string draft = path.string() + ".new";
+  if (!(std::ofstream(draft) << cursor << std::endl))
+    throw std::system_error(errno, std::generic_category(), draft);
+  std::filesystem::rename(draft, path);
+}
+
+void print_page(const api::Json& page) {
+  if (page.at("rewound") == true)
+    fmt::print(stderr, "tidewater: no relay knows the cursor, so the feed starts again\n");
+  if (page.at("missed") == true)
+    fmt::print(stderr, "tidewater: endings after the cursor have outlived the retention\n");
+  for (const api::Json& ending : page.at("endings")) fmt::print("{}\n", api::to_text(ending));
+  if (std::fflush(stdout) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+}
+
+}  // namespace
+
+void give_order(const Target& target, const std::string& match, const std::string& verb,
+                const OrderArguments& order) {
+  const std::string path = fmt::format("/v1/matches/{}/{}", to_string(match_id(match)), verb);
+  const std::string id = order.order_id.empty() ? to_hex(ByteView{fresh_secret()}.first(8)) : order.order_id;
+  api::Json body{{"order_id", id}};
+  if (verb != "command") body["player"] = order.player;
+  if (verb == "command") body["command_base64"] = to_base64(bytes_of(order.text));
+  if (verb == "replace")
+    body.update({{"name", order.name}, {"setup_base64", to_base64(bytes_of(order.text))}});
+
+  bool in_doubt = false;
+  try {
+    api::Answer answer = call(target, true, [&](api::Client& client) {
+      api::Answer attempt = client.post(path, api::to_text(body));
+      const bool undecided =
+          attempt.status == 0 || attempt.status >= 500 || attempt.status == api::kPresumedLost.status;
+      in_doubt = undecided &&
+                 (in_doubt || attempt.code() == "unreachable" || attempt.code() == api::kOutcomeUnknown.code);
+      return attempt;
+    });
+    fmt::print("{}\n", api::to_text(body_of(std::move(answer)), 2));
+  } catch (const std::runtime_error& error) {
+    if (!in_doubt) throw;
+    throw std::runtime_error(
+        fmt::format("{}. The outcome is unknown: repeat this with --order-id {}", error.what(), id));
+  }
+}
+
+void print_endings(const Target& target, const EndingsArguments& wanted) {
+  const bool remembers = !wanted.cursor_file.empty();
+  std::string cursor = remembers && std::filesystem::exists(wanted.cursor_file)
+                           ? read_cursor(wanted.cursor_file)
+                           : wanted.cursor;
+  for (bool more = true; more || wanted.follow;) {
+    if (!more) std::this_thread::sleep_for(kFollowPeriod);
+    const api::Json page =
+        body_of(call(target, true, [&](api::Client& client) { return client.endings(cursor); }));
+    print_page(page);
+    more = page.at("more") == true;
+    const std::string before = std::exchange(cursor, page.at("next_cursor").get<std::string>());
+    if (remembers && cursor != before) write_cursor(wanted.cursor_file, cursor);
+  }
+  if (!remembers) fmt::print(stderr, "to go on from here: --cursor {}\n", cursor);
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,90 @@
+#include "control/chronicle.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Slot kKeepersSlot = 0;
+constexpr std::size_t kKeepersMax = 3;
+
+constexpr Duration kRoundPeriodMin = 250ms;
+/// A round of 1,000 relays takes two seconds. Each ending is at five of them, so it comes much sooner.
+constexpr std::size_t kPullsPerBeat = 12;
+constexpr std::size_t kPullsMax = 128;
+constexpr Duration kPullTimeMax = 1s;
+
+/// So that all the pages under way at once fit a socket's buffer.
+std::uint16_t page_size(const Mesh& mesh) {
+  return static_cast<std::uint16_t>(std::clamp<std::size_t>(4096 / mesh.relays.size(), 32, 400));
+}
+
+}  // namespace
+
+std::span<const RelayId> keepers_of(const Homes& homes) {
+  const std::span<const RelayId> relays = homes.of(kKeepersSlot);
+  return relays.first(std::min(relays.size(), kKeepersMax));
+}
+
+void Chronicle::on(RelayId from, const ReadLog& read) {
+  store::ReadEndings task{.after = read.after, .limit = read.limit};
+  if (read.for_backend) {
+    // A keeper that cannot write falls behind for good, and its readers with it.
+    if (!context_.store_trouble().empty()) return;
+    const std::span<const RelayId> keepers = keepers_of(context_.homes);
+    task.others.assign(keepers.begin(), keepers.end());
+  }
+  context_.on_disk(std::move(task), [this, from, question = read.question](store::Answer answer) {
+    auto* const page = std::get_if<EndingsPage>(&answer);
+    if (page == nullptr) return;
+    page->end.relay = context_.self;
+    context_.send(from, LogRead{question, std::move(*page)});
+  });
+}
+
+void Chronicle::pull(RelayId source) {
+  const Pull begun{context_.new_question(), marks_.try_emplace(source, LogMark{source}).first->second,
+                   context_.now + kPullTimeMax};
+  pulls_[source] = begun;
+  context_.send(source, ReadLog{begun.question, begun.after, page_size(*context_.mesh)});
+}
+
+void Chronicle::on(RelayId from, LogRead read) {
+  const auto entry = pulls_.find(from);
+  if (entry == pulls_.end() || entry->second.question != read.question || entry->second.give_up_at == kNever)
+    return;
+  const LogMark after = entry->second.after;
+  EndingsPage& page = read.page;
+  if (page.end == after) return void(pulls_.erase(entry));
+
+  entry->second.give_up_at = kNever;
+  context_.on_disk(store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end}},
+                   [this, from, again = page.more, end = page.end](const store::Answer& answer) {
+                     pulls_.erase(from);
+                     const auto* const mark = std::get_if<LogMark>(&answer);
+                     if (mark == nullptr) return;
+                     marks_[from] = *mark;
+                     if (again || *mark != end) pull(from);
+                   });
+}
+
+void Chronicle::beat() {
+  std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
+  if (std::ranges::count(keepers_of(context_.homes), context_.self) == 0) return;
+
+  const std::vector<Relay>& relays = context_.mesh->relays;
+  if (turn_ >= relays.size()) {
+    if (context_.now < round_at_ + kRoundPeriodMin) return;
+    round_at_ = context_.now;
+    turn_ = 0;
+  }
+  for (std::size_t begun = 0; turn_ < relays.size() && begun < kPullsPerBeat && pulls_.size() < kPullsMax;
+       ++turn_) {
+    const Relay& relay = relays[turn_];
+    const RelayCondition& condition = watch_.view()->of(relay);
+    if (relay.id == context_.self || !condition.up || condition.is_outdated() || pulls_.contains(relay.id))
+      continue;
+    pull(relay.id);
+    ++begun;
+  }
+}
+
+}  // namespace tw::control

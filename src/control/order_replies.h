@@ -1,0 +1,14 @@
+// What a backend is told of its order, given what the match's authority or its result says.
+#pragma once
+
+#include "control/context.h"
+
+namespace tw::control {
+
+Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Obeyed& obeyed,
+               const Context& context);
+
+/// The match is over, and the order may have been applied before that.
+Reply reply_to(const BackendOrder& order, const MatchResult& result);
+
+}  // namespace tw::control

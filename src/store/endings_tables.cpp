@@ -1,0 +1,111 @@
+#include "store/endings_tables.h"
+
+namespace tw {
+namespace {
+
+std::int64_t stored(std::uint64_t word) {
+  return static_cast<std::int64_t>(word);
+}
+
+[[noreturn]] void fail_as_corrupt() {
+  throw sqlite::Error(SQLITE_CORRUPT, "the log of endings has a broken chain");
+}
+
+}  // namespace
+
+/// The oldest row is never read out. It stands for all that was trimmed, so that the next can be checked.
+const char* const EndingsTables::kSchema = R"(
+  CREATE TABLE endings(position INTEGER PRIMARY KEY, chain INTEGER NOT NULL, logged_at INTEGER NOT NULL,
+                       id BLOB NOT NULL, lost INTEGER NOT NULL, ending BLOB NOT NULL, UNIQUE(id, lost));
+  INSERT INTO endings VALUES(0, 0, 0, x'', 0, x'');
+  CREATE TABLE pulled(relay INTEGER PRIMARY KEY, position INTEGER NOT NULL, chain INTEGER NOT NULL);
+)";
+
+LogMark EndingsTables::mark_from(sqlite::Rows rows) {
+  if (!rows.next()) fail_as_corrupt();
+  return {kNoRelay, static_cast<std::uint64_t>(rows.integer(0)), static_cast<std::uint64_t>(rows.integer(1))};
+}
+
+LogMark EndingsTables::newest() {
+  return mark_from(database_.query("SELECT position, chain FROM endings ORDER BY position DESC LIMIT 1"));
+}
+
+LogMark EndingsTables::oldest() {
+  return mark_from(database_.query("SELECT position, chain FROM endings ORDER BY position LIMIT 1"));
+}
+
+std::optional<LogMark> EndingsTables::pulled_from(RelayId relay) {
+  sqlite::Rows rows =
+      database_.query("SELECT position, chain FROM pulled WHERE relay = ?", static_cast<std::int64_t>(relay));
+  if (!rows.next()) return std::nullopt;
+  return LogMark{relay, static_cast<std::uint64_t>(rows.integer(0)),
+                 static_cast<std::uint64_t>(rows.integer(1))};
+}
+
+void EndingsTables::add(const MatchEnding& ending, std::int64_t now_s) {
+  const ByteView id(ending.match.bytes);
+  const std::int64_t lost = ending.presumed_lost ? 1 : 0;
+  if (database_.query("SELECT 1 FROM endings WHERE id = ? AND lost <= ?", id, lost).next()) return;
+  const LogMark last = newest();
+  const Bytes bytes = encode(ending);
+  database_.run("INSERT INTO endings VALUES(?, ?, ?, ?, ?, ?)", stored(last.position + 1),
+                stored(chain_after(last.chain, bytes)), now_s, id, lost, ByteView(bytes));
+}
+
+LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
+  if (task.stretch) {
+    const auto& [after, end] = *task.stretch;
+    if (const LogMark held = pulled_from(after.relay).value_or(LogMark{after.relay}); held != after)
+      return held;
+    database_.run("REPLACE INTO pulled VALUES(?, ?, ?)", static_cast<std::int64_t>(after.relay),
+                  stored(end.position), stored(end.chain));
+  }
+  for (const MatchEnding& ending : task.endings) add(ending, now_s);
+  return task.stretch ? task.stretch->end : LogMark{};
+}
+
+EndingsPage EndingsTables::read(const store::ReadEndings& task) {
+  EndingsPage page{.end = task.after ? *task.after : newest()};
+  sqlite::Rows fit = database_.query("SELECT 1 FROM endings WHERE position = ? AND chain = ?",
+                                     stored(page.end.position), stored(page.end.chain));
+  if (!fit.next()) {
+    const LogMark first = oldest();
+    page.rewound = page.end.position >= first.position;
+    page.trimmed = first.position > 0;
+    page.end = first;
+  }
+  std::size_t bytes = 0;
+  for (sqlite::Rows rows =
+           database_.query("SELECT position, chain, ending FROM endings WHERE position > ? ORDER BY position",
+                           stored(page.end.position));
+       rows.next();) {
+    page.more = page.endings.size() >= task.limit || bytes >= EndingsPage::kBytesMax;
+    if (page.more) return page;
+    const ByteView encoded = rows.blob(2);
+    page.end = {kNoRelay, page.end.position + 1, chain_after(page.end.chain, encoded)};
+    std::optional<MatchEnding> ending = decode<MatchEnding>(encoded);
+    if (!ending || rows.integer(0) != stored(page.end.position) || rows.integer(1) != stored(page.end.chain))
+      fail_as_corrupt();
+    bytes += encoded.size();
+    page.endings.push_back(*std::move(ending));
+  }
+  for (const RelayId other : task.others) {
+    if (const std::optional<LogMark> mark = pulled_from(other)) page.covered.push_back(*mark);
+  }
+  return page;
+}
+
+bool EndingsTables::trim(std::int64_t horizon_s, std::int64_t limit) {
+  const std::int64_t first = stored(oldest().position);
+  std::int64_t last_due = first;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT position, logged_at FROM endings WHERE position > ? ORDER BY position LIMIT ?", first,
+           limit);
+       rows.next() && rows.integer(1) <= horizon_s;) {
+    last_due = rows.integer(0);
+  }
+  if (last_due > first) database_.run("DELETE FROM endings WHERE position < ?", last_due);
+  return last_due - first == limit;
+}
+
+}  // namespace tw

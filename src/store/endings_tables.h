@@ -1,0 +1,32 @@
+// The tables of results.db that hold the log of endings (see control/endings.h). They share the file so that
+// a result and its ending commit together. Every call may throw sqlite::Error.
+#pragma once
+
+#include "control/store.h"
+#include "store/sqlite.h"
+
+namespace tw {
+
+class EndingsTables {
+ public:
+  static const char* const kSchema;
+
+  explicit EndingsTables(sqlite::Database& database) : database_(database) {}
+
+  /// Unless it is known already.
+  void add(const MatchEnding& ending, std::int64_t now_s);
+  LogMark add(const store::LogEndings& task, std::int64_t now_s);
+  EndingsPage read(const store::ReadEndings& task);
+  /// Drops up to `limit` of those logged by then. Returns whether there may be more.
+  bool trim(std::int64_t horizon_s, std::int64_t limit);
+
+ private:
+  LogMark mark_from(sqlite::Rows rows);
+  LogMark newest();
+  LogMark oldest();
+  std::optional<LogMark> pulled_from(RelayId relay);
+
+  sqlite::Database& database_;
+};
+
+}  // namespace tw

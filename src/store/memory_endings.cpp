@@ -1,0 +1,51 @@
+#include "store/memory_endings.h"
+
+namespace tw {
+
+void MemoryEndings::add(const MatchEnding& ending, std::int64_t now_s) {
+  if (known_.contains({ending.match, false}) || !known_.emplace(ending.match, ending.presumed_lost).second)
+    return;
+  const LogMark last = rows_.back().mark;
+  rows_.push_back({{kNoRelay, last.position + 1, chain_after(last.chain, encode(ending))}, now_s, ending});
+}
+
+LogMark MemoryEndings::add(const store::LogEndings& task, std::int64_t now_s) {
+  if (task.stretch) {
+    const auto& [after, end] = *task.stretch;
+    const auto found = pulled_.find(after.relay);
+    if (const LogMark held = found != pulled_.end() ? found->second : LogMark{after.relay}; held != after)
+      return held;
+    pulled_[after.relay] = end;
+  }
+  for (const MatchEnding& ending : task.endings) add(ending, now_s);
+  return task.stretch ? task.stretch->end : LogMark{};
+}
+
+EndingsPage MemoryEndings::read(const store::ReadEndings& task) const {
+  const LogMark first = rows_.front().mark;
+  EndingsPage page{.end = task.after.value_or(rows_.back().mark)};
+  std::size_t at = page.end.position - first.position;
+  if (at >= rows_.size() || rows_[at].mark.chain != page.end.chain) {
+    page.rewound = page.end.position >= first.position;
+    page.trimmed = first.position > 0;
+    page.end = first;
+    at = 0;
+  }
+  for (std::size_t bytes = 0; ++at < rows_.size(); bytes += encode(rows_[at].ending).size()) {
+    page.more = page.endings.size() >= task.limit || bytes >= EndingsPage::kBytesMax;
+    if (page.more) return page;
+    page.end = rows_[at].mark;
+    page.endings.push_back(rows_[at].ending);
+  }
+  for (const RelayId other : task.others) {
+    if (pulled_.contains(other)) page.covered.push_back(pulled_.at(other));
+  }
+  return page;
+}
+
+void MemoryEndings::trim(std::int64_t horizon_s) {
+  for (; rows_.size() > 1 && rows_[1].logged_at_s <= horizon_s; rows_.pop_front())
+    known_.erase({rows_.front().ending.match, rows_.front().ending.presumed_lost});
+}
+
+}  // namespace tw

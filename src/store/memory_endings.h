@@ -1,0 +1,31 @@
+// The reference for the log of endings: what EndingsTables does, in memory.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "control/store.h"
+
+namespace tw {
+
+class MemoryEndings {
+ public:
+  void add(const MatchEnding& ending, std::int64_t now_s);
+  LogMark add(const store::LogEndings& task, std::int64_t now_s);
+  [[nodiscard]] EndingsPage read(const store::ReadEndings& task) const;
+  void trim(std::int64_t horizon_s);
+
+ private:
+  struct Row {
+    LogMark mark;
+    std::int64_t logged_at_s = 0;
+    MatchEnding ending;
+  };
+
+  std::deque<Row> rows_{Row{}};  ///< The first stands for all that was trimmed.
+  std::set<std::pair<MatchId, bool>> known_;
+  std::map<RelayId, LogMark> pulled_;
+};
+
+}  // namespace tw

@@ -1,0 +1,106 @@
+"""Orders, the feed and retention, while real relays are killed, stopped and emptied."""
+
+import json
+import signal
+
+from mesh import MeshTest, eventually
+
+
+def id_of(match):
+    return match.rsplit("/", 1)[1]
+
+
+class Orders(MeshTest):
+    def test_a_repeat_gets_the_same_answer_from_a_successor_and_from_the_result(self):
+        match = self.create()
+        order = {"order_id": "swap", "player": 1, "name": "cy"}
+        tick = self.ok("POST", match + "/replace", order)["tick"]
+        for _ in range(2):
+            self.kill(self.authority(match))
+            self.assertEqual(self.ok("POST", match + "/replace", order)["tick"], tick)
+        printed = self.tidewater("match", "replace", id_of(match), "1", "--name", "cy", "--order-id", "swap")
+        self.assertEqual(json.loads(printed)["tick"], tick)
+        self.tidewater("match", "kick", id_of(match), "0")
+
+        result = self.finish(match)
+        self.assertEqual([former["replaced_at_tick"] for former in result["former_players"]], [tick])
+        self.assertTrue(result["players"][0]["kicked"])
+        self.assertEqual(self.ok("POST", match + "/replace", order), {**json.loads(printed), "ticket": None})
+
+    def test_an_order_that_cannot_commit_has_an_unknown_outcome(self):
+        match = self.create()
+        authority = self.authority(match)
+        order = {"order_id": "swap", "player": 0}
+        self.signal_all(signal.SIGSTOP, but=authority)
+        status, _ = self.call(authority, "POST", match + "/replace", order)
+        self.signal_all(signal.SIGCONT)
+        self.assertEqual(status, 504)
+        self.ok("POST", match + "/replace", order)
+        self.assertEqual(len(self.finish(match)["former_players"]), 1)
+
+
+class Endings(MeshTest):
+    def follow_until(self, wanted):
+        """As an operator would, with the cursor in a file."""
+        seen = {}
+
+        def read():
+            for line in self.tidewater("endings", "--cursor-file", "cursor").splitlines():
+                ending = json.loads(line)
+                seen[ending["match"]] = ending["reason"]
+            return wanted.items() <= seen.items()
+
+        eventually(read)
+
+    def finish_some(self):
+        return {self.finish(self.create())["match"]: "ended_by_backend" for _ in range(3)}
+
+    def test_none_is_missed_as_each_site_in_turn_dies_and_loses_its_disk(self):
+        self.follow_until(self.finish_some())
+        for site in self.sites:
+            unread = self.finish_some()
+            self.kill(site)
+            self.empty_disk(site)
+            self.follow_until(unread | self.finish_some())
+            self.start(site)
+
+    def test_a_match_that_died_with_every_relay_is_reported(self):
+        self.follow_until(self.finish_some())
+        unread = self.finish_some()
+        lost = self.create()
+        self.kill(*self.sites)
+        self.start(*self.sites)
+        self.follow_until(unread | {id_of(lost): "presumed_lost"})
+        self.assertEqual(self.refusal("GET", lost + "/result"), "presumed_lost")
+
+
+class TwoSites(MeshTest):
+    sites = ("london", "paris")
+
+    def test_nothing_is_saved_while_one_is_away_and_nothing_is_lost_if_it_was_only_stopped(self):
+        match = self.create()
+        authority = self.authority(match)
+        self.signal_all(signal.SIGSTOP, but=authority)
+        self.call(authority, "POST", match + "/end")
+        status, _ = self.call(authority, "GET", match + "/result")
+        self.signal_all(signal.SIGCONT)
+        self.assertIn(status, (409, 503))
+        self.assertEqual(self.finish(match)["reason"], "ended_by_backend")
+
+
+class Retention(MeshTest):
+    sites = ("london", "paris", "oslo")
+
+    def test_an_expired_result_says_so_and_stays_expired(self):
+        match = self.create()
+        self.finish(match)
+        self.file.write_text("retention_days = 0.00001\n" + self.file.read_text())
+        self.signal_all()
+        eventually(lambda: self.insist("GET", match + "/result")[0] == 410)
+        for site in self.sites:
+            self.kill(site)
+            self.empty_disk(site)
+            self.start(site)
+            eventually(lambda: self.call(site, "GET", "/v1/status")[1]["results"]["caught_up"])
+            self.assertEqual(self.refusal("GET", match + "/result"), "result_expired")
+        self.assertEqual(self.ok("GET", match)["state"], "result_expired")

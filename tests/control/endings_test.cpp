@@ -1,0 +1,262 @@
+// The feed of endings and the retention of results, on a mock mesh.
+#include "control/chronicle.h"
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+/// A backend that follows the feed through whichever relay is up.
+struct Follower {
+  World& world;
+  FeedCursor cursor{};
+  std::map<MatchId, int> ended{};  ///< How often each came.
+  std::set<MatchId> lost{};
+  std::size_t total = 0;
+  bool rewound = false;
+  bool missed = false;
+
+  /// Returns whether there is more.
+  bool read(std::uint16_t limit = request::Endings::kLimitMax) {
+    const Reply reply = world.ask(world.any(), request::Endings{.cursor = cursor, .limit = limit});
+    const auto* const page = std::get_if<reply::Endings>(&reply);
+    if (page == nullptr) return false;
+    for (const MatchEnding& ending : page->endings) {
+      if (ending.presumed_lost) lost.insert(ending.match);
+      if (!ending.presumed_lost) ++ended[ending.match];
+    }
+    total += page->endings.size();
+    cursor = page->next;
+    rewound |= page->rewound;
+    missed |= page->missed;
+    return page->more;
+  }
+
+  void follow_for(Duration span) {
+    for (const Instant end = world.now() + span; world.now() < end;) {
+      if (!read()) world.run_for(250ms);
+    }
+  }
+
+  [[nodiscard]] RelayId keeper() const { return cursor.marks.at(0).relay; }
+};
+
+std::vector<RelayId> keepers(const World& world) {
+  const Homes homes(world.mesh());
+  return {control::keepers_of(homes).begin(), control::keepers_of(homes).end()};
+}
+
+void finish_some(World& world, std::uint64_t first, std::uint64_t count) {
+  for (std::uint64_t number = first; number < first + count; ++number)
+    world.finish(world.any(), numbered_match(number));
+}
+
+void set_retention(World& world, Duration period) {
+  world.rewrite_retention(static_cast<std::uint32_t>(period / 1s));
+  for (const Relay& relay : world.mesh().relays) world.reload(relay.id);
+}
+
+/// Lets time pass on every calendar, but on no other clock.
+void age(World& world, Duration by) {
+  for (const Relay& relay : world.mesh().relays) world.machine(relay.id).calendar_error += by;
+}
+
+TEST(Endings, ComeOnceEachAndPageByPageWhileNothingFails) {
+  World world(europe(8));
+  Follower follower{world};
+  finish_some(world, 0, 900);
+  world.run_for(2s);
+  EXPECT_TRUE(follower.read(7));
+  EXPECT_EQ(follower.total, 7U);
+  follower.follow_for(1s);
+  EXPECT_EQ(follower.ended.size(), 900U);
+  EXPECT_EQ(follower.total, 900U);
+
+  Follower latecomer{
+      world, std::get<reply::Endings>(world.ask(world.any(), request::Endings{.from_now = true})).next};
+  const MatchId match = world.play();
+  latecomer.follow_for(1s);
+  EXPECT_THAT(latecomer.ended, testing::ElementsAre(testing::Pair(match, 1)));
+}
+
+TEST(Endings, LosingTheKeeperOrItsDiskRepeatsOnlyTheLastMoments) {
+  for (const bool comes_back_empty : {false, true}) {
+    World world(europe(8));
+    Follower follower{world};
+    finish_some(world, 0, 500);
+    follower.follow_for(2s);
+    const RelayId keeper = follower.keeper();
+    world.kill(keeper);
+    if (comes_back_empty) world.restart(keeper, {});
+    finish_some(world, 500, 100);
+    follower.follow_for(4s);
+    EXPECT_EQ(follower.ended.size(), 600U);
+    EXPECT_EQ(follower.total, 600U);
+    EXPECT_FALSE(follower.rewound);
+  }
+}
+
+TEST(Endings, AreRebuiltFromTheHomesIfEveryKeeperLosesItsDisk) {
+  World world(europe(8));
+  Follower follower{world};
+  finish_some(world, 0, 300);
+  follower.follow_for(2s);
+  for (const RelayId keeper : keepers(world)) world.kill(keeper);
+  finish_some(world, 300, 300);
+  world.run_for(2s);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::Endings{})));
+  for (const RelayId keeper : keepers(world)) world.restart(keeper, {});
+  follower.follow_for(5s);
+  EXPECT_TRUE(follower.rewound);
+  EXPECT_EQ(follower.ended.size(), 600U);
+}
+
+TEST(Endings, NoneIsMissedThroughRandomRestartsOldDisksLossAndAChangedMesh) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(europe(6), seed);
+    world.loss = 0.03;
+    lab::Dice dice(seed);
+    Follower follower{world};
+    std::map<RelayId, MemoryStore> backups;
+    for (std::uint64_t round = 0; round < 12; ++round) {
+      if (round == 8) {
+        world.rewrite_mesh(europe(8));
+        for (const Relay& relay : world.mesh().relays) world.reload(relay.id);
+      }
+      const RelayId victim =
+          dice.chance(0.6) ? keepers(world)[dice.below(3)] : world.mesh().relays[dice.below(6)].id;
+      finish_some(world, round * 40, 40);
+      world.run_for(dice.between({}, 400ms));
+      follower.read(static_cast<std::uint16_t>(dice.below(60)));
+      const MemoryStore disk = world.machine(victim).disk;
+      world.restart(victim, dice.chance(0.3) ? disk : dice.chance(0.5) ? MemoryStore{} : backups[victim]);
+      if (dice.chance(0.5)) backups[victim] = disk;
+      follower.follow_for(dice.between({}, 3s));
+    }
+    follower.follow_for(15s);
+    ASSERT_GT(world.shards().saved().size(), 300U);
+    for (const MatchId& match : world.shards().saved()) ASSERT_TRUE(follower.ended.contains(match));
+  }
+}
+
+TEST(Endings, AKeeperWhoseDiskIsFullLosesItsReaders) {
+  World world;
+  Follower follower{world};
+  follower.follow_for(1s);
+  world.machine(follower.keeper()).disk.set_full(true);
+  const MatchId match = world.play();
+  follower.follow_for(4s);
+  EXPECT_TRUE(follower.ended.contains(match));
+}
+
+TEST(Endings, ReportALostMatchThatNobodyAskedAboutEvenIfEveryRelayRestarted) {
+  World world;
+  Follower follower{world};
+  const MatchId saved = world.play();
+  const MatchId lost = world.create("london").match;
+  for (const Relay& relay : world.mesh().relays) world.kill(relay.id);
+  for (const Relay& relay : world.mesh().relays) world.start(relay.id);
+  world.run_for(3s);
+  const MatchId live = world.create("london").match;
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::LookUp{lost})));
+  follower.follow_for(20s);
+  EXPECT_THAT(follower.lost, testing::ElementsAre(lost));
+  EXPECT_THAT(follower.ended, testing::ElementsAre(testing::Pair(saved, 1)));
+  EXPECT_EQ(follower.total, 2U);
+  EXPECT_TRUE(is<reply::PresumedLost>(world.ask(world.any(), request::LookUp{lost})));
+  EXPECT_TRUE(is<reply::Live>(world.ask(world.any(), request::LookUp{live})));
+
+  world.finish(world.any(), lost);
+  follower.follow_for(1s);
+  EXPECT_TRUE(follower.ended.contains(lost));
+}
+
+TEST(Endings, AHomeThatWasCutOffReportsNoLiveMatchAsLost) {
+  World world(europe(8));
+  Follower follower{world};
+  const reply::Created created = world.create("london");
+  for (const RelayId home : world.homes_of(created.match)) {
+    if (std::ranges::count(created.seats, home, &reply::Seat::id) != 0) continue;
+    world.machine(home).cut_off = true;
+    world.run_for(40s);
+    world.machine(home).cut_off = false;
+    break;
+  }
+  follower.follow_for(10s);
+  EXPECT_EQ(follower.total, 0U);
+}
+
+TEST(Retention, KeepsEverythingUntilItIsSetAndThenRepairBringsNothingBack) {
+  World world;
+  const MatchId old = world.play();
+  const std::vector<RelayId> homes = world.homes_of(old);
+  const MemoryStore backup = world.machine(homes[0]).disk;
+  age(world, 24h * 1000);
+  const MatchId young = world.play();
+  world.run_for(2s);
+  EXPECT_TRUE(is<reply::Saved>(world.ask(homes[0], request::ReadResult{old})));
+
+  set_retention(world, 24h * 30);
+  EXPECT_TRUE(is<reply::Expired>(world.ask(homes[0], request::ReadResult{old})));
+  world.restart(homes[0], backup);
+  world.restart(homes[1], {});
+  for (int look = 0; look < 20; ++look) {
+    EXPECT_TRUE(is<reply::Expired>(world.ask(homes[look % 2], request::LookUp{old})));
+    world.run_for(200ms);
+  }
+  for (const RelayId home : homes) EXPECT_TRUE(world.machine(home).disk.copies().at(old).expired());
+  set_retention(world, {});
+  EXPECT_TRUE(is<reply::Expired>(world.ask(homes[1], request::ReadResult{old})));
+  EXPECT_TRUE(is<reply::Saved>(world.ask(homes[1], request::ReadResult{young})));
+}
+
+TEST(Retention, ARepairedCopyKeepsItsAge) {
+  World world;
+  set_retention(world, 24h * 30);
+  const MatchId match = world.play();
+  age(world, 24h * 29);
+  for (const RelayId home : world.homes_of(match)) {
+    world.restart(home, {});
+    world.run_for(4s);
+  }
+  EXPECT_TRUE(is<reply::Saved>(world.ask(world.any(), request::ReadResult{match})));
+  age(world, 24h);
+  EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+}
+
+TEST(Retention, OneWrongCalendarCostsOnlyItsOwnCopy) {
+  World world(europe(3));
+  set_retention(world, 24h * 30);
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  world.machine(homes[0]).calendar_error = 24h * 365;
+  world.run_for(30s);
+  EXPECT_TRUE(is<reply::Saved>(world.ask(homes[0], request::ReadResult{match})));
+  world.kill(homes[1]);
+  world.kill(homes[2]);
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[0], request::ReadResult{match})));
+}
+
+TEST(Retention, TheFeedOutlivesShortPeriodsAndSaysWhenAReaderCameTooLate) {
+  World world;
+  set_retention(world, 1min);
+  Follower prompt{world};
+  prompt.follow_for(1s);
+  Follower tardy = prompt;
+  finish_some(world, 0, 10);
+  world.run_for(1s);
+  age(world, 24h * 6);
+  world.run_for(2s);
+  prompt.follow_for(1s);
+  age(world, 24h * 2);
+  finish_some(world, 10, 5);
+  world.run_for(3s);
+  for (Follower* follower : {&prompt, &tardy}) follower->follow_for(1s);
+  EXPECT_EQ(prompt.total, 15U);
+  EXPECT_FALSE(prompt.missed);
+  EXPECT_EQ(tardy.total, 5U);
+  EXPECT_TRUE(tardy.missed);
+}
+
+}  // namespace
+}  // namespace tw::test

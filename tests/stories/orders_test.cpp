@@ -1,0 +1,263 @@
+// The backend's orders and site limits, judged by what the game and the players' clients saw.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+using Kind = BackendOrder::Kind;
+
+/// A client that sends an input every tick, until it is closed.
+class Holder : public Host {
+ public:
+  Holder(Story& story, const Ticket& ticket, const lab::Link& access = {.delay = 2ms})
+      : story_(story), node_(story.network.attach(*this, story.links_from({-2, -2}, access))) {
+    const tw_transport transport{
+        this, 1,
+        [](void* raw, std::uint32_t, const tw_address* to, const std::uint8_t* data, std::uint32_t size) {
+          const auto& self = *static_cast<Holder*>(raw);
+          self.story_.network.send(
+              {address_of(self.node_, 0, 1000), {std::to_array(to->ip), to->port}, {data, data + size}});
+        }};
+    const std::string text = ticket_to_text(ticket);
+    const Secret seed = draw_secret(story.dice);
+    const tw_client_options options{text.c_str(), &transport, seed.data()};
+    client_.reset(tw_client_open(&options, nullptr));
+    frame();
+  }
+
+  void arrive(Datagram datagram) override {
+    tw_client_receive(client_.get(), now_ns(), datagram.bytes.data(),
+                      static_cast<std::uint32_t>(datagram.bytes.size()));
+  }
+  [[nodiscard]] Node node() const { return node_; }
+
+  bool joined = false;
+  Witness confirmed;
+  std::optional<std::uint32_t> close_cause;
+
+ private:
+  [[nodiscard]] std::int64_t now_ns() const { return story_.timeline.now().time_since_epoch().count(); }
+
+  void frame() {
+    tw_client_update(client_.get(), now_ns());
+    for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
+      joined |= event.kind == TW_EVENT_JOINED;
+      if (event.kind == TW_EVENT_CLOSED) close_cause = event.closed.cause;
+      if (event.kind == TW_EVENT_CONFIRMED) std::memcpy(&confirmed, event.confirmed.view, sizeof confirmed);
+    }
+    const std::uint8_t input = 1;
+    while (const std::uint32_t tick = tw_client_tick_to_stamp(client_.get(), now_ns())) {
+      if (tw_client_submit(client_.get(), now_ns(), tick, &input, 1, TW_IF_LATE_MOVE, nullptr) !=
+          TW_SUBMITTED)
+        break;
+    }
+    if (!close_cause) story_.timeline.after(8ms, [this] { frame(); });
+  }
+
+  Story& story_;
+  Node node_;
+  std::unique_ptr<tw_client, void (*)(tw_client*)> client_{nullptr, tw_client_close};
+};
+
+/// It runs one match of two players, and repeats each order through any relay until it knows the outcome.
+class Backend {
+ public:
+  explicit Backend(Story& story, std::vector<std::string> sites = {}) : story_(story) {
+    request::Create create{.setup = witness_setup(story.layout.rules), .sites = std::move(sites)};
+    create.players = {{.name = "ada", .rtt_ms = {{"a", 5}}}, {.name = "bob", .rtt_ms = {{"a", 5}}}};
+    created = std::get<reply::Created>(ask(0, create));
+  }
+
+  Reply ask(Node via, const Request& request) {
+    const auto reply = std::make_shared<std::optional<Reply>>();
+    story_.machines[via]->ask(request, [reply](const Reply& given) { *reply = given; });
+    EXPECT_TRUE(story_.run_until([&] { return reply->has_value(); }, kRequestTimeout));
+    return reply->value_or(reply::Unavailable{});
+  }
+
+  BackendOrder next(Kind kind, PlayerIndex player = 0) {
+    BackendOrder order{.kind = kind, .player = player, .name = kind == Kind::kReplace ? "cy" : ""};
+    order.key[0] = ++count_;
+    if (kind == Kind::kCommand) order.bytes.assign(count_ % 5 * TW_COMMAND_BYTES_MAX / 4, count_);
+    return order;
+  }
+
+  /// Its patience is short, so several copies are often under way at once.
+  void send(const BackendOrder& order) {
+    if (applied.contains(order.key)) return;
+    story_.machines[story_.dice.below(story_.machines.size())]->ask(
+        request::Order{created.match, order}, [this, order](const Reply& reply) {
+          EXPECT_FALSE(std::holds_alternative<reply::Refused>(reply));
+          if (const auto* const done = std::get_if<reply::Applied>(&reply)) {
+            EXPECT_EQ(applied.try_emplace(order.key, *done).first->second.tick, done->tick);
+          }
+        });
+    story_.timeline.after(story_.dice.between(10ms, 200ms), [this, order] { send(order); });
+  }
+
+  reply::Applied give(const BackendOrder& order) {
+    send(order);
+    EXPECT_TRUE(story_.run_until([&] { return applied.contains(order.key); }, 10s));
+    return applied[order.key];
+  }
+
+  [[nodiscard]] const Whereabouts& whereabouts() const { return story_.roll(created.match).newest(); }
+  [[nodiscard]] Node authority() const { return node_of(whereabouts().seats.at(0)); }
+
+  reply::Created created;
+  std::map<OrderKey, reply::Applied> applied;
+
+ private:
+  Story& story_;
+  std::uint8_t count_ = 0;
+};
+
+TEST(Orders, ReachTheGameOnceEachThroughTakeoversAndHandoffs) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    Layout layout = region();
+    layout.backbone = {.jitter = 3ms, .loss_pct = 2, .duplicate_pct = 5};
+    Story story(layout, seed);
+    Backend backend(story);
+    const Holder ada(story, backend.created.tickets[0]);
+    std::vector<BackendOrder> orders;
+    const auto give_orders_for = [&](Duration span) {
+      for (; span > 0s; span -= 100ms) {
+        backend.send(orders.emplace_back(backend.next(Kind::kCommand)));
+        story.run_for(story.dice.between(80ms, 120ms));
+      }
+    };
+    give_orders_for(500ms);
+    // Cut off one way, the authority still takes orders, and can commit none.
+    fault::isolate(story, backend.authority(), 1s, fault::From::kRelays, fault::Way::kOutOnly);
+    give_orders_for(3s);
+    fault::crash(story, backend.authority(), 500ms);
+    give_orders_for(3s);
+    fault::drain(story, backend.authority(), 500ms);
+    give_orders_for(2s);
+    story.run_for(4s);
+
+    ASSERT_EQ(backend.applied.size(), orders.size());
+    std::uint32_t expected = 0;
+    for (const BackendOrder& order : orders)
+      expected += with_command(0, backend.applied.at(order.key).tick.value, TW_ORDER_COMMAND, order.bytes);
+    EXPECT_EQ(ada.confirmed.orders, expected);
+    EXPECT_GE(backend.whereabouts().epoch, Epoch{4});
+  }
+}
+
+TEST(Orders, ARevokedTicketStaysDeadThroughFailoverAndTheNewOneWorks) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(region(), seed);
+    Backend backend(story);
+    const Holder first(story, backend.created.tickets[0]);
+    const Holder other(story, backend.created.tickets[1]);
+    story.run_for(1s);
+    const Kind kind = std::array{Kind::kKick, Kind::kReplace, Kind::kReissue}[seed % 3];
+    const reply::Applied applied = backend.give(backend.next(kind));
+    // Before the old client can have heard, and while standbys may be keeping its inputs.
+    fault::crash(story, backend.authority(), 1s);
+    story.run_for(2s);
+    const Holder thief(story, backend.created.tickets[0]);
+    story.run_for(2s);
+    EXPECT_EQ(first.close_cause, TW_CLOSE_REVOKED);
+    EXPECT_EQ(thief.close_cause, TW_CLOSE_REVOKED);
+    EXPECT_FALSE(thief.joined);
+    EXPECT_LT(other.confirmed.joined_at[0], applied.tick.value);
+    EXPECT_EQ(applied.ticket.has_value(), kind != Kind::kKick);
+
+    const Holder second(
+        story, applied.ticket ? *applied.ticket : backend.give(backend.next(Kind::kReissue)).ticket.value());
+    story.run_for(2s);
+    fault::crash(story, backend.authority(), 1s);
+    story.run_for(2s);
+    EXPECT_EQ(second.close_cause, std::nullopt);
+    EXPECT_GT(other.confirmed.joined_at[0], applied.tick.value);
+    EXPECT_NEAR(second.confirmed.tick, other.confirmed.tick, 2);
+  }
+}
+
+TEST(Orders, HoldForAPlayerWhoReachesNoSeat) {
+  Story story;
+  Backend backend(story);
+  const Ticket ticket = backend.give(backend.next(Kind::kReissue)).ticket.value();
+  Holder old(story, backend.created.tickets[0]);
+  Holder fresh(story, ticket);
+  for (const RelayId seat : backend.whereabouts().seats) {
+    for (const Holder* holder : {&old, &fresh}) fault::cut(story, holder->node(), node_of(seat), kForGood);
+  }
+  story.run_for(4s);
+  EXPECT_EQ(old.close_cause, TW_CLOSE_REVOKED);
+  EXPECT_FALSE(old.joined);
+  EXPECT_GT(fresh.confirmed.tick, 200U);
+}
+
+TEST(Orders, WithoutAMajorityTheOutcomeIsUnknownUntilARepeatFindsIt) {
+  Story story;
+  Backend backend(story);
+  const Node authority = backend.authority();
+  const request::Order kick{backend.created.match, backend.next(Kind::kKick)};
+  for (const RelayId seat : backend.whereabouts().seats) {
+    if (node_of(seat) != authority) fault::pause(story, node_of(seat), 5s);
+  }
+  EXPECT_TRUE(std::holds_alternative<reply::OutcomeUnknown>(backend.ask(authority, kick)));
+  story.run_for(4s);
+  const Tick tick = std::get<reply::Applied>(backend.ask(authority, kick)).tick;
+
+  backend.ask(authority, request::End{backend.created.match});
+  story.run_for(5s);
+  EXPECT_EQ(std::get<reply::Saved>(backend.ask(1, request::ReadResult{kick.match})).result.orders.count, 1U);
+  EXPECT_EQ(std::get<reply::Applied>(backend.ask(2, kick)).tick, tick);
+  const auto late =
+      std::get<reply::Refused>(backend.ask(3, request::Order{kick.match, backend.next(Kind::kKick, 1)}));
+  EXPECT_EQ(late.why, OrderRefusal::kMatchOver);
+  EXPECT_FALSE(late.maybe_earlier);
+}
+
+TEST(SiteLimits, NoSeatIsEverOffTheSitesWhateverFails) {
+  const std::vector<std::vector<std::string>> limits{{"c", "d", "e"}, {"b", "c", "d", "e"}};
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(region(), seed);
+    const std::vector<std::string>& sites = limits[seed % 2];
+    const auto forbidden = static_cast<Node>(5 - sites.size());
+    story.on_report = [&](Node relay, const Report& report) {
+      const auto* const load = std::get_if<report::Load>(&report);
+      EXPECT_TRUE(load == nullptr || relay >= forbidden || load->leading + load->standing_by == 0);
+    };
+    Backend backend(story, sites);  // Its players are beside "a".
+    EXPECT_TRUE(backend.created.whole);
+    const Holder ada(story, backend.created.tickets[0]);
+    fault::crash(story, backend.authority(), 3s);
+    story.run_for(6s);
+    fault::drain(story, backend.authority(), 3s);
+    story.run_for(8s);
+    fault::crash(story, node_of(backend.whereabouts().seats.at(1)), 3s);
+    story.run_for(6s);
+    // Now it can reach only relays that may not lead.
+    for (Node relay = forbidden; relay < 5; ++relay) fault::cut(story, ada.node(), relay, kForGood);
+    story.run_for(4s);
+    EXPECT_TRUE(backend.whereabouts().whole);
+    EXPECT_GT(ada.confirmed.tick, 22 * 60U);
+    story.on_report = nullptr;
+  }
+}
+
+TEST(SiteLimits, FewerSitesMakeASmallerGroupAndNoneUpMakesNoMatch) {
+  Story story;
+  for (const std::vector<std::string>& sites : {std::vector<std::string>{"d"}, {"d", "e"}}) {
+    const Backend backend(story, sites);
+    EXPECT_EQ(backend.created.seats.size(), sites.size());
+    EXPECT_TRUE(backend.created.far_flung);
+  }
+  Backend backend(story);
+  fault::crash(story, 1, kForGood);
+  story.run_for(2s);
+  request::Create create{
+      .setup = witness_setup(story.layout.rules), .players = {{.rtt_ms = {{"a", 5}}}}, .sites = {"b"}};
+  EXPECT_TRUE(std::holds_alternative<reply::Unavailable>(backend.ask(0, create)));
+}
+
+}  // namespace
+}  // namespace tw::sim
