@@ -73,7 +73,7 @@ Json failover_json(const Circumstances& circumstances, const FailoverFigures& fa
           {"handoffs_per_match", to_json(failover.handoffs_per_match)},
           {"outage_on_tick_pct", failover.outage_on_tick.pct(100)},
           {"regroup_ms", to_json(failover.regroupings.ms)},
-          {"returned_pct", failover.returned.pct(100)},
+          {"returned_pct", failover.returned.whole > 0 ? api::Json(failover.returned.pct(0)) : api::Json()},
           {"due_to_return", failover.returned.whole},
           {"worst",
            {{"gaps", worst_json(circumstances, failover.gaps)},

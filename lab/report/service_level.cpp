@@ -49,14 +49,16 @@ std::vector<std::string> missed_by(const api::Json& report, std::size_t concurre
 
   // A game of fewer than 60 ticks a second is held to the same share of them.
   const double frames_min = report.at("tick_rate").get<double>() * 59 / 60;
+  // An input that just misses its tick waits for the next, and its verdict for the frame after that.
+  const double slower_ms = 2 * std::max(0.0, 1000 / report.at("tick_rate").get<double>() - 1000.0 / 60);
   for (const auto& item : report.at("players").items()) {
     const std::string& kind = item.key();
     judge.at_most({"players", kind, "lead_ms", "p50"}, kind == kWired ? 20 : 35);
     if (kind != kWired || item.value().at("sessions") == 0) continue;
     judge.at_least({"players", kind, "on_tick_pct"}, 99.9);
     judge.at_least({"players", kind, "frames_per_s"}, std::min(frames_min, 59.0));
-    judge.at_most({"players", kind, "ack_extra_ms", "p99"}, 60);
-    judge.at_most({"players", kind, "confirm_extra_ms", "p99"}, 210);
+    judge.at_most({"players", kind, "ack_extra_ms", "p99"}, 60 + slower_ms);
+    judge.at_most({"players", kind, "confirm_extra_ms", "p99"}, 210 + slower_ms);
   }
 
   judge.at_most({"placement", "regret_with_room_ms", "p99"}, 10);

@@ -178,8 +178,27 @@ TEST_F(ReportTest, AHandoffHasItsOwnGapAndHidesATenthOfASecond) {
   EXPECT_THAT(Story(record, around).seating_at(kStart + 6s).standbys, ElementsAre(kAmsterdam, kLondon));
 }
 
+TEST_F(ReportTest, ASlowerGameHasTwoOfItsLongerTicksForAVerdict) {
+  play();
+  api::Json slow = report();
+  const auto misses = [&](int tick_rate, double ack_extra_ms) {
+    slow["tick_rate"] = tick_rate;
+    slow["players"]["wired"]["ack_extra_ms"]["p99"] = ack_extra_ms;
+    return std::ranges::any_of(missed_by(slow, 1), [](const std::string& miss) {
+      return miss.find("ack_extra") != std::string::npos;
+    });
+  };
+  EXPECT_FALSE(misses(20, 126));
+  EXPECT_TRUE(misses(20, 127));
+  for (const int tick_rate : {60, 128}) {
+    EXPECT_FALSE(misses(tick_rate, 60));
+    EXPECT_TRUE(misses(tick_rate, 60.1));
+  }
+}
+
 TEST_F(ReportTest, AMatchIsDueBackAtItsBestSiteTenSecondsAfterThatReturns) {
   record.live.until = kStart + 20s;
+  EXPECT_TRUE(report()["failover"].at("returned_pct").is_null());
   strike({.kind = Fault::Kind::kKill, .length = 1s}, {kLondon}, 1s);
   hear(kParis, Kind::kTookOver, 1200ms, kLondon);
   EXPECT_EQ(figure("/failover/returned_pct"), 0);
