@@ -83,7 +83,9 @@ void Bot::act(Instant now) {
   while (!stopped()) {
     const Tick stamp{tw_client_tick_to_stamp(client_.get(), local)};
     if (stamp == Tick{}) break;
-    if (!silent_) submit(now, stamp);
+    if (silent_) continue;
+    submit(now, stamp);
+    if (now >= command_at_) command(now);
   }
 }
 
@@ -143,6 +145,7 @@ void Bot::poll(Instant now, Duration age) {
           {static_cast<std::uint32_t>(to_ms(now - session_.started)), event.lead.lead_us});
     } else if (event.kind == TW_EVENT_JOINED) {
       next_seq_ = {event.joined.next_seq};
+      if (kind_.command_every > 0s) command_at_ = now + dice_.exponential(kind_.command_every);
       if (!std::exchange(joined_, true) && kind_.leave_after) {
         leave_at_ = now + dice_.between(kind_.leave_after->low, kind_.leave_after->high);
       }
@@ -173,6 +176,20 @@ void Bot::submit(Instant now, Tick stamp) {
   if (status != TW_SUBMITTED) return;
   session_.diary.write(now, history::Submitted{seq, input});
   next_seq_ = seq + 1;
+}
+
+/// Random bytes, which a game must put up with: mostly as many as a chat line, and sometimes up to the limit.
+void Bot::command(Instant now) {
+  constexpr double kLongShare = 0.1;
+  constexpr std::size_t kShortBytesMax = 64;
+  command_at_ = now + dice_.exponential(kind_.command_every);
+  history::Commanded sent{
+      .bytes = Bytes(
+          dice_.below(1 + (dice_.chance(kLongShare) ? std::size_t{TW_COMMAND_BYTES_MAX} : kShortBytesMax)))};
+  std::ranges::generate(sent.bytes, [this] { return static_cast<std::uint8_t>(dice_.next()); });
+  const auto size = static_cast<std::uint32_t>(sent.bytes.size());
+  if (tw_client_command(client_.get(), sent.bytes.data(), size, &sent.number.value) != TW_SUBMITTED) return;
+  session_.diary.write(now, sent);
 }
 
 InputBytes Bot::choose_input(Instant now, Tick stamp) {

@@ -67,6 +67,7 @@ class Bot {
   void end_play(Instant now, bool cut_short);
   void poll(Instant now, Duration age);
   void submit(Instant now, Tick stamp);
+  void command(Instant now);
   InputBytes choose_input(Instant now, Tick stamp);
   void send(std::uint32_t via, const tw_address& to, ByteView datagram);
   Session::Traffic& traffic_at(Instant now);
@@ -88,6 +89,7 @@ class Bot {
   Instant restart_at_ = kNever;
   Instant leave_at_ = kNever;
   Instant deaf_at_ = kNever;
+  Instant command_at_ = kNever;
   InputSeq next_seq_;
   Cargo cargo_;
   bool joined_ = false;

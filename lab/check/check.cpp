@@ -28,6 +28,7 @@ void print(const Findings& findings, std::ostream& out) {
   out << fmt::format("{:<20}{:>12}{:>12}\n", fmt::format("{} matches", findings.matches), "checked",
                      "unchecked");
   row("inputs", &Counts::inputs);
+  row("commands", &Counts::commands);
   row("deliveries", &Counts::deliveries);
   row("confirmed ticks", &Counts::confirmed_ticks);
   row("provisional states", &Counts::provisional_states);

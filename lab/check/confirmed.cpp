@@ -53,6 +53,12 @@ class Comparison {
                          "player {} had an input applied at tick {}, yet the result ends at {}", player,
                          input.landing(), final_tick);
       }
+      for (const CommandFact& command : facts_.commands[player]) {
+        if (command.tick <= final_tick) continue;
+        notebook_.broken(Promise::kOnce,
+                         "player {} had a command applied at tick {}, yet the result ends at {}", player,
+                         command.tick.value_or(Tick{}), final_tick);
+      }
     }
   }
 
@@ -119,6 +125,10 @@ class Comparison {
       for (const InputFact& input : inputs) {
         ++notebook_.counts(input.verdict && input.landing() <= verified_).inputs;
       }
+    }
+    for (const std::vector<CommandFact>& commands : facts_.commands) {
+      for (const CommandFact& command : commands)
+        ++notebook_.counts(command.tick && *command.tick <= verified_).commands;
     }
   }
 

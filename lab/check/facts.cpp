@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "lab/check/commands.h"
+
 namespace tw::check {
 namespace {
 
@@ -10,22 +12,24 @@ using namespace history;
 
 /// A client that is heard has caught up on old events after this many frames.
 constexpr std::size_t kFramesToCatchUp = 30;
-/// How long an unknown input may take to land, and then to show in a view.
-constexpr std::int64_t kDoubtSeconds = to_ms(kPlayerTimeout) / 1000 + 2;
 constexpr Tick kLastTick{0xffffffff};
 
 /// Adds one diary to the facts. A player's diaries are read in order.
 class DiaryReader {
  public:
   DiaryReader(Facts& facts, Notebook& notebook, PlayerIndex player)
-      : facts_(facts), notebook_(notebook), player_(player), inputs_(facts.inputs[player]) {
-    stay_.player = player;
-  }
+      : facts_(facts),
+        notebook_(notebook),
+        player_(player),
+        inputs_(facts.inputs[player]),
+        stay_{.player = player},
+        commands_(facts, notebook, stay_) {}
 
   void read(const Diary& diary) {
     diary.read([this](Instant at, const Entry& entry) {
       std::visit([&](const auto& kind) { this->take(at, kind); }, entry);
     });
+    commands_.finish();
     facts_.stays.push_back(stay_);
   }
 
@@ -35,6 +39,10 @@ class DiaryReader {
  private:
   void take(Instant at, const Joined& /*joined*/) { stay_.joined = at; }
   void take(Instant at, const Stopped& /*stopped*/) { stay_.stopped = std::min(stay_.stopped, at); }
+
+  void take(Instant /*at*/, const CommandsResume& resume) { commands_.resume(resume.next); }
+  void take(Instant at, const Commanded& sent) { commands_.take(at, sent); }
+  void take(Instant at, const CommandJudged& judged) { commands_.take(at, judged); }
 
   void take(Instant /*at*/, const Submitted& submitted) {
     const std::size_t seq = submitted.seq.value;
@@ -62,6 +70,7 @@ class DiaryReader {
                        *next_verdict_);
     }
     next_verdict_ = judged.seq + 1;
+    commands_.note_verdict(at);
     if (frames_ >= kFramesToCatchUp) events_through_ = std::max(events_through_, stay_.confirmed);
     if (judged.seq.value >= inputs_.size()) {
       return notebook_.broken(Promise::kOnce, "player {} got a verdict for seq {}, which it never sent",
@@ -135,6 +144,7 @@ class DiaryReader {
   PlayerIndex player_;
   std::vector<InputFact>& inputs_;
   Stay stay_;
+  CommandReader commands_;
   std::size_t frames_ = 0;
   bool any_confirmed_ = false;
   ViewHash newest_view_ = 0;
@@ -188,6 +198,18 @@ void doubt_open_inputs(Facts& facts) {
   }
 }
 
+/// No verdict says which of two players' commands for one tick was logged first.
+void doubt_order_of_commands(Facts& facts) {
+  std::map<Tick, std::size_t> first_player;
+  for (std::size_t player = 0; player < facts.commands.size(); ++player) {
+    for (const CommandFact& command : facts.commands[player]) {
+      if (command.applied() && first_player.try_emplace(*command.tick, player).first->second != player) {
+        facts.doubts.emplace_back(*command.tick, *command.tick);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::uint8_t Facts::audience_of(PlayerIndex player) const {
@@ -203,6 +225,7 @@ bool Facts::in_doubt(Tick from, Tick to) const {
 Facts gather_facts(const MatchHistory& history, const Game& game, Notebook& notebook) {
   Facts facts{history, game};
   facts.inputs.resize(history.setup.players.size());
+  facts.commands.resize(history.setup.players.size());
   std::vector<std::pair<Tick, Tick>> events_known;
   for (const Diary& diary : history.diaries) {
     DiaryReader reader(facts, notebook, diary.player());
@@ -219,6 +242,7 @@ Facts gather_facts(const MatchHistory& history, const Game& game, Notebook& note
   compare_confirmed(facts, notebook);
   doubt_unheard_events(facts, std::move(events_known));
   doubt_open_inputs(facts);
+  doubt_order_of_commands(facts);
   return facts;
 }
 

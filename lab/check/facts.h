@@ -10,6 +10,9 @@
 
 namespace tw::check {
 
+/// How long an unknown input or command may take to land, and then to show in a view.
+inline constexpr std::int64_t kDoubtSeconds = to_ms(kPlayerTimeout) / 1000 + 2;
+
 /// Of two frames, the one at the greater position was published later.
 struct Position {
   Epoch epoch;
@@ -35,6 +38,15 @@ struct InputFact {
   [[nodiscard]] Tick landing() const {
     return verdict->fate == Fate::kMoved ? input.stamp + verdict->late_ticks : input.stamp;
   }
+};
+
+struct CommandFact {
+  Bytes bytes;
+  Instant sent;
+  Tick confirmed_before;     ///< The newest that its client had then.
+  std::optional<Tick> tick;  ///< Its verdict.
+
+  [[nodiscard]] bool applied() const { return tick && *tick != Tick{}; }
 };
 
 /// A view that some player was shown.
@@ -69,13 +81,15 @@ struct Facts {
   const history::MatchHistory& history;
   const Game& game;
 
-  std::vector<Stay> stays{};                     ///< One for each diary.
-  std::vector<std::vector<InputFact>> inputs{};  ///< By player, then by seq.
-  std::vector<Sight> confirmed{};                ///< Distinct, by tick.
-  std::vector<Sight> provisional{};              ///< Distinct, by tick.
+  std::vector<Stay> stays{};                         ///< One for each diary.
+  std::vector<std::vector<InputFact>> inputs{};      ///< By player, then by seq.
+  std::vector<std::vector<CommandFact>> commands{};  ///< By player, then by number.
+  std::vector<Sight> confirmed{};                    ///< Distinct, by tick.
+  std::vector<Sight> provisional{};                  ///< Distinct, by tick.
   std::map<EventNumber, history::Announced> events{};
   std::vector<SavedClaim> saved{};  ///< By time.
-  /// Spans of ticks that may hold a join, a leave or an input which no diary can vouch for.
+  /// Spans of ticks that may hold a join, a leave, an input, a command or an order of commands which no diary
+  /// can vouch for.
   std::vector<std::pair<Tick, Tick>> doubts{};
 
   [[nodiscard]] std::uint32_t tick_rate() const { return game.table().tick_rate; }

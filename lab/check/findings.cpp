@@ -7,7 +7,7 @@
 namespace tw::check {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, inputs, confirmed_ticks, results, provisional_states, deliveries,
-                                   resumptions)
+                                   resumptions, commands)
 
 std::string_view name_of(Promise promise) {
   constexpr std::array kNames{"once", "window", "one history", "order", "saved and resumed"};
@@ -21,6 +21,7 @@ Counts& Counts::operator+=(const Counts& other) {
   provisional_states += other.provisional_states;
   deliveries += other.deliveries;
   resumptions += other.resumptions;
+  commands += other.commands;
   return *this;
 }
 

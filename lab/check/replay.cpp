@@ -14,10 +14,33 @@ tw_input as_game_input(const InputFact& fact, std::size_t player, std::size_t se
   return input;
 }
 
+/// Two players' commands for one tick are taken to have been logged in the order that they were sent.
+std::map<Tick, std::vector<tw_command>> commands_by_tick(const Facts& facts) {
+  std::map<Tick, std::vector<tw_command>> by_tick;
+  const auto sent = [&](const tw_command& command) {
+    return facts.commands[command.player][command.number].sent;
+  };
+  for (std::size_t player = 0; player < facts.commands.size(); ++player) {
+    for (std::uint32_t number = 0; number < facts.commands[player].size(); ++number) {
+      const CommandFact& fact = facts.commands[player][number];
+      if (!fact.applied()) continue;
+      tw_command command{number, static_cast<std::uint16_t>(fact.bytes.size()),
+                         static_cast<std::uint16_t>(player)};
+      std::ranges::copy(fact.bytes, command.bytes);
+      std::vector<tw_command>& list = by_tick[*fact.tick];
+      list.insert(std::ranges::upper_bound(list, fact.sent, {}, sent), command);
+    }
+  }
+  return by_tick;
+}
+
 }  // namespace
 
 Replay::Replay(const Facts& facts, std::uint32_t depth)
-    : game_(facts.game), states_(depth + 1), view_(facts.game.table().view_bytes) {
+    : game_(facts.game),
+      commands_(commands_by_tick(facts)),
+      states_(depth + 1),
+      view_(facts.game.table().view_bytes) {
   if (const auto refusal = game_.init(facts.history.setup, states_[0])) {
     throw ReplayError("the game refused the setup: " + *refusal);
   }
@@ -70,6 +93,10 @@ void Replay::play(Bytes& state, Tick tick, std::span<const Landed* const> omitte
   if (const auto found = presence_.find(tick); found != presence_.end()) {
     all.presence_count = static_cast<std::uint32_t>(found->second.size());
     all.presence = found->second.data();
+  }
+  if (const auto found = commands_.find(tick); found != commands_.end()) {
+    all.command_count = static_cast<std::uint32_t>(found->second.size());
+    all.commands = found->second.data();
   }
   ++steps_;
   if (!game_.step(state, all, events_)) throw ReplayError(fmt::format("the game failed at tick {}", tick));

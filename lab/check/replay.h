@@ -1,4 +1,5 @@
-// Plays a match again from its setup, its confirmed joins and leaves, and its acknowledged inputs.
+// Plays a match again from its setup, its confirmed joins and leaves, and its acknowledged inputs and
+// commands.
 #pragma once
 
 #include <span>
@@ -46,6 +47,7 @@ class Replay {
   const Game& game_;
   std::vector<Landed> landed_;
   std::map<Tick, std::vector<tw_presence>> presence_;
+  std::map<Tick, std::vector<tw_command>> commands_;
   std::vector<Bytes> states_;  ///< A ring, by tick.
   Tick tick_;
   std::uint64_t steps_ = 0;

@@ -71,6 +71,7 @@ void Diary::write_event(Instant at, const tw_event& event, std::size_t view_byte
   switch (event.kind) {
     case TW_EVENT_JOINED:
       write(at, Joined{});
+      if (event.joined.next_command > 0) write(at, CommandsResume{{event.joined.next_command}});
       for (std::uint32_t i = 0; i < event.joined.earlier_verdict_count; ++i) {
         write(at, judged(event.joined.earlier_verdicts[i]));
       }
@@ -81,6 +82,8 @@ void Diary::write_event(Instant at, const tw_event& event, std::size_t view_byte
       return write(at, Confirmed{{event.confirmed.tick}, hash_of(event.confirmed.view, view_bytes)});
     case TW_EVENT_VERDICT:
       return write(at, judged(event.verdict));
+    case TW_EVENT_COMMAND:
+      return write(at, CommandJudged{{event.command.number}, {event.command.tick}});
     case TW_EVENT_MATCH:
       return write(at, announced(event.match));
     case TW_EVENT_GAP:

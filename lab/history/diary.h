@@ -95,9 +95,34 @@ struct Stopped {
   void fields(auto& /*io*/) {}
 };
 
+/// The client took a reliable command.
+struct Commanded {
+  CommandNumber number;
+  Bytes bytes;
+
+  void fields(auto& io) {
+    io(number, bytes);
+    io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
+  }
+};
+
+struct CommandJudged {
+  CommandNumber number;
+  Tick tick;  ///< 0 if it was refused.
+
+  void fields(auto& io) { io(number, tick); }
+};
+
+/// Follows Joined, if the match had taken commands from earlier clients of this player.
+struct CommandsResume {
+  CommandNumber next;
+
+  void fields(auto& io) { io(next); }
+};
+
 /// Stored by position: add new kinds at the end, and raise kFormatVersion if one changes.
 using Entry = std::variant<Joined, Submitted, Delivered, Judged, Provisional, Confirmed, Announced,
-                           MissedEvents, down::Closed, Stopped>;
+                           MissedEvents, down::Closed, Stopped, Commanded, CommandJudged, CommandsResume>;
 
 /// Entries in the order written, packed into some 50 bytes a tick. A restarted bot starts a new diary.
 /// All diaries of a trial share one clock. Times are kept to the microsecond, and need not rise.

@@ -59,6 +59,7 @@ struct PlayerKind {
   Duration late_by{};
   Duration reconnect_every{};
   std::optional<DurationRange> leave_after;
+  Duration command_every{};
 };
 
 /// Which relays a fault strikes.

@@ -53,7 +53,7 @@ Link read_link(const TomlTable& table) {
 
 PlayerKind read_player_kind(const TomlTable& table) {
   table.allow_only({"name", "share", "per_match", "link", "second_link", "clock_drift_ppm", "late_by_ms",
-                    "reconnect_every_s", "leave_after_s"});
+                    "reconnect_every_s", "leave_after_s", "command_every_s"});
   if (table.has("share") && table.has("per_match")) table.fail("share", "cannot be given with per_match");
   PlayerKind kind{.name = table.text("name", "player"),
                   .share = table.number("share", 0, kWeightMax, table.has("per_match") ? 0 : 1),
@@ -62,7 +62,8 @@ PlayerKind read_player_kind(const TomlTable& table) {
                   .clock_drift_ppm = table.number("clock_drift_ppm", 0, 100'000, 0),
                   .late_by = milliseconds(table, "late_by_ms"),
                   .reconnect_every = seconds(table, "reconnect_every_s"),
-                  .leave_after = range(table, "leave_after_s")};
+                  .leave_after = range(table, "leave_after_s"),
+                  .command_every = seconds(table, "command_every_s")};
   if (kind.name.empty() || kind.name.size() > kKindNameBytesMax) {
     table.fail("name", fmt::format("must have 1 to {} bytes", kKindNameBytesMax));
   }

@@ -21,6 +21,8 @@ constexpr std::uint32_t kPlayers = 2;
 /// Player 1's inputs come this many ticks late, so every frame lacks some, and rightly.
 constexpr std::uint32_t kLateTicks = 3;
 constexpr std::uint32_t kTicksToConfirm = kLateTicks + 1;
+/// Player 0 sends one command, five ticks before this.
+constexpr std::uint32_t kCommandTick = 40;
 
 Instant due(std::uint32_t tick) {
   return Instant{1s + Duration{1s} * tick / 60};
@@ -58,8 +60,11 @@ class Checker : public testing::Test {
         if (holds(input_of(player, tick))) inputs.push_back(input_of(player, tick));
       }
       const auto count = static_cast<std::uint32_t>(inputs.size());
-      EXPECT_TRUE(
-          game_->step(state, {tick, tick == 1 ? kPlayers : 0, count, joins.data(), inputs.data()}, events));
+      const tw_command command{.size = 1, .bytes = {'!'}};
+      EXPECT_TRUE(game_->step(state,
+                              {tick, tick == 1 ? kPlayers : 0, count, joins.data(), inputs.data(),
+                               tick == kCommandTick ? 1U : 0, &command},
+                              events));
     }
     return state;
   }
@@ -80,6 +85,8 @@ class Checker : public testing::Test {
                            Submitted{seq, {{now + 1}, IfLate::kRefuse, {1, {std::uint8_t(now + 1)}}}});
         lines.emplace_back(due(now + 1 + player * kLateTicks) - 1ms, Delivered{seq});
       }
+      if (player == 0 && now == kCommandTick - 5) lines.emplace_back(due(now), Commanded{{0}, {'!'}});
+      if (player == 0 && now == kCommandTick) lines.emplace_back(due(now), CommandJudged{{0}, {now}});
       if (now < kTicksToConfirm + 2) continue;
       const std::uint32_t confirmed = now - kTicksToConfirm;
       lines.emplace_back(due(now), Confirmed{{confirmed}, view_at(confirmed, everything)});
@@ -131,6 +138,7 @@ TEST_F(Checker, PassesAFlawlessMatchAndComparesAllOfIt) {
   EXPECT_EQ(findings.checked.inputs, kPlayers * (kLastTick - 1));
   EXPECT_EQ(findings.checked.confirmed_ticks, kLastTick - 1);
   EXPECT_EQ(findings.checked.results, 1);
+  EXPECT_EQ(findings.checked.commands, 1);
   EXPECT_GE(findings.checked.provisional_states, kLastTick);
   EXPECT_EQ(findings.unchecked.inputs + findings.unchecked.provisional_states, 0);
   EXPECT_EQ(findings.unchecked.deliveries, 0);
@@ -173,6 +181,47 @@ TEST_F(Checker, OnceCatchesAVerdictThatChanges) {
 TEST_F(Checker, OnceCatchesAnEventThatNeverHappened) {
   lines_[0].emplace_back(due(250), Announced{{2}, {50}, MatchEvent::Kind::kGame, 0, 123});
   expect_broken(Promise::kOnce, "event 2 was announced");
+}
+
+TEST_F(Checker, OnceCatchesACommandThatTheGameGotAtAnotherTick) {
+  entry(0, &CommandJudged::number, 0).tick = {kCommandTick + 1};
+  expect_broken(Promise::kOnce, "confirmed tick 40 is");
+}
+
+TEST_F(Checker, OnceCatchesACommandThatIsAnsweredTwice) {
+  lines_[0].emplace_back(due(250), CommandJudged{{0}, {kCommandTick}});
+  expect_broken(Promise::kOnce, "verdict for command 0 out of turn");
+}
+
+TEST_F(Checker, OnceCatchesAMatchThatForgetsACommandOrInventsOne) {
+  lines_[0].emplace_back(due(250), CommandsResume{{0}});
+  expect_broken(Promise::kOnce, "forgotten player 0's command 0");
+  lines_[0].back().second = CommandsResume{{2}};
+  expect_broken(Promise::kOnce, "sent 1 commands, yet the match has taken 2");
+}
+
+TEST_F(Checker, OrderCatchesACommandThatOvertakesAnother) {
+  lines_[0].emplace_back(due(250), Commanded{{1}, {}});
+  lines_[0].emplace_back(due(251), CommandJudged{{1}, {kCommandTick - 1}});
+  expect_broken(Promise::kOrder, "command 1 got tick 39, ahead of");
+  expect_broken(Promise::kOneHistory, "though 200 was confirmed first");
+}
+
+TEST_F(Checker, ACommandWhoseVerdictNobodyHeardLeavesTheRestUnchecked) {
+  erase_from<CommandJudged>(0, due(0));
+  const Findings findings = check();
+  EXPECT_TRUE(findings.violations.empty());
+  EXPECT_EQ(findings.unchecked.commands, 1);
+  EXPECT_EQ(findings.checked.confirmed_ticks, kCommandTick - 2);
+}
+
+TEST_F(Checker, WindowCatchesACommandThatIsSilentlyDropped) {
+  lines_[0].emplace_back(due(250), Commanded{{1}, {}});
+  for (std::uint32_t seq = kLastTick - 1; seq < kLastTick + 600; ++seq) {
+    lines_[0].emplace_back(due(seq + 60), Submitted{{seq}, {{seq + 2}}});
+    lines_[0].emplace_back(due(seq + 61), Judged{{seq}, {Fate::kMatchOver}});
+  }
+  expect_broken(Promise::kWindow, "command 1 had no verdict");
 }
 
 TEST_F(Checker, WindowCatchesTheRefusalOfATimelyInput) {

@@ -125,6 +125,23 @@ faults = [
   EXPECT_LT(report["players"]["late"]["lead_ms"]["p50"], 0);
 }
 
+TEST_F(TrialTest, CommandsReachTheGameOnceAndInOrderThroughRestartsAndATakeover) {
+  const api::Json report = trial(R"(seed = 3
+duration_s = 4
+warmup_s = 1
+mesh.sites = ["london", "amsterdam", "paris", "frankfurt"]
+players = [
+  { name = "chatty", per_match = 3, command_every_s = 0.4, link = { jitter_ms = 30, loss_pct = 5, duplicate_pct = 5 } },
+  { name = "flaky", per_match = 1, command_every_s = 0.4, reconnect_every_s = 4 },
+]
+faults = [{ at_s = 1, kind = "kill", target = "busiest" }]
+[matches]
+concurrent = 4
+game = ")" CHAT_GAME R"(")");
+  EXPECT_GE(report["failover"]["takeovers"], 1);
+  EXPECT_GT(report["checked"]["commands"], 20);
+}
+
 TEST_F(TrialTest, UpServesUntilItIsStopped) {
   Child up = lab({"up", "--out", dir});
   const api::Json first = await_relays().at(0);
