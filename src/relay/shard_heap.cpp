@@ -57,16 +57,19 @@ void* fault_in_chunk(unsigned node) {
 [[gnu::tls_model("initial-exec")]] constinit thread_local ShardHeap* adopted = nullptr;
 
 template <class Value>
+constexpr std::size_t kBytes = sizeof(Value);  // NOLINT(bugprone-sizeof-expression): one is a pointer.
+
+template <class Value>
 Value read_setting(const std::string& name) {
   Value value{};
-  std::size_t size = sizeof(Value);
+  std::size_t size = kBytes<Value>;
   TW_CHECK(mallctl(name.c_str(), &value, &size, nullptr, 0) == 0);
   return value;
 }
 
 template <class Value>
 void write_setting(const std::string& name, Value value) {
-  TW_CHECK(mallctl(name.c_str(), nullptr, nullptr, &value, sizeof(Value)) == 0);
+  TW_CHECK(mallctl(name.c_str(), nullptr, nullptr, &value, kBytes<Value>) == 0);
 }
 
 /// jemalloc's own ways of managing memory, but for where it gets a chunk.
