@@ -15,7 +15,7 @@ void sleep_until(Instant deadline);
 /// Asks the kernel not to delay this thread's wake-ups in order to group them with others.
 void use_precise_timers();
 
-/// Puts this thread ahead of ordinary ones that want its core, if the process has CAP_SYS_NICE or the limit.
+/// Puts this thread ahead of ordinary ones that want its core: further, if the process has CAP_SYS_NICE.
 void raise_priority();
 
 constexpr Duration to_duration(const timespec& time) {
