@@ -18,21 +18,35 @@ namespace tw::lab {
 namespace {
 
 constexpr std::size_t kHostsMax = 255;
-constexpr Duration kModeration = 250us;
+
+/// How an end of a pair moderates its wake-ups, as a card does its interrupts.
+struct Moderation {
+  Duration period;
+  int polls;  ///< It goes back to waiting for a packet after this many that find none.
+};
+/// What docs/network.md advises for a relay's card.
+constexpr Moderation kServersEnd{500us, 1};
+/// It keeps polling from one of a server's turns to the next: a real server never pays to wake a player.
+constexpr Moderation kPlayersEnd{250us, 10};
 
 /// A veth normally runs the receiver's stack on the sender's core, inside the sender's system call. With
-/// GRO on and TSO off it has a ring and a polling thread instead. The two timers moderate its wake-ups as
-/// a card moderates interrupts, and the qdisc holds packets while that small ring is full.
-std::string like_a_card(const std::string& interface) {
-  return fmt::format(R"(
+/// GRO on and TSO off it has a ring and a polling thread instead. Each queue's own qdisc holds packets while
+/// that small ring is full.
+std::string like_a_card(const std::string& interface, unsigned queues, Moderation moderation) {
+  std::string script = fmt::format(R"(
     ethtool -K {0} gro on tso off
     ip link set {0} up
-    tc qdisc add dev {0} root pfifo limit 16384
     echo 1 > /sys/class/net/{0}/threaded
-    echo 1 > /sys/class/net/{0}/napi_defer_hard_irqs
-    echo {1} > /sys/class/net/{0}/gro_flush_timeout
+    echo {1} > /sys/class/net/{0}/napi_defer_hard_irqs
+    echo {2} > /sys/class/net/{0}/gro_flush_timeout
   )",
-                     interface, kModeration.count());
+                                   interface, moderation.polls, moderation.period.count());
+  if (queues > 1) script += fmt::format("tc qdisc add dev {} root handle 1: mq\n", interface);
+  for (unsigned queue = 1; queue <= queues; ++queue) {
+    script += fmt::format("tc qdisc add dev {} {} pfifo limit 16384\n", interface,
+                          queues > 1 ? fmt::format("parent 1:{:x}", queue) : "root");
+  }
+  return script;
 }
 
 void steer_by_port(const std::string& interface) {
@@ -109,15 +123,15 @@ void VethNetwork::add_host(unsigned queues) {
   )",
                            host.players_interface, host.interface, queues, getpid(), host.space.descriptor(),
                            number) +
-               like_a_card(host.players_interface));
-  host.space.run(like_a_card(host.interface) + fmt::format(R"(
+               like_a_card(host.players_interface, queues, kPlayersEnd));
+  host.space.run(like_a_card(host.interface, queues, kServersEnd) + fmt::format(R"(
     ip link set lo up
     ip address add 10.91.{1}.2/24 dev {0}
     ip address add fd77:{1}::2/64 dev {0} nodad
     ip route add default via 10.91.{1}.1
     ip route add default via fd77:{1}::1
   )",
-                                                           host.interface, number));
+                                                                                host.interface, number));
   if (queues > 1) players_.inside([&] { steer_by_port(host.players_interface); });
 }
 
