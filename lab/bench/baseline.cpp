@@ -7,29 +7,31 @@
 #include <future>
 #include <thread>
 
+#include "lab/shaping/delay_line.h"
 #include "net/clock.h"
 
 namespace tw::bench {
 namespace {
 
 /// A relay's own period.
-constexpr Duration kTurn = 2ms;
+constexpr Duration kServersTurn = 2ms;
 constexpr Duration kWarmUp = 1500ms;
-constexpr std::size_t kGroupsPerCrowd = 10;
+/// As many players as a thread of the lab's bots has.
+constexpr std::size_t kGroupsPerCrowd = 14;
 constexpr double kDeliveredMin = 0.99;
 
 /// Runs a Side on its own thread.
 class Runner {
  public:
   /// Returns once `make` has, and throws what it throws.
-  Runner(std::size_t groups, std::function<std::unique_ptr<Side>()> make) {
+  Runner(Duration period, std::function<std::unique_ptr<Side>()> make) {
     std::packaged_task<std::unique_ptr<Side>()> making(std::move(make));
     auto made = making.get_future();
     std::promise<Side*> starting;
-    thread_ = std::jthread([this, groups, making = std::move(making),
+    thread_ = std::jthread([this, period, making = std::move(making),
                             start = starting.get_future()](const std::stop_token& stop) mutable {
       making();
-      if (Side* const side = start.get()) run(*side, groups, stop);
+      if (Side* const side = start.get()) run(*side, period, stop);
     });
     try {
       side_ = made.get();
@@ -51,19 +53,20 @@ class Runner {
   }
 
  private:
-  void run(Side& side, std::size_t groups, const std::stop_token& stop) {
+  void run(Side& side, Duration period, const std::stop_token& stop) {
     net::use_precise_timers();
-    const Duration spacing = Duration{1s} / (kTickRate * static_cast<std::int64_t>(groups));
+    const std::size_t parts = side.parts();
+    const Duration spacing = Duration{1s} / (kTickRate * static_cast<std::int64_t>(parts));
     Instant due = net::now();
-    for (std::size_t group = 0; !stop.stop_requested();) {
+    for (std::size_t part = 0; !stop.stop_requested();) {
       const Instant turn = net::now();
       // One that falls a whole tick behind skips it, and so fails to deliver.
       due = std::max(due, turn - Duration{1s} / kTickRate);
       side.begin_turn();
-      for (; due <= turn; due += spacing, group = (group + 1) % groups) side.tick(group);
+      for (; due <= turn; due += spacing, part = (part + 1) % parts) side.tick(part);
       side.end_turn();
       heard_.store(side.datagrams_heard, std::memory_order_relaxed);
-      net::sleep_until(turn + kTurn);
+      net::sleep_until(turn + period);
     }
   }
 
@@ -110,21 +113,24 @@ Measurement run_baseline(const Contender& contender, const Stage& stage, const T
   const lab::Venue& venue = stage.venue();
   const std::size_t groups = traffic.matches / kMatchesPerGroup;
   std::deque<Runner> servers;
-  std::deque<Runner> crowds;
+  std::vector<Contender::Group> everyone(groups * venue.hosts.size());
   for (std::size_t host = 0; host < venue.hosts.size(); ++host) {
-    std::vector<Address> addresses;
-    servers.emplace_back(groups, [&] {
+    servers.emplace_back(kServersTurn, [&] {
       stage.become_server(host);
       std::unique_ptr<Server> server = contender.server(venue.hosts[host], traffic);
-      for (std::size_t group = 0; group < groups; ++group) addresses.push_back(server->address(group));
+      for (std::size_t group = 0; group < groups; ++group) {
+        everyone[group * venue.hosts.size() + host] = {server->address(group), group};
+      }
       return server;
     });
-    for (std::size_t first = 0; first < groups; first += kGroupsPerCrowd) {
-      const auto own = std::span(addresses).subspan(first, std::min(kGroupsPerCrowd, groups - first));
-      const Contender::Crowd crowd{
-          {own.begin(), own.end()}, first, venue.bots_prefix, 1 + (host * groups + first) * kPlayersPerGroup};
-      crowds.emplace_back(own.size(), [&] { return contender.players(crowd, traffic); });
-    }
+  }
+  // Like the lab's bots, each thread plays on every server and wakes for every slot. A server's kernel
+  // frees what players' cores allocated, and on loopback fills their sockets, so their habits are its costs.
+  std::deque<Runner> crowds;
+  for (std::size_t first = 0; first < everyone.size(); first += kGroupsPerCrowd) {
+    const auto own = std::span(everyone).subspan(first, std::min(kGroupsPerCrowd, everyone.size() - first));
+    const Contender::Crowd crowd{{own.begin(), own.end()}, venue.bots_prefix, 1 + first * kPlayersPerGroup};
+    crowds.emplace_back(lab::kSlot, [&] { return contender.players(crowd, traffic); });
   }
   net::sleep_until(net::now() + kWarmUp);
   const Totals start(stage, servers, crowds);

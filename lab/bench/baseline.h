@@ -29,8 +29,10 @@ class Side {
   /// Called on each wake-up, before and after the ticks that are due.
   virtual void begin_turn() {}
   virtual void end_turn() {}
-  /// Called kTickRate times a second for each of its groups, which are spread over the tick.
-  virtual void tick(std::size_t group) = 0;
+  /// Called kTickRate times a second for each of its parts, which are spread over the tick. A server's
+  /// parts are its groups.
+  virtual void tick(std::size_t part) = 0;
+  [[nodiscard]] virtual std::size_t parts() const = 0;
 
   std::uint64_t datagrams_heard = 0;
 };
@@ -41,12 +43,16 @@ class Server : public Side {
 };
 
 struct Contender {
-  /// Some groups of one server's players.
+  struct Group {
+    Address server;
+    std::size_t number = 0;  ///< On that server.
+  };
+
+  /// The players who share a thread.
   struct Crowd {
-    std::vector<Address> servers;  ///< For each group.
-    std::size_t first_group = 0;   ///< Its number on that server.
-    Address prefix;                ///< A /16 in which each player may take an address,
-    std::size_t first_host = 0;    ///< from this one up.
+    std::vector<Group> groups;
+    Address prefix;              ///< A /16 in which each player may take an address,
+    std::size_t first_host = 0;  ///< from this one up.
   };
 
   std::function<std::unique_ptr<Server>(const lab::Venue::Host&, const Traffic&)> server;

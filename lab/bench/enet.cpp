@@ -124,6 +124,8 @@ class EnetServer final : public Server {
     return {ip_.ip, hosts_[group]->address.port};
   }
 
+  [[nodiscard]] std::size_t parts() const override { return hosts_.size(); }
+
   void tick(std::size_t group) override {
     ENetHost& host = *hosts_[group];
     const std::span<Match> matches = std::span(matches_).subspan(group * kMatchesPerGroup, kMatchesPerGroup);
@@ -157,13 +159,15 @@ class EnetPlayers final : public Side {
  public:
   EnetPlayers(const Contender::Crowd& crowd, const Traffic& traffic, const Tape& tape)
       : tape_(tape), input_(std::max<std::size_t>(traffic.sizes.up_bytes, brawl::Controls::kBytes)) {
-    for (const Address& server : crowd.servers) {
-      const ENetAddress address = enet_address(server);
+    for (const Contender::Group& group : crowd.groups) {
+      const ENetAddress address = enet_address(group.server);
       hosts_.push_back(open_host(nullptr, kPlayersPerGroup));
       for (std::size_t player = 0; player < kPlayersPerGroup; ++player)
         enet_host_connect(hosts_.back().get(), &address, 1, 0);
     }
   }
+
+  [[nodiscard]] std::size_t parts() const override { return hosts_.size(); }
 
   void tick(std::size_t group) override {
     ENetHost& host = *hosts_[group];

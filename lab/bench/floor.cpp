@@ -25,6 +25,8 @@ class FloorServer final : public Server {
 
   [[nodiscard]] Address address(std::size_t /*group*/) const override { return port_->address(); }
 
+  [[nodiscard]] std::size_t parts() const override { return players_.size() / kPlayersPerGroup; }
+
   void begin_turn() override {
     port_->receive_turn([&](const net::Datagram& datagram) {
       PlayerNumber player = 0;
@@ -49,7 +51,7 @@ class FloorServer final : public Server {
   Bytes state_;
 };
 
-/// They share a socket as the lab's bots do. That matters on loopback, where a sender pays for delivery.
+/// They share a socket, and each sends at a moment of its own, as the lab's bots do.
 class FloorPlayers final : public Side {
  public:
   FloorPlayers(Contender::Crowd crowd, const Traffic& traffic)
@@ -64,12 +66,14 @@ class FloorPlayers final : public Side {
     }
   }
 
-  void tick(std::size_t group) override {
-    for (std::size_t own = group * kPlayersPerGroup; own < (group + 1) * kPlayersPerGroup; ++own) {
-      const auto player = static_cast<PlayerNumber>(crowd_.first_group * kPlayersPerGroup + own);
-      std::memcpy(input_.data(), &player, sizeof player);
-      socket_.send(static_cast<lab::HostNumber>(crowd_.first_host + own), crowd_.servers[group], input_);
-    }
+  [[nodiscard]] std::size_t parts() const override { return crowd_.groups.size() * kPlayersPerGroup; }
+
+  void tick(std::size_t part) override {
+    const Contender::Group& group = crowd_.groups[part % crowd_.groups.size()];
+    const auto player =
+        static_cast<PlayerNumber>(group.number * kPlayersPerGroup + part / crowd_.groups.size());
+    std::memcpy(input_.data(), &player, sizeof player);
+    socket_.send(static_cast<lab::HostNumber>(crowd_.first_host + part), group.server, input_);
   }
 
   void end_turn() override { socket_.flush(); }

@@ -13,12 +13,12 @@ void expect_one_datagram_each_way_per_player_and_tick(const Contender& contender
   const Traffic traffic{kMatchesPerGroup, {45, 120}};
   const std::unique_ptr<Server> server = contender.server(venue.host(0), traffic);
   const std::unique_ptr<Side> players =
-      contender.players({{server->address(0)}, 0, venue.bots_prefix, 1}, traffic);
+      contender.players({{{server->address(0), 0}}, venue.bots_prefix, 1}, traffic);
   const auto play = [&](int ticks) {
     for (int tick = 0; tick < ticks; ++tick) {
       for (Side* const side : {players.get(), static_cast<Side*>(server.get())}) {
         side->begin_turn();
-        side->tick(0);
+        for (std::size_t part = 0; part < side->parts(); ++part) side->tick(part);
         side->end_turn();
         net::sleep_until(net::now() + 1ms);
       }
