@@ -34,6 +34,8 @@ class Machine::Thread {
 
   bool queue(const Datagram& datagram) {
     if (inbox_.size() >= kSocketDatagramsMax) return false;
+    const bool from_player = !datagram.bytes.empty() && DatagramType{datagram.bytes[0]} == DatagramType::kUp;
+    if (from_player && inputs_thinned_ > 0 && machine_.dice_.chance(inputs_thinned_)) return false;
     inbox_.emplace_back(datagram, machine_.now());
     return true;
   }
@@ -83,6 +85,7 @@ class Machine::Thread {
   Timeline& timeline_;
   PortIndex port_;
   Duration worked_{};  ///< In this turn.
+  double inputs_thinned_ = 0;
 
  private:
   void turn_at(Instant when) {
@@ -254,6 +257,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     return hold(to, size, not_after);
   }
   void flush() override { send_held(); }
+  void thin_inputs(double share) override { inputs_thinned_ = share; }
   void report(Report report) override {
     if (process_.ended) return;
     machine_.around_.observer.reported(machine_, report);

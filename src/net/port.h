@@ -23,7 +23,7 @@ struct PortCounters {
   std::uint64_t expired = 0;     ///< Not sent, because their `not_after` had passed.
   std::uint64_t unsent = 0;      ///< Refused by the kernel: no route, a firewall, a full buffer.
   std::uint64_t malformed = 0;   ///< Received too long, or with a bad checksum.
-  std::uint64_t overflowed = 0;  ///< Dropped by the kernel because the receive queue was full.
+  std::uint64_t overflowed = 0;  ///< Dropped by the kernel because the receive queue was full, or thinned.
   /// Of `received` and `sent`, those that an AF_XDP port left to the kernel's stack.
   std::uint64_t received_by_kernel = 0;
   std::uint64_t sent_by_kernel = 0;
@@ -62,6 +62,9 @@ class Port : public Outlet {
 
   virtual Batch receive() = 0;
   virtual void flush() = 0;
+  /// Has the kernel drop this share, at random, of the datagrams whose first byte is `kind`, and count them as
+  /// overflowed. A back end that reads a datagram for about the cost of dropping it need not.
+  virtual void thin(std::uint8_t /*kind*/, double /*share*/) {}
 
   /// As bound, with the port that the kernel chose if 0 was asked for.
   [[nodiscard]] virtual Address address() const = 0;

@@ -1,5 +1,6 @@
 #include "net/socket_port.h"
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
@@ -48,6 +49,21 @@ class SocketPort final : public Port {
   }
   void flush() override { sender_.flush(); }
   Batch receive() override { return receiver_.receive(); }
+
+  /// If the kernel refuses the filter, the queue overflows as it would have.
+  void thin(std::uint8_t kind, double share) override {
+    if (share <= 0) return void(set_option(socket_, SOL_SOCKET, SO_DETACH_FILTER, 0));
+    std::array<sock_filter, 6> steps{{
+        BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(udphdr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kind, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM)),
+        BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, static_cast<std::uint32_t>(std::min(share, 1.0) * ~0U), 1, 0),
+        BPF_STMT(BPF_RET | BPF_K, 0),
+        BPF_STMT(BPF_RET | BPF_K, ~0U),
+    }};
+    const sock_fprog filter{steps.size(), steps.data()};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
+  }
 
   [[nodiscard]] Address address() const override {
     SocketAddress local{};

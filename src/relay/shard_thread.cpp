@@ -86,6 +86,10 @@ void ShardThread::flush() {
   port_->flush();
 }
 
+void ShardThread::thin_inputs(double share) {
+  port_->thin(static_cast<std::uint8_t>(DatagramType::kUp), share);
+}
+
 void ShardThread::report(Report report) {
   urgent_news_ |=
       !std::holds_alternative<report::Load>(report) && !std::holds_alternative<report::Activity>(report);

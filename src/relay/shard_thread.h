@@ -30,6 +30,7 @@ class ShardThread final : private ShardHost {
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
   Instant now() override;
   void flush() override;
+  void thin_inputs(double share) override;
   void report(Report report) override;
 
   void run(Shard& shard, const std::stop_token& stop);

@@ -11,6 +11,15 @@ constexpr double kRelievedAt = 0.9;
 /// As a share of what the mean match would save.
 constexpr double kSavingWorthHaving = 0.25;
 
+/// A shard that is never less behind than this makes under 20 frames a second, and has no rate left to give.
+constexpr Duration kBehindMax = 50ms;
+/// Thinning is worth its rewinds only if reading takes this share of the time.
+constexpr double kReadingHeavy = 0.3;
+/// Nine datagrams carry an input within its window, and at this share one input in fifty misses it.
+constexpr double kInputsKeptMin = 0.35;
+constexpr double kThinningFactor = 0.75;
+constexpr double kThickeningStep = 0.1;
+
 constexpr Duration kBeatFilled = 600us;
 
 double seconds(Duration duration) {
@@ -47,10 +56,24 @@ void Governor::set_strides(double pressure, const auto& share) {
   }
 }
 
-void Governor::account(Duration slept, Instant now) {
-  slept_ += slept;
+void Governor::thin_inputs(Duration period) {
+  const bool swamped = least_behind_ > kBehindMax && seconds(reading_) > kReadingHeavy * seconds(period);
+  const double change = swamped                          ? inputs_kept_ * (kThinningFactor - 1)
+                        : least_behind_ < kBehindMax / 2 ? kThickeningStep
+                                                         : 0;
+  const double kept = std::clamp(inputs_kept_ + change, kInputsKeptMin, 1.0);
+  if (std::exchange(inputs_kept_, kept) != kept) commons_.host.thin_inputs(1 - kept);
+  reading_ = {};
+  least_behind_ = Duration::max();
+}
+
+void Governor::account(const Turn& turn, Instant now) {
+  slept_ += turn.slept;
+  reading_ += turn.reading;
+  least_behind_ = std::min(least_behind_, turn.behind);
   const Duration period = now - period_start_;
   if (period < report::kLoadPeriod) return;
+  thin_inputs(period);
 
   ShardCounters& counters = commons_.counters;
   counters.player_datagrams_out = commons_.post.links.datagrams_sent();

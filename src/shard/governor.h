@@ -9,7 +9,8 @@
 namespace tw {
 
 /// Second paths go first, then the frame rate of the costliest matches. The control plane, told the
-/// load, refuses new matches and moves running ones.
+/// load, refuses new matches and moves running ones. If reading alone is too much, players' datagrams are
+/// thinned: each repeats the inputs of those before it.
 class Governor {
  public:
   Governor(Commons& commons, Rooms& rooms, std::uint64_t egress_bytes_per_s, Instant now)
@@ -18,14 +19,21 @@ class Governor {
         egress_budget_(static_cast<double>(egress_bytes_per_s)),
         period_start_(now) {}
 
+  /// How one turn of the shard went.
+  struct Turn {
+    Duration slept;
+    Duration reading;
+    Duration behind;  ///< How long the oldest unread datagram or unserved tick had waited at its end.
+  };
   /// Reviews the load and reports it, once each report::kLoadPeriod.
-  void account(Duration slept, Instant now);
+  void account(const Turn& turn, Instant now);
 
   /// A clock for a new match. Light loads share few beats, which makes for fuller trunk datagrams, and
   /// heavy ones spread over all.
   [[nodiscard]] MatchClock clock_for_new_match(std::int64_t tick_rate, Instant now);
 
  private:
+  void thin_inputs(Duration period);
   void take_stock(report::Load& load);
   /// `pressure` is the load as a share of what the shard may carry; `share` gives one match's part of it at a
   /// stride.
@@ -38,6 +46,9 @@ class Governor {
   double egress_budget_;
   Instant period_start_;
   Duration slept_{};
+  Duration reading_{};
+  Duration least_behind_{};
+  double inputs_kept_ = 1;
   std::uint64_t bytes_before_ = 0;
   double busy_ = 0;
   double egress_beyond_ = 0;  ///< The share of the budget that its matches' paces do not account for.

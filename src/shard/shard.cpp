@@ -231,11 +231,13 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   moment_.heard_until = std::max(moment_.heard_until, std::min(heard_until, moment_.now));
   moment_.lag = lag_.at(moment_.now) > kDelayOrdinary ? lag_.at(moment_.now) : Duration{};
   const Instant start = flushed_ = moment_.now;
-  run_due(start - turn_ended_ - slept);
+  const Duration reading = std::max(start - turn_ended_ - slept, Duration{});
+  run_due(reading);
   flush();
   run_waiting(std::min(moment_.now - start, kWaitMax));
   doorway_.sweep(moment_.heard_until);
-  governor_.account(slept, moment_.now);
+  const Instant served_until = std::min(moment_.heard_until, agenda_.empty() ? kNever : agenda_.top().when);
+  governor_.account({slept, reading, moment_.now - served_until}, moment_.now);
   turn_ended_ = moment_.now;
 
   if (!waiting_.empty()) return moment_.now;
