@@ -16,7 +16,7 @@ Storm::Storm(World& world)
              {3, &Storm::pause_inside},  {4, &Storm::isolate},      {3, &Storm::cut},
              {2, &Storm::pause_unheard}, {2, &Storm::partition},    {3, &Storm::degrade},
              {1, &Storm::upset_clock},   {2, &Storm::strain},       {1, &Storm::retire_site},
-             {2, &Storm::upset_disk},    {4, &Storm::upset_player}, {0.5, &Storm::end_match}},
+             {2, &Storm::upset_disk},    {4, &Storm::upset_player}, {0.5, &Storm::end_match}, {2, &Storm::starve}},
       lasting_share_(dice_.chance(0.5) ? 0.25 : 0),
       ambush_share_(dice_.chance(0.7) ? dice_.unit() / 2 : 0),
       strikes_left_(static_cast<unsigned>(2 + dice_.below(kStrikesMax))) {
@@ -133,6 +133,17 @@ void Storm::degrade(Node node) {
 void Storm::strain(Node relay) {
   const Duration work = dice_.between(300us, dice_.chance(0.5) ? 3ms : 30ms);
   fault::strain(world_, relay, work, draw_span(false));
+}
+
+/// Often the whole mesh, as when its relays share a machine.
+void Storm::starve(Node relay) {
+  const Starvation starvation{dice_.between(100us, dice_.chance(0.5) ? 1ms : 5ms),
+                              dice_.chance(0.5) ? dice_.between(5ms, 150ms) : 0ms};
+  const Duration span = draw_span(false) + 300ms;
+  const bool all = dice_.chance(0.5);
+  for (const auto& machine : world_.machines) {
+    if (all || machine->node() == relay) fault::starve(world_, machine->node(), starvation, span);
+  }
 }
 
 void Storm::upset_clock(Node relay) {

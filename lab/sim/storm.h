@@ -39,6 +39,7 @@ class Storm {
   void partition(Node relay);
   void degrade(Node node);
   void strain(Node relay);
+  void starve(Node relay);
   void retire_site(Node relay) { fault::retire_site(world_, relay, draw_span(true)); }
   void upset_clock(Node relay);
   void upset_disk(Node relay);

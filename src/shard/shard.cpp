@@ -11,11 +11,9 @@ namespace {
 
 /// Work that can wait runs for this long before the shard looks at its socket and its agenda again.
 constexpr Duration kSliceMax = 300us;
-/// Due ticks run for this long. A shard with more of them than time thus answers its trunks first, and the
-/// ticks that are left come round less often, each frame serving several.
-constexpr Duration kTickSliceMax = 3ms;
-/// Once ticks are this late they get as much time as reading took, or a flood would keep leases from renewal.
-constexpr Duration kTickLagMax = 100ms;
+/// Due ticks run for this long, or for as long as reading took. A shard with more of them than time thus keeps
+/// answering its trunks, and its matches come round less often, each frame serving several ticks.
+constexpr Duration kTickSliceMin = 3ms;
 /// Work that has waited this long for spare time shares the thread equally with the ticks.
 constexpr Duration kWaitMax = 50ms;
 constexpr std::int64_t kRecordsPerSlice = 24;
@@ -236,7 +234,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   flush();
   run_waiting(std::min(moment_.now - start, kWaitMax));
   doorway_.sweep(moment_.heard_until);
-  const Instant served_until = std::min(moment_.heard_until, agenda_.empty() ? kNever : agenda_.top().when);
+  const Instant served_until = std::min(moment_.heard_until, agenda_.next());
   governor_.account({slept, reading, moment_.now - served_until}, moment_.now);
   turn_ended_ = moment_.now;
 
@@ -246,9 +244,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
 }
 
 void Shard::Parts::run_due(Duration reading) {
-  const bool overdue = agenda_.next() < moment_.heard_until - kTickLagMax;
-  const Instant slice_end =
-      moment_.now + std::clamp(reading, kTickSliceMax, overdue ? kWaitMax : kTickSliceMax);
+  const Instant slice_end = moment_.now + std::clamp(reading, kTickSliceMin, kWaitMax);
   agenda_.line_up(moment_.heard_until);
   look_ahead();
   while (!agenda_.line().empty() && moment_.now < slice_end) {

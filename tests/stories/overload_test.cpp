@@ -35,6 +35,93 @@ TEST(Overload, SlowsFramesButNoVerdictAndEndsWhenItsCauseEnds) {
   story.conclude();
 }
 
+/// Matches at "a" that take all of its shard's time when a datagram takes 40 us to read.
+std::size_t fill(Story& story) {
+  constexpr std::size_t kMatches = 16;
+  for (std::size_t count = 1; count < kMatches; ++count) story.host(pinned(6));
+  story.play(pinned(6));
+  return kMatches;
+}
+
+void starve_all(Story& story, Starvation starvation, Duration span) {
+  for (const auto& machine : story.machines) fault::starve(story, machine->node(), starvation, span);
+}
+
+Duration longest_gap(const Story& story) {
+  Duration longest{};
+  for (const auto& match : story.fixtures) {
+    for (const auto& player : match->players) longest = std::max(longest, player->experience().longest_gap);
+  }
+  return longest;
+}
+
+TEST(Overload, TwiceTheWorkThatFitsCostsFramesButNoTakeover) {
+  Story story;
+  fill(story);
+  const Player& player = *story.fixtures[0]->players[0];
+  starve_all(story, {.per_datagram = 80us}, 3s);
+  EXPECT_GE(story.during(3s, player).on_tick, 3 * story.layout.rules.tick_rate * 9 / 10);
+  story.run_for(1s);
+  story.expect_smooth_play(player);
+  EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
+  story.conclude();
+}
+
+TEST(Overload, ThreadsThatWaitForACoreAreNotTakenForDead) {
+  Story story;
+  fill(story);
+  starve_all(story, {.per_datagram = 40us, .wait_for_core = 15ms}, 1s);
+  story.run_for(1s);
+  starve_all(story, {.per_datagram = 40us, .wait_for_core = 50ms}, 3s);
+  story.run_for(4s);
+  story.expect_smooth_play(*story.fixtures[0]->players[0]);
+  EXPECT_EQ(story.tally.takeovers, 0);
+  EXPECT_LT(longest_gap(story), Watchdog::kResumeMax);
+  story.conclude();
+}
+
+TEST(Overload, ATakeoverDoesNotToppleItsHeirs) {
+  Story story;
+  const std::size_t matches = fill(story);
+  for (Node heir = 1; heir < story.machines.size(); ++heir)
+    fault::starve(story, heir, {.per_datagram = 150us}, 4s);
+  fault::crash(story, 0, kForGood);
+  story.run_for(5s);
+  story.expect_smooth_play(*story.fixtures[0]->players[0]);
+  EXPECT_EQ(story.tally.takeovers, matches);
+  EXPECT_LT(longest_gap(story), Watchdog::kResumeMax);
+  story.conclude();
+}
+
+TEST(Overload, StandbysThatAllStallCostTheStallAndNoElection) {
+  Story story;
+  const Player& player = *story.play(pinned(2)).players[0];
+  for (Node standby = 1; standby < story.machines.size(); ++standby) fault::pause(story, standby, 600ms);
+  story.run_for(1500ms);
+  story.expect_smooth_play(player);
+  EXPECT_EQ(story.tally.takeovers, 0);
+  EXPECT_LT(longest_gap(story), 700ms);
+  story.conclude();
+}
+
+TEST(Overload, TwoSeatsThatStallInTurnCostOnlyTheirStalls) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  Story story(layout);
+  const Player& player = *story.play(pinned(2)).players[0];
+  fault::drain(story, 2, kForGood);
+  story.run_for(3s);
+  for (int turn = 0; turn < 8; ++turn) {
+    fault::pause(story, static_cast<Node>(turn % 2), 280ms);
+    story.run_for(330ms);
+  }
+  story.run_for(1s);
+  story.expect_smooth_play(player);
+  EXPECT_EQ(story.tally.takeovers, 0);
+  EXPECT_LT(longest_gap(story), 700ms);
+  story.conclude();
+}
+
 TEST(Overload, AnEgressBudgetSlowsTheMatchThatSendsMost) {
   const auto bytes_sent_in_a_second = [](Story& story) {
     const std::uint64_t before = story.loads().at(0).counters.player_bytes_out;
