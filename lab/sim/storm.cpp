@@ -16,7 +16,8 @@ Storm::Storm(World& world)
              {3, &Storm::pause_inside},  {4, &Storm::isolate},      {3, &Storm::cut},
              {2, &Storm::pause_unheard}, {2, &Storm::partition},    {3, &Storm::degrade},
              {1, &Storm::upset_clock},   {2, &Storm::strain},       {1, &Storm::retire_site},
-             {2, &Storm::upset_disk},    {4, &Storm::upset_player}, {0.5, &Storm::end_match}, {2, &Storm::starve}},
+             {2, &Storm::upset_disk},    {4, &Storm::upset_player}, {0.5, &Storm::end_match},
+             {2, &Storm::starve}},
       lasting_share_(dice_.chance(0.5) ? 0.25 : 0),
       ambush_share_(dice_.chance(0.7) ? dice_.unit() / 2 : 0),
       strikes_left_(static_cast<unsigned>(2 + dice_.below(kStrikesMax))) {

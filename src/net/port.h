@@ -62,8 +62,8 @@ class Port : public Outlet {
 
   virtual Batch receive() = 0;
   virtual void flush() = 0;
-  /// Has the kernel drop this share, at random, of the datagrams whose first byte is `kind`, and count them as
-  /// overflowed. A back end that reads a datagram for about the cost of dropping it need not.
+  /// Has the kernel drop this share, at random, of the datagrams whose first byte is `kind`, and count them
+  /// as overflowed. A back end that reads a datagram for about the cost of dropping it need not.
   virtual void thin(std::uint8_t /*kind*/, double /*share*/) {}
 
   /// As bound, with the port that the kernel chose if 0 was asked for.

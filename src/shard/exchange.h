@@ -229,8 +229,8 @@ class ShardHost : public Outlet {
   /// Sends what the outlet holds.
   virtual void flush() = 0;
   virtual void report(Report report) = 0;
-  /// The shard cannot read all that comes. From now on this share of the datagrams on players' links should be
-  /// lost before they reach its queue, so that the queue stays short and loses nothing from a trunk.
+  /// The shard cannot read all that comes. From now on this share of the datagrams on players' links should
+  /// be lost before they reach its queue, so that the queue stays short and loses nothing from a trunk.
   virtual void thin_inputs(double /*share*/) {}
 };
 

@@ -11,8 +11,8 @@ namespace {
 
 /// Work that can wait runs for this long before the shard looks at its socket and its agenda again.
 constexpr Duration kSliceMax = 300us;
-/// Due ticks run for this long, or for as long as reading took. A shard with more of them than time thus keeps
-/// answering its trunks, and its matches come round less often, each frame serving several ticks.
+/// Due ticks run for this long, or for as long as reading took. A shard with more of them than time thus
+/// keeps answering its trunks, and its matches come round less often, each frame serving several ticks.
 constexpr Duration kTickSliceMin = 3ms;
 /// Work that has waited this long for spare time shares the thread equally with the ticks.
 constexpr Duration kWaitMax = 50ms;

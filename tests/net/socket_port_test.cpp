@@ -140,6 +140,32 @@ TEST_F(SocketPort, OverflowIsCounted) {
   EXPECT_GT(small->counters().overflowed, 50U);
 }
 
+TEST_F(SocketPort, ThinningLosesAShareOfOneKindAndCountsIt) {
+  const Bytes thinned{7, 1};
+  const Bytes spared{8, 1};
+  const auto survivors = [&] {
+    for (int count = 0; count < 200; ++count) send_now(*sender, to, thinned);
+    send_now(*sender, to, spared);
+    std::size_t count = 0;
+    bool ended = false;
+    for (const Instant give_up = net::now() + kPatience; !ended && net::now() < give_up;) {
+      for (const net::Datagram& datagram : receiver->receive().datagrams) {
+        ended = datagram.bytes[0] == spared[0];
+        count += ended ? 0 : 1;
+      }
+    }
+    EXPECT_TRUE(ended);
+    return count;
+  };
+  receiver->thin(thinned[0], 0.75);
+  const std::size_t kept = survivors();
+  EXPECT_GT(kept, 10U);
+  EXPECT_LT(kept, 100U);
+  EXPECT_EQ(receiver->counters().overflowed, 200 - kept);
+  receiver->thin(thinned[0], 0);
+  EXPECT_EQ(survivors(), 200U);
+}
+
 TEST_F(SocketPort, TheIpv6WildcardServesBothFamilies) {
   const auto server = open("[::]:0");
   const auto over_ipv6 = open("[::1]:0");
