@@ -225,11 +225,11 @@ TEST(Recordings, OfAGameThatFailedReplayUpToItsLastGoodTick) {
   EXPECT_EQ(story.verify(match, 0), std::nullopt);
 }
 
-/// A storm may take every copy of something. It may never make a wrong file, and one fault may take nothing.
-TEST(Recordings, AreRightOrSaySoAfterAnyStorm) {
+/// Set SEEDS in the environment for more.
+TEST(Recordings, AreWholeAfterAnyStormThatLeavesAResult) {
   const char* const asked = std::getenv("SEEDS");
   const std::uint64_t seeds = asked != nullptr ? std::stoull(asked) : 40;
-  std::map<std::string, int> outcomes;
+  std::uint64_t verified = 0;
   for (std::uint64_t seed = 0; seed < seeds; ++seed) {
     Recorded story(region(), seed);
     Fixture& match = story.play_recorded();
@@ -244,15 +244,19 @@ TEST(Recordings, AreRightOrSaySoAfterAnyStorm) {
     story.run_for(5s);
     story.conclude();
     if (!match.result()) continue;
-    story.run_for(3s);
+    // A pause or a drain runs its course, even after the healing.
+    const auto is_back = [](const auto& machine) {
+      machine->start();
+      return machine->is_working() && !machine->is_draining();
+    };
+    ASSERT_TRUE(story.run_until([&] { return std::ranges::all_of(story.machines, is_back); }, 1min));
+    story.run_for(1s);
     const std::optional<Why> why = story.verify(match, 0);
-    if (lone) {
-      EXPECT_EQ(why, std::nullopt) << seed;
-    }
-    ++outcomes[fmt::format("{} {}", lone ? "one fault" : "storm", why ? "missing" : "verified")];
+    EXPECT_EQ(why, std::nullopt) << seed;
+    ++verified;
   }
-  for (const auto& [outcome, count] : outcomes) std::cout << outcome << ": " << count << '\n';
-  EXPECT_GT(outcomes["storm verified"], 10 * outcomes["storm missing"]);
+  EXPECT_GT(verified, seeds / 2);
+  std::cout << verified << " of " << seeds << " matches had a result, and were verified\n";
 }
 
 }  // namespace
