@@ -91,8 +91,9 @@ void ShardThread::thin_inputs(double share) {
 }
 
 void ShardThread::report(Report report) {
-  urgent_news_ |=
-      !std::holds_alternative<report::Load>(report) && !std::holds_alternative<report::Activity>(report);
+  urgent_news_ |= !std::holds_alternative<report::Load>(report) &&
+                  !std::holds_alternative<report::Activity>(report) &&
+                  !std::holds_alternative<recording::Cut>(report);
   news_.send(std::move(report));
 }
 

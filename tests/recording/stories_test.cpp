@@ -249,7 +249,7 @@ TEST(Recordings, AreWholeAfterAnyStormThatLeavesAResult) {
       machine->start();
       return machine->is_working() && !machine->is_draining();
     };
-    ASSERT_TRUE(story.run_until([&] { return std::ranges::all_of(story.machines, is_back); }, 1min));
+    ASSERT_TRUE(story.run_until([&] { return std::ranges::all_of(story.machines, is_back); }, 1min)) << seed;
     story.run_for(1s);
     const std::optional<Why> why = story.verify(match, 0);
     EXPECT_EQ(why, std::nullopt) << seed;
