@@ -27,8 +27,8 @@ class Recorder final : private recording::Host {
  private:
   [[nodiscard]] Instant now() const override { return context_.now; }
   [[nodiscard]] const Mesh& mesh() const override { return *context_.mesh; }
-  [[nodiscard]] std::span<const RelayId> homes(const MatchId& /*match*/) const override {
-    return {&context_.self, 1};
+  [[nodiscard]] std::span<const RelayId> homes(const MatchId& match) const override {
+    return context_.homes.of(match);
   }
   [[nodiscard]] bool is_lost(RelayId relay) const override { return watch_.is_lost(relay); }
   [[nodiscard]] Duration patience_with(RelayId relay) const override { return watch_.patience_with(relay); }

@@ -23,7 +23,6 @@ constexpr std::size_t kParcelBytes = 512;
 }  // namespace
 
 void Outbox::add(Cut cut) {
-  cut.leading = true;
   const std::size_t cost_bytes = cut.items.size() + kParcelBytes;
   figures_.waiting_bytes += cost_bytes;
   while (figures_.waiting_bytes > kWaitingBytesMax) close(parcels_.begin(), false);

@@ -24,7 +24,7 @@ class Searches {
     MatchId match;
     Instant deadline;
     Instant ask_at = kLongAgo;
-    bool wide = true;   ///< Every relay is asked: a change of the mesh file may have moved the homes.
+    bool wide = false;  ///< Every relay is asked: a change of the mesh file may have moved the homes.
     std::vector<std::pair<RelayId, Holdings>> heard;  ///< The quickest first.
   };
   using Open = std::map<Question, Search>;
