@@ -94,10 +94,11 @@ void run_play(const Scenario& scenario, const TrialOptions& options, std::uint16
   const sigset_t stops = block_stop_signals();
   Arcade arcade(scenario, options.venue, options.out);
   Bridge bridge(arcade);
-  api::Daemon daemon(Address::from_v4({127, 0, 0, 1}, port), nullptr, bridge);
+  const net::Descriptor listener = api::listen_on(Address::from_v4({127, 0, 0, 1}, port));
+  api::Daemon daemon(listener, 1, nullptr, bridge);
 
   const MeshFile& mesh = arcade.mesh();
-  *options.log << fmt::format("Play:    http://127.0.0.1:{}/#token={}\n", daemon.port(), mesh.token)
+  *options.log << fmt::format("Play:    http://127.0.0.1:{}/#token={}\n", api::port_of(listener), mesh.token)
                << fmt::format("Console: {}/#token={}\n", mesh.relays.back().api_url(), mesh.token)
                << "Ctrl-C stops the mesh.\n"
                << std::flush;

@@ -22,36 +22,19 @@ namespace {
 constexpr std::size_t kDroppedBytesMax = 16 * kBodyBytesMax;
 /// How long a new connection may take to show a token before it can lose its place to another.
 constexpr Duration kStrangerGrace = 1s;
+constexpr Duration kHandshakePatience = 2ms;
 constexpr std::size_t kChunkBytes = 16U << 10;
-constexpr const char* kTlsVersions = "NORMAL:-VERS-TLS1.0:-VERS-TLS1.1";
+/// Of what a client offers we choose the cheapest, which are as sound as the rest: see
+/// journal/http-server.md.
+constexpr const char* kTlsPriorities =
+    "NORMAL:-VERS-TLS1.0:-VERS-TLS1.1:%SERVER_PRECEDENCE:-CIPHER-ALL:+AES-128-GCM:+CHACHA20-POLY1305:+AES-"
+    "256-GCM:+AES-128-CBC:+AES-256-CBC:-GROUP-ALL:+GROUP-X25519:+GROUP-SECP256R1:+GROUP-ALL";
 
 /// The disk and the games must never find the file descriptors used up.
 unsigned affordable_connections() {
   rlimit descriptors{};
   net::checked(getrlimit(RLIMIT_NOFILE, &descriptors), "getrlimit");
   return static_cast<unsigned>(std::min<rlim_t>(kConnectionsMax, descriptors.rlim_cur / 2));
-}
-
-/// Ours and not the library's, so that a failure has a cause and a restart finds its port free.
-net::Descriptor listen_on(const Address& address) {
-  const std::string what = "cannot serve the API on " + address.to_string();
-  const auto local = net::SocketAddress::of(address);
-  net::Descriptor listener(net::checked(socket(local.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK, 0), what));
-  const auto set = [&](int level, int option, int value) {
-    net::checked(setsockopt(listener.get(), level, option, &value, sizeof value), what);
-  };
-  set(SOL_SOCKET, SO_REUSEADDR, 1);
-  if (!address.is_v4()) set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  net::checked(bind(listener.get(), &local.any, local.size()), what);
-  net::checked(listen(listener.get(), kConnectionsMax), what);
-  return listener;
-}
-
-std::uint16_t port_of(const net::Descriptor& socket) {
-  net::SocketAddress local{};
-  socklen_t size = sizeof local;
-  net::checked(getsockname(socket.get(), &local.any, &size), "getsockname");
-  return local.address().port;
 }
 
 const char* header(MHD_Connection* connection, const char* name) {
@@ -172,10 +155,11 @@ struct Daemon::Callbacks {
   }
 };
 
-Daemon::Daemon(const Address& address, std::shared_ptr<const Certificate> certificate, Handler& handler)
-    : handler_(handler), certificate_(std::move(certificate)), connections_max_(affordable_connections()) {
-  const net::Descriptor listener = listen_on(address);
-  port_ = port_of(listener);
+Daemon::Daemon(const net::Descriptor& listener, unsigned sharers,
+               std::shared_ptr<const Certificate> certificate, Handler& handler)
+    : handler_(handler),
+      certificate_(std::move(certificate)),
+      connections_max_(affordable_connections() / sharers) {
   // clang-format off
   daemon_ = MHD_start_daemon(
       MHD_USE_EPOLL | MHD_ALLOW_SUSPEND_RESUME | (certificate_ ? MHD_USE_TLS : 0), 0, nullptr, nullptr,
@@ -187,10 +171,10 @@ Daemon::Daemon(const Address& address, std::shared_ptr<const Certificate> certif
       MHD_OPTION_NOTIFY_CONNECTION, &Callbacks::on_connection, this,
       MHD_OPTION_NOTIFY_COMPLETED, &Callbacks::on_completed, this,
       MHD_OPTION_HTTPS_CERT_CALLBACK, &Callbacks::no_certificate,
-      MHD_OPTION_HTTPS_PRIORITIES, kTlsVersions,
+      MHD_OPTION_HTTPS_PRIORITIES, kTlsPriorities,
       MHD_OPTION_END);
   // clang-format on
-  if (daemon_ == nullptr) throw std::runtime_error("cannot start the HTTP server on " + address.to_string());
+  if (daemon_ == nullptr) throw std::runtime_error("cannot start the HTTP server");
 }
 
 Daemon::~Daemon() {
@@ -204,7 +188,9 @@ int Daemon::descriptor() const {
 Duration Daemon::patience() const {
   MHD_UNSIGNED_LONG_LONG wait_ms = 0;
   if (MHD_get_timeout(daemon_, &wait_ms) == MHD_NO) return kStrangerGrace;
-  return std::min<Duration>(std::chrono::milliseconds(wait_ms), kStrangerGrace);
+  // The library says never to wait while any handshake waits for its client. What that sends wakes us anyway.
+  const Duration least = certificate_ && unused_connections_ > 0 ? kHandshakePatience : Duration{};
+  return std::clamp<Duration>(std::chrono::milliseconds(wait_ms), least, kStrangerGrace);
 }
 
 void Daemon::run() {
@@ -224,6 +210,7 @@ void Daemon::respond(RequestKey key, HttpResponse response) {
 
 void Daemon::opened(MHD_Connection* connection) {
   connections_[connection] = {certificate_, strangers_.insert(strangers_.end(), {connection, net::now()})};
+  ++unused_connections_;
   if (!certificate_) return;
   void* session = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_GNUTLS_SESSION)->tls_session;
   gnutls_credentials_set(static_cast<gnutls_session_t>(session), GNUTLS_CRD_CERTIFICATE,
@@ -232,6 +219,7 @@ void Daemon::opened(MHD_Connection* connection) {
 
 void Daemon::closed(MHD_Connection* connection) {
   unlist_stranger(connection);
+  unused_connections_ -= connections_.at(connection).used ? 0 : 1;
   connections_.erase(connection);
 }
 
@@ -252,6 +240,7 @@ void Daemon::make_room() {
 }
 
 Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
+  if (!std::exchange(connections_.at(connection).used, true)) --unused_connections_;
   Handler::Screening screening = handler_.screen(head);
   if (screening.has_token) unlist_stranger(connection);
   const RequestKey key = next_key_++;
@@ -259,6 +248,28 @@ Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
                             .connection = connection,
                             .request = std::move(head),
                             .response = std::move(screening.refusal)};
+}
+
+/// Ours and not the library's, so that a failure has a cause and a restart finds its port free.
+net::Descriptor listen_on(const Address& address) {
+  const std::string what = "cannot serve the API on " + address.to_string();
+  const auto local = net::SocketAddress::of(address);
+  net::Descriptor listener(net::checked(socket(local.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK, 0), what));
+  const auto set = [&](int level, int option, int value) {
+    net::checked(setsockopt(listener.get(), level, option, &value, sizeof value), what);
+  };
+  set(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!address.is_v4()) set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  net::checked(bind(listener.get(), &local.any, local.size()), what);
+  net::checked(listen(listener.get(), kConnectionsMax), what);
+  return listener;
+}
+
+std::uint16_t port_of(const net::Descriptor& socket) {
+  net::SocketAddress local{};
+  socklen_t size = sizeof local;
+  net::checked(getsockname(socket.get(), &local.any, &size), "getsockname");
+  return local.address().port;
 }
 
 HttpResponse body_too_large() {

@@ -11,6 +11,7 @@
 #include "api/http.h"
 #include "base/address.h"
 #include "base/time.h"
+#include "net/descriptor.h"
 
 struct MHD_Connection;
 struct MHD_Daemon;
@@ -46,13 +47,14 @@ class Daemon {
     virtual bool go_on(RequestKey /*key*/, Question&& /*sequel*/) { return false; }
   };
 
-  /// Plain HTTP without a certificate. Throws std::runtime_error if it cannot listen.
-  Daemon(const Address& address, std::shared_ptr<const Certificate> certificate, Handler& handler);
+  /// Plain HTTP without a certificate. It is one of `sharers` that take connections from the listener, and
+  /// has that share of kConnectionsMax.
+  Daemon(const net::Descriptor& listener, unsigned sharers, std::shared_ptr<const Certificate> certificate,
+         Handler& handler);
   Daemon(const Daemon&) = delete;
   /// Every request that the handler put off must have been responded to.
   ~Daemon();
 
-  [[nodiscard]] std::uint16_t port() const { return port_; }
   /// Call run() when this is readable, after respond(), and after patience() at the latest.
   [[nodiscard]] int descriptor() const;
   [[nodiscard]] Duration patience() const;
@@ -75,6 +77,7 @@ class Daemon {
   struct Connection {
     std::shared_ptr<const Certificate> certificate;  ///< Kept for as long as TLS refers to it.
     std::optional<std::list<Stranger>::iterator> stranger;
+    bool used = false;  ///< A request has come, so any handshake is over.
   };
   struct Exchange {
     RequestKey key = 0;
@@ -99,10 +102,14 @@ class Daemon {
   std::list<Stranger> strangers_;                       ///< The oldest first.
   std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.
   std::size_t streams_ = 0;
+  std::size_t unused_connections_ = 0;
   RequestKey next_key_ = 0;
-  std::uint16_t port_ = 0;
   MHD_Daemon* daemon_ = nullptr;
 };
+
+/// Throws std::runtime_error if it cannot listen.
+net::Descriptor listen_on(const Address& address);
+std::uint16_t port_of(const net::Descriptor& socket);
 
 /// For a body past kBodyBytesMax.
 HttpResponse body_too_large();

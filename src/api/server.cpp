@@ -2,7 +2,10 @@
 
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <mutex>
 #include <thread>
@@ -16,6 +19,17 @@ namespace tw::api {
 namespace {
 
 constexpr Duration kFarewell = 200ms;
+constexpr int kTlsThreadsMax = 8;
+/// So that a burst of handshakes takes only the time that ticks and the control plane leave.
+constexpr int kTlsNiceness = 5;
+
+/// One thread carries any burst but for its handshakes, which cost ten times as much as the requests.
+unsigned threads_for(const Context& context) {
+  cpu_set_t cores;
+  if (!context.certificate || sched_getaffinity(0, sizeof cores, &cores) != 0) return 1;
+  return static_cast<unsigned>(std::min(CPU_COUNT(&cores), kTlsThreadsMax));
+}
+
 constexpr const char* kStopping = "the relay is stopping; ask another";
 
 /// All that other threads hand to the server's. It holds at most one reply for each connection.
@@ -52,19 +66,19 @@ class Inbox {
 
 }  // namespace
 
-class Server::Parts final : Daemon::Handler {
+class Server::Thread final : Daemon::Handler {
  public:
-  Parts(const Address& address, std::shared_ptr<const Context> context, Ask ask)
+  Thread(const net::Descriptor& listener, unsigned sharers, std::shared_ptr<const Context> context, Ask ask)
       : context_(std::move(context)),
         ask_(std::move(ask)),
-        daemon_(address, context_->certificate, *this),
+        daemon_(listener, sharers, context_->certificate, *this),
         thread_([this] { serve(); }) {}
 
-  ~Parts() override {
+  ~Thread() override { stop(); }
+
+  void stop() {
     inbox_->put([](Inbox::Contents& contents) { contents.stop = true; });
   }
-
-  [[nodiscard]] std::uint16_t port() const { return daemon_.port(); }
 
   void use(std::shared_ptr<const Context> context) {
     inbox_->put([&](Inbox::Contents& contents) { contents.context = std::move(context); });
@@ -73,6 +87,8 @@ class Server::Parts final : Daemon::Handler {
  private:
   void serve() {
     pthread_setname_np(pthread_self(), "tw-api");
+    if (context_->certificate)
+      setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kTlsNiceness);
     while (!stopping_) turn(daemon_.patience());
     for (const auto& [key, render] : std::exchange(waiting_, {}))
       daemon_.respond(key, render(reply::Unavailable{kStopping, 1s, true}, *context_));
@@ -135,17 +151,20 @@ class Server::Parts final : Daemon::Handler {
   std::jthread thread_;  ///< Last, so that it is joined before the rest goes.
 };
 
-Server::Server(const Address& address, std::shared_ptr<const Context> context, Ask ask)
-    : parts_(std::make_unique<Parts>(address, std::move(context), std::move(ask))) {}
-
-Server::~Server() = default;
-
-std::uint16_t Server::port() const {
-  return parts_->port();
+Server::Server(const Address& address, const std::shared_ptr<const Context>& context, const Ask& ask) {
+  const net::Descriptor listener = listen_on(address);
+  port_ = port_of(listener);
+  const unsigned count = threads_for(*context);
+  while (threads_.size() < count) threads_.push_back(std::make_unique<Thread>(listener, count, context, ask));
 }
 
-void Server::use(std::shared_ptr<const Context> context) {
-  parts_->use(std::move(context));
+/// They all stop at once, and only then is each waited for.
+Server::~Server() {
+  for (const auto& thread : threads_) thread->stop();
+}
+
+void Server::use(const std::shared_ptr<const Context>& context) {
+  for (const auto& thread : threads_) thread->use(context);
 }
 
 }  // namespace tw::api
