@@ -133,6 +133,31 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}}
       responses: *order-responses
 
+  /v1/matches/{match}/spectator-tickets:
+    parameters: [{$ref: "#/components/parameters/Match"}]
+    post:
+      operationId: createSpectatorTickets
+      summary: Get tickets with which to watch a match
+      x-scope: matchmake
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Spectating"}}}}
+      responses:
+        "201":
+          description: One for each spectator.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [match, tickets]
+                properties: {match: {$ref: "#/components/schemas/MatchId"}, tickets: {type: array, items: {type: string}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/endings:
     get:
       operationId: readEndings
@@ -449,6 +474,15 @@ components:
       required: [order_id]
       oneOf: [{required: [command]}, {required: [command_base64]}]
       properties: {order_id: *order-id, command: {type: string, maxLength: 1024}, command_base64: *base64}
+    Spectating:
+      description: With neither `team` nor `player`, the spectator sees nothing that is hidden from any player.
+      type: object
+      additionalProperties: false
+      properties:
+        count: {type: integer, minimum: 1, maximum: 250, default: 1}
+        delay_s: {type: integer, minimum: 0, maximum: 600, default: 0}
+        team: {type: integer, minimum: 0, maximum: 255}
+        player: {$ref: "#/components/schemas/Index"}
     Receipt:
       type: object
       required: [match, order_id, tick]

@@ -33,6 +33,7 @@ void print(const Findings& findings, std::ostream& out) {
   row("confirmed ticks", &Counts::confirmed_ticks);
   row("provisional states", &Counts::provisional_states);
   row("resumptions", &Counts::resumptions);
+  row("spectators' states", &Counts::spectator_states);
   row("results", &Counts::results);
   for (std::size_t i = 0; i < std::min(findings.violations.size(), kViolationsPrintedMax); ++i) {
     const Violation& violation = findings.violations[i];
@@ -48,7 +49,9 @@ void print(const Findings& findings, std::ostream& out) {
 Findings check_match(const history::MatchHistory& history, const Game& game) {
   Notebook notebook(history.match);
   const Facts facts = gather_facts(history, game, notebook);
-  check_provisional(facts, check_confirmed(facts, notebook), notebook);
+  const Tick verified = check_confirmed(facts, notebook);
+  check_provisional(facts, verified, notebook);
+  check_spectators(facts, verified, notebook);
   check_window(facts, notebook);
   check_saving(facts, notebook);
   check_resuming(facts, notebook);

@@ -6,8 +6,8 @@
 
 namespace tw::check {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, inputs, confirmed_ticks, results, provisional_states, deliveries,
-                                   resumptions, commands)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks, results, provisional_states,
+                                                deliveries, resumptions, commands, spectator_states)
 
 std::string_view name_of(Promise promise) {
   constexpr std::array kNames{"once", "window", "one history", "order", "saved and resumed"};
@@ -21,6 +21,7 @@ Counts& Counts::operator+=(const Counts& other) {
   provisional_states += other.provisional_states;
   deliveries += other.deliveries;
   resumptions += other.resumptions;
+  spectator_states += other.spectator_states;
   commands += other.commands;
   return *this;
 }

@@ -35,7 +35,8 @@ struct Counts {
   std::uint64_t provisional_states = 0;  ///< Distinct ones, whose inputs were worked out.
   std::uint64_t deliveries = 0;          ///< Inputs held to the window by their time of delivery.
   std::uint64_t resumptions = 0;
-  std::uint64_t commands = 0;  ///< As for inputs.
+  std::uint64_t spectator_states = 0;  ///< Counted for each spectator.
+  std::uint64_t commands = 0;          ///< As for inputs.
 
   Counts& operator+=(const Counts& other);
 };

@@ -12,6 +12,9 @@ Tick check_confirmed(const Facts& facts, Notebook& notebook);
 /// Works out which inputs each provisional view holds, up to that tick.
 void check_provisional(const Facts& facts, Tick verified, Notebook& notebook);
 
+/// Holds what spectators were shown to the replay up to that tick, to their audiences and to their delays.
+void check_spectators(const Facts& facts, Tick verified, Notebook& notebook);
+
 /// Holds verdicts, and the lack of them, against the times at which inputs were delivered.
 void check_window(const Facts& facts, Notebook& notebook);
 

@@ -21,8 +21,8 @@ struct nlohmann::adl_serializer<tw::lab::Distribution> {
 };
 
 namespace tw::check {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, inputs, confirmed_ticks, results, provisional_states, deliveries,
-                                   resumptions, commands)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks, results, provisional_states,
+                                                deliveries, resumptions, commands, spectator_states)
 }  // namespace tw::check
 
 // Only what a part measures. The rest needs the relays' activity feeds and knowledge of the faults.

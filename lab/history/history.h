@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/addition.h"
 #include "game/game.h"
 #include "lab/history/diary.h"
 
@@ -61,6 +62,15 @@ struct Trouble {
   }
 };
 
+/// One spectator: what its ticket granted, and what it was shown.
+struct Watching {
+  std::uint16_t delay_s = 0;
+  tw_audience audience{};
+  Diary diary;
+
+  void fields(auto& io) { io(delay_s, audience.scope, audience.index, diary); }
+};
+
 struct MatchHistory {
   MatchId match;
   GameSetup setup;             ///< As the game's `init` got it, seed included.
@@ -68,8 +78,11 @@ struct MatchHistory {
   std::vector<ResultAnswer> answers;
   /// While one lasts, a datagram that was Delivered may yet have been lost, in a full socket, say.
   std::vector<Trouble> troubles;
+  std::vector<Watching> spectators;
 
-  void fields(auto& io) { io(match, setup, diaries, answers, troubles); }
+  void fields(auto& io) {
+    io(match, setup, diaries, answers, troubles, Addition{AdditionTag::kSpectators, spectators});
+  }
 };
 
 /// The game that every match of a trial played.

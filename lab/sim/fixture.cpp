@@ -42,6 +42,7 @@ void Fixture::request() {
     }
   }
   create.reference = "simulated";
+  create.sites = plan_.sites;
   create.record = plan_.record;
   any_machine().ask(std::move(create), [this](const Reply& reply) {
     // A match may be pinned to a site that is out of the mesh file just now.

@@ -33,6 +33,9 @@ class Fixture {
   /// Says what is still owed, and checks the history as a trial would.
   void conclude();
 
+  /// Checked with the players' diaries.
+  [[nodiscard]] std::vector<history::Watching>& spectators() { return history_.spectators; }
+
   std::vector<std::unique_ptr<Player>> players;
 
  private:

@@ -49,6 +49,7 @@ struct MatchPlan {
   std::uint32_t fails_at = 0;             ///< Likewise.
   std::string pin{};
   bool record = false;
+  std::vector<std::string> sites{};  ///< If not empty, the match is limited to these.
 };
 
 }  // namespace tw::sim

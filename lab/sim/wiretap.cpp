@@ -1,14 +1,15 @@
 #include "lab/sim/wiretap.h"
 
-#include "protocol/spectating.h"
 #include "protocol/ticket.h"
 
 namespace tw::sim {
 
 void Wiretap::sent(const Datagram& datagram, Instant now) {
+  if (spectators_[node_of(datagram.to)]) return;
   switch (static_cast<DatagramType>(datagram.bytes.at(0))) {
     case DatagramType::kHello: {
       const Hello hello = peek_hello(datagram.bytes).value_or(Hello{});
+      if (is_spectator(hello.player)) return void(spectators_.set(node_of(datagram.from)));
       std::vector<Hello>& known = hellos_[node_of(datagram.from)];
       if (std::ranges::count(known, hello.nonce, &Hello::nonce) == 0) known.push_back(hello);
       return;
@@ -50,8 +51,7 @@ bool Wiretap::learn_keys(const Datagram& datagram, TicketNumber tickets_tried, I
     Secret key{};
     std::optional<Welcome> welcome;
     for (TicketNumber ticket = 0; !welcome && ticket < tickets_tried; ++ticket) {
-      key = is_spectator(hello->player) ? watch::spectator_key(mesh_->secret, hello->match, hello->connection)
-                                        : player_key(mesh_->secret, hello->match, hello->player, ticket);
+      key = player_key(mesh_->secret, hello->match, hello->player, ticket);
       welcome = read_welcome(datagram.bytes, *hello, key);
     }
     if (!welcome) continue;
@@ -103,7 +103,7 @@ void Wiretap::queued(const Datagram& datagram, Instant process_started) {
       continue;
     opened_ = datagram.bytes;
     const std::optional<ByteView> payload = link->up.open(header->number, opened_, UpHeader::kBytes);
-    if (!payload || is_spectator(link->hello.player)) continue;
+    if (!payload) continue;
     const std::optional<up::Message> message = decode<up::Message>(*payload);
     if (!message) return listener_.misbehaved("a client sent a malformed message");
     return listener_.came_up(node_of(link->relay), link->hello, *message);

@@ -63,6 +63,7 @@ class Wiretap : Outlet {
   std::map<Node, std::vector<Hello>> hellos_;
   std::map<Node, std::deque<Link>> links_;
   std::map<Peer, Trunks> trunks_;  ///< By receiver.
+  std::bitset<256> spectators_;    ///< Nodes whose links are not tapped: their diaries say all that matters.
   Bytes opened_;
 };
 

@@ -9,6 +9,7 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
     for (const report::Load& load : status.shards) value += load.counters.*field;
     return value;
   };
+  using Figures = spectate::Figures;
   const reply::Status::Counters& own = status.counters;
   const recording::Figures& taped = status.recordings;
   return {
@@ -30,6 +31,17 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"takeovers", "Matches taken over from a failed authority.", sum(&Shard::takeovers)},
       {"handoffs", "Matches moved by a handoff.", sum(&Shard::handoffs)},
       {"snapshots_sent", "Snapshots sent to new or lagging seats.", sum(&Shard::snapshots_sent)},
+      {"spectator_datagrams_out", "Datagrams to spectators.", total(status, &Figures::datagrams_out)},
+      {"spectator_bytes_out", "UDP payload to spectators.", total(status, &Figures::bytes_out)},
+      {"spectator_scenes_encoded", "Encodings of a state for spectators.",
+       total(status, &Figures::scenes_encoded)},
+      {"spectator_busy_microseconds", "Match threads' spare time that went to spectators.",
+       total(status, &Figures::busy_us)},
+      {"spectators_shed", "Spectators sent to other relays for want of time or bandwidth.",
+       total(status, &Figures::shed)},
+      {"spectator_datagrams_dropped",
+       "Spectators' datagrams that were forged, late, over a rate or had no room.",
+       total(status, &Figures::dropped)},
       {"matches_created", "Matches created through its API.", own.matches_created},
       {"matches_refused", "Creations that its API refused.", own.matches_refused},
       {"matches_spilled", "Matches created away from their first choice of relay.", own.matches_spilled},
@@ -59,6 +71,12 @@ decltype(ShardCounters::ticks_by_steps) ticks_by_steps(const reply::Status& stat
 std::uint64_t total(const reply::Status& status, std::uint32_t report::Load::*field) {
   std::uint64_t value = 0;
   for (const report::Load& load : status.shards) value += load.*field;
+  return value;
+}
+
+std::uint64_t total(const reply::Status& status, std::uint64_t spectate::Figures::*field) {
+  std::uint64_t value = 0;
+  for (const report::Load& load : status.shards) value += load.counters.spectating.*field;
   return value;
 }
 

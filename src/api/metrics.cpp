@@ -63,6 +63,11 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("matches_standing_by", "Matches that it stands by for.",
             total(status, &report::Load::standing_by));
   out.gauge("matches_slowed", "Matches sent fewer frames than ticks.", total(status, &report::Load::slowed));
+  out.gauge("spectators", "Spectators who watch through it.", total(status, &spectate::Figures::spectators));
+  out.gauge("spectator_showings", "Matches that it replays for spectators, once for each delay.",
+            total(status, &spectate::Figures::showings));
+  out.gauge("spectator_spool_bytes", "What it keeps of its seats' matches for spectators anywhere.",
+            total(status, &spectate::Figures::spool_bytes));
   out.gauge("results_stored", "Results on its disk.", status.results_stored);
   out.gauge("results_unsaved", "Its finished matches whose results are not yet on two sites.",
             status.results_unsaved);

@@ -15,6 +15,7 @@
 #include "api/pages.h"
 #include "api/recording_route.h"
 #include "api/relay_json.h"
+#include "api/spectator_route.h"
 
 namespace tw::api {
 namespace {
@@ -184,6 +185,7 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/matches/ID/replace", Scope::kMatchmake, replace},
     Route{"POST", "/v1/matches/ID/reissue", Scope::kMatchmake, reissue},
     Route{"POST", "/v1/matches/ID/command", Scope::kMatchmake, command},
+    Route{"POST", "/v1/matches/ID/spectator-tickets", Scope::kMatchmake, spectator_tickets},
     Route{"GET", "/v1/endings", Scope::kRead, read_endings, {"cursor", "limit"}},
     Route{"POST", "/v1/ping-tickets", Scope::kMatchmake, ping_ticket},
     Route{"GET", "/v1/status", Scope::kRead, status},

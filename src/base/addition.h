@@ -8,7 +8,14 @@
 namespace tw {
 
 /// Tells apart additions that could meet at one place. Never reuse a number.
-enum class AdditionTag : std::uint8_t { kSiteLimit = 0x10, kPass, kOrderBook, kOrderHistory, kAges };
+enum class AdditionTag : std::uint8_t {
+  kSiteLimit = 0x10,
+  kPass,
+  kOrderBook,
+  kOrderHistory,
+  kAges,
+  kSpectators
+};
 
 /// A value that is written only if it is not empty(), behind a mark that no count or 32-bit number can
 /// equal. Put it before one of those, or last in a message: an older release then fails to decode what it

@@ -14,6 +14,7 @@
 #include "mesh/mesh.h"
 #include "protocol/down.h"
 #include "recording/terms.h"
+#include "spectate/figures.h"
 
 namespace tw {
 
@@ -103,6 +104,7 @@ struct ShardCounters {
   std::uint64_t takeovers = 0;
   std::uint64_t handoffs = 0;
   std::uint64_t snapshots_sent = 0;
+  spectate::Figures spectating;
 };
 
 /// From a shard to the control plane.

@@ -70,6 +70,13 @@ struct Down {
   void fields(auto& io) { io(match, Rest{items}); }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down, UpOnTicket>;
+/// A spectate::Letter. It waits for spare time to be read.
+struct Spectating {
+  ByteView letter;
+
+  void fields(auto& io) { io(Rest{letter}); }
+};
+
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, UpOnTicket, Spectating>;
 
 }  // namespace tw::between

@@ -6,6 +6,7 @@
 
 #include "recording/tape.h"
 #include "shard/authority.h"
+#include "spectate/venue.h"
 
 namespace tw {
 
@@ -40,6 +41,10 @@ class Seat final : private Courier {
   [[nodiscard]] Authority* authority() { return authority_.get(); }
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] down::Route route(Instant now) const;
+  [[nodiscard]] std::optional<spectate::SeatView> committed() const {
+    if (!seeded_ || broken_) return std::nullopt;
+    return spectate::SeatView{charter_.spec, replica_, replayed_, group_.log()};
+  }
   /// As far as this seat knows.
   [[nodiscard]] TicketNumber newest_ticket(PlayerIndex player) const {
     const auto players = (authority_ ? authority_->ledger() : replica_.ledger).players();

@@ -5,6 +5,7 @@
 #include "shard/agenda.h"
 #include "shard/doorway.h"
 #include "shard/governor.h"
+#include "shard/grandstand.h"
 
 namespace tw {
 namespace {
@@ -35,7 +36,8 @@ class Shard::Parts {
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
         doorway_(commons_, rooms_, moment_),
-        governor_(commons_, rooms_, settings.egress_bytes_per_s, moment_.now) {}
+        governor_(commons_, rooms_, settings.egress_bytes_per_s, moment_.now),
+        grandstand_(commons_, rooms_, settings.seed, settings.egress_bytes_per_s) {}
 
   void obey(Order order);
   void receive(std::span<const Received> batch);
@@ -71,6 +73,7 @@ class Shard::Parts {
   Moment moment_;
   Doorway doorway_;
   Governor governor_;
+  Grandstand grandstand_;
   Agenda agenda_;
   std::deque<Appointment> waiting_;
   RecentPeak lag_;
@@ -104,7 +107,10 @@ void Shard::Parts::obey(Order order) {
           [&](const order::Saved& saved) {
             if (Authority* const authority = authority_of(saved.match)) authority->saved(moment_.now);
           },
-          [&](const order::Sighting& sighting) { doorway_.relay_sighting(sighting); },
+          [&](const order::Sighting& sighting) {
+            doorway_.relay_sighting(sighting);
+            grandstand_.hear(sighting);
+          },
           [&](const order::Drain& /*drain*/) { commons_.draining = true; },
           [&](const order::Describe& describe) {
             const Authority* const authority = authority_of(describe.match);
@@ -141,6 +147,10 @@ void Shard::Parts::found(order::Found order) {
 void Shard::Parts::receive(std::span<const Received> batch) {
   doorway_.expect(batch);
   for (const Received& datagram : batch) {
+    if (Grandstand::is_for_spectators(datagram.bytes)) [[unlikely]] {
+      grandstand_.gallery.receive(datagram.bytes, datagram.from, datagram.arrival);
+      continue;
+    }
     switch (static_cast<DatagramType>(datagram.bytes.empty() ? 0 : datagram.bytes[0])) {
       case DatagramType::kUp:
         doorway_.receive_up(datagram);
@@ -203,6 +213,9 @@ void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
           },
           [&](const between::Up& up) { doorway_.receive_relayed(from, up, 0, arrival); },
           [&](const between::UpOnTicket& on) { doorway_.receive_relayed(from, on.up, on.ticket, arrival); },
+          [&](const between::Spectating& spectating) {
+            grandstand_.gallery.receive(from, spectating.letter);
+          },
           [&](const between::Down& down) {
             commons_.counters.bad_datagrams += commons_.post.deliver(down) ? 0 : 1;
           },
@@ -234,11 +247,14 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   flush();
   run_waiting(std::min(moment_.now - start, kWaitMax));
   doorway_.sweep(moment_.heard_until);
-  const Instant served_until = std::min(moment_.heard_until, agenda_.next());
-  governor_.account({slept, reading, moment_.now - served_until}, moment_.now);
+  const Duration behind = moment_.now - std::min(moment_.heard_until, agenda_.next());
+  const spectate::Gallery::Worked spare =
+      grandstand_.run(waiting_.empty() ? agenda_.next() : kLongAgo, slept);
+  if (spare.time > Duration{}) read_clock();
+  governor_.account({slept + spare.time, reading, behind}, moment_.now);
   turn_ended_ = moment_.now;
 
-  if (!waiting_.empty()) return moment_.now;
+  if (!waiting_.empty() || spare.more) return moment_.now;
   const Instant beat = on_the_beat(moment_.now + (rooms_.empty() ? 2ms : 1ns));
   return std::min(beat, agenda_.next());
 }

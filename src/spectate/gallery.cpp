@@ -21,7 +21,7 @@ constexpr Duration kSlowAfter = 1s;
 
 /// Rounds that take longer than this give under ten scenes a second.
 constexpr Duration kRoundMax = 100ms;
-constexpr Duration kShedAfter = 500ms;
+constexpr Duration kReviewPeriod = 500ms;
 constexpr std::uint32_t kShedOneIn = 4;
 constexpr Duration kFullAfterShedding = 5s;
 
@@ -54,8 +54,7 @@ Instant Gallery::steady(Instant reading) {
 Gallery::Worked Gallery::run(const Turn& turn) {
   const Instant start = venue_.now();
   allowance_.refill(turn.slept, turn.player_bytes, start);
-  if (rounds_.empty()) calm_at_ = steady(start);
-  if (steady(start) - calm_at_ > kShedAfter) shed(steady_);
+  if (steady(start) - reviewed_ >= kReviewPeriod) review(steady_);
 
   const Instant deadline = std::min(turn.deadline, start + kSliceMax);
   Instant now = start;
@@ -192,7 +191,7 @@ bool Gallery::go_round(Instant now) {
     if (feed.is_live() && stand.channel) serve(*link, *stand.channel, spectator, now);
     ++entry;
   }
-  if (now - round.queued <= kRoundMax) calm_at_ = now;
+  (now - round.queued > kRoundMax ? served_late_ : served_in_time_) += stand.spectators.size();
   stand.in_round = false;
   rounds_.pop_front();
   return true;
@@ -213,9 +212,12 @@ void Gallery::serve(Link& link, Channel& channel, Spectator& spectator, Instant 
   spectator.sent_at = now;
 }
 
-/// Those who are shed learn of it in answer to their next Watch.
-void Gallery::shed(Instant now) {
-  calm_at_ = now;
+/// Sheds if most rounds are slow. Those who are shed learn of it in answer to their next Watch.
+void Gallery::review(Instant now) {
+  const bool stuck = !rounds_.empty() && now - rounds_.front().queued > kReviewPeriod;
+  const bool slow = std::exchange(served_late_, 0) > std::exchange(served_in_time_, 0);
+  reviewed_ = now;
+  if (!stuck && !slow) return;
   full_until_ = now + kFullAfterShedding;
   for (auto& [showing, feed] : feeds_) {
     for (auto& [audience, stand] : feed.stands) {

@@ -64,7 +64,7 @@ class Gallery {
   bool tend(const Showing& showing, Feed& feed, Instant now, Instant deadline);
   bool go_round(Instant now);
   void serve(Link& link, Channel& channel, Spectator& spectator, Instant now);
-  void shed(Instant now);
+  void review(Instant now);
   [[nodiscard]] bool is_admitting(Instant now) const { return now >= full_until_ && !venue_.draining(); }
 
   bool idle_ = true;
@@ -78,7 +78,9 @@ class Gallery {
   Rota<Showing> rota_;
   std::size_t stand_count_ = 0;
   std::deque<Round> rounds_;  ///< At most one for each stand.
-  Instant calm_at_;           ///< When rounds last kept up.
+  Instant reviewed_;
+  std::size_t served_in_time_ = 0;  ///< Since then.
+  std::size_t served_late_ = 0;
   Instant full_until_ = kLongAgo;
   std::uint32_t shed_turn_ = 0;
   Instant steady_;

@@ -15,7 +15,7 @@ SCOPES = [None, "read", "matchmake", "operate"]
 def broken_copies(request, schema):
     """Each with one thing that the schema forbids."""
     yield request | {"surprise": 1}
-    for key in schema["required"]:
+    for key in schema.get("required", []):
         yield {name: value for name, value in request.items() if name != key}
     for key, rule in schema["properties"].items():
         yield request | {key: {"of the wrong": "type"}}
@@ -54,6 +54,7 @@ class OpenApi(MeshTest):
             match + "/kick": about_player,
             match + "/reissue": about_player,
             match + "/replace": about_player,
+            match + "/spectator-tickets": {},
             match + "/command": {"order_id": "a", "command": "hello"},
         }
         for path, request in requests.items():
@@ -68,6 +69,10 @@ class OpenApi(MeshTest):
         match = self.create(reference="lobby", seed=2**64 - 1, sites=["paris", "oslo", "rome"], pin="oslo", record=True)
         self.assertEqual({seat["site"] for seat in self.ok("GET", match)["seats"]}, {"paris", "oslo", "rome"})
         self.ok("POST", match + "/command", {"order_id": "1", "command_base64": "AAEC"})
+        watching = self.ok("POST", match + "/spectator-tickets", {"count": 3, "delay_s": 30, "team": 0})
+        self.assertEqual(len(set(watching["tickets"])), 3)
+        self.assertEqual(self.refusal("POST", match + "/spectator-tickets", {"player": 2}), "no_such_player")
+        self.assertEqual(self.refusal("POST", match + "/spectator-tickets", {"player": 0, "team": 0}), "invalid_request")
         self.ok("POST", match + "/reissue", {"order_id": "2", "player": 0})
         self.ok("POST", match + "/replace", {"order_id": "3", "player": 1, "name": "cy", "setup": ""})
         self.ok("POST", match + "/kick", {"order_id": "4", "player": 0})
@@ -79,6 +84,7 @@ class OpenApi(MeshTest):
         self.assertEqual([(player["name"], player["kicked"]) for player in result["players"]], [("ada", True), ("cy", False)])
         self.assertEqual([former["name"] for former in result["former_players"]], ["bob"])
         self.assertEqual(self.refusal("POST", match + "/kick", {"order_id": "6", "player": 1}), "match_over")
+        self.assertEqual(self.refusal("POST", match + "/spectator-tickets"), "match_over")
         self.assertEqual(self.refusal("GET", "/v1/matches/" + "0" * 32), "no_such_match")
         self.assertEqual(self.refusal("GET", "/v1/relays/atlantis"), "no_such_relay")
 

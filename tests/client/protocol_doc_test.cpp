@@ -9,6 +9,7 @@
 #include "protocol/delta.h"
 #include "protocol/down.h"
 #include "protocol/input_coding.h"
+#include "protocol/spectating.h"
 #include "protocol/ticket.h"
 #include "protocol/up.h"
 
@@ -78,7 +79,22 @@ Vectors computed() {
   const down::Standing standing{{2},   1,    hello.connection,       false, {130}, {300},
                                 {299}, 1500, {{Fate::kTooLate, 12}}, {4},   {250}};
   const down::Closed closed{down::Closed::Why::kSaved, EndReason::kEndedByBackend, {3600}, "{}"};
+  const ConnectionId pass = watch::Grant{90, {TW_SCOPE_TEAM, 1}, 0x0d0c0b0a}.pass();
+  const std::vector sources{RelayId{7}, RelayId{9}};
+  const Bytes scene_delta = delta();
+  const down::EventBatch events{{5}, {7}, {{{6}, {298}, MatchEvent::Kind::kGame, 0, {0x4b, 0x4f}}}};
   return {
+      {"spectator", ticket_to_text({.match = match,
+                                    .player = kSpectatorPlayer,
+                                    .key = key,
+                                    .relays = {{RelayId{7}, "", address}},
+                                    .pass = pass,
+                                    .sources = sources})},
+      {"scout", to_hex(write_hello({match, kScoutPlayer, pass, 0, hello.nonce}, key))},
+      {"watch", to_hex(encode(watch::Message{watch::Watch{{148}, {5}, false, sources}}))},
+      {"programme", to_hex(encode(down::Message{
+                        down::Programme{down::Programme::Status::kLive, 0, 60, 10, 576, sources}}))},
+      {"scene", to_hex(encode(down::Message{down::Scene{{300}, false, 3, scene_delta, events}}))},
       {"ticket", ticket_to_text({match, 3, key, 1, 10, 60, 576, 1, 0, {{RelayId{7}, "paris", address}}})},
       {"hello", to_hex(write_hello(hello, key))},
       {"welcome", to_hex(write_welcome(welcome, hello, key))},

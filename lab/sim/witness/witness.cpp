@@ -73,6 +73,10 @@ void view(const void* state, tw_audience audience, void* out) {
   static_cast<Witness*>(out)->audience = audience.index;
 }
 
+void public_view(const void* state, void* out) {
+  static_cast<Witness*>(out)->tick = static_cast<const Witness*>(state)->tick;
+}
+
 int result(const void* state, char* outcome, std::uint32_t* outcome_size) {
   const auto& witness = *static_cast<const Witness*>(state);
   const bool over = witness.ended_at != 0;
@@ -109,7 +113,8 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
                                         .init = init,
                                         .step = step,
                                         .view = view,
-                                        .result = result});
+                                        .result = result,
+                                        .public_view = rules.has_public_view ? public_view : nullptr});
   TW_CHECK(loaded.game != nullptr);
   return loaded.game;
 }

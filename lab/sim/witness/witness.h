@@ -49,6 +49,7 @@ struct WitnessRules {
   tw_scope view_scope = TW_SCOPE_EVERYONE;
   /// Changes all over every few ticks, and is in views: enough of it splits frames and snapshots.
   std::uint32_t ballast_bytes = 0;
+  bool has_public_view = false;
 };
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);

@@ -1,0 +1,64 @@
+// Where a shard keeps its spectators: the Gallery, and the little of the shard that it may touch.
+#pragma once
+
+#include "protocol/ticket.h"
+#include "shard/rooms.h"
+#include "spectate/gallery.h"
+
+namespace tw {
+
+class Grandstand final : spectate::Venue {
+ public:
+  Grandstand(Commons& commons, Rooms& rooms, const Secret& seed, std::uint64_t egress_bytes_per_s)
+      : gallery(*this, commons.host, commons.counters.spectating, derive(seed, "spectators"),
+                egress_bytes_per_s),
+        commons_(commons),
+        rooms_(rooms) {}
+
+  /// By the top bit of an Up's handle, or a Hello's player.
+  static bool is_for_spectators(ByteView datagram) {
+    constexpr std::size_t kHandleEnd = 4;
+    constexpr std::size_t kPlayerAt = 1 + sizeof(MatchId);
+    if (datagram.size() <= kPlayerAt) return false;
+    const auto type = static_cast<DatagramType>(datagram[0]);
+    if (type == DatagramType::kUp) return (datagram[kHandleEnd] & Links::kSpectatorBit >> 24) != 0;
+    return type == DatagramType::kHello && is_spectator(datagram[kPlayerAt]);
+  }
+
+  void hear(const order::Sighting& sighting) {
+    const auto* const found = std::get_if<Whereabouts>(&sighting.answer);
+    gallery.hear_homes(sighting.match, found != nullptr ? found->seats : std::span<const RelayId>{},
+                       std::get_if<down::Closed>(&sighting.answer));
+  }
+
+  /// Works until `deadline` at the latest. Its time is not load: the shard can have it back at any moment.
+  spectate::Gallery::Worked run(Instant deadline, Duration slept) {
+    if (gallery.idle()) return {};
+    return gallery.run({deadline, slept, commons_.post.links.bytes_sent()});
+  }
+
+  spectate::Gallery gallery;
+
+ private:
+  Instant now() override { return commons_.host.now(); }
+  void flush() override { commons_.host.flush(); }
+  void send(RelayId to, const MatchId& match, ByteView letter) override {
+    commons_.post.send(to, match, between::Spectating{letter});
+  }
+  void seek(const MatchId& match) override { commons_.host.report(report::Seeking{match}); }
+
+  [[nodiscard]] const MeshView& view() const override { return *commons_.view; }
+  [[nodiscard]] bool draining() const override { return commons_.draining; }
+  [[nodiscard]] std::shared_ptr<const Game> game(const GameVersion& version) const override {
+    return commons_.game(version);
+  }
+  [[nodiscard]] std::optional<spectate::SeatView> seat(const MatchId& match) override {
+    const Room* const room = rooms_.find(match);
+    return room != nullptr && room->seat ? room->seat->committed() : std::nullopt;
+  }
+
+  Commons& commons_;
+  Rooms& rooms_;
+};
+
+}  // namespace tw

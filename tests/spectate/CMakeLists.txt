@@ -1,0 +1,1 @@
+tidewater_tests(spectate tw_sim)
