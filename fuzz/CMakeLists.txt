@@ -17,6 +17,8 @@ fuzzer(client tw_client)
 fuzzer(control tw_fuzz_mesh tw_control tw_store)
 fuzzer(players tw_fuzz_mesh)
 fuzzer(seats tw_fuzz_mesh)
+fuzzer(spectators tw_fuzz_mesh)
+fuzzer(watcher tw_client)
 
 fuzzer(delta tw_protocol)
 fuzzer(down tw_protocol)

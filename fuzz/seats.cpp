@@ -2,7 +2,8 @@
 // encryption. That may cost the match, but never the process.
 #include "fuzz/small_mesh.h"
 #include "fuzz/trunk_tap.h"
-#include "protocol/up.h"
+#include "protocol/spectating.h"
+#include "protocol/ticket.h"
 #include "shard/messages.h"
 
 namespace tw {
@@ -64,10 +65,12 @@ void fuzz(FuzzedDataProvider& input) {
       [&](RelayId from, RelayId to, const Bytes& datagram) { meddler.overhear(from, to, datagram); });
   mesh.connect(0, ConnectionId{1}, RelayId{2});
   mesh.send_up(0, encode(up::Message{up::Join{}}));
+  mesh.connect(kSpectatorPlayer, watch::Grant{}.pass(), RelayId{3});
   for (int acts = 0; acts < kActsMax && input.remaining_bytes() > 0; ++acts) {
     switch (const Act act = take_enum<Act>(input)) {
       case Act::kRun:
         mesh.send_inputs(0, 2, IfLate::kMove, Bytes(4));
+        mesh.send_up(1, encode(watch::Message{watch::Watch{.sources = {RelayId{1}}}}));
         mesh.run_for(take_duration(input, 8));
         break;
       case Act::kMute:

@@ -3,6 +3,7 @@
 #include "game/module.h"
 #include "games/skyline_brawl/brawl.h"
 #include "protocol/input_coding.h"
+#include "protocol/spectating.h"
 #include "protocol/ticket.h"
 #include "protocol/up.h"
 
@@ -92,6 +93,8 @@ struct SmallMesh::Link {
   }
 
   void follow(const down::Message& message) {
+    TW_CHECK(!is_spectator(hello.player) || !(std::holds_alternative<down::Standing>(message) ||
+                                              std::holds_alternative<down::Frame>(message)));
     if (const auto* standing = std::get_if<down::Standing>(&message)) {
       next.first_open = standing->next_seq;
       head = standing->due;
@@ -124,7 +127,8 @@ SmallMesh::~SmallMesh() = default;
 void SmallMesh::connect(PlayerIndex player, ConnectionId connection, RelayId relay) {
   const auto tag = static_cast<std::uint8_t>(links_.size());
   Link link{{kMatch, player, connection, tag, {tag}},
-            player_key(three_relays()->secret, kMatch, player),
+            is_spectator(player) ? watch::spectator_key(three_relays()->secret, kMatch, connection)
+                                 : player_key(three_relays()->secret, kMatch, player),
             address_of_link(tag),
             address_of(relay)};
   in_flight_.push_back({link.from, link.to, write_hello(link.hello, link.key)});
