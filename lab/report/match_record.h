@@ -29,6 +29,7 @@ struct MatchRecord {
   std::vector<SeatReading> readings;  ///< The first is from its creation.
   std::vector<Activity> activity;
   std::vector<Session> sessions;
+  std::vector<history::Watching> spectators;
   std::vector<history::ResultAnswer> answers;
 };
 

@@ -30,6 +30,18 @@ void print_players(const Json& players, std::ostream& out) {
   }
 }
 
+void print_spectators(const Json& spectators, std::ostream& out) {
+  out << "\nspectators     served  saw the end  states/s  behind p50  longest wait  gaps  down B/s\n";
+  for (const auto& item : spectators.items()) {
+    const Json& kind = item.value();
+    out << fmt::format("{:<9} {:>11} {:12} {:9.1f} {:11.0f} {:13.0f} {:5} {:9.0f}\n", item.key(),
+                       fmt::format("{}/{}", number(kind, "served"), number(kind, "sessions")),
+                       number(kind, "saw_the_end"), number(kind, "states_per_s"),
+                       number(kind.at("behind_ms"), "p50"), number(kind.at("longest_wait_ms"), "max"),
+                       number(kind, "event_gaps"), number(kind, "down_bytes_per_s"));
+  }
+}
+
 void print_failover(const Json& failover, std::ostream& out) {
   out << fmt::format("takeovers  {} ({} unprovoked); gap ms {}; {:.2f}% of the outages' inputs on tick\n",
                      number(failover, "takeovers"), number(failover, "unprovoked"),
@@ -60,6 +72,7 @@ void print_summary(const Json& report, std::ostream& out) {
   const Json& cost = report.at("cost");
   const Json& lab = report.at("lab");
   print_players(report.at("players"), out);
+  if (report.contains("spectators")) print_spectators(report.at("spectators"), out);
   out << fmt::format("\nmatches    {} created, {} saved, {} refused; {:.1f} live; start ms {}\n",
                      number(matches, "created"), number(matches, "saved"), number(matches, "refused"),
                      number(matches, "mean_live"), spread(matches.at("start_ms")));

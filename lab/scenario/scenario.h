@@ -8,6 +8,7 @@
 
 #include "lab/scenario/geography.h"
 #include "lab/shaping/link.h"
+#include "tidewater/game.h"
 
 namespace tw::lab {
 
@@ -62,6 +63,16 @@ struct PlayerKind {
   Duration command_every{};
 };
 
+struct SpectatorKind {
+  std::string name;
+  std::size_t per_match = 0;
+  std::size_t matches = 1;  ///< So many are watched at a time.
+  std::vector<Lobby::Home> cities;
+  Link link;
+  std::uint16_t delay_s = 0;
+  tw_audience audience{};
+};
+
 /// Which relays a fault strikes.
 struct Target {
   enum class Kind : std::uint8_t { kEveryRelay, kSite, kBusiest, kRandom };
@@ -106,6 +117,7 @@ struct Scenario {
   MatchPlan matches;
   std::vector<Lobby> lobbies;
   std::vector<PlayerKind> players;
+  std::vector<SpectatorKind> spectators;
   std::vector<Fault> faults;  ///< In order of time.
 
   [[nodiscard]] const std::string& site_name(SiteNumber site) const { return geography.name(sites[site]); }

@@ -7,7 +7,7 @@
 #include "config/toml_reader.h"
 #include "lab/scenario/scenario.h"
 #include "lab/scenario/trace_file.h"
-#include "tidewater/game.h"
+#include "protocol/spectating.h"
 
 namespace tw::lab {
 namespace {
@@ -17,6 +17,7 @@ constexpr double kSecondsMax = 1e6;
 constexpr double kLinkMsMax = 60'000;
 constexpr double kWeightMax = 1e9;
 constexpr std::int64_t kMatchesMax = 200'000;
+constexpr std::int64_t kSpectatorsMax = 100'000;
 constexpr std::int64_t kRelaysMax = 2048;
 
 Duration seconds(const TomlTable& table, std::string_view key, std::optional<double> fallback = 0) {
@@ -51,11 +52,19 @@ Link read_link(const TomlTable& table) {
           .trace = table.has("trace") ? std::make_shared<Trace>(read_trace(table.path("trace"))) : nullptr};
 }
 
+std::string read_name(const TomlTable& table, const char* fallback) {
+  std::string name = table.text("name", fallback);
+  if (name.empty() || name.size() > kKindNameBytesMax) {
+    table.fail("name", fmt::format("must have 1 to {} bytes", kKindNameBytesMax));
+  }
+  return name;
+}
+
 PlayerKind read_player_kind(const TomlTable& table) {
   table.allow_only({"name", "share", "per_match", "link", "second_link", "clock_drift_ppm", "late_by_ms",
                     "reconnect_every_s", "leave_after_s", "command_every_s"});
   if (table.has("share") && table.has("per_match")) table.fail("share", "cannot be given with per_match");
-  PlayerKind kind{.name = table.text("name", "player"),
+  PlayerKind kind{.name = read_name(table, "player"),
                   .share = table.number("share", 0, kWeightMax, table.has("per_match") ? 0 : 1),
                   .per_match = static_cast<std::size_t>(table.integer("per_match", 0, TW_PLAYERS_MAX, 0)),
                   .links = {read_link(table.table("link"))},
@@ -64,9 +73,6 @@ PlayerKind read_player_kind(const TomlTable& table) {
                   .reconnect_every = seconds(table, "reconnect_every_s"),
                   .leave_after = range(table, "leave_after_s"),
                   .command_every = seconds(table, "command_every_s")};
-  if (kind.name.empty() || kind.name.size() > kKindNameBytesMax) {
-    table.fail("name", fmt::format("must have 1 to {} bytes", kKindNameBytesMax));
-  }
   if (table.has("second_link")) kind.links.push_back(read_link(table.table("second_link")));
   return kind;
 }
@@ -77,7 +83,8 @@ class ScenarioReader {
 
   Scenario read(const TomlTable& file) && {
     using Limits = std::numeric_limits<std::int64_t>;
-    file.allow_only({"seed", "duration_s", "warmup_s", "mesh", "matches", "lobbies", "players", "faults"});
+    file.allow_only(
+        {"seed", "duration_s", "warmup_s", "mesh", "matches", "lobbies", "players", "spectators", "faults"});
     scenario_.seed = static_cast<std::uint64_t>(file.integer("seed", Limits::min(), Limits::max()));
     scenario_.duration = seconds(file, "duration_s", std::nullopt);
     if (scenario_.duration <= 0s) file.fail("duration_s", "must be more than 0");
@@ -86,6 +93,8 @@ class ScenarioReader {
     read_matches(file.table("matches"));
     read_lobbies(file);
     read_players(file);
+    for (const TomlTable& table : file.tables("spectators"))
+      scenario_.spectators.push_back(read_spectators(table));
     for (const TomlTable& table : file.tables("faults")) scenario_.faults.push_back(read_fault(table));
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
     return std::move(scenario_);
@@ -152,16 +161,21 @@ class ScenarioReader {
     }
   }
 
+  [[nodiscard]] std::vector<Lobby::Home> read_cities(const TomlTable& table) const {
+    std::vector<Lobby::Home> homes;
+    const TomlTable cities = table.table("cities");
+    for (const std::string& name : cities.keys()) {
+      const Lobby::Home home{city(cities, name, name), cities.number(name, 0, kWeightMax)};
+      if (home.weight > 0) homes.push_back(home);
+    }
+    if (table.has("cities") && homes.empty()) table.fail("cities", "needs a weight above 0");
+    return homes;
+  }
+
   void read_lobbies(const TomlTable& file) {
     for (const TomlTable& table : file.tables("lobbies")) {
       table.allow_only({"share", "cities"});
-      Lobby lobby{.share = table.number("share", 0, kWeightMax, 1)};
-      const TomlTable cities = table.table("cities");
-      for (const std::string& name : cities.keys()) {
-        const Lobby::Home home{city(cities, name, name), cities.number(name, 0, kWeightMax)};
-        if (home.weight > 0) lobby.cities.push_back(home);
-      }
-      if (table.has("cities") && lobby.cities.empty()) table.fail("cities", "needs a weight above 0");
+      const Lobby lobby{.share = table.number("share", 0, kWeightMax, 1), .cities = read_cities(table)};
       if (lobby.share > 0) add_lobby(lobby);
     }
     if (file.tables("lobbies").empty()) add_lobby({});
@@ -182,6 +196,27 @@ class ScenarioReader {
     if (std::ranges::none_of(scenario_.players, plays)) {
       file.fail("players", "needs at least one [[players]] with a share or per_match above 0");
     }
+  }
+
+  [[nodiscard]] SpectatorKind read_spectators(const TomlTable& table) const {
+    table.allow_only({"name", "per_match", "matches", "cities", "link", "delay_s", "team", "player"});
+    SpectatorKind kind{
+        .name = read_name(table, "spectator"),
+        .per_match = static_cast<std::size_t>(table.integer("per_match", 1, kSpectatorsMax)),
+        .matches = static_cast<std::size_t>(table.integer("matches", 0, kMatchesMax, 1)),
+        .cities = read_cities(table),
+        .link = read_link(table.table("link")),
+        .delay_s = static_cast<std::uint16_t>(table.integer("delay_s", 0, watch::kDelaySecondsMax, 0))};
+    if (kind.cities.empty()) {
+      for (const City place : scenario_.sites) kind.cities.push_back({place});
+    }
+    if (table.has("team") && table.has("player")) table.fail("team", "cannot be given with player");
+    if (table.has("team"))
+      kind.audience = {TW_SCOPE_TEAM, static_cast<std::uint8_t>(table.integer("team", 0, 255))};
+    if (table.has("player"))
+      kind.audience = {TW_SCOPE_PLAYER,
+                       static_cast<std::uint8_t>(table.integer("player", 0, TW_PLAYERS_MAX - 1))};
+    return kind;
   }
 
   [[nodiscard]] Target target(const TomlTable& table, std::string_view key) const {

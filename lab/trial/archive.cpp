@@ -20,6 +20,7 @@ void Archive::file(MatchRecord record) {
     Figures figures = measure_match(*match, story, around);
     history::MatchHistory history{match->match, match->setup, {}, match->answers, story.troubles()};
     for (Session& session : match->sessions) history.diaries.push_back(std::move(session.diary));
+    history.spectators = std::move(match->spectators);
     history::save_match(dir_, history);
     return [this, figures = std::move(figures)] { figures_ += figures; };
   });

@@ -12,6 +12,7 @@
 #include "lab/trial/lab_game.h"
 #include "lab/trial/monitor.h"
 #include "lab/trial/read_back.h"
+#include "lab/trial/usher.h"
 #include "net/clock.h"
 
 namespace tw::lab {
@@ -54,7 +55,9 @@ class Trial {
         monitor_(around_, rig_, totals_),
         archive_(around_, options.out),
         backend_(rig_.mesh.file()),
-        matchmaker_({around_, backend_, monitor_, swarm_, archive_, totals_}, game_.players),
+        usher_({scenario, rig_.mesh.file(), rig_.weather, options.venue.bots_prefix}, backend_, monitor_,
+               archive_),
+        matchmaker_({around_, backend_, monitor_, swarm_, usher_, totals_}, game_.players),
         injector_(around_, rig_, matchmaker_, log_) {}
 
   /// The relays go first, so that no call to one is left waiting.
@@ -64,7 +67,8 @@ class Trial {
     history::begin_history(options_.out, {game_.entry.path, game_.entry.options, game_.game->version()});
     play();
     wind_down();
-    const CarrierFigures bots = swarm_.stop();
+    CarrierFigures bots = swarm_.stop();
+    bots += usher_.stop();
     read_back();
     rig_.mesh.kill_all();
     const CarrierFigures trunks = rig_.proxy.stop();
@@ -73,6 +77,7 @@ class Trial {
     log_ << "Checking what the players saw.\n" << std::flush;
     const nlohmann::json findings = check::check_trial(options_.out);
     api::Json report = make_report(around_, archive_.figures(), totals_, findings);
+    if (!scenario_.spectators.empty()) report["spectators"] = usher_.report();
     report["lab"] = lab_json(bots, trunks);
     report["lab"]["lapses"] = around_.lapses.size();
     if (!around_.lapses.empty()) report["lab"]["kept_up"] = false;
@@ -105,7 +110,7 @@ class Trial {
         progressed = net::now();
       if (net::now() - progressed > kPatience) matchmaker_.give_up();
       if (matchmaker_.done()) archive_.hasten();  // Any sooner, it would hold up the last bots.
-      return matchmaker_.done() && archive_.idle();
+      return matchmaker_.done() && usher_.idle() && archive_.idle();
     });
   }
 
@@ -126,6 +131,7 @@ class Trial {
       monitor_.poll(now);
       backend_.poll();
       matchmaker_.poll(net::now());
+      usher_.poll(matchmaker_.created(), now);
       archive_.poll();
       if (now >= next_progress_ && now < around_.timed.until) show_progress(now);
       net::sleep_until(now + kTurn);
@@ -162,6 +168,7 @@ class Trial {
   Monitor monitor_;
   Archive archive_;
   Backend backend_;
+  Usher usher_;
   Matchmaker matchmaker_;
   Injector injector_;
   Instant next_progress_;

@@ -1,0 +1,1 @@
+tidewater_component(audience tw_bots tw_report)
