@@ -47,7 +47,7 @@ class Feed {
   void tend(Instant now, Instant deadline);
 
   /// Scenes may be sent.
-  [[nodiscard]] bool is_live() const { return key_ && intake.caught_up(); }
+  [[nodiscard]] bool is_live() const { return is_concluded() || (key_ && intake.caught_up()); }
   [[nodiscard]] down::Programme programme(const Stand& stand, Instant now) const;
   /// The end of the match, once this spectator has seen all that it will.
   [[nodiscard]] const down::Closed* end_for(const Stand& stand, const Spectator& spectator,
