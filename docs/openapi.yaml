@@ -571,13 +571,14 @@ components:
           type: array
           items:
             type: object
-            required: [relay, site, up, draining, same_mesh, rtt_ms, busy, leading, standing_by, room, spare_cores]
+            required: [relay, site, up, draining, same_mesh, mismatch, rtt_ms, busy, leading, standing_by, room, spare_cores]
             properties:
               relay: {type: string}
               site: {type: string}
               up: {type: boolean}
               draining: {type: boolean}
               same_mesh: {type: boolean}
+              mismatch: {type: string, description: How its release differs from this relay's. Empty if it does not.}
               rtt_ms: *maybe-number
               busy: {type: number}
               leading: *count

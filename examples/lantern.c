@@ -92,11 +92,26 @@ static uint32_t pick_up(State* state, uint8_t player, tw_game_event* events) {
   return 0;
 }
 
+/* What the backend did to the match. A reissued ticket changes nothing in the cave. */
+static void obey(State* state, const tw_order* order) {
+  Explorer* explorer = &state->explorers[order->player];
+  if (order->kind == TW_ORDER_KICK) {
+    explorer->at = nowhere; /* So that the others need not wait for it. */
+  } else if (order->kind == TW_ORDER_REPLACE) {
+    *explorer = (Explorer){.at = random_cell(&state->dice)};
+  } else if (order->kind == TW_ORDER_COMMAND) {
+    /* Like the setup, it is how many gems get an explorer out. */
+    const uint16_t wanted = read_gems_wanted((tw_bytes){order->bytes, order->size});
+    if (wanted != 0) state->gems_wanted = wanted;
+  }
+}
+
 static uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   State* state = memory;
   if (is_over(state)) return 0; /* A few ticks follow the end, and must not change the outcome. */
   state->tick = tick->number;
 
+  for (uint32_t i = 0; i < tick->order_count; ++i) obey(state, &tick->orders[i]);
   for (uint32_t i = 0; i < tick->input_count; ++i) {
     Explorer* explorer = &state->explorers[tick->inputs[i].player];
     explorer->at = walk(explorer->at, &tick->inputs[i]);

@@ -1,19 +1,21 @@
 #include "lab/mock_mesh/keeping.h"
 
+#include "control/context.h"
 #include "lab/mock_mesh/mock_mesh.h"
 #include "store/sqlite_store.h"
 
 namespace tw::lab {
 namespace {
 
-/// About that of a ten-player match.
-constexpr std::size_t kResultBytes = 500;
+/// It makes a result of 500 bytes, about that of a ten-player match.
+constexpr std::size_t kOutcomeBytes = 459;
 constexpr std::size_t kGroup = 200;
 
 std::vector<store::Job> puts(std::size_t first, std::size_t count) {
   std::vector<store::Job> jobs;
   for (std::size_t number = first; number < first + count; ++number) {
-    jobs.push_back({number, store::Put{{numbered_match(number), Bytes(kResultBytes, 1), true}}});
+    const MatchResult result{.match = numbered_match(number), .outcome = std::string(kOutcomeBytes, 'o')};
+    jobs.push_back({number, store::Put{{result.match, control::pack_result(result), true}}});
   }
   return jobs;
 }
@@ -46,6 +48,8 @@ RepairFigures measure_repair(std::size_t results, std::size_t missed, Geography 
     return Refill{world.now() - began, world.bytes_sent() - bytes_before};
   };
   plant(puts(0, results));
+  // The feed's keepers pull the endings, which is no cost of repair.
+  world.run_for(200us * static_cast<int>(results));
   return {.intact = refill([] {}),
           .behind = refill([&] { plant(puts(results, missed)); }),
           .empty = refill([&] { world.machine(patient).disk = {}; })};

@@ -18,19 +18,6 @@ constexpr std::array<std::string_view, 48> kSites{
 constexpr Duration kLimit = 60s;
 constexpr int kRampSteps = 50;
 
-std::vector<MockMesh::SitePlan> plan_for(const Launch& launch) {
-  const std::size_t shares = kSites.size() - 1 + launch.hot_site_size;
-  std::size_t left = launch.relays - launch.relays / shares * shares;
-  std::vector<MockMesh::SitePlan> plan;
-  for (const std::string_view site : kSites) {
-    const bool hot = site == launch.hot_site;
-    const std::size_t extra = left > 0 ? 1 : 0;
-    left -= extra;
-    plan.push_back({std::string(site), launch.relays / shares * (hot ? launch.hot_site_size : 1) + extra});
-  }
-  return plan;
-}
-
 class Rehearsal {
  public:
   Rehearsal(const Launch& launch, Geography geography)
@@ -200,6 +187,19 @@ void Rehearsal::bring_it_back() {
 }
 
 }  // namespace
+
+std::vector<MockMesh::SitePlan> plan_for(const Launch& launch) {
+  const std::size_t shares = kSites.size() - 1 + launch.hot_site_size;
+  std::size_t left = launch.relays - launch.relays / shares * shares;
+  std::vector<MockMesh::SitePlan> plan;
+  for (const std::string_view site : kSites) {
+    const bool hot = site == launch.hot_site;
+    const std::size_t extra = left > 0 ? 1 : 0;
+    left -= extra;
+    plan.push_back({std::string(site), launch.relays / shares * (hot ? launch.hot_site_size : 1) + extra});
+  }
+  return plan;
+}
 
 LaunchFigures rehearse(const Launch& launch, Geography geography) {
   return Rehearsal(launch, std::move(geography)).run();

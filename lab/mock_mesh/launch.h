@@ -1,7 +1,7 @@
 // A launch on a mock mesh: 48 sites, one of them with five times the mean load, which then fails and returns.
 #pragma once
 
-#include "lab/scenario/geography.h"
+#include "lab/mock_mesh/mock_mesh.h"
 
 namespace tw::lab {
 
@@ -43,6 +43,7 @@ struct LaunchFigures {
   double demand_peak_on_return = 0;
 };
 
+std::vector<MockMesh::SitePlan> plan_for(const Launch& launch);
 LaunchFigures rehearse(const Launch& launch, Geography geography);
 
 }  // namespace tw::lab

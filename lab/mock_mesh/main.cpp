@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "lab/mock_mesh/following.h"
 #include "lab/mock_mesh/keeping.h"
 #include "lab/mock_mesh/launch.h"
 
@@ -38,6 +39,13 @@ void print(const StoreFigures& got) {
   fmt::print("{} bytes a result; opens in {:.1f} ms\n", got.bytes_per_result, in_ms(got.reopening));
 }
 
+void print(const FollowingFigures& got) {
+  fmt::print("{} saved, {} missed, {} repeated; read after {:.2f} s at the median, {:.2f} s at most\n",
+             got.saved, got.missed, got.repeated, in_seconds(got.delay_p50), in_seconds(got.delay_max));
+  fmt::print("a keeper sends {:.0f} bytes a second, with {:.1f}% of a core\n", got.keeper_bytes_per_s,
+             100 * got.keeper_cpu_share);
+}
+
 int run(int argc, char** argv) {
   CLI::App app{"Measures the control plane at launch scale"};
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
@@ -55,6 +63,12 @@ int run(int argc, char** argv) {
   rehearsal.add_option("--matches-per-thread", launch.matches_per_thread)->check(CLI::Range(10, 10'000));
   rehearsal.add_option("--seed", launch.seed);
   rehearsal.callback([&] { print(rehearse(launch, geography())); });
+
+  std::size_t rate = 400;
+  CLI::App& feed = *app.add_subcommand("feed", "Follow the feed of endings while its keeper's site fails");
+  feed.add_option("--relays", launch.relays)->check(CLI::Range(60, 2000));
+  feed.add_option("--rate", rate, "Results a second")->check(CLI::Range(10, 10'000));
+  feed.callback([&] { print(follow_feed(plan_for(launch), rate, geography())); });
 
   std::size_t results = 1'000'000;
   std::size_t missed = 4000;

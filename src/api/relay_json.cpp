@@ -48,6 +48,7 @@ Json peers_json(const reply::Status& status) {
                     {"up", peer.up},
                     {"draining", peer.draining},
                     {"same_mesh", peer.same_mesh},
+                    {"mismatch", peer.mismatch},
                     {"rtt_ms", peer.rtt ? Json(static_cast<double>(to_us(*peer.rtt)) / 1000) : Json()},
                     {"busy", to_thousandths(peer.busy)},
                     {"leading", peer.leading},

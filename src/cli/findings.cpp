@@ -32,6 +32,8 @@ void check_peers(const MeshFile& file, const Json& status, Findings& findings) {
   std::set<std::string> known;
   for (const Json& peer : status.at("peers")) {
     known.insert(name_of(peer));
+    if (const std::string mismatch = peer.value("mismatch", ""); !mismatch.empty())
+      findings.insert(fmt::format("{}: {}", name_of(peer), mismatch));
     if (peer.at("up") != true) continue;
     if (peer.at("draining") == true) {
       findings.insert(fmt::format("{} is draining", name_of(peer)));

@@ -11,6 +11,7 @@
 #include "control/home.h"
 #include "control/inquiries.h"
 #include "control/inspections.h"
+#include "control/misfits.h"
 #include "control/recorder.h"
 #include "control/vigil.h"
 
@@ -45,6 +46,7 @@ class ControlPlane::Parts {
 
   Context context;
   Watch watch{context};
+  Misfits misfits{context, watch};
   Recorder recorder{context, watch};
   bool drained = false;
   bool ready = false;
@@ -300,7 +302,8 @@ reply::Status ControlPlane::Parts::status() const {
                             .standing_by = condition.load.standing_by,
                             .busy = condition.load.busy_permille / 1000.0,
                             .room = condition.load.room,
-                            .spare_millicores = condition.load.spare_millicores});
+                            .spare_millicores = condition.load.spare_millicores,
+                            .mismatch = misfits.mismatch_of(relay)});
   }
   return status;
 }
@@ -324,12 +327,15 @@ void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now) {
   Parts& parts = at(now);
   const std::optional<Trunks::Delivery> delivery = parts.context.trunks.receive(datagram);
   if (!delivery || delivery->from.port != kControlPort) {
+    parts.misfits.examine(datagram);
     ++parts.context.counters.bad_datagrams;
     return;
   }
   for (const ByteView bytes : delivery->messages) {
     std::optional<Message> message;
     if (!bytes.empty() && bytes[0] == kMessageVersion) message = decode<Message>(bytes.subspan(1));
+    if (!bytes.empty() && bytes[0] != kMessageVersion)
+      parts.misfits.note_messages(delivery->from.relay, bytes[0]);
     if (message) {
       parts.deliver(delivery->from.relay, *message, arrival);
     } else {

@@ -212,6 +212,7 @@ struct Status {
     double busy = 0;                     ///< The mean of its threads, from 0 to 1.
     std::uint32_t room = 0;              ///< How many more matches it offers to lead.
     std::uint32_t spare_millicores = 0;  ///< Left after the worst failure next to it.
+    std::string mismatch;                ///< How its release differs from ours. Empty if it does not.
   };
 
   /// Since the relay started.

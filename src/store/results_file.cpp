@@ -87,9 +87,10 @@ void ResultsFile::check_format() {
   const bool empty = database_.integer("SELECT count(*) FROM sqlite_schema") == 0;
   if (!empty && !(ours && version >= 1)) fail_as_corrupt("it is not a file of results");
 
+  // The kernel caches the file too, in memory that it can take back. Ours needs to hold only one batch.
   database_.run_script(
       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;"
-      "PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 16777216");
+      "PRAGMA cache_size = -2048; PRAGMA journal_size_limit = 16777216");
   if (!empty && version == kFormatVersion) return;
   // One transaction: a crash leaves the file as it was. A new file takes the same steps as an old one.
   database_.run_script(fmt::format(

@@ -11,6 +11,14 @@ std::string describe(const Turn& turn) {
   constexpr std::array kVerbs{"joins", "leaves", "times out"};
   std::vector<std::string> parts;
   parts.reserve(turn.presence.size() + turn.inputs.size());
+  constexpr std::array kOrders{"kicks", "replaces", "reissues the ticket of"};
+  for (const tw_order& order : turn.orders) {
+    const std::string bytes = to_hex({order.bytes, order.size});
+    parts.push_back(
+        order.kind == TW_ORDER_COMMAND
+            ? fmt::format("the backend commands '{}'", bytes)
+            : fmt::format("the backend {} player {} ('{}')", kOrders.at(order.kind), order.player, bytes));
+  }
   for (const tw_presence& presence : turn.presence) {
     parts.push_back(fmt::format("player {} {}", presence.player, kVerbs[presence.kind]));
   }
@@ -34,6 +42,7 @@ Cast::Cast(const Game& game, const GameSetup& setup, Manners manners)
 
 Turn Cast::next(std::span<const ByteView> views) {
   Turn turn{.number = ++tick_};
+  if (table_.abi >= TW_GAME_ABI_ORDERS && by_mischief(200)) give_order(turn);
   for (std::size_t index = 0; index < actors_.size(); ++index) {
     const auto player = static_cast<std::uint8_t>(index);
     come_or_go(player, turn);
@@ -45,6 +54,19 @@ Turn Cast::next(std::span<const ByteView> views) {
     if (by_mischief(100)) turn.commands.push_back(choose_command(player));
   }
   return turn;
+}
+
+void Cast::give_order(Turn& turn) {
+  const auto player = static_cast<std::uint8_t>(dice_() % actors_.size());
+  tw_order& order =
+      turn.orders.emplace_back(tw_order{static_cast<std::uint8_t>(dice_() % (TW_ORDER_COMMAND + 1))});
+  if (order.kind == TW_ORDER_COMMAND) order.size = fill_at_random(order.bytes);
+  if (order.kind == TW_ORDER_REPLACE) order.size = fill_at_random({order.bytes, TW_PLAYER_SETUP_BYTES_MAX});
+  if (order.kind == TW_ORDER_COMMAND) return;
+  order.player = player;
+  if (std::exchange(actors_[player].present, false))
+    turn.presence.push_back(
+        {player, static_cast<std::uint8_t>(order.kind == TW_ORDER_REISSUE ? TW_TIMED_OUT : TW_LEFT)});
 }
 
 void Cast::come_or_go(std::uint8_t player, Turn& turn) {
@@ -88,11 +110,16 @@ tw_input Cast::choose_input(std::uint8_t player, ByteView view) {
 }
 
 tw_command Cast::choose_command(std::uint8_t player) {
-  const std::uint64_t size_max = by_mischief(4) ? TW_COMMAND_BYTES_MAX : 16;
-  tw_command command{actors_[player].next_command++, static_cast<std::uint16_t>(dice_() % (size_max + 1)),
-                     player};
-  std::generate_n(command.bytes, command.size, [this] { return static_cast<std::uint8_t>(dice_()); });
+  tw_command command{.number = actors_[player].next_command++, .player = player};
+  command.size = fill_at_random(command.bytes);
   return command;
+}
+
+std::uint16_t Cast::fill_at_random(ByteSpan room) {
+  const std::uint64_t size_max = by_mischief(4) ? room.size() : 16;
+  const auto size = static_cast<std::uint16_t>(dice_() % (size_max + 1));
+  std::generate_n(room.begin(), size, [this] { return static_cast<std::uint8_t>(dice_()); });
+  return size;
 }
 
 void Cast::predict(const tw_input& input, ByteView view) {

@@ -19,6 +19,7 @@ struct Turn {
   std::vector<tw_presence> presence;
   std::vector<tw_input> inputs;
   std::vector<tw_command> commands;
+  std::vector<tw_order> orders;
 
   [[nodiscard]] tw_tick plain() const {
     return {number,
@@ -27,7 +28,9 @@ struct Turn {
             presence.data(),
             inputs.data(),
             static_cast<std::uint32_t>(commands.size()),
-            commands.data()};
+            commands.data(),
+            static_cast<std::uint32_t>(orders.size()),
+            orders.data()};
   }
 
   void fields(auto& io) {
@@ -35,6 +38,7 @@ struct Turn {
     plain_fields(io, presence);
     plain_fields(io, inputs);
     plain_fields(io, commands);
+    plain_fields(io, orders);
   }
 
  private:
@@ -56,6 +60,7 @@ std::string describe(const Turn& turn);
 enum class Manners : std::uint8_t {
   kOrderly,  ///< Everybody joins at once, and sends one input a tick on time.
   kUnruly,   ///< They also come and go, send late, several, no and random inputs, and random commands.
+             ///< Their backend gives random orders.
 };
 
 /// The players. They are the game's own bots if it has any, and otherwise send random bytes.
@@ -77,8 +82,11 @@ class Cast {
 
   bool by_mischief(unsigned one_in) { return manners_ == Manners::kUnruly && dice_() % one_in == 0; }
   void come_or_go(std::uint8_t player, Turn& turn);
+  void give_order(Turn& turn);
   tw_input choose_input(std::uint8_t player, ByteView view);
   tw_command choose_command(std::uint8_t player);
+  /// Returns how many bytes it wrote: mostly a few.
+  std::uint16_t fill_at_random(ByteSpan room);
   void predict(const tw_input& input, ByteView view);
 
   const tw_game& table_;

@@ -1,0 +1,55 @@
+#include "control/misfits.h"
+
+#include <fmt/format.h>
+
+#include "protocol/link.h"
+
+namespace tw::control {
+namespace {
+
+/// Longer than the turn between two probes from one relay in the largest mesh.
+constexpr Duration kRemembered = 2min;
+constexpr Duration kLogPeriod = 1min;
+
+}  // namespace
+
+/// Every version of a trunk's datagram starts with the same three bytes: the version and type, and the
+/// sender.
+void Misfits::examine(ByteView datagram) {
+  Reader reader(datagram);
+  const auto first = reader.read<std::uint8_t>();
+  RelayId from{};
+  reader(Fixed<2>(from));
+  const bool trunk = (first & 0xf) == (static_cast<unsigned>(DatagramType::kTrunk) & 0xf);
+  if (reader.ok() && trunk && first >> 4 != kProtocolVersion)
+    note(from, "protocol", first >> 4U, kProtocolVersion);
+}
+
+void Misfits::note_messages(RelayId from, std::uint8_t version) {
+  note(from, "control messages", version, kMessageVersion);
+}
+
+void Misfits::note(RelayId from, std::string_view format, unsigned theirs, unsigned ours) {
+  // Anyone can send such a datagram, so it says nothing of a relay that we are in touch with.
+  const Relay* const relay = context_.mesh->find(from);
+  if (relay == nullptr || watch_.view()->of(*relay).up) return;
+  Misfit& misfit = misfits_[from];
+  misfit.why = fmt::format("it is refused: it speaks version {} of the {}, and {} speaks version {}", theirs,
+                           format, context_.me().name, ours);
+  misfit.heard_at = context_.now;
+  if (context_.now < misfit.logged_at + kLogPeriod) return;
+  misfit.logged_at = context_.now;
+  context_.host.log(ControlHost::Severity::kWarning,
+                    fmt::format("version_mismatch relay={} why=\"{}\"", relay->name, misfit.why));
+}
+
+std::string Misfits::mismatch_of(const Relay& relay) const {
+  const RelayCondition& condition = watch_.view()->of(relay);
+  if (condition.up)
+    return condition.is_outdated() ? "it runs the first release, so orders and site limits are refused" : "";
+  const auto found = misfits_.find(relay.id);
+  return found != misfits_.end() && context_.now < found->second.heard_at + kRemembered ? found->second.why
+                                                                                        : "";
+}
+
+}  // namespace tw::control

@@ -1,0 +1,74 @@
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+using testing::HasSubstr;
+
+/// Keeps the datagram that a trunk sends.
+struct Catcher : Outlet {
+  ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
+    bytes.resize(size);
+    return bytes;
+  }
+  Bytes bytes;
+};
+
+class Versions : public testing::Test {
+ protected:
+  /// As from paris, to london.
+  Bytes sealed(const Bytes& message) {
+    Catcher catcher;
+    Trunks trunks(world.machine(london).mesh, {paris, kControlPort}, derive({}, "run", ++runs), catcher);
+    trunks.send({london, kControlPort}, message);
+    trunks.flush();
+    return catcher.bytes;
+  }
+
+  std::string verdict_after(Bytes datagram) {
+    world.machine(london).plane->receive(datagram, world.now(), world.now());
+    world.run_for(300ms);
+    return world.status(london).peers.at(world.mesh().index_of(*world.mesh().find(paris))).mismatch;
+  }
+
+  World world;
+  RelayId london = world.relay_at("london");
+  RelayId paris = world.relay_at("paris");
+  unsigned runs = 0;
+};
+
+TEST_F(Versions, ARelayOfAnotherIsNamedWithBothAndNotJustCalledDown) {
+  Bytes later = sealed({1});
+  later[0] += 0x10;
+  EXPECT_EQ(verdict_after(later), "");
+
+  world.kill(paris);
+  world.run_for(2s);
+  EXPECT_THAT(verdict_after(later), HasSubstr("version 2 of the protocol, and london"));
+  EXPECT_THAT(verdict_after(sealed({7, 0})), HasSubstr("version 7 of the control messages"));
+  world.start(paris);
+  world.run_for(2s);
+  EXPECT_EQ(verdict_after({}), "");
+}
+
+TEST_F(Versions, OneOfTheFirstReleaseIsAMemberButHoldsBackWhatItCannotRead) {
+  const MatchId match = world.create("milan").match;
+  world.kill(paris);
+  world.run_for(2s);
+  // Its beacon lists no mark of a release among its games.
+  const control::Message probe = control::Probe{{.run = 1, .layout = Homes(world.mesh()).layout()}};
+  const control::Message echo =
+      control::Echo{std::get<control::Probe>(probe).beacon, to_us(world.now().time_since_epoch())};
+  Bytes datagram = sealed(encode(control::kMessageVersion, echo));
+  world.machine(london).plane->receive(datagram, world.now(), world.now());
+  world.run_for(50ms);
+
+  request::Create limited = world.lobby_in("milan");
+  limited.sites = {"milan"};
+  EXPECT_TRUE(is<reply::Outdated>(world.ask(london, limited)));
+  EXPECT_TRUE(is<reply::Outdated>(world.ask(london, request::Order{match})));
+  EXPECT_TRUE(is<reply::Live>(world.ask(london, request::LookUp{match})));
+}
+
+}  // namespace
+}  // namespace tw::test
