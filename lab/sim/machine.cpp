@@ -170,7 +170,7 @@ class Machine::ControlThread : public Thread, public ControlHost {
   void shelve(recording::Task task) override {
     shelving_.push_back(std::move(task));
     if (shelving_.size() > 1) return;
-    timeline_.after(machine_.disk_latency, [this] {
+    timeline_.after(machine_.disk_latency + machine_.shelf.extra_latency, [this] {
       if (process_.ended) return;
       post([done = machine_.shelf.execute(std::exchange(shelving_, {}))](ControlPlane& plane, Instant now) {
         plane.shelved(done, now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "store/recordings_file.h"
 
 namespace tw::sim {
@@ -12,8 +13,12 @@ class MemoryShelf {
     return {file_->execute(tasks), usage};
   }
 
-  void wipe() { file_.reset(); }
+  void wipe() {
+    file_.reset();
+    usage.recordings = 0;
+  }
 
+  Duration extra_latency{};
   recording::Usage usage{.allowed_bytes = 1U << 30};
 
  private:

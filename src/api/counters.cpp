@@ -53,6 +53,7 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"recording_pieces_kept", "Pieces cut by its seats that are on two sites.", taped.pieces_kept},
       {"recording_pieces_short", "Pieces cut by its seats that fewer sites took.", taped.pieces_short},
       {"recording_pieces_refused", "Pieces that its disk had no room or time for.", taped.pieces_refused},
+      {"recording_pieces_mended", "Pieces that it copied again, for want of a second.", taped.pieces_mended},
       {"recording_bytes_downloaded", "Recordings served by its API.", taped.bytes_downloaded},
       {"recordings_evicted", "Recordings deleted to make room.", taped.usage.evictions},
       {"recording_damages", "Times that it found its stored recordings corrupt.", taped.usage.damages},

@@ -129,6 +129,7 @@ void ControlPlane::Parts::welcome_returned() {
   for (const RelayId peer : watch.take_returned()) {
     saver_.distrust(peer);
     leads_.remind(peer);
+    recorder.mender.doubt(peer);
     repair_.hurry(peer);
   }
 }
@@ -254,6 +255,7 @@ void ControlPlane::Parts::reload(std::shared_ptr<const Mesh> mesh, GameShelf gam
   publish();
   if (context.homes.layout() == old_layout) return;
   leads_.mesh_changed();
+  recorder.mender.doubt_all();
   archive_.mesh_changed();
   repair_.start_over();
 }

@@ -12,8 +12,15 @@ void Recorder::on(RelayId from, recording::Message message) {
   if (auto* const task = std::get_if<recording::Task>(&message.body))
     return keeper.on(from, std::move(*task));
   std::visit(Overloaded{[&](recording::Offered& offered) { outbox.on(from, offered); },
-                        [&](recording::Holdings& holdings) { searches.on(from, std::move(holdings)); },
-                        [&](recording::Pulled& pulled) { reads.on(from, pulled); }},
+                        [&](recording::Holdings& holdings) {
+                          mender.on(from, holdings);
+                          searches.on(from, std::move(holdings));
+                        },
+                        [&](recording::Pulled& pulled) {
+                          reads.on(from, pulled);
+                          mender.on(std::move(pulled));
+                        },
+                        [&](recording::Listed& listed) { mender.on(listed); }},
              std::get<recording::Answer>(message.body));
 }
 
@@ -21,12 +28,20 @@ void Recorder::beat() {
   if (context_.draining) outbox.hurry();
   outbox.beat();
   keeper.beat();
+  if (!context_.draining) mender.beat();
   searches.beat();
   reads.beat();
 }
 
 bool Recorder::may_exit(Instant emptied_at) const {
   return outbox.empty() || context_.now >= emptied_at + kExitWaitMax;
+}
+
+/// One that runs the first release would not understand.
+bool Recorder::is_lost(RelayId relay) const {
+  const MeshView& view = *watch_.view();
+  const Relay* const known = view.mesh->find(relay);
+  return watch_.is_lost(relay) || (known != nullptr && view.of(*known).is_outdated());
 }
 
 void Recorder::reply(std::uint64_t request, recording::Reply reply) {

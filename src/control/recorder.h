@@ -3,7 +3,7 @@
 
 #include "control/watch.h"
 #include "recording/keeper.h"
-#include "recording/outbox.h"
+#include "recording/mender.h"
 #include "recording/reads.h"
 #include "recording/searches.h"
 
@@ -21,16 +21,18 @@ class Recorder final : private recording::Host {
   recording::Figures figures;
   recording::Outbox outbox{*this, figures};
   recording::Keeper keeper{*this, figures};
+  recording::Mender mender{*this, outbox, figures};
   recording::Searches searches{*this};
   recording::Reads reads{*this, figures};
 
  private:
+  [[nodiscard]] RelayId self() const override { return context_.self; }
   [[nodiscard]] Instant now() const override { return context_.now; }
   [[nodiscard]] const Mesh& mesh() const override { return *context_.mesh; }
   [[nodiscard]] std::span<const RelayId> homes(const MatchId& match) const override {
     return context_.homes.of(match);
   }
-  [[nodiscard]] bool is_lost(RelayId relay) const override { return watch_.is_lost(relay); }
+  [[nodiscard]] bool is_lost(RelayId relay) const override;
   [[nodiscard]] Duration patience_with(RelayId relay) const override { return watch_.patience_with(relay); }
   Question new_question() override { return context_.new_question(); }
   void send(RelayId to, recording::Message message) override { context_.send(to, std::move(message)); }

@@ -14,6 +14,7 @@ class Host {
  public:
   virtual ~Host() = default;
 
+  [[nodiscard]] virtual RelayId self() const = 0;
   [[nodiscard]] virtual Instant now() const = 0;
   [[nodiscard]] virtual const Mesh& mesh() const = 0;
   /// In order of rank, each on a different site.

@@ -15,17 +15,13 @@ constexpr std::size_t kGrowingMax = 1 << 18;
 }  // namespace
 
 void Keeper::on(RelayId from, Task task) {
-  const Job job =
-      std::visit(Overloaded{[&](const Offer& offer) {
-                              return Job{from, offer.label.match, kTaskBytes + offer.frame.size()};
-                            },
-                            [&](const Seek& seek) {
-                              return Job{from, seek.match, kTaskBytes};
-                            },
-                            [&](const Pull& pull) {
-                              return Job{from, pull.match, kPullBytes};
-                            }},
-                 task);
+  Job job{.asker = from, .cost_bytes = std::holds_alternative<Pull>(task) ? kPullBytes : kTaskBytes};
+  if (const auto* const offer = std::get_if<Offer>(&task)) {
+    job.match = offer->label.match;
+    job.cost_bytes += offer->frame.size();
+  } else if (const auto* const seek = std::get_if<Seek>(&task)) {
+    job.match = seek->match;
+  }
   if (queued_bytes_ + job.cost_bytes > kQueuedBytesMax) return answer(job, refusal_of(task));
   queued_bytes_ += job.cost_bytes;
   jobs_.push_back(job);

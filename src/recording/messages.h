@@ -72,9 +72,28 @@ struct Pulled {
   void fields(auto& io) { io(question, span, frame); }
 };
 
+/// A page of the recordings that it holds, in the order that they first came. Start from 0.
+struct List {
+  Question question = 0;
+  std::uint64_t after = 0;
+
+  void fields(auto& io) { io(question, after); }
+};
+
+struct Listed {
+  static constexpr std::int64_t kMatchesMax = 32;
+
+  Question question = 0;
+  bool readable = false;
+  std::vector<MatchId> matches;  ///< None at the end.
+  std::uint64_t next = 0;
+
+  void fields(auto& io) { io(question, readable, matches, next); }
+};
+
 /// What a home's disk is asked, and what it answers.
-using Task = std::variant<Offer, Seek, Pull>;
-using Answer = std::variant<Offered, Holdings, Pulled>;
+using Task = std::variant<Offer, Seek, Pull, List>;
+using Answer = std::variant<Offered, Holdings, Pulled, Listed>;
 
 struct Message {
   std::variant<Task, Answer> body;
@@ -86,7 +105,8 @@ struct Message {
 inline Answer refusal_of(const Task& task) {
   return std::visit(Overloaded{[](const Offer& offer) -> Answer { return Offered{offer.question}; },
                                [](const Seek& seek) -> Answer { return Holdings{seek.question}; },
-                               [](const Pull& pull) -> Answer { return Pulled{pull.question}; }},
+                               [](const Pull& pull) -> Answer { return Pulled{pull.question}; },
+                               [](const List& list) -> Answer { return Listed{list.question}; }},
                     task);
 }
 

@@ -23,16 +23,22 @@ constexpr std::size_t kParcelBytes = 512;
 }  // namespace
 
 void Outbox::add(Cut cut) {
-  const std::size_t cost_bytes = cut.items.size() + kParcelBytes;
-  figures_.waiting_bytes += cost_bytes;
-  while (figures_.waiting_bytes > kWaitingBytesMax) close(parcels_.begin(), false);
-
   const bool waits = !cut.leading && !hurried_;
-  const auto entry =
-      parcels_.emplace_hint(parcels_.end(), host_.new_question(),
-                            Parcel{.cut = std::move(cut), .cost_bytes = cost_bytes, .since = host_.now()});
+  const auto entry = open({.cut = std::move(cut)});
   if (waits) return schedule(entry, host_.now() + kStandbyWait);
   pursue(entry);
+}
+
+void Outbox::add_frame(const Label& label, Bytes frame) {
+  pursue(open({.cut = {label}, .frame = std::move(frame)}));
+}
+
+Outbox::Parcels::iterator Outbox::open(Parcel parcel) {
+  parcel.since = host_.now();
+  parcel.cost_bytes = parcel.cut.items.size() + parcel.frame.size() + kParcelBytes;
+  figures_.waiting_bytes += parcel.cost_bytes;
+  while (figures_.waiting_bytes > kWaitingBytesMax) close(parcels_.begin(), false);
+  return parcels_.emplace_hint(parcels_.end(), host_.new_question(), std::move(parcel));
 }
 
 void Outbox::on(RelayId from, const Offered& offered) {

@@ -22,6 +22,8 @@ class Outbox {
   Outbox(Host& host, Figures& figures) : host_(host), figures_(figures) {}
 
   void add(Cut cut);
+  /// A piece from our own disk.
+  void add_frame(const Label& label, Bytes frame);
   void on(RelayId from, const Offered& offered);
   void beat();
 
@@ -45,6 +47,7 @@ class Outbox {
   };
   using Parcels = std::map<Question, Parcel>;  ///< The oldest first.
 
+  Parcels::iterator open(Parcel parcel);
   void pursue(Parcels::iterator entry);
   void offer(Parcels::iterator entry, RelayId home, Attempt& attempt);
   void schedule(Parcels::iterator entry, Instant due);

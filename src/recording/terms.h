@@ -91,14 +91,16 @@ struct Usage {
   std::string trouble;  ///< Why the disk last failed. Empty if it has worked since.
 };
 
-/// Totals since the relay started, but for the last two.
+/// Totals since the relay started, but for the last three.
 struct Figures {
   std::uint64_t bytes_sent = 0;      ///< Of pieces, to homes.
   std::uint64_t pieces_kept = 0;     ///< Cut here, and known to be on two sites.
   std::uint64_t pieces_short = 0;    ///< Cut here, and given up on with fewer copies than that.
   std::uint64_t pieces_refused = 0;  ///< As a home: its disk was full, failing or too slow.
+  std::uint64_t pieces_mended = 0;   ///< Offered again from its disk, for want of a second copy.
   std::uint64_t bytes_downloaded = 0;
   std::uint64_t waiting_bytes = 0;
+  bool mending = false;
   Usage usage;
 };
 

@@ -129,6 +129,18 @@ Answer RecordingsFile::perform(const Pull& pull) {
   return Pulled{pull.question};
 }
 
+Answer RecordingsFile::perform(const List& list) {
+  Listed listed{list.question, true};
+  for (sqlite::Rows rows =
+           database_.query("SELECT number, id FROM recordings WHERE number > ? ORDER BY number LIMIT ?",
+                           static_cast<std::int64_t>(list.after), Listed::kMatchesMax);
+       rows.next();) {
+    listed.next = rows.integer(0);
+    listed.matches.push_back(decode<MatchId>(rows.blob(1)).value_or(MatchId{}));
+  }
+  return listed;
+}
+
 std::optional<RecordingsFile::Entry> RecordingsFile::find(const MatchId& match) {
   sqlite::Rows rows =
       database_.query("SELECT number, length FROM recordings WHERE id = ?", ByteView{match.bytes});

@@ -35,6 +35,7 @@ class RecordingsFile {
   recording::Answer perform(const recording::Offer& offer);
   recording::Answer perform(const recording::Seek& seek);
   recording::Answer perform(const recording::Pull& pull);
+  recording::Answer perform(const recording::List& list);
 
   std::optional<Entry> find(const MatchId& match);
   bool is_evicted(const MatchId& match);

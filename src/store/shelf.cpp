@@ -12,6 +12,7 @@ namespace {
 /// What a shelf with no file answers.
 Answer answer_when_bare(const Task& task, bool has_room) {
   if (const auto* const seek = std::get_if<Seek>(&task)) return Holdings{seek->question, true};
+  if (const auto* const list = std::get_if<List>(&task)) return Listed{list->question, true};
   const auto* const offer = std::get_if<Offer>(&task);
   return offer != nullptr && has_room ? Offered{offer->question, Offered::State::kLacking} : refusal_of(task);
 }

@@ -173,7 +173,43 @@ TEST(Recordings, AreUnavailableWhileBothCopiesAreAwayAndIncompleteOnceBothAreGon
   EXPECT_EQ(story.verify(match, reader), Why::kIncomplete);
 }
 
-TEST(Recordings, AreFoundAfterTheirHomesHaveMoved) {
+TEST(Recordings, OutliveEveryDiskIfEachIsReplacedInTurn) {
+  Recorded story;
+  Fixture& finished = story.play_recorded();
+  Fixture& running = story.play_recorded();
+  story.run_for(20s);
+  story.finish(finished);
+  for (Node relay = 0; relay < 5; ++relay) {
+    story.lose_with_its_disk(relay, 2s);
+    story.run_for(8s);
+    for (Node other = 0; other < 5; ++other) EXPECT_FALSE(story.figures(other).mending);
+  }
+  story.finish(running);
+  story.lose_with_its_disk(story.home(finished, 0), kForGood);
+  EXPECT_EQ(story.verify(finished, story.home(finished, 1)), std::nullopt);
+  EXPECT_EQ(story.verify(running, story.home(finished, 1)), std::nullopt);
+}
+
+TEST(Recordings, AreNotCopiedForARestartThatKeptItsDiskNorAfterAnEviction) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  story.run_for(10s);
+  story.finish(match);
+  const Node first = story.home(match, 0);
+  for (const bool evicts : {false, true}) {
+    if (evicts) {
+      MemoryShelf& shelf = story.machines[first]->shelf;
+      const std::uint64_t usual = std::exchange(shelf.usage.allowed_bytes, 0);
+      ASSERT_EQ(shelf.execute({}).usage.evictions, 1U);
+      shelf.usage.allowed_bytes = usual;
+    }
+    fault::crash(story, first, 5s);
+    story.run_for(15s);
+    for (Node relay = 0; relay < 5; ++relay) EXPECT_EQ(story.figures(relay).pieces_mended, 0U);
+  }
+}
+
+TEST(Recordings, AreFoundAfterTheirHomesHaveMovedAndThenFollowThem) {
   Layout layout = region();
   layout.sites.resize(9, {{5, 5}});
   Recorded story(layout);
@@ -190,6 +226,9 @@ TEST(Recordings, AreFoundAfterTheirHomesHaveMoved) {
   }
   for (const auto& machine : story.machines) machine->reload(std::make_shared<const Mesh>(moved));
   story.run_for(1s);
+  EXPECT_EQ(story.verify(match, story.home(match, 3)), std::nullopt);
+  story.run_for(6s);
+  for (const std::size_t rank : {0, 1}) story.lose_with_its_disk(story.home(match, rank), kForGood);
   EXPECT_EQ(story.verify(match, story.home(match, 3)), std::nullopt);
 }
 
@@ -212,6 +251,23 @@ TEST(Recordings, GoToOtherHomesWhileADiskIsFullAndCostNoResultIfAllAre) {
   Fixture& lucky = story.play_recorded();
   story.finish(lucky);
   EXPECT_EQ(story.verify(lucky, 0), std::nullopt);
+}
+
+TEST(Recordings, StepRoundStuckDisksAndCostNoResultIfAllAre) {
+  Recorded story;
+  for (Node relay = 0; relay < 4; ++relay) story.machines[relay]->shelf.extra_latency = kForGood;
+  Fixture& lucky = story.play_recorded();
+  story.finish(lucky);
+  story.run_for(10s);
+  EXPECT_EQ(story.verify(lucky, 0), std::nullopt);
+
+  story.machines[4]->shelf.extra_latency = kForGood;
+  Fixture& match = story.play_recorded();
+  story.expect_smooth_play(*match.players[0]);
+  story.finish(match);
+  EXPECT_EQ(story.verify(match, 0), Why::kUnavailable);
+  story.run_for(6min);
+  for (Node relay = 0; relay < 5; ++relay) EXPECT_EQ(story.figures(relay).waiting_bytes, 0U);
 }
 
 TEST(Recordings, OfAGameThatFailedReplayUpToItsLastGoodTick) {
@@ -244,12 +300,12 @@ TEST(Recordings, AreWholeAfterAnyStormThatLeavesAResult) {
     story.run_for(5s);
     story.conclude();
     if (!match.result()) continue;
-    // A pause or a drain runs its course, even after the healing.
+    // A pause or a drain runs its course even after the healing, and an orphaned seat holds up a drain.
     const auto is_back = [](const auto& machine) {
       machine->start();
       return machine->is_working() && !machine->is_draining();
     };
-    ASSERT_TRUE(story.run_until([&] { return std::ranges::all_of(story.machines, is_back); }, 1min)) << seed;
+    ASSERT_TRUE(story.run_until([&] { return std::ranges::all_of(story.machines, is_back); }, 6min)) << seed;
     story.run_for(1s);
     const std::optional<Why> why = story.verify(match, 0);
     EXPECT_EQ(why, std::nullopt) << seed;

@@ -1,0 +1,62 @@
+// Makes second copies again, after a home has lost its disk or the mesh file has moved the homes.
+//
+// When a relay comes back, every other goes through the recordings that it holds and that relay is a home
+// of, asks the homes what they have, and offers whatever fewer than two have. While a home is down nothing is
+// copied, since it will probably return with its disk.
+#pragma once
+
+#include <deque>
+
+#include "recording/outbox.h"
+
+namespace tw::recording {
+
+class Mender {
+ public:
+  Mender(Host& host, Outbox& outbox, Figures& figures) : host_(host), outbox_(outbox), figures_(figures) {}
+
+  /// The relay may have lost anything.
+  void doubt(RelayId relay);
+  /// So may we, or the homes have moved.
+  void doubt_all() { doubt(host_.self()); }
+
+  void on(const Listed& listed);
+  void on(RelayId from, const Holdings& holdings);
+  void on(Pulled pulled);
+  void beat();
+
+ private:
+  struct Check {
+    MatchId match;
+    std::map<RelayId, Holdings> heard;
+  };
+  struct Shortage {
+    MatchId match;
+    Span span;
+  };
+
+  void advance();
+  void begin_sweep();
+  void ask_about_checks();
+  [[nodiscard]] std::vector<RelayId> silent_in(const Check& check) const;
+  void conclude(const Check& check);
+  void ask_own_disk(Task task);
+
+  Host& host_;
+  Outbox& outbox_;
+  Figures& figures_;
+  std::set<RelayId> doubted_;  ///< For the next sweep.
+  Instant sweep_at_ = kNever;
+
+  // The sweep in hand goes a page at a time: it lists, checks, then copies.
+  std::set<RelayId> sweeping_;
+  std::optional<std::uint64_t> next_page_;
+  std::map<Question, Check> checks_;
+  Instant checks_end_;
+  std::deque<Shortage> shortages_;
+  Question question_ = 0;  ///< To our own disk.
+  Instant ask_at_ = kLongAgo;
+  TokenBucket copied_bytes_;
+};
+
+}  // namespace tw::recording
