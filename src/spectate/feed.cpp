@@ -43,7 +43,7 @@ void Feed::tend(Instant now, Instant deadline) {
 
   if (now - sought_ < kSeekPeriod || (closed_ && closed_->why == down::Closed::Why::kSaved)) return;
   sought_ = now;
-  const bool lost = key_ ? intake.stalled_for(kSeekAfter, now) : !intake.outlook(now).more;
+  const bool lost = key_ ? intake.stalled_for(kSeekAfter, now) : !intake.outlook(now).more();
   if (lost || is_concluded()) venue_.seek(showing_.match);
 }
 
@@ -94,11 +94,11 @@ down::Programme Feed::programme(const Stand& stand, Instant now) const {
     programme.status = Status::kElsewhere;
   } else if (key_ && (!stand.channel || stand.channel->failed())) {
     programme.status = Status::kNoView;
-  } else if (is_live() && (outlook.more || is_concluded())) {
+  } else if (is_live() && (outlook.more() || is_concluded())) {
     programme = {Status::kLive, 0, static_cast<std::uint8_t>(game_->table().tick_rate),
                  static_cast<std::uint8_t>(key_->teams.size()),
                  static_cast<std::uint16_t>(game_->table().view_bytes)};
-  } else if (!outlook.more && !closed_) {
+  } else if (!outlook.more() && !closed_) {
     programme.status = Status::kSeeking;
   }
   programme.sources = std::move(outlook.sources);
@@ -107,7 +107,13 @@ down::Programme Feed::programme(const Stand& stand, Instant now) const {
 
 const down::Closed* Feed::end_for(const Stand& stand, const Spectator& spectator, Instant now) const {
   if (!closed_) return nullptr;
-  if (!is_concluded()) return now >= closed_ripens_at() && !intake.outlook(now).more ? &*closed_ : nullptr;
+  if (!is_concluded()) {
+    // The homes only presume a loss. But a seat that outlasts a saved result missed the end, and will never
+    // have it.
+    const Intake::Outlook outlook = intake.outlook(now);
+    const bool hopeful = closed_->why == down::Closed::Why::kSaved ? outlook.pending : outlook.more();
+    return now >= closed_ripens_at() && !hopeful ? &*closed_ : nullptr;
+  }
   const bool seen =
       stand.channel && spectator.has_final && spectator.next_event >= stand.channel->events_end();
   return seen && closed_->why == down::Closed::Why::kSaved ? &*closed_ : nullptr;

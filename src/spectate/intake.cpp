@@ -143,12 +143,13 @@ void Intake::start_over() {
 }
 
 Intake::Outlook Intake::outlook(Instant now) const {
-  Outlook outlook{.more = !waiting_.empty()};
+  Outlook outlook{.pending = !waiting_.empty()};
   for (const Source& source : sources_) {
     if (now - source.heard > kSourceSilenceMax / 2) continue;
     outlook.wait_ms =
         outlook.sources.empty() ? source.offer.wait_ms : std::min(outlook.wait_ms, source.offer.wait_ms);
-    outlook.more = outlook.more || source.offer.seated || source.offer.newest > received_;
+    outlook.growing = outlook.growing || source.offer.seated;
+    outlook.pending = outlook.pending || source.offer.newest > received_;
     outlook.barred = outlook.barred || source.offer.barred;
     outlook.sources.push_back(source.relay);
   }

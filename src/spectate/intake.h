@@ -39,8 +39,11 @@ class Intake {
   struct Outlook {
     std::vector<RelayId> sources;
     bool barred = false;
-    bool more = false;  ///< Some spool is growing, or has records that have not come yet.
+    bool growing = false;  ///< Some spool still has its seat.
+    bool pending = false;  ///< Some has records that have not been taken yet.
     std::uint32_t wait_ms = 0;
+
+    [[nodiscard]] bool more() const { return growing || pending; }
   };
   [[nodiscard]] Outlook outlook(Instant now) const;
 

@@ -365,10 +365,13 @@ TEST(Spectators, AreShedForWantOfTimeAndTheMatchIsNotSlowed) {
 }
 
 TEST(Spectators, AreShownNothingWrongInAStorm) {
-  const char* const wanted = std::getenv("SEEDS");
-  const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 20;
+  const auto setting = [](const char* name, std::uint64_t usual) -> std::uint64_t {
+    return std::getenv(name) != nullptr ? std::stoull(std::getenv(name)) : usual;
+  };
+  const std::uint64_t first = setting("SEED", 1);
+  const std::uint64_t seeds = setting("SEEDS", 20);
   std::uint64_t states = 0;
-  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+  for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
     SCOPED_TRACE(seed);
     Layout layout = region();
     layout.rules = {seed % 2 == 0 ? 60U : 20U, static_cast<tw_scope>(seed % 3)};
@@ -386,7 +389,9 @@ TEST(Spectators, AreShownNothingWrongInAStorm) {
     for (const One& one : crowd.all) {
       states += one.states;
       if (!match.result() || story.disk_losses > 1) continue;
-      EXPECT_TRUE(story.run_until([&] { return one.closed.has_value(); }, 60s));
+      EXPECT_TRUE(story.run_until([&] { return one.closed.has_value(); }, 60s))
+          << "phase " << one.status().phase << " at relay " << one.status().relay << ", tick "
+          << one.tick.value;
     }
   }
   EXPECT_GT(states, seeds * 100);
