@@ -147,6 +147,27 @@ TEST(Saving, WorksOnSmallMeshes) {
   }
 }
 
+TEST(Saving, OnTwoSitesWaitsForTheSecondAndOutlivesARestartOfTheFirst) {
+  World world(europe(2));
+  const RelayId london = world.relay_at("london");
+  const RelayId amsterdam = world.relay_at("amsterdam");
+  const MatchId match = numbered_match(1);
+  world.kill(amsterdam);
+  for (int second = 0; second < 20; ++second) {
+    world.finish(london, match);
+    world.run_for(1s);
+  }
+  EXPECT_FALSE(world.shards().saved().contains(match));
+  EXPECT_THAT(std::get<reply::Unavailable>(world.ask(london, request::ReadResult{match})).why,
+              testing::HasSubstr("on one site"));
+
+  world.restart(london, MemoryStore(world.machine(london).disk));
+  world.restart(amsterdam, {});
+  world.run_for(2s);
+  EXPECT_EQ(world.copies_of(match), 2U);
+  EXPECT_TRUE(is<reply::Saved>(world.ask(amsterdam, request::ReadResult{match})));
+}
+
 TEST(Saving, AFullDiskIsNoCopy) {
   World world(europe(3));
   for (const char* site : {"london", "paris"}) world.machine(world.relay_at(site)).disk.set_full(true);
