@@ -36,6 +36,8 @@ RelayNumber relay_named(const Scenario& scenario, const std::string& name) {
 }
 
 Scenario share_of(Scenario scenario, const PartOptions& options) {
+  if (!scenario.spectators.empty())
+    throw std::runtime_error("only a trial on one machine can have [[spectators]]");
   const PartShare share = options.share;
   if (!options.beside.empty()) {
     scenario.lobbies = {{.cities = {{scenario.city_of(relay_named(scenario, options.beside))}}}};

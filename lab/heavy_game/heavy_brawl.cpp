@@ -5,6 +5,7 @@
 #include <charconv>
 #include <chrono>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <span>
 #include <sstream>
@@ -94,7 +95,7 @@ const tw_game* tw_game_entry(const char* options) {
     }
   }
   step_cost = Microseconds(step_cost_us);
-  heavy_table = *inner;
+  std::memcpy(&heavy_table, inner, std::min<std::size_t>(inner->struct_bytes, sizeof heavy_table));
   if (module_at == std::string::npos) heavy_table.name = "heavy-brawl";
   heavy_table.state_bytes = std::max<std::uint32_t>(inner->state_bytes, state_bytes);
   heavy_table.init = init;

@@ -25,6 +25,8 @@ TEST(Opening, NamesWhatIsWrong) {
   EXPECT_THAT(refusal(ticket.substr(0, 100)), HasSubstr("cut short"));
   EXPECT_THAT(refusal('"' + ticket + '"'), HasSubstr("quotes"));
   EXPECT_THAT(refusal(mesh.ticket(kPingPlayer)), HasSubstr("ping ticket"));
+  EXPECT_THAT(refusal(ticket_to_text({.player = kSpectatorPlayer, .relays = {{}}})),
+              HasSubstr("a spectator's ticket"));
   const tw_transport mute{.interface_count = 1};
   EXPECT_THAT(refusal(ticket, &mute), HasSubstr("send"));
   EXPECT_EQ(tw_client_open(nullptr, nullptr), nullptr);

@@ -45,6 +45,13 @@ TEST_F(Module, AnOldVersionPlaysOnWhenItsFileIsOverwritten) {
   EXPECT_EQ(before.game->init({.players = {{}}}, state), std::nullopt);
 }
 
+TEST_F(Module, WhatFollowsAnOlderAndShorterTableIsNotRead) {
+  const LoadedGame older = load_game(FAULTY_MODULE, "short-table");
+  ASSERT_TRUE(older.game) << older.error;
+  EXPECT_EQ(older.game->table().public_view, nullptr);
+  EXPECT_NE(load_game(FAULTY_MODULE, "public-global").game->table().public_view, nullptr);
+}
+
 TEST_F(Module, EachSetOfOptionsHasItsOwnGlobals) {
   const LoadedGame small = load_game(HEAVY_MODULE, "state_bytes=4096");
   const LoadedGame large = load_game(HEAVY_MODULE, "step_cost_us=1.5 state_bytes=65536");

@@ -62,6 +62,7 @@ constexpr auto kCases = std::to_array<Case>({
     {"uninitialised", "tick 20: the state .* played again"},
     {"event-global", "tick 20: the events .* played again"},
     {"view-global", "tick 20: the view of player 0 .* played again"},
+    {"public-global", "tick 20: the public view .* played again"},
     {"self-pointer", "tick 20: the state .* at another address"},
     {"asset-pointer", "tick 20: the state .* in another process"},
     {"process", "tick 20: the state .* in another process"},

@@ -97,6 +97,26 @@ faults = [{ at_s = 1, kind = "kill", target = "busiest" }])");
   EXPECT_EQ(check::run_check(dir, std::cout), 0);
 }
 
+TEST_F(TrialTest, SpectatorsOutlastTheAuthorityAndTheirOwnRelay) {
+  const api::Json report = trial(R"(seed = 3
+duration_s = 7
+warmup_s = 2
+mesh.sites = ["london", "amsterdam", "paris", "frankfurt", "madrid"]
+matches = { concurrent = 2, length_s = [30, 30], players = 4, pin = "london" }
+players = [{ name = "wired", link = { delay_ms = 3 } }]
+spectators = [
+  { name = "fans", per_match = 20, cities = { madrid = 1 }, link = { delay_ms = 5, loss_pct = 1 } },
+  { name = "coaches", per_match = 2, matches = 2, delay_s = 1, team = 1 },
+]
+faults = [{ at_s = 1, kind = "kill", target = "london" }, { at_s = 4, kind = "kill", target = "madrid" }])");
+  const api::Json& fans = report["spectators"]["fans"];
+  EXPECT_EQ(fans["saw_the_end"], 20);
+  EXPECT_GT(fans["relay_changes"], 0);
+  EXPECT_EQ(report["spectators"]["coaches"]["saw_the_end"], 4);
+  EXPECT_GT(report["checked"]["spectator_states"], 0);
+  EXPECT_EQ(check::run_check(dir, std::cout), 0);
+}
+
 TEST_F(TrialTest, EveryKindOfFaultAndPlayerKeepsThePromises) {
   const api::Json report = trial(R"(seed = 2
 duration_s = 14

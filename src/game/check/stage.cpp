@@ -84,6 +84,7 @@ Stage::Stage(const Game& game, const GameSetup& setup)
   add("the outcome", TW_OUTCOME_BYTES_MAX);
   add("the answer of result", 1);
   for (const tw_audience audience : audiences_.all) add(name_of(audience), view_.bytes().size());
+  if (game.table().public_view != nullptr) add("the public view", view_.bytes().size());
 }
 
 void Stage::open() {
@@ -130,6 +131,12 @@ void Stage::observe() {
     require(game_.view(state, audiences_.all[index], view_.bytes()));
     if (view_.was_overrun()) fail("view wrote past view_bytes");
     store(kFirstView + index, view_.bytes());
+  }
+  if (game_.table().public_view != nullptr) {
+    litter_stack();
+    require(game_.public_view(state, view_.bytes()));
+    if (view_.was_overrun()) fail("public_view wrote past view_bytes");
+    store(kFirstView + audiences_.all.size(), view_.bytes());
   }
   if (std::memcmp(state.data(), scene_.data(), state.size()) != 0) fail("view or result changed the state");
 }

@@ -135,6 +135,12 @@ const tw_game* tw_game_entry(const char* options) {
            init,        step,
            view,        result,
            predict,     fault == "no-bot" ? nullptr : bot};
+  if (fault == "public-global" || fault == "short-table") {
+    table.public_view = [](const void* state, void* out) {
+      if (static_cast<const State*>(state)->tick == kFaultyTick) *static_cast<std::uint64_t*>(out) = ++calls;
+    };
+  }
+  if (fault == "short-table") table.struct_bytes = offsetof(tw_game, public_view);
   if (fault == "old-abi") table.abi = 0;
   return fault == "refuse" ? nullptr : &table;
 }
