@@ -62,6 +62,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} is full, failing or corrupt"}
 
+      - alert: TidewaterRecordingsAtRisk
+        expr: increase(tidewater_recording_pieces_short_total[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot get its matches' recordings onto two sites"}
+
       - alert: TidewaterDatagramsOverflow
         expr: rate(tidewater_overflowed_datagrams_total[2m]) > 0
         for: 5m

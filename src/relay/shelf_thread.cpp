@@ -39,6 +39,7 @@ std::optional<recording::Shelved> ShelfThread::take_shelved() {
 void ShelfThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-shelf");
   Instant quiet_until = kLongAgo;
+  std::uint64_t last_bytes = std::numeric_limits<std::uint64_t>::max();
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
     const std::vector<recording::Task> tasks = std::exchange(tasks_, {});
@@ -51,6 +52,8 @@ void ShelfThread::run(const std::stop_token& stop) {
       spdlog::warn("recordings_failed why=\"{}\"", done.usage.trouble);
       quiet_until = start + kTroubleLogPeriod;
     }
+    const bool shrinking = done.usage.bytes < std::exchange(last_bytes, done.usage.bytes) &&
+                           done.usage.bytes > done.usage.allowed_bytes;
 
     lock.lock();
     if (!shelved_) shelved_.emplace();
@@ -59,7 +62,7 @@ void ShelfThread::run(const std::stop_token& stop) {
     if (!tasks.empty()) control_.ring();
     // Recordings take at most half of a slow disk's time. What they cannot write in that is refused.
     if (took > kSlowTurn) submitted_.wait_for(lock, stop, std::min(took, kRestMax), [] { return false; });
-    if (submitted_.wait_for(lock, stop, kTendPeriod, [&] { return !tasks_.empty(); }))
+    if (!shrinking && submitted_.wait_for(lock, stop, kTendPeriod, [&] { return !tasks_.empty(); }))
       submitted_.wait_for(lock, stop, kGatherTime, [&] { return has_reads_; });
   }
 }

@@ -16,6 +16,9 @@ namespace {
 constexpr std::int64_t kApplicationId = 0x54575243;  // "TWRC"
 constexpr std::int64_t kSchemaVersion = 1;
 constexpr std::int64_t kPageBytes = 4096;
+/// In one transaction. Pages that move pass through the log, so a large step would need the room that it
+/// frees.
+constexpr std::int64_t kPagesShedMax = 4096;
 /// Evicted matches are remembered in about a sixteenth of the room, the latest first.
 constexpr std::uint64_t kBytesPerEvictedId = 1024;
 constexpr std::uint64_t kEvictedIdsMin = 1024;
@@ -190,8 +193,9 @@ std::vector<Span> RecordingsFile::spans(const Entry& entry, Span starts) {
 }
 
 void RecordingsFile::make_room() {
-  const auto allowed_pages = static_cast<std::int64_t>(usage_.allowed_bytes / kPageBytes);
   std::int64_t pages = database_.integer("PRAGMA page_count");
+  const auto allowed_pages =
+      std::max(static_cast<std::int64_t>(usage_.allowed_bytes / kPageBytes), pages - kPagesShedMax);
   if (pages > allowed_pages) {
     while (pages - database_.integer("PRAGMA freelist_count") > allowed_pages && evict_oldest()) {
     }

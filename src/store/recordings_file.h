@@ -16,8 +16,8 @@ class RecordingsFile {
   /// Makes the file if there is none. It adds to the counters in `usage`, which outlives it.
   RecordingsFile(const std::filesystem::path& file, recording::Usage& usage);
 
-  /// One transaction, which ends by evicting until the file fits `usage.allowed_bytes`. If it throws, the
-  /// object is of no further use.
+  /// One transaction, which ends by shrinking the file to `usage.allowed_bytes`, or a step toward that. If it
+  /// throws, the object is of no further use.
   std::vector<recording::Answer> execute(std::span<const recording::Task> tasks);
 
   /// The file only shrinks on disk at a checkpoint. This makes one now.

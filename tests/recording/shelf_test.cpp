@@ -120,6 +120,17 @@ TEST_F(OnDisk, RecordingsShrinkUnaskedAsSomethingElseFillsTheDisk) {
   EXPECT_EQ(put(21, {0, 1}), State::kHeld);
 }
 
+TEST_F(OnDisk, ALargeShrinkIsMadeInStepsThatNeedLittleRoom) {
+  reopen(100 * kMib);
+  for (std::uint8_t match = 1; match <= 60; ++match) put(match, {0, 1}, kMib);
+  reopen(20 * kMib);
+  EXPECT_GT(shelf->execute({}).usage.bytes, 40 * kMib);
+  EXPECT_LT(fs::file_size(file), 50 * kMib);
+  shelf->execute({});
+  EXPECT_LE(shelf->execute({}).usage.bytes, 20 * kMib);
+  EXPECT_FALSE(seek(60).evicted);
+}
+
 TEST_F(OnDisk, ABudgetOfNothingRefusesEverything) {
   reopen(0);
   EXPECT_EQ(put(1, {0, 1}), State::kRefused);
