@@ -48,7 +48,9 @@ class Inbox {
   [[nodiscard]] bool empty() const { return count_ == 0; }
   [[nodiscard]] ByteView contents() const { return {bytes_.data(), used_}; }
   /// Where the next letter will go.
-  void prefetch_end() const { prefetch_bytes(bytes_.data() + used_, kCacheLineBytes + sizeof(Label)); }
+  void prefetch_end() const {
+    if (!bytes_.empty()) prefetch_bytes(bytes_.data() + used_, kCacheLineBytes + sizeof(Label));
+  }
 
   /// Hands over each letter, player by player and each player's in order of arrival, which is the order
   /// that the game wants its inputs in. `take` puts nothing back.
