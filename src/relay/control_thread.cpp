@@ -124,7 +124,9 @@ void ControlThread::turn() {
   bool backlog = false;
   for (const auto& shard : shards_) backlog |= !shard->orders().push_backlog();
   if (received.more || plane_.drained()) return;
-  if (heard || backlog) return doorbell_.wait(std::min(next, now + kPollPeriod));
+  // A lone datagram is not worth a second wake-up to look for another.
+  const bool streaming = heard && now - std::exchange(heard_at_, now) < 2 * kPollPeriod;
+  if (streaming || backlog) return doorbell_.wait(std::min(next, now + kPollPeriod));
   doorbell_.wait(std::min(next, now + kSleepMax), port_->descriptor());
 }
 

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "net/clock.h"
 #include "net/descriptor.h"
 #include "net/xdp/packet.h"
@@ -22,6 +23,9 @@ constexpr std::size_t kMemoryBytes = std::size_t{kReceiveFrames + kSendFrames} *
 constexpr std::uint32_t kStaggerBytes = 64;
 constexpr std::uint32_t kStaggers = 8;
 static_assert(kStaggerBytes * (kStaggers - 1) + kIpv6HeadersBytes + kPayloadBytesMax <= kFrameBytes);
+
+constexpr std::ptrdiff_t kFramesAhead = 3;
+constexpr std::size_t kUsualPacketBytes = 192;
 
 /// The kernel frees a dead process's queue in the background, so a quick restart can find it still taken.
 constexpr Duration kBindPatience = 3s;
@@ -129,6 +133,10 @@ ByteSpan Queue::add(std::size_t size, Instant not_after) {
   if (free_frames_.empty()) return {};
   const ByteSpan room(memory_.get() + free_frames_.back(), size);
   free_frames_.pop_back();
+  // Ciphers read what they have just written, so a cold frame would hold them up for a whole miss.
+  if (std::ssize(free_frames_) >= kFramesAhead) {
+    prefetch_bytes(memory_.get() + free_frames_.end()[-kFramesAhead], kUsualPacketBytes);
+  }
   waiting_.emplace_back() = {room, not_after};
   return room;
 }
