@@ -13,8 +13,6 @@
 namespace tw::bench {
 namespace {
 
-/// A relay's own period.
-constexpr Duration kServersTurn = 2ms;
 constexpr Duration kWarmUp = 1500ms;
 /// As many players as a thread of the lab's bots has.
 constexpr std::size_t kGroupsPerCrowd = 14;

@@ -11,6 +11,8 @@ namespace tw::bench {
 
 inline constexpr std::size_t kPlayersPerMatch = 10;
 inline constexpr std::int64_t kTickRate = 60;
+/// A relay's own period.
+inline constexpr Duration kServersTurn = 2ms;
 
 struct Traffic {
   std::size_t matches = 0;  ///< On each server. A multiple of kMatchesPerGroup.

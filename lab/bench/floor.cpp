@@ -2,6 +2,7 @@
 
 #include "lab/bench/baseline.h"
 #include "lab/bots/shared_socket.h"
+#include "net/clock.h"
 #include "net/socket_port.h"
 #include "net/xdp/xdp_port.h"
 
@@ -28,6 +29,7 @@ class FloorServer final : public Server {
   [[nodiscard]] std::size_t parts() const override { return players_.size() / kPlayersPerGroup; }
 
   void begin_turn() override {
+    turn_ = net::now();
     port_->receive_turn([&](const net::Datagram& datagram) {
       PlayerNumber player = 0;
       if (datagram.bytes.size() < sizeof player) return;
@@ -39,16 +41,18 @@ class FloorServer final : public Server {
 
   void tick(std::size_t group) override {
     for (const Address& player : std::span(players_).subspan(group * kPlayersPerGroup, kPlayersPerGroup)) {
-      if (player.port != 0) port_->send(player, state_);
+      if (player.port != 0)
+        std::ranges::copy(state_, port_->datagram(player, state_.size(), turn_ + 1s).begin());
     }
   }
 
-  void end_turn() override { port_->flush(); }
+  void end_turn() override { port_->flush_by(turn_ + kServersTurn); }
 
  private:
   std::unique_ptr<net::Port> port_;
   std::vector<Address> players_;
   Bytes state_;
+  Instant turn_;
 };
 
 /// They share a socket, and each sends at a moment of its own, as the lab's bots do.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -100,6 +101,9 @@ VethNetwork::VethNetwork(const std::vector<unsigned>& queues) : stem_(unique_ste
   // They stand in for interrupts, which wait for no thread.
   for (const pid_t thread : polling_threads(stem_))
     setpriority(PRIO_PROCESS, static_cast<id_t>(thread), PRIO_MIN);
+  // And a wire is never full because a player is busy. A veth's ring is, within two milliseconds.
+  const sched_param lowest{.sched_priority = 1};
+  for (const pid_t thread : players_receive_threads()) sched_setscheduler(thread, SCHED_FIFO, &lowest);
   players_.enter();
 }
 

@@ -27,6 +27,8 @@ struct PortCounters {
   /// Of `received` and `sent`, those that an AF_XDP port left to the kernel's stack.
   std::uint64_t received_by_kernel = 0;
   std::uint64_t sent_by_kernel = 0;
+  /// Of `sent`, those that left in the buffer of a packet that had just arrived.
+  std::uint64_t sent_by_exchange = 0;
 
   PortCounters& operator+=(const PortCounters& other) {
     received += other.received;
@@ -37,6 +39,7 @@ struct PortCounters {
     overflowed += other.overflowed;
     received_by_kernel += other.received_by_kernel;
     sent_by_kernel += other.sent_by_kernel;
+    sent_by_exchange += other.sent_by_exchange;
     return *this;
   }
 };
@@ -62,6 +65,11 @@ class Port : public Outlet {
 
   virtual Batch receive() = 0;
   virtual void flush() = 0;
+  /// Like flush(), but datagrams that have a deadline may wait until `latest` for a cheaper way out. The
+  /// caller must receive() then, and not rely on descriptor() meanwhile.
+  virtual void flush_by(Instant /*latest*/) { flush(); }
+  /// When the last datagram left that flush_by() let wait, or kNever while one may be waiting.
+  [[nodiscard]] virtual Instant waited_until() const { return kLongAgo; }
   /// Has the kernel drop this share, at random, of the datagrams whose first byte is `kind`, and count them
   /// as overflowed. A back end that reads a datagram for about the cost of dropping it need not.
   virtual void thin(std::uint8_t /*kind*/, double /*share*/) {}

@@ -13,6 +13,8 @@ constexpr std::size_t kOrdersPerTurn = 32;
 /// Bounds how long an order, or the end of the process, waits for a shard with nothing to do.
 constexpr Duration kSleepMax = 50ms;
 constexpr Duration kCountersPeriod = 1s;
+/// Datagrams received: forty matches' worth. With fewer, a millisecond matters more than the work it saves.
+constexpr std::uint64_t kThrongedPerPeriod = 24'000;
 
 }  // namespace
 
@@ -67,7 +69,9 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
 
 void ShardThread::pass_news(Instant now) {
   if (now >= next_counters_) {
-    news_.send(port_->counters());
+    const net::PortCounters counters = port_->counters();
+    thronged_ = counters.received - std::exchange(received_, counters.received) >= kThrongedPerPeriod;
+    news_.send(counters);
     next_counters_ = now + kCountersPeriod;
   }
   if (!news_.push_backlog() || urgent_news_) control_.ring();
@@ -84,6 +88,14 @@ Instant ShardThread::now() {
 
 void ShardThread::flush() {
   port_->flush();
+}
+
+void ShardThread::flush_by(Instant latest) {
+  thronged_ ? port_->flush_by(latest) : port_->flush();
+}
+
+Instant ShardThread::waited_until() {
+  return port_->waited_until();
 }
 
 void ShardThread::thin_inputs(double share) {

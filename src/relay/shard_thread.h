@@ -30,6 +30,8 @@ class ShardThread final : private ShardHost {
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
   Instant now() override;
   void flush() override;
+  void flush_by(Instant latest) override;
+  Instant waited_until() override;
   void thin_inputs(double share) override;
   void report(Report report) override;
 
@@ -41,6 +43,8 @@ class ShardThread final : private ShardHost {
   Channel<Order> orders_;
   Channel<News> news_;
   bool urgent_news_ = false;
+  bool thronged_ = false;  ///< Frames may wait for a cheaper way out.
+  std::uint64_t received_ = 0;
   Instant next_counters_ = kLongAgo;
   ShardHeap heap_;
   std::jthread thread_;

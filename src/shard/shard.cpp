@@ -66,6 +66,7 @@ class Shard::Parts {
   void wait_for_spare_time(Room& room);
   void flush();
   void flush_frames();
+  void judge_departures();
 
   Commons commons_;
   Random random_;
@@ -241,6 +242,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   read_clock();
   moment_.heard_until = std::max(moment_.heard_until, std::min(heard_until, moment_.now));
   moment_.lag = lag_.at(moment_.now) > kDelayOrdinary ? lag_.at(moment_.now) : Duration{};
+  judge_departures();
   const Instant start = flushed_ = moment_.now;
   const Duration reading = std::max(start - turn_ended_ - slept, Duration{});
   run_due(reading);
@@ -362,11 +364,21 @@ void Shard::Parts::flush() {
 
 /// Trunks wait for the end of the beat's work, so that their datagrams are full.
 void Shard::Parts::flush_frames() {
-  commons_.host.flush();
+  // A frame may wait until the beat after it was due, which leaves another beat before it is late.
+  Instant due = moment_.now;
+  for (const Commons::Departure& departure : commons_.departures) due = std::min(due, departure.due);
+  commons_.host.flush_by(on_the_beat(due + 10us));  // Ticks and beats round differently.
   read_clock();
   flushed_ = moment_.now;
+  judge_departures();
+}
+
+/// Frames that waited together are all judged by the last to leave.
+void Shard::Parts::judge_departures() {
+  const Instant left = std::max(flushed_, commons_.host.waited_until());
+  if (left == kNever) return;
   for (const Commons::Departure& departure : commons_.departures) {
-    if (moment_.now - departure.due <= Tally::kLateAfter) continue;
+    if (left - departure.due <= Tally::kLateAfter) continue;
     Room* const room = rooms_.find(departure.seat);
     if (room != nullptr && room->seat->authority() != nullptr)
       room->seat->authority()->left_late(departure.due);

@@ -130,6 +130,121 @@ TEST_F(Xdp, ADatagramPastItsDeadlineStays) {
   EXPECT_EQ(ports[0]->counters().expired, 1U);
 }
 
+/// With a port that lets datagrams wait for an arrival.
+class Exchange : public Xdp {
+ protected:
+  void SetUp() override {
+    Xdp::SetUp();
+    if (IsSkipped()) return;
+    ports = open();
+    if (!driver_can()) GTEST_SKIP() << "needs Linux 6.3";
+    send_until(true, port(), *player);
+    port().flush_by(kNever);
+  }
+
+  bool driver_can() {
+    return host().space.inside([&] {
+      return net::driver_sends_xdp_frames(net::Interface::find(host().interface, kEveryAddress).index);
+    });
+  }
+  net::Port& port() { return *ports[0]; }
+  void let_wait(const Address& to, ByteView bytes, Instant not_after = net::now() + 1h) {
+    send_by(port(), to, bytes, not_after);
+    port().flush_by(net::now() + 1h);
+  }
+
+  std::vector<std::unique_ptr<net::Port>> ports;
+};
+
+TEST_F(Exchange, ADatagramLeavesInTheBufferOfOneThatArrivesWhateverTheirSizes) {
+  const auto player6 = net::open_socket_port(VethNetwork::lab_ipv6());
+  send_until(true, port(), *player6);
+  port().flush_by(kNever);
+  std::uint64_t count = 0;
+  for (net::Port* const leaving_to : {player.get(), player6.get()}) {
+    for (const std::size_t out : {1UL, 61UL, 170UL}) {
+      for (const std::size_t in : {1UL, 46UL, 150UL}) {
+        let_wait(leaving_to->address(), pattern(out, count));
+        EXPECT_EQ(port().waited_until(), kNever);
+        const Instant before = net::now();
+        send_now(*player, shard(0), pattern(in, count));
+        const Received request = receive(port(), 1)[0];
+        EXPECT_EQ(request.bytes, pattern(in, count));
+        EXPECT_EQ(request.from, player->address());
+        EXPECT_GE(request.arrival, before);
+        EXPECT_EQ(receive(*leaving_to, 1)[0].bytes, pattern(out, count));
+        EXPECT_GE(port().waited_until(), before);
+        EXPECT_LE(port().waited_until(), request.arrival);
+        EXPECT_EQ(port().counters().sent_by_exchange, ++count);
+      }
+    }
+  }
+}
+
+TEST_F(Exchange, ADatagramThatNothingCameForLeavesWhenItsTimeIsUp) {
+  send_by(port(), player->address(), pattern(50), net::now() + 1h);
+  const Instant latest = net::now() + 5ms;
+  port().flush_by(latest);
+  net::sleep_until(latest);
+  port().receive();
+  EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50));
+  EXPECT_GE(port().waited_until(), latest);
+  EXPECT_LE(port().waited_until(), net::now());
+}
+
+TEST_F(Exchange, ADatagramPastItsDeadlineStaysAndTheArrivalIsKept) {
+  let_wait(player->address(), pattern(50, 0), net::now());
+  send_now(*player, shard(0), pattern(20));
+  EXPECT_EQ(receive(port(), 1)[0].bytes, pattern(20));
+  send_now(port(), player->address(), pattern(50, 1));
+  EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50, 1));
+  EXPECT_EQ(port().counters().expired, 1U);
+}
+
+TEST_F(Exchange, WhatWasExchangedAndWhatWasNotAreReadInOrderOfArrival) {
+  const auto marker = host().space.inside([&] { return net::open_socket_port(shard(kQueues)); });
+  constexpr std::size_t kBurst = 200;
+  for (std::size_t tag = 0; tag < kBurst / 2; ++tag) let_wait(player->address(), pattern(10));
+  // Every other one is too big to be exchanged.
+  const auto request = [&](std::size_t tag) { return pattern(tag % 2 == 0 ? 400 : 40, tag); };
+  for (std::size_t tag = 0; tag < kBurst; ++tag) send_now(*player, shard(0), request(tag));
+  // The second comes in a later poll than the first, which follows all those through the same queue.
+  for (int count = 0; count < 2; ++count) {
+    send_now(*player, marker->address(), pattern(1));
+    receive(*marker, 1);
+  }
+  const std::vector<Received> requests = receive(port(), kBurst);
+  for (std::size_t tag = 0; tag < kBurst; ++tag) ASSERT_EQ(requests[tag].bytes, request(tag));
+  EXPECT_EQ(port().counters().sent_by_exchange, kBurst / 2);
+}
+
+TEST_F(Exchange, RecallsRaceWithArrivalsAndEachDatagramStillMovesOnce) {
+  constexpr std::size_t kBurst = 60;
+  const auto expect_burst = [&](net::Port& reader, std::size_t round) {
+    std::vector<Received> burst = receive(reader, kBurst);
+    std::ranges::sort(burst, {}, [](const Received& one) { return one.bytes.size(); });
+    for (std::size_t tag = 0; tag < kBurst; ++tag) ASSERT_EQ(burst[tag].bytes, pattern(10 + tag, round));
+  };
+  for (std::size_t round = 0; round < 300; ++round) {
+    for (std::size_t tag = 0; tag < kBurst; ++tag) let_wait(player->address(), pattern(10 + tag, round));
+    for (std::size_t tag = 0; tag < kBurst; ++tag) send_now(*player, shard(0), pattern(10 + tag, round));
+    port().flush();
+    port().flush_by(kNever);
+    ASSERT_NO_FATAL_FAILURE(expect_burst(port(), round));
+    ASSERT_NO_FATAL_FAILURE(expect_burst(*player, round));
+  }
+}
+
+TEST_F(Exchange, NothingWaitsOnADriverThatWouldDropIt) {
+  ports.clear();
+  network->players().run(fmt::format("ethtool -K {} gro off", host().players_interface));
+  ports = open();
+  EXPECT_FALSE(driver_can());
+  port().flush_by(kNever);
+  let_wait(player->address(), pattern(50));
+  EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50));
+}
+
 TEST_F(Xdp, OtherPortsOtherQueuesAndLoopbackGoThroughTheKernel) {
   const auto ports = open(shard(1), 1);  // On queue 0, while its datagrams are steered to queue 1.
   const auto other = host().space.inside([&] { return net::open_socket_port(shard(0)); });

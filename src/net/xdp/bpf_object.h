@@ -2,6 +2,7 @@
 
 #include <bpf/libbpf.h>
 
+#include <functional>
 #include <memory>
 
 #include "base/bytes.h"
@@ -19,7 +20,9 @@ namespace tw::net {
 
 using BpfObject = std::unique_ptr<bpf_object, decltype(&bpf_object__close)>;
 
-/// Loads an object into the kernel with `constants` as its read-only data. Throws std::system_error.
-BpfObject load_bpf(ByteView object, std::span<const std::byte> constants);
+/// Loads an object into the kernel with `constants` as its read-only data, after `prepare` has seen it.
+/// Throws std::system_error.
+BpfObject load_bpf(ByteView object, std::span<const std::byte> constants,
+                   const std::function<void(bpf_object*)>& prepare = {});
 
 }  // namespace tw::net

@@ -163,7 +163,7 @@ bool read_packet(ByteSpan packet, Datagram& datagram) {
   if (ntohs(load<std::uint16_t>(udp, offsetof(udphdr, len))) != udp.size()) return false;
   datagram.bytes = udp.subspan(sizeof(udphdr));
   datagram.from.port = ntohs(load<std::uint16_t>(udp, offsetof(udphdr, source)));
-  datagram.arrival = Instant{Duration{load<std::int64_t>(packet)}};
+  datagram.arrival = arrival_of(packet);
   return checksum_holds(carried, ipv4);
 }
 

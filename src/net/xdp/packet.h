@@ -1,6 +1,8 @@
 // The Ethernet, IP and UDP headers that the kernel would otherwise write and check.
 #pragma once
 
+#include <cstring>
+
 #include "net/port.h"
 #include "net/xdp/interface.h"
 
@@ -29,7 +31,14 @@ void finish_checksum(ByteSpan packet);
 /// Turns a packet that has been handed over into one that no host will accept.
 void spoil(ByteSpan packet);
 
-/// Reads a packet as the XDP program delivers it, with its arrival time in place of its MAC addresses.
+/// Of a packet as the XDP program delivers it, which has the time in place of its MAC addresses.
+inline Instant arrival_of(ByteView packet) {
+  std::int64_t ns = 0;
+  std::memcpy(&ns, packet.data(), sizeof ns);
+  return Instant{Duration{ns}};
+}
+
+/// Reads a packet as the XDP program delivers it.
 /// False if a length or a checksum is wrong, or no host can have its source address.
 [[nodiscard]] bool read_packet(ByteSpan packet, Datagram& datagram);
 

@@ -141,6 +141,13 @@ ByteSpan Queue::add(std::size_t size, Instant not_after) {
   return room;
 }
 
+void Queue::add_copy(ByteView packet, Instant not_after) {
+  const ByteSpan room = add(packet.size(), not_after);
+  if (room.empty()) return void(++counters_.unsent);
+  std::ranges::copy(packet, room.begin());
+  waiting_.back().finished = true;
+}
+
 void Queue::flush() {
   submit();
   // Goes on for as long as the device takes packets. What it does not take waits for the next flush.
@@ -168,7 +175,7 @@ void Queue::submit() {
       ++counters_.expired;
       continue;
     }
-    finish_checksum(outgoing.packet);
+    if (!outgoing.finished) finish_checksum(outgoing.packet);
     std::uint32_t slot = 0;
     TW_CHECK(xsk_ring_prod__reserve(&transmit_, 1, &slot) == 1);
     *xsk_ring_prod__tx_desc(&transmit_, slot) = {.addr = offset_of(outgoing.packet),

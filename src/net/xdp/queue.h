@@ -36,6 +36,8 @@ class Queue {
   /// Room for a packet, to be filled before the next call but for finish_checksum(). Empty if all the room
   /// is in flight. It leaves by the next flush(), or later if the device is busy, but not after `not_after`.
   ByteSpan add(std::size_t size, Instant not_after);
+  /// The same for a packet whose checksum is finished. It is lost if there is no room.
+  void add_copy(ByteView packet, Instant not_after);
   void flush();
 
  private:
@@ -45,6 +47,7 @@ class Queue {
   struct Outgoing {
     ByteSpan packet;
     Instant not_after;
+    bool finished = false;
   };
 
   void bind(const Interface& interface, std::uint32_t index);

@@ -1,16 +1,14 @@
 #include "net/xdp/route_watcher.h"
 
-#include <libmnl/libmnl.h>
 #include <linux/fib_rules.h>
 #include <linux/rtnetlink.h>
 #include <pthread.h>
 
 #include <algorithm>
 #include <cstring>
-#include <functional>
 
-#include "base/bytes.h"
 #include "net/clock.h"
+#include "net/xdp/netlink.h"
 
 namespace tw::net {
 namespace {
@@ -19,76 +17,6 @@ namespace {
 constexpr Duration kRestMin = 20ms;
 /// In case an announcement was lost, or the datagram that was to refresh a stale neighbour.
 constexpr Duration kRestMax = 2s;
-constexpr std::size_t kDumpBufferBytes = 32 * 1024;
-
-using Netlink = std::shared_ptr<mnl_socket>;
-
-Netlink open_netlink(unsigned groups) {
-  mnl_socket* const opened = mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC);
-  checked(opened != nullptr ? 0 : -1, "cannot open a netlink socket");
-  Netlink netlink(opened, mnl_socket_close);
-  checked(mnl_socket_bind(opened, groups, MNL_SOCKET_AUTOPID), "cannot bind a netlink socket");
-  return netlink;
-}
-
-/// One row of a kernel table: a fixed header, and attributes by type.
-template <class Header>
-struct Row {
-  Header header;
-  std::array<const nlattr*, 64> attributes{};
-
-  explicit Row(const nlmsghdr* message) {
-    std::memcpy(&header, mnl_nlmsg_get_payload(message), sizeof header);
-    const auto keep = [](const nlattr* attribute, void* row) {
-      auto& kept = static_cast<Row*>(row)->attributes;
-      if (mnl_attr_get_type(attribute) < kept.size()) kept[mnl_attr_get_type(attribute)] = attribute;
-      return MNL_CB_OK;
-    };
-    mnl_attr_parse(message, sizeof header, keep, this);
-  }
-
-  [[nodiscard]] bool has(int type) const { return attributes[type] != nullptr; }
-  [[nodiscard]] ByteView bytes(int type) const {
-    if (!has(type)) return {};
-    return {static_cast<const std::uint8_t*>(mnl_attr_get_payload(attributes[type])),
-            mnl_attr_get_payload_len(attributes[type])};
-  }
-  [[nodiscard]] std::uint32_t number(int type) const {
-    return has(type) ? mnl_attr_get_u32(attributes[type]) : 0;
-  }
-  /// All zeros if it is absent.
-  [[nodiscard]] NextHops::Ip ip(int type, int family) const {
-    Address address = family == AF_INET ? Address::from_v4({}, 0) : Address{};
-    const ByteSpan room = ByteSpan(address.ip).last(family == AF_INET ? 4 : 16);
-    if (bytes(type).size() == room.size()) std::memcpy(room.data(), bytes(type).data(), room.size());
-    return NextHops::ip_of(address);
-  }
-};
-
-/// False if `visit` was, for some row, or the table changed while it was being read.
-template <class Header>
-bool dump(std::uint16_t request, std::uint8_t family, std::function<bool(const Row<Header>&)> visit) {
-  const Netlink netlink = open_netlink(0);
-  std::vector<char> buffer(kDumpBufferBytes);
-  nlmsghdr* const message = mnl_nlmsg_put_header(buffer.data());
-  message->nlmsg_type = request;
-  message->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
-  // Each of these headers starts with its family.
-  *static_cast<std::uint8_t*>(mnl_nlmsg_put_extra_header(message, sizeof(Header))) = family;
-  if (mnl_socket_sendto(netlink.get(), message, message->nlmsg_len) < 0) return false;
-
-  const auto each = [](const nlmsghdr* row, void* visitor) {
-    return (*static_cast<decltype(visit)*>(visitor))(Row<Header>(row)) ? MNL_CB_OK : MNL_CB_ERROR;
-  };
-  int status = MNL_CB_OK;
-  errno = 0;
-  while (status == MNL_CB_OK) {
-    const ssize_t size = mnl_socket_recvfrom(netlink.get(), buffer.data(), buffer.size());
-    if (size < 0) return false;
-    status = mnl_cb_run(buffer.data(), static_cast<std::size_t>(size), 0, 0, each, &visit);
-  }
-  return status == MNL_CB_STOP || errno == EOPNOTSUPP;  // A kernel may be built without the table.
-}
 
 /// Policy routing can send any datagram anywhere, so with a rule beyond the standard ones we do not guess.
 bool has_standard_rules(std::uint8_t family) {
@@ -148,10 +76,39 @@ NextHops read_next_hops(unsigned interface_index) try {
   return {};
 }
 
+bool driver_sends_xdp_frames(unsigned interface_index) try {
+  // From linux/netdev.h, which came with Linux 6.3.
+  constexpr std::uint8_t kGetDevices = 1;
+  constexpr int kIndex = 1;
+  constexpr int kXdpFeatures = 3;
+  constexpr std::uint8_t kTransmits = 4;
+
+  std::uint16_t family = 0;
+  dump<genlmsghdr>(GENL_ID_CTRL, CTRL_CMD_GETFAMILY, [&](const Row<genlmsghdr>& row) {
+    if (!row.has(CTRL_ATTR_FAMILY_NAME) || !row.has(CTRL_ATTR_FAMILY_ID)) return true;
+    if (std::strcmp(mnl_attr_get_str(row.attributes[CTRL_ATTR_FAMILY_NAME]), "netdev") == 0) {
+      family = mnl_attr_get_u16(row.attributes[CTRL_ATTR_FAMILY_ID]);
+    }
+    return true;
+  });
+  bool sends = false;
+  return family != 0 &&
+         dump<genlmsghdr>(family, kGetDevices,
+                          [&](const Row<genlmsghdr>& row) {
+                            if (row.number(kIndex) == interface_index && row.has(kXdpFeatures)) {
+                              sends = (mnl_attr_get_u64(row.attributes[kXdpFeatures]) & kTransmits) != 0;
+                            }
+                            return true;
+                          }) &&
+         sends;
+} catch (const std::system_error&) {
+  return false;
+}
+
 RouteWatcher::RouteWatcher(unsigned interface_index)
     : interface_index_(interface_index),
-      announcements_(open_netlink(RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE |
-                                  RTMGRP_IPV4_RULE)) {
+      announcements_(open_netlink(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE |
+                                                     RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE)) {
   publish();
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -183,6 +140,7 @@ void RouteWatcher::run(const std::stop_token& stop) {
 }
 
 void RouteWatcher::publish() {
+  sends_xdp_frames_ = driver_sends_xdp_frames(interface_index_);
   NextHops hops = read_next_hops(interface_index_);
   const std::scoped_lock lock(mutex_);
   hops_ = std::move(hops);

@@ -7,6 +7,7 @@
 #include "net/socket_port.h"
 #include "net/xdp/diverter.h"
 #include "net/xdp/packet.h"
+#include "net/xdp/quay.h"
 #include "net/xdp/queue.h"
 #include "net/xdp/route_watcher.h"
 
@@ -15,8 +16,10 @@ namespace {
 
 /// What the ports of one interface share. The last to close takes the program off.
 struct Attachment {
-  Attachment(const std::string& name, const Address& first)
-      : interface(Interface::find(name, first)), diverter(interface, first.port), routes(interface.index) {}
+  Attachment(const std::string& name, const Address& first, unsigned queues)
+      : interface(Interface::find(name, first)),
+        diverter(interface, first.port, queues),
+        routes(interface.index) {}
 
   const Interface interface;
   Diverter diverter;
@@ -37,10 +40,12 @@ class XdpPort final : public Port {
         ipv6_(source(attachment_->interface.ipv6, bind)),
         kernel_(open_socket_port(bind)),
         queue_(attachment_->interface, queue),
+        quay_(attachment_->diverter.quay(queue)),
+        zero_copy_(queue_.zero_copy()),
         queue_heard_until_(now()) {
     attachment_->diverter.add_socket(queue, queue_.descriptor());
     attachment_->routes.update(hops_, hops_version_);
-    datagrams_.reserve(Queue::kReceiveBatch + SocketOptions{}.batch * kCoalescedMax);
+    datagrams_.reserve(Queue::kReceiveBatch + TW_BERTHS + SocketOptions{}.batch * kCoalescedMax);
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
@@ -48,20 +53,33 @@ class XdpPort final : public Port {
     const Address& from = to.is_v4() ? ipv4_ : ipv6_;
     const Mac* const hop = from.port != 0 ? hops_.find(to) : nullptr;
     const std::size_t headers = headers_bytes(to);
-    const ByteSpan packet = hop != nullptr ? queue_.add(headers + size, not_after) : ByteSpan{};
+    const ByteSpan packet = hop != nullptr ? room_for(headers + size, not_after) : ByteSpan{};
     if (packet.empty()) return kernel_->datagram(to, size, not_after);
     write_headers({mac_, *hop, from, to}, packet);
     return packet.subspan(headers);
   }
 
   void flush() override {
-    queue_.flush();
-    kernel_->flush();
-    attachment_->routes.update(hops_, hops_version_);
+    exchanging_ = false;
+    flush_all();
+  }
+
+  void flush_by(Instant latest) override {
+    // A driver that does not copy has no cheaper way.
+    exchanging_ = !zero_copy_ && attachment_->routes.sends_xdp_frames();
+    if (!quay_.idle()) recall_at_ = std::min(recall_at_, latest);
+    if (now() >= recall_at_) return flush_all();
+    quay_.post();
+    flush_the_rest();
+  }
+
+  [[nodiscard]] Instant waited_until() const override {
+    return recall_at_ != kNever ? kNever : std::max(recalled_at_, quay_.last_left());
   }
 
   /// Each batch draws on both sources, so that a flood on one neither starves the other nor stops time.
   Batch receive() override {
+    if (recall_at_ != kNever && now() >= recall_at_) flush_all();
     const Batch slow = kernel_->receive();
     datagrams_.assign(slow.datagrams.begin(), slow.datagrams.end());
     const bool more = receive_from_queue();
@@ -87,31 +105,65 @@ class XdpPort final : public Port {
     total.sent_by_kernel = total.sent;
     total += queue_.counters();
     total += counters_;
+    total += {.sent = quay_.sent(), .sent_by_exchange = quay_.sent()};
     return total;
   }
 
-  [[nodiscard]] bool zero_copy() const { return queue_.zero_copy(); }
+  [[nodiscard]] bool zero_copy() const { return zero_copy_; }
 
  private:
-  /// Says whether more may be waiting.
+  ByteSpan room_for(std::size_t size, Instant not_after) {
+    const ByteSpan berth = exchanging_ && not_after != kNever ? quay_.add(size, not_after) : ByteSpan{};
+    return berth.empty() ? queue_.add(size, not_after) : berth;
+  }
+
+  void flush_all() {
+    bool recalled = false;
+    quay_.recall([&](ByteView packet, Instant not_after) {
+      queue_.add_copy(packet, not_after);
+      recalled = true;
+    });
+    flush_the_rest();
+    if (recalled) recalled_at_ = now();
+    recall_at_ = kNever;
+  }
+
+  void flush_the_rest() {
+    queue_.flush();
+    kernel_->flush();
+    attachment_->routes.update(hops_, hops_version_);
+  }
+
+  /// Merges the queue's packets with the quay's in order of arrival, and says whether more may be waiting.
   bool receive_from_queue() {
+    quay_.release();
     const Instant asked = now();
     const std::span<const ByteSpan> packets = queue_.receive();
     const Instant taken = now();
+    const auto accept_exchanged = [&](Instant until) {
+      for (ByteSpan packet; !(packet = quay_.take(until)).empty();) accept(packet, taken);
+    };
     for (const ByteSpan packet : packets) {
-      Datagram& datagram = datagrams_.emplace_back();
-      if (!read_packet(packet, datagram)) {
-        datagrams_.pop_back();
-        ++counters_.malformed;
-        continue;
-      }
-      // A packet is stamped a little before it shows in the ring.
-      queue_heard_until_ = datagram.arrival = std::clamp(datagram.arrival, queue_heard_until_, taken);
-      ++counters_.received;
+      accept_exchanged(arrival_of(packet));
+      accept(packet, taken);
     }
     if (packets.size() == Queue::kReceiveBatch) return true;
+    accept_exchanged(asked);
+    if (quay_.idle()) recall_at_ = kNever;
     queue_heard_until_ = std::max(queue_heard_until_, asked);
     return false;
+  }
+
+  void accept(ByteSpan packet, Instant taken) {
+    Datagram& datagram = datagrams_.emplace_back();
+    if (!read_packet(packet, datagram)) {
+      datagrams_.pop_back();
+      ++counters_.malformed;
+      return;
+    }
+    // A packet is stamped a little before it shows.
+    queue_heard_until_ = datagram.arrival = std::clamp(datagram.arrival, queue_heard_until_, taken);
+    ++counters_.received;
   }
 
   std::shared_ptr<Attachment> attachment_;
@@ -120,6 +172,11 @@ class XdpPort final : public Port {
   Address ipv6_;
   std::unique_ptr<Port> kernel_;
   Queue queue_;
+  Quay quay_;
+  bool zero_copy_;
+  bool exchanging_ = false;  ///< Only for a caller whose last flush could wait.
+  Instant recall_at_ = kNever;
+  Instant recalled_at_ = kLongAgo;
   mutable Descriptor either_;
   NextHops hops_;
   std::uint64_t hops_version_ = 0;
@@ -132,7 +189,7 @@ class XdpPort final : public Port {
 }  // namespace
 
 XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count) {
-  const auto attachment = std::make_shared<Attachment>(interface, first);
+  const auto attachment = std::make_shared<Attachment>(interface, first, count);
   XdpPorts opened;
   for (unsigned queue = 0; queue < count; ++queue) {
     auto port = std::make_unique<XdpPort>(attachment, first.plus_ports(queue), queue);
