@@ -542,12 +542,13 @@ components:
         slowed: *count
         results:
           type: object
-          required: [stored, unsaved, caught_up, awaited, trouble]
+          required: [stored, unsaved, caught_up, awaited, feed_keepers, trouble]
           properties:
             stored: *count
             unsaved: *count
             caught_up: {type: boolean}
             awaited: {type: array, items: {type: string}}
+            feed_keepers: {type: array, items: {type: string}}
             trouble: {type: string}
         threads:
           type: array

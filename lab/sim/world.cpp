@@ -4,6 +4,7 @@
 
 #include "lab/sim/fixture.h"
 #include "lab/sim/narration.h"
+#include "lab/sim/subscriber.h"
 
 namespace tw::sim {
 namespace {
@@ -127,6 +128,7 @@ void World::conclude() {
   };
   run_until(all_settled, kSavingMax);
   for (const auto& fixture : fixtures) fixture->conclude();
+  check_feed(*this);
   tally.simulated_ms = to_ms(timeline.now().time_since_epoch());
 }
 

@@ -156,6 +156,7 @@ Json status_json(const reply::Status& status, const Context& context) {
             {"unsaved", status.results_unsaved},
             {"caught_up", status.caught_up},
             {"awaited", status.awaited},
+            {"feed_keepers", status.keepers},
             {"trouble", status.store_trouble}}},
           {"threads", threads_json(status.shards)},
           {"games", games_json(context.games)},

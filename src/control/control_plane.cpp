@@ -290,6 +290,7 @@ reply::Status ControlPlane::Parts::status() const {
                        .counters = context.counters};
   for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
   status.recordings = recorder.figures;
+  for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();
   for (const auto& game : context.games) status.games.emplace_back(game->table().name);
   const MeshView& view = *watch.view();

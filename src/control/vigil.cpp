@@ -32,7 +32,10 @@ void Vigil::conclude(const MatchId& match, const Reply& reply) {
     return;
   }
   open_.erase(match);
-  if (std::holds_alternative<reply::Saved>(reply) || std::holds_alternative<reply::Expired>(reply))
+  // A change of the mesh file has given it to other homes, which know of it now.
+  const bool moved =
+      std::holds_alternative<reply::Live>(reply) && !context_.homes.includes(slot_of(match), context_.self);
+  if (moved || std::holds_alternative<reply::Saved>(reply) || std::holds_alternative<reply::Expired>(reply))
     home_.forget(match);
 }
 
