@@ -16,6 +16,8 @@ namespace tw {
 /// are left out.
 class Footprint {
  public:
+  /// The processor streams the rest of a longer one by itself.
+  static constexpr std::size_t kStretchBytesMax = 2048;
   struct Stretch {
     std::uint64_t first_line : 48;
     std::uint64_t lines : 16;
@@ -28,6 +30,10 @@ class Footprint {
   };
 
   void clear() { count_ = 0; }
+  void assign(const Footprint& other) {
+    count_ = other.count_;
+    std::copy_n(other.stretches_.begin(), count_, stretches_.begin());
+  }
 
   void add(const void* start, std::size_t bytes) {
     if (bytes == 0 || count_ == stretches_.size()) return;
@@ -35,6 +41,13 @@ class Footprint {
     const std::uintptr_t first = address / kCacheLineBytes;
     const std::uintptr_t last = (address + std::min(bytes, kStretchBytesMax) - 1) / kCacheLineBytes;
     stretches_[count_++] = std::bit_cast<Stretch>(first | (last + 1 - first) << 48);
+  }
+  /// Both as one stretch, if little lies between them.
+  void add(const std::array<ByteView, 2>& parts) {
+    const auto [first, second] = parts;
+    const bool close = second.data() - std::to_address(first.end()) < std::ptrdiff_t{2 * kCacheLineBytes};
+    add(first.data(), close ? std::to_address(second.end()) - first.data() : first.size());
+    if (!close) add_elements(second);
   }
   void add_object(const auto& object) { add(&object, sizeof object); }
   void add_elements(const auto& range) { add(std::data(range), std::span(range).size_bytes()); }
@@ -51,11 +64,10 @@ class Footprint {
   [[nodiscard]] std::span<const Stretch> stretches() const { return {stretches_.data(), count_}; }
 
  private:
-  /// The processor streams the rest of a longer one by itself.
-  static constexpr std::size_t kStretchBytesMax = 2048;
+  
 
   std::size_t count_ = 0;
-  std::array<Stretch, 79> stretches_{};
+  std::array<Stretch, 95> stretches_{};
 };
 
 /// Fetches a footprint in sips. A core has only a dozen or two misses in flight: asked for more, it waits
@@ -64,7 +76,7 @@ class Lookahead {
  public:
   /// Whatever was left of the last one is dropped.
   void aim(const Footprint& footprint, ByteView also) {
-    target_ = footprint;
+    target_.assign(footprint);
     target_.add_elements(also);
     next_ = 0;
   }

@@ -83,7 +83,10 @@ class WindowedOpener {
   /// One past the greatest number accepted.
   [[nodiscard]] std::uint64_t end() const { return end_; }
 
-  [[nodiscard]] std::array<ByteView, 2> hot_parts() const { return key_.hot_parts_after(this); }
+  /// From `owner` on, if it lies just before.
+  [[nodiscard]] std::array<ByteView, 2> hot_parts(const void* owner = nullptr) const {
+    return key_.hot_parts_after(owner != nullptr ? owner : this);
+  }
 
  private:
   std::uint64_t end_ = 0;

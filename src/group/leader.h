@@ -69,8 +69,6 @@ class Leader {
   [[nodiscard]] Duration lease() const;
   [[nodiscard]] Instant last_append() const { return last_append_; }
 
-  void prefetch() const { prefetch_elements(standbys_); }
-
   [[nodiscard]] bool wants_snapshot() const;
   void send_snapshot(const Snapshot& snapshot, Instant now);
 

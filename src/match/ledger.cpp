@@ -11,6 +11,8 @@ namespace {
 /// Longer than a player can be silent and stay in the match.
 constexpr std::uint32_t kEventsKeptSeconds = 10;
 constexpr std::size_t kEventsKeptMax = 1024;
+/// Older open ticks are touched only by a rewind.
+constexpr std::size_t kTracedTicks = 4;
 
 std::uint8_t opening(PlayerIndex player, unsigned form) {
   return static_cast<std::uint8_t>(player << entry::kFormBits | form);
@@ -251,9 +253,15 @@ void Ledger::seal_next(std::span<const tw_game_event> emitted) {
 
 void Ledger::trace(Footprint& footprint) const {
   footprint.add_elements(players_);
-  footprint.add_elements(open_.items_and_next());
-  for (const OpenTick& open : open_.items_and_next()) {
-    footprint.add(open.inputs.data(), std::min(open.inputs.capacity(), players_.size()) * sizeof(tw_input));
+  const std::span<const OpenTick> open = open_.items_and_next();
+  footprint.add_elements(open);
+  for (const OpenTick& tick : open.last(std::min(open.size(), kTracedTicks)))
+    footprint.add(tick.inputs.data(), std::min(tick.inputs.capacity(), players_.size()) * sizeof(tw_input));
+  for (PlayerIndex player = 0; player < players_.size(); ++player) {
+    // Rulings from before a short streak may still be open.
+    const Player& entrant = players_[player];
+    if (entrant.next_seq - entrant.streak.from < 4 && entrant.presence == Presence::kPresent)
+      footprint.add(&rulings_[ruling_slot(player, entrant.streak.from - 4)], 5 * sizeof(Ruling));
   }
 }
 

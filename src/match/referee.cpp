@@ -28,6 +28,7 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       gate_(window_ticks_),
       fit_(replica.fit),
       floor_(succession == Succession::kTakeover ? ledger_.head() : ledger_.sealed()),
+      sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))),
       last_attended_(ledger_.head()),
       draft_{.touches = ledger_.sealed() + 1} {
   // After a takeover, this is the furthest that the gate can have let the last authority publish.
@@ -135,7 +136,7 @@ Referee::Progress Referee::advance(Instant heard_until) {
   }
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
-  const Summary summary{ledger_.head(), ledger_.sealed(), hash_state(rollback_.state(ledger_.sealed()))};
+  const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;
   return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong,
           draft_.touches + window_ticks_ <= ledger_.head(), old_head + 1 - first_wrong};
@@ -159,6 +160,7 @@ void Referee::simulate() {
   const Tick seal = std::min(head, std::max({passed, due_ - std::int64_t{window_ticks_}, floor_}));
   if (seal <= ledger_.sealed() && !ledger_.ending()) return;
   while (ledger_.sealed() < seal) ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
+  sealed_hash_ = hash_state(rollback_.state(ledger_.sealed()));
   look_for_the_end();
 }
 

@@ -66,7 +66,7 @@ class Referee {
     footprint.add(draft_.entries.data(), kCacheLineBytes);
     footprint.add_elements(payload_);
     ledger_.trace(footprint);
-    rollback_.trace(footprint);
+    rollback_.trace(footprint, ledger_.sealed());
   }
 
   [[nodiscard]] const Game& game() const { return game_; }
@@ -99,6 +99,7 @@ class Referee {
   Tick floor_;
   Tick due_;  ///< The newest tick that is known to be due.
   std::optional<Tick> corrected_from_;
+  std::uint32_t sealed_hash_;  ///< Of the state at the seal.
   Tick last_attended_;  ///< A player was present.
 
   struct Draft {

@@ -27,17 +27,20 @@ class Rollback {
     for (; right_until_ < head; ++right_until_) {
       const auto at = static_cast<std::size_t>(first_wrong() - oldest_);
       Saved& next = at == saved_.size() ? saved_.push_back() : saved_[at];
+      if (at + 1 < saved_.size()) prefetch_start(saved_[at + 1].state);
       next.state = saved_[at - 1].state;
       if (!game_.step(next.state, ledger.tick(first_wrong()), next.emitted)) return false;
     }
     return true;
   }
 
-  /// The states that the next step copies from and to. By then a commit has usually freed the oldest.
-  void trace(Footprint& footprint) const {
+  /// The states that the next step copies from and to (by then a commit has usually freed the oldest), and
+  /// the next to be sealed.
+  void trace(Footprint& footprint, Tick sealed) const {
     footprint.add_elements(saved_.items_and_next());
     footprint.add_elements(saved_.items().back().state);
     if (saved_.size() > 1) footprint.add_elements(saved_[0].state);
+    if (sealed + 1 < right_until_) footprint.add_elements(state(sealed + 1));
   }
 
   void forget_before(Tick tick) {
@@ -55,6 +58,8 @@ class Rollback {
     Bytes state;
     std::vector<tw_game_event> emitted;
   };
+
+  static void prefetch_start(ByteView state) { prefetch_bytes(state.data(), std::min(state.size(), Footprint::kStretchBytesMax)); }
 
   const Game& game_;
   Tick oldest_;

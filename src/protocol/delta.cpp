@@ -49,6 +49,16 @@ std::uint64_t changed_bytes(const std::uint8_t* a, const std::uint8_t* b) {
   return ~same;
 }
 
+[[gnu::target("avx2")]] std::uint64_t changed_bytes_avx2(const std::uint8_t* a, const std::uint8_t* b) {
+  std::uint64_t same = 0;
+  for (unsigned at = 0; at < kDeltaBlockBytes; at += 32) {
+    const __m256i equal = _mm256_cmpeq_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(a + at)),
+                                            _mm256_loadu_si256(reinterpret_cast<const __m256i*>(b + at)));
+    same |= std::uint64_t{static_cast<std::uint32_t>(_mm256_movemask_epi8(equal))} << at;
+  }
+  return ~same;
+}
+
 /// Has no branch on the data, which would be unpredictable, and so may write a word past its end.
 /// Every processor with the AES instructions that the cipher needs has SSSE3.
 [[gnu::target("ssse3")]] std::uint8_t* write_block(const std::uint8_t* block, std::uint64_t changed,
@@ -95,27 +105,40 @@ void for_each_marked(Reader& reader, std::size_t start, std::size_t part_bytes, 
   _mm_storel_epi64(reinterpret_cast<__m128i*>(word), _mm_or_si128(kept, changed));
 }
 
+/// Compares a stretch's blocks before it writes any, so that unchanged ones cost no branch.
+template <auto kChangedBytes>
+std::uint8_t* write_stretches(ByteView baseline, ByteView view, std::uint8_t* at) {
+  std::uint8_t* end = at;
+  for (std::size_t stretch = 0; stretch < view.size(); stretch += kStretchBytes) {
+    std::array<std::uint64_t, 8> changed;
+    unsigned blocks = 0;
+    const std::size_t count = std::min(kStretchBytes, view.size() - stretch) / kDeltaBlockBytes;
+    for (std::size_t block = 0; block < count; ++block) {
+      const std::size_t offset = stretch + block * kDeltaBlockBytes;
+      changed[block] = kChangedBytes(&baseline[offset], &view[offset]);
+      blocks |= (changed[block] != 0 ? 1U : 0U) << block;
+    }
+    *at++ = static_cast<std::uint8_t>(blocks);
+    for (; blocks != 0; blocks &= blocks - 1) {
+      const unsigned block = std::countr_zero(blocks) % changed.size();
+      end = at = write_block(&view[stretch + block * kDeltaBlockBytes], changed[block], at);
+    }
+  }
+  return end;
+}
+
+[[gnu::target("avx2"), gnu::flatten]] std::uint8_t* write_stretches_avx2(ByteView baseline, ByteView view, std::uint8_t* at) {
+  return write_stretches<changed_bytes_avx2>(baseline, view, at);
+}
+
 }  // namespace
 
 ByteView write_delta(ByteView baseline, ByteView view, Bytes& out) {
   TW_CHECK(baseline.size() == view.size() && view.size() % kDeltaBlockBytes == 0);
   const std::size_t worst_bytes = view.size() + view.size() / 4 + kWordBytes;
   if (out.size() < worst_bytes) out.resize(worst_bytes);
-
-  std::uint8_t* at = out.data();
-  std::uint8_t* end = at;
-  std::uint8_t* block_bitmap = at;
-  for (std::size_t offset = 0; offset < view.size(); offset += kDeltaBlockBytes) {
-    if (offset % kStretchBytes == 0) {
-      block_bitmap = at++;
-      *block_bitmap = 0;
-    }
-    const std::uint64_t changed = changed_bytes(&baseline[offset], &view[offset]);
-    if (changed == 0) continue;
-    *block_bitmap |= static_cast<std::uint8_t>(1U << (offset % kStretchBytes / kDeltaBlockBytes));
-    end = at = write_block(&view[offset], changed, at);
-  }
-  return {out.data(), end};
+  const auto write = __builtin_cpu_supports("avx2") ? write_stretches_avx2 : write_stretches<changed_bytes>;
+  return {out.data(), write(baseline, view, out.data())};
 }
 
 bool apply_delta(ByteView delta, ByteSpan view) {

@@ -118,6 +118,7 @@ bool FrameBodies::encode_body(Scratch::Body& made) {
   // Usually the confirmed tick was an earlier frame's head and has not changed, and costs no bytes at all.
   const FrameNumber reference = frame_.number - shape.reference_age;
   if (past(reference).head != frame_.confirmed || past(reference).corrected) {
+    ages_used_ |= 1U << shape.reference_age;
     Bytes& confirmed = scratch_.confirmed_views[shape.audience];
     if (claim(confirmed_viewed_, shape.audience)) {
       confirmed.resize(view_bytes_);

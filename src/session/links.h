@@ -36,12 +36,6 @@ struct Link {
     Instant challenged;
   };
   std::optional<Move> move;
-
-  void trace(Footprint& footprint) const {
-    footprint.add(this, offsetof(Link, opener));
-    for (const ByteView part : opener.hot_parts()) footprint.add_elements(part);
-    for (const ByteView part : sealer.hot_parts()) footprint.add_elements(part);
-  }
 };
 
 class Links {
@@ -79,6 +73,12 @@ class Links {
   }
   void prefetch_slot(std::uint32_t handle) const {
     if (handle % kCountMax < slots_.size()) prefetch_object(slots_[handle % kCountMax]);
+  }
+  /// What a datagram each way will touch.
+  void trace(const Link& link, Footprint& footprint) const {
+    footprint.add_object(slots_[link.handle % kCountMax]);
+    footprint.add(link.opener.hot_parts(&link));
+    footprint.add(link.sealer.hot_parts());
   }
   [[nodiscard]] Link* find(std::uint32_t handle) const {
     const Slot* const slot = slot_of(handle);

@@ -32,12 +32,12 @@ struct alignas(kCacheLineBytes) Room {
   /// What the seat's next turn will touch, as of its last.
   Footprint footprint;
 
-  void trace() {
+  void trace(const Links& table) {
     footprint.clear();
     seat->trace(footprint);
     if (seat->authority() == nullptr) return;
     footprint.add_elements(links);
-    for (const Link* const link : links) link->trace(footprint);
+    for (const Link* const link : links) table.trace(*link, footprint);
   }
 };
 
@@ -49,6 +49,7 @@ class Rooms {
     const auto found = by_match_.find(match);
     return found != by_match_.end() ? &found->second : nullptr;
   }
+  void prefetch(SeatToken token) const { by_token_.prefetch(token); }
   [[nodiscard]] Room* find(SeatToken token) {
     const auto found = by_token_.find(token);
     return found != by_token_.end() ? found->second : nullptr;

@@ -162,13 +162,6 @@ void Seat::catch_up(std::int64_t records_max) {
   if (authority_ || broken_) return;
   const LogIndex through = std::min(group_.log().committed(), replayed_ + records_max);
   const bool was_fit = replica_.fit;
-  if (through > replayed_) {
-    Footprint footprint;
-    footprint.add_elements(group_.log().run_from(replayed_ + 1, 1024).bytes);
-    replica_.ledger.trace(footprint);
-    footprint.add_elements(replica_.state);
-    footprint.fetch();
-  }
   if (!replay(replica_, replayed_, through)) return;
   replayed_ = through;
   group_.condition.fit = replica_.fit;
@@ -183,6 +176,7 @@ bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {
   for (LogIndex index = after + 1; index <= through && !broken_; ++index) {
     const Record record = group_.log().record(index);
     if (record.kind != Record::Kind::kPlay || record.payload.empty()) continue;
+    commons_.post.lookahead.sip();
     const std::optional<std::int64_t> steps = replica.replay(*charter_.game, record.payload);
     commons_.counters.standby_steps += steps.value_or(0);
     broken_ = !steps;
@@ -193,6 +187,12 @@ bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {
 void Seat::trace(Footprint& footprint) {
   footprint.add(this, reinterpret_cast<const char*>(&replica_) - reinterpret_cast<const char*>(this));
   group_.log().trace(footprint);
+  if (is_behind()) {
+    footprint.add_object(replica_);
+    footprint.add_elements(group_.log().run_from(replayed_ + 1, Footprint::kStretchBytesMax).bytes);
+    replica_.ledger.trace(footprint);
+    footprint.add_elements(replica_.state);
+  }
   if (!authority_) return;
   footprint.add_elements(group_.leader()->standbys());
   authority_->trace(footprint);

@@ -47,7 +47,7 @@ class Shard::Parts {
   /// One message in a trunk's datagram.
   struct Letter {
     between::Message message;
-    Room* room;  ///< Only a hint.
+    Room* room = nullptr;  ///< Only a hint.
   };
 
   void read_clock();
@@ -181,10 +181,12 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
       ++commons_.counters.bad_datagrams;
       continue;
     }
-    const auto* const envelope = std::get_if<between::ToSeat>(&*message);
-    Room* const room = envelope != nullptr ? rooms_.find(envelope->to) : nullptr;
-    if (room != nullptr) prefetch_bytes(room, Room::kStandbyBytes);
-    letters_.push_back({*message, room});
+    if (const auto* const envelope = std::get_if<between::ToSeat>(&*message)) rooms_.prefetch(envelope->to);
+    letters_.push_back({*message});
+  }
+  for (Letter& letter : letters_) {
+    if (const auto* const envelope = std::get_if<between::ToSeat>(&letter.message)) letter.room = rooms_.find(envelope->to);
+    if (letter.room != nullptr) prefetch_bytes(letter.room, Room::kStandbyBytes);
   }
   for (const Letter& letter : letters_) {
     if (letter.room == nullptr) continue;
@@ -291,6 +293,7 @@ void Shard::Parts::look_ahead() {
     lookahead.aim(next->footprint, next->inbox.contents());
   if (const Room* const after = line.size() > 1 ? rooms_.find(line[1].seat) : nullptr)
     prefetch_object(*after);
+  if (line.size() > 2) rooms_.prefetch(line[2].seat);
 }
 
 void Shard::Parts::run_waiting(Duration fair_share) {
@@ -343,7 +346,7 @@ void Shard::Parts::tend(Room& room) {
     seat.leave(moment_.now);
     return rooms_.remove_seat(room);
   }
-  room.trace();
+  room.trace(commons_.post.links);
   room.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
   if (seat.is_behind()) wait_for_spare_time(room);
   // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
