@@ -64,8 +64,6 @@ class Footprint {
   [[nodiscard]] std::span<const Stretch> stretches() const { return {stretches_.data(), count_}; }
 
  private:
-  
-
   std::size_t count_ = 0;
   std::array<Stretch, 95> stretches_{};
 };

@@ -100,7 +100,7 @@ class Referee {
   Tick due_;  ///< The newest tick that is known to be due.
   std::optional<Tick> corrected_from_;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
-  Tick last_attended_;  ///< A player was present.
+  Tick last_attended_;         ///< A player was present.
 
   struct Draft {
     Bytes entries;

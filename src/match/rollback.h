@@ -59,7 +59,9 @@ class Rollback {
     std::vector<tw_game_event> emitted;
   };
 
-  static void prefetch_start(ByteView state) { prefetch_bytes(state.data(), std::min(state.size(), Footprint::kStretchBytesMax)); }
+  static void prefetch_start(ByteView state) {
+    prefetch_bytes(state.data(), std::min(state.size(), Footprint::kStretchBytesMax));
+  }
 
   const Game& game_;
   Tick oldest_;

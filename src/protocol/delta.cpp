@@ -127,7 +127,8 @@ std::uint8_t* write_stretches(ByteView baseline, ByteView view, std::uint8_t* at
   return end;
 }
 
-[[gnu::target("avx2"), gnu::flatten]] std::uint8_t* write_stretches_avx2(ByteView baseline, ByteView view, std::uint8_t* at) {
+[[gnu::target("avx2"), gnu::flatten]] std::uint8_t* write_stretches_avx2(ByteView baseline, ByteView view,
+                                                                         std::uint8_t* at) {
   return write_stretches<changed_bytes_avx2>(baseline, view, at);
 }
 

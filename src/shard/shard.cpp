@@ -20,6 +20,7 @@ constexpr Duration kWaitMax = 50ms;
 constexpr std::int64_t kRecordsPerSlice = 24;
 /// Frames do not wait in the outlet for longer than this while others are made.
 constexpr Duration kFlushPeriod = 250us;
+constexpr Duration kTrunkFlushPeriod = 1ms;
 constexpr Duration kStall = 40ms;
 constexpr Duration kPatienceAfterStall = 60ms;
 
@@ -58,7 +59,7 @@ class Shard::Parts {
   Authority* authority_of(const MatchId& match);
   void run_due(Duration reading);
   void run_waiting(Duration fair_share);
-  void look_ahead();
+  void look_ahead(const auto& line);
   void note_lag(Instant due);
   void run_seat(Room& room);
   /// After anything that a seat has done: puts it where it now belongs, or ends it.
@@ -80,6 +81,7 @@ class Shard::Parts {
   RecentPeak lag_;
   std::vector<Letter> letters_;
   Instant flushed_ = kLongAgo;
+  Instant trunks_flushed_ = kLongAgo;
   Instant turn_ended_ = kNever;
 };
 
@@ -185,7 +187,8 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
     letters_.push_back({*message});
   }
   for (Letter& letter : letters_) {
-    if (const auto* const envelope = std::get_if<between::ToSeat>(&letter.message)) letter.room = rooms_.find(envelope->to);
+    if (const auto* const envelope = std::get_if<between::ToSeat>(&letter.message))
+      letter.room = rooms_.find(envelope->to);
     if (letter.room != nullptr) prefetch_bytes(letter.room, Room::kStandbyBytes);
   }
   for (const Letter& letter : letters_) {
@@ -263,17 +266,28 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   return std::min(beat, agenda_.next());
 }
 
+/// Fetches what is left of the seat whose turn it is, and starts on those next in line.
+void Shard::Parts::look_ahead(const auto& line) {
+  Lookahead& lookahead = commons_.post.lookahead;
+  lookahead.finish();
+  const Room* const next = !line.empty() ? rooms_.find(line[0].seat) : nullptr;
+  if (next != nullptr && (next->queued || !next->stormy))
+    lookahead.aim(next->footprint, next->inbox.contents());
+  if (const Room* const after = line.size() > 1 ? rooms_.find(line[1].seat) : nullptr)
+    prefetch_object(*after);
+  if (line.size() > 2) rooms_.prefetch(line[2].seat);
+}
+
 void Shard::Parts::run_due(Duration reading) {
   const Instant slice_end = moment_.now + std::clamp(reading, kTickSliceMin, kWaitMax);
   agenda_.line_up(moment_.heard_until);
-  look_ahead();
+  look_ahead(agenda_.line());
   while (!agenda_.line().empty() && moment_.now < slice_end) {
     const Appointment appointment = agenda_.serve();
-    look_ahead();
+    look_ahead(agenda_.line());
     Room* const room = rooms_.find(appointment.seat);
     if (room == nullptr || room->scheduled != appointment.when) continue;
     room->scheduled = kNever;
-
     note_lag(appointment.when);
     const Authority* const authority = room->seat->authority();
     if (authority != nullptr && room->stormy) {
@@ -284,31 +298,20 @@ void Shard::Parts::run_due(Duration reading) {
   }
 }
 
-/// Fetches what is left of the seat whose turn it is, and starts on the next two.
-void Shard::Parts::look_ahead() {
-  const std::span<const Appointment> line = agenda_.line();
-  Lookahead& lookahead = commons_.post.lookahead;
-  lookahead.finish();
-  if (const Room* const next = !line.empty() ? rooms_.find(line[0].seat) : nullptr)
-    lookahead.aim(next->footprint, next->inbox.contents());
-  if (const Room* const after = line.size() > 1 ? rooms_.find(line[1].seat) : nullptr)
-    prefetch_object(*after);
-  if (line.size() > 2) rooms_.prefetch(line[2].seat);
-}
-
 void Shard::Parts::run_waiting(Duration fair_share) {
   if (waiting_.empty()) return;
   const bool crowded_out = on_the_beat(moment_.heard_until) < moment_.now - kSliceMax &&
                            moment_.now - waiting_.front().when > kWaitMax;
   const Instant slice_end =
       crowded_out ? moment_.now + fair_share : std::min(moment_.now + kSliceMax, on_the_beat(moment_.now));
+  look_ahead(waiting_);
   do {
     const Appointment waiter = waiting_.front();
     waiting_.pop_front();
+    look_ahead(waiting_);
     Room* const room = rooms_.find(waiter.seat);
     if (room == nullptr) continue;
     room->queued = false;
-    room->footprint.fetch();
     if (room->seat->authority() != nullptr) note_lag(waiter.when);
     room->seat->catch_up(kRecordsPerSlice);
     run_seat(*room);
@@ -326,7 +329,6 @@ void Shard::Parts::note_lag(Instant due) {
 
 void Shard::Parts::run_seat(Room& room) {
   const Instant start = moment_.now;
-
   doorway_.empty_inbox(room);
   room.seat->run(moment_);
   read_clock();
@@ -360,12 +362,15 @@ void Shard::Parts::wait_for_spare_time(Room& room) {
   if (!std::exchange(room.queued, true)) waiting_.push_back({moment_.now, room.seat->group().self().token});
 }
 
+/// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.
 void Shard::Parts::flush() {
-  commons_.post.trunks.flush();
+  if (waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod) {
+    commons_.post.trunks.flush();
+    trunks_flushed_ = moment_.now;
+  }
   flush_frames();
 }
 
-/// Trunks wait for the end of the beat's work, so that their datagrams are full.
 void Shard::Parts::flush_frames() {
   // A frame may wait until the beat after it was due, which leaves another beat before it is late.
   Instant due = moment_.now;

@@ -1,0 +1,52 @@
+# Fetching the next match during this one
+
+**Problem.** With the inbox in place ([touching a match once](touching-a-match-once.md)) a loaded relay still spent 25 to 30 µs
+of user time on each match and tick, on a Zen 3 EPYC. The same logic takes 9 to 11 µs with a few matches. Callgrind counted
+71,000 instructions and about 600 cache lines, so most of the rest was waiting for memory, although each tick began by
+prefetching its match.
+
+Three things were wrong with that prefetch.
+
+- It asked for some 400 lines at once. An Intel core waits (5.7 µs of a profile was the prefetch instructions themselves).
+  On the AMD core the first loads from each link still missed, at 2.0 and 1.3 µs a tick, so it seems to drop what it has no room for.
+- It had to chase pointers to learn the addresses: room, seat, authority, vectors, links.
+- It fetched the wrong part of each cipher key on any processor without 512-bit AES, and the wrong verdicts everywhere. The
+  table of verdicts was laid out on the belief that players' sequence numbers advance in step. They do, but from different starts.
+
+These virtual machines make it worse. A pointer chase over 4,096 lines took 5 ns a step when they were adjacent and 16 ns when each
+had a page to itself, *inside one huge page*: the host maps in small pages, so the guest's huge ones do not spare the TLB.
+
+**Chosen.** At the end of its turn, while it is warm, a seat writes down the stretches of memory that its next turn will touch
+(`base/footprint.h`). The shard lines up the seats that are due, and during one's turn fetches the next one's footprint, 16 lines
+each time that a datagram is opened or sealed. Nothing is chased, and a stale address costs only a useless fetch. With it:
+
+- Datagrams are sorted into inboxes a batch at a time, in three passes that each fetch for the next.
+- Verdicts are not stored while a player's inputs are on time and for consecutive ticks. They follow from where the streak began.
+
+Three one-thread relays on AF_XDP, 600 matches, Zen 3; three runs each, in turn. The kernel's receiving thread is left out.
+
+| | Matches per core | User µs for each match and tick |
+|---|---|---|
+| Before (0d9492a) | 385, 385, 389 | 25.1, 25.1, 25.3 |
+| After (daa6ae8) | 405, 446, 462 | 19.6, 20.9, 22.5 |
+
+**What made no difference**, by `tidewater-logic-cost` on a busy Xeon (µs; six runs each, side by side):
+
+| | Range |
+|---|---|
+| Before | 13.9–15.7 |
+| As chosen | 12.5–13.6 |
+| Fetching into the first-level cache | 12.7–13.7 |
+| 8 lines at a time | 12.4–13.9 |
+| Without the compiler's vectorising of straight code, which causes failed store forwards | 12.5–13.3 |
+| Link-time optimisation | 12.4–13.6 |
+| That, guided by a profile (three runs, beside 12.6–13.3 as chosen) | 12.5–13.5 |
+
+The guess was that a profile-guided build would give 10 to 15%, since the profile is flat and full of small calls. It gave nothing:
+the time is in loads, not in instructions. So the build has neither.
+
+**Not built.**
+
+- *An arena for each match*, to touch about 10 pages where it touches 35. Every container would need an allocator.
+- *Hashing only the last state of a standby's batch*, for 0.3 µs. A difference that heals within 16 ticks could still have changed an event.
+- *Deltas from the union of each frame's changes*, so that old views are never read, for about 0.7 µs. It costs players bytes.
