@@ -1,11 +1,6 @@
 #include "net/xdp/queue.h"
 
-#include <bpf/bpf.h>
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
@@ -40,29 +35,6 @@ void check_xsk(int result, const std::string& what) {
   if (result < 0) throw std::system_error(-result, std::generic_category(), what);
 }
 
-/// A tap device whose XDP program redirects all that is written to it out of the interface.
-void open_tap(const Interface& interface, Descriptor& tap, Descriptor& link) {
-  tap = Descriptor(checked(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot open a tap"));
-  ifreq request{};
-  std::ranges::copy(std::string_view("twtap%d"), request.ifr_name);
-  request.ifr_flags = IFF_TAP | IFF_NO_PI;
-  checked(ioctl(tap.get(), TUNSETIFF, &request), "cannot make a tap");
-  request.ifr_flags = IFF_UP | IFF_NOARP;
-  checked(ioctl(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).get(), SIOCSIFFLAGS, &request),
-          "cannot start a tap");
-  const std::array<bpf_insn, 4> redirect{
-      {{BPF_ALU64 | BPF_MOV | BPF_K, 1, 0, 0, static_cast<int>(interface.index)},
-       {BPF_ALU64 | BPF_MOV | BPF_K, 2, 0, 0, 0},
-       {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_redirect},
-       {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}}};
-  const Descriptor program(checked(
-      bpf_prog_load(BPF_PROG_TYPE_XDP, "tidewater_tap", "", redirect.data(), redirect.size(), nullptr),
-      "cannot load the tap's program"));
-  link = Descriptor(checked(
-      bpf_link_create(program.get(), static_cast<int>(if_nametoindex(request.ifr_name)), BPF_XDP, nullptr),
-      "cannot attach the tap's program"));
-}
-
 }  // namespace
 
 void Queue::Unmap::operator()(std::uint8_t* memory) const {
@@ -81,7 +53,6 @@ Queue::Queue(const Interface& interface, std::uint32_t index) : in_ring_(kSendFr
   for (std::uint64_t frame = kReceiveFrames; frame < kReceiveFrames + kSendFrames; ++frame) {
     free_frames_.push_back(frame * kFrameBytes + frame % kStaggers * kStaggerBytes);
   }
-  if (std::getenv("TIDEWATER_TAP") != nullptr) open_tap(interface, tap_, tap_link_);
   lent_.reserve(kReceiveBatch);
   waiting_.reserve(kSendBatch);
 }
@@ -205,12 +176,6 @@ void Queue::submit() {
       continue;
     }
     if (!outgoing.finished) finish_checksum(outgoing.packet);
-    if (tap_.get() >= 0) {
-      ++(write(tap_.get(), outgoing.packet.data(), outgoing.packet.size()) < 0 ? counters_.unsent
-                                                                               : counters_.sent);
-      free_frames_.push_back(offset_of(outgoing.packet));
-      continue;
-    }
     std::uint32_t slot = 0;
     TW_CHECK(xsk_ring_prod__reserve(&transmit_, 1, &slot) == 1);
     *xsk_ring_prod__tx_desc(&transmit_, slot) = {.addr = offset_of(outgoing.packet),

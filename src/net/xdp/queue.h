@@ -6,7 +6,6 @@
 #include <optional>
 #include <vector>
 
-#include "net/descriptor.h"
 #include "net/port.h"
 #include "net/xdp/frame_offers.h"
 #include "net/xdp/interface.h"
@@ -73,8 +72,6 @@ class Queue {
   std::vector<Outgoing> waiting_;
   std::vector<Outgoing> in_ring_;  ///< By slot of the transmit ring.
   PortCounters counters_;
-  Descriptor tap_;
-  Descriptor tap_link_;
 };
 
 }  // namespace tw::net
