@@ -257,7 +257,7 @@ void Ledger::trace(Footprint& footprint) const {
   footprint.add_elements(open);
   for (const OpenTick& tick : open.last(std::min(open.size(), kTracedTicks)))
     footprint.add(tick.inputs.data(), std::min(tick.inputs.capacity(), players_.size()) * sizeof(tw_input));
-  for (PlayerIndex player = 0; player < players_.size(); ++player) {
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
     // Rulings from before a short streak may still be open.
     const Player& entrant = players_[player];
     if (entrant.next_seq - entrant.streak.from < 4 && entrant.presence == Presence::kPresent)
@@ -274,7 +274,7 @@ void Ledger::Player::fields(auto& io) {
 // On the wire every ruling is written out, and those of one place in the players' rings lie together.
 void Ledger::fields(Writer& io) const {
   std::vector<Ruling> rulings(rulings_.size());
-  for (PlayerIndex player = 0; player < players_.size(); ++player) {
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
     const InputSeq next = players_[player].next_seq;
     for (InputSeq seq = next - std::int64_t{kOpenInputsMax}; seq < next; ++seq)
       rulings[seq.value % kOpenInputsMax * players_.size() + player] = ruling(player, seq);

@@ -111,6 +111,7 @@ class Ledger {
     std::vector<tw_command> commands;
   };
 
+  [[nodiscard]] PlayerIndex player_count() const { return static_cast<PlayerIndex>(players_.size()); }
   static std::size_t ruling_slot(PlayerIndex player, InputSeq seq) {
     return player * kOpenInputsMax + seq.value % kOpenInputsMax;
   }
