@@ -1,1 +1,1 @@
-tidewater_tests(recording tw_sim)
+tidewater_tests(recording tw_api tw_sim tw_skyline_brawl)

@@ -89,9 +89,18 @@ TEST_F(Recordings, OutliveTheAuthorityAndItsDiskAndARestartOfTheRest) {
   start_relays();
   const std::string match = create_recorded();
   EXPECT_EQ(get(match).code(), "not_finished");
+  const auto order = [&](const std::string& kind, Json body) {
+    body["order_id"] = kind;
+    EXPECT_TRUE(eventually(
+        [&] { return client("london-1").post("/v1/matches/" + match + "/" + kind, body.dump()).ok(); }));
+  };
+  order("command", {{"command", "hello"}});
+  order("kick", {{"player", 0}});
   relays_.at("paris-1").kill();
   fs::remove_all(file_.find("paris-1")->data);
+  order("replace", {{"player", 0}, {"name", "grace"}});
   const Json result = finish(match);
+  EXPECT_EQ(result["players"][0]["name"], "grace");
   EXPECT_EQ(verified(match, "london-1"), result);
 
   for (const std::string& relay : kRelays) relays_.at(relay).kill();
