@@ -65,6 +65,13 @@ indexes turn 4.4 kB into 15, but needs its own index, torn-write recovery and bu
 A budget alone does not protect results, because anything may fill the disk. On 12 MB file systems, with 1 MB left and then with none, every result of
 18 matches was saved, older recordings answered "evicted" and the new ones "incomplete"; recording resumed when space came back.
 
+## Downloads
+
+A download keeps no state in the control plane: each request carries a cursor and fetches 16 blocks at once, which is as many long messages as a trunk
+reassembles. One piece at a time would have cost a round trip for each of a long match's 633. A real 45-minute match, played on b02b53b while its authority was
+killed or drained ten times, came to 5.8 MB and replayed in 0.14 s. It downloaded in 0.06 s through one relay, and in 1.5 to 2.0 s through the other four. A lost datagram costs its
+whole piece and holds up that stretch for over 250 ms, which probably explains those, and the 0.43 s worst case for a 98 kB file. A window that slid would hide it.
+
 ## What went wrong
 
 - The first version had no repair, since only one site's loss was asked for. But results outlive disks being replaced one at a time, an operator would

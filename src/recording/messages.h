@@ -13,11 +13,17 @@ using Question = std::uint64_t;
 
 /// Keep this piece. Without a frame, it only asks whether the piece is needed.
 struct Offer {
+  /// Above the longest record, and low enough that whatever is kept fits in a message again.
+  static constexpr std::size_t kFrameBytesMax = 63 * 1024;
+
   Question question = 0;
   Label label;
   Bytes frame;
 
-  void fields(auto& io) { io(question, label, frame); }
+  void fields(auto& io) {
+    io(question, label, frame);
+    io.require(frame.size() <= kFrameBytesMax);
+  }
 };
 
 struct Offered {
