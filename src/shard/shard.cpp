@@ -1,33 +1,13 @@
 #include "shard/shard.h"
 
-#include <deque>
-
-#include "shard/agenda.h"
 #include "shard/doorway.h"
 #include "shard/governor.h"
 #include "shard/grandstand.h"
+#include "shard/scheduler.h"
 
 namespace tw {
-namespace {
 
-/// Work that can wait runs for this long before the shard looks at its socket and its agenda again.
-constexpr Duration kSliceMax = 300us;
-/// Due ticks run for this long, or for as long as reading took. A shard with more of them than time thus
-/// keeps answering its trunks, and its matches come round less often, each frame serving several ticks.
-constexpr Duration kTickSliceMin = 3ms;
-/// Work that has waited this long for spare time shares the thread equally with the ticks.
-constexpr Duration kWaitMax = 50ms;
-constexpr std::int64_t kRecordsPerSlice = 24;
-/// Frames do not wait in the outlet for longer than this while others are made.
-constexpr Duration kFlushPeriod = 250us;
-constexpr Duration kTrunkFlushPeriod = 1ms;
-constexpr Duration kStall = 40ms;
-constexpr Duration kPatienceAfterStall = 60ms;
-
-}  // namespace
-
-/// Each turn runs the calm matches whose ticks are due, in order of deadline. Matches that rewind a lot,
-/// and standbys' replays, share the time that is left.
+/// Hands each order and datagram to the part that it is for.
 class Shard::Parts {
  public:
   Parts(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
@@ -37,6 +17,7 @@ class Shard::Parts {
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
         doorway_(commons_, rooms_, moment_),
+        scheduler_(commons_, rooms_, doorway_, moment_),
         governor_(commons_, rooms_, settings.egress_bytes_per_s, moment_.now),
         grandstand_(commons_, rooms_, settings.seed, settings.egress_bytes_per_s) {}
 
@@ -51,48 +32,26 @@ class Shard::Parts {
     Room* room = nullptr;  ///< Only a hint.
   };
 
-  void read_clock();
   void found(order::Found order);
   void receive_trunk(ByteSpan datagram, Instant arrival);
   void handle(RelayId from, const Letter& letter, Instant arrival);
   void answer_invite(RelayId from, const between::Invite& invite);
   Authority* authority_of(const MatchId& match);
-  void run_due(Duration reading);
-  void run_waiting(Duration fair_share);
-  void look_ahead(const auto& line);
-  void note_lag(Instant due);
-  void run_seat(Room& room);
-  /// After anything that a seat has done: puts it where it now belongs, or ends it.
-  void tend(Room& room);
-  void wait_for_spare_time(Room& room);
-  void flush();
-  void flush_frames();
-  void judge_departures();
 
   Commons commons_;
   Random random_;
   Rooms rooms_;
   Moment moment_;
   Doorway doorway_;
+  Scheduler scheduler_;
   Governor governor_;
   Grandstand grandstand_;
-  Agenda agenda_;
-  std::deque<Appointment> waiting_;
-  RecentPeak lag_;
   std::vector<Letter> letters_;
-  Instant flushed_ = kLongAgo;
-  Instant trunks_flushed_ = kLongAgo;
   Instant turn_ended_ = kNever;
 };
 
-void Shard::Parts::read_clock() {
-  const Instant before = std::exchange(moment_.now, commons_.host.now());
-  if (moment_.now - before > kStall) moment_.patient_until = moment_.now + kPatienceAfterStall;
-  if (moment_.now - before > 1s) commons_.awake_since = moment_.now;
-}
-
 void Shard::Parts::obey(Order order) {
-  read_clock();
+  scheduler_.read_clock();
   std::visit(
       Overloaded{
           [&](order::UseView& use) {
@@ -144,7 +103,7 @@ void Shard::Parts::found(order::Found order) {
   const MatchClock clock = governor_.clock_for_new_match(game->table().tick_rate, moment_.now);
   rooms_.add_seat(*room, commons_, std::move(game), random_, moment_.now)
       .found(std::move(order.spec), std::move(state), clock, moment_);
-  tend(*room);
+  scheduler_.tend(*room);
 }
 
 void Shard::Parts::receive(std::span<const Received> batch) {
@@ -173,7 +132,7 @@ void Shard::Parts::receive(std::span<const Received> batch) {
 void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   const std::optional<Trunks::Delivery> delivery = commons_.post.trunks.receive(datagram);
   if (!delivery) return void(++commons_.counters.bad_datagrams);
-  read_clock();
+  scheduler_.read_clock();
 
   // Each pass asks for the memory that the next will need, for all the datagram's matches at once.
   letters_.clear();
@@ -208,14 +167,14 @@ void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
             if (ack != nullptr && Doorway::put_aside(*room, from, *ack, arrival)) return;
             doorway_.empty_inbox(*room);
             room->seat->receive(from, envelope.message, arrival, moment_);
-            tend(*room);
+            scheduler_.tend(*room);
           },
           [&](const between::Invite& invite) { answer_invite(from, invite); },
           [&](const between::Reply& reply) {
             Room* const room = rooms_.find(reply.to);
             if (room == nullptr || room->seat->authority() == nullptr) return;
             room->seat->authority()->hear_reply(from, reply, moment_.now);
-            tend(*room);
+            scheduler_.tend(*room);
           },
           [&](const between::Up& up) { doorway_.receive_relayed(from, up, 0, arrival); },
           [&](const between::UpOnTicket& on) { doorway_.receive_relayed(from, on.up, on.ticket, arrival); },
@@ -238,160 +197,26 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
     if (!room->seat) rooms_.add_seat(*room, commons_, std::move(game), random_, moment_.now);
     reply.accepted = true;
     reply.seat = room->seat->group().self().token;
-    tend(*room);
+    scheduler_.tend(*room);
   }
   commons_.post.send(from, invite.match, reply);
 }
 
 Instant Shard::Parts::run(Instant heard_until, Duration slept) {
-  read_clock();
-  moment_.heard_until = std::max(moment_.heard_until, std::min(heard_until, moment_.now));
-  moment_.lag = lag_.at(moment_.now) > kDelayOrdinary ? lag_.at(moment_.now) : Duration{};
-  judge_departures();
-  const Instant start = flushed_ = moment_.now;
-  const Duration reading = std::max(start - turn_ended_ - slept, Duration{});
-  run_due(reading);
-  flush();
-  run_waiting(std::min(moment_.now - start, kWaitMax));
+  scheduler_.read_clock();
+  const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
+  scheduler_.run(heard_until, reading);
   doorway_.sweep(moment_.heard_until);
-  const Duration behind = moment_.now - std::min(moment_.heard_until, agenda_.next());
+  const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());
   const spectate::Gallery::Worked spare =
-      grandstand_.run(waiting_.empty() ? agenda_.next() : kLongAgo, slept);
-  if (spare.time > Duration{}) read_clock();
+      grandstand_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);
+  if (spare.time > Duration{}) scheduler_.read_clock();
   governor_.account({slept + spare.time, reading, behind}, moment_.now);
   turn_ended_ = moment_.now;
 
-  if (!waiting_.empty() || spare.more) return moment_.now;
+  if (scheduler_.has_backlog() || spare.more) return moment_.now;
   const Instant beat = on_the_beat(moment_.now + (rooms_.empty() ? 2ms : 1ns));
-  return std::min(beat, agenda_.next());
-}
-
-/// Fetches what is left of the seat whose turn it is, and starts on those next in line.
-void Shard::Parts::look_ahead(const auto& line) {
-  Lookahead& lookahead = commons_.post.lookahead;
-  lookahead.finish();
-  const Room* const next = !line.empty() ? rooms_.find(line[0].seat) : nullptr;
-  if (next != nullptr && (next->queued || !next->stormy))
-    lookahead.aim(next->footprint, next->inbox.contents());
-  if (const Room* const after = line.size() > 1 ? rooms_.find(line[1].seat) : nullptr)
-    prefetch_object(*after);
-  if (line.size() > 2) rooms_.prefetch(line[2].seat);
-}
-
-void Shard::Parts::run_due(Duration reading) {
-  const Instant slice_end = moment_.now + std::clamp(reading, kTickSliceMin, kWaitMax);
-  agenda_.line_up(moment_.heard_until);
-  look_ahead(agenda_.line());
-  while (!agenda_.line().empty() && moment_.now < slice_end) {
-    const Appointment appointment = agenda_.serve();
-    look_ahead(agenda_.line());
-    Room* const room = rooms_.find(appointment.seat);
-    if (room == nullptr || room->scheduled != appointment.when) continue;
-    room->scheduled = kNever;
-    note_lag(appointment.when);
-    const Authority* const authority = room->seat->authority();
-    if (authority != nullptr && room->stormy) {
-      wait_for_spare_time(*room);
-    } else {
-      run_seat(*room);
-    }
-  }
-}
-
-void Shard::Parts::run_waiting(Duration fair_share) {
-  if (waiting_.empty()) return;
-  const bool crowded_out = on_the_beat(moment_.heard_until) < moment_.now - kSliceMax &&
-                           moment_.now - waiting_.front().when > kWaitMax;
-  const Instant slice_end =
-      crowded_out ? moment_.now + fair_share : std::min(moment_.now + kSliceMax, on_the_beat(moment_.now));
-  look_ahead(waiting_);
-  do {
-    const Appointment waiter = waiting_.front();
-    waiting_.pop_front();
-    look_ahead(waiting_);
-    Room* const room = rooms_.find(waiter.seat);
-    if (room == nullptr) continue;
-    room->queued = false;
-    if (room->seat->authority() != nullptr) note_lag(waiter.when);
-    room->seat->catch_up(kRecordsPerSlice);
-    run_seat(*room);
-  } while (!waiting_.empty() && moment_.now < slice_end);
-  flush();
-}
-
-/// A pause of over a second was no load, and says nothing of the next few.
-void Shard::Parts::note_lag(Instant due) {
-  const Duration lag = moment_.now - std::max(due, commons_.awake_since);
-  if (lag <= kDelayOrdinary) return;
-  lag_.note(lag, moment_.now);
-  moment_.lag = lag_.at(moment_.now);
-}
-
-void Shard::Parts::run_seat(Room& room) {
-  const Instant start = moment_.now;
-  doorway_.empty_inbox(room);
-  room.seat->run(moment_);
-  read_clock();
-  if (Authority* const authority = room.seat->authority()) {
-    authority->pace.charge(moment_.now - start);
-    room.stormy = authority->pace.stormy();
-  } else {
-    Doorway::count_linked_players(room, moment_.now);
-  }
-  tend(room);
-  if (moment_.now - flushed_ > kFlushPeriod && !commons_.departures.empty()) flush_frames();
-}
-
-void Shard::Parts::tend(Room& room) {
-  Seat& seat = *room.seat;
-  if (seat.finished(moment_.now)) {
-    seat.leave(moment_.now);
-    return rooms_.remove_seat(room);
-  }
-  room.trace(commons_.post.links);
-  room.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
-  if (seat.is_behind()) wait_for_spare_time(room);
-  // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
-  const Instant when = std::max(seat.next_run(), moment_.heard_until + 1ns);
-  if (when >= room.scheduled || (room.queued && seat.authority() != nullptr)) return;
-  room.scheduled = when;
-  agenda_.add({when, seat.group().self().token, seat.authority() != nullptr});
-}
-
-void Shard::Parts::wait_for_spare_time(Room& room) {
-  if (!std::exchange(room.queued, true)) waiting_.push_back({moment_.now, room.seat->group().self().token});
-}
-
-/// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.
-void Shard::Parts::flush() {
-  if (waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod) {
-    commons_.post.trunks.flush();
-    trunks_flushed_ = moment_.now;
-  }
-  flush_frames();
-}
-
-void Shard::Parts::flush_frames() {
-  // A frame may wait until the beat after it was due, which leaves another beat before it is late.
-  Instant due = moment_.now;
-  for (const Commons::Departure& departure : commons_.departures) due = std::min(due, departure.due);
-  commons_.host.flush_by(on_the_beat(due + 10us));  // Ticks and beats round differently.
-  read_clock();
-  flushed_ = moment_.now;
-  judge_departures();
-}
-
-/// Frames that waited together are all judged by the last to leave.
-void Shard::Parts::judge_departures() {
-  const Instant left = std::max(flushed_, commons_.host.waited_until());
-  if (left == kNever) return;
-  for (const Commons::Departure& departure : commons_.departures) {
-    if (left - departure.due <= Tally::kLateAfter) continue;
-    Room* const room = rooms_.find(departure.seat);
-    if (room != nullptr && room->seat->authority() != nullptr)
-      room->seat->authority()->left_late(departure.due);
-  }
-  commons_.departures.clear();
+  return std::min(beat, scheduler_.next_due());
 }
 
 Shard::Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,

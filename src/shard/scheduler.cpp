@@ -1,0 +1,166 @@
+#include "shard/scheduler.h"
+
+namespace tw {
+namespace {
+
+/// Work that can wait runs for this long before the shard looks at its socket and its agenda again.
+constexpr Duration kSliceMax = 300us;
+/// Due ticks run for this long, or for as long as reading took. A shard with more of them than time thus
+/// keeps answering its trunks, and its matches come round less often, each frame serving several ticks.
+constexpr Duration kTickSliceMin = 3ms;
+/// Work that has waited this long for spare time shares the thread equally with the ticks.
+constexpr Duration kWaitMax = 50ms;
+constexpr std::int64_t kRecordsPerSlice = 24;
+/// Frames do not wait in the outlet for longer than this while others are made.
+constexpr Duration kFlushPeriod = 250us;
+constexpr Duration kTrunkFlushPeriod = 1ms;
+constexpr Duration kStall = 40ms;
+constexpr Duration kPatienceAfterStall = 60ms;
+
+}  // namespace
+
+void Scheduler::read_clock() {
+  const Instant before = std::exchange(moment_.now, commons_.host.now());
+  if (moment_.now - before > kStall) moment_.patient_until = moment_.now + kPatienceAfterStall;
+  if (moment_.now - before > 1s) commons_.awake_since = moment_.now;
+}
+
+void Scheduler::run(Instant heard_until, Duration reading) {
+  moment_.heard_until = std::max(moment_.heard_until, std::min(heard_until, moment_.now));
+  moment_.lag = lag_.at(moment_.now) > kDelayOrdinary ? lag_.at(moment_.now) : Duration{};
+  judge_departures();
+  const Instant start = flushed_ = moment_.now;
+  run_due(reading);
+  flush();
+  run_waiting(std::min(moment_.now - start, kWaitMax));
+}
+
+/// Fetches what is left of the seat whose turn it is, and starts on those next in line.
+void Scheduler::look_ahead(const auto& line) {
+  Lookahead& lookahead = commons_.post.lookahead;
+  lookahead.finish();
+  const Room* const next = !line.empty() ? rooms_.find(line[0].seat) : nullptr;
+  if (next != nullptr && (next->queued || !next->stormy))
+    lookahead.aim(next->footprint, next->inbox.contents());
+  if (const Room* const after = line.size() > 1 ? rooms_.find(line[1].seat) : nullptr)
+    prefetch_object(*after);
+  if (line.size() > 2) rooms_.prefetch(line[2].seat);
+}
+
+void Scheduler::run_due(Duration reading) {
+  const Instant slice_end = moment_.now + std::clamp(reading, kTickSliceMin, kWaitMax);
+  agenda_.line_up(moment_.heard_until);
+  look_ahead(agenda_.line());
+  while (!agenda_.line().empty() && moment_.now < slice_end) {
+    const Appointment appointment = agenda_.serve();
+    look_ahead(agenda_.line());
+    Room* const room = rooms_.find(appointment.seat);
+    if (room == nullptr || room->scheduled != appointment.when) continue;
+    room->scheduled = kNever;
+    note_lag(appointment.when);
+    const Authority* const authority = room->seat->authority();
+    if (authority != nullptr && room->stormy) {
+      wait_for_spare_time(*room);
+    } else {
+      run_seat(*room);
+    }
+  }
+}
+
+void Scheduler::run_waiting(Duration fair_share) {
+  if (waiting_.empty()) return;
+  const bool crowded_out = on_the_beat(moment_.heard_until) < moment_.now - kSliceMax &&
+                           moment_.now - waiting_.front().when > kWaitMax;
+  const Instant slice_end =
+      crowded_out ? moment_.now + fair_share : std::min(moment_.now + kSliceMax, on_the_beat(moment_.now));
+  look_ahead(waiting_);
+  do {
+    const Appointment waiter = waiting_.front();
+    waiting_.pop_front();
+    look_ahead(waiting_);
+    Room* const room = rooms_.find(waiter.seat);
+    if (room == nullptr) continue;
+    room->queued = false;
+    if (room->seat->authority() != nullptr) note_lag(waiter.when);
+    room->seat->catch_up(kRecordsPerSlice);
+    run_seat(*room);
+  } while (!waiting_.empty() && moment_.now < slice_end);
+  flush();
+}
+
+/// A pause of over a second was no load, and says nothing of the next few.
+void Scheduler::note_lag(Instant due) {
+  const Duration lag = moment_.now - std::max(due, commons_.awake_since);
+  if (lag <= kDelayOrdinary) return;
+  lag_.note(lag, moment_.now);
+  moment_.lag = lag_.at(moment_.now);
+}
+
+void Scheduler::run_seat(Room& room) {
+  const Instant start = moment_.now;
+  doorway_.empty_inbox(room);
+  room.seat->run(moment_);
+  read_clock();
+  if (Authority* const authority = room.seat->authority()) {
+    authority->pace.charge(moment_.now - start);
+    room.stormy = authority->pace.stormy();
+  } else {
+    Doorway::count_linked_players(room, moment_.now);
+  }
+  tend(room);
+  if (moment_.now - flushed_ > kFlushPeriod && !commons_.departures.empty()) flush_frames();
+}
+
+void Scheduler::tend(Room& room) {
+  Seat& seat = *room.seat;
+  if (seat.finished(moment_.now)) {
+    seat.leave(moment_.now);
+    return rooms_.remove_seat(room);
+  }
+  room.trace(commons_.post.links);
+  room.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
+  if (seat.is_behind()) wait_for_spare_time(room);
+  // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
+  const Instant when = std::max(seat.next_run(), moment_.heard_until + 1ns);
+  if (when >= room.scheduled || (room.queued && seat.authority() != nullptr)) return;
+  room.scheduled = when;
+  agenda_.add({when, seat.group().self().token, seat.authority() != nullptr});
+}
+
+void Scheduler::wait_for_spare_time(Room& room) {
+  if (!std::exchange(room.queued, true)) waiting_.push_back({moment_.now, room.seat->group().self().token});
+}
+
+/// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.
+void Scheduler::flush() {
+  if (waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod) {
+    commons_.post.trunks.flush();
+    trunks_flushed_ = moment_.now;
+  }
+  flush_frames();
+}
+
+void Scheduler::flush_frames() {
+  // A frame may wait until the beat after it was due, which leaves another beat before it is late.
+  Instant due = moment_.now;
+  for (const Commons::Departure& departure : commons_.departures) due = std::min(due, departure.due);
+  commons_.host.flush_by(on_the_beat(due + 10us));  // Ticks and beats round differently.
+  read_clock();
+  flushed_ = moment_.now;
+  judge_departures();
+}
+
+/// Frames that waited together are all judged by the last to leave.
+void Scheduler::judge_departures() {
+  const Instant left = std::max(flushed_, commons_.host.waited_until());
+  if (left == kNever) return;
+  for (const Commons::Departure& departure : commons_.departures) {
+    if (left - departure.due <= Tally::kLateAfter) continue;
+    Room* const room = rooms_.find(departure.seat);
+    if (room != nullptr && room->seat->authority() != nullptr)
+      room->seat->authority()->left_late(departure.due);
+  }
+  commons_.departures.clear();
+}
+
+}  // namespace tw

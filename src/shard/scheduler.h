@@ -1,0 +1,55 @@
+// Which of a shard's seats runs next, and when what they have made leaves.
+#pragma once
+
+#include <deque>
+
+#include "base/recent_peak.h"
+#include "shard/agenda.h"
+#include "shard/doorway.h"
+
+namespace tw {
+
+/// Each turn runs the calm matches whose ticks are due, in order of deadline. Matches that rewind a lot,
+/// and standbys' replays, share the time that is left.
+class Scheduler {
+ public:
+  /// It keeps `moment` up to date.
+  Scheduler(Commons& commons, Rooms& rooms, Doorway& doorway, Moment& moment)
+      : commons_(commons), rooms_(rooms), doorway_(doorway), moment_(moment) {}
+
+  void read_clock();
+
+  /// One turn, for which the clock has just been read. `reading` is how long its datagrams took.
+  void run(Instant heard_until, Duration reading);
+
+  /// After anything that a seat has done: puts it where it now belongs, or ends it.
+  void tend(Room& room);
+
+  /// The earliest appointment that has not been kept, or kNever.
+  [[nodiscard]] Instant next_due() const { return agenda_.next(); }
+  /// Some work is waiting for spare time.
+  [[nodiscard]] bool has_backlog() const { return !waiting_.empty(); }
+
+ private:
+  void run_due(Duration reading);
+  void run_waiting(Duration fair_share);
+  void look_ahead(const auto& line);
+  void note_lag(Instant due);
+  void run_seat(Room& room);
+  void wait_for_spare_time(Room& room);
+  void flush();
+  void flush_frames();
+  void judge_departures();
+
+  Commons& commons_;
+  Rooms& rooms_;
+  Doorway& doorway_;
+  Moment& moment_;
+  Agenda agenda_;
+  std::deque<Appointment> waiting_;
+  RecentPeak lag_;
+  Instant flushed_ = kLongAgo;
+  Instant trunks_flushed_ = kLongAgo;
+};
+
+}  // namespace tw
