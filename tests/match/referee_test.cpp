@@ -58,6 +58,14 @@ TEST_F(RefereeTest, TheWindowClosesAtExactly150Milliseconds) {
   EXPECT_EQ(referee->ledger().ruling(1, InputSeq{1}).applied_at, Tick{30});
 }
 
+TEST_F(RefereeTest, AnEmptyInputReachesTheGameAndAMissingOneDoesNot) {
+  frames_through(30);
+  EXPECT_EQ(summing::state_of(standby.state).inputs, 0U);
+  referee->admit(0, {Tick{31}, IfLate::kRefuse, {}}, clock.due(Tick{30}));
+  frames_through(60);
+  EXPECT_EQ(summing::state_of(standby.state).inputs, 1U);
+}
+
 TEST_F(RefereeTest, ARefusedStampDoesNotCount) {
   frames_through(5);
   EXPECT_EQ(send(0, 500, -8200ms).fate, Fate::kTooFarAhead);

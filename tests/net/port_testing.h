@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "net/clock.h"
-#include "net/port.h"
+#include "net/socket_port.h"
 
 namespace tw::testing {
 
@@ -18,6 +18,15 @@ struct Received {
   Address from;
   Instant arrival;
 };
+
+/// Many containers have none.
+inline bool has_ipv6_loopback() {
+  try {
+    return net::open_socket_port(Address::parse("[::1]:0").value()) != nullptr;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
 
 /// Bytes that differ with the size and the position, and with `tag`.
 inline Bytes pattern(std::size_t size, std::size_t tag = 0) {

@@ -167,6 +167,7 @@ TEST_F(SocketPort, ThinningLosesAShareOfOneKindAndCountsIt) {
 }
 
 TEST_F(SocketPort, TheIpv6WildcardServesBothFamilies) {
+  if (!has_ipv6_loopback()) GTEST_SKIP() << "this machine has no IPv6";
   const auto server = open("[::]:0");
   const auto over_ipv6 = open("[::1]:0");
   for (net::Port* const client : {sender.get(), over_ipv6.get()}) {

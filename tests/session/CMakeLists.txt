@@ -1,0 +1,1 @@
+tidewater_tests(session tw_shard)

@@ -1,0 +1,80 @@
+// What ticket holders can make a shard remember is bounded, and is forgotten when they fall silent.
+#include <gmock/gmock.h>
+
+#include "session/links.h"
+#include "shard/rooms.h"
+
+namespace tw {
+namespace {
+
+class LinkTable : public testing::Test, Outlet {
+ protected:
+  /// Each nonce makes a link of its own.
+  Link& greet(PlayerIndex player, std::uint8_t nonce) {
+    const Hello hello{.player = player, .connection = ConnectionId{nonce}, .nonce = {nonce}};
+    links.welcome(hello, {}, 0, {}, nullptr, open, start);
+    return *open.back();
+  }
+
+  void sweep(Duration later) {
+    for (std::size_t turns = open.size(); turns > 0; --turns) {
+      while (Link* const idle = links.next_idle(start + later)) links.close(*idle, open);
+    }
+  }
+
+  const Instant start{1h};
+  Links links{{}, *this};
+  std::vector<Link*> open;
+
+ private:
+  ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
+    return ByteSpan{sent_}.first(size);
+  }
+
+  std::array<std::uint8_t, kDatagramBytesMax> sent_{};
+};
+
+TEST_F(LinkTable, SilentLinksExpireAndUnprovenOnesSooner) {
+  Link& proven = greet(0, 1);
+  proven.proven = true;
+  const std::uint32_t handle = proven.handle;
+  for (PlayerIndex player = 1; player < TW_PLAYERS_MAX; ++player) greet(player, 1);
+
+  sweep(1s);
+  EXPECT_EQ(open.size(), TW_PLAYERS_MAX);
+  sweep(kLinkIdleMax / 4);
+  EXPECT_THAT(open, testing::ElementsAre(&proven));
+  sweep(kLinkIdleMax + 1ms);
+  EXPECT_THAT(open, testing::IsEmpty());
+  EXPECT_EQ(links.find(handle), nullptr);
+}
+
+TEST_F(LinkTable, EndlessHellosFromOnePlayerReuseAFewSlotsAndSpareTheLinkInUse) {
+  Link& in_use = greet(0, 1);
+  in_use.proven = true;
+  const std::uint32_t handle = in_use.handle;
+  for (std::uint8_t nonce = 2; nonce < 200; ++nonce)
+    ASSERT_LT(greet(0, nonce).handle % Links::kCountMax, kLinksPerPlayerMax);
+  EXPECT_EQ(open.size(), kLinksPerPlayerMax);
+  EXPECT_EQ(links.find(handle), &in_use);
+}
+
+TEST(RoomTable, RefusesNewMatchesWhenFullAndTakesThemAgainWhenOneGoes) {
+  const auto match = [](std::size_t number) {
+    MatchId id;
+    std::memcpy(id.bytes.data(), &number, sizeof number);
+    return id;
+  };
+  Rooms rooms;
+  for (std::size_t number = 0; number < Rooms::kCountMax; ++number)
+    ASSERT_NE(rooms.find_or_add(match(number)), nullptr);
+  EXPECT_EQ(rooms.find_or_add(match(Rooms::kCountMax)), nullptr);
+
+  const Room* const first = rooms.find_or_add(match(0));
+  ASSERT_NE(first, nullptr);
+  rooms.remove_if_empty(*first);
+  EXPECT_NE(rooms.find_or_add(match(Rooms::kCountMax)), nullptr);
+}
+
+}  // namespace
+}  // namespace tw
