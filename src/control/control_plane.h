@@ -12,6 +12,10 @@
 
 namespace tw {
 
+namespace control {
+class Parts;
+}
+
 /// What the control plane needs from the thread that runs it. No call may block, or call back into it.
 class ControlHost : public Outlet {
  public:
@@ -76,10 +80,9 @@ class ControlPlane {
   [[nodiscard]] bool ready() const;
 
  private:
-  class Parts;
-  Parts& at(Instant now);
+  control::Parts& at(Instant now);
 
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<control::Parts> parts_;
 };
 
 }  // namespace tw

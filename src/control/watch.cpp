@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "control/surroundings.h"
+
 namespace tw::control {
 namespace {
 
-constexpr std::size_t kNeighboursMax = 8;
-constexpr std::size_t kSiteMatesMax = 3;
 constexpr Duration kNeighbourPeriod = 100ms;
 constexpr Duration kChoosingPeriod = 1s;
 constexpr Duration kTurnPeriodMin = 1s;
@@ -95,20 +95,6 @@ Beacon Watch::beacon() {
         {mate->first, static_cast<std::uint16_t>(record.run), record.load_clock_us, record.condition.load});
   }
   return beacon;
-}
-
-std::vector<Distance> Watch::measure_distances() const {
-  std::vector<Distance> row;
-  for (const std::vector<const Relay*>& site : view_->site_relays) {
-    std::optional<Duration> least;
-    for (const Relay* relay : site) {
-      const RelayCondition& condition = view_->of(*relay);
-      if (condition.rtt && relay->site != view_->me().site)
-        least = std::min(least.value_or(kTripMax), *condition.rtt);
-    }
-    if (least) row.push_back({site.front()->id, static_cast<std::uint16_t>(to_ms(*least + 500us))});
-  }
-  return row;
 }
 
 void Watch::probe(RelayId id, Record& record) {
@@ -250,7 +236,10 @@ void Watch::beat() {
     probe(id, records_.at(id));
     unanswered_.try_emplace(id, now);
   }
-  if (now >= neighbours_chosen_at_ + kChoosingPeriod) choose_neighbours();
+  if (now >= neighbours_chosen_at_ + kChoosingPeriod) {
+    neighbours_chosen_at_ = now;
+    neighbours_ = choose_neighbours(*view_);
+  }
   if (now >= neighbours_probed_at_ + kNeighbourPeriod - kBeat / 2) {
     neighbours_probed_at_ = now;
     for (const RelayId id : neighbours_) probe(id, records_.at(id));
@@ -285,33 +274,6 @@ void Watch::probe_in_turn() {
   if (context_.now >= next->second.probed_at + kTurnPeriodMin) probe(turn_, next->second);
 }
 
-/// The next few relays of our own site, then one from each of the nearest sites, and round again if there
-/// are few. Each relay of a site starts from its own position, so that every relay is somebody's neighbour.
-void Watch::choose_neighbours() {
-  neighbours_chosen_at_ = context_.now;
-  const SiteIndex here = view_->me().site;
-  const std::vector<const Relay*>& mates = view_->site_relays[here];
-  const auto position =
-      static_cast<std::size_t>(std::ranges::find(mates, context_.self, &Relay::id) - mates.begin());
-  neighbours_.clear();
-  for (std::size_t step = 1; step < mates.size() && step <= kSiteMatesMax; ++step) {
-    neighbours_.push_back(mates[(position + step) % mates.size()]->id);
-  }
-
-  std::vector<SiteIndex> sites;
-  for (std::size_t site = 0; site < view_->site_relays.size(); ++site) {
-    if (site != here) sites.push_back(static_cast<SiteIndex>(site));
-  }
-  std::ranges::sort(sites, {}, [&](SiteIndex site) { return std::pair(view_->rtt_ms(here, site), site); });
-  for (std::size_t round = 0; round < kNeighboursMax; ++round) {
-    for (const SiteIndex site : sites) {
-      const std::vector<const Relay*>& relays = view_->site_relays[site];
-      if (neighbours_.size() == kNeighboursMax) return;
-      if (round < relays.size()) neighbours_.push_back(relays[(position + round) % relays.size()]->id);
-    }
-  }
-}
-
 void Watch::publish(const std::bitset<256>& shedding) {
   auto view = std::make_shared<MeshView>(context_.mesh, context_.self);
   own_.draining = context_.draining;
@@ -328,7 +290,7 @@ void Watch::publish(const std::bitset<256>& shedding) {
   }
   view->shedding = shedding;
   view_ = view;
-  distances_ = measure_distances();
+  distances_ = distances_from_here(*view);
   atlas_.learn(context_.me().site, distances_, context_.now);
   atlas_.fill(*view, context_.me().site);
   view->foresee_influx(context_.now);

@@ -70,7 +70,6 @@ class Watch {
   };
 
   [[nodiscard]] Beacon beacon();
-  [[nodiscard]] std::vector<Distance> measure_distances() const;
   void probe(RelayId id, Record& record);
   void absorb(RelayId from, Record& record, const Beacon& beacon);
   void take_load(Record& record, const RelayLoad& load, std::int64_t clock_us) const;
@@ -79,7 +78,6 @@ class Watch {
   void spread_news_of(RelayId id);
   void chase_unanswered();
   void probe_in_turn();
-  void choose_neighbours();
 
   Context& context_;
   std::uint64_t run_;

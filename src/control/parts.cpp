@@ -1,0 +1,127 @@
+#include "control/parts.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kViewPeriod = 250ms;
+/// Once its seats are gone, a draining relay waits this long for requests, which may never stop coming.
+constexpr Duration kDrainGrace = 1s;
+
+}  // namespace
+
+Instant Parts::run() {
+  if (context.now >= beat_at_) {
+    // On a grid, so that periods which are multiples of the beat are kept. Never a burst of missed beats.
+    beat_at_ += kBeat * ((context.now - beat_at_) / kBeat + 1);
+    beat();
+  }
+  while (!context.to_self.empty()) {
+    Message message = std::move(context.to_self.front());
+    context.to_self.pop_front();
+    deliver(context.self, message, context.now);
+  }
+  context.trunks.flush();
+  context.host.flush();
+  return beat_at_;
+}
+
+void Parts::beat() {
+  watch.set_own(capacity_.load());
+  watch.beat();
+  if (watch.view_is_outdated() || context.now >= published_at_ + kViewPeriod) publish();
+  ready |= watch.has_tried_everyone();
+  creations_.beat();
+  births_.beat();
+  leads_.beat();
+  saver_.beat();
+  inquiries_.beat();
+  inspections_.beat();
+  repair_.beat();
+  archive_.beat();
+  home_.beat();
+  vigil_.beat();
+  chronicle_.beat();
+  feed_readers_.beat();
+  recorder.beat();
+  if (context.draining) review_drain();
+}
+
+void Parts::publish() {
+  published_at_ = context.now;
+  watch.publish(capacity_.shedding());
+  order_all(order::UseView{watch.view()});
+}
+
+void Parts::order_all(const Order& order) {
+  for (unsigned port = 1; port <= context.me().threads; ++port)
+    context.host.order(static_cast<PortIndex>(port), order);
+}
+
+void Parts::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+  const std::uint64_t old_layout = context.homes.layout();
+  context.mesh = std::move(mesh);
+  context.games = std::move(games);
+  context.homes = Homes(*context.mesh);
+  context.trunks.set_mesh(context.mesh);
+  watch.mesh_changed();
+  order_all(order::UseGames{context.games});
+  publish();
+  if (context.homes.layout() == old_layout) return;
+  leads_.mesh_changed();
+  recorder.mender.doubt_all();
+  archive_.mesh_changed();
+  repair_.start_over();
+}
+
+void Parts::drain() {
+  if (std::exchange(context.draining, true)) return;
+  drain_began_at_ = context.now;
+  watch.tell_all();
+  publish();
+  order_all(order::Drain{});
+}
+
+void Parts::review_drain() {
+  if (!capacity_.is_empty(drain_began_at_) || !births_.idle()) return;
+  emptied_at_ = std::min(emptied_at_, context.now);
+  if (!recorder.may_exit(emptied_at_)) return;
+  drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
+}
+
+reply::Status Parts::status() const {
+  reply::Status status{.self = context.seats_of({{context.self}}).front(),
+                       .now = context.now,
+                       .uptime = context.now - started_at_,
+                       .ready = ready,
+                       .draining = context.draining,
+                       .drained = drained,
+                       .caught_up = repair_.is_caught_up(),
+                       .results_stored = archive_.count(),
+                       .results_unsaved = saver_.unsaved(),
+                       .store_trouble = context.store_trouble(),
+                       .shards = capacity_.reports(),
+                       .counters = context.counters};
+  for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
+  status.recordings = recorder.figures;
+  for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));
+  status.counters.trunk_bytes_out = context.trunks.bytes_sent();
+  for (const auto& game : context.games) status.games.emplace_back(game->table().name);
+  const MeshView& view = *watch.view();
+  for (const Relay& relay : view.mesh->relays) {
+    const RelayCondition& condition = view.of(relay);
+    status.peers.push_back({.seat = {relay.id, relay.name, view.mesh->sites[relay.site].name},
+                            .up = condition.up,
+                            .draining = condition.draining,
+                            .same_mesh = watch.shares_layout(relay.id),
+                            .rtt = condition.rtt,
+                            .leading = condition.load.leading,
+                            .standing_by = condition.load.standing_by,
+                            .busy = condition.load.busy_permille / 1000.0,
+                            .room = condition.load.room,
+                            .spare_millicores = condition.load.spare_millicores,
+                            .mismatch = misfits.mismatch_of(relay)});
+  }
+  return status;
+}
+
+}  // namespace tw::control

@@ -1,0 +1,74 @@
+// The parts of the control plane, and how they are wired together.
+#pragma once
+
+#include "control/archive.h"
+#include "control/births.h"
+#include "control/chronicle.h"
+#include "control/creations.h"
+#include "control/feed.h"
+#include "control/feed_readers.h"
+#include "control/home.h"
+#include "control/inquiries.h"
+#include "control/inspections.h"
+#include "control/misfits.h"
+#include "control/recorder.h"
+#include "control/vigil.h"
+
+namespace tw::control {
+
+/// Only routes: each event goes to the part whose job it is.
+class Parts {
+ public:
+  Parts(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games,
+        ControlHost& host, Instant now)
+      : context(settings, std::move(mesh), std::move(games), host, now), started_at_(now), beat_at_(now) {
+    watch.set_own(capacity_.load());
+  }
+
+  void deliver(RelayId from, Message& message, Instant arrival);
+  void hear(PortIndex shard, Report& report);
+  void ask(RequestId id, Request& request);
+  void damaged();
+  Instant run();
+  void reload(std::shared_ptr<const Mesh> mesh, GameShelf games);
+  void drain();
+
+  Context context;
+  Watch watch{context};
+  Misfits misfits{context, watch};
+  Recorder recorder{context, watch};
+  bool drained = false;
+  bool ready = false;
+
+ private:
+  void saved(const MatchId& match);
+  void welcome_returned();
+  void beat();
+  void publish();
+  void order_all(const Order& order);
+  void review_drain();
+  [[nodiscard]] reply::Status status() const;
+
+  Capacity capacity_{context};
+  Leads leads_{context, watch};
+  Births births_{context, watch, capacity_, leads_};
+  Creations creations_{context, watch};
+  Saver saver_{context, watch, [this](const MatchId& match) { saved(match); }};
+  Inquiries inquiries_{context, watch, saver_};
+  Repair repair_{context, watch};
+  Archive archive_{context, watch};
+  Home home_{context, repair_};
+  Vigil vigil_{context, home_, inquiries_};
+  Chronicle chronicle_{context, watch};
+  FeedReaders feed_readers_{context, watch};
+  Feed feed_;
+  Inspections inspections_{context, watch, leads_, feed_};
+
+  Instant started_at_;
+  Instant beat_at_;
+  Instant published_at_ = kLongAgo;
+  Instant drain_began_at_ = kNever;
+  Instant emptied_at_ = kNever;
+};
+
+}  // namespace tw::control

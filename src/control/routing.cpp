@@ -1,0 +1,120 @@
+// Which part gets each message, report and request.
+#include "control/parts.h"
+
+namespace tw::control {
+
+void Parts::deliver(RelayId from, Message& message, Instant arrival) {
+  std::visit(Overloaded{
+                 [&](Probe& probe) { watch.on(from, probe, arrival); },
+                 [&](Echo& echo) { watch.on(from, echo, arrival); },
+                 [&](Found& found) { births_.on(from, std::move(found), arrival); },
+                 [&](Founding& founding) { creations_.on(from, founding); },
+                 [&](Announce& announce) { home_.on(from, announce); },
+                 [&](Noted& noted) {
+                   leads_.on(from, noted);
+                   births_.review(noted.match);
+                 },
+                 [&](Keep& keep) { home_.on(from, std::move(keep)); },
+                 [&](Kept& kept) { saver_.on(from, kept); },
+                 [&](Settled& settled) { home_.on(from, settled); },
+                 [&](Ask& ask) { home_.on(from, ask); },
+                 [&](Tell& tell) { inquiries_.on(from, std::move(tell)); },
+                 [&](Vouch& vouch) { inquiries_.on(from, vouch); },
+                 [&](Visit& visit) { leads_.on(from, visit); },
+                 [&](Visited& visited) { inquiries_.on(from, std::move(visited)); },
+                 [&](Deliver& delivery) { leads_.on(from, std::move(delivery)); },
+                 [&](report::Obeyed& obeyed) { inquiries_.on(obeyed); },
+                 [&](ReadLog& read) { chronicle_.on(from, read); },
+                 [&](LogRead& read) {
+                   if (!feed_readers_.take(read)) chronicle_.on(from, std::move(read));
+                 },
+                 [&](Survey& survey) { archive_.on(from, survey); },
+                 [&](Surveyed& surveyed) { repair_.on(from, std::move(surveyed)); },
+                 [&](Compare& compare) { archive_.on(from, compare); },
+                 [&](Compared& compared) { repair_.on(from, compared); },
+                 [&](Fetch& fetch) { archive_.on(from, fetch); },
+                 [&](Fetched& fetched) { repair_.on(from, std::move(fetched)); },
+                 [&](Absorbed& absorbed) { archive_.on(from, absorbed); },
+                 [&](Inspect& inspect) {
+                   if (inspections_.orders_drain(inspect)) drain();
+                   inspections_.answer(from, inspect, status());
+                 },
+                 [&](recording::Message& inner) { recorder.on(from, std::move(inner)); },
+                 [&](Inspected& inspected) { inspections_.on(from, std::move(inspected)); },
+             },
+             message);
+  welcome_returned();
+}
+
+void Parts::welcome_returned() {
+  for (const RelayId peer : watch.take_returned()) {
+    saver_.distrust(peer);
+    leads_.remind(peer);
+    recorder.mender.doubt(peer);
+    repair_.hurry(peer);
+  }
+}
+
+void Parts::hear(PortIndex shard, Report& report) {
+  std::visit(Overloaded{
+                 [&](report::Leading& leading) {
+                   leads_.on(leading);
+                   births_.review(leading.whereabouts.match);
+                 },
+                 [&](report::NotLeading& gone) {
+                   leads_.forget(gone.match);
+                   births_.on(gone);
+                 },
+                 [&](report::Stillborn& stillborn) { births_.on(stillborn); },
+                 [&](report::Finished& finished) { saver_.save(finished.result); },
+                 [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
+                 [&](report::Details& details) { leads_.on(std::move(details)); },
+                 [&](report::Obeyed& obeyed) { context.send(obeyed.asker, obeyed); },
+                 [&](report::Load& load) { capacity_.on(shard, std::move(load)); },
+                 [&](recording::Cut& cut) { recorder.outbox.add(std::move(cut)); },
+                 [&](report::Activity& activity) { feed_.add(activity); },
+             },
+             report);
+}
+
+void Parts::ask(RequestId id, Request& request) {
+  using Purpose = Inquiries::Purpose;
+  ControlHost& host = context.host;
+  std::visit(Overloaded{
+                 [&](request::Create& create) { creations_.start(id, std::move(create)); },
+                 [&](request::LookUp& look) { inquiries_.start(id, Purpose::kLookUp, look.match); },
+                 [&](request::End& end) { inquiries_.start(id, Purpose::kEnd, end.match); },
+                 [&](request::ReadResult& read) { inquiries_.start(id, Purpose::kReadResult, read.match); },
+                 [&](request::Order& order) { inquiries_.order(id, std::move(order)); },
+                 [&](request::Endings& endings) { feed_readers_.start(id, std::move(endings)); },
+                 [&](request::PingTicket&) {
+                   host.reply(id, reply::PingTicket{issue_ping_ticket(*watch.view(), context.random)});
+                 },
+                 [&](request::Drain&) {
+                   drain();
+                   host.reply(id, status());
+                 },
+                 [&](request::Status&) { host.reply(id, status()); },
+                 [&](request::Feed& feed) { host.reply(id, feed_.read(feed, context.now)); },
+                 [&](recording::Locate& locate) { recorder.searches.start(id, locate); },
+                 [&](recording::Read& read) { recorder.reads.start(id, std::move(read)); },
+                 [&](request::Inspect& inspect) { inspections_.start(id, inspect); },
+             },
+             request);
+}
+
+void Parts::saved(const MatchId& match) {
+  leads_.forget(match);
+  context.host.order(context.me().port_for(match), order::Saved{match});
+}
+
+void Parts::damaged() {
+  ++context.counters.store_damages;
+  context.host.log(ControlHost::Severity::kWarning, "store_damaged action=repairing");
+  saver_.distrust(context.self);
+  home_.distrust_disk();
+  chronicle_.start_over();
+  repair_.start_over();
+}
+
+}  // namespace tw::control

@@ -1,0 +1,15 @@
+// What a relay works out about its own place in the mesh.
+#pragma once
+
+#include "control/messages.h"
+
+namespace tw::control {
+
+/// The next few relays of our own site, then one from each of the nearest sites, and round again if there
+/// are few. Each relay of a site starts from its own position, so that every relay is somebody's neighbour.
+std::vector<RelayId> choose_neighbours(const MeshView& view);
+
+/// The least round trip to each other site that has been measured.
+std::vector<Distance> distances_from_here(const MeshView& view);
+
+}  // namespace tw::control
