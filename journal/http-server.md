@@ -44,7 +44,26 @@ Four relays of four threads on loopback, with 2,000 creations on 2,000 new conne
 
 A full handshake cost 2.6 ms, with a P-256 certificate and a client that asked for P-384 key exchange. So
 over TLS the burst meets its 2 s only on connections that are already open, or spread over four or more
-relays. More API threads would mend that by taking cores from ticks, so the manual says to keep connections open.
+relays. 
+## The TLS burst
+
+The guess was that handshakes are simply dear, and that only more threads would help. Eight threads alone gave little,
+and doubled the CPU. A profile showed three more things:
+
+- **A spin.** libmicrohttpd 0.9.75 reports a timeout of zero while any handshake waits for its client, and we believed it.
+  One client that sent three bytes and stopped kept the API thread 86% busy. It now waits up to 2 ms, and is 0.5% busy.
+- **The client chose the suite**: AES-256 with SHA-384, whose key schedule took a quarter of the time, and P-384. The
+  server now prefers AES-128-GCM and X25519, which costs such a client one more round trip.
+- RSA signatures, which nothing but threads can help. There are up to eight, sharing one listening socket, at nice 5 so
+  that they take only what ticks leave. Plain HTTP keeps one.
+
+The same burst on 14 cores of a shared 32-core machine with a load of 42 to 52, one run each:
+
+| Certificate, and the client's groups | 6fa9d79: last ticket, API CPU | Now |
+|---|---|---|
+| P-256; P-384 first, X25519 offered | 6.2 s, 3.6 s | 1.8 s, 1.1 s |
+| P-256; P-384 only | 5.3 s, 2.9 s | 2.9 s, 2.4 s |
+| RSA-2048; P-384 first, X25519 offered | 14.4 s, 4.8 s | 3.3 s, 4.7 s |
 
 ## Smaller decisions
 

@@ -57,3 +57,18 @@ At first any two homes could say it. The simulator found the small side of a par
 lost while the other side saved it, and a client that hears that leaves for good. A majority of homes is now needed.
 That alone would leave a five-site mesh that lost all three seats answering "unavailable" for ever, so two homes may
 still tell the backend, after twice as long.
+
+## Memory under churn
+
+A 45-minute soak rose from 58 to 72 MiB with short matches, and not with long ones. The suspect was SQLite's page cache,
+which was allowed 16 MiB and fills only as results are written. Three relays took 400 matches a second, each ended at
+once, for 200 s: one relay's resident MiB, after so many results.
+
+| Build | 8,000 | 16,000 | 24,000 | 48,000 | 80,000 |
+|---|---|---|---|---|---|
+| 6fa9d79 | 71 | 78 | 79 | 81 | 81 |
+| The same but for a 2 MiB cache | 63 | 63 | 63 | 63 | 63 |
+| With the feed, and 2 MiB | 69 | 70 | 70 | 70 | 70 |
+
+The kernel caches the file anyway. With two million rows the store still takes 9,000 puts a second in groups, now with an
+ending each, on a loaded machine (it was 13,400).

@@ -73,7 +73,6 @@ void Archive::on(RelayId from, const Fetch& fetch) {
     Fetched fetched{.question = question};
     std::size_t bytes = 0;
     for (store::Copy& copy : found->copies) {
-      copy.expire_after(context_.mesh->retention_s);
       bytes += copy.result.size();
       if (fetched.copies.empty() || bytes <= kFetchedBytesMax) {
         fetched.copies.push_back(std::move(copy));

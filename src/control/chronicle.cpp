@@ -12,9 +12,16 @@ constexpr std::size_t kPullsPerBeat = 12;
 constexpr std::size_t kPullsMax = 128;
 constexpr Duration kPullTimeMax = 1s;
 
-/// So that all the pages under way at once fit a socket's buffer.
-std::uint16_t page_size(const Mesh& mesh) {
-  return static_cast<std::uint16_t>(std::clamp<std::size_t>(4096 / mesh.relays.size(), 32, 400));
+constexpr std::size_t kPageMin = 32;
+constexpr std::size_t kPageMax = 400;
+constexpr std::size_t kEndingsUnderWay = kPullsMax * kPageMin;
+
+/// All the pages under way at once fit a socket's buffer. Another keeper's log grows with the whole mesh's
+/// endings, so a small page each round trip would fall ever further behind it.
+std::uint16_t page_size(const Context& context, RelayId source) {
+  if (std::ranges::count(keepers_of(context.homes), source) != 0) return kPageMax;
+  return static_cast<std::uint16_t>(
+      std::clamp(kEndingsUnderWay / context.mesh->relays.size(), kPageMin, kPageMax));
 }
 
 }  // namespace
@@ -44,7 +51,7 @@ void Chronicle::pull(RelayId source) {
   const Pull begun{context_.new_question(), marks_.try_emplace(source, LogMark{source}).first->second,
                    context_.now + kPullTimeMax};
   pulls_[source] = begun;
-  context_.send(source, ReadLog{begun.question, begun.after, page_size(*context_.mesh)});
+  context_.send(source, ReadLog{begun.question, begun.after, page_size(context_, source)});
 }
 
 void Chronicle::on(RelayId from, LogRead read) {

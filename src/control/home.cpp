@@ -111,7 +111,7 @@ void Home::on(RelayId from, const Ask& ask) {
     if (found != nullptr && !found->copies.empty()) {
       tell.disk = Tell::Disk::kHeld;
       tell.copy = std::move(found->copies.front());
-      tell.copy.expire_after(context_.mesh->retention_s);
+      if (tell.copy.is_due(context_.mesh->retention_s)) return expire_and_tell(from, std::move(tell));
     } else if (found == nullptr) {
       tell.disk = Tell::Disk::kFailed;
     } else {
@@ -121,6 +121,17 @@ void Home::on(RelayId from, const Ask& ask) {
     if (tell.disk == Tell::Disk::kUnsure && sure == Certainty::kButForHomes)
       context_.send(from, Vouch{ask.question, ask.layout});
   });
+}
+
+/// Only once it is gone from the disk, or a longer retention could bring back what was called expired.
+void Home::expire_and_tell(RelayId asker, Tell tell) {
+  const MatchId match = tell.copy.match;
+  tell.copy = {match, {}, true};
+  context_.on_disk(store::Expire{match},
+                   [this, asker, tell = std::move(tell)](const store::Answer& answer) mutable {
+                     if (!std::holds_alternative<store::Done>(answer)) tell.disk = Tell::Disk::kFailed;
+                     context_.send(asker, tell);
+                   });
 }
 
 Home::Certainty Home::certainty(const Ask& ask) const {

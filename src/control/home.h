@@ -47,6 +47,7 @@ class Home {
     return context_.now >= entry.refreshed_at + kLostAfter;
   }
   void recall_unfinished();
+  void expire_and_tell(RelayId asker, Tell tell);
   [[nodiscard]] bool is_home_of(const MatchId& match) const;
   [[nodiscard]] Tell recall(const Ask& ask) const;
 

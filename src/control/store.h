@@ -20,9 +20,9 @@ struct Copy {
   std::uint32_t age_s = 0;  ///< Since a home first stored it. Only repair sends this.
 
   [[nodiscard]] bool expired() const { return result.empty(); }
-  /// Whether or not the store has got round to it. A period of 0 is for ever.
-  void expire_after(std::uint32_t period_s) {
-    if (period_s != 0 && age_s >= period_s) *this = {match, {}, true, age_s};
+  /// It has outlived the retention, where 0 is for ever, and the store has yet to empty it.
+  [[nodiscard]] bool is_due(std::uint32_t retention_s) const {
+    return !expired() && retention_s != 0 && age_s >= retention_s;
   }
 
   void fields(auto& io) { io(match, result, settled); }
@@ -92,6 +92,11 @@ struct ReadEndings {
   std::vector<RelayId> others;  ///< For `covered`.
 };
 
+/// Done, whether or not there is a copy. Empties it.
+struct Expire {
+  MatchId match;
+};
+
 /// Tidied. Does a little of the work that can wait: empties the copies that are older than the period, trims
 /// the log, and logs the endings of results from before there was one.
 struct Tidy {
@@ -133,7 +138,7 @@ struct Failed {
 };
 
 using Task = std::variant<Put, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished, ListUnfinished,
-                          LogEndings, ReadEndings, Tidy>;
+                          LogEndings, ReadEndings, Expire, Tidy>;
 using Answer = std::variant<Failed, Done, Copies, Summary, Ids, LogMark, EndingsPage, Tidied>;
 
 struct Job {

@@ -88,13 +88,17 @@ store::Answer MemoryStore::perform(const store::LogEndings& log) {
   return endings_.add(log, now_s_);
 }
 
+store::Answer MemoryStore::perform(const store::Expire& expire) {
+  if (stored_at_s_.erase(expire.match) != 0) copies_.at(expire.match) = {expire.match, {}, true};
+  return store::Done{};
+}
+
 store::Answer MemoryStore::perform(const store::Tidy& tidy) {
   if (tidy.retention_s == 0) return store::Tidied{};
-  std::erase_if(stored_at_s_, [&](const auto& entry) {
-    if (entry.second > now_s_ - tidy.retention_s) return false;
-    copies_.at(entry.first) = {entry.first, {}, true};
-    return true;
-  });
+  for (auto next = stored_at_s_.begin(); next != stored_at_s_.end();) {
+    const auto [match, stored_at_s] = *next++;
+    if (stored_at_s <= now_s_ - tidy.retention_s) perform(store::Expire{match});
+  }
   endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS));
   return store::Tidied{};
 }

@@ -53,7 +53,8 @@ std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
 bool writes(const store::Task& task) {
   return std::holds_alternative<store::Put>(task) || std::holds_alternative<store::Settle>(task) ||
          std::holds_alternative<store::Drop>(task) || std::holds_alternative<store::MarkUnfinished>(task) ||
-         std::holds_alternative<store::LogEndings>(task) || std::holds_alternative<store::Tidy>(task);
+         std::holds_alternative<store::LogEndings>(task) || std::holds_alternative<store::Expire>(task) ||
+         std::holds_alternative<store::Tidy>(task);
 }
 
 [[noreturn]] void fail_as_corrupt(const char* why) {
@@ -277,21 +278,26 @@ bool ResultsFile::log_older_results() {
 }
 
 bool ResultsFile::expire(std::int64_t horizon_s) {
-  std::vector<std::pair<std::int64_t, std::optional<MatchId>>> due;
-  for (sqlite::Rows rows = database_.query(
-           "SELECT rowid, id FROM results WHERE length(result) > 0 AND stored_at <= ? LIMIT ?", horizon_s,
-           kTidiedPerJob);
+  std::vector<MatchId> due;
+  for (sqlite::Rows rows =
+           database_.query("SELECT id FROM results WHERE length(result) > 0 AND stored_at <= ? LIMIT ?",
+                           horizon_s, kTidiedPerJob);
        rows.next();) {
-    due.emplace_back(rows.integer(0), id_in(rows, 1));
-  }
-  for (const auto& [row, match] : due) {
+    const std::optional<MatchId> match = id_in(rows, 0);
     if (!match) fail_as_corrupt("an id is damaged");
-    // An UPDATE would leave the pages in place, nearly empty. A DELETE gives them back.
-    database_.run("DELETE FROM results WHERE rowid = ?", row);
-    database_.run("INSERT INTO results VALUES(?, 1, ?, x'', 0)", ByteView(match->bytes),
-                  checksum_of({*match, {}, true}));
+    due.push_back(*match);
   }
+  for (const MatchId& match : due) perform(store::Expire{match});
   return std::ssize(due) == kTidiedPerJob;
+}
+
+store::Answer ResultsFile::perform(const store::Expire& expire) {
+  const ByteView id(expire.match.bytes);
+  if (!read(expire.match)) return store::Done{};
+  // An UPDATE would leave the pages in place, nearly empty. A DELETE gives them back.
+  database_.run("DELETE FROM results WHERE id = ?", id);
+  database_.run("INSERT INTO results VALUES(?, 1, ?, x'', 0)", id, checksum_of({expire.match, {}, true}));
+  return store::Done{};
 }
 
 std::size_t ResultsFile::salvage(const std::filesystem::path& wreck) {

@@ -50,6 +50,7 @@ class ResultsFile {
   store::Answer perform(const store::ListUnfinished& list);
   store::Answer perform(const store::LogEndings& log) { return endings_.add(log, now_s_); }
   store::Answer perform(const store::ReadEndings& read) { return endings_.read(read); }
+  store::Answer perform(const store::Expire& expire);
   store::Answer perform(const store::Tidy& tidy);
 
   bool expire(std::int64_t horizon_s);

@@ -210,6 +210,17 @@ TEST(Retention, KeepsEverythingUntilItIsSetAndThenRepairBringsNothingBack) {
   EXPECT_TRUE(is<reply::Saved>(world.ask(homes[1], request::ReadResult{young})));
 }
 
+TEST(Retention, WhatWasCalledExpiredStaysSoIfThePeriodIsRaisedAtOnce) {
+  World world;
+  const MatchId match = world.play();
+  age(world, 1h);
+  set_retention(world, 1min);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  set_retention(world, {});
+  world.run_for(15s);
+  EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+}
+
 TEST(Retention, ARepairedCopyKeepsItsAge) {
   World world;
   set_retention(world, 24h * 30);

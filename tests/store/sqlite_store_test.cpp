@@ -173,7 +173,9 @@ TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
   const auto some_task = [&]() -> store::Task {
     store::Copy copy = real_copy(random() % 400);
     copy.age_s = static_cast<std::uint32_t>(random() % 100'000);
-    switch (random() % 8) {
+    switch (random() % 9) {
+      case 6:
+        return store::Expire{copy.match};
       case 0:
         return store::MarkUnfinished{copy.match, random() % 4 != 0};
       case 1:
