@@ -9,6 +9,8 @@ using Paths = std::vector<std::pair<Node, Node>>;
 constexpr std::size_t kReadingsMax = 40;
 
 constexpr Duration kReloadSpread = 200ms;
+/// An authority on a worse link than this takes a second or so to be sure that the fault is its own.
+constexpr double kPromisedLossPctMax = 20;
 
 std::string name_of(const World& world, Node node) {
   return node < world.machines.size() ? world.mesh->relays[node].name : fmt::format("player node {}", node);
@@ -122,11 +124,14 @@ void retire_site(World& world, Node relay, Duration span) {
     if (other.site > site) --other.site;
   }
 
-  const auto spread = [&world, site](const std::shared_ptr<const Mesh>& file, Duration within) {
+  // The fault may be healed at once, and a relay must not then read the two files out of order.
+  const auto newest = std::make_shared<std::shared_ptr<const Mesh>>();
+  const auto spread = [&world, site, newest](const std::shared_ptr<const Mesh>& file, Duration within) {
+    *newest = file;
     for (const auto& machine : world.machines) {
       if (machine->relay().site == site) continue;
       world.timeline.after(world.dice.between({}, within),
-                           [&reader = *machine, file] { reader.reload(file); });
+                           [&reader = *machine, newest] { reader.reload(*newest); });
     }
   };
   spread(smaller, std::min(span, kReloadSpread));
@@ -165,7 +170,6 @@ void partition(World& world, NodeSet side, Duration span, Way way) {
     }
   }
   cut_paths(world, "the side of " + names + "is parted from the rest", way, paths, span);
-  world.excuse_fault();
 }
 
 void degrade(World& world, Node node, const lab::Link& link, Duration span) {
@@ -177,7 +181,7 @@ void degrade(World& world, Node node, const lab::Link& link, Duration span) {
        fmt::format("gets a bad link: {}+{} ms, {:.0f}% lost", to_ms(link.delay), to_ms(link.jitter),
                    link.loss_pct),
        span, [set] { set(false); });
-  world.excuse_fault();
+  if (link.loss_pct > kPromisedLossPctMax) world.excuse_fault();
 }
 
 void fill_disk(World& world, Node relay, Duration span) {

@@ -225,7 +225,9 @@ class Machine::ShardThread : public Thread, public ShardHost {
     finished_ = clock_after_work();
     meant_to_sleep_ = std::clamp(next - finished_, 0ns, kSleepMax);
     const Duration wait = machine_.starvation.wait_for_core;
-    wake_after(meant_to_sleep_, worked_ + (wait > 0ns ? machine_.dice_.exponential(wait) : 0ns));
+    const Duration busy = worked_ + (wait > 0ns ? machine_.dice_.exponential(wait) : 0ns);
+    process_.any_thread_stopped_until = std::max(process_.any_thread_stopped_until, timeline_.now() + busy);
+    wake_after(meant_to_sleep_, busy);
   }
 
   void work_on(std::size_t bytes, std::int64_t weight) {

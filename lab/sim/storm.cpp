@@ -28,8 +28,8 @@ Storm::Storm(World& world)
 }
 
 void Storm::strike_once() {
-  constexpr std::array kLoneKinds{&Storm::crash,        &Storm::drain,   &Storm::pause,
-                                  &Storm::pause_inside, &Storm::isolate, &Storm::cut};
+  constexpr std::array kLoneKinds{&Storm::crash,   &Storm::drain, &Storm::pause,     &Storm::pause_inside,
+                                  &Storm::isolate, &Storm::cut,   &Storm::partition, &Storm::degrade};
   lasting_share_ = 0.7;
   const auto kind = kLoneKinds.at(dice_.below(kLoneKinds.size()));
   (this->*kind)(draw_relay());

@@ -67,7 +67,7 @@ bool Watchdog::is_fit_for_promise() const {
         return false;
     }
   }
-  return group.whole && world_.layout.backbone.loss_pct == 0;
+  return group.whole;
 }
 
 void Watchdog::look() {
