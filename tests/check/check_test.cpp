@@ -281,6 +281,13 @@ TEST_F(Checker, SavedCatchesAResultThatIsLostOrOnOneSite) {
   expect_broken(Promise::kSavedAndResumed, "denied the result");
 }
 
+TEST_F(Checker, SavedCatchesAPresumedLossUnlessAFaultMetTheSaving) {
+  match_.answers.push_back({due(3000), ResultAnswer::Status::kPresumedLost});
+  expect_broken(Promise::kSavedAndResumed, "denied the result");
+  match_.troubles.push_back({due(0), due(3000)});
+  EXPECT_TRUE(check().violations.empty());
+}
+
 TEST_F(Checker, ResumedCatchesALongGap) {
   match_.troubles.push_back({due(100), due(300), true});
   EXPECT_EQ(check().checked.resumptions, 1);
