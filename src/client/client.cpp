@@ -239,14 +239,15 @@ tw_submit_status Client::command(ByteView bytes, CommandNumber& number) {
 }
 
 tw_client_stats Client::stats() const {
-  tw_client_stats stats{.bytes_sent = context_.network.bytes_sent(),
-                        .bytes_received = bytes_received_,
-                        .datagrams_sent = context_.network.datagrams_sent(),
-                        .datagrams_received = datagrams_received_,
-                        .datagrams_dropped = datagrams_dropped_,
-                        .datagrams_duplicated = uplink_.duplicates(),
-                        .authority = static_cast<std::uint32_t>(paths_.authority()),
-                        .path_changes = paths_.changes()};
+  tw_client_stats stats{
+      .bytes_sent = context_.network.bytes_sent(),
+      .bytes_received = bytes_received_,
+      .datagrams_sent = context_.network.datagrams_sent(),
+      .datagrams_received = datagrams_received_,
+      .datagrams_dropped = datagrams_dropped_,
+      .datagrams_duplicated = uplink_.duplicates(),
+      .authority = static_cast<std::uint32_t>(paths_.is_route_stale() ? kNoRelay : paths_.authority()),
+      .path_changes = paths_.changes()};
   if (const Path* primary = paths_.primary()) {
     stats.via_relay = static_cast<std::uint32_t>(primary->relay);
     stats.via_interface = primary->link.via();

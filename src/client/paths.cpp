@@ -125,8 +125,8 @@ void Paths::send(Path& path, const up::Message& message, Instant now) {
 }
 
 Instant Paths::where_due(const Path& path) const {
-  const bool route_is_stale = frame_epoch_ > route_.epoch && &path == primary_;
-  return path.asked_where_at + (searching_ || route_is_stale ? kSearchGap : kKeepaliveGap);
+  return path.asked_where_at +
+         (searching_ || (is_route_stale() && &path == primary_) ? kSearchGap : kKeepaliveGap);
 }
 
 Instant Paths::probe_due(const Path& path, Instant now) const {

@@ -59,6 +59,8 @@ class Paths {
 
   [[nodiscard]] std::uint32_t interface_count() const { return context_.network.interface_count(); }
   [[nodiscard]] RelayId authority() const { return route_.authority; }
+  /// Frames have come from a newer authority than the one that is known.
+  [[nodiscard]] bool is_route_stale() const { return frame_epoch_ > route_.epoch; }
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
   /// To the authority; a guess if it has not been measured.
