@@ -15,6 +15,8 @@ constexpr std::size_t kChecksPerBeat = 50;
 constexpr Duration kRetryPeriod = 50ms;
 /// Time for five more probes, beyond one round trip to miss the first echo and another to hear theirs.
 constexpr Duration kSilenceFatal = 250ms;
+/// One whose echoes have been late is starved or behind a queue, and gets up to this much longer.
+constexpr Duration kIndulgenceMax = 1s;
 constexpr Duration kUnmeasuredTrip = 400ms;
 constexpr Duration kTripMax = 5s;
 
@@ -134,6 +136,8 @@ void Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   record.trips[record.trip_count++ % record.trips.size()] = std::chrono::microseconds(trip_us);
   record.condition.rtt =
       std::ranges::min(std::span(record.trips).first(std::min(record.trip_count, record.trips.size())));
+  const Duration late = std::chrono::microseconds(arrival_us - echo.probe_clock_us) - *record.condition.rtt;
+  if (late > kRetryPeriod && late < kIndulgenceMax) record.lateness.note(late, context_.now);
   if (!record.condition.up) came_back(from, record);
 }
 
@@ -253,7 +257,8 @@ void Watch::chase_unanswered() {
     Record& record = records_.at(id);
     const Duration waited = context_.now - since;
     const Duration trips = record.condition.rtt ? 2 * *record.condition.rtt : kUnmeasuredTrip;
-    if (waited >= trips + kSilenceFatal) {
+    const Duration indulgence = std::min(2 * record.lateness.at(context_.now), kIndulgenceMax);
+    if (waited >= trips + kSilenceFatal + indulgence) {
       silent.push_back(id);
     } else if (waited >= record.condition.rtt.value_or(kRetryPeriod) + kBeat &&
                context_.now >= record.probed_at + kRetryPeriod) {

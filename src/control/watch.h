@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "base/recent_peak.h"
 #include "control/atlas.h"
 #include "control/context.h"
 
@@ -60,6 +61,7 @@ class Watch {
     Instant probed_at = kLongAgo;
     std::array<Duration, 4> trips{};
     std::size_t trip_count = 0;
+    RecentPeak lateness;  ///< Of its echoes, beyond the round trip.
     int recent_returns = 0;
     Instant returned_at = kLongAgo;
   };

@@ -65,6 +65,18 @@ TEST(Watch, OurOwnPauseIsNobodyElsesSilence) {
   }
 }
 
+TEST(Watch, ARelayThatHasBeenLateIsGivenLonger) {
+  World world;
+  const RelayId london = world.relay_at("london");
+  const RelayId paris = world.relay_at("paris");
+  for (const Duration stall : {220ms, 330ms, 500ms, 500ms}) {
+    world.machine(paris).paused_until = world.now() + stall;
+    EXPECT_FALSE(world.run_until([&] { return !world.sees_up(london, paris); }, stall + 100ms));
+  }
+  world.kill(paris);
+  EXPECT_TRUE(world.run_until([&] { return !world.sees_up(london, paris); }, 1500ms));
+}
+
 TEST(Watch, LoadsAtALargeSiteNextDoorAreFresh) {
   World world({{"london", 20}, {"paris", 20}, {"new-york", 40}});
   const auto led_as_seen_from = [&](RelayId viewer) {
