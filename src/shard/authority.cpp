@@ -66,7 +66,9 @@ void Authority::tick(const Moment& moment) {
 void Authority::make_frame(const Moment& moment) {
   const Tick first = std::exchange(last_frame_, last_due_) + 1;
   const std::int64_t ticks = last_due_ + 1 - first;
-  const bool counts = serving_since_ && !referee_.aborted() && !referee_.ledger().ending();
+  // One in doubt has given up its lease, and serves no more than one that has stepped down.
+  const bool counts =
+      serving_since_ && !leader().in_doubt() && !referee_.aborted() && !referee_.ledger().ending();
 
   sessions_.time_out(moment.heard_until);
   const Referee::Progress progress = write_record(moment);
