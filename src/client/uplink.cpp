@@ -88,9 +88,13 @@ void Uplink::send(Instant now) {
   if (primary == nullptr) return;
   const Duration silence = now - std::max(play_.frame_at(), paths_.authority_changed_at());
   if (silence > kSilence && now < sent_at_ + (silence > kLongSilence ? kLongSilenceGap : kSilenceGap)) return;
-  sent_at_ = now;
   const bool busy = play_.is_second_path_withdrawn();
   const bool to_seats = alarmed_at_ != kNever && now >= seats_sent_at_ + (busy ? kBusySeatsGap : kSeatsGap);
+  // A standby that is being tried as a way in has all the matches of a dead relay knocking at once.
+  if (!to_seats && silence > play_.frame_patience() && primary->relay != paths_.authority() &&
+      now < sent_at_ + kSeatsGap)
+    return;
+  sent_at_ = now;
   if (to_seats) seats_sent_at_ = now;
   OpenInputs& open = play_.inputs();
   open.mark_sent(now);

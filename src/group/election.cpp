@@ -13,11 +13,14 @@ constexpr Duration kHeadStart = 50ms;
 /// Its last words are sent this many times, since an heir that misses them waits out the lease.
 constexpr int kFarewells = 4;
 constexpr Duration kAskPeriodMin = 4ms;
+/// While the lease has long to run. A dead relay's matches all ask at once.
+constexpr Duration kEarlyAskPeriod = 12ms;
 constexpr Duration kAskPeriodMax = 200ms;
 
 }  // namespace
 
 Instant Group::poll(const Moment& moment) {
+  lag_ = moment.lag;
   if (Leader* const leading = leader()) {
     in_touch_at_ = moment.now;
     leading->review(moment);
@@ -30,7 +33,7 @@ Instant Group::poll(const Moment& moment) {
   if (!log_.seating().has(self_) || log_.closed()) return moment.now + lease_;
 
   if (std::holds_alternative<Follower>(role_)) {
-    const Instant stand_at = std::max(suspect_at(moment.lag), defer_until_);
+    const Instant stand_at = std::max(suspect_at(), defer_until_);
     if (!moment.silence_reached(stand_at)) return std::max(stand_at, moment.now + kAskPeriodMin);
     stand(true, moment.now);
   }
@@ -49,13 +52,16 @@ bool Group::is_strained() const {
   return lease_ > 2 * kLeaseMin && lease_ > 2 * kLeaseMin + distance();
 }
 
-Instant Group::suspect_at(Duration lag) const {
+Duration Group::round() const {
+  return lag_ == Duration{} ? lease_ : std::max(lease_, patience_after(lag_, distance()));
+}
+
+Instant Group::suspect_at() const {
   const Instant renewed = lease_end_ - lease_;
-  if (lease_ == kLeaseMin && lag == Duration{}) return renewed + kSuspicion;
-  const Duration farthest = distance();
+  if (lease_ == kLeaseMin && lag_ == Duration{}) return renewed + kSuspicion;
   // A seat that is itself behind would make a poor heir, and its own socket may have lost what it misses.
-  const Duration borne = resignation_.epoch == epoch_ ? Duration{} : patience_after(lag, farthest);
-  return renewed + std::max(kSuspicion, std::max(lease_, borne) - farthest - kPreVoteSlack);
+  const Duration borne = resignation_.epoch == epoch_ ? lease_ : round();
+  return renewed + std::max(kSuspicion, borne - distance() - kPreVoteSlack);
 }
 
 void Group::resign(std::optional<SeatId> heir, bool lost_players, Instant now) {
@@ -109,8 +115,9 @@ Group::Candidate& Group::stand(bool trial, Instant now) {
     voted_for_ = self_;
   }
   // Rounds differ in length, to part candidates whom rank did not.
-  const Duration round = lease_ + lease_ * static_cast<std::int64_t>(jitter_() % 64) / 64;
-  return role_.emplace<Candidate>(Candidate{.trial = trial, .round_end = now + round, .supporters = {self_}});
+  const Duration length = round() + lease_ * static_cast<std::int64_t>(jitter_() % 64) / 64;
+  return role_.emplace<Candidate>(
+      Candidate{.trial = trial, .stood_at = now, .round_end = now + length, .supporters = {self_}});
 }
 
 Instant Group::campaign(const Moment& moment) {
@@ -127,14 +134,19 @@ Instant Group::campaign(const Moment& moment) {
   }
   if (!candidate->trial && has_majority()) {
     in_touch_at_ = now;
-    role_.emplace<Leader>(self_, epoch_, log_, courier_, now);
+    const Duration wait = now - candidate->stood_at;
+    Leader& elected = role_.emplace<Leader>(self_, epoch_, log_, courier_, now);
+    elected.elected_after(wait, now);
+    elected.review(moment);
     return now;
   }
 
+  if (has_majority()) return std::min(lease_end_, candidate->round_end);
+
   if (now >= candidate->next_ask) {
     const Duration adrift = now - std::max(in_touch_at_, lease_end_);
-    candidate->next_ask =
-        now + std::clamp(std::max(adrift / 8, moment.lag / 4), kAskPeriodMin, kAskPeriodMax);
+    const Duration unhurried = lease_end_ - now > 2 * kEarlyAskPeriod ? kEarlyAskPeriod : kAskPeriodMin;
+    candidate->next_ask = now + std::min(std::max({adrift / 8, lag_ / 4, unhurried}), kAskPeriodMax);
     const seat::VoteRequest request{.from = self_.token,
                                     .epoch = candidate->trial ? epoch_ + 1 : epoch_,
                                     .trial = candidate->trial,
@@ -180,7 +192,7 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
   if (backed || under_way || gives_way) {
     const Candidate* const own = std::get_if<Candidate>(&role_);
     if (own == nullptr || own->trial || gives_way) role_.emplace<Follower>();
-    defer_until_ = now + lease_;
+    defer_until_ = now + round();
   }
   courier_.send(candidate, seat::Vote{self_.token, granted ? request.epoch : epoch_, request.trial, granted});
 }

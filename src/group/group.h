@@ -68,6 +68,7 @@ class Group {
   struct Candidate {
     bool trial = true;
     bool heir = false;
+    Instant stood_at;
     Instant round_end;
     Instant next_ask = kLongAgo;
     std::vector<SeatId> supporters{};  ///< Itself among them.
@@ -91,7 +92,9 @@ class Group {
   Candidate& stand(bool trial, Instant now);
   /// The round trip to the farthest other seat.
   [[nodiscard]] Duration distance() const;
-  [[nodiscard]] Instant suspect_at(Duration lag) const;
+  /// How long a candidate is given, ourselves or another.
+  [[nodiscard]] Duration round() const;
+  [[nodiscard]] Instant suspect_at() const;
   Instant campaign(const Moment& moment);
 
   SeatId self_;
@@ -103,7 +106,8 @@ class Group {
 
   /// No vote is cast before this, not even for itself, unless last_authority_ resigns or waives it.
   Instant lease_end_ = kLongAgo;
-  Duration lease_ = kLeaseMin;  ///< The last one asked for. It is also the length of a round.
+  Duration lease_ = kLeaseMin;  ///< The last one asked for.
+  Duration lag_{};              ///< Our own, as of the last poll.
   Predecessor last_authority_;
   Instant in_touch_at_;
   Instant word_arrived_;            ///< The last of any kind from last_authority_.

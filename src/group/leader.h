@@ -59,6 +59,8 @@ class Leader {
   [[nodiscard]] bool established() const { return log_.epoch_at(log_.committed()) == epoch_; }
   /// No other seat can be elected before this instant.
   [[nodiscard]] Instant lease_end() const;
+  /// Its votes took this long to come, and so may the answers to its first records.
+  void elected_after(Duration wait, Instant now) { delay_.note(wait - distance(), now); }
   /// Before each tick: fits the lease to the delays of late, and calls the standbys if it is in doubt.
   void review(const Moment& moment);
   /// No majority has answered for a lease. They may be late, or we may be deaf, so it sends calls and no

@@ -11,13 +11,13 @@ constexpr double kRelievedAt = 0.9;
 /// As a share of what the mean match would save.
 constexpr double kSavingWorthHaving = 0.25;
 
-/// A shard that is never less behind than this makes under 20 frames a second, and has no rate left to give.
-constexpr Duration kBehindMax = 50ms;
+/// A shard that is never less behind than this is not saved by slowing its matches.
+constexpr Duration kBehindMax = 20ms;
 /// Thinning is worth its rewinds only if reading takes this share of the time.
 constexpr double kReadingHeavy = 0.3;
 /// Nine datagrams carry an input within its window, and at this share one input in fifty misses it.
 constexpr double kInputsKeptMin = 0.35;
-constexpr double kThinningFactor = 0.75;
+constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;
 
 constexpr Duration kBeatFilled = 600us;

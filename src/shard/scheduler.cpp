@@ -30,6 +30,7 @@ void Scheduler::run(Instant heard_until, Duration reading) {
   moment_.lag = lag_.at(moment_.now) > kDelayOrdinary ? lag_.at(moment_.now) : Duration{};
   judge_departures();
   const Instant start = flushed_ = moment_.now;
+  if (reading > kTickSliceMin) flush();  // Answers and votes have waited long enough.
   run_due(reading);
   flush();
   run_waiting(std::min(moment_.now - start, kWaitMax));
