@@ -11,6 +11,7 @@ constexpr Duration kExitWaitMax = 3s;
 void Recorder::on(RelayId from, recording::Message message) {
   if (auto* const task = std::get_if<recording::Task>(&message.body))
     return keeper.on(from, std::move(*task));
+  if (const auto* const lost = std::get_if<recording::Lost>(&message.body)) return mender.on(from, *lost);
   std::visit(Overloaded{[&](recording::Offered& offered) { outbox.on(from, offered); },
                         [&](recording::Holdings& holdings) {
                           mender.on(from, holdings);

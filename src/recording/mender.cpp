@@ -9,6 +9,8 @@ constexpr Duration kSweepDelay = 2s;
 constexpr Duration kSweepAgainAfter = 1min;
 constexpr Duration kRepeatPeriod = 500ms;
 constexpr Duration kCheckTimeMax = 3s;
+/// A relay that misses them all was out of touch, and doubts the sender when it is back.
+constexpr int kConfessions = 8;
 /// Well below what a home's disk must take from matches in play.
 constexpr Rate kCopyRate{4'000'000, 256'000};
 
@@ -44,10 +46,29 @@ void Mender::doubt(RelayId relay) {
   sweep_at_ = std::min(sweep_at_, host_.now() + kSweepDelay);
 }
 
+void Mender::on(RelayId from, Lost lost) {
+  if (std::exchange(losses_heard_[from], lost.number) != lost.number) doubt(from);
+}
+
+void Mender::confess() {
+  if (confessions_owed_ == 0 && std::exchange(losses_told_, figures_.usage.losses) != figures_.usage.losses) {
+    confession_ = {host_.new_question()};
+    confessions_owed_ = kConfessions;
+  }
+  if (confessions_owed_ == 0 || host_.now() < confess_at_) return;
+  --confessions_owed_;
+  confess_at_ = host_.now() + kRepeatPeriod;
+  for (const Relay& relay : host_.mesh().relays) {
+    if (relay.id != host_.self() && !host_.is_lost(relay.id)) host_.send(relay.id, {confession_});
+  }
+}
+
 void Mender::beat() {
+  confess();
   if (sweeping_.empty() && host_.now() >= sweep_at_ && figures_.usage.recordings > 0) begin_sweep();
   if (!sweeping_.empty()) advance();
-  figures_.mending = figures_.usage.recordings > 0 && !(sweeping_.empty() && doubted_.empty());
+  figures_.mending =
+      confessions_owed_ > 0 || (figures_.usage.recordings > 0 && !(sweeping_.empty() && doubted_.empty()));
 }
 
 void Mender::begin_sweep() {

@@ -1,8 +1,8 @@
 // Makes second copies again, after a home has lost its disk or the mesh file has moved the homes.
 //
-// When a relay comes back, every other goes through the recordings that it holds and that relay is a home
-// of, asks the homes what they have, and offers whatever fewer than two have. While a home is down nothing is
-// copied, since it will probably return with its disk.
+// When a relay comes back, or says that it has lost pieces, every other goes through the recordings that it
+// holds and that relay is a home of, asks the homes what they have, and offers whatever fewer than two have.
+// While a home is down nothing is copied, since it will probably return with its disk.
 #pragma once
 
 #include <deque>
@@ -20,6 +20,7 @@ class Mender {
   /// So may we, or the homes have moved.
   void doubt_all() { doubt(host_.self()); }
 
+  void on(RelayId from, Lost lost);
   void on(const Listed& listed);
   void on(RelayId from, const Holdings& holdings);
   void on(Pulled pulled);
@@ -35,6 +36,7 @@ class Mender {
     Span span;
   };
 
+  void confess();
   void advance();
   void begin_sweep();
   void ask_about_checks();
@@ -47,6 +49,13 @@ class Mender {
   Figures& figures_;
   std::set<RelayId> doubted_;  ///< For the next sweep.
   Instant sweep_at_ = kNever;
+
+  std::map<RelayId, Question> losses_heard_;
+
+  std::uint64_t losses_told_ = 0;
+  Lost confession_;
+  int confessions_owed_ = 0;
+  Instant confess_at_ = kLongAgo;
 
   // The sweep in hand goes a page at a time: it lists, checks, then copies.
   std::set<RelayId> sweeping_;

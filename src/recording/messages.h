@@ -101,8 +101,15 @@ struct Listed {
 using Task = std::variant<Offer, Seek, Pull, List>;
 using Answer = std::variant<Offered, Holdings, Pulled, Listed>;
 
+/// The sender has lost pieces, and cannot say which. It repeats this under the same number.
+struct Lost {
+  Question number = 0;
+
+  void fields(auto& io) { io(number); }
+};
+
 struct Message {
-  std::variant<Task, Answer> body;
+  std::variant<Task, Answer, Lost> body;
 
   void fields(auto& io) { io(body); }
 };

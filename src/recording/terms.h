@@ -88,7 +88,8 @@ struct Usage {
   std::uint64_t recordings = 0;
   std::uint64_t evictions = 0;  ///< Since the relay started, like the next.
   std::uint64_t damages = 0;
-  std::string trouble;  ///< Why the disk last failed. Empty if it has worked since.
+  std::uint64_t losses = 0;  ///< Times that it found pieces to be gone that it had not evicted.
+  std::string trouble;       ///< Why the disk last failed. Empty if it has worked since.
 };
 
 /// Totals since the relay started, but for the last three.

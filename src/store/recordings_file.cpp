@@ -60,6 +60,7 @@ RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
     : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE), usage_(usage) {
   check_format();
   database_.run_script(kSettings);
+  last_inherited_ = database_.integer("SELECT max(number) FROM recordings");
   writes_ = database_.integer("SELECT max(written) FROM recordings");
   usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
 }
@@ -105,6 +106,7 @@ Answer RecordingsFile::perform(const Offer& offer) {
 Answer RecordingsFile::perform(const Seek& seek) {
   const std::optional<Entry> entry = find(seek.match);
   if (!entry) return Holdings{.question = seek.question, .readable = true, .evicted = is_evicted(seek.match)};
+  verify(seek.match, *entry);
   std::vector<Span> held = spans(*entry, {0, std::numeric_limits<Position>::max()});
   held.resize(std::min(held.size(), Holdings::kSpansMax));
   return Holdings{
@@ -126,10 +128,27 @@ Answer RecordingsFile::perform(const Pull& pull) {
         return Pulled{pull.question, span_in(rows), {frame.begin(), frame.end()}};
       damaged = rows.integer(4);
     }
-    ++usage_.damages;
-    database_.run("DELETE FROM pieces WHERE rowid = ?", damaged);
+    drop_damaged(damaged);
   }
   return Pulled{pull.question};
+}
+
+void RecordingsFile::verify(const MatchId& match, const Entry& entry) {
+  if (entry.number > last_inherited_ || !verified_.insert(entry.number).second) return;
+  std::vector<std::int64_t> damaged;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT first, after, checksum, frame, rowid FROM pieces WHERE recording = ?", entry.number);
+       rows.next();) {
+    if (checksum_of(match, span_in(rows), rows.blob(3)) != rows.integer(2))
+      damaged.push_back(rows.integer(4));
+  }
+  for (const std::int64_t row : damaged) drop_damaged(row);
+}
+
+void RecordingsFile::drop_damaged(std::int64_t row) {
+  ++usage_.damages;
+  ++usage_.losses;
+  database_.run("DELETE FROM pieces WHERE rowid = ?", row);
 }
 
 Answer RecordingsFile::perform(const List& list) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "recording/messages.h"
 #include "store/sqlite.h"
@@ -38,6 +39,10 @@ class RecordingsFile {
   recording::Answer perform(const recording::List& list);
 
   std::optional<Entry> find(const MatchId& match);
+  /// Drops the damaged pieces of one that was in the file when it was opened, the first time that it is
+  /// asked.
+  void verify(const MatchId& match, const Entry& entry);
+  void drop_damaged(std::int64_t row);
   bool is_evicted(const MatchId& match);
   bool holds(const Entry& entry, const recording::Label& label);
   void add(std::optional<Entry> entry, const recording::Offer& offer);
@@ -48,7 +53,9 @@ class RecordingsFile {
 
   sqlite::Database database_;
   recording::Usage& usage_;
-  std::int64_t writes_ = 0;  ///< Orders recordings by their newest piece, without trusting a clock.
+  std::int64_t last_inherited_ = 0;
+  std::set<std::int64_t> verified_;  ///< Of the recordings numbered up to that.
+  std::int64_t writes_ = 0;          ///< Orders recordings by their newest piece, without trusting a clock.
 };
 
 }  // namespace tw

@@ -75,6 +75,7 @@ std::vector<Answer> Shelf::attempt(std::span<const Task> tasks) {
 
 void Shelf::discard() {
   file_.reset();
+  ++usage_.losses;
   usage_.evictions += std::exchange(usage_.recordings, 0);
   usage_.bytes = 0;
   for (const char* const suffix : {"-wal", "-shm", ""}) {

@@ -163,6 +163,14 @@ TEST_F(OnDisk, ADamagedPieceIsNeverServedAndStopsBeingClaimed) {
   EXPECT_EQ(usage.damages, 1U);
 }
 
+TEST_F(OnDisk, APieceDamagedWhileTheRelayWasDownIsNeverClaimed) {
+  put(1, {0, 50});
+  put(1, {50, 100});
+  tamper("UPDATE pieces SET frame = zeroblob(100) WHERE after = 100");
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 50}));
+  EXPECT_EQ(usage.losses, 1U);
+}
+
 TEST_F(OnDisk, ACorruptOrDeletedFileIsBegunAgain) {
   std::ofstream(file) << std::string(8192, 'x');
   EXPECT_FALSE(seek(1).readable);

@@ -190,6 +190,21 @@ TEST(Recordings, OutliveEveryDiskIfEachIsReplacedInTurn) {
   EXPECT_EQ(story.verify(running, story.home(finished, 1)), std::nullopt);
 }
 
+TEST(Recordings, AreCopiedAgainWhenARunningRelayFindsThatItHasLostThem) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  story.run_for(10s);
+  story.finish(match);
+  story.run_for(40s);
+  MemoryShelf& shelf = story.machines[story.home(match, 0)]->shelf;
+  shelf.wipe();
+  ++shelf.usage.losses;
+  EXPECT_EQ(story.verify(match, story.home(match, 0)), std::nullopt);
+  story.run_for(10s);
+  story.lose_with_its_disk(story.home(match, 1), kForGood);
+  EXPECT_EQ(story.verify(match, story.home(match, 2)), std::nullopt);
+}
+
 TEST(Recordings, AreNotCopiedForARestartThatKeptItsDiskNorAfterAnEviction) {
   Recorded story;
   Fixture& match = story.play_recorded();
