@@ -11,6 +11,7 @@ constexpr std::size_t kReadingsMax = 40;
 constexpr Duration kReloadSpread = 200ms;
 /// An authority on a worse link than this takes a second or so to be sure that the fault is its own.
 constexpr double kPromisedLossPctMax = 20;
+constexpr Duration kPromisedDelayMax = 50ms;
 
 std::string name_of(const World& world, Node node) {
   return node < world.machines.size() ? world.mesh->relays[node].name : fmt::format("player node {}", node);
@@ -170,6 +171,8 @@ void partition(World& world, NodeSet side, Duration span, Way way) {
     }
   }
   cut_paths(world, "the side of " + names + "is parted from the rest", way, paths, span);
+  // Two of five seats can then go deaf together, and a round may be lost waiting for the second.
+  if (way != Way::kBoth && world.mesh->seats > 3) world.excuse_fault();
 }
 
 void degrade(World& world, Node node, const lab::Link& link, Duration span) {
@@ -181,7 +184,8 @@ void degrade(World& world, Node node, const lab::Link& link, Duration span) {
        fmt::format("gets a bad link: {}+{} ms, {:.0f}% lost", to_ms(link.delay), to_ms(link.jitter),
                    link.loss_pct),
        span, [set] { set(false); });
-  if (link.loss_pct > kPromisedLossPctMax) world.excuse_fault();
+  if (link.loss_pct > kPromisedLossPctMax || link.delay + link.jitter > kPromisedDelayMax)
+    world.excuse_fault();
 }
 
 void fill_disk(World& world, Node relay, Duration span) {

@@ -47,7 +47,7 @@ class World : MachineObserver, Wiretap::Listener {
 
   /// Notes a fault that has just begun, and calls `undo` after `span`, or at heal() if that is sooner.
   void begin_fault(const std::string& what, Duration span, std::function<void()> undo);
-  /// The newest fault is starvation, or a link that is very bad but alive, so promise 5 sets no time for
+  /// The newest fault is not the clean failure of a relay or of links, so promise 5 sets no time for
   /// getting over it.
   void excuse_fault() { lone_fault_since_.reset(); }
   void heal();

@@ -28,7 +28,15 @@ constexpr Duration kHandoffSettles = 250ms;
 thread_local Bytes run;
 thread_local Encoder encoder;
 
+Duration least_gap(Duration silence) {
+  return silence > kLongSilence ? kLongSilenceGap : silence > kSilence ? kSilenceGap : Duration{};
+}
+
 }  // namespace
+
+Duration Uplink::silence(Instant now) const {
+  return now - std::max(play_.frame_at(), paths_.authority_changed_at());
+}
 
 void Uplink::update(Instant now) {
   assess(now);
@@ -53,7 +61,9 @@ void Uplink::take_input(Instant now) {
 void Uplink::assess(Instant now) {
   const Duration patience = play_.frame_patience();
   const bool silent = now > play_.frame_at() + patience;
-  paths_.expect_frames(now, patience + (play_.is_second_path_withdrawn() ? kBusyPathPatience : Duration{}));
+  // Frames follow the inputs, so a path is not given up before it has carried some.
+  const Duration busy = play_.is_second_path_withdrawn() ? kBusyPathPatience : Duration{};
+  paths_.expect_frames(now, patience + std::max(busy, least_gap(silence(now))));
 
   if (play_.is_hearing_overdue(now)) {
     // With frames still coming, the fault is the way up and not the authority.
@@ -86,12 +96,11 @@ bool Uplink::wants_second_path(Instant now) const {
 void Uplink::send(Instant now) {
   Path* const primary = paths_.primary();
   if (primary == nullptr) return;
-  const Duration silence = now - std::max(play_.frame_at(), paths_.authority_changed_at());
-  if (silence > kSilence && now < sent_at_ + (silence > kLongSilence ? kLongSilenceGap : kSilenceGap)) return;
+  if (now < sent_at_ + least_gap(silence(now))) return;
   const bool busy = play_.is_second_path_withdrawn();
   const bool to_seats = alarmed_at_ != kNever && now >= seats_sent_at_ + (busy ? kBusySeatsGap : kSeatsGap);
   // A standby that is being tried as a way in has all the matches of a dead relay knocking at once.
-  if (!to_seats && silence > play_.frame_patience() && primary->relay != paths_.authority() &&
+  if (!to_seats && silence(now) > play_.frame_patience() && primary->relay != paths_.authority() &&
       now < sent_at_ + kSeatsGap)
     return;
   sent_at_ = now;

@@ -21,6 +21,8 @@ class Uplink {
   [[nodiscard]] std::uint64_t duplicates() const { return duplicates_; }
 
  private:
+  /// Since the last frame, or news of another authority.
+  [[nodiscard]] Duration silence(Instant now) const;
   void assess(Instant now);
   void send(Instant now);
   /// Sends the same inputs on the paths other than the primary that deserve them.
