@@ -49,7 +49,10 @@ Queue::Queue(const Interface& interface, std::uint32_t index) : in_ring_(kSendFr
   madvise(memory, kMemoryBytes, MADV_HUGEPAGE);
   bind(interface, index);
 
-  offers_.emplace(fill_, kReceiveFrames, kFrameBytes);
+  for (std::uint64_t frame = 0; frame < kReceiveFrames; ++frame) {
+    const ByteSpan room(memory_.get() + frame * kFrameBytes, kFrameBytes);
+    return_to_kernel({&room, 1});
+  }
   for (std::uint64_t frame = kReceiveFrames; frame < kReceiveFrames + kSendFrames; ++frame) {
     free_frames_.push_back(frame * kFrameBytes + frame % kStaggers * kStaggerBytes);
   }
@@ -104,14 +107,14 @@ PortCounters Queue::counters() const {
 }
 
 std::span<const ByteSpan> Queue::receive() {
-  return_to_kernel();
+  return_to_kernel(lent_);
+  lent_.clear();
   std::uint32_t first = 0;
   // The ring's cached view may be short, and a short batch has to mean that nothing else is waiting.
   received_.cached_prod = __atomic_load_n(received_.producer, __ATOMIC_ACQUIRE);
   const std::uint32_t count = xsk_ring_cons__peek(&received_, kReceiveBatch, &first);
   for (std::uint32_t index = 0; index < count; ++index) {
     const xdp_desc* const packet = xsk_ring_cons__rx_desc(&received_, first + index);
-    offers_->arrived(packet->addr);
     lent_.emplace_back(memory_.get() + packet->addr, packet->len);
     __builtin_prefetch(lent_.back().data(), 1);
     __builtin_prefetch(lent_.back().data() + 64, 1);
@@ -120,11 +123,13 @@ std::span<const ByteSpan> Queue::receive() {
   return lent_;
 }
 
-void Queue::return_to_kernel() {
-  if (lent_.empty()) return;
-  for (const ByteSpan packet : lent_) offers_->offer(offset_of(packet));
-  offers_->publish();
-  lent_.clear();
+void Queue::return_to_kernel(std::span<const ByteSpan> packets) {
+  if (packets.empty()) return;
+  const auto count = static_cast<std::uint32_t>(packets.size());
+  std::uint32_t slot = 0;
+  TW_CHECK(xsk_ring_prod__reserve(&fill_, count, &slot) == count);
+  for (const ByteSpan packet : packets) *xsk_ring_prod__fill_addr(&fill_, slot++) = offset_of(packet);
+  xsk_ring_prod__submit(&fill_, count);
   if (xsk_ring_prod__needs_wakeup(&fill_) != 0) recv(descriptor(), nullptr, 0, MSG_DONTWAIT);
 }
 

@@ -3,11 +3,9 @@
 #include <xdp/xsk.h>
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "net/port.h"
-#include "net/xdp/frame_offers.h"
 #include "net/xdp/interface.h"
 
 namespace tw::net {
@@ -51,7 +49,7 @@ class Queue {
   };
 
   void bind(const Interface& interface, std::uint32_t index);
-  void return_to_kernel();
+  void return_to_kernel(std::span<const ByteSpan> packets);
   void submit();
   void spoil_expired();
   void reclaim();
@@ -66,7 +64,6 @@ class Queue {
   std::unique_ptr<xsk_umem, decltype(&xsk_umem__delete)> umem_{nullptr, xsk_umem__delete};
   std::unique_ptr<xsk_socket, decltype(&xsk_socket__delete)> socket_{nullptr, xsk_socket__delete};
 
-  std::optional<FrameOffers> offers_;
   std::vector<ByteSpan> lent_;
   std::vector<std::uint64_t> free_frames_;  ///< A stack, so that a few frames stay in the cache.
   std::vector<Outgoing> waiting_;
