@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include <cmath>
-#include <numeric>
 
 #include "api/json.h"
 #include "lab/bench/baseline.h"
 #include "lab/bench/mesh_contender.h"
+#include "lab/bench/scaling.h"
 #include "lab/bench/series.h"
 #include "lab/mesh/rig.h"
 
@@ -25,14 +25,15 @@ constexpr std::size_t kMatchesPerPlayersCore = 70;
 /// On each core, when threads are compared: twelve cores' players must fit on the other twenty.
 constexpr std::size_t kScalingMatches = 80;
 
-std::string threads_name(std::size_t threads) {
-  return fmt::format("threads_{}", threads);
+/// The contenders when threads are compared: one thread, many, and as many meshes of one thread side by side.
+std::vector<std::string> scaling_names(std::size_t threads) {
+  return {"threads_1", fmt::format("threads_{}", threads), fmt::format("meshes_{}", threads)};
 }
 
 /// The contenders, in the order of their turns. Tidewater goes first, because the others send datagrams of
 /// the sizes that it did.
 std::vector<std::string> lineup(const BenchOptions& options) {
-  if (options.threads > 1) return {threads_name(1), threads_name(options.threads)};
+  if (options.threads > 1) return scaling_names(options.threads);
   std::vector<std::string> names = BenchOptions{}.contenders;
   std::erase_if(names,
                 [&](const std::string& name) { return std::ranges::count(options.contenders, name) == 0; });
@@ -51,11 +52,13 @@ class Contest {
   Contest(const std::string& medium, const BenchOptions& options, std::ostream& log)
       : medium_(medium), options_(options), log_(log) {
     if (options.threads > 1) {
-      enter_threads(1);
-      enter_threads(options.threads);
+      const std::vector<std::string> names = scaling_names(options.threads);
+      enter(names[0], {.meshes = 1, .threads = 1});
+      enter(names[1], {.meshes = 1, .threads = options.threads});
+      enter(names[2], {.meshes = options.threads, .threads = 1});
       return;
     }
-    stage_.emplace(kind(), Seating{{0}, {1}, {2}});
+    stage_.emplace(kind(), Seating{kServers, {{0}, {1}, {2}}});
     for (const std::string& name : lineup(options)) enter(name);
   }
 
@@ -100,7 +103,9 @@ class Contest {
                               : Series(options_.matches_max != 0 ? options_.matches_max : playable)};
     if (name == "tidewater") {
       entry.run = [this](std::size_t matches, Duration duration) {
-        return run_mesh(*stage_, {matches * kServers}, duration);
+        const MeshMeasurement mesh = run_tidewater(*stage_, {matches * kServers}, duration, scratch_);
+        sizes_ = mesh.sizes;
+        return mesh.measurement;
       };
     } else {
       entry.run = [this, baseline = name == "enet" ? enet_contender() : floor_contender()](
@@ -111,29 +116,18 @@ class Contest {
     entries_.push_back(std::move(entry));
   }
 
-  /// One relay leads every match. Core `n` runs thread `n` of all three relays, so that a core has the same
-  /// work however many there are.
-  void enter_threads(std::size_t threads) {
-    std::vector<std::size_t> cores(threads);
-    std::iota(cores.begin(), cores.end(), 0);
-    entries_.push_back({threads_name(threads),
-                        [this, cores](std::size_t matches, Duration duration) {
-                          const Stage stage(kind(), Seating(kServers, cores));
-                          return run_mesh(stage, {matches * cores.size(), true}, duration);
+  void enter(const std::string& name, Spread spread) {
+    entries_.push_back({name,
+                        [this, spread](std::size_t matches, Duration duration) {
+                          return run_spread(kind(), spread, matches, duration, scratch_);
                         },
                         Series::at(options_.matches != 0 ? options_.matches : kScalingMatches)});
-  }
-
-  Measurement run_mesh(const Stage& stage, MeshLoad load, Duration duration) {
-    const MeshMeasurement mesh = run_tidewater(stage, load, duration, scratch_);
-    std::filesystem::remove_all(scratch_);
-    sizes_ = mesh.sizes;
-    return mesh.measurement;
   }
 
   bool run_once(Entry& entry, Duration duration) {
     const std::size_t matches = entry.series.matches();
     const Measurement measurement = entry.run(matches, duration);
+    std::filesystem::remove_all(scratch_);
     const char* const verdict = entry.series.sizing() ? "sizing" : measurement.held ? "held" : "MISSED";
     log_ << fmt::format("{:8} {:10} at {:3} matches {:6.0f} a core  {:6}  {}\n", medium_, entry.name, matches,
                         measurement.matches_per_core, verdict, measurement.remark)
@@ -166,8 +160,12 @@ bool summarize(const std::string& medium, const api::Json& figures, const BenchO
   if (has("floor")) log << fmt::format("; {:.0f}% of the floor", 100 * figure("tidewater") / figure("floor"));
   if (has("enet")) log << fmt::format("; {:.2f} times ENet", figure("tidewater") / figure("enet"));
   if (options.threads > 1) {
-    log << fmt::format("; with {} threads a core does {:.0f}% of what it does with one", options.threads,
-                       100 * figure(threads_name(options.threads)) / figure(threads_name(1)));
+    const std::vector<std::string> names = scaling_names(options.threads);
+    log << fmt::format(
+        "; with {} threads a core does {:.0f}% of what it does with one, and {:.0f}% of what it "
+        "does with one on a machine as busy",
+        options.threads, 100 * figure(names[1]) / figure(names[0]),
+        100 * figure(names[1]) / figure(names[2]));
   }
   log << '\n';
   return true;

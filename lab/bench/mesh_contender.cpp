@@ -10,11 +10,12 @@
 namespace tw::bench {
 namespace {
 
-/// The links, players and match lengths of scenarios/failover.toml, without its faults.
+/// The links, players and match lengths of scenarios/failover.toml, without its faults. The ramp is long
+/// because relays take matches that are all new for dearer than they are, and would refuse a full load.
 constexpr std::string_view kScenario = R"(
 seed = 13
 duration_s = 1
-warmup_s = 5
+warmup_s = 10
 
 [mesh]
 sites = ["london", "amsterdam", "paris"]

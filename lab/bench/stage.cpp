@@ -1,31 +1,20 @@
 #include "lab/bench/stage.h"
 
-#include <algorithm>
-
 #include "net/clock.h"
 
 namespace tw::bench {
-namespace {
 
-std::size_t cores_in(const Seating& seating) {
-  std::size_t count = 0;
-  for (const auto& threads : seating) count = std::max(count, std::ranges::max(threads) + 1);
-  return count;
-}
-
-}  // namespace
-
-Stage::Stage(Medium medium, const Seating& seating) : cores_(Cores::split(cores_in(seating))) {
-  venue_.hosts.resize(seating.size());
+Stage::Stage(Medium medium, const Seating& seating) : cores_(Cores::split(seating.cores)) {
+  venue_.hosts.resize(seating.servers.size());
   if (medium == Medium::kVeth) {
     std::vector<unsigned> queues;
-    for (const auto& threads : seating) queues.push_back(static_cast<unsigned>(threads.size()));
+    for (const auto& threads : seating.servers) queues.push_back(static_cast<unsigned>(threads.size()));
     venue_ = network_.emplace(queues).venue();
     for (const pid_t thread : network_->players_receive_threads()) pin(thread, cores_.players);
   }
-  for (std::size_t server = 0; server < seating.size(); ++server) {
+  for (std::size_t server = 0; server < seating.servers.size(); ++server) {
     std::vector<int>& cpus = venue_.hosts[server].cpus;
-    for (const std::size_t position : seating[server]) cpus.push_back(cores_.servers[position]);
+    for (const std::size_t position : seating.servers[server]) cpus.push_back(cores_.servers[position]);
     if (!network_) continue;
     const std::vector<pid_t> threads = network_->receive_threads(server);
     for (std::size_t queue = 0; queue < threads.size(); ++queue) pin(threads[queue], {&cpus.at(queue), 1});

@@ -10,8 +10,11 @@ namespace tw::bench {
 
 enum class Medium : std::uint8_t { kLoopback, kVeth };
 
-/// For each server, the core of each of its threads, as a position among the cores kept for servers.
-using Seating = std::vector<std::vector<std::size_t>>;
+struct Seating {
+  std::size_t cores = 0;  ///< Kept for servers.
+  /// For each server, which of those each of its threads runs on.
+  std::vector<std::vector<std::size_t>> servers;
+};
 
 /// The hosts, links and cores on which every contender runs. While it exists, the calling thread is on
 /// the players' cores, and in their namespace.

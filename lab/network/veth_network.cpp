@@ -28,7 +28,7 @@ struct Moderation {
 /// What docs/network.md advises for a relay's card.
 constexpr Moderation kServersEnd{500us, 1};
 /// It keeps polling from one of a server's turns to the next: a real server never pays to wake a player.
-constexpr Moderation kPlayersEnd{250us, 10};
+constexpr Moderation kPlayersEnd{150us, 16};
 
 /// A veth normally runs the receiver's stack on the sender's core, inside the sender's system call. With
 /// GRO on and TSO off it has a ring and a polling thread instead. Each queue's own qdisc holds packets while
