@@ -28,3 +28,13 @@ jemalloc stayed. The worry was that faulting in a huge page would make a tick la
 (99.997% or better, against 99.908% at worst).
 
 The larger gain came from not missing in the first place, by gathering a match's datagrams and handling them together.
+
+## The fault did matter
+
+On another virtual machine, runs kept missing the service level at 99.85 to 99.89% of frames on time. Tracing page faults showed
+eight in six seconds among three shards, long after the ramp, as heaps crept up to their peaks. There the first touch of a huge
+page takes 4.3 ms, since the host has to find the memory too. That is two late beats in a thousand.
+
+Each shard now has a thread that keeps two chunks of 2 MiB faulted in, and jemalloc takes them through an extent hook
+(88c469e). The same trace then showed no fault. Allocating and freeing from the other thread would have needed no hook, but
+while it held the free memory the shard would have been the one to grow. An allocation over 2 MiB still faults on the shard.

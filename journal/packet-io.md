@@ -62,6 +62,32 @@ cache: the kernel zeroing a buffer last used on another core, and the copy into 
 
 None was kept. At best they were 3% of a relay, and ring space is what rides out a stall.
 
+## A second look
+
+The goal needed 12 µs less in each match's tick. The unit below is µs for one match and tick: about 10.4 packets each way.
+A profile of a loaded mesh over veth:
+
+| | Xeon, Linux 7.3 | EPYC (Zen 3), Linux 6.18 |
+|---|---|---|
+| Receiving thread | 9 | 17 |
+| Sending: allocating, clearing and freeing socket buffers | 11 | 16 |
+| Our own code under `src/net` | 2 | 2 |
+
+| Tried | Result |
+|---|---|
+| Warm receive frames with a deep ring: a frame just read takes the place of one near the front of the fill ring (fbe12c2) | `page_frag_free` 2.6 to 1.1 on the Xeon, for 0.3 of bookkeeping. Nothing on the EPYC, in pairs run at once: floor 643, 654 against 635, 657. Taken out |
+| XDP frames, by writing to a tap device whose program redirects (15d6ef3) | Xeon: sending 8.6 to 5.2. EPYC: 16.5 to 15.5, and the floor lost 3% of its datagrams in a full ring. With buffers freed on the sender's core, as a card does, 440 ns a packet against 463. Taken out |
+| XDP frames, by `BPF_PROG_RUN` with live frames | The kernel refused (`EPERM`), so no figure. Its source makes a page pool for each call and takes a page for each packet |
+| Generic attach, to spare veth's copy | It copies too. Floor 648 against 690 on the Xeon; on the EPYC a mesh on it never finished its run, and why was not found |
+| 128 or 512 packets to a flush, for 32 | Nothing, or worse (635 against 690). So the kernel's larger transmit budget was not tried |
+| Busy polling | Not built. Arrival times would become reading times |
+| Headers written without being read back; checksums a batch at a time | Kept. About 0.4 on the Xeon |
+| Frames sent in the buffers of arriving packets | Kept: 11.7 on the EPYC. [frames-by-exchange.md](frames-by-exchange.md) |
+
+Nothing was found for sockets. Their 60 µs in the kernel has no entry over 2. Route lookups are about 2.5, and only a
+connected socket for each player avoids them; message headers are about 8, and io_uring is known to cost more than it saves.
+The IP id was already free, since datagrams are sent with DF.
+
 ## Floods
 
 Twenty matches on one thread, on sockets, with random 60-byte datagrams sent to its port from the same machine:

@@ -39,3 +39,22 @@ time, in four rounds:
 
 The slice was the hope, since it needs no privilege, and it did nothing reliable. Nice stayed. A real-time policy was not
 tried: an overloaded shard would then starve the control thread that has to report the overload.
+
+That verdict on the slice was wrong: 0.5 ms is shorter than a turn, so the shard got the core and then lost it. Three threads
+that work 0.7 ms in every 2.08, beside four busy loops on four cores, and the share of turns that ended over 4 ms late:
+
+| | | | |
+|---|---|---|---|
+| Nothing special | 8.3% | 8.1% | 1.3% |
+| Nice -10 | 0.1% | 10.7% | 10.3% |
+| Nice -10, a 0.5 ms slice | 1.7% | 2.0% | 1.2% |
+| Nice -10, a 1.5 ms slice | 0.1% | 0.1% | 0.1% |
+| A 1.5 ms slice alone | 0.1% | 0.0% | 0.0% |
+| `SCHED_FIFO` | 0.0% | 0.0% | 0.0% |
+
+Shards now ask for 1.5 ms. With 1.4 ms of work only `SCHED_FIFO` kept time, because the fair scheduler left two of the three on
+one core. It is still not used: a game that hangs would hold its core against the watchdog, and on every seat at once. Shards
+that busy should be pinned.
+
+The control thread used to follow every datagram with a 4 ms poll. It now does so only when two come close together. Other
+changes added wake-ups at the same time, so the gain was not measured; the whole thread is 2% of a one-shard relay.
