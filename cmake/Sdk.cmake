@@ -23,7 +23,7 @@ install(TARGETS tidewater_client tidewater_game EXPORT Tidewater COMPONENT sdk)
 install(DIRECTORY include/tidewater TYPE INCLUDE COMPONENT sdk)
 install(EXPORT Tidewater NAMESPACE Tidewater:: FILE TidewaterConfig.cmake
   DESTINATION ${package_folder} COMPONENT sdk)
-write_basic_package_version_file(TidewaterConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(TidewaterConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/TidewaterConfigVersion.cmake DESTINATION ${package_folder} COMPONENT sdk)
 
 # Paths start from the .pc file, so that `cmake --install --prefix` gives a true one.
