@@ -54,3 +54,35 @@ threads:
 
 The first 12-thread run of each missed the service level (99.66% and 99.50% on time). Shards share no lock, but these 36 of them
 shared the machine's caches with 10,800 bots. That is the likely cause, and it was not separated out.
+
+## Second pass
+
+The machine drifts by 10% between runs, so changes were judged by running two benchmarks at once on half the cores each, and
+swapping. `perf record` there makes frames late by itself.
+
+| Change | Why | Effect on the EPYC |
+|---|---|---|
+| The players' end polls for 2.4 ms after its last packet; the servers' is moderated at 500 µs, not 250 | A server paid an interrupt to wake the players' thread on every turn. Polling that ends answers the earlier objection | Tidewater 384, 371 to 410, 401. ENet 201, 184 to 197, 200 |
+| The players' receiving threads are real-time | With bots in their way the veth's ring filled, which a wire does not | Not measured apart |
+| The baselines' players are threaded and timed as the bots are | They had one server to a thread and sent in bursts of 50, and a server's kernel frees what they allocate | Within the drift: the loopback floor was 335 before and 332 after |
+| A qdisc for each queue | Twelve queues shared one lock | Not measured apart |
+| A ramp of 10 s, not 5 | Relays price new matches by a guess, and refused a third of 280 each | |
+
+Moderating at 1 ms was no better than at 500 µs (308 against 307), and costs arrival times more.
+
+The rig still charges AF_XDP about 10 µs that a card would not: it copies each arriving packet into a new buffer and frees the
+players' own, which ENet's sockets hand back to the players' cores. A switch that fed raw frames would end that. It was again left
+out, because it moves work off the servers' cores, and a figure that depends on it would not be believed.
+
+### Why twelve threads do less
+
+Profiles of one thread and of twelve showed no lock or shared line in the relay. Everything was slower together: our own code by
+38%, and the receiving thread, which reads other cores' memory, by 84%. The test that settled it ran twelve separate one-thread
+meshes, in separate processes, on the same twelve cores. Over veth at 980b143, in matches per core:
+
+| One thread | Twelve threads | Twelve meshes of one thread |
+|---|---|---|
+| 330 | 236 | 224 to 246 |
+
+So threads cost each other nothing, and the loss is the machine's. A plain loop run 24 at once took from 0.93 to 1.8 times as
+long as one alone, which suggests that some virtual cores are halves of real ones. `bench --threads` now runs all three.
