@@ -83,7 +83,7 @@ TEST(Overload, ThreadsThatWaitForACoreAreNotTakenForDead) {
 TEST(Overload, ATakeoverDoesNotToppleItsHeirs) {
   Story story;
   const std::size_t matches = fill(story);
-  for (Node heir = 1; heir < story.machines.size(); ++heir)
+  for (Node heir = 1; heir < static_cast<Node>(story.machines.size()); ++heir)
     fault::starve(story, heir, {.per_datagram = 150us}, 4s);
   fault::crash(story, 0, kForGood);
   story.run_for(5s);
@@ -96,7 +96,8 @@ TEST(Overload, ATakeoverDoesNotToppleItsHeirs) {
 TEST(Overload, StandbysThatAllStallCostTheStallAndNoElection) {
   Story story;
   const Player& player = *story.play(pinned(2)).players[0];
-  for (Node standby = 1; standby < story.machines.size(); ++standby) fault::pause(story, standby, 600ms);
+  for (Node standby = 1; standby < static_cast<Node>(story.machines.size()); ++standby)
+    fault::pause(story, standby, 600ms);
   story.run_for(1500ms);
   story.expect_smooth_play(player);
   EXPECT_EQ(story.tally.takeovers, 0);
