@@ -1,64 +1,21 @@
 #include "store/results_file.h"
 
-#include <fmt/format.h>
-#include <xxhash.h>
+#include "store/results_format.h"
 
 namespace tw {
+
+using namespace results_format;
+
 namespace {
-
-constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
-constexpr std::int64_t kFormatVersion = 2;
-
-/// Rows are appended in the order that they come, and only the small index is in the random order of ids.
-/// `slots` holds what repair compares, so that a start reads no results.
-constexpr const char* kSchemaOf1 = R"(
-  CREATE TABLE results(id BLOB NOT NULL UNIQUE, settled INTEGER NOT NULL, checksum INTEGER NOT NULL,
-                       result BLOB NOT NULL);
-  CREATE TABLE slots(slot INTEGER PRIMARY KEY, count INTEGER NOT NULL, digest INTEGER NOT NULL);
-)";
-
-/// No row is rewritten. Those of version 1 have no date, so they count as stored now. `unlogged` holds the
-/// range of them whose endings have yet to be logged.
-constexpr const char* kFrom1To2 = R"(
-  ALTER TABLE results ADD COLUMN stored_at INTEGER NOT NULL DEFAULT {};
-  CREATE INDEX unexpired ON results(stored_at) WHERE length(result) > 0;
-  CREATE TABLE unfinished(id BLOB PRIMARY KEY) WITHOUT ROWID;
-  CREATE TABLE unlogged(after INTEGER NOT NULL, last INTEGER NOT NULL);
-  INSERT INTO unlogged SELECT 0, rowid FROM results ORDER BY rowid DESC LIMIT 1;
-)";
 
 /// A few milliseconds' work, so that saving is not held up.
 constexpr std::int64_t kTidiedPerJob = 256;
-constexpr std::size_t kSalvagedPerCommit = 10'000;
-
-/// SQLite checks its own structure, but not the bytes in a row.
-std::int64_t checksum_of(const store::Copy& copy) {
-  const std::uint64_t seed = scatter(digest_of(copy.match), copy.settled ? 1 : 0);
-  return static_cast<std::int64_t>(XXH3_64bits_withSeed(copy.result.data(), copy.result.size(), seed));
-}
-
-std::optional<MatchId> id_in(const sqlite::Rows& rows, int column) {
-  return decode<MatchId>(rows.blob(column));
-}
-
-/// From the columns id, settled, checksum and result. Nothing if the row is damaged.
-std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
-  const std::optional<MatchId> match = id_in(rows, 0);
-  if (!match) return std::nullopt;
-  const ByteView result = rows.blob(3);
-  store::Copy copy{*match, Bytes(result.begin(), result.end()), rows.integer(1) != 0};
-  return checksum_of(copy) == rows.integer(2) ? std::optional(std::move(copy)) : std::nullopt;
-}
 
 bool writes(const store::Task& task) {
   return std::holds_alternative<store::Put>(task) || std::holds_alternative<store::Settle>(task) ||
          std::holds_alternative<store::Drop>(task) || std::holds_alternative<store::MarkUnfinished>(task) ||
          std::holds_alternative<store::LogEndings>(task) || std::holds_alternative<store::Expire>(task) ||
          std::holds_alternative<store::Tidy>(task);
-}
-
-[[noreturn]] void fail_as_corrupt(const char* why) {
-  throw sqlite::Error(SQLITE_CORRUPT, why);
 }
 
 }  // namespace
@@ -68,7 +25,7 @@ ResultsFile::ResultsFile(const std::filesystem::path& file, Calendar calendar)
       now_s_(calendar_()),
       database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE),
       tallies_(kSlotCount) {
-  check_format();
+  bring_up_to_date(database_, now_s_);
   for (sqlite::Rows rows = database_.query("SELECT slot, count, digest FROM slots"); rows.next();) {
     const auto slot = static_cast<std::size_t>(rows.integer(0));
     if (slot >= kSlotCount) fail_as_corrupt("a slot's number is out of range");
@@ -76,27 +33,6 @@ ResultsFile::ResultsFile(const std::filesystem::path& file, Calendar calendar)
   }
   // A crash can leave a commit in the log, readable but never synced. This syncs it.
   database_.run("PRAGMA wal_checkpoint(PASSIVE)");
-}
-
-void ResultsFile::check_format() {
-  const bool ours = database_.integer("PRAGMA application_id") == kApplicationId;
-  const std::int64_t version = database_.integer("PRAGMA user_version");
-  if (ours && version > kFormatVersion) {
-    throw TooNew(
-        fmt::format("its format is version {}, and this release reads up to {}", version, kFormatVersion));
-  }
-  const bool empty = database_.integer("SELECT count(*) FROM sqlite_schema") == 0;
-  if (!empty && !(ours && version >= 1)) fail_as_corrupt("it is not a file of results");
-
-  // The kernel caches the file too, in memory that it can take back. Ours needs to hold only one batch.
-  database_.run_script(
-      "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;"
-      "PRAGMA cache_size = -2048; PRAGMA journal_size_limit = 16777216");
-  if (!empty && version == kFormatVersion) return;
-  // One transaction: a crash leaves the file as it was. A new file takes the same steps as an old one.
-  database_.run_script(fmt::format(
-      "BEGIN; {} {} {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT", empty ? kSchemaOf1 : "",
-      fmt::format(kFrom1To2, now_s_), EndingsTables::kSchema, kApplicationId, kFormatVersion));
 }
 
 std::vector<store::Outcome> ResultsFile::execute(const std::vector<store::Job>& jobs,
@@ -298,43 +234,6 @@ store::Answer ResultsFile::perform(const store::Expire& expire) {
   database_.run("DELETE FROM results WHERE id = ?", id);
   database_.run("INSERT INTO results VALUES(?, 1, ?, x'', 0)", id, checksum_of({expire.match, {}, true}));
   return store::Done{};
-}
-
-std::size_t ResultsFile::salvage(const std::filesystem::path& wreck) {
-  now_s_ = calendar_();
-  std::size_t count = 0;
-  std::vector<store::Job> jobs;
-  const auto commit = [&] { count += execute(std::exchange(jobs, {}), std::nullopt).size(); };
-
-  // Past a bad page, rows can still be reached by number. The stride grows until one is.
-  std::int64_t after = 0;
-  std::int64_t stride = 1;
-  for (bool ended = false; !ended && stride < (std::int64_t{1} << 40);) {
-    try {
-      sqlite::Database database(wreck, SQLITE_OPEN_READONLY);
-      // Lets it read a file that is shorter than its header says.
-      database.run("PRAGMA writable_schema = ON");
-      const bool dated = database.integer("PRAGMA user_version") > 1;
-      sqlite::Rows rows = database.query(
-          dated ? "SELECT id, settled, checksum, result, rowid, stored_at FROM results WHERE rowid > ?"
-                : "SELECT id, settled, checksum, result, rowid FROM results WHERE rowid > ?",
-          after);
-      while (jobs.size() < kSalvagedPerCommit && !(ended = !rows.next())) {
-        if (std::optional<store::Copy> copy = copy_in(rows)) {
-          copy->age_s = dated ? age_of(rows.integer(5)) : 0;
-          jobs.push_back({0, store::Put{std::move(*copy)}});
-          after = std::max(after + 1, std::min(rows.integer(4), after + (std::int64_t{1} << 32)));
-          stride = 1;
-        }
-      }
-    } catch (const sqlite::Error&) {
-      after += stride;
-      stride += 1 + stride / 4;
-    }
-    if (jobs.size() == kSalvagedPerCommit) commit();
-  }
-  commit();
-  return count;
 }
 
 }  // namespace tw

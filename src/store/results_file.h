@@ -12,12 +12,7 @@ namespace tw {
 
 class ResultsFile {
  public:
-  /// The file is ours, but from a later release. It must be left alone.
-  struct TooNew : std::runtime_error {
-    using std::runtime_error::runtime_error;
-  };
-
-  /// Makes the file if there is none, and brings one of an earlier format up to date.
+  /// Makes the file if there is none, and brings one of an earlier format up to date. May throw TooNew.
   ResultsFile(const std::filesystem::path& file, Calendar calendar);
 
   /// One transaction. If it throws, the object is of no further use. Given a `refusal`, the jobs that
@@ -38,7 +33,6 @@ class ResultsFile {
     bool operator==(const Tally&) const = default;
   };
 
-  void check_format();
   store::Answer perform(const store::Put& put);
   store::Answer perform(const store::Settle& settle);
   store::Answer perform(const store::Get& get);

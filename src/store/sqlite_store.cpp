@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "store/results_file.h"
+#include "store/results_format.h"
 
 namespace tw {
 namespace {
@@ -69,7 +70,7 @@ std::optional<std::string> SqliteStore::start() {
   }
   try {
     file_.emplace(path_, calendar_);
-  } catch (const ResultsFile::TooNew& error) {
+  } catch (const results_format::TooNew& error) {
     return fmt::format("{}: {}", path_.string(), error.what());
   } catch (const sqlite::Error&) {
     // The first job deals with it. A salvage could take a while, and matches need not wait for that.

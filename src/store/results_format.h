@@ -1,0 +1,25 @@
+// How results.db is laid out: its schema in each version, and its rows.
+#pragma once
+
+#include "control/store.h"
+#include "store/sqlite.h"
+
+namespace tw::results_format {
+
+/// The file is ours, but from a later release. It must be left alone.
+struct TooNew : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// Makes the tables in an empty file, and migrates those of an earlier version.
+void bring_up_to_date(sqlite::Database& database, std::int64_t now_s);
+
+/// SQLite checks its own structure, but not the bytes in a row.
+std::int64_t checksum_of(const store::Copy& copy);
+std::optional<MatchId> id_in(const sqlite::Rows& rows, int column);
+/// From the columns id, settled, checksum and result. Nothing if the row is damaged.
+std::optional<store::Copy> copy_in(const sqlite::Rows& rows);
+
+[[noreturn]] void fail_as_corrupt(const char* why);
+
+}  // namespace tw::results_format
