@@ -5,200 +5,20 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <deque>
 
-#include "games/skyline_brawl/brawl.h"
-#include "lab/shaping/shaper.h"
-#include "protocol/ticket.h"
-#include "shard/shard.h"
-#include "tidewater/client.h"
+#include "lab/logic_cost/host.h"
 
-namespace tw::lab {
+namespace tw::lab::logic_cost {
 namespace {
 
-constexpr Duration kStep = 260us;
 constexpr Duration kWarmUp = 3s;
-constexpr std::size_t kRelays = 3;
 constexpr std::size_t kPlayers = 10;
-
-/// Relays are endpoints 0 to 2, and players follow.
-Address address_of(std::size_t endpoint) {
-  return Address::from_v4(
-      {127, 0, static_cast<std::uint8_t>(endpoint >> 8), static_cast<std::uint8_t>(endpoint)}, 7001);
-}
-
-std::size_t endpoint_of(const Address& address) {
-  return std::size_t{address.ip[14]} << 8 | address.ip[15];
-}
 
 struct Load {
   std::size_t matches = 600;
   int seconds = 3;
   bool storm = false;
   int holding_back = 0;
-};
-
-struct Packet {
-  std::size_t from;
-  std::size_t to;
-  Bytes bytes;
-  Instant arrival;
-};
-
-struct Network {
-  Instant now{1h};
-  std::deque<std::vector<Packet>> steps;  ///< What arrives in each step from now on.
-
-  void send(Shaper& shaper, Packet packet) {
-    for (const Instant arrival : shaper.pass(now)) {
-      packet.arrival = arrival;
-      const auto step = static_cast<std::size_t>((arrival - now) / kStep);
-      if (steps.size() <= step) steps.resize(step + 1);
-      steps[step].push_back(packet);
-    }
-  }
-};
-
-class Player {
- public:
-  Player(Network& network, std::size_t endpoint, const Link& link, const Ticket& ticket, Duration lead)
-      : up(link, 2 * endpoint, network.now),
-        down(link, 2 * endpoint + 1, network.now),
-        network_(network),
-        endpoint_(endpoint),
-        player_(ticket.player) {
-    const auto send = [](void* self, std::uint32_t, const tw_address* to, const std::uint8_t* data,
-                         std::uint32_t size) {
-      Player& player = *static_cast<Player*>(self);
-      player.network_.send(player.up, {player.endpoint_, to->ip[15], {data, data + size}});
-    };
-    const tw_transport transport{.context = this, .interface_count = 1, .send = send};
-    const std::string text = ticket_to_text(ticket);
-    const Secret seed = derive({}, "client", endpoint);
-    const tw_client_options options{.ticket = text.c_str(),
-                                    .transport = &transport,
-                                    .seed = seed.data(),
-                                    .fixed_lead_us = static_cast<std::int32_t>(to_us(lead))};
-    client_.reset(tw_client_open(&options, nullptr));
-  }
-
-  void receive(const Packet& packet) {
-    tw_client_receive(client_.get(), packet.arrival.time_since_epoch().count(), packet.bytes.data(),
-                      static_cast<std::uint32_t>(packet.bytes.size()));
-    for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
-      confirmed += event.kind == TW_EVENT_CONFIRMED ? 1 : 0;
-      if (event.kind != TW_EVENT_FRAME) continue;
-      ++frames;
-      const auto* const view = static_cast<const std::uint8_t*>(event.frame.view);
-      view_.assign(view, view + brawl::table().view_bytes);
-      head_ = event.frame.head;
-    }
-    next_call_ns_ = tw_client_next_call_ns(client_.get());
-  }
-
-  void run() {
-    const std::int64_t now_ns = network_.now.time_since_epoch().count();
-    if (now_ns < next_call_ns_) return;
-    tw_client_update(client_.get(), now_ns);
-    while (const std::uint32_t tick = tw_client_tick_to_stamp(client_.get(), now_ns)) {
-      std::array<std::uint8_t, TW_INPUT_BYTES_MAX> input{};
-      const tw_bot_turn turn{view_.data(), head_, tick, player_, endpoint_, memory_.data()};
-      const std::uint32_t size = view_.empty() ? 0 : brawl::table().bot(&turn, input.data());
-      if (tw_client_submit(client_.get(), now_ns, tick, input.data(), size, TW_IF_LATE_REFUSE, nullptr) !=
-          TW_SUBMITTED)
-        break;
-    }
-    next_call_ns_ = tw_client_next_call_ns(client_.get());
-  }
-
-  Shaper up;
-  Shaper down;
-  std::uint64_t frames = 0;
-  std::uint64_t confirmed = 0;
-
- private:
-  Network& network_;
-  std::size_t endpoint_;
-  PlayerIndex player_;
-  std::unique_ptr<tw_client, decltype(&tw_client_close)> client_{nullptr, tw_client_close};
-  std::int64_t next_call_ns_ = 0;
-  Bytes view_;
-  std::uint32_t head_ = 0;
-  std::array<std::uint64_t, TW_BOT_MEMORY_BYTES / 8> memory_{};
-};
-
-class Host final : public ShardHost {
- public:
-  Host(Network& network, std::size_t endpoint, const std::shared_ptr<const Mesh>& mesh,
-       const GameShelf& games)
-      : network_(network),
-        endpoint_(endpoint),
-        trunk_(kTrunk, endpoint, network.now),
-        shard({.seed = derive({}, "shard", endpoint)},
-              std::make_shared<MeshView>(mesh, mesh->relays[endpoint].id), games, *this) {}
-
-  ByteSpan datagram(const Address& to, std::size_t size, Instant /*not_after*/) override {
-    const std::size_t offset =
-        sent_.empty()
-            ? 0
-            : static_cast<std::size_t>(sent_.back().second.data() - out_.data()) + sent_.back().second.size();
-    return sent_.emplace_back(endpoint_of(to), ByteSpan{out_}.subspan(offset, size)).second;
-  }
-  Instant now() override { return network_.now; }
-  void flush() override {}
-  void report(Report report) override {
-    if (const auto* const load = std::get_if<report::Load>(&report)) counters = load->counters;
-  }
-
-  void run(std::deque<Player>& players) {
-    if (network_.now < wake_) return;
-    // As a port would leave them: side by side, and just written.
-    std::size_t offset = 0;
-    batch_.clear();
-    for (const Packet& packet : inbox) {
-      std::ranges::copy(packet.bytes, &in_[offset]);
-      batch_.push_back(
-          {ByteSpan{in_}.subspan(offset, packet.bytes.size()), address_of(packet.from), packet.arrival});
-      offset += packet.bytes.size();
-    }
-    inbox.clear();
-
-    const auto start = std::chrono::steady_clock::now();
-    for (std::size_t at = 0; at < batch_.size(); at += kBatch)
-      shard.receive(std::span(batch_).subspan(at, std::min(kBatch, batch_.size() - at)));
-    do {
-      wake_ = shard.run(network_.now, 2ms);
-    } while (wake_ <= network_.now);
-    spent += std::chrono::steady_clock::now() - start;
-
-    for (const auto& [to, bytes] : sent_) {
-      trunk_datagrams += to < kRelays ? 1 : 0;
-      network_.send(to < kRelays ? trunk_ : players[to - kRelays].down,
-                    {endpoint_, to, {bytes.begin(), bytes.end()}});
-    }
-    sent_.clear();
-  }
-
- private:
-  static constexpr std::size_t kBatch = 64;
-
-  static inline const Link kTrunk{.delay = 4ms, .jitter = 1ms, .loss_pct = 0.05};
-
-  Network& network_;
-  std::size_t endpoint_;
-  Shaper trunk_;
-  Instant wake_ = kLongAgo;
-  Bytes in_ = Bytes(64 << 20);
-  Bytes out_ = Bytes(64 << 20);
-  std::vector<Received> batch_;
-  std::vector<std::pair<std::size_t, ByteSpan>> sent_;
-
- public:
-  std::vector<Packet> inbox;
-  Duration spent{};
-  std::uint64_t trunk_datagrams = 0;
-  ShardCounters counters;
-  Shard shard;
 };
 
 /// The mix of scenarios/failover.toml, and if asked one player in each match with 150 ms of jitter.
@@ -331,16 +151,16 @@ void measure(const Load& load) {
 }
 
 }  // namespace
-}  // namespace tw::lab
+}  // namespace tw::lab::logic_cost
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App app("What a match of Skyline Brawl costs its three relays outside the kernel.");
-  tw::lab::Load load;
+  tw::lab::logic_cost::Load load;
   app.add_option("--matches", load.matches)->check(CLI::Range(1, 6000));
   app.add_option("--seconds", load.seconds, "Simulated")->check(CLI::Range(1, 600));
   app.add_flag("--storm", load.storm, "One player in each match has 150 ms of jitter");
   app.add_option("--holding-back", load.holding_back, "Players in each match who send 135 ms late");
   CLI11_PARSE(app, argc, argv);
-  tw::lab::measure(load);
+  tw::lab::logic_cost::measure(load);
   return 0;
 }
