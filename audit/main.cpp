@@ -38,6 +38,8 @@ int main(int argc, char** argv) {
   audit::Plan plan;
   uint32_t seeds = 1;
   std::filesystem::path out;
+  std::string io = "sockets";
+  bool throng = false;
   bool keep_all = false;
   app.option_defaults()->always_capture_default();
   app.add_option("--out", out, "A folder for each seed's mesh, logs and records")->required();
@@ -46,12 +48,21 @@ int main(int argc, char** argv) {
   app.add_option("--matches", plan.matches, "Matches at once")->check(CLI::Range(1, 200));
   app.add_option("--episodes", plan.episodes, "Single or double faults for each seed")
       ->check(CLI::Range(0, 200));
+  app.add_option("--io", io, "The relays' back end. xdp needs root")
+      ->check(CLI::IsMember({"sockets", "xdp"}));
+  app.add_option("--upgrade-from", plan.upgrade_from,
+                 "An older tidewater program, to start with and roll from")
+      ->check(CLI::ExistingFile);
+  app.add_flag("--throng", throng,
+               "Also send each shard 30,000 junk datagrams a second, as many as a busy one gets");
   app.add_flag("--keep-all", keep_all, "Write the record of every match, not only of those with a finding");
   try {
     app.parse(argc, argv);
     audit::Report report;
     for (; seeds > 0; --seeds, ++plan.seed) {
       plan.shape = audit::shape_for(plan.seed);
+      plan.shape.xdp = io == "xdp";
+      plan.shape.throng = throng;
       plan.folder = out / fmt::format("seed-{}", plan.seed);
       audit_one(plan, keep_all, report);
     }

@@ -9,17 +9,8 @@ namespace {
 
 using nlohmann::json;
 
-std::string describe(const Answer& answer) {
-  constexpr std::array kCalls = {"create", "look up", "end", "result"};
-  std::string body = answer.body.substr(0, 200);
-  std::erase(body, '\n');
-  return fmt::format("'{}' at site-{} from {:.3f} to {:.3f} s gave {} {}",
-                     kCalls.at(static_cast<size_t>(answer.call)), static_cast<char>('a' + answer.relay),
-                     seconds(answer.asked), seconds(answer.answered), answer.status, body);
-}
-
 std::string state_in(const Answer& answer) {
-  if (answer.status == 410) return "presumed_lost";
+  if (answer.status == 410) return code_of(answer) == "result_expired" ? "result_expired" : "presumed_lost";
   if (answer.call == Call::kResult) return answer.status == 200 ? "saved" : "";
   return answer.status / 100 == 2 ? json::parse(answer.body).value("state", "") : "";
 }
@@ -29,15 +20,24 @@ void check_creation(Case& c) {
   const auto evidence = [&] { return describe(creation); };
   const bool calm =
       !c.overlaps_episode({creation.asked - 2s, creation.answered}, [](const Episode&) { return true; });
+  const bool names_a_dropped_site =
+      creation.status == 400 && creation.body.find("not a site of this mesh") != std::string::npos &&
+      c.overlaps_episode({creation.asked, creation.answered},
+                         [](const Episode& episode) { return episode.drains > 0 && episode.loses_disk; });
   c.require("creation-succeeds",
-            creation.status == 201 || (!calm && (creation.status == 0 || creation.status == 503)), evidence);
+            creation.status == 201 || names_a_dropped_site ||
+                (!calm && (creation.status == 0 || creation.status == 503)),
+            evidence);
   if (creation.status != 201) return c.count("creations that failed in a fault or a stall");
   c.count("matches");
   const json seats = json::parse(creation.body).at("seats");
   std::set<std::string> sites;
   for (const json& seat : seats) sites.insert(seat.at("site").get<std::string>());
   c.require(
-      "seats-on-distinct-sites", sites.size() == seats.size() && sites.size() >= (calm ? c.record.seats : 2),
+      "seats-on-distinct-sites",
+      sites.size() == seats.size() && sites.size() >= (calm                        ? c.seats()
+                                                       : c.match.sites.size() == 3 ? 1
+                                                                                   : 2),
       [&] { return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump()); });
 }
 
@@ -56,7 +56,11 @@ void check_content(Case& c, const json& result) {
   const json& players = result.at("players");
   bool roster_is_right = players.size() == kPlayers;
   for (uint32_t i = 0; i < players.size(); ++i) {
-    roster_is_right &= players[i].at("name") == fmt::format("player {}", i) && players[i].at("team") == i % 2;
+    const bool may_be_replaced = std::ranges::any_of(c.match.orders, [&](const Order& order) {
+      return order.kind == TW_ORDER_REPLACE && order.player == i;  // Then the orders' checks say who it is.
+    });
+    roster_is_right &= (may_be_replaced || players[i].at("name") == fmt::format("player {}", i)) &&
+                       players[i].at("team") == i % 2;
   }
   c.require("result-names-its-match",
             roster_is_right && result.at("match") == c.match.id &&
@@ -76,15 +80,17 @@ void check_content(Case& c, const json& result) {
                 ? !c.newest.final
                 : final_tick == c.newest.tick && result.at("outcome") == outcome_due(c, final_tick),
             evidence);
-  for (const Connection& connection : c.match.connections) {
+  const auto check_closing = [&](const Connection& connection) {
     const Closing& closing = connection.closing;
-    if (closing.at == kNever || closing.cause != TW_CLOSE_SAVED) continue;
+    if (closing.at == kNever || closing.cause != TW_CLOSE_SAVED) return;
     c.require("players-get-the-same-result",
               closing.final_tick == final_tick && result.at("outcome_text") == closing.outcome, [&] {
                 return fmt::format("player {} got {} at tick {}; {}", connection.player, closing.outcome,
                                    closing.final_tick, evidence());
               });
-  }
+  };
+  std::ranges::for_each(c.match.connections, check_closing);
+  std::ranges::for_each(c.match.spectators, check_closing);
 }
 
 Time first_called_saved(const Match& match) {
@@ -108,6 +114,7 @@ void check_answer(Case& c, const Answer& answer, Time saved_at) {
   constexpr std::array kDocumented = {0, 200, 202, 404, 409, 410, 503};
   c.require("status-is-documented", std::ranges::count(kDocumented, answer.status) == 1, evidence);
 
+  if (state == "result_expired") return;  // That is for the checks of retention.
   const bool denied = answer.status == 404 || state == "presumed_lost";
   if (was_saved) {
     c.require("saved-is-never-denied", !denied, evidence);
@@ -120,18 +127,29 @@ void check_answer(Case& c, const Answer& answer, Time saved_at) {
   }
 }
 
+// A newer release may add keys to a reply.
+bool differ_only_by_new_keys(const Answer& one, const Answer& other) {
+  const auto [shorter, longer] =
+      std::minmax(one.body, other.body, [](const auto& a, const auto& b) { return a.size() < b.size(); });
+  return std::ranges::all_of(json::diff(json::parse(shorter), json::parse(longer)), [](const json& change) {
+    return change.at("op") == "add" && !change.at("path").get<std::string>().ends_with('-');
+  });
+}
+
 }  // namespace
 
 void check_answers(Case& c) {
   check_creation(c);
   if (c.match.id.empty()) return;
-  const Time saved_at = first_called_saved(c.match);
-  const Answer* result = nullptr;
+  c.saved_at = first_called_saved(c.match);
+  const Answer*& result = c.result;
   for (const Answer& answer : c.match.answers) {
-    check_answer(c, answer, saved_at);
+    check_answer(c, answer, c.saved_at);
     if (answer.call != Call::kResult || answer.status != 200) continue;
     if (result == nullptr) result = &answer;
-    c.require("result-never-changes", answer.body == result->body,
+    c.require("result-never-changes",
+              answer.body == result->body ||
+                  (c.record.upgraded_at > 0s && differ_only_by_new_keys(answer, *result)),
               [&] { return describe(*result) + ", and " + describe(answer); });
   }
   c.count("API answers", c.match.answers.size());

@@ -5,6 +5,20 @@
 
 namespace audit {
 
+std::string describe(const Answer& answer) {
+  constexpr std::array kCalls = {"create", "look up", "end", "result", "order", "recording"};
+  std::string body = answer.body.substr(0, 200);
+  std::erase(body, '\n');
+  return fmt::format("'{}' at site-{} from {:.3f} to {:.3f} s gave {} {}",
+                     kCalls.at(static_cast<size_t>(answer.call)), static_cast<char>('a' + answer.relay),
+                     seconds(answer.asked), seconds(answer.answered), answer.status, body);
+}
+
+std::string code_of(const Answer& answer) {
+  const auto body = nlohmann::json::parse(answer.body, nullptr, false);
+  return answer.status >= 400 && body.is_object() ? body.value("/error/code"_json_pointer, "") : "";
+}
+
 Mark Fate::mark() const {
   return {applied_at(), input->seq, input->bytes_hash, static_cast<uint16_t>(verdict->late_ticks),
           connection->player};
@@ -29,10 +43,13 @@ Case::Case(const Record& of_record, const Match& of_match, Report& report)
   std::ranges::sort(episodes, {}, &Episode::began);
 
   std::map<std::pair<uint8_t, uint32_t>, size_t> by_seq;
-  for (const Connection& connection : match.connections) {
-    attribute_verdicts(connection, by_seq);
-    for (const Confirmed& confirmed : connection.confirmed) {
-      if (std::tie(confirmed.tick, confirmed.final) > std::tie(newest.tick, newest.final)) newest = confirmed;
+  for (const Connection& connection : match.connections) attribute_verdicts(connection, by_seq);
+  for (const auto* viewers : {&match.connections, &match.spectators}) {
+    for (const Connection& viewer : *viewers) {
+      for (const Confirmed& confirmed : viewer.confirmed) {
+        if (std::tie(confirmed.tick, confirmed.final) > std::tie(newest.tick, newest.final))
+          newest = confirmed;
+      }
     }
   }
   for (uint32_t node = newest.node; node != 0; node = match.nodes[node].parent) history_.push_back(node);
@@ -104,6 +121,21 @@ const Fate* Case::fate_of(const Mark& mark) const {
   return found == by_content_.end() ? nullptr : &fates[found->second];
 }
 
+Time Case::made_after(uint32_t node) const {
+  Time latest{};
+  for (const Mark& mark :
+       marks_since(node, std::max(match.nodes[node].mark.tick, kWindowTicks) - kWindowTicks)) {
+    const Fate* fate = mark.kind == kInputMark ? fate_of(mark) : nullptr;
+    if (fate != nullptr) latest = std::max(latest, fate->input->at);
+  }
+  return latest;
+}
+
+uint32_t Case::seats() const {
+  return match.sites.empty() ? record.seats
+                             : std::min(record.seats, static_cast<uint32_t>(match.sites.size()));
+}
+
 bool Case::may_be_lost(Time by) const {
   const auto seats_at_birth =
       static_cast<uint32_t>(nlohmann::json::parse(match.creation.body).at("seats").size());
@@ -112,9 +144,13 @@ bool Case::may_be_lost(Time by) const {
     if (!connection.frames.empty()) last_seen = std::max(last_seen, connection.frames.back().at);
   }
   return std::ranges::any_of(record.episodes, [&](const Episode& episode) {
-    const uint32_t seats = match.creation.answered > episode.began ? seats_at_birth : record.seats;
+    // A drained seat that has nowhere to go is given up.
+    const uint32_t sites_left =
+        (match.sites.empty() ? record.sites : static_cast<uint32_t>(match.sites.size())) - episode.drains;
+    const uint32_t held =
+        std::min(match.creation.answered > episode.began ? seats_at_birth : seats(), sites_left);
     // The match must have gone silent in the episode, give or take the time to save it.
-    return episode.kills * 2 >= seats && episode.began < by && last_seen > episode.began - 1s &&
+    return episode.kills * 2 >= held && episode.began < by && last_seen > episode.began - 1s &&
            last_seen < episode.ended + 1s;
   });
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "audit/judge/judge.h"
 
@@ -31,9 +32,13 @@ inline Place place_of(const Frame& frame) {
 // A client closes on a saved result only with the last of everything, unless frames have stopped for 2 s.
 inline bool saw_the_end(const Connection& connection) {
   return connection.closing.at != kNever && connection.closing.cause == TW_CLOSE_SAVED &&
-         connection.left == kNever && !connection.frames.empty() &&
+         connection.left == kNever && connection.revoked == kNever && !connection.frames.empty() &&
          connection.closing.at < connection.frames.back().at + 1900ms;
 }
+
+std::string describe(const Answer& answer);
+// The code of an error, or else nothing.
+std::string code_of(const Answer& answer);
 
 // An input, and all that its player was told of it.
 struct Fate {
@@ -74,6 +79,11 @@ class Case {
   std::vector<Mark> marks_since(uint32_t node, uint32_t tick) const;
   const Fate* fate_of(const Mark& mark) const;
 
+  // When the last of the inputs that a state's newest ticks hold was submitted. The state was made later.
+  Time made_after(uint32_t node) const;
+  // How many seats the match has when it is whole.
+  uint32_t seats() const;
+
   // Whether the match met faults that the promises allow to be fatal, before this time.
   bool may_be_lost(Time by) const;
   // A stall is one more episode.
@@ -83,7 +93,9 @@ class Case {
   const Match& match;
   std::vector<Episode> episodes;  // With the stalls, in order of beginning.
   std::vector<Fate> fates;        // By connection, then by seq.
-  Confirmed newest;  // The highest confirmed tick that anyone saw. Its ancestry is "the history".
+  Confirmed newest;        // The highest confirmed tick that anyone saw. Its ancestry is "the history".
+  Time saved_at = kNever;  // When anyone was first told so.
+  const Answer* result = nullptr;  // The first.
 
  private:
   void attribute_verdicts(const Connection& connection,
@@ -99,7 +111,15 @@ class Case {
 void check_states(Case& c);
 void check_verdicts(Case& c);
 void check_events(Case& c);
-void check_answers(Case& c);
+void check_answers(Case& c);  // It sets `saved_at` and `result`, so it goes first.
 void check_progress(Case& c);
+void check_leases(Case& c);
+void check_commands(Case& c);
+void check_orders(Case& c);
+void check_spectators(Case& c);
+void check_sites(Case& c);
+void check_recording(Case& c);
+void check_endings(Case& c);
+void check_retention(Case& c);
 
 }  // namespace audit

@@ -19,7 +19,7 @@ std::vector<Content> events_due(const Case& c, uint8_t player) {
   std::vector<Content> due;
   for (uint32_t tick = 1; tick <= c.newest.tick; ++tick) {
     for (; !marks.empty() && marks.back().tick <= tick; marks.pop_back()) {
-      if (marks.back().kind != kInputMark) due.emplace_back(tick, marks.back().kind, marks.back().player);
+      if (marks.back().kind < kInputMark) due.emplace_back(tick, marks.back().kind, marks.back().player);
     }
     if (announces_to(tick, player)) {
       due.emplace_back(tick, TW_MATCH_GAME_EVENT, c.match.nodes[c.confirmed_node_at(tick)].digest);
@@ -65,6 +65,8 @@ bool cause_is_true(const Case& c, const Connection& connection) {
     case TW_CLOSE_LEFT:
     case TW_CLOSE_REPLACED:
       return connection.left <= connection.closing.at;
+    case TW_CLOSE_REVOKED:
+      return connection.revoked <= connection.closing.at;
     default:
       return c.may_be_lost(connection.closing.at);
   }
@@ -74,18 +76,20 @@ bool cause_is_true(const Case& c, const Connection& connection) {
 
 void check_events(Case& c) {
   std::map<uint32_t, Content> by_number;
-  for (const Connection& connection : c.match.connections) {
-    c.count("clients");
+  const auto check = [&](const Connection& connection) {
+    c.count(connection.player == kSpectator ? "spectators" : "clients");
     c.require("client-keeps-its-contract", connection.oddities.empty(),
               [&] { return fmt::format("player {}: {}", connection.player, connection.oddities.front()); });
     check_stream(c, connection, by_number);
-    if (connection.closing.at == kNever) continue;
+    if (connection.closing.at == kNever) return;
     c.require("close-cause-is-true", cause_is_true(c, connection), [&] {
       return fmt::format("player {}, opened at {:.3f} s, closed with cause {} at {:.3f} s", connection.player,
                          seconds(connection.opened), connection.closing.cause,
                          seconds(connection.closing.at));
     });
-  }
+  };
+  std::ranges::for_each(c.match.connections, check);
+  std::ranges::for_each(c.match.spectators, check);
 }
 
 }  // namespace audit

@@ -28,7 +28,9 @@ void check_wait(Case& c, const Connection& connection, const char* what, Span wa
     return fmt::format("player {} waited {} ms for {}, from {:.3f} s", connection.player,
                        (wait.ended - wait.began) / 1ms, what, seconds(wait.began));
   };
-  if (is_promised && !c.overlaps_episode(wait, [](const Episode& episode) { return episode.faults > 1; })) {
+  if (is_promised && !c.overlaps_episode(wait, [](const Episode& episode) {
+        return episode.faults > 1 || episode.starves;
+      })) {
     const Time length = wait.ended - wait.began;
     c.note_gap(length);
     const bool in_time = length <= kResumeTimeMax || wait.ended <= deadline(c, wait);
@@ -47,7 +49,14 @@ void check_wait(Case& c, const Connection& connection, const char* what, Span wa
 }
 
 void check_connection(Case& c, const Connection& connection) {
-  const Time gone = std::min({connection.left, connection.closing.at, connection.stopped});
+  const Time gone =
+      std::min({connection.left, connection.revoked, connection.closing.at, connection.stopped});
+  if (connection.revoked != kNever) {
+    check_wait(c, connection, "word that its ticket is revoked",
+               {std::max(connection.revoked, connection.opened),
+                std::min(connection.closing.at, connection.stopped)},
+               false);
+  }
   check_wait(c, connection, "JOINED or CLOSED", {connection.opened, std::min(connection.joined, gone)},
              false);
   if (connection.confirmed.empty())
@@ -73,10 +82,22 @@ void check_connection(Case& c, const Connection& connection) {
   }
 }
 
+// One that changes relay may have to sit out its delay again.
+void check_spectator(Case& c, const Connection& spectator) {
+  Time since = spectator.opened;
+  const auto wait_until = [&](Time time) {
+    check_wait(c, spectator, "a spectator's next state or CLOSED",
+               {std::exchange(since, time), time - spectator.delay}, false);
+  };
+  for (const Confirmed& confirmed : spectator.confirmed) wait_until(confirmed.at);
+  wait_until(std::min(spectator.closing.at, spectator.stopped));
+}
+
 }  // namespace
 
 void check_progress(Case& c) {
   for (const Connection& connection : c.match.connections) check_connection(c, connection);
+  for (const Connection& spectator : c.match.spectators) check_spectator(c, spectator);
 }
 
 }  // namespace audit

@@ -1,12 +1,12 @@
 #include "audit/live/backend.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <algorithm>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "audit/live/table.h"
+#include "audit/live/steering.h"
 
 namespace audit {
 namespace {
@@ -14,8 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr uint32_t kClerks = 4;
-constexpr Time kReplyTimeMax = 4s;
-constexpr Time kMatchTimeMax = 15s;  // Then a match no longer counts as running, and is ended.
+constexpr Time kRecordingTimeMax = 5s;  // After its result.
+constexpr Time kMatchTimeMax = 15s;     // Then a match no longer counts as running, and is ended.
 
 json creation_request(const Match& match, uint32_t sites, uint32_t near) {
   json players = json::array();
@@ -25,24 +25,36 @@ json creation_request(const Match& match, uint32_t sites, uint32_t near) {
     players.push_back(
         {{"name", fmt::format("player {}", player)}, {"team", player % 2}, {"rtt_ms", round_trips}});
   }
-  return {{"reference", match.reference},
-          {"seed", match.seed},
-          {"setup", std::to_string(match.quota)},
-          {"players", players}};
+  json request = {{"reference", match.reference},
+                  {"seed", match.seed},
+                  {"setup", std::to_string(match.quota)},
+                  {"players", players}};
+  if (match.recorded) request["record"] = true;
+  for (const uint32_t site : match.sites) request["sites"].push_back(site_name(site));
+  return request;
 }
 
-template <typename Condition>
-bool await(Time patience, Condition is_met) {
-  for (const Time deadline = now() + patience; !is_met(); std::this_thread::sleep_for(1ms)) {
-    if (now() > deadline) return false;
-  }
-  return true;
+// Three or four sites in a row, which need not include the players' nearest.
+std::vector<uint32_t> draw_sites(uint32_t sites, Dice& dice) {
+  std::vector<uint32_t> drawn(std::min(3 + dice.below(2), sites));
+  std::ranges::generate(drawn, [sites, next = dice.below(sites)]() mutable { return next++ % sites; });
+  return drawn;
+}
+
+bool is_settled(const Answer& answer) {
+  return answer.status == 200 || answer.status == 404 || answer.status == 410;
 }
 
 }  // namespace
 
-Backend::Backend(const Shape& shape, const Network& network, std::string token, uint64_t seed)
-    : shape_(shape), network_(network), token_(std::move(token)), dice_(seed) {
+Backend::Backend(const Api& api, const Network& network, bool basics_only, std::filesystem::path folder,
+                 uint64_t seed)
+    : api_(api),
+      network_(network),
+      basics_only_(basics_only),
+      folder_(std::move(folder)),
+      dice_(seed),
+      feed_(api, dice_.bits()) {
   for (uint32_t clerk = 0; clerk < kClerks; ++clerk) {
     clerks_.emplace_back(
         [this, dice = Dice(dice_.bits())](const std::stop_token& stop) { keep_asking(stop, dice); });
@@ -50,40 +62,26 @@ Backend::Backend(const Shape& shape, const Network& network, std::string token, 
   clerks_.emplace_back([this](const std::stop_token& stop) { keep_matchmaking(stop); });
 }
 
-Answer Backend::call(uint32_t relay, bool post, const std::string& path, const std::string& body) const {
-  httplib::Client http(dotted(network_.relay_ip(relay)), kApiPort);
-  http.set_bearer_token_auth(token_);
-  http.set_tcp_nodelay(true);
-  http.set_connection_timeout(kReplyTimeMax);
-  http.set_read_timeout(kReplyTimeMax);
-  const Time asked = now();
-  const auto reply = post ? http.Post(path, body, "application/json") : http.Get(path);
-  return {.asked = asked,
-          .answered = now(),
-          .relay = relay,
-          .status = reply ? reply->status : 0,
-          .body = reply ? reply->body : ""};
-}
-
-void Backend::await_ready() const {
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
-    if (!await(30s, [&] { return call(relay, false, "/readyz").status == 200; })) {
-      throw std::runtime_error(site_name(relay) + " did not become ready: see its log");
-    }
-  }
-}
-
-void Backend::drain(uint32_t relay) const {
-  call(relay, true, "/v1/drain");
-}
-
 int Backend::ask(Lobby& lobby, Call what, uint32_t relay) {
   const char* suffix = what == Call::kEnd ? "/end" : what == Call::kResult ? "/result" : "";
-  Answer answer = call(relay, what == Call::kEnd, "/v1/matches/" + lobby.match.id + suffix);
+  const std::string path = "/v1/matches/" + lobby.match.id + suffix;
+  Answer answer = what == Call::kEnd ? api_.post(relay, path) : api_.get(relay, path);
   answer.call = what;
   const std::lock_guard lock(mutex_);
   if (what == Call::kResult && answer.status == 200 && !std::exchange(lobby.over, true)) ++results_seen_;
   return lobby.match.answers.emplace_back(std::move(answer)).status;
+}
+
+Answer Backend::download(const std::string& match, uint32_t relay) {
+  Answer answer = api_.get(relay, "/v1/matches/" + match + "/recording");
+  answer.call = Call::kRecording;
+  if (answer.status != 200) return answer;
+  const std::filesystem::path file = folder_ / fmt::format("{}-{}.twr", match, ++downloads_);
+  std::ofstream(file, std::ios::binary) << answer.body;
+  const Exit replay = run_program({TIDEWATER_PROGRAM, "replay", file, "--module", TRACER_MODULE});
+  answer.body = replay.output;
+  if (replay.status == 0) std::filesystem::remove(file);
+  return answer;
 }
 
 void Backend::begin_matches(uint32_t count, std::optional<uint32_t> near) {
@@ -94,9 +92,11 @@ void Backend::begin_matches(uint32_t count, std::optional<uint32_t> near) {
     lobby.match.reference = fmt::format("lobby-{}", lobbies_.size());
     lobby.match.seed = dice_.bits();
     lobby.match.quota = (2 + dice_.below(8)) * kPlayers * kTickRate;
+    lobby.match.recorded = !basics_only_ && dice_.one_in(2);
+    if (!basics_only_ && dice_.one_in(4)) lobby.match.sites = draw_sites(api_.relays(), dice_);
     ++hosting_;
     lobby.players = std::jthread(
-        [this, &lobby, site = near.value_or(dice_.below(shape_.sites))](const std::stop_token& stop) {
+        [this, &lobby, site = near.value_or(dice_.below(api_.relays()))](const std::stop_token& stop) {
           host(lobby, site, stop);
           --hosting_;
         });
@@ -105,8 +105,8 @@ void Backend::begin_matches(uint32_t count, std::optional<uint32_t> near) {
 
 void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
   Match& match = lobby.match;
-  const auto relay = static_cast<uint32_t>(match.seed % shape_.sites);
-  match.creation = call(relay, true, "/v1/matches", creation_request(match, shape_.sites, near).dump());
+  const auto relay = static_cast<uint32_t>(match.seed % api_.relays());
+  match.creation = api_.post(relay, "/v1/matches", creation_request(match, api_.relays(), near).dump());
   match.creation.call = Call::kCreate;
   if (match.creation.status == 201) {
     const json created = json::parse(match.creation.body);
@@ -116,7 +116,13 @@ void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
       const std::lock_guard lock(mutex_);
       match.id = created.at("match");
     }
-    play_match(match, tickets, network_, stop);
+    Desk desk;
+    std::jthread steering([&](const std::stop_token& over) {
+      if (!basics_only_) steer_match(match, api_, desk, over);
+    });
+    play_match(match, tickets, desk, network_, stop);
+    steering = {};
+    mark_revoked(match);
   } else {
     std::this_thread::sleep_for(50ms);
   }
@@ -153,7 +159,11 @@ void Backend::keep_asking(const std::stop_token& stop, Dice dice) {
     if (created.empty()) continue;
     const size_t reach = dice.one_in(3) ? created.size() : std::min(created.size(), kRecent);
     Lobby& lobby = *created[created.size() - 1 - dice.below(reach)];
-    ask(lobby, dice.one_in(4) ? Call::kLookUp : Call::kResult, dice.below(shape_.sites));
+    ask(lobby, dice.one_in(4) ? Call::kLookUp : Call::kResult, dice.below(api_.relays()));
+    if (!lobby.match.recorded || !dice.one_in(10)) continue;
+    Answer answer = download(lobby.match.id, dice.below(api_.relays()));
+    const std::lock_guard lock(mutex_);
+    lobby.match.downloads.push_back(std::move(answer));
   }
 }
 
@@ -166,8 +176,8 @@ void Backend::end_matches(uint32_t count) {
     --count;
     errands_.emplace_back([this, lobby, dice = Dice(dice_.bits())](const std::stop_token& stop) mutable {
       for (Time pause = 5ms; !stop.stop_requested(); pause = std::min<Time>(pause * 9 / 8, 500ms)) {
-        if (pause == 5ms || pause > 100ms) ask(*lobby, Call::kEnd, dice.below(shape_.sites));
-        if (ask(*lobby, Call::kResult, dice.below(shape_.sites)) == 200) return;
+        if (pause == 5ms || pause > 100ms) ask(*lobby, Call::kEnd, dice.below(api_.relays()));
+        if (ask(*lobby, Call::kResult, dice.below(api_.relays())) == 200) return;
         std::this_thread::sleep_for(pause);
       }
     });
@@ -190,35 +200,52 @@ void Backend::wind_down(Time patience) {
   for (Lobby& lobby : lobbies_) lobby.players = {};
 }
 
+void Backend::read_back(Lobby& lobby, uint32_t relay, Time deadline) {
+  const auto insist = [&](std::vector<Answer>& answers, auto ask_once) {
+    for (;; std::this_thread::sleep_for(100ms)) {
+      Answer answer = ask_once();
+      answer.last_word = is_settled(answer) || now() > deadline;
+      const std::lock_guard lock(mutex_);
+      if (answers.emplace_back(std::move(answer)).last_word) return answers.back().status;
+    }
+  };
+  Match& match = lobby.match;
+  if (insist(match.answers, [&] { return api_.get(relay, "/v1/matches/" + match.id + "/result"); }) != 200)
+    return;
+  lobby.saved = true;
+  deadline = std::min(deadline, now() + kRecordingTimeMax);
+  if (match.recorded) insist(match.downloads, [&] { return download(match.id, relay); });
+}
+
 void Backend::read_back(Time patience) {
   constexpr size_t kReaders = 8;
   const std::vector<Lobby*> created = created_lobbies();
   const Time deadline = now() + patience;
-  const auto read = [&](Lobby& lobby, uint32_t relay) {
-    for (;; std::this_thread::sleep_for(100ms)) {
-      Answer answer = call(relay, false, "/v1/matches/" + lobby.match.id + "/result");
-      answer.last_word =
-          answer.status == 200 || answer.status == 404 || answer.status == 410 || now() > deadline;
-      const std::lock_guard lock(mutex_);
-      if (lobby.match.answers.emplace_back(std::move(answer)).last_word) return;
-    }
-  };
   std::list<std::jthread> readers;
   for (size_t first = 0; first < kReaders; ++first) {
     readers.emplace_back([&, first] {
       for (size_t i = first; i < created.size(); i += kReaders) {
-        read(*created[i], static_cast<uint32_t>(i % shape_.sites));
+        read_back(*created[i], static_cast<uint32_t>(i % api_.relays()), deadline);
       }
     });
   }
   for (std::jthread& reader : readers) reader.join();
 }
 
-std::vector<Match> Backend::take_matches() {
+Span Backend::await_endings(Time patience) {
+  const std::vector<Lobby*> created = created_lobbies();
+  const Time began = now();
+  await(patience, [&] {
+    return std::ranges::all_of(created,
+                               [&](const Lobby* lobby) { return feed_.has(lobby->match.id, lobby->saved); });
+  });
+  return {began, now()};
+}
+
+void Backend::hand_in(Record& record) {
   clerks_.clear();
-  std::vector<Match> matches;
-  for (Lobby& lobby : lobbies_) matches.push_back(std::move(lobby.match));
-  return matches;
+  for (Lobby& lobby : lobbies_) record.matches.push_back(std::move(lobby.match));
+  feed_.hand_in(record);
 }
 
 }  // namespace audit

@@ -3,20 +3,20 @@
 #pragma once
 
 #include <deque>
+#include <filesystem>
 #include <list>
 #include <mutex>
 
-#include "audit/live/network.h"
+#include "audit/live/api.h"
+#include "audit/live/feed.h"
 
 namespace audit {
 
 class Backend {
  public:
-  Backend(const Shape& shape, const Network& network, std::string token, uint64_t seed);
-
-  // Throws if a relay is not ready in time.
-  void await_ready() const;
-  void drain(uint32_t relay) const;
+  // With `basics_only` it asks nothing of a match that the first release cannot do. Downloads go to `folder`.
+  Backend(const Api& api, const Network& network, bool basics_only, std::filesystem::path folder,
+          uint64_t seed);
 
   // Replaces matches as they end, so that this many run.
   void keep_running(uint32_t matches) { target_ = matches; }
@@ -27,38 +27,45 @@ class Backend {
 
   // Ends every match, and waits for the players to hear of it. After `patience` they give up.
   void wind_down(Time patience);
-  // Asks for every result until the answer is a settled one, or `patience` runs out.
+  // Asks for every result and recording until the answer is a settled one, or `patience` runs out.
   void read_back(Time patience);
+  // Waits for the feed to give an ending for every match, and returns the wait.
+  Span await_endings(Time patience);
 
-  std::vector<Match> take_matches();
+  void hand_in(Record& record);
 
  private:
-  // `mutex_` guards all but the match's nodes and connections, which belong to `players`.
+  // `mutex_` guards all but the match's nodes, connections, spectators and orders, which belong to `players`.
   struct Lobby {
     Match match;
     bool over = false;  // Its steady player has stopped, or its result has been read.
+    bool saved = false;
     bool told_to_end = false;
     Time began{};
     std::jthread players;
   };
 
-  Answer call(uint32_t relay, bool post, const std::string& path, const std::string& body = "") const;
   int ask(Lobby& lobby, Call what, uint32_t relay);
+  Answer download(const std::string& match, uint32_t relay);
+  void read_back(Lobby& lobby, uint32_t relay, Time deadline);
   void host(Lobby& lobby, uint32_t near, const std::stop_token& stop);
   void keep_asking(const std::stop_token& stop, Dice dice);
   void keep_matchmaking(const std::stop_token& stop);
   std::vector<Lobby*> created_lobbies();
   uint32_t running() const;
 
-  Shape shape_;
+  const Api& api_;
   const Network& network_;
-  std::string token_;
+  bool basics_only_;
+  std::filesystem::path folder_;
+  std::atomic<uint32_t> downloads_ = 0;
   std::atomic<uint32_t> target_ = 0;
   std::atomic<uint32_t> results_seen_ = 0;
   std::atomic<uint32_t> hosting_ = 0;
 
   mutable std::mutex mutex_;
   Dice dice_;
+  FeedReader feed_;
   std::deque<Lobby> lobbies_;
   std::list<std::jthread> errands_;
   std::list<std::jthread> clerks_;

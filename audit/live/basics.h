@@ -7,6 +7,8 @@
 #include <optional>
 #include <random>
 #include <span>
+#include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -17,6 +19,22 @@ namespace audit {
 using namespace std::chrono_literals;
 
 Time now();
+
+// Returns false if the condition is still not met after `patience`.
+template <typename Condition>
+bool await(Time patience, Condition is_met) {
+  for (const Time deadline = now() + patience; !is_met(); std::this_thread::sleep_for(1ms)) {
+    if (now() > deadline) return false;
+  }
+  return true;
+}
+
+struct Exit {
+  int status = 0;
+  std::string output;  // Both streams.
+};
+
+Exit run_program(const std::vector<std::string>& words);
 
 class Dice {
  public:
@@ -40,6 +58,7 @@ struct Endpoint {
 struct Datagram {
   Endpoint peer;
   std::vector<uint8_t> bytes;
+  Time arrived{};  // By the kernel.
 };
 
 class Socket {

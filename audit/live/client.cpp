@@ -1,74 +1,41 @@
 #include "audit/live/client.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <cstring>
 
 namespace audit {
 namespace {
 
 // By docs/protocol.md, only an Up with a run of inputs is this long. In an alarm the library sends much else.
 bool carries_inputs(const Datagram& datagram) {
-  constexpr uint8_t kUp = 0x12;
   constexpr size_t kBytesMin = 39;
   return datagram.bytes.size() >= kBytesMin && datagram.bytes.front() == kUp;
 }
 
 }  // namespace
 
-std::optional<uint32_t> Lineage::node_of(const void* bytes, uint32_t tick) {
-  const auto& view = *static_cast<const TracerView*>(bytes);
-  if (view.checksum != checksum_of(view) || view.now.tick != tick) return std::nullopt;
-
-  uint64_t digest = view.now.digest;
-  uint32_t known = view.now.marks;
-  while (!by_digest_.contains(digest)) {
-    if (known == 0 || view.now.marks - known == kMarksShown) return std::nullopt;
-    --known;
-    digest -= weight_of(view.recent[known % kMarksShown], known);
-  }
-  uint32_t node = by_digest_[digest];
-  for (; known < view.now.marks; ++known) {
-    const Mark& mark = view.recent[known % kMarksShown];
-    digest += weight_of(mark, known);
-    nodes_.push_back({node, known + 1, digest, mark});
-    node = by_digest_[digest] = static_cast<uint32_t>(nodes_.size() - 1);
-  }
-  return node;
-}
-
 Client::Client(const std::string& ticket, const Habits& habits, const Network& network, Lineage& lineage,
                uint64_t seed)
-    : habits_(habits),
-      network_(network),
-      lineage_(lineage),
+    : Viewer(network, lineage),
+      habits_(habits),
       dice_(seed),
-      socket_({network.players_ip(), 0}),
       transport_{.context = this,
                  .interface_count = 1,
                  .send = [](void* self, uint32_t, const tw_address* to, const uint8_t* data, uint32_t size) {
-                   static_cast<Client*>(self)->send(*to, {data, size});
+                   static_cast<Client*>(self)->send(datagram_to(*to, {data, size}));
                  }} {
   const tw_client_options options = {.ticket = ticket.c_str(),
                                      .transport = &transport_,
                                      .fixed_lead_us = static_cast<int32_t>(-habits.late_by / 1us)};
   tw_error error;
   client_ = tw_client_open(&options, &error);
-  log_ = {.player = habits.player, .clean_link = !habits.rough_link, .opened = now()};
-  if (client_ == nullptr) {
-    log_.oddities.push_back(fmt::format("its ticket was refused: {}", error.message));
-    log_.closing = {now(), TW_CLOSE_NO_SUCH_MATCH};
-  }
+  log_.player = habits.player;
+  log_.ticket = habits.ticket;
+  log_.clean_link = !habits.rough_link;
+  if (client_ == nullptr) note_refusal(error);
 }
 
 Client::~Client() {
   if (client_ != nullptr) tw_client_close(client_);
-}
-
-Connection Client::take_log() {
-  log_.stopped = now();
-  return std::move(log_);
 }
 
 void Client::leave() {
@@ -99,10 +66,7 @@ Time Client::play() {
   return next;
 }
 
-void Client::send(const tw_address& to, std::span<const uint8_t> bytes) {
-  uint32_t ip = 0;
-  std::memcpy(&ip, to.ip + sizeof to.ip - sizeof ip, sizeof ip);
-  Datagram datagram{{ntohl(ip), to.port}, {bytes.begin(), bytes.end()}};
+void Client::send(Datagram datagram) {
   habits_.rough_link ? delay(std::move(datagram), going_) : transmit(datagram);
 }
 
@@ -115,21 +79,19 @@ void Client::delay(Datagram datagram, std::multimap<Time, Datagram>& queue) {
 }
 
 void Client::transmit(const Datagram& datagram) {
-  const auto relay = network_.relay_at(datagram.peer.ip);
-  if (!relay)
-    return log_.oddities.push_back("it addressed " + dotted(datagram.peer.ip) + ", which is no relay");
-  if (network_.is_cut(kAllPlayers, *relay)) return;
-  socket_.send(datagram);
-  if (relay == direct_authority_ && !habits_.rough_link && carries_inputs(datagram))
+  const auto relay = pass_out(datagram);
+  if (relay && relay == direct_authority_ && !habits_.rough_link && carries_inputs(datagram))
     sent_to_authority_ = true;
 }
 
 // Polls after every datagram, so that no frame is hidden by a newer one.
 void Client::deliver(const Datagram& datagram) {
-  const auto relay = network_.relay_at(datagram.peer.ip);
-  if (!relay || network_.is_cut(*relay, kAllPlayers)) return;
-  if (datagram.bytes.size() > TW_DATAGRAM_BYTES_MAX)
-    log_.oddities.emplace_back("a datagram was over the limit");
+  const auto relay = pass_in(datagram);
+  if (!relay) return;
+  if (habits_.blinkered && network_.is_blinkered_to(direct_authority_) && relay != direct_authority_) {
+    log_.clean_link = false;
+    return;
+  }
   const size_t frames_before = log_.frames.size();
   tw_client_receive(client_, now().count(), datagram.bytes.data(),
                     static_cast<uint32_t>(datagram.bytes.size()));
@@ -137,11 +99,16 @@ void Client::deliver(const Datagram& datagram) {
   if (log_.frames.size() == frames_before) return;
   tw_client_stats stats;
   tw_client_get_stats(client_, &stats);
-  direct_authority_ =
-      stats.authority != 0 && (stats.authority - 1) % kRelaysMax == *relay ? relay : std::nullopt;
+  Frame& frame = log_.frames.back();
+  frame.arrived = datagram.arrived;
+  frame.authority =
+      static_cast<uint8_t>(stats.authority == 0 ? kRelaysMax : (stats.authority - 1) % kRelaysMax);
+  frame.direct = frame.authority == *relay;
+  direct_authority_ = frame.direct ? relay : std::nullopt;
 }
 
 void Client::submit(uint32_t tick) {
+  if (dice_.one_in(60)) command();
   if (dice_.one_in(40)) return;
   if (habits_.unruly && dice_.one_in(40)) tick = std::max(tick + dice_.below(60), 31U) - 30;
 
@@ -162,9 +129,19 @@ void Client::submit(uint32_t tick) {
   if (status == TW_SUBMITTED) log_.inputs.push_back(input);
 }
 
+void Client::command() {
+  for (uint32_t count = dice_.one_in(8) ? 1 + dice_.below(TW_OPEN_COMMANDS_MAX) : 1; count > 0; --count) {
+    std::vector<uint8_t> bytes(4 + dice_.below(dice_.one_in(4) ? TW_COMMAND_BYTES_MAX - 3 : 40));
+    std::ranges::generate(bytes, [&] { return static_cast<uint8_t>(dice_.bits()); });
+    Command command{.bytes_hash = hash_of_input(bytes.data(), bytes.size())};
+    if (tw_client_command(client_, bytes.data(), static_cast<uint32_t>(bytes.size()), &command.number) ==
+        TW_SUBMITTED)
+      log_.commands.push_back(command);
+  }
+}
+
 void Client::take_events() {
   for (tw_event event; tw_client_poll(client_, &event) != 0;) {
-    if (is_closed()) log_.oddities.emplace_back("an event came after CLOSED");
     if (event.kind != TW_EVENT_CLOSED && has_joined() == (event.kind == TW_EVENT_JOINED)) {
       log_.oddities.emplace_back("JOINED did not come once and first");
     }
@@ -189,39 +166,16 @@ void Client::note(const tw_event& event) {
       log_.frames.push_back({now(), event.frame.epoch, event.frame.number, event.frame.head,
                              event.frame.corrected_from, node_of(event.frame.view, event.frame.head)});
       break;
-    case TW_EVENT_CONFIRMED:
-      log_.confirmed.push_back({now(), event.confirmed.tick,
-                                node_of(event.confirmed.view, event.confirmed.tick),
-                                event.confirmed.final != 0});
-      break;
     case TW_EVENT_VERDICT:
       log_.verdicts.push_back(verdict_of(event.verdict));
       break;
-    case TW_EVENT_MATCH: {
-      const tw_match_event& told = event.match;
-      Event noted{told.number, told.tick, told.kind, told.player, 0, std::exchange(gap_, false)};
-      if (told.bytes.size == sizeof noted.digest)
-        std::memcpy(&noted.digest, told.bytes.data, told.bytes.size);
-      log_.events.push_back(noted);
-      break;
-    }
-    case TW_EVENT_GAP:
-      gap_ = true;
-      break;
-    case TW_EVENT_CLOSED:
-      log_.closing = {now(), event.closed.cause, event.closed.final_tick,
-                      event.closed.cause == TW_CLOSE_SAVED ? event.closed.outcome : ""};
+    case TW_EVENT_COMMAND:
+      log_.command_verdicts.push_back(event.command);
       break;
     default:
       break;
   }
-}
-
-uint32_t Client::node_of(const void* view, uint32_t tick) {
-  const auto node = lineage_.node_of(view, tick);
-  if (!node)
-    log_.oddities.push_back(fmt::format("the view of tick {} is not one that the game wrote for it", tick));
-  return node.value_or(0);
+  note_shared(event);
 }
 
 }  // namespace audit

@@ -40,12 +40,15 @@ void corrupt(const fs::path& file, Dice& dice) {
 
 }  // namespace
 
-Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder)
+Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder,
+           const std::string& older_program)
     : shape_(shape),
       network_(network),
       folder_(fs::absolute(folder)),
       secret_(fresh_secret()),
       token_(fresh_secret()),
+      game_options_(older_program.empty() ? "" : kFirstAbi),
+      programs_(shape.sites, older_program.empty() ? TIDEWATER_PROGRAM : older_program),
       pids_(shape.sites) {
   for (uint32_t relay = 0; relay < shape.sites; ++relay) {
     ids_.push_back(relay + 1);
@@ -60,8 +63,9 @@ void Mesh::publish_file(std::optional<uint32_t> without) {
   const fs::path draft = folder_ / "draft.toml";
   std::ofstream file(draft);
   fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write);
-  file << fmt::format("secret = '{}'\ntoken = '{}'\nseats = {}\n[[games]]\npath = '{}'\n", secret_, token_,
-                      shape_.seats, TRACER_MODULE);
+  if (retention_ != kNever) file << fmt::format("retention_days = {:.9f}\n", retention_ / 86400.0s);
+  file << fmt::format("secret = '{}'\ntoken = '{}'\nseats = {}\n[[games]]\npath = '{}'\noptions = '{}'\n",
+                      secret_, token_, shape_.seats, TRACER_MODULE, game_options_);
   for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
     if (relay == without) continue;
     file << fmt::format(
@@ -69,6 +73,7 @@ void Mesh::publish_file(std::optional<uint32_t> without) {
         "address = '{3}:{5}'\ntrunk_address = '{4}:{5}'\napi = '{3}:{6}'\ndata = '{0}/data'\n",
         site_name(relay), ids_[relay], shape_.threads, dotted(network_.relay_ip(relay)),
         dotted(network_.trunk_ip(relay)), kRelayPort, kApiPort);
+    if (shape_.xdp) file << fmt::format("io = 'xdp'\ninterface = '{}'\napi_plain_http = true\n", kInterface);
   }
   file.close();
   fs::rename(draft, folder_ / "mesh.toml");
@@ -82,6 +87,22 @@ void Mesh::remove(uint32_t relay) {
 void Mesh::add(uint32_t relay) {
   ids_[relay] += kRelaysMax;
   publish_file(std::nullopt);
+}
+
+void Mesh::set_retention(Time period) {
+  retention_ = period;
+  publish_file(std::nullopt);
+}
+
+void Mesh::upgrade(uint32_t relay) {
+  programs_[relay] = TIDEWATER_PROGRAM;
+}
+
+void Mesh::confine(uint32_t relay, const cpu_set_t& cpus) const {
+  std::error_code is_down;
+  for (const auto& thread : fs::directory_iterator(fmt::format("/proc/{}/task", pids_[relay]), is_down)) {
+    sched_setaffinity(std::stoi(thread.path().filename()), sizeof cpus, &cpus);
+  }
 }
 
 // With a limit of no bytes, and SIGXFSZ ignored, every write to a file fails.
@@ -107,11 +128,12 @@ void Mesh::start(uint32_t relay) {
   const pid_t pid = fork();
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    network_.enter_host(relay);
     std::signal(SIGXFSZ, SIG_IGN);
     dup2(log, STDOUT_FILENO);
     dup2(log, STDERR_FILENO);
     close_range(STDERR_FILENO + 1, ~0U, 0);
-    execl(TIDEWATER_PROGRAM, "tidewater", "relay", "--mesh", mesh_file.c_str(), "--name", name.c_str(),
+    execl(programs_[relay].c_str(), "tidewater", "relay", "--mesh", mesh_file.c_str(), "--name", name.c_str(),
           nullptr);
     _exit(127);
   }

@@ -1,6 +1,7 @@
 // The relays of one run, as an operator has them: a mesh file, processes, signals and data folders.
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -14,7 +15,9 @@ enum class Disk : uint8_t { kKept, kEmpty, kOld, kCorrupt };
 // Call it from one thread only: a relay dies with the thread that started it.
 class Mesh {
  public:
-  Mesh(const Shape& shape, const Network& network, const std::filesystem::path& folder);
+  // Relays run `older_program`, unless that is empty, until they are upgraded.
+  Mesh(const Shape& shape, const Network& network, const std::filesystem::path& folder,
+       const std::string& older_program);
   Mesh(const Mesh&) = delete;
   Mesh& operator=(const Mesh&) = delete;
   ~Mesh();
@@ -34,6 +37,11 @@ class Mesh {
   void remove(uint32_t relay);
   void add(uint32_t relay);
 
+  void set_retention(Time period);
+  // It takes effect at the relay's next start.
+  void upgrade(uint32_t relay);
+
+  void confine(uint32_t relay, const cpu_set_t& cpus) const;
   void set_disk_full(uint32_t relay, bool full) const;
   // These two want the relay stopped or paused.
   void back_up(uint32_t relay) const;
@@ -49,6 +57,9 @@ class Mesh {
   std::filesystem::path folder_;
   std::string secret_;
   std::string token_;
+  std::string game_options_;
+  Time retention_ = kNever;
+  std::vector<std::string> programs_;
   std::vector<uint32_t> ids_;  // The relay's number plus one, modulo kRelaysMax.
   std::vector<pid_t> pids_;    // 0 while a relay is down.
   std::vector<std::string> bad_exits_;

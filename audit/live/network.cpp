@@ -8,8 +8,24 @@
 #include <sstream>
 
 namespace audit {
+namespace {
 
 constexpr Time kStall = 100ms;  // Most of a lease.
+
+// The words of each line but the first.
+std::vector<std::vector<std::string>> rows_of(const char* path) {
+  std::vector<std::vector<std::string>> rows;
+  std::ifstream table(path);
+  std::string line;
+  std::getline(table, line);
+  while (std::getline(table, line)) {
+    std::istringstream words(line);
+    rows.emplace_back(std::istream_iterator<std::string>(words), std::istream_iterator<std::string>());
+  }
+  return rows;
+}
+
+}  // namespace
 
 std::string site_name(uint32_t relay) {
   return fmt::format("site-{}", static_cast<char>('a' + relay));
@@ -26,8 +42,9 @@ Network::Network(const Shape& shape, uint64_t seed) : shape_(shape) {
       delays_[a][b] = delays_[b][a] = dice.between(shape.trunk_delay_max / 4, shape.trunk_delay_max);
     }
   }
-  claim_prefix();
+  shape.xdp ? make_hosts() : claim_prefix();
   carrier_ = std::jthread([this, dice](const std::stop_token& stop) { carry_trunks(stop, dice); });
+  if (shape.throng) throng_ = std::jthread([this](const std::stop_token& stop) { throng(stop); });
 }
 
 // Binding the proxies claims the prefix, so several runs can share a machine.
@@ -38,17 +55,36 @@ void Network::claim_prefix() {
   for (uint32_t tries = 1;; ++tries) {
     prefix_ = kFirstPrefix + (getpid() + tries) % kPrefixes * 256;
     try {
-      for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
-        for (uint32_t lane = 0; lane <= shape_.threads; ++lane) {
-          proxies_.emplace_back(Endpoint{trunk_ip(relay), static_cast<uint16_t>(kRelayPort + lane)});
-        }
-      }
-      return;
+      return bind_proxies();
     } catch (const std::system_error&) {
       if (tries == kTriesMax) throw;
       proxies_.clear();
     }
   }
+}
+
+void Network::make_hosts() {
+  prefix_ = 0x0a63'0000;  // 10.99.0.0
+  std::vector<std::string> hub = {dotted(players_ip())};
+  std::vector<std::string> relays;
+  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+    hub.push_back(dotted(trunk_ip(relay)));
+    relays.push_back(dotted(relay_ip(relay)));
+  }
+  hosts_.emplace(hub, relays, shape_.threads);
+  bind_proxies();
+}
+
+void Network::bind_proxies() {
+  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+    for (uint32_t lane = 0; lane <= shape_.threads; ++lane) {
+      proxies_.emplace_back(Endpoint{trunk_ip(relay), static_cast<uint16_t>(kRelayPort + lane)});
+    }
+  }
+}
+
+void Network::enter_host(uint32_t relay) const {
+  if (hosts_) hosts_->enter(relay);
 }
 
 std::optional<uint32_t> Network::relay_at(uint32_t ip) const {
@@ -83,29 +119,70 @@ void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
   }
 }
 
+// Some of a relay's ways of sending and shedding begin only at tens of thousands of datagrams a second.
+void Network::throng(const std::stop_token& stop) const {
+  constexpr uint32_t kPerMillisecond = 30;
+  const Socket socket({players_ip(), 0});
+  Datagram junk{.bytes = std::vector<uint8_t>(48, kUp)};
+  for (Time due = now(); !stop.stop_requested(); std::this_thread::sleep_for(due - now())) {
+    due = std::max<Time>(due + 1ms, now() - 5ms);
+    for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+      for (uint32_t i = 0; i < kPerMillisecond * shape_.threads && !is_cut(kAllPlayers, relay); ++i) {
+        junk.peer = {relay_ip(relay), static_cast<uint16_t>(kRelayPort + 1 + i % shape_.threads)};
+        socket.send(junk);
+      }
+    }
+  }
+}
+
+uint64_t Network::exchanges() const {
+  if (!hosts_) return 0;
+  uint64_t sum = 0;
+  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+    hosts_->enter(relay);
+    std::istringstream words(run_script(fmt::format("ethtool -S {}", kInterface)));
+    for (std::string word; words >> word;) {
+      if (uint64_t count = 0; word.ends_with("_xdp_tx:") && words >> count) sum += count;
+    }
+  }
+  hosts_->enter_hub();
+  return sum;
+}
+
 std::vector<Span> Network::shut_down() {
   carrier_ = {};
   return stalls_;
 }
 
 std::map<uint64_t, uint64_t> Network::drops() const {
+  std::map<uint64_t, uint64_t> drops;
+  if (!hosts_) {
+    add_socket_drops(drops);
+    return drops;
+  }
+  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+    hosts_->enter(relay);
+    add_socket_drops(drops);
+  }
+  hosts_->enter_hub();
+  constexpr size_t kSendDropsColumn = 12;
+  for (const auto& row : rows_of("/proc/thread-self/net/dev")) {
+    if (row.front().starts_with("to")) drops[0] += std::stoull(row.at(kSendDropsColumn));
+  }
+  return drops;
+}
+
+void Network::add_socket_drops(std::map<uint64_t, uint64_t>& drops) const {
   constexpr size_t kAddressColumn = 1;
   constexpr size_t kInodeColumn = 9;
-  std::map<uint64_t, uint64_t> drops;
-  for (const char* path : {"/proc/net/udp", "/proc/net/udp6"}) {
-    std::ifstream table(path);
-    std::string line;
-    std::getline(table, line);
-    while (std::getline(table, line)) {
-      std::istringstream words(line);
-      const std::vector<std::string> row{std::istream_iterator<std::string>(words), {}};
+  for (const char* path : {"/proc/thread-self/net/udp", "/proc/thread-self/net/udp6"}) {
+    for (const auto& row : rows_of(path)) {
       const std::string& address = row.at(kAddressColumn);
       const auto ip =
           static_cast<uint32_t>(std::stoul(address.substr(address.find(':') - 8, 8), nullptr, 16));
       if (relay_at(ntohl(ip))) drops[std::stoull(row.at(kInodeColumn))] = std::stoull(row.back());
     }
   }
-  return drops;
 }
 
 }  // namespace audit

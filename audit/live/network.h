@@ -1,4 +1,5 @@
-// The network of one run: a /24 of loopback, a proxy in front of every trunk, and the links that are cut.
+// The network of one run: a /24 of loopback or of namespaces, a proxy in front of every trunk, and the links
+// that are cut.
 #pragma once
 
 #include <array>
@@ -9,6 +10,7 @@
 #include <thread>
 
 #include "audit/live/basics.h"
+#include "audit/live/hosts.h"
 
 namespace audit {
 
@@ -16,6 +18,7 @@ constexpr uint32_t kRelaysMax = 7;
 constexpr uint32_t kAllPlayers = kRelaysMax;  // The players' end of a link.
 constexpr uint16_t kRelayPort = 7000;
 constexpr uint16_t kApiPort = 7080;
+constexpr uint8_t kUp = 0x12;  // The first byte of a player's datagram, by docs/protocol.md.
 
 // A mesh has one relay a site, so one number names both.
 struct Shape {
@@ -23,6 +26,8 @@ struct Shape {
   uint32_t seats = 3;
   uint32_t threads = 1;
   Time trunk_delay_max = 10ms;  // One way.
+  bool xdp = false;
+  bool throng = false;  // Every shard also gets as many datagrams as a busy one, all of them junk.
 };
 
 std::string site_name(uint32_t relay);
@@ -42,8 +47,19 @@ class Network {
   void mend(uint32_t from, uint32_t to) { --cuts_[from][to]; }
   bool is_cut(uint32_t from, uint32_t to) const { return cuts_[from][to] > 0; }
 
-  // How many datagrams the kernel has dropped at each of the relays' open sockets, by inode.
+  // While this names a relay, one player of each match that it leads hears from no other.
+  void blinker(std::optional<uint32_t> relay) { blinkered_to_ = relay.value_or(kAllPlayers); }
+  bool is_blinkered_to(std::optional<uint32_t> relay) const { return relay == blinkered_to_.load(); }
+
+  // Moves the calling thread to where the relay is to run.
+  void enter_host(uint32_t relay) const;
+
+  // How many datagrams the kernel has dropped at each of the relays' open sockets, by inode, and at 0, on
+  // veths.
   std::map<uint64_t, uint64_t> drops() const;
+
+  // How many datagrams have left the relays in the buffers of packets that were arriving.
+  uint64_t exchanges() const;
 
   // Stops carrying trunks. Returns the times at which the machine did not run the proxy, and so held them all
   // up.
@@ -51,15 +67,22 @@ class Network {
 
  private:
   void claim_prefix();
+  void make_hosts();
+  void bind_proxies();
+  void add_socket_drops(std::map<uint64_t, uint64_t>& drops) const;
   void carry_trunks(const std::stop_token& stop, Dice dice);
+  void throng(const std::stop_token& stop) const;
 
   Shape shape_;
   uint32_t prefix_ = 0;
+  std::optional<Hosts> hosts_;
+  std::atomic<uint32_t> blinkered_to_ = kAllPlayers;
   std::deque<Socket> proxies_;  // By relay, then by port.
   std::array<std::array<Time, kRelaysMax>, kRelaysMax> delays_{};
   std::array<std::array<std::atomic<int>, kRelaysMax + 1>, kRelaysMax + 1> cuts_{};
   std::vector<Span> stalls_;
   std::jthread carrier_;
+  std::jthread throng_;
 };
 
 }  // namespace audit

@@ -22,6 +22,46 @@ void watch_for_overflows(const std::stop_token& stop, const Network& network, st
   }
 }
 
+using Note = std::function<void(const Episode&)>;
+
+// After every second episode comes one more, aimed at leases. An upgrade goes a site at a time between them.
+void make_trouble(const Plan& plan, Saboteur& saboteur, Record& record, const Note& note) {
+  const uint32_t upgrades = plan.upgrade_from.empty() ? 0 : plan.shape.sites;
+  const auto after_calm = [&](auto act) {
+    std::this_thread::sleep_for(kCalm);
+    note(act());
+  };
+  for (uint32_t turn = 0; turn < std::max(plan.episodes, upgrades); ++turn) {
+    if (turn < upgrades) after_calm([&] { return saboteur.upgrade(turn); });
+    if (turn < upgrades) record.upgraded_at = now();
+    if (turn >= plan.episodes) continue;
+    after_calm([&] { return saboteur.strike(); });
+    if (turn % 2 == 1) after_calm([&] { return turn % 4 == 1 ? saboteur.ambush() : saboteur.starve(); });
+  }
+  std::this_thread::sleep_for(kCalm);
+}
+
+// Lets about half of the results expire, and gives them each chance to come back.
+void expire_results(Mesh& mesh, Saboteur& saboteur, Backend& backend, Record& record, const Note& note) {
+  const auto read_after_calm = [&] {
+    std::this_thread::sleep_for(kCalm);
+    backend.read_back(20s);
+  };
+  saboteur.back_up(0);
+  record.retention =
+      std::chrono::floor<std::chrono::seconds>(now() - record.episodes.at(record.episodes.size() / 2).began);
+  record.retention_in_force.began = now();
+  mesh.set_retention(record.retention);
+  read_after_calm();
+  note(saboteur.swap_disk(0, Disk::kOld));
+  read_after_calm();
+  note(saboteur.swap_disk(1, Disk::kEmpty));
+  read_after_calm();
+  record.retention_in_force.ended = now();
+  mesh.set_retention(kNever);
+  read_after_calm();
+}
+
 }  // namespace
 
 Shape shape_for(uint64_t seed) {
@@ -45,9 +85,10 @@ Record run(const Plan& plan, std::ostream& progress) {
   Record record{.sites = plan.shape.sites, .seats = std::min(plan.shape.seats, plan.shape.sites)};
   Dice dice(plan.seed);
   Network network(plan.shape, dice.bits());
-  Mesh mesh(plan.shape, network, plan.folder);
-  Backend backend(plan.shape, network, mesh.token(), dice.bits());
-  Saboteur saboteur(plan.shape, network, mesh, backend, dice.bits());
+  Mesh mesh(plan.shape, network, plan.folder, plan.upgrade_from);
+  const Api api(plan.shape, network, mesh.token());
+  Backend backend(api, network, !plan.upgrade_from.empty(), plan.folder, dice.bits());
+  Saboteur saboteur(plan.shape, network, mesh, api, backend, dice.bits());
   std::jthread watcher(
       [&](const std::stop_token& stop) { watch_for_overflows(stop, network, record.overflows); });
   const auto note = [&](const Episode& episode) {
@@ -55,24 +96,24 @@ Record run(const Plan& plan, std::ostream& progress) {
     record.episodes.push_back(episode);
   };
 
-  backend.await_ready();
+  api.await_ready();
   backend.keep_running(plan.matches);
-  for (uint32_t episode = 0; episode < plan.episodes; ++episode) {
-    std::this_thread::sleep_for(kCalm);
-    note(saboteur.strike());
-  }
-  std::this_thread::sleep_for(kCalm);
+  make_trouble(plan, saboteur, record, note);
   backend.wind_down(20s);
   backend.read_back(20s);
+  record.feed_waits.push_back(backend.await_endings(30s));
 
   note(saboteur.black_out());
   backend.wind_down(0s);
   backend.read_back(20s);
+  record.feed_waits.push_back(backend.await_endings(30s));
+  expire_results(mesh, saboteur, backend, record, note);
 
   mesh.revive_the_dead();
   watcher = {};
   record.bad_exits = mesh.bad_exits();
-  record.matches = backend.take_matches();
+  backend.hand_in(record);
+  record.exchanges = network.exchanges();
   record.stalls = network.shut_down();
   return record;
 }

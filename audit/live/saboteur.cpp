@@ -8,6 +8,7 @@ namespace audit {
 namespace {
 
 constexpr uint32_t kBurstMatches = 3;
+constexpr std::array kDiskNames = {"kept", "empty", "old", "corrupt"};
 
 void sleep_until(Time time) {
   std::this_thread::sleep_for(time - now());
@@ -15,25 +16,65 @@ void sleep_until(Time time) {
 
 }  // namespace
 
-Saboteur::Saboteur(const Shape& shape, Network& network, Mesh& mesh, Backend& backend, uint64_t seed)
-    : shape_(shape), network_(network), mesh_(mesh), backend_(backend), dice_(seed) {}
+Saboteur::Saboteur(const Shape& shape, Network& network, Mesh& mesh, const Api& api, Backend& backend,
+                   uint64_t seed)
+    : shape_(shape), network_(network), mesh_(mesh), api_(api), backend_(backend), dice_(seed) {}
 
-Episode Saboteur::strike() {
-  const uint32_t first = dice_.below(shape_.sites);
-  backend_.begin_matches(kBurstMatches, first);
+Episode Saboteur::begin(uint32_t near) {
+  const bool while_mending = api_.is_mending();
+  backend_.begin_matches(kBurstMatches, near);
   backend_.end_matches(kBurstMatches);
   std::this_thread::sleep_for(dice_.between(0ms, shape_.trunk_delay_max * 10));
+  return {.began = now(), .while_mending = while_mending};
+}
 
-  Episode episode{.began = now()};
-  dice_.one_in(10) ? replace_site(first, episode) : overlap_faults(first, episode);
+Episode Saboteur::conclude(Episode episode) {
   mesh_.revive_the_dead();
-  backend_.await_ready();
+  api_.await_ready();
   episode.ended = now();
   return episode;
 }
 
+Episode Saboteur::strike() {
+  const uint32_t first = dice_.below(shape_.sites);
+  Episode episode = begin(first);
+  dice_.one_in(10) ? replace_site(first, episode) : overlap_faults(first, episode);
+  return conclude(episode);
+}
+
+Episode Saboteur::upgrade(uint32_t relay) {
+  Episode episode = begin(relay);
+  episode.faults = 1;
+  mesh_.upgrade(relay);
+  drain(relay, episode).undo();
+  episode.what += ", and upgrade it";
+  return conclude(episode);
+}
+
+void Saboteur::back_up(uint32_t relay) const {
+  mesh_.signal(relay, SIGSTOP);
+  mesh_.back_up(relay);
+  mesh_.signal(relay, SIGCONT);
+}
+
+Episode Saboteur::swap_disk(uint32_t relay, Disk disk) {
+  const Episode episode{
+      .what = fmt::format("restart {}, disk {}", site_name(relay), kDiskNames.at(static_cast<size_t>(disk))),
+      .began = now(),
+      .faults = 1,
+      .kills = 1,
+      .loses_datagrams = true,
+      .loses_disk = true,
+      .while_mending = api_.is_mending()};
+  mesh_.kill(relay);
+  mesh_.spoil(relay, disk, dice_);
+  mesh_.start(relay);
+  return conclude(episode);
+}
+
 void Saboteur::replace_site(uint32_t relay, Episode& episode) {
   episode.faults = 1;
+  episode.loses_disk = true;
   drain(relay, episode);
   mesh_.await_exit(relay);
   mesh_.remove(relay);
@@ -95,12 +136,12 @@ Saboteur::Fault Saboteur::inflict(uint32_t relay, Episode& episode) {
 }
 
 Saboteur::Fault Saboteur::kill(uint32_t relay, Episode& episode) {
-  constexpr std::array kDiskNames = {"kept", "empty", "old", "corrupt"};
   // Two sites hold a saved result, so only one at a time may lose its disk.
   const uint32_t disk = episode.kills++ == 0 ? dice_.below(kDiskNames.size()) : 0;
   const Time down = dice_.one_in(3) ? dice_.between(0ms, 150ms) : dice_.between(150ms, 2s);
   episode.what += fmt::format("kill {} for {} ms, disk {}", site_name(relay), down / 1ms, kDiskNames[disk]);
   episode.loses_datagrams = true;
+  episode.loses_disk |= disk != 0;
   mesh_.kill(relay);
   return {now() + down, false, [this, relay, disk, dice = Dice(dice_.bits())]() mutable {
             mesh_.spoil(relay, static_cast<Disk>(disk), dice);
@@ -114,6 +155,7 @@ Saboteur::Fault Saboteur::pause(uint32_t relay, Episode& episode) {
                               dice_.between(500ms, 3s)};
   const Time length = lengths[dice_.below(lengths.size())];
   episode.what += fmt::format("pause {} for {} ms", site_name(relay), length / 1ms);
+  episode.loses_datagrams |= shape_.throng && shape_.xdp;  // Nothing outside sees a ring overflow.
   mesh_.signal(relay, SIGSTOP);
   const Time undo_at = now() + length;
   mesh_.back_up(relay);
@@ -124,7 +166,8 @@ Saboteur::Fault Saboteur::drain(uint32_t relay, Episode& episode) {
   const bool by_signal = dice_.one_in(2);
   episode.what += fmt::format("drain {} by {}", site_name(relay), by_signal ? "SIGTERM" : "the API");
   episode.loses_datagrams = true;
-  by_signal ? mesh_.signal(relay, SIGTERM) : backend_.drain(relay);
+  ++episode.drains;
+  by_signal ? mesh_.signal(relay, SIGTERM) : static_cast<void>(api_.post(relay, "/v1/drain"));
   return {.undo_at = now() + 1s, .undo_blocks = true, .undo = [this, relay] {
             mesh_.await_exit(relay);
             mesh_.back_up(relay);
@@ -166,6 +209,7 @@ Saboteur::Fault Saboteur::cut_off(uint32_t relay, Episode& episode) {
 Episode Saboteur::black_out() {
   constexpr uint32_t kMatches = 8;
   const uint32_t emptied = dice_.below(shape_.sites);
+  const bool while_mending = api_.is_mending();
   backend_.begin_matches(kMatches, std::nullopt);
   std::this_thread::sleep_for(700ms + shape_.trunk_delay_max * 10);
   const bool others_full = dice_.one_in(2);
@@ -174,19 +218,19 @@ Episode Saboteur::black_out() {
   backend_.end_matches(kMatches);
   backend_.await_a_saved_result(others_full ? 600ms : 3s);
 
-  Episode episode{.what = fmt::format("kill every relay, and empty the disk of {}{}", site_name(emptied),
-                                      others_full ? "; the others were full" : ""),
-                  .began = now(),
-                  .faults = shape_.sites,
-                  .kills = shape_.sites,
-                  .loses_datagrams = true};
+  const Episode episode{.what = fmt::format("kill every relay, and empty the disk of {}{}",
+                                            site_name(emptied), others_full ? "; the others were full" : ""),
+                        .began = now(),
+                        .faults = shape_.sites,
+                        .kills = shape_.sites,
+                        .loses_datagrams = true,
+                        .loses_disk = true,
+                        .while_mending = while_mending};
   for (uint32_t relay = 0; relay < shape_.sites; ++relay) mesh_.signal(relay, SIGKILL);
   for (uint32_t relay = 0; relay < shape_.sites; ++relay) mesh_.kill(relay);
   mesh_.spoil(emptied, Disk::kEmpty, dice_);
   for (uint32_t relay = 0; relay < shape_.sites; ++relay) mesh_.start(relay);
-  backend_.await_ready();
-  episode.ended = now();
-  return episode;
+  return conclude(episode);
 }
 
 }  // namespace audit

@@ -10,10 +10,20 @@ namespace audit {
 
 class Saboteur {
  public:
-  Saboteur(const Shape& shape, Network& network, Mesh& mesh, Backend& backend, uint64_t seed);
+  Saboteur(const Shape& shape, Network& network, Mesh& mesh, const Api& api, Backend& backend, uint64_t seed);
 
   // One fault, or two in quick succession, while matches are being born and saved. Undoes them, and returns.
   Episode strike();
+  // Deafens a relay and stops it, with whatever frames it holds. Once its matches have moved, it gets
+  // datagrams again, and later wakes. Blinkered players would take any frame that it then let out.
+  Episode ambush();
+  // Leaves one relay, or all of them, a small share of a core. Sometimes one is killed meanwhile.
+  Episode starve();
+  // Drains a relay, and starts this release on its disk.
+  Episode upgrade(uint32_t relay);
+  // Restarts a relay at once, on a disk that is empty or as it was at `back_up`.
+  Episode swap_disk(uint32_t relay, Disk disk);
+  void back_up(uint32_t relay) const;
   // Kills every relay just after a result is first called saved, and starts them again with one disk empty.
   // Half the time all the other disks are full beforehand, so that nothing may be called saved.
   Episode black_out();
@@ -27,6 +37,10 @@ class Saboteur {
     std::function<void()> undo;
   };
 
+  Episode begin(uint32_t near);
+  Episode conclude(Episode episode);
+  void stutter(const std::vector<uint32_t>& relays, Time until);
+  void crowd(const std::vector<uint32_t>& relays, Time until);
   void overlap_faults(uint32_t first, Episode& episode);
   void replace_site(uint32_t relay, Episode& episode);
   Kind draw_kind();
@@ -40,6 +54,7 @@ class Saboteur {
   Shape shape_;
   Network& network_;
   Mesh& mesh_;
+  const Api& api_;
   Backend& backend_;
   Dice dice_;
   std::vector<Kind> deck_;  // Dealt without replacement, so that a short run has every kind.

@@ -29,6 +29,9 @@ struct Frame {
   uint32_t head = 0;
   uint32_t corrected_from = 0;
   uint32_t node = 0;
+  Time arrived{};  // At the player's socket, by the kernel.
+  uint8_t authority = 0;
+  bool direct = false;  // It came straight from that relay.
 };
 
 struct Confirmed {
@@ -56,6 +59,11 @@ struct Verdict {
   uint32_t late_ticks = 0;
 };
 
+struct Command {
+  uint32_t number = 0;
+  uint32_t bytes_hash = 0;
+};
+
 struct Event {
   uint32_t number = 0;
   uint32_t tick = 0;
@@ -72,19 +80,26 @@ struct Closing {
   std::string outcome;
 };
 
-// One client, from tw_client_open to tw_client_close.
+constexpr uint8_t kSpectator = 255;  // In place of a player.
+
+// One client or spectator, from tw_client_open to tw_client_close.
 struct Connection {
   uint8_t player = 0;
+  uint32_t ticket = 0;     // How many of the player's tickets were revoked before this one.
+  Time delay{};            // A spectator's.
   bool clean_link = true;  // Only faults lose or delay its datagrams.
   Time opened{};
   Time joined = kNever;
-  Time left = kNever;  // When it called tw_client_leave, or its successor opened.
+  Time left = kNever;     // When it called tw_client_leave, or its successor opened.
+  Time revoked = kNever;  // When an order that may have revoked its ticket was first sent.
   Time stopped{};
   uint32_t next_seq = 0;
   uint32_t first_tick = 0;
   std::vector<Verdict> earlier_verdicts;
   std::vector<Input> inputs;
   std::vector<Verdict> verdicts;
+  std::vector<Command> commands;
+  std::vector<tw_command_verdict> command_verdicts;
   std::vector<Frame> frames;
   std::vector<Confirmed> confirmed;
   std::vector<Event> events;
@@ -92,7 +107,7 @@ struct Connection {
   std::vector<std::string> oddities;  // What the fields above cannot express, such as an unreadable view.
 };
 
-enum class Call : uint8_t { kCreate, kLookUp, kEnd, kResult };
+enum class Call : uint8_t { kCreate, kLookUp, kEnd, kResult, kOrder, kRecording };
 
 struct Answer {
   Call call = Call::kResult;
@@ -104,15 +119,35 @@ struct Answer {
   bool last_word = false;  // Every relay was up, and the audit had stopped waiting for a better answer.
 };
 
+struct Order {
+  uint8_t kind = 0;  // tw_order_kind
+  uint8_t player = 0;
+  uint32_t ticket = 0;          // The one that it revokes.
+  std::string text;             // The command, or the newcomer's name and setup.
+  std::vector<Answer> answers;  // To the first request, and to each repeat.
+};
+
+// One entry of the feed of endings.
+struct Ending {
+  Time at{};
+  std::string entry;
+};
+
 struct Match {
   std::string id;  // Empty if creation failed.
   std::string reference;
   uint64_t seed = 0;
   uint32_t quota = 0;
+  std::vector<uint32_t> sites;  // Those that it is limited to, if any.
+  bool recorded = false;
   Answer creation;
   std::vector<Answer> answers;
+  std::vector<Answer> downloads;  // The body of a whole one is what `tidewater replay` said of it.
+  std::vector<Order> orders;      // Each was settled before the next was sent.
+  std::vector<Ending> endings;
   std::vector<Node> nodes{1};
   std::vector<Connection> connections;  // Each player's are in the order of opening.
+  std::vector<Connection> spectators;
 };
 
 // Faults that overlap, from the first strike until the last is undone.
@@ -122,7 +157,11 @@ struct Episode {
   Time ended{};
   uint32_t faults = 0;
   uint32_t kills = 0;
+  uint32_t drains = 0;
   bool loses_datagrams = false;
+  bool loses_disk = false;
+  bool while_mending = false;  // A relay said beforehand that some recordings had one copy.
+  bool starves = false;
   bool stall = false;  // Of the machine, and not planned.
 };
 
@@ -138,7 +177,14 @@ struct Record {
   std::vector<Span> overflows;         // The kernel dropped datagrams at a relay's socket.
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.
   std::vector<Match> matches;
-  std::vector<Span> stalls;  // An overloaded machine held up every trunk at once.
+  std::vector<Span> stalls;      // An overloaded machine held up every trunk at once.
+  std::vector<Span> feed_waits;  // The reader was given this long to get all that had ended before.
+  uint64_t exchanges = 0;        // Datagrams that left in the buffers of arriving packets.
+  uint32_t feed_rewinds = 0;
+  uint32_t feed_misses = 0;  // Pages that said "missed".
+  Time upgraded_at{};        // When the last relay was, if they began on an older release.
+  Time retention = kNever;
+  Span retention_in_force{kNever, kNever};
 };
 
 // Write JSON, for a person to read beside the relays' logs.

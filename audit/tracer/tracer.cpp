@@ -31,16 +31,27 @@ const char* init(void* memory, const tw_setup* setup) {
   return state.quota > 0 ? nullptr : "the setup is the number of marks that ends the match";
 }
 
+template <uint32_t kAbi>
 uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   auto& state = *static_cast<State*>(memory);
   // The game counts ticks for itself: one that is skipped or stepped twice shows in every later view.
   const uint32_t now = ++state.view.now.tick;
+  for (uint32_t i = 0; kAbi >= TW_GAME_ABI_ORDERS && i < tick->order_count; ++i) {
+    const tw_order& order = tick->orders[i];
+    add(state.view, {now, 0, hash_of_input(order.bytes, order.size), 0, order.player,
+                     static_cast<uint8_t>(kOrderMark + order.kind)});
+  }
   for (uint32_t i = 0; i < tick->presence_count; ++i) {
     add(state.view, {.tick = now, .player = tick->presence[i].player, .kind = tick->presence[i].kind});
   }
   for (uint32_t i = 0; i < tick->input_count; ++i) {
     const tw_input& input = tick->inputs[i];
     add(state.view, {now, input.seq, hash_of_input(input.bytes, input.size), input.late_ticks, input.player});
+  }
+  for (uint32_t i = 0; i < tick->command_count; ++i) {
+    const tw_command& command = tick->commands[i];
+    add(state.view, {now, command.number, hash_of_input(command.bytes, command.size), 0,
+                     static_cast<uint8_t>(command.player), kCommandMark});
   }
   if (!is_over(state)) state.standing = state.view.now;
 
@@ -70,8 +81,9 @@ int result(const void* memory, char* outcome, uint32_t* size) {
   return is_over(state);
 }
 
-constexpr tw_game kTracer = {.abi = TW_GAME_ABI,
-                             .struct_bytes = sizeof(tw_game),
+template <uint32_t kAbi>
+constexpr tw_game kTracer = {.abi = kAbi,
+                             .struct_bytes = kAbi == 1 ? offsetof(tw_game, public_view) : sizeof(tw_game),
                              .name = "tracer",
                              .players_max = kPlayers,
                              .tick_rate = kTickRate,
@@ -79,13 +91,13 @@ constexpr tw_game kTracer = {.abi = TW_GAME_ABI,
                              .view_bytes = sizeof(TracerView),
                              .view_scope = TW_SCOPE_EVERYONE,
                              .init = init,
-                             .step = step,
+                             .step = step<kAbi>,
                              .view = view,
                              .result = result};
 
 }  // namespace
 }  // namespace audit
 
-const tw_game* tw_game_entry(const char* /*options*/) {
-  return &audit::kTracer;
+const tw_game* tw_game_entry(const char* options) {
+  return std::strcmp(options, audit::kFirstAbi) == 0 ? &audit::kTracer<1> : &audit::kTracer<TW_GAME_ABI>;
 }

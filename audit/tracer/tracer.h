@@ -18,8 +18,12 @@ constexpr uint32_t kTickRate = 60;
 // More than can be applied while no client sees a frame, so a view always reaches back to an earlier one.
 constexpr uint32_t kMarksShown = kPlayers * TW_OPEN_INPUTS_MAX + 128;
 constexpr uint8_t kInputMark = 3;  // After the values of tw_presence_kind.
+constexpr uint8_t kCommandMark = 4;
+constexpr uint8_t kOrderMark = 5;  // Plus the tw_order_kind.
+// With these options the game offers the first ABI, which every release loads.
+constexpr const char* kFirstAbi = "first-abi";
 
-// One input, join or leave, and the tick that it was applied at.
+// One input, command, order, join or leave, and the tick that it was applied at.
 struct Mark {
   uint32_t tick = 0;
   uint32_t seq = 0;

@@ -13,9 +13,13 @@ namespace {
 
 // Doctors one match after another, since a forgery may fall where its check has nothing to go by.
 bool is_caught(const Record& honest, const std::string& check, const Forgery& forge) {
+  Record faults = honest;
+  faults.matches.clear();
+  faults.stalls.clear();
   for (const Match& match : honest.matches) {
     if (match.id.empty()) continue;
-    Record forged{honest.sites, honest.seats, honest.episodes, honest.overflows, {}, {match}};
+    Record forged = faults;
+    forged.matches = {match};
     try {
       forge(forged, forged.matches.front());
     } catch (const std::out_of_range&) {

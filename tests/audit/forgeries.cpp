@@ -214,11 +214,131 @@ Forgeries of_answers() {
   };
 }
 
+// The first order that revoked a ticket, with its receipt first.
+Order& revocation(Match& match) {
+  return first(match.orders, [](const Order& order) {
+    return order.kind != TW_ORDER_COMMAND && order.answers.at(0).status == 200;
+  });
+}
+
+void add_to_number(Answer& answer, const char* key, int amount) {
+  json body = json::parse(answer.body);
+  body[key] = body.at(key).get<int>() + amount;
+  answer.body = body.dump();
+}
+
+Forgeries of_orders() {
+  return {
+      {"commands-once-in-order", [](Record&, Match& m) { ++steady(m).commands.at(0).bytes_hash; }},
+      {"command-verdict-is-true", [](Record&, Match& m) { --steady(m).command_verdicts.at(0).tick; }},
+      {"commands-are-answered", [](Record&, Match& m) { steady(m).command_verdicts.clear(); }},
+      {"order-is-applied-once",
+       [](Record&, Match& m) { m.orders.insert(m.orders.begin(), Order(revocation(m))); }},
+      {"order-keeps-its-answer",
+       [](Record&, Match& m) {
+         std::vector<Answer>& answers = revocation(m).answers;
+         add_to_number(answers.emplace_back(Answer(answers[0])), "tick", 1);
+       }},
+      {"revoked-stays-revoked",
+       [](Record&, Match& m) {
+         Connection& refused = first(m.connections, [](const Connection& c) { return c.opened > c.revoked; });
+         refused.joined = refused.opened + 1ms;
+       }},
+      {"order-parts-the-tickets", [](Record&, Match& m) { revocation(m).answers[0].answered -= 200ms; }},
+      {"result-follows-orders",
+       [](Record&, Match& m) { rewrite_result(m, "former_players", json::array()); }},
+      {"seats-keep-to-their-sites", [](Record&, Match& m) { m.sites = {steady(m).frames.at(0).authority}; }},
+      {"authority-keeps-to-its-sites",
+       [](Record&, Match& m) { m.sites = {steady(m).frames.at(0).authority + 1U}; }},
+      {"no-frame-outlives-its-lease",
+       [](Record& r, Match& m) {
+         r.episodes.clear();
+         std::vector<Frame>& frames = steady(m).frames;
+         frames.at(0).arrived =
+             first(frames, [&](const Frame& frame) { return frame.epoch > frames[0].epoch; }).arrived + 2ms;
+       }},
+  };
+}
+
+Connection& delayed(Match& match) {
+  return first(match.spectators, [](const Connection& spectator) { return spectator.delay > 0s; });
+}
+
+Forgeries of_spectators() {
+  return {
+      {"spectator-sees-the-history",
+       [](Record&, Match& m) {
+         Confirmed& shown = delayed(m).confirmed.at(9);
+         shown.node = m.nodes[shown.node].parent;
+       }},
+      {"spectator-ticks-rise",
+       [](Record&, Match& m) { delayed(m).confirmed.at(9) = delayed(m).confirmed.at(8); }},
+      {"delay-is-never-shortened", [](Record&, Match& m) { delayed(m).confirmed.at(9).at -= 400ms; }},
+      {"spectator-events-follow-states", [](Record&, Match& m) { delayed(m).confirmed.resize(1); }},
+  };
+}
+
+Answer& whole_download(Match& match) {
+  return first(match.downloads,
+               [](const Answer& answer) { return answer.last_word && answer.status == 200; });
+}
+
+Answer& last_expired(Match& match) {
+  const auto is_expired = [](const Answer& answer) {
+    return answer.last_word && answer.body.find("result_expired") != std::string::npos;
+  };
+  std::ranges::reverse(match.answers);
+  return first(match.answers, is_expired);
+}
+
+Forgeries of_aftermath() {
+  const Forgery bring_back = [](Record&, Match& m) {
+    Answer& answer = last_expired(m);
+    answer.body = last_word(m).body;
+    answer.status = 200;
+  };
+  return {
+      {"recording-replays", [](Record&, Match& m) { whole_download(m).body = "it is truncated"; }},
+      {"recording-is-whole",
+       [](Record& r, Match& m) {
+         r.episodes.clear();
+         whole_download(m).status = 410;
+       }},
+      {"short-recording-says-so",
+       [](Record& r, Match& m) {
+         r.episodes = {{.began = m.creation.answered, .ended = kNever, .faults = 3, .kills = 3}};
+         whole_download(m).status = 404;
+       }},
+      {"ending-is-true",
+       [](Record&, Match& m) {
+         json entry = json::parse(m.endings.at(0).entry);
+         entry["reason"] = "abandoned";
+         m.endings[0].entry = entry.dump();
+       }},
+      {"endings-repeat-only-in-faults",
+       [](Record& r, Match& m) {
+         r.episodes.clear();
+         m.endings.push_back(Ending(m.endings.at(0)));
+       }},
+      {"feed-misses-no-result", [](Record&, Match& m) { m.endings.clear(); }},
+      {"feed-misses-no-loss",
+       [](Record&, Match& m) {
+         never_save(m);
+         m.endings.clear();
+       }},
+      {"expires-no-sooner", [](Record& r, Match&) { r.retention *= 2; }},
+      {"expired-never-returns", bring_back},
+      {"expired-says-so", bring_back},
+  };
+}
+
 }  // namespace
 
 Forgeries forgeries() {
   Forgeries all;
-  for (Forgeries some : {of_states(), of_verdicts(), of_clients(), of_answers()}) all.merge(some);
+  for (Forgeries some :
+       {of_states(), of_verdicts(), of_clients(), of_answers(), of_orders(), of_spectators(), of_aftermath()})
+    all.merge(some);
   return all;
 }
 

@@ -1,0 +1,153 @@
+// The backend's orders, and its limits on sites.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "audit/judge/case.h"
+
+namespace audit {
+namespace {
+
+using nlohmann::json;
+
+uint32_t tick_in(const Answer& receipt) {
+  return json::parse(receipt.body).at("tick");
+}
+
+const Answer* receipt_of(const Order& order) {
+  const auto found = std::ranges::find(order.answers, 200, &Answer::status);
+  return found == order.answers.end() ? nullptr : &*found;
+}
+
+bool is_mark_of(const Mark& mark, const Order& order) {
+  return mark.kind == kOrderMark + order.kind && mark.player == order.player &&
+         mark.bytes_hash ==
+             hash_of_input(reinterpret_cast<const uint8_t*>(order.text.data()), order.text.size());
+}
+
+void check_repeats(Case& c, const Order& order) {
+  const Answer* receipt = receipt_of(order);
+  for (const Answer& answer : order.answers) {
+    const bool says_nothing =
+        answer.status == 0 || answer.status == 503 || answer.status == 504 ||
+        ((answer.status == 404 || answer.status == 410) && c.may_be_lost(answer.answered));
+    c.require(
+        "order-keeps-its-answer",
+        says_nothing || (receipt == nullptr ? code_of(answer) == "match_over"
+                                            : answer.status == 200 && tick_in(answer) == tick_in(*receipt)),
+        [&] { return describe(answer) + (receipt != nullptr ? ", and " + describe(*receipt) : ""); });
+  }
+}
+
+// Only the last order can lack a receipt, and then it may be in the history unless it was refused.
+void check_history(Case& c, const std::vector<Mark>& marks) {
+  const std::vector<Order>& orders = c.match.orders;
+  for (size_t i = 0; i < std::max(orders.size(), marks.size()); ++i) {
+    const Answer* receipt = i < orders.size() ? receipt_of(orders[i]) : nullptr;
+    const bool holds = i >= marks.size()
+                           ? receipt == nullptr || (!c.newest.final && tick_in(*receipt) > c.newest.tick)
+                           : i < orders.size() && is_mark_of(marks[i], orders[i]) &&
+                                 (receipt != nullptr ? tick_in(*receipt) == marks[i].tick
+                                                     : orders[i].answers.back().status != 409);
+    c.require("order-is-applied-once", holds, [&] {
+      return fmt::format("order {} of {} has tick {} in a history of {} orders and {} ticks; {}", i,
+                         orders.size(), i < marks.size() ? marks[i].tick : 0, marks.size(), c.newest.tick,
+                         i < orders.size() ? describe(orders[i].answers.back()) : "nobody gave it");
+    });
+  }
+}
+
+void check_revocation(Case& c, const Order& order, const Answer& receipt) {
+  const auto is_revoked = [&](const Connection& connection) {
+    return connection.player == order.player && connection.ticket == order.ticket;
+  };
+  for (const Connection& connection : c.match.connections) {
+    if (!is_revoked(connection)) continue;
+    const bool got_in = connection.opened > receipt.answered && connection.joined != kNever;
+    const bool was_shown =
+        !connection.frames.empty() && c.made_after(connection.frames.back().node) > receipt.answered;
+    c.require("revoked-stays-revoked", !got_in && !was_shown, [&] {
+      return fmt::format("player {}, opened at {:.3f} s, {} after {}", connection.player,
+                         seconds(connection.opened), got_in ? "joined" : "got a frame that was made",
+                         describe(receipt));
+    });
+  }
+  const uint32_t tick = tick_in(receipt);
+  for (const Mark& mark : c.marks_since(c.newest.node, 0)) {
+    const Fate* fate = mark.kind == kInputMark && mark.player == order.player ? c.fate_of(mark) : nullptr;
+    if (fate == nullptr) continue;
+    c.require("order-parts-the-tickets",
+              fate->connection->ticket <= order.ticket
+                  ? mark.tick < tick && fate->input->at < receipt.answered
+                  : mark.tick >= tick,
+              [&] {
+                return fmt::format("tick {} has {} from ticket {}; {}", mark.tick, fate->describe(),
+                                   fate->connection->ticket, describe(receipt));
+              });
+  }
+}
+
+// The first `applied` orders are those in the history.
+void check_roster(Case& c, size_t applied) {
+  json players = json::array();
+  json former = json::array();
+  for (uint32_t i = 0; i < kPlayers; ++i)
+    players.push_back({{"name", fmt::format("player {}", i)}, {"kicked", false}});
+  for (const Order& order : std::span(c.match.orders).first(std::min(applied, c.match.orders.size()))) {
+    if (order.kind == TW_ORDER_COMMAND) continue;
+    json& player = players.at(order.player);
+    player["kicked"] = order.kind == TW_ORDER_KICK;
+    if (order.kind == TW_ORDER_REPLACE) former.push_back(std::exchange(player["name"], order.text));
+  }
+  const json result = json::parse(c.result->body);
+  json said_players = json::array();
+  json said_former = json::array();
+  for (const json& player : result.at("players"))
+    said_players.push_back({{"name", player.at("name")}, {"kicked", player.at("kicked")}});
+  for (const json& player : result.at("former_players")) said_former.push_back(player.at("name"));
+  c.require("result-follows-orders", said_players == players && said_former == former, [&] {
+    return fmt::format("it has {} and {}, not {} and {}", said_players.dump(), said_former.dump(),
+                       players.dump(), former.dump());
+  });
+}
+
+}  // namespace
+
+void check_orders(Case& c) {
+  std::vector<Mark> marks = c.marks_since(c.newest.node, 0);
+  std::erase_if(marks, [](const Mark& mark) { return mark.kind < kOrderMark; });
+  std::ranges::reverse(marks);
+  check_history(c, marks);
+  for (const Order& order : c.match.orders) {
+    check_repeats(c, order);
+    const Answer* receipt = receipt_of(order);
+    if (receipt == nullptr) continue;
+    c.count(receipt == &order.answers.front() ? "orders applied" : "orders applied after a retry");
+    if (order.kind != TW_ORDER_COMMAND) check_revocation(c, order, *receipt);
+  }
+  if (!c.match.orders.empty() && c.result != nullptr && c.newest.final) check_roster(c, marks.size());
+}
+
+void check_sites(Case& c) {
+  if (c.match.sites.empty()) return;
+  const auto is_allowed = [&](uint32_t site) { return std::ranges::count(c.match.sites, site) > 0; };
+  const auto check_seats = [&](const Answer& answer) {
+    if (answer.status / 100 != 2) return;
+    for (const json& seat : json::parse(answer.body).value("seats", json::array())) {
+      c.require("seats-keep-to-their-sites", is_allowed(seat.at("site").get<std::string>().back() - 'a'),
+                [&] { return seat.dump() + " is in " + describe(answer); });
+    }
+  };
+  check_seats(c.match.creation);
+  std::ranges::for_each(c.match.answers, check_seats);
+  for (const Connection& connection : c.match.connections) {
+    for (const Frame& frame : connection.frames) {
+      if (!frame.direct) continue;
+      c.require("authority-keeps-to-its-sites", is_allowed(frame.authority), [&] {
+        return fmt::format("relay {} led epoch {} at {:.3f} s", frame.authority, frame.epoch,
+                           seconds(frame.at));
+      });
+    }
+  }
+}
+
+}  // namespace audit

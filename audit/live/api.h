@@ -1,0 +1,31 @@
+// The relays' HTTP API. Any thread may call it.
+#pragma once
+
+#include "audit/live/network.h"
+
+namespace audit {
+
+class Api {
+ public:
+  Api(const Shape& shape, const Network& network, std::string token);
+
+  uint32_t relays() const { return shape_.sites; }
+  Answer get(uint32_t relay, const std::string& path) const { return call(relay, false, path, ""); }
+  Answer post(uint32_t relay, const std::string& path, const std::string& body = "") const {
+    return call(relay, true, path, body);
+  }
+
+  // Throws if a relay is not ready in time, or is not on the back end that the shape names.
+  void await_ready() const;
+  // Whether any relay is making second copies of recordings.
+  bool is_mending() const;
+
+ private:
+  Answer call(uint32_t relay, bool post, const std::string& path, const std::string& body) const;
+
+  Shape shape_;
+  const Network& network_;
+  std::string token_;
+};
+
+}  // namespace audit
