@@ -29,5 +29,28 @@ had in the shard. It did not: the prefetches themselves became the top entry (13
 kernel moving two datagrams a tick between cores, which a fair load test cannot avoid. Segmentation offload would cut
 that, but only for datagrams of one flow, and would make the relay's receiving unrealistically cheap too.
 
-**Where it stands.** On these hosts bots cost somewhat more than the relays that they load, so one 32-core machine holds
-about 1,500 matches with the lab nearly on time, not 2,500. Beyond that the report says `lab.kept_up: false`.
+## The second round
+
+That left 13 to 17 µs a bot tick on a full machine, and `launch-relay.toml` and `burst.toml` both failed. The aim was 6.
+Figures in this table are from profiles of 300 matches of `launch-relay.toml`'s players on a shared Xeon, single runs, which
+differ by about 5%.
+
+| Step | µs a bot tick | Of that, kernel |
+|---|---|---|
+| Before (6fa9d79) | 10.1 | 5.1 |
+| An inbox for each bot; one socket for a match; diaries in pages | 9.3 to 9.7 | 4.1 |
+| The client's small buffers moved inside it or shared by the thread; a median without branches | 7.5, 6.8 | 3.6, 3.1 |
+| The same, with no prefetching | 7.7 | 3.3 |
+| Deltas applied a word at a time (9994115), on a machine so busy that batches were longer | 6.3 | 2.9 |
+
+- **One visit a tick was not what happened.** A frame was put off until the bot's alarm only if that alarm was already
+  after its arrival, which for a frame with 6 ms or more of link ahead of it was often not so. Frames now wait in the bot's
+  own inbox, and its next visit reads whatever has arrived.
+- **Pages, more than lines.** The hot instructions were loads just after narrow stores, which wait until every earlier store
+  has landed, so they pointed at misses elsewhere. The guest's huge pages lie on the host's small ones (touching a fresh one
+  takes 4.3 ms), and a visit touched about twenty. Taking out five separate heap buffers gave the largest step.
+- **Prefetching is worth 0.3 to 0.5 µs.** In a small test, lines from memory cost 5 to 6 ns each however they were asked for,
+  and a burst of prefetches overlapped only half of that with work. A visit needs some 130 lines, 60 of them views.
+- **A match's bots were spread over five sockets** by their address. They now share one, and a thread prefers the matches
+  of one shard. On the full machine, with everything late, dealing matches to the lightest thread instead gave 42% of frames
+  on time against 63 and 66.
