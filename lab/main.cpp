@@ -10,8 +10,10 @@
 #include "lab/trial/trial.h"
 
 /// Read by jemalloc. A thread of bots walks far more memory in a tick than the TLB covers in small pages.
+/// Freed memory is kept, and cut up for requests of any size: bots fault their heap in before they start.
 extern "C" {
-[[gnu::visibility("default")]] const char* malloc_conf = "thp:always,dirty_decay_ms:-1";
+[[gnu::visibility("default")]] const char* malloc_conf =
+    "thp:always,dirty_decay_ms:-1,lg_extent_max_active_fit:64";
 }
 
 namespace tw::lab {

@@ -25,6 +25,13 @@ void give_way() {
   sched_setscheduler(0, SCHED_IDLE, &none);
 }
 
+/// A virtual machine's host takes milliseconds to find each huge page that is touched for the first time, and
+/// a surge of bots touches thousands. The lab's allocator keeps what is freed.
+void fault_in_heap(std::size_t bytes) {
+  constexpr std::size_t kBlockBytes = 1 << 20;
+  const std::vector<Bytes> blocks(bytes / kBlockBytes, Bytes(kBlockBytes));
+}
+
 }  // namespace
 
 struct BotThread::Party {
@@ -43,10 +50,12 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   };
 
   Player(BotThread& its_thread, Party& its_party, const Entrant& entrant, std::string ticket, Instant now)
-      : city(entrant.city),
+      : acting_at(now),
+        city(entrant.city),
         party(its_party),
         thread(its_thread),
         socket(its_party.socket),
+        least_delay(std::ranges::min_element(entrant.kind->links, {}, &Link::delay)->delay),
         bot(entrant, std::move(ticket), thread.setting_.game, *this, now) {
     Dice dice(~entrant.seed);
     for (const Link& link : entrant.kind->links) {
@@ -99,18 +108,20 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
     if (delivered_at != kNever) bot.delivered(std::exchange(delivered_at, kNever), delivered_through);
   }
 
-  void visit(Instant now) {
+  /// A bot whose turn comes late acts as of when it was due, as far as its link's delay hides that: what it
+  /// sends can still arrive when it would have. Its waits count from then, so no figure gains by it.
+  void visit(Instant present) {
+    const Instant now = acting_at = std::clamp(acting_at, present - least_delay, present);
     write_delivery();
     inbox.read(thread.spares_, now, [&](Instant sent, Instant arrived, ByteView bytes) {
       bot.count_down(sent, std::exchange(uncounted_bytes, 0));
       bot.receive(sent, arrived, bytes);
     });
-    acting_at = now;
     if (bot.next_act() <= now) bot.act(now);
   }
 
-  /// What a datagram for it touches: the fields as far as its first link.
-  void prefetch_door() const { prefetch_bytes(this, 4 * kCacheLineBytes); }
+  /// What a datagram for it touches: the fields before `party`.
+  void prefetch_door() const { prefetch_between(this, &interfaces + 1); }
 
   /// Each stage fetches the pointers that the next follows.
   void prefetch(std::uint32_t stage) const {
@@ -120,6 +131,7 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   }
 
   Instant alarm = kNever;
+  Instant acting_at;  ///< Its last visit, or when the one that it is waiting for was due.
   Instant delivered_at = kNever;
   InputSeq delivered_through;
   std::uint32_t streak = 0;
@@ -134,26 +146,25 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   Party& party;
   BotThread& thread;
   std::uint16_t socket;
-  Instant acting_at;
+  Duration least_delay;
   Bot bot;
 };
 
-BotThread::BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host, bool gives_way,
-                     Mailbox<Swarm::News>& news)
+BotThread::BotThread(const Swarm::Setting& setting, const Share& share, Mailbox<Swarm::News>& news)
     : setting_(setting),
-      gives_way_(gives_way),
+      share_(share),
       finder_(setting.mesh),
       deaf_(setting.mesh.relays.size()),
       mute_(setting.mesh.relays.size()),
       hosts_(kHostCount),
-      next_host_(first_host),
+      next_host_(share.first_host),
       up_(net::now()),
       alarms_(up_.next_release()),
       news_(news) {
   do {
     sockets_.push_back(setting.beside ? std::make_unique<SplitSockets>(*setting.beside, setting.prefix)
                                       : open_bot_sockets(setting.prefix));
-  } while (sockets_.size() * sockets_.front()->room() < bots);
+  } while (sockets_.size() * sockets_.front()->room() < share.bots);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -165,10 +176,18 @@ CarrierFigures BotThread::stop() {
   return figures_;
 }
 
-void BotThread::run(const std::stop_token& stop) {
+void BotThread::prepare() {
   pthread_setname_np(pthread_self(), "lab-bots");
   net::use_precise_timers();
-  if (gives_way_) give_way();
+  fault_in_heap(share_.heap_bytes);
+  if (share_.crowded) give_way();
+  alarms_ = DelayLine<HostNumber>(net::now());
+  up_ = DelayLine<Up>(alarms_.next_release());
+  ready_.count_down();
+}
+
+void BotThread::run(const std::stop_token& stop) {
+  prepare();
   try {
     while (!stop.stop_requested()) turn();
   } catch (...) {
@@ -178,15 +197,17 @@ void BotThread::run(const std::stop_token& stop) {
 }
 
 void BotThread::turn() {
-  const Instant due = up_.next_release();
-  net::sleep_until(due);
+  const Instant due = alarms_.next_release();
+  // Waking costs as much as several bots, and a crowded machine is better off with two slots to a turn.
+  net::sleep_until(share_.crowded ? due + kSlot : due);
   if (setting_.weather.refresh(outlook_)) obey_weather();
   // A thread that is behind does all its overdue slots in one turn, where each bot acts only once.
   const Instant start = net::now();
+  if (start > due + 3 * kSlot) pass_up(start - kSlot);
   take_in();
   visit_due(start);
-  pass_up(start);
-  figures_.note_turn(due, up_.next_release(), setting_.weather, outlook_.timed);
+  pass_up(net::now());
+  figures_.note_turn(due, alarms_.next_release(), setting_.weather, outlook_.timed);
 
   // Ten bots take a while to set up, so a surge of matches is taken one to a turn.
   std::ranges::move(orders_.take(), std::back_inserter(backlog_));
@@ -203,7 +224,7 @@ void BotThread::visit_due(Instant until) {
   alarms_.release(until, [&](Instant at, HostNumber host, ByteView /*none*/) {
     Player* player = hosts_[host].player;
     if (player == nullptr || player->alarm != at) return;
-    player->alarm = kNever;
+    player->acting_at = std::max(player->acting_at, std::exchange(player->alarm, kNever));
     due_.push_back(player);
   });
   for (std::size_t front = 0; front < due_.size() + kStages; ++front) {
@@ -213,9 +234,8 @@ void BotThread::visit_due(Instant until) {
     if (front < kStages) continue;
     // Its party outlives the visit to any bot that is still due, since only those that run have alarms.
     Player& player = *due_[front - kStages];
-    const Instant now = net::now();
-    player.visit(now);
-    attend(player, now);
+    player.visit(net::now());
+    attend(player, player.acting_at);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <latch>
 #include <thread>
 #include <unordered_map>
 
@@ -15,11 +16,17 @@ namespace tw::lab {
 /// Runs some bots and their access links. A bot costs nothing until a datagram or its own timer is due.
 class BotThread {
  public:
-  /// Its bots take addresses in rotation from `first_host`. If it `gives_way`, it runs only on idle cores.
-  BotThread(const Swarm::Setting& setting, std::size_t bots, HostNumber first_host, bool gives_way,
-            Mailbox<Swarm::News>& news);
+  struct Share {
+    std::size_t bots = 0;
+    HostNumber first_host = 0;   ///< Its bots take addresses in rotation from this.
+    std::size_t heap_bytes = 0;  ///< To be faulted in before it starts.
+    bool crowded = false;        ///< The trial needs most of the machine.
+  };
+
+  BotThread(const Swarm::Setting& setting, const Share& share, Mailbox<Swarm::News>& news);
   ~BotThread();
 
+  void await_ready() const { ready_.wait(); }
   void post(const MatchId& match, Swarm::Order order) { orders_.post({match, std::move(order)}); }
   CarrierFigures stop();
 
@@ -42,6 +49,7 @@ class BotThread {
   };
 
   void run(const std::stop_token& stop);
+  void prepare();
   void turn();
   void visit_due(Instant until);
   void obey(const MatchId& match, Swarm::Order& order);
@@ -56,7 +64,7 @@ class BotThread {
   [[nodiscard]] Duration distance(City city, RelayNumber relay) const;
 
   Swarm::Setting setting_;
-  bool gives_way_;
+  Share share_;
   RelayFinder finder_;
   Weather::Outlook outlook_;
   std::vector<bool> deaf_;  ///< By relay: whether what players send to it is lost,
@@ -75,6 +83,7 @@ class BotThread {
   std::deque<std::pair<MatchId, Swarm::Order>> backlog_;
   Mailbox<Swarm::News>& news_;
   CarrierFigures figures_;
+  std::latch ready_{1};
   std::jthread thread_;
 };
 

@@ -1,10 +1,27 @@
 #include "lab/bots/swarm.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "lab/bots/bot_thread.h"
 
 namespace tw::lab {
+namespace {
+
+/// About what the bots will need, up to an eighth of the machine's memory.
+std::size_t heap_bytes(const Swarm::Setting& setting, std::size_t bots) {
+  constexpr std::size_t kBytesBesidesViews = 24 << 10;
+  constexpr std::size_t kDiaryBytesPerTick = 64;
+  const Scenario& scenario = setting.scenario;
+  const Duration life = std::min(scenario.warmup + scenario.duration, scenario.matches.length.high);
+  const std::size_t ticks = life / 1s * setting.game.tick_rate;
+  const std::size_t each = kBytesBesidesViews + std::size_t{kFramesRemembered} * setting.game.view_bytes +
+                           ticks * kDiaryBytesPerTick;
+  return std::min<std::size_t>(bots * each, sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 8);
+}
+
+}  // namespace
 
 Swarm::Swarm(const Setting& setting, std::size_t bots) : shards_(setting.scenario.threads_per_relay) {
   // A thread that is a third busy keeps time well. With more than that for every second core, the trial has
@@ -17,8 +34,11 @@ Swarm::Swarm(const Setting& setting, std::size_t bots) : shards_(setting.scenari
   matches_by_thread_.resize(count);
   for (std::size_t index = 0; index < count; ++index) {
     const auto first_host = static_cast<HostNumber>((index << 16) / count);
-    threads_.push_back(std::make_unique<BotThread>(setting, bots / count, first_host, crowded, news_));
+    threads_.push_back(std::make_unique<BotThread>(
+        setting, BotThread::Share{bots / count, first_host, heap_bytes(setting, bots) / count, crowded},
+        news_));
   }
+  for (const auto& thread : threads_) thread->await_ready();
 }
 
 Swarm::~Swarm() = default;

@@ -23,7 +23,7 @@ struct MatchRecord {
   Instant requested;
   Interval live{{}, kNever};  ///< From its tickets until its end.
   bool far_flung = false;
-  std::vector<double> site_busy;  ///< When it was requested.
+  std::vector<double> site_busy;  ///< As last read before it was created.
   /// The surge that asked for it, and the faults that made its players reconnect.
   std::vector<const Fault*> own_faults;
   std::vector<SeatReading> readings;  ///< The first is from its creation.

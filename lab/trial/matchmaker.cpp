@@ -51,7 +51,6 @@ void Matchmaker::request(Instant now, const Strike* surge) {
   record.lineup = draw_lineup(scenario_, players_per_match_, lineups_drawn_++);
   record.setup = setup_for(scenario_, record.lineup);
   record.requested = now;
-  record.site_busy = parts_.monitor.busy_by_site();
   match->from_surge = surge != nullptr;
   if (surge != nullptr) record.own_faults.push_back(surge->fault);
   ++requests_open_;
@@ -89,6 +88,7 @@ void Matchmaker::start(Match match, const api::Json& reply) {
   if (!id) throw std::runtime_error("a relay created a match without an id");
   record.match = *id;
   record.live.from = now;
+  record.site_busy = parts_.monitor.busy_by_site();
   record.far_flung = reply.at("far_flung");
   record.readings.push_back({now, seats_in(scenario_, reply)});
   match.authority = record.readings[0].seats.at(0);
