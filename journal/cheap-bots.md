@@ -43,6 +43,9 @@ differ by about 5%.
 | The same, with no prefetching | 7.7 | 3.3 |
 | Deltas applied a word at a time (9994115), on a machine so busy that batches were longer | 6.3 | 2.9 |
 
+Whole runs at a load of over 50, where both versions work in long batches, differed less: 20.2 and 21.4 CPU seconds before,
+18.2 and 18.3 after all of this round.
+
 - **One visit a tick was not what happened.** A frame was put off until the bot's alarm only if that alarm was already
   after its arrival, which for a frame with 6 ms or more of link ahead of it was often not so. Frames now wait in the bot's
   own inbox, and its next visit reads whatever has arrived.
@@ -54,3 +57,49 @@ differ by about 5%.
 - **A match's bots were spread over five sockets** by their address. They now share one, and a thread prefers the matches
   of one shard. On the full machine, with everything late, dealing matches to the lightest thread instead gave 42% of frames
   on time against 63 and 66.
+
+## On a full machine
+
+The quiet machine is a 32-core Zen 3 EPYC, and it is slower than the Xeon: a bot tick costs 10 to 13 µs there, 5.2 of them
+for sending and receiving one datagram each in a program that does nothing else. So 6 µs is out of reach with sockets.
+
+**Leaving the UDP path** was measured in that small program (ten pairs of threads, two runs), in ns a datagram:
+
+| The bots' side | Send | Receive | An echoing server |
+|---|---|---|---|
+| Shared socket | 4,006, 4,094 | 1,197, 1,165 | 5,153, 5,442 |
+| With `IP_TRANSPARENT` (kept) | 3,748, 3,910 | 1,174, 1,161 | 5,028, 5,399 |
+| Packet socket and ring, over veth | 3,190, 3,034 | 51, 46 | 6,127, 5,904 |
+| AF_XDP out, packet ring in | 2,417, 2,499 | 45, 49 | 5,996, 5,915 |
+
+The last saves bots 2.7 µs, but charges the relay 0.7 more, where the leader's threads are already the limit, and needs root
+and a network namespace. It was not built into the lab.
+
+**Scheduling mattered more than cost.** Shortened `burst.toml`, one run each. The first three rows are from before shards asked
+for a short slice.
+
+| Bots' threads | Frames on time | Bots late, p50 and p99 ms | `ack_extra_ms` p99 |
+|---|---|---|---|
+| 16, ordinary | 85.0% | 5, 330 | 241 |
+| 14 on cores of their own, relays on the other 18 | 93.3% | 15, 36 | 64 |
+| 16, idle class | 99.77% | 13, 116 | 114 |
+| 32, ordinary | 93.1% | 3, 54 | 69 |
+| 32, idle class (kept; two runs) | 98.1%, 99.69% | 6, 85 and 2, 57 | 89, 66 |
+| 22, idle class | 98.7% | 11, 87 | 94 |
+| 48, idle class | 98.1% | 3, 105 | 111 |
+| 32, idle class, each pinned | 96.8% | 2, 742 | 386 |
+
+A woken shard waits out an ordinary thread's slice, and never an idle one's. All shards work on the same beats, so bots get the
+whole machine for half of each beat and little of it otherwise: 16 threads could then use only 12 cores. The idle class would
+starve bots on a machine that is busy with other work, so it is used only when the trial needs most of the machine anyway.
+
+**Three more changes followed**, together:
+
+- The first `burst.toml` on a fresh machine had 712 unprovoked takeovers and took 3.9 s to start its matches, against none and
+  1.0 s in later, shorter runs. The likely cause is the host finding memory, so bots now fault their heap in before the start.
+- A bot that is reached late acts as of when it was due, by no more than its link's fixed delay. Otherwise the client takes the
+  lab's lateness for a slow game, and stamps further ahead (a median lead of 25 ms, against a limit of 20).
+- Crowded threads wake once a millisecond. With 32 of them a tick cost 12.3 µs, and with 14 on cores of their own 10.9.
+
+The checker costs 1.4 µs a bot tick, after the trial. A fifth of that is in `Replay::play`; indexing its inputs by tick changed
+nothing, because the time goes on the list of inputs left out.

@@ -44,3 +44,15 @@ alone; for takeovers 271 and 242. `gap_ms` keeps its definition, and the verdict
 | Least log error, 0.085 km^0.84 | 19% | 47% | 28% | 11.4 |
 
 Least squares follows the long routes, and would put every neighbour beyond a tick's round trip. The power law won.
+
+**Commands.** The checker holds their verdicts to their order, and replays each at its tick, so a game that uses them shows any
+that came twice, late or never. No verdict says which of two players' commands in one tick was logged first. Making bots take
+turns would have settled that, but would never test two at once; the replay guesses by time of sending, and if the view then
+differs the rest is counted as unchecked. With a game that hashes each player's commands, 403 matches through a kill, a pause, a
+drain and an isolation had 53,643 checked, 371 unchecked and no violation.
+
+**Three figures that misled.** `returned_pct` read 100 when no match was due back, and is now null. The limits on `ack_extra_ms`
+and `confirm_extra_ms` were set for 60 Hz; a slower game gets twice its tick's extra length, since an input that just misses a
+tick waits for the next and its verdict for the frame after. And a site's load, for `regret_with_room_ms`, was read when a
+request joined the lab's queue, so all 2,000 of a surge counted as asking an idle site. It is now read when the match is created.
+That is the more lenient reading: `burst.toml` had given 10.4 to 10.7 ms in 3 of 10 runs, against a limit of 10.
