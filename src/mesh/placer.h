@@ -53,6 +53,7 @@ class Placer {
  private:
   [[nodiscard]] double spread(const SiteSet& standbys) const;
   [[nodiscard]] double crowding(const Relay& relay) const;
+  [[nodiscard]] const Relay& partner_at(SiteIndex site) const;
   [[nodiscard]] double heir_time(RelayId id) const;
   [[nodiscard]] RelayId least_useful_standby() const;
 

@@ -21,6 +21,8 @@ constexpr double kAmpleMillicores = 150;
 /// A standby is half as likely to be first heir for each this much that it adds to the players' lag.
 constexpr double kHeirHalvingMs = 10;
 constexpr double kIdleWeight = 0.1;
+/// A partner that can spare this share of what another relay of its site can is as good as that one.
+constexpr double kPartnerSpareMin = 0.6;
 
 }  // namespace
 
@@ -53,6 +55,27 @@ double Placer::crowding(const Relay& relay) const {
   return kCrowdedPenalty * (std::max(0.0, shortfall) + std::clamp(excess, 0.0, 2.0));
 }
 
+/// A trunk datagram is full only if many matches go the same way, so a relay keeps to one or two partners on
+/// each site. Every site's relays are laid along a line of the same length, each as long as it has threads.
+/// The match takes a point on our stretch, and its partner is the relay at that point.
+const Relay& Placer::partner_at(SiteIndex site) const {
+  const auto threads_of = [&](SiteIndex of, const Relay* before) {
+    double threads = 0;
+    for (const Relay* relay : view_.site_relays[of]) {
+      if (relay == before) break;
+      threads += relay->threads;
+    }
+    return threads;
+  };
+  const double ours = threads_of(me_.site, &me_) + fraction_of(scatter(hash_ + 1)) * me_.threads;
+  double left = ours / threads_of(me_.site, nullptr) * threads_of(site, nullptr);
+  for (const Relay* relay : view_.site_relays[site]) {
+    left -= relay->threads;
+    if (left < 0) return *relay;
+  }
+  return *view_.site_relays[site].back();
+}
+
 /// Relays share the matches in proportion to what they can spare, so a stale load sends no herd to the
 /// one that was idlest. Only a group in need takes a relay that is crowded or newly back.
 const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
@@ -80,7 +103,17 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
     const double time = race(relay, view_.of(relay).load.spare_millicores + 1.0);
     if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
   });
-  return winner;
+  // Just after a failure, evenness matters more than full datagrams.
+  if (winner == nullptr || view_.influx_millicores[winner->site] > 0) return winner;
+
+  // The draw has chosen the site. Within it the partner goes first, unless it is worse off than the winner.
+  const Relay& partner = partner_at(winner->site);
+  if (!fit(partner) || crowding(partner) > crowding(*winner)) return winner;
+  const auto spare = [&](const Relay& relay) {
+    return (view_.of(relay).load.spare_millicores + 1.0) / relay.threads;
+  };
+  return fraction_of(scatter(hash_ + 2)) * kPartnerSpareMin * spare(*winner) < spare(partner) ? &partner
+                                                                                              : winner;
 }
 
 /// A whole site can fail, so heirs share by what they can spare, times their sites' size. Idle time counts a

@@ -73,6 +73,23 @@ TEST_F(Placement, NearRelaysShareStandbysByWhatTheyCanSpare) {
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kEast, about(800)), Pair(kWest, about(200))));
 }
 
+TEST_F(Placement, ARelayKeepsToItsPartnersWhileTheyCanTakeIt) {
+  // We are the second of two relays, and the other site has four.
+  auto mesh = std::make_shared<Mesh>(Mesh{.sites = {{"us"}, {"east"}}});
+  for (int id = 1; id <= 6; ++id)
+    mesh->relays.push_back({static_cast<RelayId>(id), "", static_cast<SiteIndex>(id > 2 ? 1 : 0)});
+  view = MeshView(mesh, RelayId{2});
+  EXPECT_THAT(poll(choose_standby, {}),
+              ElementsAre(Pair(RelayId{5}, about(500)), Pair(RelayId{6}, about(500))));
+
+  condition(RelayId{5}).load.spare_millicores = 300;
+  EXPECT_THAT(poll(choose_standby, {}).at(RelayId{5}), about(270));
+  condition(RelayId{5}).load.spare_millicores = 0;
+  condition(RelayId{6}).up = false;
+  EXPECT_THAT(poll(choose_standby, {}),
+              ElementsAre(Pair(RelayId{3}, about(500)), Pair(RelayId{4}, about(500))));
+}
+
 TEST_F(Placement, AStandbyIsNeverDeadDrainingAvoidedOrWithoutTheGame) {
   condition(kEast).up = false;
   condition(kWest).draining = true;
