@@ -15,10 +15,30 @@ constexpr int kNiceness = 19;
 /// Longer than the rewind window, for which another player's bad link can hold confirmation back.
 constexpr Duration kStallMin = 250ms;
 constexpr Duration kStallStep = 1s;
+constexpr Duration kTrailMax = 1s;
 
 const ResultAnswer* first_saved(const std::vector<ResultAnswer>& answers) {
   const auto found = std::ranges::find(answers, ResultAnswer::Status::kSaved, &ResultAnswer::status);
   return found == answers.end() ? nullptr : &*found;
+}
+
+/// On a real network a datagram that has left may not arrive, which to the checker is one long trouble. Nor
+/// does anyone know how long a frame took, so an authority's last ones may trail its successor's first.
+std::vector<history::Trouble> troubles_of(const MatchRecord& record) {
+  std::map<Epoch, Instant> first_seen;
+  for (const Session& session : record.sessions) {
+    session.diary.read([&](Instant at, const history::Entry& entry) {
+      if (const auto* frame = std::get_if<history::Provisional>(&entry)) {
+        Instant& first = first_seen.try_emplace(frame->epoch, at).first->second;
+        first = std::min(first, at);
+      }
+    });
+  }
+  if (!first_seen.empty()) first_seen.erase(first_seen.begin());
+  std::vector<history::Trouble> troubles{{record.requested, net::now()}};
+  for (const auto& [epoch, at] : first_seen)
+    troubles.push_back({.from = at, .until = at + kTrailMax, .lapse = true});
+  return troubles;
 }
 
 }  // namespace
@@ -48,13 +68,7 @@ void Examiner::file(MatchRecord record) {
 Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
   Tally tally{.figures = measure_match(record, Story(record, around_), around_)};
   find_stalls(record, tally);
-  // On a real network, a datagram that has left may arrive late or never. To the checker that is one long
-  // lapse.
-  history::MatchHistory history{record.match,
-                                record.setup,
-                                {},
-                                record.answers,
-                                {{.from = record.requested, .until = net::now(), .lapse = true}}};
+  history::MatchHistory history{record.match, record.setup, {}, record.answers, troubles_of(record)};
   for (Session& session : record.sessions) history.diaries.push_back(std::move(session.diary));
   tally.add(check::check_match(history, game_));
   if (is_sample || !tally.violations.empty()) history::save_match(options_.out, history);

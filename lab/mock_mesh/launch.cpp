@@ -151,6 +151,7 @@ void Rehearsal::lose_the_hot_site() {
       [&] {
         const Duration elapsed = world_.now() - began + 100ms;
         figures_.demand_peak = std::max(figures_.demand_peak, greatest_demand());
+        if (greatest_demand() > 1) figures_.overloaded_for += 100ms;
         if (!std::ranges::all_of(others_, noticed)) figures_.noticed_by_all = elapsed;
         for (const auto& [id, match] : matches) {
           if (std::ranges::count(match.whereabouts.seats, kNoRelay) != 0 || !match.whereabouts.whole)

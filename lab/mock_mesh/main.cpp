@@ -18,9 +18,10 @@ void print(const LaunchFigures& got) {
   fmt::print("loaded   {:.2f}% of a core; {} refused, {} spilled; imbalance {:.2f}; busiest {:.0f}%\n",
              100 * got.loaded_cpu_share, got.refused, got.spilled, got.imbalance, 100 * got.demand_before);
   fmt::print(
-      "failure  known to all in {:.1f} s; {} heir sites; {} lost; whole in {:.1f} s; busiest {:.0f}%\n",
+      "failure  known to all in {:.1f} s; {} heir sites; {} lost; whole in {:.1f} s; busiest {:.0f}%, over "
+      "100% for {:.1f} s\n",
       in_seconds(got.noticed_by_all), got.heir_sites, got.lost, in_seconds(got.whole_after),
-      100 * got.demand_peak);
+      100 * got.demand_peak, in_seconds(got.overloaded_for));
   fmt::print("return   {:.1f}% back in 10 s, with {:.2f} handoffs each; busiest {:.0f}%\n",
              100 * got.share_back, got.handoffs_each, 100 * got.demand_peak_on_return);
 }
