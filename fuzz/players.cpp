@@ -63,24 +63,16 @@ void act(SmallMesh& mesh, FuzzedDataProvider& input) {
 
 void fuzz(FuzzedDataProvider& input) {
   SmallMesh mesh;
-  bool finished = false;
-  mesh.on_report = [&](const Report& report) {
+  mesh.on_report = [](const Report& report) {
     const auto* const activity = std::get_if<report::Activity>(&report);
     TW_CHECK(activity == nullptr || activity->kind != report::Activity::Kind::kNondeterminism);
-    finished |= std::holds_alternative<report::Finished>(report);
   };
   for (PlayerIndex player = 0; player < SmallMesh::kPlayerCount; ++player) {
     mesh.connect(player, ConnectionId{1}, static_cast<RelayId>(player + 1));
     mesh.send_up(player, encode(up::Message{up::Join{}}));
   }
   for (int acts = 0; acts < kActsMax && input.remaining_bytes() > 0; ++acts) act(mesh, input);
-
-  mesh.mute(kNoRelay);
-  for (Duration waited{}; !finished && waited < 10s; waited += 50ms) {
-    for (const Relay& relay : three_relays()->relays) mesh.order(relay.id, order::End{SmallMesh::kMatch});
-    mesh.run_for(50ms);
-  }
-  TW_CHECK(finished);
+  mesh.check_that_the_match_can_end();
 }
 
 }  // namespace tw

@@ -58,7 +58,10 @@ class SmallMesh::Host : public ShardHost {
   }
   Instant now() override { return mesh_.now_; }
   void flush() override {}
-  void report(Report report) override { mesh_.on_report(report); }
+  void report(Report report) override {
+    mesh_.finished_ |= std::holds_alternative<report::Finished>(report);
+    mesh_.on_report(report);
+  }
 
   Shard& shard() { return shard_; }
 
@@ -171,6 +174,15 @@ void SmallMesh::run_for(Duration duration) {
     for (Datagram& datagram : std::exchange(in_flight_, {})) deliver(datagram);
     for (const auto& host : hosts_) host->shard().run(now_, kStep);
   }
+}
+
+void SmallMesh::check_that_the_match_can_end() {
+  mute(kNoRelay);
+  for (Duration waited{}; !finished_ && waited < 10s; waited += 50ms) {
+    for (const Relay& relay : three_relays()->relays) order(relay.id, order::End{kMatch});
+    run_for(50ms);
+  }
+  TW_CHECK(finished_);
 }
 
 void SmallMesh::deliver(Datagram& datagram) {

@@ -48,6 +48,8 @@ class SmallMesh {
   void run_for(Duration duration);
   /// Time passes with every relay paused.
   void skip(Duration duration) { now_ += duration; }
+  /// Heals the network, and orders the end until a relay reports the result.
+  void check_that_the_match_can_end();
 
   std::function<void(const Report&)> on_report;
 
@@ -60,6 +62,7 @@ class SmallMesh {
   Eavesdropper on_trunk_;
   Instant now_{1h};
   RelayId muted_ = kNoRelay;
+  bool finished_ = false;
   std::deque<Datagram> in_flight_;
   std::vector<std::unique_ptr<Host>> hosts_;
   std::vector<std::unique_ptr<Link>> links_;

@@ -59,19 +59,9 @@ void act(SmallMesh& mesh, TrunkTap& tap, FuzzedDataProvider& input) {
 void fuzz(FuzzedDataProvider& input) {
   SmallMesh mesh;
   TrunkTap tap(three_relays(), {RelayId{3}, 1});
-  bool finished = false;
-  mesh.on_report = [&](const Report& report) {
-    finished |= std::holds_alternative<report::Finished>(report);
-  };
   mesh.connect(kSpectatorPlayer, watch::Grant{}.pass(), RelayId{2});
   for (int acts = 0; acts < kActsMax && input.remaining_bytes() > 0; ++acts) act(mesh, tap, input);
-
-  mesh.mute(kNoRelay);
-  for (Duration waited{}; !finished && waited < 10s; waited += 50ms) {
-    for (const Relay& relay : three_relays()->relays) mesh.order(relay.id, order::End{SmallMesh::kMatch});
-    mesh.run_for(50ms);
-  }
-  TW_CHECK(finished);
+  mesh.check_that_the_match_can_end();
 }
 
 }  // namespace tw

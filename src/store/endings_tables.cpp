@@ -7,10 +7,6 @@ std::int64_t stored(std::uint64_t word) {
   return static_cast<std::int64_t>(word);
 }
 
-[[noreturn]] void fail_as_corrupt() {
-  throw sqlite::Error(SQLITE_CORRUPT, "the log of endings has a broken chain");
-}
-
 }  // namespace
 
 /// The oldest row is never read out. It stands for all that was trimmed, so that the next can be checked.
@@ -22,7 +18,7 @@ const char* const EndingsTables::kSchema = R"(
 )";
 
 LogMark EndingsTables::mark_from(sqlite::Rows rows) {
-  if (!rows.next()) fail_as_corrupt();
+  if (!rows.next()) sqlite::fail_as_corrupt("the log of endings is empty");
   return {kNoRelay, static_cast<std::uint64_t>(rows.integer(0)), static_cast<std::uint64_t>(rows.integer(1))};
 }
 
@@ -85,7 +81,7 @@ EndingsPage EndingsTables::read(const store::ReadEndings& task) {
     page.end = {kNoRelay, page.end.position + 1, chain_after(page.end.chain, encoded)};
     std::optional<MatchEnding> ending = decode<MatchEnding>(encoded);
     if (!ending || rows.integer(0) != stored(page.end.position) || rows.integer(1) != stored(page.end.chain))
-      fail_as_corrupt();
+      sqlite::fail_as_corrupt("the log of endings has a broken chain");
     bytes += encoded.size();
     page.endings.push_back(*std::move(ending));
   }

@@ -5,6 +5,7 @@
 namespace tw {
 
 using namespace results_format;
+using sqlite::fail_as_corrupt;
 
 namespace {
 

@@ -39,7 +39,7 @@ void bring_up_to_date(sqlite::Database& database, std::int64_t now_s) {
         fmt::format("its format is version {}, and this release reads up to {}", version, kFormatVersion));
   }
   const bool empty = database.integer("SELECT count(*) FROM sqlite_schema") == 0;
-  if (!empty && !(ours && version >= 1)) fail_as_corrupt("it is not a file of results");
+  if (!empty && !(ours && version >= 1)) sqlite::fail_as_corrupt("it is not a file of results");
 
   // The kernel caches the file too, in memory that it can take back. Ours needs to hold only one batch.
   database.run_script(
@@ -67,10 +67,6 @@ std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
   const ByteView result = rows.blob(3);
   store::Copy copy{*match, Bytes(result.begin(), result.end()), rows.integer(1) != 0};
   return checksum_of(copy) == rows.integer(2) ? std::optional(std::move(copy)) : std::nullopt;
-}
-
-void fail_as_corrupt(const char* why) {
-  throw sqlite::Error(SQLITE_CORRUPT, why);
 }
 
 }  // namespace tw::results_format

@@ -20,6 +20,4 @@ std::optional<MatchId> id_in(const sqlite::Rows& rows, int column);
 /// From the columns id, settled, checksum and result. Nothing if the row is damaged.
 std::optional<store::Copy> copy_in(const sqlite::Rows& rows);
 
-[[noreturn]] void fail_as_corrupt(const char* why);
-
 }  // namespace tw::results_format

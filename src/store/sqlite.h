@@ -24,6 +24,11 @@ class Error : public std::runtime_error {
   int code_;
 };
 
+/// For damage that SQLite cannot see.
+[[noreturn]] inline void fail_as_corrupt(const char* why) {
+  throw Error(SQLITE_CORRUPT, why);
+}
+
 /// One run of a prepared statement.
 class Rows {
  public:
