@@ -103,3 +103,7 @@ starve bots on a machine that is busy with other work, so it is used only when t
 
 The checker costs 1.4 µs a bot tick, after the trial. A fifth of that is in `Replay::play`; indexing its inputs by tick changed
 nothing, because the time goes on the list of inputs left out.
+
+**Where it stands.** Before those three changes, on the Zen 3, a shortened `launch-relay.toml` held at 1,600 matches. At 2,000
+the leader's threads were 76% busy and the heirs were late for 1.5 s after the kill (99.19% on time); at 2,500 the leader shed
+frames (78 and 79%). `burst.toml` missed too, as in the table. The three changes have not been measured on a full, quiet machine.
