@@ -23,9 +23,9 @@ NetworkNamespace NetworkNamespace::make() {
 }
 
 bool NetworkNamespace::can_make() try {
-  make();
+  make().run("");
   return true;
-} catch (const std::system_error&) {
+} catch (const std::runtime_error&) {
   return false;
 }
 

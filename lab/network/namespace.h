@@ -13,6 +13,7 @@ class NetworkNamespace {
   static NetworkNamespace current();
   /// An empty one. Throws std::system_error without CAP_SYS_ADMIN.
   static NetworkNamespace make();
+  /// And run commands in it, which root in a plain chroot cannot.
   static bool can_make();
 
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }

@@ -25,7 +25,7 @@ constexpr Address kEveryAddress{.port = VethNetwork::kPort + 1};
 class Xdp : public ::testing::Test {
  protected:
   void SetUp() override {
-    if (!lab::NetworkNamespace::can_make()) GTEST_SKIP() << "making a network namespace needs root";
+    if (!lab::NetworkNamespace::can_make()) GTEST_SKIP() << "it needs root, outside a chroot";
     network.emplace(std::vector{kQueues});
     player = net::open_socket_port(VethNetwork::lab_ipv4());
   }

@@ -11,7 +11,7 @@ namespace tw::lab {
 namespace {
 
 TEST(XdpTrial, KillsPausesCutsAndDrainsKeepThePromises) {
-  if (!NetworkNamespace::can_make()) GTEST_SKIP() << "making a network namespace needs root";
+  if (!NetworkNamespace::can_make()) GTEST_SKIP() << "it needs root, outside a chroot";
   const Scenario scenario = parse_scenario(R"(seed = 3
 duration_s = 11
 warmup_s = 2
