@@ -96,8 +96,9 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
   Dice dice(seed);
   const Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
   World world(layout, dice.next(), trace);
-  world.timeline.note("seed {}: {} relays on {} sites, groups of {}, {} Hz", seed, world.machines.size(),
-                      layout.sites.size(), layout.seats, layout.rules.tick_rate);
+  world.timeline.note("seed {}: {} relays on {} sites, groups of {}, {} Hz, trunks losing {:.1f}%", seed,
+                      world.machines.size(), layout.sites.size(), layout.seats, layout.rules.tick_rate,
+                      layout.backbone.loss_pct);
   for (const auto& machine : world.machines) {
     const Place place = world.place_of(machine->node());
     world.timeline.note("{} is relay {}, at ({:.0f}, {:.0f})", machine->relay().name, machine->node() + 1,

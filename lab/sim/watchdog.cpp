@@ -9,6 +9,8 @@ constexpr Duration kLookPeriod = 25ms;
 constexpr Duration kOrphanedAfter = 25s;
 /// Promise 5's second is for groups that are no wider than this.
 constexpr Duration kGroupRoundTripMax = 150ms;
+/// With more, a burst on the one trunk that is left can be a second failure.
+constexpr double kTrunkLossPctMax = 2;
 constexpr Duration kLately = 200ms;
 
 /// The last time by which the player had both a new confirmed tick and a useful verdict.
@@ -67,7 +69,7 @@ bool Watchdog::is_fit_for_promise() const {
         return false;
     }
   }
-  return group.whole;
+  return group.whole && world_.layout.backbone.loss_pct <= kTrunkLossPctMax;
 }
 
 void Watchdog::look() {

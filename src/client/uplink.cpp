@@ -14,7 +14,7 @@ constexpr Duration kSeatsGap = 40ms;
 /// An authority that has withdrawn second paths is busy, and more likely late than gone. An alarm that added
 /// to its neighbours' work and its own would keep it so. Inputs still reach a successor within their window.
 constexpr Duration kBusySeatsGap = 100ms;
-constexpr Duration kBusyPathPatience = 200ms;
+constexpr Duration kBusyPathPatience = 120ms;
 /// Most takeovers are done by then. Through a longer silence the client sends less than it does in play.
 constexpr Duration kSilence = 300ms;
 constexpr Duration kSilenceGap = 50ms;
@@ -63,7 +63,7 @@ void Uplink::assess(Instant now) {
   const bool silent = now > play_.frame_at() + patience;
   // Frames follow the inputs, so a path is not given up before it has carried some.
   const Duration busy = play_.is_second_path_withdrawn() ? kBusyPathPatience : Duration{};
-  paths_.expect_frames(now, patience + std::max(busy, least_gap(silence(now))));
+  paths_.expect_frames(now, std::max(patience + busy, least_gap(silence(now)) + play_.period()));
 
   if (play_.is_hearing_overdue(now)) {
     // With frames still coming, the fault is the way up and not the authority.

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kPreVoteSlack = 50ms;
 /// Others have this head start on an authority that resigns.
 constexpr Duration kHeadStart = 50ms;
+/// One whose own line is bad has the longest log, and would otherwise win again.
+constexpr Duration kLongHeadStart = 2s;
 /// Its last words are sent this many times, since an heir that misses them waits out the lease.
 constexpr int kFarewells = 4;
 constexpr Duration kAskPeriodMin = 4ms;
@@ -72,7 +74,7 @@ void Group::resign(std::optional<SeatId> heir, bool lost_players, Instant now) {
   lease_ = leader()->lease();
   lease_end_ = kLongAgo;
   in_touch_at_ = now;
-  defer_until_ = now + (heir ? lease_ : kHeadStart);
+  defer_until_ = now + (heir ? lease_ : lost_players ? kLongHeadStart : kHeadStart);
   role_.emplace<Follower>();
 }
 

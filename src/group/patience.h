@@ -17,7 +17,7 @@ inline constexpr Duration kSuspicion = 100ms;
 /// The silence to bear after delays of up to `delay`, among seats up to `distance` apart. It leaves time for
 /// an election within promise 5's second, in case the silence is a death after all.
 constexpr Duration patience_after(Duration delay, Duration distance) {
-  return std::min<Duration>(3 * delay, 700ms - 4 * distance);
+  return std::min<Duration>(3 * delay, 650ms - 4 * distance);
 }
 
 /// The time, as a thread that may be running late must see it.
