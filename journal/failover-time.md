@@ -8,7 +8,7 @@ design, so only the rest can be worked on.
 |---|---|---|
 | The pre-vote runs inside the lease | It promises nothing, so it need not wait | One round trip |
 | It starts after 100 ms of silence, not 50 ms before the lease ends | With standbys 150 ms apart the lease is 275 ms, and 50 ms hid a third of the round trip | A scripted takeover that had reached 1,080 ms is back under a second |
-| An authority that hears no majority resigns aloud | The design had it stop asking for a lease after some silence; the standbys then wait that silence plus a lease. Resigning needs no second kind of append | An authority that can send but not hear is replaced as fast as a dead one |
+| An authority that hears no majority resigns aloud (it now waives its lease instead: `overload.md`) | The design had it stop asking for a lease after some silence; the standbys then wait that silence plus a lease. Resigning needs no second kind of append | An authority that can send but not hear is replaced as fast as a dead one |
 | A resigning authority repeats its last records four times | One handoff in thirty took 200 ms: jitter put the handoff record ahead of the one before it, and the heir's request for the gap went to an authority that had already resigned | Those failures went away |
 | A handoff waits up to 400 ms for a tick whose seal has caught up | See below | |
 
@@ -19,10 +19,27 @@ is far above that of the verdict gap. A handoff can choose its moment; a crash c
 
 That explanation is only part of it. With the stalls taken out of the players' links, the confirmed gap's p99 fell from 313 to
 249 ms in `restarts.toml` but stayed at 250 in `failover.toml`, and handoffs stayed above 100 ms. Bursts of loss on mobile
-links hold the seal in the same way, and were still in those runs; a run with only wired players was not made.
+links hold the seal in the same way, and were still in those runs.
+
+**The controls settle it.** On the quiet machine at b5e2c63, three runs each, p99 in ms:
+
+| | Takeover gap | For verdicts alone | Handoff gap | For verdicts alone |
+|---|---|---|---|---|
+| `failover.toml` | 270 to 276 | 222 to 228 | 115 to 207 | 60 to 78 |
+| The same, wired players only | 230 to 235 | 228 to 233 | 81 to 93 | 65 to 70 |
+| `launch-relay.toml` at 1,500 matches | 273 to 278 | 228 to 234 | | |
+
+The other control has no failover in it. In the simulator, 1,600 matches of one wired player and five on Wi-Fi or mobile lines
+were measured over 50 ms in which nothing happened. The p99 "gap" was 150 ms, against 170 for a handoff and 284 for a takeover.
+With wired players alone it was 49, 72 and 240. A tick cannot be confirmed while a stalled player may still change it, so the
+handoff's goal of 100 ms is below what such a match does undisturbed. One handoff in those 1,150 took 415 ms for verdicts too, and
+is not explained.
 
 Holding two sealed ticks in reserve and dealing them out during a stall would cap this at 50 ms and improve the figure. It
 was not built: every confirmation would come 33 ms later, always, to improve a statistic.
+
+A lease of 125 ms would take 25 off every takeover, and would turn stalls of 110 ms into takeovers. Asking for votes so that they
+arrive as the lease ends would save half a round trip, about 6 ms. Neither was built.
 
 **No "no such seat" reply.** A restarted relay could tell the authority at once that a seat is gone. It cannot address the
 reply, since routine appends leave out the sender's token to save 6 bytes. Silence for 400 ms does the job, and a group is

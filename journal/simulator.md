@@ -79,9 +79,10 @@ another path; it now also reads the authority's records. Three times an heir too
 still and so its clock means nothing; inputs that it refused were over 150 ms late by the clock on which the tick had been due,
 and such epochs are now left out. Once a ticket named only relays that had since drained. Once a draining seat had been let go.
 
-## Not fixed
+## Fixed later
 
 An authority on a link with 31% loss holds a lease often enough to escape the rule of five leases, and limps on (seed
 354836). Asking for 40 ms of lease in hand did not move it, and I took that out. Stepping down whenever the lease is held
 under half the time would, but an overloaded authority looks the same, and a takeover is the last thing that it needs. The
-cure is probably a handoff to a standby whose own links are sound, which needs standbys to report on each other.
+cure is probably a handoff to a standby whose own links are sound, which needs standbys to report on each other. It did not: see
+`overload.md`, which also holds more faults to the second.
