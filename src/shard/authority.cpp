@@ -66,9 +66,7 @@ void Authority::tick(const Moment& moment) {
 void Authority::make_frame(const Moment& moment) {
   const Tick first = std::exchange(last_frame_, last_due_) + 1;
   const std::int64_t ticks = last_due_ + 1 - first;
-  // One in doubt has given up its lease, and serves no more than one that has stepped down.
-  const bool counts =
-      serving_since_ && !leader().in_doubt() && !referee_.aborted() && !referee_.ledger().ending();
+  const bool counts = serving_since_ && !referee_.aborted() && !referee_.ledger().ending();
 
   sessions_.time_out(moment.heard_until);
   const Referee::Progress progress = write_record(moment);
@@ -78,11 +76,14 @@ void Authority::make_frame(const Moment& moment) {
     publish(true);
   pace.made_frame(progress.steps, progress.replayed);
   if (!counts) return;
+  // Its ticks are a successor's to serve, unless it keeps office after all. Then they were late.
+  if (leader().in_doubt()) return void(doubted_ticks_ += ticks);
+  const std::int64_t doubted = std::exchange(doubted_ticks_, 0);
 
   const MatchClock& clock = referee_.clock();
-  tally_.came_due(ticks);
+  tally_.came_due(doubted + ticks);
   tally_.stepped(ticks, progress.steps, progress.replayed);
-  tally_.late(ticks - 1, clock.due(first));
+  tally_.late(doubted + ticks - 1, clock.due(first - doubted));
   if (sessions_.published() == last_due_) {
     commons_.departures.push_back({group_.self().token, clock.due(last_due_)});
   } else if (referee_.gate().publishable(last_due_) < last_due_) {

@@ -105,8 +105,9 @@ class Authority {
   Sessions sessions_;
   Tally tally_;
 
-  Tick last_due_;    ///< The newest tick that tick() has seen due.
-  Tick last_frame_;  ///< And the newest for which it made a frame.
+  Tick last_due_;                   ///< The newest tick that tick() has seen due.
+  Tick last_frame_;                 ///< And the newest for which it made a frame.
+  std::int64_t doubted_ticks_ = 0;  ///< Not yet in the tally.
   std::optional<Instant> serving_since_;
 
   Replica& committed_;

@@ -102,6 +102,8 @@ TEST(Overload, StandbysThatAllStallCostTheStallAndNoElection) {
   story.expect_smooth_play(player);
   EXPECT_EQ(story.tally.takeovers, 0);
   EXPECT_LT(longest_gap(story), 700ms);
+  const ShardCounters counters = story.loads().at(0).counters;
+  EXPECT_GE(counters.late_ticks + counters.gated_ticks, 24U) << "The stall, less a lease, is owned up to";
   story.conclude();
 }
 
