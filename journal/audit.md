@@ -64,3 +64,44 @@ wait was 514 ms.
   the authority some datagram at that moment, but nothing showed that it was the input. Only a datagram long enough to hold inputs now counts.
 - **Assumed: the first run would find many faults.** Promises 1 to 4 held from the first run on, which is why each check has a forgery:
   silence from a checker means nothing until it has been seen to speak.
+
+## The second round: spectators, orders, recordings, the feed, retention and AF_XDP
+
+Tracer now marks commands and orders too, so they are judged by the same history. A spectator's view is one more node of the tree, and
+the newest input in it dates it, which gives the delay a bound that needs no relay's clock. Recordings go through `tidewater replay`.
+
+**Seeing a stale frame.** A client drops frames of an older epoch, so an honest player cannot show that the lease works. One player of
+each match is now blinkered during an ambush: it hears only the old authority, and its socket's timestamps say when each frame came.
+The first AF_XDP runs proved nothing, as the veth's `xdp_tx` counter showed: frames wait for arriving packets only in a shard that gets 24,000
+datagrams a second. A hundred matches on one relay would have made the audit the bottleneck, so `--throng` sends junk, and the report counts
+the exchanges. With the deadline test cut out of the XDP program, seed 7023 then showed a frame 455 ms after its successor's first.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| An expired result came back | 4 matches in seed 7001, on both back ends: `410` from three relays, then `200` for good once the retention was removed. It was called expired by the clock, up to a second before its row was emptied | Fixed in 1b0cf8e |
+| One lost disk destroyed recordings while no relay said that it was mending | 5 recordings in seed 7015 and 19 in 7031, each after an earlier restart on a corrupt disk. That relay vouched for pieces that it had not read, and its holes were exactly where the downloads broke off | Fixed in 5238814. Both seeds then passed |
+| `sites` that names a site which has just left the mesh file is a `400` | 8 creations in seeds 7002 to 7015 | Left: the message names the cause. The audit allows it only while a site is out |
+| After any home restarts, a short recording is `not_finished` for 30 s before it is `recording_incomplete` | Seed 7004 | Left: it is never served. The audit takes either |
+| Results expire up to a second early | Homes count whole seconds | Left, and the audit allows that second |
+| A result expired over 2.6 s late | Once, in seed 7001 after the fix above. One home's disk was full as it was saved, and another stored it 3 s after the first | Left: each home counts from its own copy. After such a fault the audit counts from the fault's end |
+| During an upgrade, old and new relays give different bytes for one result | New ones add `kicked` and `former_players` | Replies may gain keys. In an upgrade the audit allows added keys and nothing else |
+
+The last five were first reported as broken by checks of this round, and the checks were then narrowed to what the docs promise.
+
+## Which other checks became looser
+
+Every change since 6fa9d79 to a fault test or a checker was read against what it replaced.
+
+| Change | Against the first release |
+|---|---|
+| A lapse adds its length, up to 1 s, to the 100 ms by which a deposed authority's frame may trail (ffcb1e2) | **Looser**, and what it excuses is not counted. Across machines every change of authority is filed as a lapse of 1 s (0aff27d), so there the slack is always 1.1 s. The simulator has no lapses, and the audit allows 1 ms |
+| An authority in doubt counts no ticks (baeecb5) | The same if it is then deposed. **Looser** if it keeps office: that outage used to show as a takeover, and is now in none of `ticks`, `late_ticks` and `gated_ticks` |
+| Limits on the delay of verdicts and confirmations follow the tick rate (115b076) | **Looser** by 33 ms at 30 Hz and 67 ms at 20. The same from 60 Hz |
+| A site's load is read at a match's creation, not at its request (3f37277) | **Looser** in a surge: more sites count as full, so the limit on regret judges fewer choices |
+| The simulator's second covers partitions, bad links and lossy trunks (6b6f513) | Stricter. Failures then took back part of the gain (b5e2c63, 296de56), and `docs/verification.md` lists what is left out |
+| A saved result that is presumed lost is a violation; the feed, commands and spectators are checked | Stricter |
+| Storms also starve relays, and a relay reads changed mesh files in order | The same rules. Every seed now draws other faults |
+| The test of repair's cost waits 3 s for the feed's keepers first | The same bound on the same repair |
+| Late bots act as of when they were due (3f37277) | The same: their waits count from the earlier time |
+| The fleet's tests: `remember` in place of a hollow match (2a04bcd); one part runs beside its relay (cdd374c) | The same assertions, and three more |
+| The stories | Only additions |

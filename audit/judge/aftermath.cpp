@@ -27,6 +27,16 @@ bool says_expired(const Answer& answer) {
   return answer.body.find("result_expired") != std::string::npos;
 }
 
+// Each home counts from when it stored its copy. A fault sends the third copy to another home, later.
+Time stored_by(const Case& c) {
+  Time latest = std::max(c.saved_at, c.record.upgraded_at);
+  for (const Episode& episode : c.episodes) {
+    if (episode.began <= c.saved_at + 1s && episode.ended >= c.saved_at - 1s)
+      latest = std::max(latest, episode.ended + kExpirySlack);
+  }
+  return latest;
+}
+
 }  // namespace
 
 void check_recording(Case& c) {
@@ -118,8 +128,7 @@ void check_retention(Case& c) {
                 evidence);
     }
     if (answer.last_word && answer.asked > in_force.began + kExpirySlack &&
-        std::min(answer.asked, in_force.ended) >
-            std::max(c.saved_at, c.record.upgraded_at) + c.record.retention + kExpirySlack) {
+        std::min(answer.asked, in_force.ended) > stored_by(c) + c.record.retention + kExpirySlack) {
       c.require("expired-says-so", says_expired(answer), evidence);
     }
   }
