@@ -86,3 +86,17 @@ meshes, in separate processes, on the same twelve cores. Over veth at 980b143, i
 
 So threads cost each other nothing, and the loss is the machine's. A plain loop run 24 at once took from 0.93 to 1.8 times as
 long as one alone, which suggests that some virtual cores are halves of real ones. `bench --threads` now runs all three.
+
+### Where it stands now
+
+At 0aff27d, on the EPYC, in matches per core:
+
+| | Floor | ENet | Tidewater | Target | Reached |
+|---|---|---|---|---|---|
+| veth | 720, 773, 760 | 185, 196, 199 | 420, 407, 418 | 2.0 times ENet | 2.13 times |
+| Loopback | 326, 322, 277 | 235, 198, 198 | 222, 187 | 70% of the floor | 63% |
+
+Over veth two more of Tidewater's runs do not count: 98.7% of frames were on time at 275 matches a relay, and 99.57% in one of
+three at 220. Nor does one of the floor's, at 525. In the loopback contest the host began to take the machine's cores away after the
+first round, and four of Tidewater's runs missed; that first round alone gives 68%. A comparison of threads made just after it was
+spoiled in the same way (under 89% on time). The earlier one gave 71% over veth and 84% on sockets, one run each, against 85%.
