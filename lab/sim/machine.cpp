@@ -346,7 +346,7 @@ void Machine::arrive(Datagram datagram) {
 
 bool Machine::is_working() const {
   return is_running() && work_per_reading == 0ns && starvation == Starvation{} &&
-         around_.timeline.now() >= process_->any_thread_stopped_until;
+         around_.timeline.now() >= std::max(process_->any_thread_stopped_until, clock.still_until);
 }
 
 bool Machine::is_draining() const {
