@@ -11,6 +11,10 @@ constexpr Duration kNeighbourPeriod = 100ms;
 constexpr Duration kChoosingPeriod = 1s;
 constexpr Duration kTurnPeriodMin = 1s;
 constexpr std::size_t kChecksPerBeat = 50;
+/// On a congested network relays flap, news of each has everybody probe it, and that congests it further. So
+/// checks come out of a budget, which holds one for every relay and these few more, and refills slowly.
+constexpr double kChecksSpare = 200;
+constexpr double kChecksPerSecond = 50;
 
 constexpr Duration kRetryPeriod = 50ms;
 /// Time for five more probes, beyond one round trip to miss the first echo and another to hear theirs.
@@ -41,6 +45,7 @@ Watch::Watch(Context& context)
       run_(context.random()),
       atlas_(context.mesh),
       turn_(context.self),
+      checked_(context.self),
       beat_at_(context.now) {
   mesh_changed();
   publish({});
@@ -70,6 +75,7 @@ void Watch::mesh_changed() {
 
 void Watch::tell_all() {
   for (const auto& [id, record] : records_) to_check_.insert(id);
+  checks_left_ = static_cast<double>(records_.size()) + kChecksSpare;
   outdated_ = true;
 }
 
@@ -233,10 +239,14 @@ void Watch::beat() {
   while (!rumours_.empty() && rumours_.front().until <= now) rumours_.pop_front();
   chase_unanswered();
 
-  for (std::size_t count = 0; count < kChecksPerBeat && !to_check_.empty(); ++count) {
-    // From our own id on, or a whole mesh that starts at once would all probe the same relay.
-    const auto next = to_check_.upper_bound(context_.self);
-    const RelayId id = to_check_.extract(next != to_check_.end() ? next : to_check_.begin()).value();
+  checks_left_ = std::min(checks_left_ + kChecksPerSecond * std::chrono::duration<double>(kBeat).count(),
+                          static_cast<double>(records_.size()) + kChecksSpare);
+  for (std::size_t count = 0; count < kChecksPerBeat && checks_left_ >= 1 && !to_check_.empty(); ++count) {
+    --checks_left_;
+    // In turn, from our own id on, or a whole mesh that starts at once would all probe the same relay.
+    const auto next = to_check_.upper_bound(checked_);
+    const RelayId id = checked_ =
+        to_check_.extract(next != to_check_.end() ? next : to_check_.begin()).value();
     probe(id, records_.at(id));
     unanswered_.try_emplace(id, now);
   }

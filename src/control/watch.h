@@ -90,7 +90,9 @@ class Watch {
   std::vector<Distance> distances_;  ///< From here, as of the last view.
 
   std::vector<RelayId> neighbours_;
-  RelayId turn_;                           ///< The last that was probed in turn.
+  RelayId turn_;     ///< The last that was probed in turn.
+  RelayId checked_;  ///< The last that was checked.
+  double checks_left_ = 0;
   std::set<RelayId> to_check_;             ///< Waiting for the pace to allow it.
   std::map<RelayId, Instant> unanswered_;  ///< When each was first probed.
   std::deque<Rumour> rumours_;

@@ -123,5 +123,21 @@ TEST(Feed, IsBoundedAndSaysWhatWasMissed) {
   EXPECT_EQ(second.entries.at(0).ticks, first.entries.back().ticks + 1);
 }
 
+TEST(Storm, NewsOfFlappingRelaysDoesNotFeedOnItself) {
+  Plan plan = europe(8);
+  for (MockMesh::SitePlan& site : plan) site.relays = 12;
+  World world(plan);
+  world.loss = 0.5;
+  world.run_for(6s);
+  const MockMesh::Machine& machine = world.machine(world.any());
+  const std::uint64_t before = machine.datagrams_sent;
+  world.run_for(1s);
+  EXPECT_LT(machine.datagrams_sent - before, 1000);
+
+  world.loss = 0;
+  world.run_for(5s);
+  for (const Relay& relay : world.mesh().relays) EXPECT_TRUE(world.sees_up(world.any(), relay.id));
+}
+
 }  // namespace
 }  // namespace tw::test
