@@ -60,6 +60,8 @@ void crash_to(World& world, Node relay, Duration span, MemoryStore old) {
   crash(world, relay, span);
   MemoryStore& disk = world.machines[relay]->disk;
   if (disk.copies().size() > old.copies().size()) ++world.disk_losses;
+  for (const MatchId& match : disk.unfinished())
+    world.births_erased[match] += old.unfinished().contains(match) ? 0 : 1;
   world.timeline.note("its disk goes from {} results to {}", disk.copies().size(), old.copies().size());
   disk = std::move(old);
   disk.set_full(false);

@@ -14,6 +14,13 @@ struct Reading {
   std::map<MatchId, MatchEnding> endings;
 };
 
+/// It left no result, and faults have emptied every disk that knew of it, which is at least two.
+bool left_no_trace(World& world, const Fixture& match) {
+  const auto knows = [&](const auto& machine) { return machine->disk.unfinished().contains(match.id()); };
+  return !match.result() && world.births_erased[match.id()] >= 2 &&
+         std::ranges::none_of(world.machines, knows);
+}
+
 }  // namespace
 
 void check_feed(World& world) {
@@ -22,7 +29,7 @@ void check_feed(World& world) {
   const auto is_missing = [&](const std::unique_ptr<Fixture>& fixture) {
     if (!fixture->is_created()) return false;
     const auto found = reading->endings.find(fixture->id());
-    if (found == reading->endings.end()) return true;
+    if (found == reading->endings.end()) return !left_no_trace(world, *fixture);
     const std::optional<MatchResult>& result = fixture->result();
     const MatchEnding& ending = found->second;
     return result && (ending.presumed_lost || ending.reason != result->reason ||

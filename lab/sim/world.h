@@ -78,6 +78,8 @@ class World : MachineObserver, Wiretap::Listener {
   Tally tally;
   /// Times that a disk lost what it had synced. A saved result must outlive one.
   unsigned disk_losses = 0;
+  /// How many disks have lost their note that a match was born.
+  std::map<MatchId, unsigned> births_erased;
   bool leases_trusted = true;
   bool site_retired = false;
   /// Lets faults strike at the moments that matter.

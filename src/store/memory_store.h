@@ -23,6 +23,7 @@ class MemoryStore : public Store {
   void corrupt(const MatchId& match);
 
   [[nodiscard]] const std::map<MatchId, store::Copy>& copies() const { return copies_; }
+  [[nodiscard]] const std::set<MatchId>& unfinished() const { return unfinished_; }
 
  private:
   store::Answer perform(const store::Put& put);
