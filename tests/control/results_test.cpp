@@ -43,6 +43,21 @@ TEST(Inquiry, FollowsAMatchFromBirthToResultThroughAnyRelay) {
   EXPECT_TRUE(is<reply::Saved>(world.ask(far, request::End{match})));
 }
 
+TEST(Inquiry, LeavesOutAStandbyThatTheRelayAskedHasDroppedFromItsFile) {
+  World world(europe(8));
+  const reply::Created created = world.create("london");
+  Plan smaller = europe(8);
+  std::erase_if(smaller, [&](const auto& site) { return site.city == created.seats.at(1).site; });
+  world.rewrite_mesh(smaller);
+  const RelayId far = world.relay_at("warsaw");
+  world.reload(far);
+
+  using testing::Field;
+  EXPECT_THAT(std::get<reply::Live>(world.ask(far, request::LookUp{created.match})).seats,
+              testing::ElementsAre(Field(&reply::Seat::relay, created.seats.at(0).relay),
+                                   Field(&reply::Seat::relay, created.seats.at(2).relay)));
+}
+
 TEST(Inquiry, TellsAPlayerWhereItsMatchIsOrHowItEnded) {
   World world(europe(8));
   const MatchId live = world.create("london").match;
