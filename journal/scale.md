@@ -1,6 +1,8 @@
 # Trials across machines, and what limited them
 
-The figures are in docs/scale.md. The fault runs and the first load runs were at ee21a4e, and the rest at about 37e914b.
+Today's figures are in docs/scale.md. Items 1 to 8 are from the first release (ee21a4e to about 37e914b), whose load runs
+held the service level at 120 matches on three relays and ended at 3,045 on 47. The 256-machine runs were at aa4966b
+with the change of e616659, the fault run at 479203f with the same, and the last 1,000-relay run at cd015d2.
 
 ## The design: parts that share nothing
 
@@ -42,7 +44,50 @@ socket. They cost about 17 ms of CPU a match-second on these machines, two to fo
    could not reach two or three others, and the worst 764. No request was refused, and the slowest took 4.2 s, which
    fits one 4 s timeout and a second try. But 826 of 978 relays still said they were catching up after five minutes.
    The flag in the status needs a finished comparison with every other relay, though the rule for answering about
-   one match allows stragglers. So one unreachable relay holds it down. Results stay readable. It is not fixed, and it matters because
-   the recipe for removing a relay waits on that flag.
+   one match allows stragglers. So one unreachable relay holds it down. Results stay readable. Item 9 has the fix.
 8. **One match of 4,157 was lost** there. Its seats were Los Angeles, Lima and Sydney, and the kill of that Lima relay
    fell in the same second as the destruction of Sydney. Three seats outlive one failure at a time.
+
+## Toward launch load
+
+9. **Catching up.** The flag now waits only for relays that are up or that share a slot, and names those it awaits
+   (f080d5c). I considered letting a home vouch while one fellow home is down. That is wrong: a result on two homes, one
+   emptied and one down, would be denied. What is safe is to vouch on condition that every home has just read its disk,
+   which covers a broken link between two homes. 943 of 980 relays then caught up, against 152 of 978.
+10. **Bots beside the relay were better after all.** Item 3 was on 4-core machines with a socket for each bot. With eight
+    cores, one shared socket to the local relay, and `prefer` to keep a part's matches there, six machines took 470
+    matches each. Pinning would have skipped admission and spill, so I added the weaker option.
+11. **Priority.** At nice -10, the tunnel's own level, 2 to 9% of frames were late at 470 matches. `SCHED_FIFO` gave 0.04
+    to 1.2%. Pinning the threads and keeping their cores awake gave 0.04 to 0.6%, but starved the bots.
+12. **Trunk datagrams were nearly empty.** Standbys were drawn from every relay of the near sites, so a thread talked to
+    25 peers. Partners (e616659; its parent is the loser), on 30 machines with 250 matches each:
+
+    | | Datagrams a second, each way | Matches per core | Tunnel and the rest, cores |
+    |---|---|---|---|
+    | Any relay | 30,000 | 149 | 1.38 |
+    | Partners | 12,000 | 162 | 0.88 |
+
+    A first simulated launch with partners peaked at 100% after the site's loss, and I blamed them. Then one without
+    them peaked at 116%. Partners now give way for as long as groups are re-forming, and six seeds peak at 81 to 95%, but
+    I have not shown that this is why. The rare peak is unexplained.
+13. **The checker blamed relays for a slow link.** It dated a frame by its arrival, so frames that were queued for 105 to
+    579 ms round a handoff looked like a deposed authority's. The evidence also names the oldest input in the window,
+    not the one that is missing, which misled me. My first fix filed a whole match as a lapse (ffcb1e2), and that switched
+    off another rule. Now only the second after a change of epoch is one (0aff27d). A collapsed link still exceeds it.
+14. **Two runs were spoiled by my launcher**, which left old relays on four machines and wiped disks while others were
+    still reading results. They showed results "denied". Each run now has a secret of its own.
+15. **Links collapse, and stay so.** 470 matches a machine ran on 6 machines and collapsed on 30, as did 400; on 256, 350
+    did. When a machine falls behind, its clients raise the alarm and its relay hands matches off. Both move datagrams
+    from loopback to a link that carries 110,000 a second. Killing a relay with 470 matches gave stalls of 4.7 s, with 153
+    of 3.4 s, and with 101 and 113 of 324 and 356 ms. Bots that entered by a local relay, bundled on trunks, would avoid
+    this. It was not built. Giving noisy hosts fewer matches did not prevent it, since the noise moves.
+16. **Item 4's guess was right.** Late frames follow each machine's own stalls (0.996). Choosing the quietest 24, 18 and
+    twice 15 of 48 machines did not hold the service level either: each run had one to five relays under 99.9%.
+17. **A probe storm.** With two relays on each of 500 one-core machines, an idle relay sent 1.2 MB a second. Each flap was
+    news, news had everybody probe, and the probes made more flaps. Creating a match took 880 ms at the median, 31 were
+    refused, and 9 saved results could not be read in time, which a part reports as violations. My launcher's time limit
+    also killed 40 relays in that run. Checks now have a budget (cd015d2). The next run sent 85 kB a second and created
+    in 59 ms. The price is that news spreads slowly once the budget is spent; neighbours are probed regardless.
+
+The control plane was never the limit under load: 0.03 of a core a relay at 61,000 matches and 525 results a second.
+Item 3's stall of 2.2 s was not found again. It fits item 15, but that is a guess.
