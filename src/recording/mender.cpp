@@ -67,8 +67,8 @@ void Mender::beat() {
   confess();
   if (sweeping_.empty() && host_.now() >= sweep_at_ && figures_.usage.recordings > 0) begin_sweep();
   if (!sweeping_.empty()) advance();
-  figures_.mending =
-      confessions_owed_ > 0 || (figures_.usage.recordings > 0 && !(sweeping_.empty() && doubted_.empty()));
+  figures_.mending = confessions_owed_ > 0 || outbox_.mending() ||
+                     (figures_.usage.recordings > 0 && !(sweeping_.empty() && doubted_.empty()));
 }
 
 void Mender::begin_sweep() {
@@ -164,7 +164,7 @@ void Mender::conclude(const Check& check) {
   const Holdings& ours = check.heard.at(host_.self());
   const std::size_t wanted = host_.copies_wanted(check.match);
   for (const Span& span : short_of(ours.spans, theirs, wanted)) shortages_.push_back({check.match, span});
-  if (ours.length && lengths < wanted) outbox_.add({{check.match, {*ours.length, *ours.length}, true}});
+  if (ours.length && lengths < wanted) outbox_.mend({check.match, {*ours.length, *ours.length}, true}, {});
 }
 
 void Mender::on(Pulled pulled) {
@@ -178,7 +178,7 @@ void Mender::on(Pulled pulled) {
     if (!copied_bytes_.take(kCopyRate, host_.now(), bytes)) return;
     ++figures_.pieces_mended;
     shortage.span.first = pulled.span.end;
-    outbox_.add_frame({shortage.match, pulled.span}, std::move(pulled.frame));
+    outbox_.mend({shortage.match, pulled.span}, std::move(pulled.frame));
   }
   if (!found || shortage.span.first >= shortage.span.end) shortages_.pop_front();
   advance();

@@ -29,8 +29,9 @@ void Outbox::add(Cut cut) {
   pursue(entry);
 }
 
-void Outbox::add_frame(const Label& label, Bytes frame) {
-  pursue(open({.cut = {label}, .frame = std::move(frame)}));
+void Outbox::mend(const Label& label, Bytes frame) {
+  ++mending_;
+  pursue(open({.cut = {label}, .frame = std::move(frame), .mends = true}));
 }
 
 Outbox::Parcels::iterator Outbox::open(Parcel parcel) {
@@ -123,6 +124,7 @@ void Outbox::schedule(Parcels::iterator entry, Instant due) {
 
 void Outbox::close(Parcels::iterator entry, bool kept) {
   ++(kept ? figures_.pieces_kept : figures_.pieces_short);
+  mending_ -= entry->second.mends ? 1 : 0;
   figures_.waiting_bytes -= entry->second.cost_bytes;
   agenda_.erase({entry->second.due, entry->first});
   parcels_.erase(entry);

@@ -22,8 +22,9 @@ class Outbox {
   Outbox(Host& host, Figures& figures) : host_(host), figures_(figures) {}
 
   void add(Cut cut);
-  /// A piece from our own disk.
-  void add_frame(const Label& label, Bytes frame);
+  /// A piece from our own disk. With no frame, it only says where the recording ends.
+  void mend(const Label& label, Bytes frame);
+  [[nodiscard]] bool mending() const { return mending_ > 0; }
   void on(RelayId from, const Offered& offered);
   void beat();
 
@@ -40,6 +41,7 @@ class Outbox {
   struct Parcel {
     Cut cut;  ///< Its items are dropped once there is a frame.
     Bytes frame;
+    bool mends = false;
     std::size_t cost_bytes = 0;
     Instant since;
     Instant due = kNever;
@@ -60,6 +62,7 @@ class Outbox {
   Compressor compress_;
   TokenBucket sent_bytes_;
   bool hurried_ = false;
+  std::size_t mending_ = 0;
 };
 
 }  // namespace tw::recording

@@ -190,6 +190,24 @@ TEST(Recordings, OutliveEveryDiskIfEachIsReplacedInTurn) {
   EXPECT_EQ(story.verify(running, story.home(finished, 1)), std::nullopt);
 }
 
+TEST(Recordings, AreWholeOnTwoSitesTheMomentThatMendingEnds) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  story.run_for(10s);
+  story.finish(match);
+  story.run_for(40s);
+  const Node survivor = story.home(match, 1);
+  story.lose_with_its_disk(story.home(match, 0), 2s);
+  for (const bool mending : {true, false}) {
+    for (int looks = 0; story.figures(survivor).mending != mending; ++looks) {
+      ASSERT_LT(looks, 1000);
+      story.run_for(20ms);
+    }
+  }
+  story.lose_with_its_disk(survivor, kForGood);
+  EXPECT_EQ(story.verify(match, story.home(match, 2)), std::nullopt);
+}
+
 TEST(Recordings, AreCopiedAgainWhenARunningRelayFindsThatItHasLostThem) {
   Recorded story;
   Fixture& match = story.play_recorded();
