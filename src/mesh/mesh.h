@@ -70,7 +70,7 @@ struct Mesh {
 
 /// What a relay last said of its load.
 struct RelayLoad {
-  static constexpr std::uint16_t kPressedPermille = 540;
+  static constexpr std::uint16_t kPressedPermille = 700;
   /// A standby's cost, as a share of an authority's.
   static constexpr double kStandbyWeight = 0.3;
 

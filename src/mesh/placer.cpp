@@ -63,7 +63,7 @@ bool Placer::our_turn(double share) const {
 double Placer::share_for(const Relay& target) const {
   const RelayLoad& ours = view_.of(me_).load;
   const double affordable =
-      1e6 * cores_below(RelayLoad::kPressedPermille + 60, target) / (ours.match_microcores + 1);
+      1e6 * cores_below(RelayLoad::kPressedPermille + 100, target) / (ours.match_microcores + 1);
   return std::min<double>(view_.of(target).load.room, affordable) / (2.0 * ours.leading + 1);
 }
 

@@ -8,9 +8,6 @@ namespace {
 constexpr Duration kPatience = 30s;
 /// A relay on a busy host has room one moment and none the next. Moving matches to it only adds work.
 constexpr Duration kRespite = 5s;
-/// From this load on, frames begin to be late, and matches that lose little by it go to a quieter site.
-constexpr int kUnevenPermille = 620;
-constexpr int kDetourMaxMs = 10;
 
 }  // namespace
 
@@ -34,14 +31,10 @@ const Relay* Placer::leader_at(SiteIndex site, bool pinned) const {
 
 /// The best other site for the players, or the match would soon move again.
 const Relay* Placer::relief() const {
-  const bool overloaded = view_.shedding[me_.port_for(placing_.match)];
-  if (!overloaded && view_.of(me_).load.busy_permille < kUnevenPermille) return nullptr;
+  if (!view_.shedding[me_.port_for(placing_.match)]) return nullptr;
   for (const SiteLag& lag : placing_.spec.sites) {
     const std::optional<SiteIndex> site = mesh_.find_site(lag.site);
-    const Relay* const leader =
-        site && *site != me_.site && (overloaded || lag_ms(*site) <= lag_ms(me_.site) + kDetourMaxMs)
-            ? leader_at(*site, false)
-            : nullptr;
+    const Relay* const leader = site && *site != me_.site ? leader_at(*site, false) : nullptr;
     if (leader != nullptr) return our_turn(std::min(kShedShare, share_for(*leader))) ? leader : nullptr;
   }
   return nullptr;
