@@ -80,13 +80,15 @@ the exchanges. With the deadline test cut out of the XDP program, seed 7023 then
 |---|---|---|
 | An expired result came back | 4 matches in seed 7001, on both back ends: `410` from three relays, then `200` for good once the retention was removed. It was called expired by the clock, up to a second before its row was emptied | Fixed in 1b0cf8e |
 | One lost disk destroyed recordings while no relay said that it was mending | 5 recordings in seed 7015 and 19 in 7031, each after an earlier restart on a corrupt disk. That relay vouched for pieces that it had not read, and its holes were exactly where the downloads broke off | Fixed in 5238814. Both seeds then passed |
+| Recordings were lost with every piece on two disks | 9, in seeds 9001, 9003 and 9109: the mark of the end was on neither. The mender sent that mark 2 s after the pieces, having said that it was done, and the other disk was lost in between | Fixed in cfda76e. Each seed was run once more, at 4d83d6a, and passed |
+| A look-up lists a seat with no name | Once, in seed 9001, as its relay left the mesh file | Fixed for standbys in 7b5958a. The check of sites passes over such a seat |
 | `sites` that names a site which has just left the mesh file is a `400` | 8 creations in seeds 7002 to 7015 | Left: the message names the cause. The audit allows it only while a site is out |
 | After any home restarts, a short recording is `not_finished` for 30 s before it is `recording_incomplete` | Seed 7004 | Left: it is never served. The audit takes either |
 | Results expire up to a second early | Homes count whole seconds | Left, and the audit allows that second |
 | A result expired over 2.6 s late | Once, in seed 7001 after the fix above. One home's disk was full as it was saved, and another stored it 3 s after the first | Left: each home counts from its own copy. After such a fault the audit counts from the fault's end |
 | During an upgrade, old and new relays give different bytes for one result | New ones add `kicked` and `former_players` | Replies may gain keys. In an upgrade the audit allows added keys and nothing else |
 
-The last five were first reported as broken by checks of this round, and the checks were then narrowed to what the docs promise.
+The last six were first reported as broken by checks of this round, and the checks were then narrowed to what the docs promise.
 
 ## Which other checks became looser
 
@@ -95,11 +97,12 @@ Every change since 6fa9d79 to a fault test or a checker was read against what it
 | Change | Against the first release |
 |---|---|
 | A lapse adds its length, up to 1 s, to the 100 ms by which a deposed authority's frame may trail (ffcb1e2) | **Looser**, and what it excuses is not counted. Across machines every change of authority is filed as a lapse of 1 s (0aff27d), so there the slack is always 1.1 s. The simulator has no lapses, and the audit allows 1 ms |
-| An authority in doubt counts no ticks (baeecb5) | The same if it is then deposed. **Looser** if it keeps office: that outage used to show as a takeover, and is now in none of `ticks`, `late_ticks` and `gated_ticks` |
+| An authority in doubt counts no ticks (baeecb5) | The same if it is then deposed. It hid the outage of one that kept office, until 2c0fbfd counted those ticks as late |
 | Limits on the delay of verdicts and confirmations follow the tick rate (115b076) | **Looser** by 33 ms at 30 Hz and 67 ms at 20. The same from 60 Hz |
 | A site's load is read at a match's creation, not at its request (3f37277) | **Looser** in a surge: more sites count as full, so the limit on regret judges fewer choices |
 | The simulator's second covers partitions, bad links and lossy trunks (6b6f513) | Stricter. Failures then took back part of the gain (b5e2c63, 296de56), and `docs/verification.md` lists what is left out |
-| A saved result that is presumed lost is a violation; the feed, commands and spectators are checked | Stricter |
+| The simulator expects no play from a relay whose clock stands still (49091f5) | **Looser**, after a failure. The promises assume clocks that run within 3% of each other |
+| A saved result that is presumed lost is a violation; the feed, commands and spectators are checked | Stricter. The feed's check then came to excuse a match that every disk had lost (012e83d) |
 | Storms also starve relays, and a relay reads changed mesh files in order | The same rules. Every seed now draws other faults |
 | The test of repair's cost waits 3 s for the feed's keepers first | The same bound on the same repair |
 | Late bots act as of when they were due (3f37277) | The same: their waits count from the earlier time |
