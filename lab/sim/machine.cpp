@@ -46,6 +46,11 @@ class Machine::Thread {
     if (when < next_turn_) turn_at(when);
   }
 
+  /// One that is still at work keeps its turn, or its datagrams would overtake those that it has yet to send.
+  void resume() {
+    if (held_back_) wake_after({});
+  }
+
  protected:
   virtual void turn() = 0;
 
@@ -92,7 +97,8 @@ class Machine::Thread {
     next_turn_ = when;
     timeline_.at(when, [this] {
       if (process_.ended || timeline_.now() != next_turn_) return;
-      if (timeline_.now() < process_.paused_until) return turn_at(process_.paused_until);
+      held_back_ = timeline_.now() < process_.paused_until;
+      if (held_back_) return turn_at(process_.paused_until);
       next_turn_ = kNever;
       worked_ = {};
       turn();
@@ -100,6 +106,7 @@ class Machine::Thread {
   }
 
   Instant next_turn_ = kNever;
+  bool held_back_ = false;  ///< Its turn has come during a pause.
   std::vector<std::pair<Datagram, Instant>> inbox_;
   std::vector<std::pair<Datagram, Instant>> reading_;
   std::vector<std::pair<Datagram, Instant>> outbox_;
@@ -315,6 +322,15 @@ void Machine::pause(Duration span) {
   if (!is_running()) return;
   process_->paused_until = std::max(process_->paused_until, around_.timeline.now() + span);
   process_->any_thread_stopped_until = std::max(process_->any_thread_stopped_until, process_->paused_until);
+}
+
+void Machine::resume() {
+  const Instant now = around_.timeline.now();
+  clock.resume(now);
+  if (!is_running() || process_->paused_until <= now) return;
+  process_->paused_until = process_->any_thread_stopped_until = now;
+  process_->control->resume();
+  for (const auto& shard : process_->shards) shard->resume();
 }
 
 void Machine::pause_inside(PortIndex port, unsigned readings, Duration span, bool whole_process) {

@@ -61,6 +61,8 @@ class Machine : public Host {
   /// The process exits when it has drained.
   void drain();
   void pause(Duration span);
+  /// Cuts every pause short, and sets a clock that stands still going.
+  void resume();
   /// Stops a shard inside the `readings`-th reading of the clock from now, wherever in its code that is.
   /// If `whole_process`, the other threads stop with it.
   void pause_inside(PortIndex port, unsigned readings, Duration span, bool whole_process);

@@ -67,6 +67,12 @@ struct LocalClock {
     offset -= read(still_until) - reading;
   }
 
+  void resume(Instant true_time) {
+    const Instant reading = read(true_time);
+    still_until = std::min(still_until, true_time);
+    offset -= read(true_time) - reading;
+  }
+
   [[nodiscard]] Instant read(Instant true_time) const {
     true_time = std::max(true_time, still_until);
     return true_time + offset + true_time.time_since_epoch() * drift_ppm / 1'000'000;

@@ -99,6 +99,8 @@ void World::end_fault(Fault& fault) {
 
 void World::heal() {
   for (Fault& fault : faults_) end_fault(fault);
+  // Pauses overlap, so no one of them has this as its undoing.
+  for (const auto& machine : machines) machine->resume();
 }
 
 bool World::has_passing_faults() const {

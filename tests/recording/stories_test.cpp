@@ -335,7 +335,7 @@ TEST(Recordings, AreWholeAfterOneFaultAndNeverWrongAfterMany) {
     story.run_for(5s);
     story.conclude();
     if (!match.result()) continue;
-    // A pause or a drain runs its course even after the healing, and an orphaned seat holds up a drain.
+    // A drain runs its course even after the healing, and an orphaned seat holds up a drain.
     const auto is_back = [](const auto& machine) {
       machine->start();
       return machine->is_working() && !machine->is_draining();

@@ -218,6 +218,19 @@ TEST(Resumed, ADrainCostsPlayersUnderATenthOfASecond) {
   story.conclude();
 }
 
+TEST(Resumed, AMatchIsSavedOnceTheSeatThatItsMajorityNeedsWakes) {
+  for (const auto stop : {fault::pause, fault::suspend}) {
+    Story story;
+    Fixture& match = story.play(wired(3));
+    const std::vector<RelayId> seats = match.roll().newest().seats;
+    stop(story, node_of(seats[1]), 70s);
+    fault::crash(story, node_of(seats[2]), kForGood);
+    story.run_for(4s);
+    story.conclude();
+    EXPECT_TRUE(match.result());
+  }
+}
+
 TEST(Resumed, AClientFindsItsMatchWhenAllThreeFirstRelaysAreGone) {
   Layout layout = region();
   layout.sites.push_back({{20, 2}});
