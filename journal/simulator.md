@@ -86,3 +86,14 @@ An authority on a link with 31% loss holds a lease often enough to escape the ru
 under half the time would, but an overloaded authority looks the same, and a takeover is the last thing that it needs. The
 cure is probably a handoff to a standby whose own links are sound, which needs standbys to report on each other. It did not: see
 `overload.md`, which also holds more faults to the second.
+
+## A healing that left a relay asleep
+
+Seed 5627 of the spectators' storm, the only failure in 6,000, "kept its majority, but has no result". Two things were wrong.
+
+- Healing called a 66 s pause ended without waking the relay. The sweeps wait for passing faults, so only stories met it. My first
+  cure woke every thread, also one that was still at work; its datagrams overtook its earlier ones, and the wiretap took that
+  for a nonce used twice (seed 3746).
+- The sleeper was needed only because another seat had drained away while the authority was cut off. A seat that had heard nothing
+  for a second did not count as held, so its relay left with the deciding vote. No check saw it, since a relay that has exited
+  counts as dead. Such a seat now holds up a drain for 15 s. Its full five minutes would outlast the service's stop time-out.

@@ -131,7 +131,8 @@ void Governor::take_stock(report::Load& load) {
       beat_costs_[beat_in_cycle(match->next_tick())] += cost;
       return;
     }
-    if (seat.adrift(period_start_) || seat.group().log().closed()) return;
+    if (seat.group().log().closed()) return;
+    if (seat.adrift(period_start_) && !seat.holds_up_drain(period_start_)) return;
     ++load.standing_by;
     const SeatId authority = seat.group().last_authority().id;
     const std::vector<SeatId>& seats = seat.group().log().seating().seats;

@@ -13,6 +13,8 @@ constexpr std::int64_t kRecordsKept = 96;
 constexpr Duration kAdriftAfter = 1s;
 /// A group that is cut apart waits this long to come together.
 constexpr Duration kOrphanWait = 5min;
+/// A drain waits only until the match is presumed lost.
+constexpr Duration kDrainWait = 15s;
 constexpr Duration kRecruitWait = 10s;
 constexpr Duration kClosedWait = 500ms;
 /// For each record, so that the estimate follows a trunk that has become slower.
@@ -210,6 +212,11 @@ down::Route Seat::route(Instant now) const {
 
 bool Seat::adrift(Instant now) const {
   return !seeded_ || now - group_.in_touch_at() > kAdriftAfter;
+}
+
+bool Seat::holds_up_drain(Instant now) const {
+  return commons_.draining && seeded_ && group_.log().seating().has(group_.self()) &&
+         now - group_.in_touch_at() <= kDrainWait;
 }
 
 bool Seat::finished(Instant now) const {

@@ -52,6 +52,8 @@ class Seat final : private Courier {
   }
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
+  /// Its relay is draining, and its group may yet come together and need its vote.
+  [[nodiscard]] bool holds_up_drain(Instant now) const;
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
 

@@ -218,6 +218,34 @@ TEST(Resumed, ADrainCostsPlayersUnderATenthOfASecond) {
   story.conclude();
 }
 
+/// One standby dies and the authority is cut off for `cut`. Returns the last standby, which is draining.
+Machine& drain_the_deciding_seat(Story& story, const Fixture& match, Duration cut) {
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  fault::crash(story, node_of(seats[2]), kForGood);
+  fault::isolate(story, node_of(seats[0]), cut);
+  story.run_for(500ms);
+  fault::drain(story, node_of(seats[1]), kForGood);
+  return *story.machines[node_of(seats[1])];
+}
+
+TEST(Resumed, ADrainWaitsForAGroupThatIsCutApart) {
+  Story story;
+  Fixture& match = story.play(wired(3));
+  const Machine& leaver = drain_the_deciding_seat(story, match, 5s);
+  story.run_for(10s);
+  EXPECT_FALSE(leaver.is_running());
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+  EXPECT_TRUE(match.result());
+}
+
+TEST(Resumed, ADrainGivesUpOnAGroupThatStaysApart) {
+  Story story;
+  const Machine& leaver = drain_the_deciding_seat(story, story.play(wired(3)), kForGood);
+  EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 17s));
+  story.conclude();
+}
+
 TEST(Resumed, AMatchIsSavedOnceTheSeatThatItsMajorityNeedsWakes) {
   for (const auto stop : {fault::pause, fault::suspend}) {
     Story story;
