@@ -74,3 +74,19 @@ slow round of the rest is 200, whatever the size. That took 1.2% of a core in a 
 once a larger mesh's tables are added; eight neighbours and half the round, 120 in all, took 0.7%. News in the beacons
 then makes a death known everywhere, but only as a hint to probe, so one relay's bad link never marks another down
 across the mesh.
+
+## Evening out a surge
+
+In `burst.toml` Frankfurt ends up 67 to 78% busy while Amsterdam is at 37 to 45%, and on a Zen 3 machine frames begin to be
+late from about 65%. Admission cannot fix that: a surge is admitted before its cost shows, and spilling early would break the
+limit on regret. So 42ba5ed moved running matches, from 62% busy, to a site under 54% that costs their worst player at most 10 ms.
+
+| Three runs each, in turn | Frames on time, worst relay | Handoffs |
+|---|---|---|
+| Without | 97.9, 91.3, 94.8% | 0, 43, 27 |
+| With | 89.2, 98.7, 99.2% | 52, 168, 176 |
+
+The host took the most CPU from the machine during the runs that did worst, so the difference is not clear, and none reached 99.9%.
+At 5% of matches each half second, the moves take longer than the limit allows for late frames. They also cost players lag for
+the rest of the match, to save an occasional 4 ms, and the lower threshold would keep matches from returning to a busy best site.
+It was taken out.
