@@ -68,3 +68,8 @@ the empty row. Deleting the row would have needed a date in every match id, or "
   the period in that second, and the result came back. The row is now emptied and synced first.
 - Converting a file of the first release rewrites no row: 0.5 s for a million, to build one index. Their endings are
   logged afterwards, in the background.
+
+## A home that is draining
+
+It used to leave lost matches to the others. Once a drain could wait 15 s for a seat, a draining home with the only disk that knew
+of a match reported it after that wait, a restart and 15 s more (seed 88624). It now keeps looking until it exits.

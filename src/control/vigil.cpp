@@ -8,7 +8,6 @@ constexpr Duration kListPeriod = 2s;
 }  // namespace
 
 void Vigil::beat() {
-  if (context_.draining) return;
   if (waiting_.empty() && context_.now >= listed_at_ + kListPeriod) {
     listed_at_ = context_.now;
     waiting_ = home_.overdue();

@@ -246,6 +246,15 @@ TEST(Resumed, ADrainGivesUpOnAGroupThatStaysApart) {
   story.conclude();
 }
 
+TEST(Resumed, ADrainingHomeReportsALostMatchThatOnlyItKnowsOf) {
+  Story story(far_flung());
+  const std::vector<RelayId> seats = story.play(wired(3)).roll().newest().seats;
+  for (const RelayId seat : {seats[1], seats[2]}) fault::crash(story, node_of(seat), 1s, fault::Disk::kEmpty);
+  fault::drain(story, node_of(seats[0]), 1s);
+  story.run_for(1s);
+  story.conclude();
+}
+
 TEST(Resumed, AMatchIsSavedOnceTheSeatThatItsMajorityNeedsWakes) {
   for (const auto stop : {fault::pause, fault::suspend}) {
     Story story;
