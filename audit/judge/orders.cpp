@@ -133,8 +133,9 @@ void check_sites(Case& c) {
   const auto check_seats = [&](const Answer& answer) {
     if (answer.status / 100 != 2) return;
     for (const json& seat : json::parse(answer.body).value("seats", json::array())) {
-      if (seat.at("site") == "") continue;  // Its relay has just left the mesh file.
-      c.require("seats-keep-to-their-sites", is_allowed(seat.at("site").get<std::string>().back() - 'a'),
+      const auto site = seat.at("site").get<std::string>();
+      if (site.empty()) continue;  // Its relay has just left the mesh file.
+      c.require("seats-keep-to-their-sites", is_allowed(site.back() - 'a'),
                 [&] { return seat.dump() + " is in " + describe(answer); });
     }
   };
