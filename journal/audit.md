@@ -90,6 +90,45 @@ the exchanges. With the deadline test cut out of the XDP program, seed 7023 then
 
 The last six were first reported as broken by checks of this round, and the checks were then narrowed to what the docs promise.
 
+## The run before the last
+
+At commit 012e83d, on 22 shared cores of a Xeon with a load average of 23 to 35, and with the default 24 matches and 10 episodes.
+
+| | Sockets | AF_XDP on veth |
+|---|---|---|
+| Seeds | 9000 to 9007, the last two with `--throng` | 9104 to 9110, all but the last with `--throng` |
+| Single faults, double faults, starvations, blackouts | 81, 39, 16, 8 | 78, 27, 14, 7 |
+| Matches, results, changes of authority | 1,922, 1,862, 967 | 1,667, 1,627, 712 |
+| Inputs with a verdict, frames | 2,380,999, 2,337,504 | 2,013,650, 1,947,366 |
+| Commands, orders | 56,176, 13,327 | 47,555, 11,374 |
+| States shown to spectators, recordings replayed | 314,547, 5,757 | 249,768, 5,146 |
+| Datagrams sent in the buffers of arriving packets | | 736,836 |
+| Stale frames, stalls | 0, 0 | 0, 0 |
+| The longest wait after a single fault | 687 ms | 658 ms |
+| Broken | `recording-is-whole`, for 7 matches | `recording-is-whole`, for 2 |
+
+Each match without a result fell silent in a blackout or another episode that may lose it. The nine recordings lost the mark of their end when two disks were
+lost within 7 s, and one look-up listed a seat without a name, which `seats-keep-to-their-sites` caught. Both are fixed. Their three seeds
+(9001, 9003 and 9109) passed at 4d83d6a, and the others were not run again.
+
+Two meshes were upgraded from the first release (6fa9d79) under that release's clients: seed 9201 on sockets with 60 matches at once, and seed
+9209 on AF_XDP with faults while the releases were mixed. Every check held, for 407 matches. Four of the old `results.db` files, with 315
+rows, were then opened by a new relay with no peer to repair from, and every row was as before.
+
+## Two drains that waited for each other
+
+The whole run was repeated at 6820019 on new seeds, and `docs/audit.md` has its figures. No recording was short without cause. Its one finding
+was in seed 12002: sites d and c were drained 82 ms apart, handed off their matches within 1.5 s, and then both stayed up. The audit
+killed d after 41 s, and c exited 0.6 s after d had restarted.
+
+My first suspect was the new wait of 15 s for a group that is cut apart (a5f8f33). But a story with a match limited to three sites, two of
+which drain, behaves as the seed did with that change and without it: play goes on, both relays are up after 41 s, and the second exits 0.12 to
+0.2 s after the first returns. With no limit on sites both exit. The two seats are the majority and have nowhere to go, so waiting is the safe choice.
+
+The audit's matches are short, but a creation that fails in a fault can leave one that nobody joins. At least five such matches lived through
+the whole wait, and expired after 66 to 102 s. Whether one was limited to those sites is not known: a finding about a relay keeps no
+match's record, and a result does not name its sites. The check and its 40 s are unchanged, and the seed was not run again.
+
 ## Which other checks became looser
 
 Every change since 6fa9d79 to a fault test or a checker was read against what it replaced.
@@ -107,4 +146,7 @@ Every change since 6fa9d79 to a fault test or a checker was read against what it
 | The test of repair's cost waits 3 s for the feed's keepers first | The same bound on the same repair |
 | Late bots act as of when they were due (3f37277) | The same: their waits count from the earlier time |
 | The fleet's tests: `remember` in place of a hollow match (2a04bcd); one part runs beside its relay (cdd374c) | The same assertions, and three more |
+| Healing wakes a paused relay and starts its clock (abdc8b3) | No check or limit changed, and the sweeps wait for pauses to end before they heal. **Milder** in the storms of the spectators' and the recordings' stories: the rare pause that outlasts the story is cut short, as other faults were. Both pass on their usual seeds with the old healing too. Seed 5627 gets its result with either this or the next change alone |
+| A drain waits 15 s for a group that is cut apart (a5f8f33) | No check changed, and one of its two stories fails without it. A relay that has drained still counts as dead, so no sweep would notice one that left with the deciding vote |
+| The audit passes over a seat with no name (1b333aa) | **Looser** than the check as first written, so the audit cannot show that 7b5958a works. A unit test does |
 | The stories | Only additions |
