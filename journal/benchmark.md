@@ -100,3 +100,7 @@ Over veth two more of Tidewater's runs do not count: 98.7% of frames were on tim
 three at 220. Nor does one of the floor's, at 525. In the loopback contest the host began to take the machine's cores away after the
 first round, and four of Tidewater's runs missed; that first round alone gives 68%. A comparison of threads made just after it was
 spoiled in the same way (under 89% on time). The earlier one gave 71% over veth and 84% on sockets, one run each, against 85%.
+
+Loopback was run twice more. With the host still contended (223 s of waiting for a core in 226 s) it gave 248, 180 and 149, or 60%,
+and Tidewater held only at 40 matches a relay. On a quiet host it gave 306, 222 and 211, or 69%. Of a socket relay's 79 µs a tick,
+54 are the floor's, so the last point has to come out of our 25.

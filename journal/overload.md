@@ -87,3 +87,10 @@ were authorities mute toward their players, after I had made clients slower to c
 
 Seed 230499 (b5e2c63) reported a breach of promise 1 from the diaries, which the exact wiretap did not see. With another seed
 for the 32-bit hash of views it passes: one of the checker's guesses had collided.
+
+## At launch load
+
+At 4d83d6a `launch-relay.toml` and `burst.toml` each held in three runs of three on a quiet 32-core Xeon, and neither held on a Zen 3
+(`docs/performance.md`). One earlier run of each on the Xeon, beside a simulator sweep on 14 cores, shows what starvation now costs.
+The bots ran 1.4 and 2.7 s late at p99, and 97.9 and 97.4% of frames were on time. The longest gap was 2.6 s. There was no
+violation and no unprovoked takeover.

@@ -60,3 +60,14 @@ for both.
 One shard leading 58 matches was sent forged Hellos, link datagrams and trunk datagrams in equal parts for ten seconds. At
 100,000 a second it was 99.98% on time, and at 300,000 it was 99.93%, at about 1 µs of its time for each. Nothing was added
 for this: each kind is refused before anything is allocated for it.
+
+## A heavy game's standbys
+
+With a step of 200 µs, 45 matches on five relays were only 98% on time, although no relay was full. A standby replayed its batch
+of 16 records in one go, which is 3.2 ms, and the next beat's frames waited behind it. The slice of 300 µs was checked between
+seats, never inside one. A standby now looks at the clock every four records.
+
+| Three seeds, in turn, on a quiet EPYC | Frames on time | Matches per core |
+|---|---|---|
+| Before | 98.11, 98.02, 98.00% | 22.4, 22.3, 21.4 |
+| After | 99.99, 100, 99.99% | 21.9, 21.5, 21.5 |

@@ -22,9 +22,9 @@ constexpr double kStepsPerTick = 6;
 constexpr double kViewsPerTick = 2;
 
 // A relay's own work for one tick, whatever the game. Fitted to the benchmark in docs/performance.md.
-constexpr double kRelayUsPerMatch = 18;
+constexpr double kRelayUsPerMatch = 13;
 constexpr double kSocketUsPerPlayer = 6.3;
-constexpr double kXdpUsPerPlayer = 3.7;
+constexpr double kXdpUsPerPlayer = 2.5;
 
 /// Each tick keeps its best time, so that being preempted in one pass does not count.
 class Timings {
