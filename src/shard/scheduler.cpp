@@ -10,6 +10,8 @@ constexpr Duration kSliceMax = 300us;
 constexpr Duration kTickSliceMin = 3ms;
 /// Work that has waited this long for spare time shares the thread equally with the ticks.
 constexpr Duration kWaitMax = 50ms;
+/// A standby looks at the clock this often, so that a heavy game's batch does not hold up the next beat.
+constexpr std::int64_t kRecordsPerLook = 4;
 constexpr std::int64_t kRecordsPerSlice = 24;
 /// Frames do not wait in the outlet for longer than this while others are made.
 constexpr Duration kFlushPeriod = 250us;
@@ -83,7 +85,11 @@ void Scheduler::run_waiting(Duration fair_share) {
     if (room == nullptr) continue;
     room->queued = false;
     if (room->seat->authority() != nullptr) note_lag(waiter.when);
-    room->seat->catch_up(kRecordsPerSlice);
+    for (std::int64_t records = 0; records < kRecordsPerSlice && room->seat->catch_up(kRecordsPerLook);
+         records += kRecordsPerLook) {
+      read_clock();
+      if (moment_.now >= slice_end) break;
+    }
     run_seat(*room);
   } while (!waiting_.empty() && moment_.now < slice_end);
   flush();

@@ -160,11 +160,11 @@ bool Seat::is_behind() const {
   return !authority_ && !broken_ && group_.log().committed() - replayed_ >= kRecordsPerBatch;
 }
 
-void Seat::catch_up(std::int64_t records_max) {
-  if (authority_ || broken_) return;
+bool Seat::catch_up(std::int64_t records_max) {
+  if (authority_ || broken_) return false;
   const LogIndex through = std::min(group_.log().committed(), replayed_ + records_max);
   const bool was_fit = replica_.fit;
-  if (!replay(replica_, replayed_, through)) return;
+  if (!replay(replica_, replayed_, through)) return false;
   replayed_ = through;
   group_.condition.fit = replica_.fit;
   trim_log();
@@ -172,6 +172,7 @@ void Seat::catch_up(std::int64_t records_max) {
     commons_.host.report(
         report::Activity{report::Activity::Kind::kNondeterminism, now_, charter_.id, group_.epoch()});
   }
+  return replayed_ < group_.log().committed();
 }
 
 bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {

@@ -30,7 +30,8 @@ class Seat final : private Courier {
 
   /// A standby replays in batches, when its shard has nothing more urgent.
   [[nodiscard]] bool is_behind() const;
-  void catch_up(std::int64_t records_max);
+  /// Says whether there is more to replay.
+  bool catch_up(std::int64_t records_max);
 
   /// The last call.
   void leave(Instant now);
