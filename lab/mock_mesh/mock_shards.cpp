@@ -11,6 +11,8 @@ constexpr Duration kLease = 200ms;
 constexpr Duration kPlacingPeriod = 500ms;
 constexpr Duration kFinishedPeriod = 1s;
 constexpr double kIdleBusy = 0.02;
+/// Of a match's cost.
+constexpr double kPlayersShare = 0.8;
 
 }  // namespace
 
@@ -55,7 +57,7 @@ void MockShards::found(RelayId relay, PortIndex port, const order::Found& order)
     return world_.report(relay, port, report::Stillborn{order.match, "no such map", true});
   const Instant now = world_.now();
   const auto [entry, fresh] = matches_.try_emplace(
-      order.match, Match{order.spec, {order.match, Epoch{1}, 0, {relay}}, now, now, now});
+      order.match, Match{order.spec, {order.match, Epoch{1}, 0, {relay}}, now, now, now, now + loading_time});
   TW_CHECK(fresh);
   tell(entry->second, report::Leading{entry->second.whereabouts});
 }
@@ -186,6 +188,8 @@ void MockShards::report_loads() {
       if (lanes == tallies.end()) continue;
       Tally& tally = lanes->second[id.lane() % lanes->second.size()];
       ++(rank == 0 ? tally.load.leading : tally.load.standing_by);
+      if (world_.now() < match.joined_at)
+        ++(rank == 0 ? tally.load.leading_unjoined : tally.load.standing_by_unjoined);
       if (rank == 1) ++tally.heir_to[match.authority()];
     }
   }
@@ -193,7 +197,8 @@ void MockShards::report_loads() {
     double demand = 0;
     PortIndex port = 0;
     for (auto& [load, heir_to] : tallies[relay.id]) {
-      const double wanted = kIdleBusy + match_cost * load.leading + standby_cost * load.standing_by;
+      const double wanted = kIdleBusy + match_cost * (load.leading - kPlayersShare * load.leading_unjoined) +
+                            standby_cost * (load.standing_by - kPlayersShare * load.standing_by_unjoined);
       demand += wanted / relay.threads;
       load.busy = std::min(1.0, wanted);
       load.heir_to.assign(heir_to.begin(), heir_to.end());

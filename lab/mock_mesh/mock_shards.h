@@ -20,6 +20,7 @@ class MockShards {
     Instant led_at;  ///< When its authority last had a majority.
     Instant placed_at;
     Instant reported_at;
+    Instant joined_at;
     int handoffs = 0;
     int takeovers = 0;
 
@@ -43,6 +44,8 @@ class MockShards {
 
   double match_cost = 0.002;
   double standby_cost = 0.0005;
+  /// How long a new match waits for its players. Until then it costs a fifth.
+  Duration loading_time{};
 
  private:
   struct Host {

@@ -27,10 +27,13 @@ constexpr double kGuessedCost = 0.002;
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
 constexpr double kCostSmoothing = 0.06;
-constexpr double kNewbornFading = 0.01;
 
 double weight_of(const report::Load& load) {
   return load.leading + RelayLoad::kStandbyWeight * load.standing_by;
+}
+
+double joined_weight_of(const report::Load& load) {
+  return weight_of(load) - load.leading_unjoined - RelayLoad::kStandbyWeight * load.standing_by_unjoined;
 }
 
 }  // namespace
@@ -43,7 +46,7 @@ void Capacity::on(PortIndex port, report::Load load) {
   lane.busy += kBusySmoothing * (busy - lane.busy);
   lane.mean_work += kCostSmoothing * (std::max(0.0, busy - kIdleBusy) - lane.mean_work);
   lane.mean_weight += kCostSmoothing * (weight_of(load) - lane.mean_weight);
-  lane.newborn = std::min<double>(lane.newborn * (1 - kNewbornFading), load.leading + lane.ordered);
+  lane.mean_joined += kCostSmoothing * (joined_weight_of(load) - lane.mean_joined);
   const bool overloaded = lane.busy > (load.slowed > 0 ? kBusyOverloadedIfSlowing : kBusyOverloaded);
   lane.overloaded_since = overloaded ? std::min(lane.overloaded_since, context_.now) : kNever;
   lane.last = std::move(load);
@@ -54,20 +57,18 @@ void Capacity::on(PortIndex port, report::Load load) {
 double Capacity::match_cost() const {
   double work = 0;
   double weight = 0;
-  double newborn = 0;
-  double leading = 1;
+  double joined = 0;
   for (const Lane& lane : lanes_) {
     work += lane.mean_work;
     weight += lane.mean_weight;
-    newborn += lane.newborn;
-    leading += lane.last.leading + lane.ordered;
+    joined += lane.mean_joined;
   }
-  // The guess, bent only as far as the measurements demand.
+  // The guess, bent only as far as the measurements demand. A match is cheap until its players arrive, so
+  // only those that have them can show that the guess is too high.
   const double noise = kBusyNoise * static_cast<double>(lanes_.size());
-  weight = std::max(weight, 1.0);
-  const double cost = std::clamp(kGuessedCost, (work - noise) / weight, (work + noise) / weight);
-  // A surge of empty matches looks cheap until its players arrive.
-  return std::max(cost, kGuessedCost * newborn / leading);
+  const double least = (work - noise) / std::max(weight, 1.0);
+  const double most = (work + noise) / std::max(joined, 1.0);
+  return std::clamp(kGuessedCost, least, most);
 }
 
 /// What it would add if the worst site for us failed, and we led every match that we are first heir to.
@@ -121,7 +122,6 @@ std::optional<PortIndex> Capacity::admit(bool pinned) {
     return std::max(each.busy - kBusyAlwaysOpen / 2, 0.0) + cost * (weight_of(each.last) + each.ordered);
   });
   ++lane->ordered;
-  ++lane->newborn;
   return static_cast<PortIndex>(1 + (lane - lanes_.begin()));
 }
 

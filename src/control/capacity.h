@@ -32,7 +32,7 @@ class Capacity {
     double busy = 0;            ///< Smoothed over a few reports.
     double mean_work = 0;       ///< This and the next are smoothed over seconds. Their ratio is a cost.
     double mean_weight = 0;
-    double newborn = 0;  ///< Recent births, each fading with its age.
+    double mean_joined = 0;  ///< The part of that weight whose players have come.
     Instant overloaded_since = kNever;
   };
 

@@ -186,6 +186,9 @@ struct Load {
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
+  /// Of `leading` and `standing_by`, how many wait for their players. One that half have joined is a half.
+  double leading_unjoined = 0;
+  double standing_by_unjoined = 0;
   /// How many matches would fall to this shard if a given relay died: those in which it is first heir.
   std::vector<std::pair<RelayId, std::uint32_t>> heir_to;
   ShardCounters counters;

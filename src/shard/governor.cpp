@@ -125,6 +125,7 @@ void Governor::take_stock(report::Load& load) {
   rooms_.for_each_seat([&](Seat& seat) {
     if (Authority* const match = seat.authority()) {
       led_.push_back(match);
+      load.leading_unjoined += seat.unjoined_share();
       load.slowed += match->pace.stride > 1 ? 1 : 0;
       const Duration cost = match->pace.time_per_tick(1);
       total += cost;
@@ -134,6 +135,7 @@ void Governor::take_stock(report::Load& load) {
     if (seat.group().log().closed()) return;
     if (seat.adrift(period_start_) && !seat.holds_up_drain(period_start_)) return;
     ++load.standing_by;
+    load.standing_by_unjoined += seat.unjoined_share();
     const SeatId authority = seat.group().last_authority().id;
     const std::vector<SeatId>& seats = seat.group().log().seating().seats;
     const auto heir = std::ranges::find_if(seats, [&](SeatId id) { return id != authority; });

@@ -187,6 +187,16 @@ bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {
   return !broken_;
 }
 
+double Seat::unjoined_share() {
+  if (all_joined_) return 0;
+  const std::span<const Ledger::Player> players = ledger().players();
+  if (players.empty()) return 1;
+  const auto unjoined =
+      std::ranges::count(players, Ledger::Presence::kNeverJoined, &Ledger::Player::presence);
+  all_joined_ = unjoined == 0;
+  return static_cast<double>(unjoined) / static_cast<double>(players.size());
+}
+
 void Seat::trace(Footprint& footprint) {
   footprint.add(this, reinterpret_cast<const char*>(&replica_) - reinterpret_cast<const char*>(this));
   group_.log().trace(footprint);

@@ -48,9 +48,11 @@ class Seat final : private Courier {
   }
   /// As far as this seat knows.
   [[nodiscard]] TicketNumber newest_ticket(PlayerIndex player) const {
-    const auto players = (authority_ ? authority_->ledger() : replica_.ledger).players();
+    const auto players = ledger().players();
     return player < players.size() ? players[player].pass.ticket : TicketNumber{0};
   }
+  /// The share of the roster that has never joined, as far as this seat knows.
+  [[nodiscard]] double unjoined_share();
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
   /// Its relay is draining, and its group may yet come together and need its vote.
@@ -68,6 +70,7 @@ class Seat final : private Courier {
   bool may_send_bulk(std::size_t bytes) override;
   [[nodiscard]] Duration round_trip(RelayId relay) const override;
 
+  [[nodiscard]] const Ledger& ledger() const { return authority_ ? authority_->ledger() : replica_.ledger; }
   void adopt(const Snapshot& snapshot);
   void start_tape();
   /// Forgets the records that neither this seat nor its standbys should need.
@@ -93,7 +96,8 @@ class Seat final : private Courier {
 
   LogIndex replayed_;  ///< The last record in replica_. It is committed.
   bool seeded_ = false;
-  bool broken_ = false;  ///< The log made no sense. The group will replace this seat.
+  bool broken_ = false;      ///< The log made no sense. The group will replace this seat.
+  bool all_joined_ = false;  ///< Spares each report of load a trip to the ledger.
   Replica replica_;
   std::vector<KeptInputs> kept_;
   Charter charter_;

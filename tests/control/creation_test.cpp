@@ -166,6 +166,35 @@ TEST(Admission, AFullSiteSpillsAndAFullMeshRefusesAtOnce) {
   EXPECT_LT(world.shards().demand(world.relay_at("paris")), 1);
 }
 
+/// Asks for matches in each of three cities alike, 120 a second in all, and says how many were created.
+std::size_t ramp(World& world, Duration duration) {
+  std::size_t created = 0;
+  for (const Instant end = world.now() + duration; world.now() < end; world.run_for(25ms)) {
+    for (const char* const city : {"london", "amsterdam", "paris"}) {
+      world.ask(world.relay_at(city), world.lobby_in(city),
+                [&](const Reply& reply) { created += is<reply::Created>(reply) ? 1 : 0; });
+    }
+  }
+  world.run_for(kRequestTimeout);
+  return created;
+}
+
+TEST(Admission, CheapMatchesAreNotRefusedForBeingNew) {
+  World world(europe(3));
+  world.shards().match_cost = 0.0006;
+  world.shards().standby_cost = 0.00015;
+  world.shards().loading_time = 100ms;
+  EXPECT_EQ(ramp(world, 10s), 1200);
+}
+
+TEST(Admission, MatchesAreNotCheapWhileTheirPlayersLoad) {
+  World world(europe(3));
+  world.shards().loading_time = 40s;
+  EXPECT_GT(ramp(world, 35s), 400);
+  world.run_for(40s);
+  for (const Relay& relay : world.mesh().relays) EXPECT_LT(world.shards().demand(relay.id), 0.85);
+}
+
 TEST(Admission, OpensAgainWhenTheCauseEnds) {
   World world(europe(3));
   world.surge("london", 30);
