@@ -10,9 +10,10 @@ namespace {
 
 // Runs and judges one seed. Keeps the record of each match with a finding beside the relays' logs.
 void audit_one(const audit::Plan& plan, bool keep_all, audit::Report& report) {
-  std::cout << fmt::format("seed {}: {} sites up to {} ms apart, {} seats, {} thread(s) a relay\n", plan.seed,
-                           plan.shape.sites, 2 * plan.shape.trunk_delay_max / std::chrono::milliseconds(1),
-                           plan.shape.seats, plan.shape.threads);
+  std::cout << fmt::format(
+      "seed {}: {} relays on {} sites up to {} ms apart, {} seats, {} thread(s) a relay\n", plan.seed,
+      plan.shape.relays(), plan.shape.sites, 2 * plan.shape.trunk_delay_max / std::chrono::milliseconds(1),
+      plan.shape.seats, plan.shape.threads);
   const audit::Record record = audit::run(plan, std::cout);
   const size_t known = report.findings.size();
   audit::judge(record, report);
@@ -39,6 +40,7 @@ int main(int argc, char** argv) {
   uint32_t seeds = 1;
   std::filesystem::path out;
   std::string io = "sockets";
+  uint32_t relays_per_site = 1;
   bool throng = false;
   bool keep_all = false;
   app.option_defaults()->always_capture_default();
@@ -48,6 +50,8 @@ int main(int argc, char** argv) {
   app.add_option("--matches", plan.matches, "Matches at once")->check(CLI::Range(1, 200));
   app.add_option("--episodes", plan.episodes, "Single or double faults for each seed")
       ->check(CLI::Range(0, 200));
+  app.add_option("--relays-per-site", relays_per_site, "With two, a fault strikes one relay or a whole site")
+      ->check(CLI::Range(1, 2));
   app.add_option("--io", io, "The relays' back end. xdp needs root")
       ->check(CLI::IsMember({"sockets", "xdp"}));
   app.add_option("--upgrade-from", plan.upgrade_from,
@@ -62,6 +66,7 @@ int main(int argc, char** argv) {
     for (; seeds > 0; --seeds, ++plan.seed) {
       plan.shape = audit::shape_for(plan.seed);
       plan.shape.xdp = io == "xdp";
+      plan.shape.relays_per_site = relays_per_site;
       plan.shape.throng = throng;
       plan.folder = out / fmt::format("seed-{}", plan.seed);
       audit_one(plan, keep_all, report);

@@ -81,7 +81,7 @@ the exchanges. With the deadline test cut out of the XDP program, seed 7023 then
 | An expired result came back | 4 matches in seed 7001, on both back ends: `410` from three relays, then `200` for good once the retention was removed. It was called expired by the clock, up to a second before its row was emptied | Fixed in 1b0cf8e |
 | One lost disk destroyed recordings while no relay said that it was mending | 5 recordings in seed 7015 and 19 in 7031, each after an earlier restart on a corrupt disk. That relay vouched for pieces that it had not read, and its holes were exactly where the downloads broke off | Fixed in 5238814. Both seeds then passed |
 | Recordings were lost with every piece on two disks | 9, in seeds 9001, 9003 and 9109: the mark of the end was on neither. The mender sent that mark 2 s after the pieces, having said that it was done, and the other disk was lost in between | Fixed in cfda76e. Each seed was run once more, at 4d83d6a, and passed |
-| A look-up lists a seat with no name | Once, in seed 9001, as its relay left the mesh file | Fixed for standbys in 7b5958a. The check of sites passes over such a seat |
+| A look-up lists a seat with no name | Once, in seed 9001, as its relay left the mesh file | Fixed for standbys in 7b5958a. The check of sites passed over such a seat for a time, and now fails on it again |
 | `sites` that names a site which has just left the mesh file is a `400` | 8 creations in seeds 7002 to 7015 | Left: the message names the cause. The audit allows it only while a site is out |
 | After any home restarts, a short recording is `not_finished` for 30 s before it is `recording_incomplete` | Seed 7004 | Left: it is never served. The audit takes either |
 | Results expire up to a second early | Homes count whole seconds | Left, and the audit allows that second |
@@ -126,8 +126,35 @@ which drain, behaves as the seed did with that change and without it: play goes 
 0.2 s after the first returns. With no limit on sites both exit. The two seats are the majority and have nowhere to go, so waiting is the safe choice.
 
 The audit's matches are short, but a creation that fails in a fault can leave one that nobody joins. At least five such matches lived through
-the whole wait, and expired after 66 to 102 s. Whether one was limited to those sites is not known: a finding about a relay keeps no
-match's record, and a result does not name its sites. The check and its 40 s are unchanged, and the seed was not run again.
+the whole wait. That run kept no match's record and its disks are gone, so which of them held the two seats cannot be known.
+
+The audit now asks every authority, twice a second in a drain, which matches have a seat on the draining relay, and it provokes the case in every seed.
+
+| Seed | Drained together | What held them | The first exited |
+|---|---|---|---|
+| 12002, its added last episode | e and a, at 76.8 s | lobby-267, made for the purpose: empty, and limited to e, a and b. It expired at 137.249 s | 137.251 s |
+| 20001 | e and a, at 72.6 s | The same kind, ended at 97.68 s. Also lobby-145, which **a failed creation had left behind**, limited to those three sites | 97.78 s |
+| 20007, two relays a site | Sites a and b, at 71.2 s | lobby-4, abandoned and limited to a, b and c. It was saved at 131.6 s | 132.2 s |
+
+Matches with two other sites to stand on held nothing up: lobby-63 of seed 20001 still had its seat when the relay left. The drains of d and c in seed
+12002 took under 3 s this time, since a seed does not fix the matches. So the mechanism is shown, and that it was the cause on that day is an inference.
+
+The old check gave every drain 40 s. No page promises that, and here the relays could keep it only by leaving a match without a majority, or with one seat.
+`drain-ends-unless-needed` gives 20 s, counted from when a named, live match last needed the seat. My first rule for "needs" was "fewer than two open
+sites". Seed 20100 broke it with five seats: a match limited to four sites has four, and two are no majority. The rule now counts the majority.
+
+## The third round: broken games, empty matches, rotation and several relays a site
+
+| Finding | Evidence |
+|---|---|
+| An empty match's 60 s begin again at every change of authority | They ended after up to 164 s. With three relays and no fault, a drain at 45 s made one last 106 s, beside one that lasted 61. A drain that such a match holds lasts as much longer |
+| A spectator of a match that ends as `nondeterministic` is given an older state as the final one | Ten matches, in seeds 20100, 20103, 20107, 20203, 20204 and 20205. In one, tick 570 came with the view of tick 497 |
+| A `recordings.db` with a damaged header is never replaced | Seed 20204: `unsupported file format` every 10 s until the disk was emptied, 167 s later. Mending never ended, and 22 downloads went unanswered for 4 s |
+| When a game crashes, its players get no final state and no verdict for their open inputs, and close 2 s after the last frame | The client's docs allow that close. Spectators do get the final state |
+| A game that diverges plays on to `finished` unless its authority changes, and its spectators stand still | Two in seed 20007 waited 21 and 41 s |
+
+The first version held a crashed match to all of promise 1, and failed on inputs that were acknowledged for ticks after its last sealed one. The promises
+say that it ends there, so those ticks are now left out, for such matches alone.
 
 ## Which other checks became looser
 
@@ -148,5 +175,6 @@ Every change since 6fa9d79 to a fault test or a checker was read against what it
 | The fleet's tests: `remember` in place of a hollow match (2a04bcd); one part runs beside its relay (cdd374c) | The same assertions, and three more |
 | Healing wakes a paused relay and starts its clock (abdc8b3) | No check or limit changed, and the sweeps wait for pauses to end before they heal. **Milder** in the storms of the spectators' and the recordings' stories: the rare pause that outlasts the story is cut short, as other faults were. Both pass on their usual seeds with the old healing too. Seed 5627 gets its result with either this or the next change alone |
 | A drain waits 15 s for a group that is cut apart (a5f8f33) | No check changed, and one of its two stories fails without it. A relay that has drained still counts as dead, so no sweep would notice one that left with the deciding vote |
-| The audit passes over a seat with no name (1b333aa) | **Looser** than the check as first written, so the audit cannot show that 7b5958a works. A unit test does |
+| The audit passed over a seat with no name (1b333aa) | Restored |
+| The audit's 40 s for a drain | Replaced, as above: half the time without a cause, and longer with one |
 | The stories | Only additions |

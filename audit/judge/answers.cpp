@@ -68,23 +68,23 @@ void check_content(Case& c, const json& result) {
                 result.at("game") == json::parse(c.match.creation.body).at("game"),
             evidence);
 
-  const bool was_ended = std::ranges::count(c.match.answers, Call::kEnd, &Answer::call) > 0;
-  c.require("end-reason-is-true",
-            result.at("reason") == "finished" ? result.at("outcome").at("marks") >= c.match.quota
-                                              : result.at("reason") == "ended_by_backend" && was_ended,
-            evidence);
-
   const uint32_t final_tick = result.at("final_tick");
+  // A game that was cut short writes no outcome. The cause of a crash is in its place, and is not for
+  // players.
+  const bool crashed = result.at("reason") == "game_fault";
   c.require("result-follows-history",
             final_tick > c.newest.tick
                 ? !c.newest.final
-                : final_tick == c.newest.tick && result.at("outcome") == outcome_due(c, final_tick),
+                : final_tick == c.newest.tick &&
+                      (c.cut_short || result.at("outcome") == outcome_due(c, final_tick)),
             evidence);
   const auto check_closing = [&](const Connection& connection) {
     const Closing& closing = connection.closing;
     if (closing.at == kNever || closing.cause != TW_CLOSE_SAVED) return;
     c.require("players-get-the-same-result",
-              closing.final_tick == final_tick && result.at("outcome_text") == closing.outcome, [&] {
+              closing.final_tick == final_tick &&
+                  closing.outcome == (crashed ? "" : result.at("outcome_text").get<std::string>()),
+              [&] {
                 return fmt::format("player {} got {} at tick {}; {}", connection.player, closing.outcome,
                                    closing.final_tick, evidence());
               });
@@ -152,6 +152,8 @@ void check_answers(Case& c) {
                   (c.record.upgraded_at > 0s && differ_only_by_new_keys(answer, *result)),
               [&] { return describe(*result) + ", and " + describe(answer); });
   }
+  const json reason = result != nullptr ? json::parse(result->body).at("reason") : json();
+  c.cut_short = c.match.flaw != Flaw::kNone && reason != "finished" && reason != "ended_by_backend";
   c.count("API answers", c.match.answers.size());
   c.count(result != nullptr ? "results" : "matches without a result");
   if (result != nullptr) check_content(c, json::parse(result->body));

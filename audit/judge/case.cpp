@@ -6,10 +6,10 @@
 namespace audit {
 
 std::string describe(const Answer& answer) {
-  constexpr std::array kCalls = {"create", "look up", "end", "result", "order", "recording"};
+  constexpr std::array kCalls = {"create", "look up", "end", "result", "order", "recording", "status"};
   std::string body = answer.body.substr(0, 200);
   std::erase(body, '\n');
-  return fmt::format("'{}' at site-{} from {:.3f} to {:.3f} s gave {} {}",
+  return fmt::format("'{}' at relay-{} from {:.3f} to {:.3f} s gave {} {}",
                      kCalls.at(static_cast<size_t>(answer.call)), static_cast<char>('a' + answer.relay),
                      seconds(answer.asked), seconds(answer.answered), answer.status, body);
 }
@@ -149,9 +149,10 @@ bool Case::may_be_lost(Time by) const {
         (match.sites.empty() ? record.sites : static_cast<uint32_t>(match.sites.size())) - episode.drains;
     const uint32_t held =
         std::min(match.creation.answered > episode.began ? seats_at_birth : seats(), sites_left);
-    // The match must have gone silent in the episode, give or take the time to save it.
-    return episode.kills * 2 >= held && episode.began < by && last_seen > episode.began - 1s &&
-           last_seen < episode.ended + 1s;
+    // The match must have gone silent in the episode, give or take the time to save it. Nobody hears an empty
+    // one.
+    return episode.kills * 2 >= held && episode.began < by &&
+           (last_seen > episode.began - 1s || is_left_empty(match)) && last_seen < episode.ended + 1s;
   });
 }
 

@@ -81,6 +81,8 @@ class Case {
 
   // When the last of the inputs that a state's newest ticks hold was submitted. The state was made later.
   Time made_after(uint32_t node) const;
+  // Whether the history would show what was applied at that tick.
+  bool has_settled(uint32_t tick) const { return tick <= newest.tick || (newest.final && !cut_short); }
   // How many seats the match has when it is whole.
   uint32_t seats() const;
 
@@ -96,6 +98,7 @@ class Case {
   Confirmed newest;        // The highest confirmed tick that anyone saw. Its ancestry is "the history".
   Time saved_at = kNever;  // When anyone was first told so.
   const Answer* result = nullptr;  // The first.
+  bool cut_short = false;          // A broken game ended it at its last sealed tick, or may have.
 
  private:
   void attribute_verdicts(const Connection& connection,
@@ -111,7 +114,8 @@ class Case {
 void check_states(Case& c);
 void check_verdicts(Case& c);
 void check_events(Case& c);
-void check_answers(Case& c);  // It sets `saved_at` and `result`, so it goes first.
+void check_answers(Case& c);  // It sets `saved_at`, `result` and `cut_short`, so it goes first.
+void check_reason(Case& c);
 void check_progress(Case& c);
 void check_leases(Case& c);
 void check_commands(Case& c);
@@ -121,5 +125,8 @@ void check_sites(Case& c);
 void check_recording(Case& c);
 void check_endings(Case& c);
 void check_retention(Case& c);
+
+// What is promised of relays, and not of one match.
+void check_operations(const Record& record, Report& report);
 
 }  // namespace audit

@@ -19,7 +19,7 @@ void check_told(Case& c, const Connection& connection, const std::map<Identity, 
             });
   for (size_t i = 0; i < std::min(verdicts.size(), connection.commands.size()); ++i) {
     const Command& command = connection.commands[i];
-    if (verdicts[i].tick > c.newest.tick && !c.newest.final) continue;
+    if (!c.has_settled(verdicts[i].tick)) continue;
     const auto found = ticks.find({connection.player, command.number, command.bytes_hash});
     const uint32_t tick = found == ticks.end() ? 0 : found->second;
     c.require("command-verdict-is-true", verdicts[i].number == command.number && verdicts[i].tick == tick,

@@ -11,8 +11,8 @@ void judge(const Record& record, const Match& match, Report& report) {
   check_verdicts(c);
   check_events(c);
   check_progress(c);
-  for (const auto check : {check_leases, check_commands, check_orders, check_spectators, check_sites,
-                           check_recording, check_endings, check_retention}) {
+  for (const auto check : {check_reason, check_leases, check_commands, check_orders, check_spectators,
+                           check_sites, check_recording, check_endings, check_retention}) {
     if (!match.id.empty()) check(c);
   }
   c.close();
@@ -24,13 +24,11 @@ void judge(const Record& record, Report& report) {
                      : episode.starves             ? "starvations"
                      : episode.faults > 1          ? "double faults"
                                                    : "single faults"];
-    ++report.judged["relays-exit-only-when-asked"];
   }
   report.counted["stalls of the machine"] += record.stalls.size();
   report.counted["datagrams sent in arriving packets"] += record.exchanges;
   report.counted["rewinds of the feed"] += record.feed_rewinds;
-  for (const std::string& exit : record.bad_exits)
-    report.findings.push_back({"relays-exit-only-when-asked", "", exit});
+  check_operations(record, report);
   for (const Match& match : record.matches) judge(record, match, report);
 }
 

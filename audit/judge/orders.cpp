@@ -43,11 +43,10 @@ void check_history(Case& c, const std::vector<Mark>& marks) {
   const std::vector<Order>& orders = c.match.orders;
   for (size_t i = 0; i < std::max(orders.size(), marks.size()); ++i) {
     const Answer* receipt = i < orders.size() ? receipt_of(orders[i]) : nullptr;
-    const bool holds = i >= marks.size()
-                           ? receipt == nullptr || (!c.newest.final && tick_in(*receipt) > c.newest.tick)
-                           : i < orders.size() && is_mark_of(marks[i], orders[i]) &&
-                                 (receipt != nullptr ? tick_in(*receipt) == marks[i].tick
-                                                     : orders[i].answers.back().status != 409);
+    const bool holds = i >= marks.size() ? receipt == nullptr || !c.has_settled(tick_in(*receipt))
+                                         : i < orders.size() && is_mark_of(marks[i], orders[i]) &&
+                                               (receipt != nullptr ? tick_in(*receipt) == marks[i].tick
+                                                                   : orders[i].answers.back().status != 409);
     c.require("order-is-applied-once", holds, [&] {
       return fmt::format("order {} of {} has tick {} in a history of {} orders and {} ticks; {}", i,
                          orders.size(), i < marks.size() ? marks[i].tick : 0, marks.size(), c.newest.tick,
@@ -124,7 +123,10 @@ void check_orders(Case& c) {
     c.count(receipt == &order.answers.front() ? "orders applied" : "orders applied after a retry");
     if (order.kind != TW_ORDER_COMMAND) check_revocation(c, order, *receipt);
   }
-  if (!c.match.orders.empty() && c.result != nullptr && c.newest.final) check_roster(c, marks.size());
+  if (c.match.orders.empty() || c.result == nullptr) return;
+  if (!c.cut_short && c.newest.final) check_roster(c, marks.size());
+  // An order that a broken game never got has still revoked its ticket.
+  if (c.cut_short && receipt_of(c.match.orders.back()) != nullptr) check_roster(c, c.match.orders.size());
 }
 
 void check_sites(Case& c) {
@@ -134,8 +136,7 @@ void check_sites(Case& c) {
     if (answer.status / 100 != 2) return;
     for (const json& seat : json::parse(answer.body).value("seats", json::array())) {
       const auto site = seat.at("site").get<std::string>();
-      if (site.empty()) continue;  // Its relay has just left the mesh file.
-      c.require("seats-keep-to-their-sites", is_allowed(site.back() - 'a'),
+      c.require("seats-keep-to-their-sites", !site.empty() && is_allowed(site.back() - 'a'),
                 [&] { return seat.dump() + " is in " + describe(answer); });
     }
   };
@@ -144,7 +145,7 @@ void check_sites(Case& c) {
   for (const Connection& connection : c.match.connections) {
     for (const Frame& frame : connection.frames) {
       if (!frame.direct) continue;
-      c.require("authority-keeps-to-its-sites", is_allowed(frame.authority), [&] {
+      c.require("authority-keeps-to-its-sites", is_allowed(frame.authority % c.record.sites), [&] {
         return fmt::format("relay {} led epoch {} at {:.3f} s", frame.authority, frame.epoch,
                            seconds(frame.at));
       });

@@ -48,6 +48,18 @@ void check_wait(Case& c, const Connection& connection, const char* what, Span wa
             evidence);
 }
 
+// When play was first seen to be over. The players of a broken game are shown no final state.
+Time end_of_play(const Case& c) {
+  if (!c.cut_short) return c.newest.final ? c.newest.at : kNever;
+  Confirmed last{.at = kNever};
+  for (const Connection& connection : c.match.connections) {
+    if (connection.confirmed.empty()) continue;
+    const Confirmed& seen = connection.confirmed.back();
+    if (std::tie(seen.tick, last.at) > std::tie(last.tick, seen.at)) last = seen;
+  }
+  return last.at;
+}
+
 void check_connection(Case& c, const Connection& connection) {
   const Time gone =
       std::min({connection.left, connection.revoked, connection.closing.at, connection.stopped});
@@ -63,7 +75,7 @@ void check_connection(Case& c, const Connection& connection) {
     return check_wait(c, connection, "a first state", {connection.joined, gone}, false);
 
   // Once the match is over there is no play to resume, but the result is still owed.
-  const Time over = c.newest.final ? std::min(c.newest.at, gone) : gone;
+  const Time over = std::min(end_of_play(c), gone);
   Time since = connection.confirmed.front().at;
   for (const Confirmed& confirmed : connection.confirmed) {
     check_wait(c, connection, "a confirmed tick", {since, std::min(confirmed.at, over)},
@@ -97,6 +109,7 @@ void check_spectator(Case& c, const Connection& spectator) {
 
 void check_progress(Case& c) {
   for (const Connection& connection : c.match.connections) check_connection(c, connection);
+  if (c.match.flaw == Flaw::kDiverge) return;  // A spectator's relay cannot replay it.
   for (const Connection& spectator : c.match.spectators) check_spectator(c, spectator);
 }
 

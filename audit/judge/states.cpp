@@ -62,7 +62,7 @@ void check_history(Case& c) {
     };
     if (!fate.accepted()) {
       c.require("refused-is-absent", found == applied.end(), evidence);
-    } else if (c.newest.final || fate.applied_at() <= c.newest.tick) {
+    } else if (c.has_settled(fate.applied_at())) {
       c.require("acknowledged-is-confirmed", found != applied.end() && found->second == fate.mark(),
                 evidence);
     }

@@ -1,6 +1,8 @@
 // The relays' HTTP API. Any thread may call it.
 #pragma once
 
+#include <mutex>
+
 #include "audit/live/network.h"
 
 namespace audit {
@@ -9,10 +11,15 @@ class Api {
  public:
   Api(const Shape& shape, const Network& network, std::string token);
 
-  uint32_t relays() const { return shape_.sites; }
-  Answer get(uint32_t relay, const std::string& path) const { return call(relay, false, path, ""); }
+  uint32_t sites() const { return shape_.sites; }
+  uint32_t relays() const { return shape_.relays(); }
+  void use_token(std::string token);
+
+  Answer call(const std::string& token, uint32_t relay, bool post, const std::string& path,
+              const std::string& body) const;
+  Answer get(uint32_t relay, const std::string& path) const { return call(token(), relay, false, path, ""); }
   Answer post(uint32_t relay, const std::string& path, const std::string& body = "") const {
-    return call(relay, true, path, body);
+    return call(token(), relay, true, path, body);
   }
 
   // Throws if a relay is not ready in time, or is not on the back end that the shape names.
@@ -21,10 +28,11 @@ class Api {
   bool is_mending() const;
 
  private:
-  Answer call(uint32_t relay, bool post, const std::string& path, const std::string& body) const;
+  std::string token() const;
 
   Shape shape_;
   const Network& network_;
+  mutable std::mutex mutex_;
   std::string token_;
 };
 

@@ -14,6 +14,7 @@ namespace {
 using nlohmann::json;
 
 constexpr uint32_t kClerks = 4;
+constexpr uint32_t kOneFlawedIn = 8;
 constexpr Time kRecordingTimeMax = 5s;  // After its result.
 constexpr Time kMatchTimeMax = 15s;     // Then a match no longer counts as running, and is ended.
 
@@ -25,10 +26,11 @@ json creation_request(const Match& match, uint32_t sites, uint32_t near) {
     players.push_back(
         {{"name", fmt::format("player {}", player)}, {"team", player % 2}, {"rtt_ms", round_trips}});
   }
-  json request = {{"reference", match.reference},
-                  {"seed", match.seed},
-                  {"setup", std::to_string(match.quota)},
-                  {"players", players}};
+  json request = {
+      {"reference", match.reference},
+      {"seed", match.seed},
+      {"setup", fmt::format("{} {} {}", match.quota, static_cast<int>(match.flaw), match.flaw_tick)},
+      {"players", players}};
   if (match.recorded) request["record"] = true;
   for (const uint32_t site : match.sites) request["sites"].push_back(site_name(site));
   return request;
@@ -41,8 +43,8 @@ std::vector<uint32_t> draw_sites(uint32_t sites, Dice& dice) {
   return drawn;
 }
 
-bool is_settled(const Answer& answer) {
-  return answer.status == 200 || answer.status == 404 || answer.status == 410;
+bool is_settled(int status) {
+  return status == 200 || status == 404 || status == 410;
 }
 
 }  // namespace
@@ -84,29 +86,78 @@ Answer Backend::download(const std::string& match, uint32_t relay) {
   return answer;
 }
 
+Backend::Lobby& Backend::open_lobby() {
+  Lobby& lobby = lobbies_.emplace_back();
+  lobby.began = now();
+  lobby.match.reference = fmt::format("lobby-{}", lobbies_.size());
+  lobby.match.seed = dice_.bits();
+  lobby.match.recorded = !basics_only_ && dice_.one_in(2);
+  return lobby;
+}
+
+void Backend::start_hosting(Lobby& lobby, uint32_t near) {
+  ++hosting_;
+  lobby.players = std::jthread([this, &lobby, near](const std::stop_token& stop) {
+    host(lobby, near, stop);
+    --hosting_;
+  });
+}
+
 void Backend::begin_matches(uint32_t count, std::optional<uint32_t> near) {
   const std::lock_guard lock(mutex_);
   for (uint32_t i = 0; i < count; ++i) {
-    Lobby& lobby = lobbies_.emplace_back();
-    lobby.began = now();
-    lobby.match.reference = fmt::format("lobby-{}", lobbies_.size());
-    lobby.match.seed = dice_.bits();
-    lobby.match.quota = (2 + dice_.below(8)) * kPlayers * kTickRate;
-    lobby.match.recorded = !basics_only_ && dice_.one_in(2);
-    if (!basics_only_ && dice_.one_in(4)) lobby.match.sites = draw_sites(api_.relays(), dice_);
-    ++hosting_;
-    lobby.players = std::jthread(
-        [this, &lobby, site = near.value_or(dice_.below(api_.relays()))](const std::stop_token& stop) {
-          host(lobby, site, stop);
-          --hosting_;
-        });
+    Lobby& lobby = open_lobby();
+    Match& match = lobby.match;
+    match.quota = (2 + dice_.below(8)) * kPlayers * kTickRate;
+    if (!basics_only_ && dice_.one_in(4)) match.sites = draw_sites(api_.sites(), dice_);
+    if (lobbies_.size() % kOneFlawedIn == 0) {
+      match.flaw = static_cast<Flaw>(1 + lobbies_.size() / kOneFlawedIn % static_cast<size_t>(Flaw::kHang));
+      match.flaw_tick = 1 + dice_.below(3 * kTickRate);
+      match.recorded &= match.flaw != Flaw::kDiverge;
+    }
+    start_hosting(lobby, near.value_or(dice_.below(api_.sites())));
+  }
+}
+
+std::string Backend::begin_empty_match(Attendance attendance, std::vector<uint32_t> sites) {
+  std::unique_lock lock(mutex_);
+  Lobby& lobby = open_lobby();
+  lobby.match.quota = UINT32_MAX;
+  lobby.match.attendance = attendance;
+  lobby.match.sites = std::move(sites);
+  start_hosting(lobby, dice_.below(api_.sites()));
+  lock.unlock();
+  await(kMatchTimeMax, [&] {
+    const std::lock_guard again(mutex_);
+    return lobby.over || !lobby.match.id.empty();
+  });
+  return lobby.match.reference;
+}
+
+bool Backend::are_over(bool empty_ones, Time began_before) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::all_of(lobbies_, [&](const Lobby& lobby) {
+    return lobby.hosted || lobby.began > began_before || is_left_empty(lobby.match) != empty_ones;
+  });
+}
+
+std::vector<uint32_t> Backend::sites_of(const std::string& reference) const {
+  const std::lock_guard lock(mutex_);
+  const auto found =
+      std::ranges::find_if(lobbies_, [&](const Lobby& lobby) { return lobby.match.reference == reference; });
+  return found == lobbies_.end() ? std::vector<uint32_t>() : found->match.sites;
+}
+
+void Backend::await_expiry(Lobby& lobby, const std::stop_token& stop) {
+  for (Dice dice(lobby.match.seed); !stop.stop_requested(); std::this_thread::sleep_for(250ms)) {
+    if (is_settled(ask(lobby, Call::kResult, dice.below(api_.relays())))) return;
   }
 }
 
 void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
   Match& match = lobby.match;
   const auto relay = static_cast<uint32_t>(match.seed % api_.relays());
-  match.creation = api_.post(relay, "/v1/matches", creation_request(match, api_.relays(), near).dump());
+  match.creation = api_.post(relay, "/v1/matches", creation_request(match, api_.sites(), near).dump());
   match.creation.call = Call::kCreate;
   if (match.creation.status == 201) {
     const json created = json::parse(match.creation.body);
@@ -118,16 +169,17 @@ void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
     }
     Desk desk;
     std::jthread steering([&](const std::stop_token& over) {
-      if (!basics_only_) steer_match(match, api_, desk, over);
+      if (!basics_only_ && !is_left_empty(match)) steer_match(match, api_, desk, over);
     });
-    play_match(match, tickets, desk, network_, stop);
+    if (match.attendance != Attendance::kNobodyJoins) play_match(match, tickets, desk, network_, stop);
     steering = {};
     mark_revoked(match);
+    if (is_left_empty(match)) await_expiry(lobby, stop);
   } else {
     std::this_thread::sleep_for(50ms);
   }
   const std::lock_guard lock(mutex_);
-  lobby.over = true;
+  lobby.over = lobby.hosted = true;
 }
 
 std::vector<Backend::Lobby*> Backend::created_lobbies() {
@@ -167,20 +219,33 @@ void Backend::keep_asking(const std::stop_token& stop, Dice dice) {
   }
 }
 
-// Each errand ends one match and then asks eagerly for its result, to hear "saved" as early as it is said.
+// An errand ends one match and then asks eagerly for its result, to hear "saved" as early as it is said.
+void Backend::send_errand(Lobby& lobby) {
+  lobby.told_to_end = true;
+  errands_.emplace_back([this, &lobby, dice = Dice(dice_.bits())](const std::stop_token& stop) mutable {
+    for (Time pause = 5ms; !stop.stop_requested(); pause = std::min<Time>(pause * 9 / 8, 500ms)) {
+      if (pause == 5ms || pause > 100ms) ask(lobby, Call::kEnd, dice.below(api_.relays()));
+      if (ask(lobby, Call::kResult, dice.below(api_.relays())) == 200) return;
+      std::this_thread::sleep_for(pause);
+    }
+  });
+}
+
 void Backend::end_matches(uint32_t count) {
   const std::vector<Lobby*> created = created_lobbies();
   const std::lock_guard lock(mutex_);
   for (Lobby* lobby : created) {
-    if (count == 0 || lobby->over || std::exchange(lobby->told_to_end, true)) continue;
+    if (count == 0 || lobby->over || lobby->told_to_end || is_left_empty(lobby->match)) continue;
     --count;
-    errands_.emplace_back([this, lobby, dice = Dice(dice_.bits())](const std::stop_token& stop) mutable {
-      for (Time pause = 5ms; !stop.stop_requested(); pause = std::min<Time>(pause * 9 / 8, 500ms)) {
-        if (pause == 5ms || pause > 100ms) ask(*lobby, Call::kEnd, dice.below(api_.relays()));
-        if (ask(*lobby, Call::kResult, dice.below(api_.relays())) == 200) return;
-        std::this_thread::sleep_for(pause);
-      }
-    });
+    send_errand(*lobby);
+  }
+}
+
+void Backend::end_match(const std::string& reference) {
+  const std::vector<Lobby*> created = created_lobbies();
+  const std::lock_guard lock(mutex_);
+  for (Lobby* lobby : created) {
+    if (lobby->match.reference == reference) send_errand(*lobby);
   }
 }
 
@@ -204,7 +269,7 @@ void Backend::read_back(Lobby& lobby, uint32_t relay, Time deadline) {
   const auto insist = [&](std::vector<Answer>& answers, auto ask_once) {
     for (;; std::this_thread::sleep_for(100ms)) {
       Answer answer = ask_once();
-      answer.last_word = is_settled(answer) || now() > deadline;
+      answer.last_word = is_settled(answer.status) || now() > deadline;
       const std::lock_guard lock(mutex_);
       if (answers.emplace_back(std::move(answer)).last_word) return answers.back().status;
     }

@@ -25,6 +25,14 @@ class Backend {
   void end_matches(uint32_t count);
   void await_a_saved_result(Time patience) const;
 
+  // A match that is left empty, and that only `end_match` ends early. Returns its reference once it is made.
+  std::string begin_empty_match(Attendance attendance, std::vector<uint32_t> sites);
+  void end_match(const std::string& reference);
+  // Whether all the matches of that kind that began before that time are over.
+  bool are_over(bool empty_ones, Time began_before) const;
+  // The sites that a match was limited to, even if its creation was never answered.
+  std::vector<uint32_t> sites_of(const std::string& reference) const;
+
   // Ends every match, and waits for the players to hear of it. After `patience` they give up.
   void wind_down(Time patience);
   // Asks for every result and recording until the answer is a settled one, or `patience` runs out.
@@ -38,13 +46,18 @@ class Backend {
   // `mutex_` guards all but the match's nodes, connections, spectators and orders, which belong to `players`.
   struct Lobby {
     Match match;
-    bool over = false;  // Its steady player has stopped, or its result has been read.
+    bool over = false;    // Its steady player has stopped, or its result has been read.
+    bool hosted = false;  // Its players and spectators have all gone.
     bool saved = false;
     bool told_to_end = false;
     Time began{};
     std::jthread players;
   };
 
+  Lobby& open_lobby();
+  void start_hosting(Lobby& lobby, uint32_t near);
+  void send_errand(Lobby& lobby);
+  void await_expiry(Lobby& lobby, const std::stop_token& stop);
   int ask(Lobby& lobby, Call what, uint32_t relay);
   Answer download(const std::string& match, uint32_t relay);
   void read_back(Lobby& lobby, uint32_t relay, Time deadline);

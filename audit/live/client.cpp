@@ -164,7 +164,8 @@ void Client::note(const tw_event& event) {
       break;
     case TW_EVENT_FRAME:
       log_.frames.push_back({now(), event.frame.epoch, event.frame.number, event.frame.head,
-                             event.frame.corrected_from, node_of(event.frame.view, event.frame.head)});
+                             event.frame.corrected_from,
+                             node_of(event.frame.view, event.frame.head).value_or(0)});
       break;
     case TW_EVENT_VERDICT:
       log_.verdicts.push_back(verdict_of(event.verdict));

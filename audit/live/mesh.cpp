@@ -8,14 +8,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <set>
 
 namespace audit {
 namespace fs = std::filesystem;
 namespace {
-
-constexpr Time kDrainTimeMax = 40s;
 
 std::string fresh_secret() {
   std::random_device entropy;
@@ -45,53 +45,73 @@ Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder,
     : shape_(shape),
       network_(network),
       folder_(fs::absolute(folder)),
-      secret_(fresh_secret()),
-      token_(fresh_secret()),
+      secrets_{fresh_secret(), fresh_secret()},
+      tokens_{fresh_secret(), fresh_secret(), fresh_secret()},
       game_options_(older_program.empty() ? "" : kFirstAbi),
-      programs_(shape.sites, older_program.empty() ? TIDEWATER_PROGRAM : older_program),
-      pids_(shape.sites) {
-  for (uint32_t relay = 0; relay < shape.sites; ++relay) {
+      programs_(shape.relays(), older_program.empty() ? TIDEWATER_PROGRAM : older_program),
+      pids_(shape.relays()) {
+  for (uint32_t relay = 0; relay < shape.relays(); ++relay) {
     ids_.push_back(relay + 1);
     fs::create_directories(path_of(relay, "data"));
     fs::create_directories(path_of(relay, "backup"));
   }
-  publish_file(std::nullopt);
-  for (uint32_t relay = 0; relay < shape.sites; ++relay) start(relay);
+  publish_file();
+  for (uint32_t relay = 0; relay < shape.relays(); ++relay) start(relay);
 }
 
-void Mesh::publish_file(std::optional<uint32_t> without) {
+std::string Mesh::keys_text() const {
+  constexpr std::string_view kToken = "[[tokens]]\nname = '{}'\nscope = '{}'\ntoken = '{}'\n";
+  const bool is_swapped = keys_ >= Keys::kSwapped;
+  std::string text = fmt::format("secret = '{}'\ntoken = '{}'\n", secrets_.at(is_swapped ? 1 : 0),
+                                 keys_ == Keys::kOldRemoved ? new_token() : old_token());
+  if (keys_ == Keys::kNewAdded || keys_ == Keys::kSwapped) {
+    text += fmt::format("other_secret = '{}'\n", secrets_.at(is_swapped ? 0 : 1));
+    text += fmt::format(kToken, "next", "operate", new_token());
+  }
+  return text + fmt::format(kToken, "reader", "read", read_token());
+}
+
+void Mesh::publish_file(const std::vector<uint32_t>& without) {
   const fs::path draft = folder_ / "draft.toml";
   std::ofstream file(draft);
   fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write);
   if (retention_ != kNever) file << fmt::format("retention_days = {:.9f}\n", retention_ / 86400.0s);
-  file << fmt::format("secret = '{}'\ntoken = '{}'\nseats = {}\n[[games]]\npath = '{}'\noptions = '{}'\n",
-                      secret_, token_, shape_.seats, TRACER_MODULE, game_options_);
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
-    if (relay == without) continue;
+  file << fmt::format("seats = {}\n{}[[games]]\npath = '{}'\noptions = '{}'\n", shape_.seats, keys_text(),
+                      TRACER_MODULE, game_options_);
+  std::set<std::string> sites;
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+    if (std::ranges::count(without, relay) > 0) continue;
+    const std::string site = site_name(shape_.site_of(relay));
+    if (sites.insert(site).second) file << fmt::format("[[sites]]\nname = '{}'\n", site);
     file << fmt::format(
-        "[[sites]]\nname = '{0}'\n[[relays]]\nid = {1}\nname = '{0}'\nsite = '{0}'\nthreads = {2}\n"
+        "[[relays]]\nid = {1}\nname = '{0}'\nsite = '{7}'\nthreads = {2}\n"
         "address = '{3}:{5}'\ntrunk_address = '{4}:{5}'\napi = '{3}:{6}'\ndata = '{0}/data'\n",
-        site_name(relay), ids_[relay], shape_.threads, dotted(network_.relay_ip(relay)),
-        dotted(network_.trunk_ip(relay)), kRelayPort, kApiPort);
+        relay_name(relay), ids_[relay], shape_.threads, dotted(network_.relay_ip(relay)),
+        dotted(network_.trunk_ip(relay)), kRelayPort, kApiPort, site);
     if (shape_.xdp) file << fmt::format("io = 'xdp'\ninterface = '{}'\napi_plain_http = true\n", kInterface);
   }
   file.close();
   fs::rename(draft, folder_ / "mesh.toml");
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) signal(relay, SIGHUP);
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) signal(relay, SIGHUP);
 }
 
-void Mesh::remove(uint32_t relay) {
-  publish_file(relay);
+void Mesh::remove(const std::vector<uint32_t>& relays) {
+  publish_file(relays);
 }
 
-void Mesh::add(uint32_t relay) {
-  ids_[relay] += kRelaysMax;
-  publish_file(std::nullopt);
+void Mesh::add(const std::vector<uint32_t>& relays) {
+  for (const uint32_t relay : relays) ids_[relay] += kRelaysMax;
+  publish_file();
+}
+
+void Mesh::set_keys(Keys keys) {
+  keys_ = keys;
+  publish_file();
 }
 
 void Mesh::set_retention(Time period) {
   retention_ = period;
-  publish_file(std::nullopt);
+  publish_file();
 }
 
 void Mesh::upgrade(uint32_t relay) {
@@ -118,11 +138,11 @@ Mesh::~Mesh() {
 }
 
 fs::path Mesh::path_of(uint32_t relay, const char* name) const {
-  return folder_ / site_name(relay) / name;
+  return folder_ / relay_name(relay) / name;
 }
 
 void Mesh::start(uint32_t relay) {
-  const std::string name = site_name(relay);
+  const std::string name = relay_name(relay);
   const std::string mesh_file = folder_ / "mesh.toml";
   const int log = open(path_of(relay, "log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   const pid_t pid = fork();
@@ -152,7 +172,7 @@ void Mesh::kill(uint32_t relay) {
   int status = 0;
   waitpid(std::exchange(pids_[relay], 0), &status, 0);
   if (status != SIGKILL)
-    bad_exits_.push_back(fmt::format("{} had died: wait status {}", site_name(relay), status));
+    bad_exits_.push_back(fmt::format("{} had died: wait status {}", relay_name(relay), status));
 }
 
 std::optional<int> Mesh::exit_status(uint32_t relay) {
@@ -162,22 +182,17 @@ std::optional<int> Mesh::exit_status(uint32_t relay) {
   return status;
 }
 
-void Mesh::await_exit(uint32_t relay) {
-  for (const Time deadline = now() + kDrainTimeMax; now() < deadline; std::this_thread::sleep_for(5ms)) {
-    const auto status = exit_status(relay);
-    if (!status) continue;
-    if (*status != 0)
-      bad_exits_.push_back(fmt::format("{} drained: wait status {}", site_name(relay), *status));
-    return;
-  }
-  bad_exits_.push_back(fmt::format("{} had not drained after {} s", site_name(relay), kDrainTimeMax / 1s));
-  kill(relay);
+bool Mesh::has_exited(uint32_t relay) {
+  const auto status = exit_status(relay);
+  if (status.value_or(0) != 0)
+    bad_exits_.push_back(fmt::format("{} drained: wait status {}", relay_name(relay), *status));
+  return status.has_value();
 }
 
 void Mesh::revive_the_dead() {
   for (uint32_t relay = 0; relay < pids_.size(); ++relay) {
     if (const auto status = exit_status(relay)) {
-      bad_exits_.push_back(fmt::format("{} died unasked: wait status {}", site_name(relay), *status));
+      bad_exits_.push_back(fmt::format("{} died unasked: wait status {}", relay_name(relay), *status));
       start(relay);
     }
   }

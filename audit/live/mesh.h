@@ -12,6 +12,9 @@ namespace audit {
 
 enum class Disk : uint8_t { kKept, kEmpty, kOld, kCorrupt };
 
+// The steps by which the secret and the backend's token are replaced, in order.
+enum class Keys : uint8_t { kOld, kNewAdded, kSwapped, kOldRemoved };
+
 // Call it from one thread only: a relay dies with the thread that started it.
 class Mesh {
  public:
@@ -22,21 +25,24 @@ class Mesh {
   Mesh& operator=(const Mesh&) = delete;
   ~Mesh();
 
-  const std::string& token() const { return token_; }
+  const std::string& old_token() const { return tokens_[0]; }
+  const std::string& new_token() const { return tokens_[1]; }
+  const std::string& read_token() const { return tokens_[2]; }
   const std::vector<std::string>& bad_exits() const { return bad_exits_; }
 
   void start(uint32_t relay);
   void signal(uint32_t relay, int number) const;
   void kill(uint32_t relay);
-  // Waits for a relay that was asked to drain.
-  void await_exit(uint32_t relay);
+  // For a relay that was asked to drain.
+  bool has_exited(uint32_t relay);
   // Notes the relays that have died unasked, and starts them again.
   void revive_the_dead();
 
   // These two change the mesh file, and have the others reload it. A relay comes back under a new id.
-  void remove(uint32_t relay);
-  void add(uint32_t relay);
+  void remove(const std::vector<uint32_t>& relays);
+  void add(const std::vector<uint32_t>& relays);
 
+  void set_keys(Keys keys);
   void set_retention(Time period);
   // It takes effect at the relay's next start.
   void upgrade(uint32_t relay);
@@ -49,14 +55,16 @@ class Mesh {
 
  private:
   std::filesystem::path path_of(uint32_t relay, const char* name) const;
-  void publish_file(std::optional<uint32_t> without);
+  std::string keys_text() const;
+  void publish_file(const std::vector<uint32_t>& without = {});
   std::optional<int> exit_status(uint32_t relay);
 
   Shape shape_;
   const Network& network_;
   std::filesystem::path folder_;
-  std::string secret_;
-  std::string token_;
+  std::array<std::string, 2> secrets_;
+  std::array<std::string, 3> tokens_;
+  Keys keys_ = Keys::kOld;
   std::string game_options_;
   Time retention_ = kNever;
   std::vector<std::string> programs_;

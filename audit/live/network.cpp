@@ -27,8 +27,18 @@ std::vector<std::vector<std::string>> rows_of(const char* path) {
 
 }  // namespace
 
-std::string site_name(uint32_t relay) {
-  return fmt::format("site-{}", static_cast<char>('a' + relay));
+std::vector<uint32_t> Shape::relays_at(uint32_t site) const {
+  std::vector<uint32_t> found;
+  for (uint32_t relay = site; relay < relays(); relay += sites) found.push_back(relay);
+  return found;
+}
+
+std::string site_name(uint32_t site) {
+  return fmt::format("site-{}", static_cast<char>('a' + site));
+}
+
+std::string relay_name(uint32_t relay) {
+  return fmt::format("relay-{}", static_cast<char>('a' + relay));
 }
 
 std::string dotted(uint32_t ip) {
@@ -67,7 +77,7 @@ void Network::make_hosts() {
   prefix_ = 0x0a63'0000;  // 10.99.0.0
   std::vector<std::string> hub = {dotted(players_ip())};
   std::vector<std::string> relays;
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
     hub.push_back(dotted(trunk_ip(relay)));
     relays.push_back(dotted(relay_ip(relay)));
   }
@@ -76,7 +86,7 @@ void Network::make_hosts() {
 }
 
 void Network::bind_proxies() {
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
     for (uint32_t lane = 0; lane <= shape_.threads; ++lane) {
       proxies_.emplace_back(Endpoint{trunk_ip(relay), static_cast<uint16_t>(kRelayPort + lane)});
     }
@@ -89,7 +99,7 @@ void Network::enter_host(uint32_t relay) const {
 
 std::optional<uint32_t> Network::relay_at(uint32_t ip) const {
   const uint32_t relay = ip - relay_ip(0);
-  return relay < shape_.sites ? std::optional(relay) : std::nullopt;
+  return relay < shape_.relays() ? std::optional(relay) : std::nullopt;
 }
 
 void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
@@ -108,7 +118,7 @@ void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
         const auto from = relay_at(datagram->peer.ip);
         if (!from || is_cut(*from, to) || dice.one_in(1000)) continue;
         datagram->peer = {relay_ip(to), static_cast<uint16_t>(kRelayPort + index % lanes)};
-        const Time due = now() + delays_[*from][to] + dice.between(0ms, 1ms);
+        const Time due = now() + delays_[shape_.site_of(*from)][shape_.site_of(to)] + dice.between(0ms, 1ms);
         if (dice.one_in(500)) in_flight.emplace(due + 20ms, *datagram);
         in_flight.emplace(due, std::move(*datagram));
       }
@@ -126,7 +136,7 @@ void Network::throng(const std::stop_token& stop) const {
   Datagram junk{.bytes = std::vector<uint8_t>(48, kUp)};
   for (Time due = now(); !stop.stop_requested(); std::this_thread::sleep_for(due - now())) {
     due = std::max<Time>(due + 1ms, now() - 5ms);
-    for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+    for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
       for (uint32_t i = 0; i < kPerMillisecond * shape_.threads && !is_cut(kAllPlayers, relay); ++i) {
         junk.peer = {relay_ip(relay), static_cast<uint16_t>(kRelayPort + 1 + i % shape_.threads)};
         socket.send(junk);
@@ -138,7 +148,7 @@ void Network::throng(const std::stop_token& stop) const {
 uint64_t Network::exchanges() const {
   if (!hosts_) return 0;
   uint64_t sum = 0;
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
     hosts_->enter(relay);
     std::istringstream words(run_script(fmt::format("ethtool -S {}", kInterface)));
     for (std::string word; words >> word;) {
@@ -160,7 +170,7 @@ std::map<uint64_t, uint64_t> Network::drops() const {
     add_socket_drops(drops);
     return drops;
   }
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) {
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
     hosts_->enter(relay);
     add_socket_drops(drops);
   }

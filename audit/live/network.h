@@ -14,13 +14,13 @@
 
 namespace audit {
 
-constexpr uint32_t kRelaysMax = 7;
+constexpr uint32_t kRelaysMax = 14;
 constexpr uint32_t kAllPlayers = kRelaysMax;  // The players' end of a link.
 constexpr uint16_t kRelayPort = 7000;
 constexpr uint16_t kApiPort = 7080;
 constexpr uint8_t kUp = 0x12;  // The first byte of a player's datagram, by docs/protocol.md.
 
-// A mesh has one relay a site, so one number names both.
+// Relays are dealt to the sites in turn, so a site's first relay has the site's number.
 struct Shape {
   uint32_t sites = 5;
   uint32_t seats = 3;
@@ -28,9 +28,15 @@ struct Shape {
   Time trunk_delay_max = 10ms;  // One way.
   bool xdp = false;
   bool throng = false;  // Every shard also gets as many datagrams as a busy one, all of them junk.
+  uint32_t relays_per_site = 1;
+
+  uint32_t relays() const { return sites * relays_per_site; }
+  uint32_t site_of(uint32_t relay) const { return relay % sites; }
+  std::vector<uint32_t> relays_at(uint32_t site) const;
 };
 
-std::string site_name(uint32_t relay);
+std::string site_name(uint32_t site);
+std::string relay_name(uint32_t relay);
 std::string dotted(uint32_t ip);
 
 class Network {
@@ -77,8 +83,8 @@ class Network {
   uint32_t prefix_ = 0;
   std::optional<Hosts> hosts_;
   std::atomic<uint32_t> blinkered_to_ = kAllPlayers;
-  std::deque<Socket> proxies_;  // By relay, then by port.
-  std::array<std::array<Time, kRelaysMax>, kRelaysMax> delays_{};
+  std::deque<Socket> proxies_;                                     // By relay, then by port.
+  std::array<std::array<Time, kRelaysMax>, kRelaysMax> delays_{};  // By site.
   std::array<std::array<std::atomic<int>, kRelaysMax + 1>, kRelaysMax + 1> cuts_{};
   std::vector<Span> stalls_;
   std::jthread carrier_;

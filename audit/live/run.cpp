@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "audit/live/rotation.h"
 #include "audit/live/saboteur.h"
 
 namespace audit {
@@ -11,6 +12,8 @@ namespace {
 
 // A group is meant to be whole again within 2 s, so each episode starts from a healthy mesh.
 constexpr Time kCalm = 2500ms;
+constexpr Time kPincerHold = 25s;  // Longer than a drain may take without cause.
+constexpr Time kEmptyMatchTimeMax = 150s;
 
 void watch_for_overflows(const std::stop_token& stop, const Network& network, std::vector<Span>& overflows) {
   std::map<uint64_t, uint64_t> known;
@@ -24,21 +27,43 @@ void watch_for_overflows(const std::stop_token& stop, const Network& network, st
 
 using Note = std::function<void(const Episode&)>;
 
-// After every second episode comes one more, aimed at leases. An upgrade goes a site at a time between them.
-void make_trouble(const Plan& plan, Saboteur& saboteur, Record& record, const Note& note) {
-  const uint32_t upgrades = plan.upgrade_from.empty() ? 0 : plan.shape.sites;
+// After every second episode comes one more, aimed at leases. An upgrade goes a relay at a time between them.
+void make_trouble(const Plan& plan, Saboteur& saboteur, Rotation& rotation, Record& record,
+                  const Note& note) {
+  const uint32_t upgrades = plan.upgrade_from.empty() ? 0 : plan.shape.relays();
   const auto after_calm = [&](auto act) {
     std::this_thread::sleep_for(kCalm);
+    rotation.confirm();
     note(act());
   };
   for (uint32_t turn = 0; turn < std::max(plan.episodes, upgrades); ++turn) {
     if (turn < upgrades) after_calm([&] { return saboteur.upgrade(turn); });
     if (turn < upgrades) record.upgraded_at = now();
     if (turn >= plan.episodes) continue;
-    after_calm([&] { return saboteur.strike(); });
+    after_calm([&] { return saboteur.strike([&] { rotation.advance(); }); });
     if (turn % 2 == 1) after_calm([&] { return turn % 4 == 1 ? saboteur.ambush() : saboteur.starve(); });
   }
+  if (upgrades == 0) after_calm([&] { return saboteur.pincer(plan.seed % 4 == 2 ? kNever : kPincerHold); });
   std::this_thread::sleep_for(kCalm);
+}
+
+// They live through the first minute of faults.
+void begin_empty_matches(const Plan& plan, Backend& backend) {
+  for (const Attendance attendance : {Attendance::kNobodyJoins, Attendance::kEverybodyVanishes}) {
+    backend.begin_empty_match(attendance, {});
+    backend.begin_empty_match(
+        attendance, plan.upgrade_from.empty() ? std::vector<uint32_t>{0, 1, 2} : std::vector<uint32_t>{});
+  }
+}
+
+// A short run has too few faults to go with every step.
+void finish_rotation(Rotation& rotation) {
+  rotation.confirm();
+  while (!rotation.is_done()) {
+    rotation.advance();
+    std::this_thread::sleep_for(kCalm);
+    rotation.confirm();
+  }
 }
 
 // Lets about half of the results expire, and gives them each chance to come back.
@@ -86,9 +111,10 @@ Record run(const Plan& plan, std::ostream& progress) {
   Dice dice(plan.seed);
   Network network(plan.shape, dice.bits());
   Mesh mesh(plan.shape, network, plan.folder, plan.upgrade_from);
-  const Api api(plan.shape, network, mesh.token());
+  Api api(plan.shape, network, mesh.old_token());
   Backend backend(api, network, !plan.upgrade_from.empty(), plan.folder, dice.bits());
   Saboteur saboteur(plan.shape, network, mesh, api, backend, dice.bits());
+  Rotation rotation(mesh, api, backend, record);
   std::jthread watcher(
       [&](const std::stop_token& stop) { watch_for_overflows(stop, network, record.overflows); });
   const auto note = [&](const Episode& episode) {
@@ -97,9 +123,13 @@ Record run(const Plan& plan, std::ostream& progress) {
   };
 
   api.await_ready();
+  begin_empty_matches(plan, backend);
   backend.keep_running(plan.matches);
-  make_trouble(plan, saboteur, record, note);
+  make_trouble(plan, saboteur, rotation, record, note);
+  backend.keep_running(0);
+  await(kEmptyMatchTimeMax, [&] { return backend.are_over(true, now()); });
   backend.wind_down(20s);
+  finish_rotation(rotation);
   backend.read_back(20s);
   record.feed_waits.push_back(backend.await_endings(30s));
 
@@ -112,6 +142,7 @@ Record run(const Plan& plan, std::ostream& progress) {
   mesh.revive_the_dead();
   watcher = {};
   record.bad_exits = mesh.bad_exits();
+  record.drains = saboteur.drains();
   backend.hand_in(record);
   record.exchanges = network.exchanges();
   record.stalls = network.shut_down();

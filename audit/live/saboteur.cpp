@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 
 namespace audit {
@@ -18,7 +19,30 @@ void sleep_until(Time time) {
 
 Saboteur::Saboteur(const Shape& shape, Network& network, Mesh& mesh, const Api& api, Backend& backend,
                    uint64_t seed)
-    : shape_(shape), network_(network), mesh_(mesh), api_(api), backend_(backend), dice_(seed) {}
+    : shape_(shape),
+      network_(network),
+      mesh_(mesh),
+      api_(api),
+      backend_(backend),
+      watch_(shape, mesh, api, backend),
+      dice_(seed) {}
+
+uint32_t Saboteur::draw_relay(uint32_t site) {
+  return shape_.relays_per_site == 1 ? site : shape_.relays_at(site)[dice_.below(shape_.relays_per_site)];
+}
+
+Saboteur::Target Saboteur::draw_target(uint32_t site) {
+  return shape_.relays_per_site == 1 || dice_.one_in(2) ? shape_.relays_at(site) : Target{draw_relay(site)};
+}
+
+std::string Saboteur::name_of(const Target& target) const {
+  return target.size() == 1 ? relay_name(target.front())
+                            : "all of " + site_name(shape_.site_of(target.front()));
+}
+
+void Saboteur::signal(const Target& target, int number) const {
+  for (const uint32_t relay : target) mesh_.signal(relay, number);
+}
 
 Episode Saboteur::begin(uint32_t near) {
   const bool while_mending = api_.is_mending();
@@ -35,18 +59,39 @@ Episode Saboteur::conclude(Episode episode) {
   return episode;
 }
 
-Episode Saboteur::strike() {
+Episode Saboteur::strike(const std::function<void()>& meanwhile) {
   const uint32_t first = dice_.below(shape_.sites);
   Episode episode = begin(first);
-  dice_.one_in(10) ? replace_site(first, episode) : overlap_faults(first, episode);
+  dice_.one_in(10) ? replace(draw_target(first), episode, meanwhile)
+                   : overlap_faults(first, episode, meanwhile);
+  return conclude(episode);
+}
+
+Episode Saboteur::pincer(Time hold) {
+  const uint32_t first = dice_.below(shape_.sites);
+  const std::vector<uint32_t> sites = {first, (first + 1) % shape_.sites, (first + 2) % shape_.sites};
+  const std::string reference = backend_.begin_empty_match(Attendance::kNobodyJoins, sites);
+  Episode episode = begin(first);
+  episode.faults = 2;
+  const Fault one = drain(shape_.relays_at(sites[0]), episode);
+  std::this_thread::sleep_for(dice_.between(0ms, 200ms));
+  episode.what += fmt::format("; {} ms later, ", (now() - episode.began) / 1ms);
+  const Fault other = drain(shape_.relays_at(sites[1]), episode);
+  episode.what +=
+      fmt::format("; {} is empty, and limited to their sites and {}", reference, site_name(sites[2]));
+  const std::jthread ender([&](const std::stop_token& stop) {
+    if (!await(hold, [&] { return stop.stop_requested(); })) backend_.end_match(reference);
+  });
+  one.undo();
+  other.undo();
   return conclude(episode);
 }
 
 Episode Saboteur::upgrade(uint32_t relay) {
-  Episode episode = begin(relay);
+  Episode episode = begin(shape_.site_of(relay));
   episode.faults = 1;
   mesh_.upgrade(relay);
-  drain(relay, episode).undo();
+  drain({relay}, episode).undo();
   episode.what += ", and upgrade it";
   return conclude(episode);
 }
@@ -59,7 +104,7 @@ void Saboteur::back_up(uint32_t relay) const {
 
 Episode Saboteur::swap_disk(uint32_t relay, Disk disk) {
   const Episode episode{
-      .what = fmt::format("restart {}, disk {}", site_name(relay), kDiskNames.at(static_cast<size_t>(disk))),
+      .what = fmt::format("restart {}, disk {}", relay_name(relay), kDiskNames.at(static_cast<size_t>(disk))),
       .began = now(),
       .faults = 1,
       .kills = 1,
@@ -72,22 +117,27 @@ Episode Saboteur::swap_disk(uint32_t relay, Disk disk) {
   return conclude(episode);
 }
 
-void Saboteur::replace_site(uint32_t relay, Episode& episode) {
+void Saboteur::replace(const Target& target, Episode& episode, const std::function<void()>& meanwhile) {
   episode.faults = 1;
   episode.loses_disk = true;
-  drain(relay, episode);
-  mesh_.await_exit(relay);
-  mesh_.remove(relay);
+  drain(target, episode);
+  meanwhile();
+  for (const uint32_t relay : target) watch_.await_exit(relay);
+  mesh_.remove(target);
   const Time absence = dice_.between(50ms, 2s);
   episode.what += fmt::format(", and drop it from the mesh file for {} ms, disk empty", absence / 1ms);
   std::this_thread::sleep_for(absence);
-  mesh_.spoil(relay, Disk::kEmpty, dice_);
-  mesh_.add(relay);
-  mesh_.start(relay);
+  mesh_.add(target);
+  for (const uint32_t relay : target) {
+    mesh_.spoil(relay, Disk::kEmpty, dice_);
+    mesh_.start(relay);
+    watch_.note_back(relay);
+  }
 }
 
-void Saboteur::overlap_faults(uint32_t first, Episode& episode) {
-  Fault sooner = inflict(first, episode);
+void Saboteur::overlap_faults(uint32_t site, Episode& episode, const std::function<void()>& meanwhile) {
+  Fault sooner = inflict(draw_target(site), episode);
+  meanwhile();
   if (dice_.one_in(2)) {
     // From the same instant, through the election, to the replacement of the lost seat.
     const Time second_at = episode.began + dice_.between(0ms, 500ms + shape_.trunk_delay_max * 10);
@@ -97,7 +147,7 @@ void Saboteur::overlap_faults(uint32_t first, Episode& episode) {
     }
     sleep_until(second_at);
     episode.what += fmt::format("; {} ms later, ", (now() - episode.began) / 1ms);
-    Fault later = inflict((first + 1 + dice_.below(shape_.sites - 1)) % shape_.sites, episode);
+    Fault later = inflict(draw_target((site + 1 + dice_.below(shape_.sites - 1)) % shape_.sites), episode);
     if (std::tie(later.undo_blocks, later.undo_at) < std::tie(sooner.undo_blocks, sooner.undo_at))
       std::swap(sooner, later);
     sleep_until(sooner.undo_at);
@@ -119,86 +169,99 @@ Saboteur::Kind Saboteur::draw_kind() {
   return kind;
 }
 
-Saboteur::Fault Saboteur::inflict(uint32_t relay, Episode& episode) {
+Saboteur::Fault Saboteur::inflict(const Target& target, Episode& episode) {
   ++episode.faults;
   switch (draw_kind()) {
     case Kind::kKill:
-      return kill(relay, episode);
+      return kill(target, episode);
     case Kind::kPause:
-      return pause(relay, episode);
+      return pause(target, episode);
     case Kind::kDrain:
-      return drain(relay, episode);
+      return drain(target, episode);
     case Kind::kFillDisk:
-      return fill_disk(relay, episode);
+      return fill_disk(target, episode);
     default:
-      return cut_off(relay, episode);
+      return cut_off(target, episode);
   }
 }
 
-Saboteur::Fault Saboteur::kill(uint32_t relay, Episode& episode) {
+Saboteur::Fault Saboteur::kill(const Target& target, Episode& episode) {
   // Two sites hold a saved result, so only one at a time may lose its disk.
   const uint32_t disk = episode.kills++ == 0 ? dice_.below(kDiskNames.size()) : 0;
   const Time down = dice_.one_in(3) ? dice_.between(0ms, 150ms) : dice_.between(150ms, 2s);
-  episode.what += fmt::format("kill {} for {} ms, disk {}", site_name(relay), down / 1ms, kDiskNames[disk]);
+  episode.what += fmt::format("kill {} for {} ms, disk {}", name_of(target), down / 1ms, kDiskNames[disk]);
   episode.loses_datagrams = true;
   episode.loses_disk |= disk != 0;
-  mesh_.kill(relay);
-  return {now() + down, false, [this, relay, disk, dice = Dice(dice_.bits())]() mutable {
-            mesh_.spoil(relay, static_cast<Disk>(disk), dice);
-            mesh_.start(relay);
+  signal(target, SIGKILL);
+  for (const uint32_t relay : target) mesh_.kill(relay);
+  return {now() + down, false, [this, target, disk, dice = Dice(dice_.bits())]() mutable {
+            for (const uint32_t relay : target) mesh_.spoil(relay, static_cast<Disk>(disk), dice);
+            for (const uint32_t relay : target) mesh_.start(relay);
           }};
 }
 
-Saboteur::Fault Saboteur::pause(uint32_t relay, Episode& episode) {
+Saboteur::Fault Saboteur::pause(const Target& target, Episode& episode) {
   const Time lease = std::max<Time>(150ms, shape_.trunk_delay_max * 2 + 100ms);
   const std::array lengths = {dice_.between(20ms, 100ms), dice_.between(lease - 50ms, lease + 80ms),
                               dice_.between(500ms, 3s)};
   const Time length = lengths[dice_.below(lengths.size())];
-  episode.what += fmt::format("pause {} for {} ms", site_name(relay), length / 1ms);
+  episode.what += fmt::format("pause {} for {} ms", name_of(target), length / 1ms);
   episode.loses_datagrams |= shape_.throng && shape_.xdp;  // Nothing outside sees a ring overflow.
-  mesh_.signal(relay, SIGSTOP);
+  signal(target, SIGSTOP);
   const Time undo_at = now() + length;
-  mesh_.back_up(relay);
-  return {undo_at, false, [this, relay] { mesh_.signal(relay, SIGCONT); }};
+  for (const uint32_t relay : target) mesh_.back_up(relay);
+  return {undo_at, false, [this, target] { signal(target, SIGCONT); }};
 }
 
-Saboteur::Fault Saboteur::drain(uint32_t relay, Episode& episode) {
+Saboteur::Fault Saboteur::drain(const Target& target, Episode& episode) {
   const bool by_signal = dice_.one_in(2);
-  episode.what += fmt::format("drain {} by {}", site_name(relay), by_signal ? "SIGTERM" : "the API");
+  episode.what += fmt::format("drain {} by {}", name_of(target), by_signal ? "SIGTERM" : "the API");
   episode.loses_datagrams = true;
-  ++episode.drains;
-  by_signal ? mesh_.signal(relay, SIGTERM) : static_cast<void>(api_.post(relay, "/v1/drain"));
-  return {.undo_at = now() + 1s, .undo_blocks = true, .undo = [this, relay] {
-            mesh_.await_exit(relay);
-            mesh_.back_up(relay);
-            mesh_.start(relay);
+  if (target.size() == shape_.relays_per_site) ++episode.drains;
+  for (const uint32_t relay : target) {
+    by_signal ? mesh_.signal(relay, SIGTERM) : static_cast<void>(api_.post(relay, "/v1/drain"));
+    watch_.note_away(relay);
+  }
+  return {.undo_at = now() + 1s, .undo_blocks = true, .undo = [this, target] {
+            for (const uint32_t relay : target) watch_.await_exit(relay);
+            for (const uint32_t relay : target) {
+              mesh_.back_up(relay);
+              mesh_.start(relay);
+              watch_.note_back(relay);
+            }
           }};
 }
 
-Saboteur::Fault Saboteur::fill_disk(uint32_t relay, Episode& episode) {
+Saboteur::Fault Saboteur::fill_disk(const Target& target, Episode& episode) {
   const Time length = dice_.between(1s, 2500ms);
-  episode.what += fmt::format("fill the disk of {} for {} ms", site_name(relay), length / 1ms);
-  mesh_.set_disk_full(relay, true);
-  return {now() + length, false, [this, relay] { mesh_.set_disk_full(relay, false); }};
+  episode.what += fmt::format("fill the disk of {} for {} ms", name_of(target), length / 1ms);
+  const auto set_full = [this, target](bool full) {
+    for (const uint32_t relay : target) mesh_.set_disk_full(relay, full);
+  };
+  set_full(true);
+  return {now() + length, false, [set_full] { set_full(false); }};
 }
 
-Saboteur::Fault Saboteur::cut_off(uint32_t relay, Episode& episode) {
+Saboteur::Fault Saboteur::cut_off(const Target& target, Episode& episode) {
   constexpr std::array kFrom = {"relays", "players", "all", "one site"};
   constexpr std::array kWays = {"both ways", "what it sends", "what it hears"};
   const std::string_view from = kFrom[dice_.below(kFrom.size())];
   const uint32_t way = dice_.below(kWays.size());
-  const uint32_t peer = (relay + 1 + dice_.below(shape_.sites - 1)) % shape_.sites;
+  const uint32_t peer = (target.front() + 1 + dice_.below(shape_.sites - 1)) % shape_.sites;
   const Time length = dice_.one_in(3) ? dice_.between(80ms, 400ms) : dice_.between(1200ms, 3s);
-  episode.what += fmt::format("cut {} off from {} for {} ms, {}", site_name(relay),
+  episode.what += fmt::format("cut {} off from {} for {} ms, {}", name_of(target),
                               from == "one site" ? site_name(peer) : from, length / 1ms, kWays[way]);
   episode.loses_datagrams = true;
 
   std::vector<std::pair<uint32_t, uint32_t>> links;
   for (uint32_t end = 0; end <= kAllPlayers; ++end) {
-    const bool hit = from == "one site" ? end == peer : from != (end == kAllPlayers ? "relays" : "players");
-    if (!hit || end == relay) continue;
-    if (way != 2) links.emplace_back(relay, end);
-    if (way != 1) links.emplace_back(end, relay);
+    const bool hit = from == "one site" ? end != kAllPlayers && shape_.site_of(end) == peer
+                                        : from != (end == kAllPlayers ? "relays" : "players");
+    if (!hit || std::ranges::count(target, end) > 0) continue;
+    for (const uint32_t relay : target) {
+      if (way != 2) links.emplace_back(relay, end);
+      if (way != 1) links.emplace_back(end, relay);
+    }
   }
   for (const auto& link : links) network_.cut(link.first, link.second);
   return {now() + length, false, [this, links] {
@@ -213,12 +276,12 @@ Episode Saboteur::black_out() {
   backend_.begin_matches(kMatches, std::nullopt);
   std::this_thread::sleep_for(700ms + shape_.trunk_delay_max * 10);
   const bool others_full = dice_.one_in(2);
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay)
-    mesh_.set_disk_full(relay, others_full && relay != emptied);
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay)
+    mesh_.set_disk_full(relay, others_full && shape_.site_of(relay) != emptied);
   backend_.end_matches(kMatches);
   backend_.await_a_saved_result(others_full ? 600ms : 3s);
 
-  const Episode episode{.what = fmt::format("kill every relay, and empty the disk of {}{}",
+  const Episode episode{.what = fmt::format("kill every relay, and empty the disks of {}{}",
                                             site_name(emptied), others_full ? "; the others were full" : ""),
                         .began = now(),
                         .faults = shape_.sites,
@@ -226,10 +289,10 @@ Episode Saboteur::black_out() {
                         .loses_datagrams = true,
                         .loses_disk = true,
                         .while_mending = while_mending};
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) mesh_.signal(relay, SIGKILL);
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) mesh_.kill(relay);
-  mesh_.spoil(emptied, Disk::kEmpty, dice_);
-  for (uint32_t relay = 0; relay < shape_.sites; ++relay) mesh_.start(relay);
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) mesh_.signal(relay, SIGKILL);
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) mesh_.kill(relay);
+  for (const uint32_t relay : shape_.relays_at(emptied)) mesh_.spoil(relay, Disk::kEmpty, dice_);
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) mesh_.start(relay);
   return conclude(episode);
 }
 

@@ -3,8 +3,7 @@
 
 #include <functional>
 
-#include "audit/live/backend.h"
-#include "audit/live/mesh.h"
+#include "audit/live/drains.h"
 
 namespace audit {
 
@@ -13,7 +12,11 @@ class Saboteur {
   Saboteur(const Shape& shape, Network& network, Mesh& mesh, const Api& api, Backend& backend, uint64_t seed);
 
   // One fault, or two in quick succession, while matches are being born and saved. Undoes them, and returns.
-  Episode strike();
+  // `meanwhile` is called just after the first has struck.
+  Episode strike(const std::function<void()>& meanwhile);
+  // Drains two of the three sites to which an empty match is limited. It ends the match after `hold`, unless
+  // that is kNever, and waits for the drains.
+  Episode pincer(Time hold);
   // Deafens a relay and stops it, with whatever frames it holds. Once its matches have moved, it gets
   // datagrams again, and later wakes. Blinkered players would take any frame that it then let out.
   Episode ambush();
@@ -24,12 +27,15 @@ class Saboteur {
   // Restarts a relay at once, on a disk that is empty or as it was at `back_up`.
   Episode swap_disk(uint32_t relay, Disk disk);
   void back_up(uint32_t relay) const;
-  // Kills every relay just after a result is first called saved, and starts them again with one disk empty.
-  // Half the time all the other disks are full beforehand, so that nothing may be called saved.
+  // Kills every relay just after a result is first called saved, and starts them again with one site's disks
+  // empty. Half the time all the other disks are full beforehand, so that nothing may be called saved.
   Episode black_out();
+
+  const std::vector<Drain>& drains() const { return watch_.drains(); }
 
  private:
   enum class Kind : uint8_t { kKill, kPause, kDrain, kCutOff, kFillDisk };
+  using Target = std::vector<uint32_t>;  // One relay, or all those of a site.
   struct Fault {
     Time undo_at;
     bool undo_blocks;  // Such a fault is undone last: a draining relay may wait for somewhere to put its
@@ -41,21 +47,26 @@ class Saboteur {
   Episode conclude(Episode episode);
   void stutter(const std::vector<uint32_t>& relays, Time until);
   void crowd(const std::vector<uint32_t>& relays, Time until);
-  void overlap_faults(uint32_t first, Episode& episode);
-  void replace_site(uint32_t relay, Episode& episode);
+  void overlap_faults(uint32_t site, Episode& episode, const std::function<void()>& meanwhile);
+  void replace(const Target& target, Episode& episode, const std::function<void()>& meanwhile);
+  uint32_t draw_relay(uint32_t site);
+  Target draw_target(uint32_t site);
+  std::string name_of(const Target& target) const;
+  void signal(const Target& target, int number) const;
   Kind draw_kind();
-  Fault inflict(uint32_t relay, Episode& episode);
-  Fault kill(uint32_t relay, Episode& episode);
-  Fault pause(uint32_t relay, Episode& episode);
-  Fault drain(uint32_t relay, Episode& episode);
-  Fault fill_disk(uint32_t relay, Episode& episode);
-  Fault cut_off(uint32_t relay, Episode& episode);
+  Fault inflict(const Target& target, Episode& episode);
+  Fault kill(const Target& target, Episode& episode);
+  Fault pause(const Target& target, Episode& episode);
+  Fault drain(const Target& target, Episode& episode);
+  Fault fill_disk(const Target& target, Episode& episode);
+  Fault cut_off(const Target& target, Episode& episode);
 
   Shape shape_;
   Network& network_;
   Mesh& mesh_;
   const Api& api_;
   Backend& backend_;
+  DrainWatch watch_;
   Dice dice_;
   std::vector<Kind> deck_;  // Dealt without replacement, so that a short run has every kind.
 };

@@ -10,11 +10,12 @@
 namespace audit {
 
 Episode Saboteur::ambush() {
-  const uint32_t relay = dice_.below(shape_.sites);
-  backend_.begin_matches(3, relay);
+  const uint32_t site = dice_.below(shape_.sites);
+  const uint32_t relay = draw_relay(site);
+  backend_.begin_matches(3, site);
   std::this_thread::sleep_for(500ms + shape_.trunk_delay_max * 10);
-  Episode episode = begin(relay);
-  episode.what = fmt::format("deafen and pause {}, then let it hear, then wake it", site_name(relay));
+  Episode episode = begin(site);
+  episode.what = fmt::format("deafen and pause {}, then let it hear, then wake it", relay_name(relay));
   episode.faults = 1;
   episode.loses_datagrams = true;
 
@@ -35,13 +36,14 @@ Episode Saboteur::ambush() {
 
 Episode Saboteur::starve() {
   const uint32_t first = dice_.below(shape_.sites);
-  std::vector<uint32_t> relays(dice_.one_in(2) ? 1 : shape_.sites);
-  std::iota(relays.begin(), relays.end(), relays.size() == 1 ? first : 0);
+  std::vector<uint32_t> relays(dice_.one_in(2) ? 1 : shape_.relays());
+  std::iota(relays.begin(), relays.end(), relays.size() == 1 ? draw_relay(first) : 0);
   const bool by_signals = dice_.one_in(2);
   const Time half = dice_.between(700ms, 2s);
   Episode episode = begin(first);
-  episode.what = fmt::format("starve {} for {} ms, {}", relays.size() == 1 ? site_name(first) : "every relay",
-                             2 * half / 1ms, by_signals ? "by stops and starts" : "on a crowded core");
+  episode.what =
+      fmt::format("starve {} for {} ms, {}", relays.size() == 1 ? relay_name(relays.front()) : "every relay",
+                  2 * half / 1ms, by_signals ? "by stops and starts" : "on a crowded core");
   episode.faults = 1;
   episode.starves = episode.loses_datagrams = true;
 
@@ -51,7 +53,7 @@ Episode Saboteur::starve() {
   if (dice_.one_in(3)) {
     episode.what += "; halfway, ";
     ++episode.faults;
-    undo = kill(dice_.below(shape_.sites), episode).undo;
+    undo = kill(draw_target(dice_.below(shape_.sites)), episode).undo;
   }
   go_on();
   undo();

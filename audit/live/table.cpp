@@ -120,8 +120,10 @@ void play_match(Match& match, const std::vector<std::string>& tickets, Desk& des
   for (uint8_t index = 0; index < kPlayers; ++index) {
     players.emplace_back(index, tickets.at(index), network, lineage, match.seed + index);
   }
-  while (!stop.stop_requested() && !(std::ranges::all_of(players, &Player::is_done) &&
-                                     std::ranges::all_of(spectators, &Spectator::is_closed))) {
+  const Time vanish_at = match.attendance == Attendance::kEverybodyVanishes ? now() + 1500ms : kNever;
+  while (!stop.stop_requested() && now() < vanish_at &&
+         !(std::ranges::all_of(players, &Player::is_done) &&
+           std::ranges::all_of(spectators, &Spectator::is_closed))) {
     for (const Handout& handout : desk.take()) {
       if (handout.player == kSpectator) {
         spectators.emplace_back(handout.ticket, handout.delay, network, lineage);

@@ -33,8 +33,8 @@ class Desk {
   std::vector<Handout> handouts_;
 };
 
-// Plays until every client has closed or a stop is requested. Fills the match's nodes, connections and
-// spectators.
+// Plays until every client has closed, a stop is requested, or it is time for everybody to vanish. Fills the
+// match's nodes, connections and spectators.
 void play_match(Match& match, const std::vector<std::string>& tickets, Desk& desk, const Network& network,
                 const std::stop_token& stop);
 

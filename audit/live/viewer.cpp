@@ -66,9 +66,9 @@ void Viewer::note_shared(const tw_event& event) {
   if (is_closed()) log_.oddities.emplace_back("an event came after CLOSED");
   switch (event.kind) {
     case TW_EVENT_CONFIRMED:
-      log_.confirmed.push_back({now(), event.confirmed.tick,
-                                node_of(event.confirmed.view, event.confirmed.tick),
-                                event.confirmed.final != 0});
+      // A view that cannot be placed is one finding. As the newest, it would put the whole history in doubt.
+      if (const auto node = node_of(event.confirmed.view, event.confirmed.tick))
+        log_.confirmed.push_back({now(), event.confirmed.tick, *node, event.confirmed.final != 0});
       break;
     case TW_EVENT_MATCH: {
       const tw_match_event& told = event.match;
@@ -82,7 +82,7 @@ void Viewer::note_shared(const tw_event& event) {
       gap_ = true;
       break;
     case TW_EVENT_CLOSED:
-      log_.closing = {now(), event.closed.cause, event.closed.final_tick,
+      log_.closing = {now(), event.closed.cause, event.closed.reason, event.closed.final_tick,
                       event.closed.cause == TW_CLOSE_SAVED ? event.closed.outcome : ""};
       break;
     default:
@@ -90,11 +90,14 @@ void Viewer::note_shared(const tw_event& event) {
   }
 }
 
-uint32_t Viewer::node_of(const void* view, uint32_t tick) {
+std::optional<uint32_t> Viewer::node_of(const void* view, uint32_t tick) {
   const auto node = lineage_.node_of(view, tick);
-  if (!node)
-    log_.oddities.push_back(fmt::format("the view of tick {} is not one that the game wrote for it", tick));
-  return node.value_or(0);
+  if (node) return node;
+  const auto& shown = *static_cast<const TracerView*>(view);
+  log_.oddities.push_back(fmt::format(
+      "at {:.3f} s, the view of tick {} was {} one of tick {}, with {} marks", now() / 1.0s, tick,
+      shown.checksum == checksum_of(shown) ? "a sound" : "a damaged", shown.now.tick, shown.now.marks));
+  return std::nullopt;
 }
 
 }  // namespace audit

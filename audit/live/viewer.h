@@ -41,7 +41,7 @@ class Viewer {
   void note_refusal(const tw_error& error);
   // Confirmed states, match events, gaps and the close.
   void note_shared(const tw_event& event);
-  uint32_t node_of(const void* view, uint32_t tick);
+  std::optional<uint32_t> node_of(const void* view, uint32_t tick);
 
   const Network& network_;
   Socket socket_;

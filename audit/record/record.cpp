@@ -26,20 +26,23 @@ AUDIT_TO_JSON(Input, at, reached, frames_seen, seq, stamp, bytes_hash, move_if_l
 AUDIT_TO_JSON(Verdict, at, frames_seen, seq, fate, late_ticks)
 AUDIT_TO_JSON(Command, number, bytes_hash)
 AUDIT_TO_JSON(Event, number, tick, kind, player, digest, after_gap)
-AUDIT_TO_JSON(Closing, at, cause, final_tick, outcome)
+AUDIT_TO_JSON(Closing, at, cause, reason, final_tick, outcome)
 AUDIT_TO_JSON(Connection, player, ticket, delay, clean_link, opened, joined, left, revoked, stopped, next_seq,
               first_tick, earlier_verdicts, inputs, verdicts, commands, command_verdicts, frames, confirmed,
               events, closing, oddities)
 AUDIT_TO_JSON(Answer, call, asked, answered, relay, status, body, last_word)
 AUDIT_TO_JSON(Order, kind, player, ticket, text, answers)
 AUDIT_TO_JSON(Ending, at, entry)
-AUDIT_TO_JSON(Match, id, reference, seed, quota, sites, recorded, creation, answers, downloads, orders,
-              endings, nodes, connections, spectators)
+AUDIT_TO_JSON(Match, id, reference, seed, quota, sites, recorded, attendance, flaw, flaw_tick, creation,
+              answers, downloads, orders, endings, nodes, connections, spectators)
 AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, drains, loses_datagrams, loses_disk, while_mending,
               starves)
 AUDIT_TO_JSON(Span, began, ended)
-AUDIT_TO_JSON(Record, sites, seats, episodes, overflows, bad_exits, stalls, feed_waits, feed_rewinds,
-              retention, retention_in_force)
+AUDIT_TO_JSON(Hold, seen, match, reference, sites, seats)
+AUDIT_TO_JSON(Drain, relay, wait, exited, open_sites, holds, last_status)
+AUDIT_TO_JSON(Trespass, is_retired, answer)
+AUDIT_TO_JSON(Record, sites, seats, episodes, overflows, bad_exits, drains, reloads, trespasses, stalls,
+              feed_waits, feed_rewinds, retention, retention_in_force)
 
 void save(const Match& match, const std::filesystem::path& file) {
   std::ofstream(file) << nlohmann::json(match) << '\n';

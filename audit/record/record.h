@@ -76,6 +76,7 @@ struct Event {
 struct Closing {
   Time at = kNever;
   uint32_t cause = 0;
+  uint32_t reason = 0;
   uint32_t final_tick = 0;
   std::string outcome;
 };
@@ -107,7 +108,7 @@ struct Connection {
   std::vector<std::string> oddities;  // What the fields above cannot express, such as an unreadable view.
 };
 
-enum class Call : uint8_t { kCreate, kLookUp, kEnd, kResult, kOrder, kRecording };
+enum class Call : uint8_t { kCreate, kLookUp, kEnd, kResult, kOrder, kRecording, kStatus };
 
 struct Answer {
   Call call = Call::kResult;
@@ -133,6 +134,8 @@ struct Ending {
   std::string entry;
 };
 
+enum class Attendance : uint8_t { kPlayed, kNobodyJoins, kEverybodyVanishes };
+
 struct Match {
   std::string id;  // Empty if creation failed.
   std::string reference;
@@ -140,6 +143,9 @@ struct Match {
   uint32_t quota = 0;
   std::vector<uint32_t> sites;  // Those that it is limited to, if any.
   bool recorded = false;
+  Attendance attendance = Attendance::kPlayed;
+  Flaw flaw = Flaw::kNone;
+  uint32_t flaw_tick = 0;
   Answer creation;
   std::vector<Answer> answers;
   std::vector<Answer> downloads;  // The body of a whole one is what `tidewater replay` said of it.
@@ -150,14 +156,18 @@ struct Match {
   std::vector<Connection> spectators;
 };
 
+inline bool is_left_empty(const Match& match) {
+  return match.attendance != Attendance::kPlayed;
+}
+
 // Faults that overlap, from the first strike until the last is undone.
 struct Episode {
   std::string what;
   Time began{};
   Time ended{};
   uint32_t faults = 0;
-  uint32_t kills = 0;
-  uint32_t drains = 0;
+  uint32_t kills = 0;   // Sites at which a relay was killed.
+  uint32_t drains = 0;  // Sites at which every relay was drained.
   bool loses_datagrams = false;
   bool loses_disk = false;
   bool while_mending = false;  // A relay said beforehand that some recordings had one copy.
@@ -170,12 +180,39 @@ struct Span {
   Time ended{};
 };
 
+// A match that its authority said had a seat on a draining relay.
+struct Hold {
+  Span seen;  // First and last.
+  std::string match;
+  std::string reference;
+  std::vector<uint32_t> sites;  // Those that it is limited to, if any.
+  std::vector<uint32_t> seats;  // Relays, the authority first.
+};
+
+struct Drain {
+  uint32_t relay = 0;
+  Span wait;  // From when every other fault was undone, until it exited or the audit gave up.
+  bool exited = false;
+  std::vector<uint32_t> open_sites;  // Those with a relay that was neither draining nor down.
+  std::vector<Hold> holds;
+  std::string last_status;  // What it last said of itself.
+};
+
+// A call with a token that the mesh file does not let make it.
+struct Trespass {
+  bool is_retired = false;  // Or else its scope is too narrow.
+  Answer answer;
+};
+
 struct Record {
-  uint32_t sites = 0;
+  uint32_t sites = 0;  // Relay number n is at site n % sites.
   uint32_t seats = 0;
   std::vector<Episode> episodes;
   std::vector<Span> overflows;         // The kernel dropped datagrams at a relay's socket.
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.
+  std::vector<Drain> drains;
+  std::vector<Answer> reloads;  // Each relay's status after each step of the rotation.
+  std::vector<Trespass> trespasses;
   std::vector<Match> matches;
   std::vector<Span> stalls;      // An overloaded machine held up every trunk at once.
   std::vector<Span> feed_waits;  // The reader was given this long to get all that had ended before.

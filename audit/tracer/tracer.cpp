@@ -1,9 +1,13 @@
 #include "audit/tracer/tracer.h"
 
+#include <unistd.h>
+
 #include <charconv>
 #include <cinttypes>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
+#include <stdexcept>
 
 namespace audit {
 namespace {
@@ -12,7 +16,10 @@ namespace {
 struct State {
   TracerView view;
   Tally standing;  // Frozen once the quota is reached.
-  uint64_t quota;
+  uint32_t quota;
+  uint32_t flaw;
+  uint32_t flaw_tick;
+  uint32_t noise;  // In no view, so a match that diverges still has one history.
 };
 
 bool is_over(const State& state) {
@@ -27,8 +34,35 @@ void add(TracerView& view, const Mark& mark) {
 const char* init(void* memory, const tw_setup* setup) {
   const auto* text = reinterpret_cast<const char*>(setup->blob.data);
   auto& state = *static_cast<State*>(memory);
-  std::from_chars(text, text + setup->blob.size, state.quota);
-  return state.quota > 0 ? nullptr : "the setup is the number of marks that ends the match";
+  const char* end = text + setup->blob.size;
+  for (uint32_t* number : {&state.quota, &state.flaw, &state.flaw_tick}) {
+    text = std::from_chars(text, end, *number).ptr;
+    if (text != end) ++text;
+  }
+  return state.quota > 0 ? nullptr
+                         : "the setup is the number of marks that ends the match, a flaw and its tick";
+}
+
+void misbehave(State& state) {
+  // An address, not null, so that a sanitizer lets the access reach the kernel.
+  volatile uintptr_t unmapped = 4096;
+  switch (static_cast<Flaw>(state.flaw)) {
+    case Flaw::kNone:
+      return;
+    case Flaw::kBadMemory:
+      *reinterpret_cast<volatile uint32_t*>(unmapped) = 1;
+      return;
+    case Flaw::kAbort:
+      std::abort();
+    case Flaw::kThrow:
+      throw std::runtime_error("as the setup asked");
+    case Flaw::kHang:
+      while (unmapped != 0) {
+      }
+      return;
+    case Flaw::kDiverge:
+      state.noise += static_cast<uint32_t>(getpid());
+  }
 }
 
 template <uint32_t kAbi>
@@ -36,6 +70,7 @@ uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   auto& state = *static_cast<State*>(memory);
   // The game counts ticks for itself: one that is skipped or stepped twice shows in every later view.
   const uint32_t now = ++state.view.now.tick;
+  if (now >= state.flaw_tick) misbehave(state);
   for (uint32_t i = 0; kAbi >= TW_GAME_ABI_ORDERS && i < tick->order_count; ++i) {
     const tw_order& order = tick->orders[i];
     add(state.view, {now, 0, hash_of_input(order.bytes, order.size), 0, order.player,

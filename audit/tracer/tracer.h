@@ -23,6 +23,9 @@ constexpr uint8_t kOrderMark = 5;  // Plus the tw_order_kind.
 // With these options the game offers the first ABI, which every release loads.
 constexpr const char* kFirstAbi = "first-abi";
 
+// What a match's setup can ask the game to do wrong, from a given tick on.
+enum class Flaw : uint8_t { kNone, kBadMemory, kAbort, kThrow, kHang, kDiverge };
+
 // One input, command, order, join or leave, and the tick that it was applied at.
 struct Mark {
   uint32_t tick = 0;

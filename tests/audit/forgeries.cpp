@@ -332,12 +332,67 @@ Forgeries of_aftermath() {
   };
 }
 
+// Gives the result back, if the match ended for that reason.
+json result_with(Match& match, const char* reason) {
+  json result = json::parse(last_word(match).body);
+  if (result.at("reason") != reason) throw std::out_of_range("another reason");
+  return result;
+}
+
+Forgeries of_reasons() {
+  return {
+      {"players-get-the-same-reason", [](Record&, Match& m) { steady(m).closing.reason = TW_END_TOO_LONG; }},
+      {"broken-game-ends-its-match",
+       [](Record&, Match& m) {
+         m.flaw = Flaw::kAbort;
+         m.flaw_tick = result_with(m, "finished").at("final_tick");
+       }},
+      {"broken-game-says-why",
+       [](Record&, Match& m) {
+         json outcome = result_with(m, "game_fault").at("outcome");
+         outcome["error"] = "step returned the event count 33, and the limit is 32";
+         rewrite_result(m, "outcome", outcome);
+       }},
+      {"empty-match-is-given-its-minute",
+       [](Record&, Match& m) {
+         result_with(m, "expired");
+         last_word(m).answered = m.creation.asked + 59s;
+       }},
+  };
+}
+
+Drain& longest_drain(Record& record) {
+  return *std::ranges::max_element(record.drains, {},
+                                   [](const Drain& drain) { return drain.wait.ended - drain.wait.began; });
+}
+
+Forgeries of_operations() {
+  return {
+      {"drain-ends-unless-needed",
+       [](Record& r, Match&) {
+         // The matches that held it could have used any site.
+         for (Hold& hold : longest_drain(r).holds) hold.sites.clear();
+       }},
+      {"rotation-is-taken-up",
+       [](Record& r, Match&) {
+         json status = json::parse(r.reloads.at(0).body);
+         status["reload_refusal"] = "a change of secret needs a restart";
+         r.reloads[0].body = status.dump();
+       }},
+      {"retired-token-is-refused",
+       [](Record& r, Match&) {
+         first(r.trespasses, std::mem_fn(&Trespass::is_retired)).answer.status = 400;
+       }},
+      {"token-keeps-to-its-scope", [](Record& r, Match&) { r.trespasses.at(0).answer.status = 400; }},
+  };
+}
+
 }  // namespace
 
 Forgeries forgeries() {
   Forgeries all;
-  for (Forgeries some :
-       {of_states(), of_verdicts(), of_clients(), of_answers(), of_orders(), of_spectators(), of_aftermath()})
+  for (Forgeries some : {of_states(), of_verdicts(), of_clients(), of_answers(), of_orders(), of_spectators(),
+                         of_aftermath(), of_reasons(), of_operations()})
     all.merge(some);
   return all;
 }

@@ -1,0 +1,88 @@
+// Why a match ended: by its game, by its backend, by a broken game, or because it was empty.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "audit/judge/case.h"
+
+namespace audit {
+namespace {
+
+using nlohmann::json;
+
+constexpr Time kEmptyTime = 60s;
+// In the order of tw_end_reason.
+constexpr std::array kReasons = {"finished", "ended_by_backend", "expired",   "abandoned",
+                                 "too_long", "nondeterministic", "game_fault"};
+
+bool crashes(const Match& match) {
+  return match.flaw != Flaw::kNone && match.flaw != Flaw::kDiverge;
+}
+
+bool is_true(const Case& c, const json& result) {
+  const Match& match = c.match;
+  const std::string reason = result.at("reason");
+  if (reason == "finished") return result.at("outcome").at("marks") >= match.quota;
+  if (reason == "ended_by_backend") return std::ranges::count(match.answers, Call::kEnd, &Answer::call) > 0;
+  if (reason == "game_fault") return crashes(match);
+  if (reason == "nondeterministic") return match.flaw == Flaw::kDiverge;
+  if (reason == "expired") return is_left_empty(match) && c.newest.node == 0;
+  return reason == "abandoned" && match.attendance == Attendance::kEverybodyVanishes;
+}
+
+void check_crash(Case& c, const json& result) {
+  constexpr std::array kCauses = {"", "step made a bad memory access", "step aborted",
+                                  "step threw an exception: as the setup asked",
+                                  "step did not return within 50 ms"};
+  const auto evidence = [&] {
+    return fmt::format("flaw {} from tick {} gave {}", static_cast<int>(c.match.flaw), c.match.flaw_tick,
+                       result.dump());
+  };
+  c.require("broken-game-ends-its-match", result.at("final_tick") < c.match.flaw_tick, evidence);
+  if (result.at("reason") != "game_fault") return;
+  const json& outcome = result.at("outcome");
+  c.require("broken-game-says-why",
+            outcome.value("tick", 0U) == c.match.flaw_tick &&
+                outcome.value("error", "").starts_with(kCauses.at(static_cast<size_t>(c.match.flaw))),
+            evidence);
+}
+
+void check_emptiness(Case& c, const json& result) {
+  const uint32_t final_tick = result.at("final_tick");
+  Time emptied = c.match.creation.asked;
+  uint32_t last_shown = 0;
+  for (const Connection& connection : c.match.connections) {
+    if (connection.frames.empty()) continue;
+    emptied = std::max(emptied, connection.frames.back().at - 1s);
+    last_shown = std::max(last_shown, connection.frames.back().head);
+  }
+  const auto evidence = [&] {
+    return fmt::format("it was empty from {:.3f} s and tick {}, and was saved as {} at {:.3f} s and tick {}",
+                       seconds(emptied), last_shown, result.at("reason").dump(), seconds(c.saved_at),
+                       final_tick);
+  };
+  if (result.at("reason") != "ended_by_backend")
+    c.require("empty-match-is-given-its-minute", c.saved_at >= emptied + kEmptyTime, evidence);
+}
+
+}  // namespace
+
+void check_reason(Case& c) {
+  if (c.result == nullptr) return;
+  const json result = json::parse(c.result->body);
+  const std::string reason = result.at("reason");
+  c.count("results: " + reason);
+  c.require("end-reason-is-true", is_true(c, result), [&] { return result.dump(); });
+  for (const auto* viewers : {&c.match.connections, &c.match.spectators}) {
+    for (const Connection& viewer : *viewers) {
+      const Closing& closing = viewer.closing;
+      if (closing.at == kNever || closing.cause != TW_CLOSE_SAVED) continue;
+      c.require("players-get-the-same-reason", reason == kReasons.at(closing.reason), [&] {
+        return fmt::format("player {} got {} for {}", viewer.player, kReasons.at(closing.reason), reason);
+      });
+    }
+  }
+  if (crashes(c.match)) check_crash(c, result);
+  if (is_left_empty(c.match)) check_emptiness(c, result);
+}
+
+}  // namespace audit
