@@ -84,7 +84,7 @@ void await_play(World& world) {
   };
   const auto all_play = [&](const std::unique_ptr<Fixture>& fixture) {
     return fixture->is_created() && (std::ranges::all_of(fixture->players, plays) ||
-                                     (world.timeline.now() > since && !fixture->could_be_played()));
+                                     (world.timeline.now() > since && !fixture->watchdog().expects_play()));
   };
   world.run_until([&] { return std::ranges::all_of(world.fixtures, all_play); },
                   Watchdog::kRecoveryMax + 500ms);

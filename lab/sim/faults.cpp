@@ -211,6 +211,14 @@ void corrupt_disk(World& world, Node relay) {
   note(world, relay, "has a result corrupted", {});
 }
 
+void glitch(World& world, std::uint32_t tick, unsigned right_steps) {
+  world.game_trusted = false;
+  plant_glitch(tick, right_steps);
+  world.begin_fault(fmt::format("the game will get tick {} wrong", tick), kForGood,
+                    [] { plant_glitch(0, 0); });
+  world.excuse_fault();
+}
+
 void restart(World& world, Player& player, Duration span) {
   player.stop();
   note(world, player.node(), "dies", span, [&player] { player.restart(); });

@@ -42,6 +42,9 @@ void fill_disk(World& world, Node relay, Duration span);
 void slow_disk(World& world, Node relay, Duration latency, Duration span);
 void corrupt_disk(World& world, Node relay);
 
+/// The game is nondeterministic for once: see plant_glitch.
+void glitch(World& world, std::uint32_t tick, unsigned right_steps);
+
 /// The client dies, and another starts after `span`.
 void restart(World& world, Player& player, Duration span);
 void rebind(World& world, Player& player);

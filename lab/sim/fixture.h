@@ -16,11 +16,11 @@ class Fixture {
   /// These need it to be created.
   [[nodiscard]] const MatchId& id() const { return history_.match; }
   [[nodiscard]] Auditor& auditor() { return auditor_.value(); }
+  [[nodiscard]] const Watchdog& watchdog() const { return watchdog_.value(); }
   [[nodiscard]] const Roll& roll() const { return world_.roll(id()); }
   [[nodiscard]] Node authority() const { return node_of(roll().newest().seats.at(0)); }
   /// The relays that a player's ticket names.
   [[nodiscard]] NodeSet ways_in(std::size_t player) const { return ways_in_.at(player); }
-  [[nodiscard]] bool could_be_played() const { return watchdog_.value().expects_play(); }
 
   /// Asks any relay to end it, until the result is saved.
   void end() { ending_ = true; }

@@ -17,6 +17,8 @@ constexpr Duration kWakeLatencyMax = 120us;
 }  // namespace
 
 struct Machine::Process {
+  Instant started_at;
+  Instant crashed_at = kNever;
   bool ended = false;
   bool draining = false;
   Instant paused_until = kLongAgo;
@@ -146,7 +148,9 @@ class Machine::ControlThread : public Thread, public ControlHost {
     const Instant next = plane_.run(now);
     if (!plane_.drained()) return wake_after(next - now);
     timeline_.note("{} has drained, and exits", machine_.relay().name);
+    machine_.around_.observer.drained(machine_);
     machine_.crash();
+    process_.crashed_at = kLongAgo;
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
@@ -299,6 +303,7 @@ void Machine::start() {
   around_.timeline.note("{} starts", relay().name);
   started_at_ = around_.timeline.now();
   process_ = processes_.emplace_back(std::make_unique<Process>()).get();
+  process_->started_at = started_at_;
   process_->control = std::make_unique<ControlThread>(*this, *process_);
   process_->control->wake_after({});
   for (PortIndex port = 1; port <= relay().threads; ++port) {
@@ -309,6 +314,7 @@ void Machine::start() {
 void Machine::crash() {
   if (!is_running()) return;
   process_->control->cut_writes_short();
+  process_->crashed_at = around_.timeline.now();
   std::exchange(process_, nullptr)->ended = true;
 }
 
@@ -363,6 +369,11 @@ void Machine::arrive(Datagram datagram) {
 bool Machine::is_working() const {
   return is_running() && work_per_reading == 0ns && starvation == Starvation{} &&
          around_.timeline.now() >= std::max(process_->any_thread_stopped_until, clock.still_until);
+}
+
+Instant Machine::crashed_at(Instant started) const {
+  return (*std::ranges::find(processes_.rbegin(), processes_.rend(), started, &Process::started_at))
+      ->crashed_at;
 }
 
 bool Machine::is_draining() const {

@@ -24,6 +24,8 @@ class MachineObserver {
   /// The machine's control plane told a shard that a result is saved.
   virtual void called_saved(const MatchId& match) = 0;
   virtual void made_durable(const Machine& machine, const store::Copy& copy) = 0;
+  /// Its process is about to exit of its own accord.
+  virtual void drained(const Machine& machine) = 0;
 };
 
 /// Shards whose work takes time in proportion to their traffic, so that overload can feed on itself. Any
@@ -81,6 +83,8 @@ class Machine : public Host {
   [[nodiscard]] bool is_working() const;
   [[nodiscard]] bool is_draining() const;
   [[nodiscard]] Instant started_at() const { return started_at_; }
+  /// Of the process that started then: kNever while it runs, and kLongAgo if it ended by draining.
+  [[nodiscard]] Instant crashed_at(Instant started) const;
   [[nodiscard]] Instant now() const { return clock.read(around_.timeline.now()); }
 
   LocalClock clock;

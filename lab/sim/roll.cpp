@@ -2,6 +2,12 @@
 
 namespace tw::sim {
 
+bool Roll::is_majority(const auto& counts) const {
+  return !seatings_.empty() && std::ranges::all_of(seatings_, [&](const auto& seating) {
+    return 2 * std::ranges::count_if(seating.second, counts) > std::ssize(seating.second);
+  });
+}
+
 bool Roll::is_majority(NodeSet nodes, const Machines& machines) const {
   const auto counts = [&](const Seat& seat) {
     const Machine& machine = *machines[seat.node];
@@ -9,9 +15,20 @@ bool Roll::is_majority(NodeSet nodes, const Machines& machines) const {
            machine.started_at() == seat.process_started &&
            !(machine.is_draining() && std::ranges::count(dismissed_, seat) > 0);
   };
-  return !seatings_.empty() && std::ranges::all_of(seatings_, [&](const auto& seating) {
-    return 2 * std::ranges::count_if(seating.second, counts) > std::ssize(seating.second);
-  });
+  return is_majority(counts);
+}
+
+bool Roll::hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const {
+  const auto counts = [&](const Seat& seat) {
+    return machines[seat.node]->crashed_at(seat.process_started) >= known_by;
+  };
+  const Seat own{relay.node(), relay.started_at()};
+  return is_majority(counts) && !is_majority([&](const Seat& seat) { return seat != own && counts(seat); });
+}
+
+Instant Roll::in_touch_at(Node relay) const {
+  const auto found = in_touch_at_.find(relay);
+  return found != in_touch_at_.end() ? found->second : kLongAgo;
 }
 
 NodeSet Roll::nodes() const {
@@ -42,7 +59,7 @@ void Rolls::hear(const Machine& authority, const Whereabouts& whereabouts) {
   });
 }
 
-void Rolls::overhear(const Machine& sender, const between::Message& message) {
+void Rolls::overhear(const Machine& sender, const between::Message& message, Instant now) {
   const Roll::Seat seat{sender.node(), sender.started_at()};
   if (const auto* invite = std::get_if<between::Invite>(&message)) {
     holders_.try_emplace(invite->from, Holder{invite->match, seat});
@@ -50,7 +67,11 @@ void Rolls::overhear(const Machine& sender, const between::Message& message) {
     holders_.try_emplace(reply->seat, Holder{holders_.at(reply->to).match, seat});
   } else if (const auto* to_seat = std::get_if<between::ToSeat>(&message)) {
     const Holder& holder = holders_.at(to_seat->to);
-    if (const auto* append = std::get_if<seat::Append>(&to_seat->message)) overhear(holder.match, *append);
+    const auto* append = std::get_if<seat::Append>(&to_seat->message);
+    const auto* ack = std::get_if<seat::Ack>(&to_seat->message);
+    if (append != nullptr) overhear(holder.match, *append);
+    if (append != nullptr || (ack != nullptr && !ack->gap && ack->index != LogIndex{}))
+      rolls_[holder.match].in_touch_at_[seat.node] = now;
     if (std::holds_alternative<seat::Dismiss>(to_seat->message))
       rolls_[holder.match].dismissed_.push_back(holder.seat);
   }

@@ -1,5 +1,5 @@
 // Which processes hold a match's seats, as overheard on trunks and reported by its authorities. It only
-// decides when play must go on: no check of safety depends on it.
+// decides when play must go on and when a relay may leave: no check of safety depends on it.
 #pragma once
 
 #include <map>
@@ -22,6 +22,11 @@ class Roll {
  public:
   /// Whether the seats that still exist among `nodes` are a majority of every seating that may be in force.
   [[nodiscard]] bool is_majority(NodeSet nodes, const Machines& machines) const;
+  /// Whether they are a majority with this relay's seat and none without it. A seat that has crashed counts
+  /// unless that was before `known_by`, and one whose relay has drained never does.
+  [[nodiscard]] bool hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const;
+  /// When the relay last sent or accepted one of the match's records.
+  [[nodiscard]] Instant in_touch_at(Node relay) const;
   /// The relays of those seatings.
   [[nodiscard]] NodeSet nodes() const;
 
@@ -38,18 +43,21 @@ class Roll {
     bool operator==(const Seat&) const = default;
   };
 
+  [[nodiscard]] bool is_majority(const auto& counts) const;
+
   Whereabouts newest_;
   /// By epoch and record: the one that is committed, and then those proposed since.
   std::map<std::pair<Epoch, LogIndex>, std::vector<Seat>> seatings_;
   std::map<Epoch, Node> authorities_;
   /// A seat on a draining relay may be let go and yet stay in the seating, if nobody can replace it.
   std::vector<Seat> dismissed_;
+  std::map<Node, Instant> in_touch_at_;
 };
 
 class Rolls {
  public:
   void hear(const Machine& authority, const Whereabouts& whereabouts);
-  void overhear(const Machine& sender, const between::Message& message);
+  void overhear(const Machine& sender, const between::Message& message, Instant now);
 
   [[nodiscard]] const MatchId& match_of(SeatToken seat) const { return holders_.at(seat).match; }
   const Roll& of(const MatchId& match) { return rolls_[match]; }

@@ -25,6 +25,9 @@ class Watchdog {
     return std::ranges::any_of(could_play_since_, [](Instant since) { return since != kNever; });
   }
 
+  /// A relay that has drained must not take with it a vote that the match needs.
+  void see_off(const Machine& relay) const;
+
  private:
   void look();
   void look_at(std::size_t index, bool is_served);

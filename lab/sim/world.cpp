@@ -163,7 +163,7 @@ void World::reported(const Machine& machine, const Report& report) {
     tally.takeovers += activity->kind == Kind::kTookOver ? 1 : 0;
     tally.handoffs += activity->kind == Kind::kInherited ? 1 : 0;
     const Fixture* fixture = fixture_of(activity->match);
-    const bool sound = fixture == nullptr || fixture->plan().fails_at == 0;
+    const bool sound = game_trusted && (fixture == nullptr || fixture->plan().fails_at == 0);
     if (sound && (activity->kind == Kind::kNondeterminism || activity->kind == Kind::kGameFault)) {
       failures.add(check::Promise::kOneHistory, "{} blames a game that is sound", machine.relay().name);
     }
@@ -185,6 +185,12 @@ void World::made_durable(const Machine& machine, const store::Copy& copy) {
   timeline.note("{} has stored the result of {:02x}", machine.relay().name, copy.match.bytes[0]);
 }
 
+void World::drained(const Machine& machine) {
+  for (const auto& fixture : fixtures) {
+    if (fixture->is_created()) fixture->watchdog().see_off(machine);
+  }
+}
+
 void World::sent_down(Node relay, const Hello& link, const down::Message& message) {
   narrate(timeline, mesh->relays[relay].name, link, message);
   Fixture* fixture = fixture_of(link.match);
@@ -203,7 +209,7 @@ void World::sent_down(Node relay, const Hello& link, const down::Message& messag
 
 void World::sent_between(Node from, Node to, const between::Message& message) {
   narrate(timeline, mesh->relays[from].name, mesh->relays[to].name, message);
-  rolls_.overhear(*machines[from], message);
+  rolls_.overhear(*machines[from], message, timeline.now());
   const auto* to_seat = std::get_if<between::ToSeat>(&message);
   const auto* append = to_seat != nullptr ? std::get_if<seat::Append>(&to_seat->message) : nullptr;
   Fixture* fixture = append != nullptr ? fixture_of(rolls_.match_of(to_seat->to)) : nullptr;

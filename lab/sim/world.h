@@ -81,6 +81,7 @@ class World : MachineObserver, Wiretap::Listener {
   /// How many disks have lost their note that a match was born.
   std::map<MatchId, unsigned> births_erased;
   bool leases_trusted = true;
+  bool game_trusted = true;
   bool site_retired = false;
   /// Lets faults strike at the moments that matter.
   std::function<void(Node, const Report&)> on_report;
@@ -100,6 +101,7 @@ class World : MachineObserver, Wiretap::Listener {
   void reported(const Machine& machine, const Report& report) override;
   void called_saved(const MatchId& match) override;
   void made_durable(const Machine& machine, const store::Copy& copy) override;
+  void drained(const Machine& machine) override;
   void sent_down(Node relay, const Hello& link, const down::Message& message) override;
   void came_up(Node relay, const Hello& link, const up::Message& message) override;
   void sent_between(Node from, Node to, const between::Message& message) override;

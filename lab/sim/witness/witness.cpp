@@ -13,6 +13,12 @@ namespace {
 
 constexpr std::uint32_t kTicksPerBallastChange = 8;
 
+struct Glitch {
+  std::uint32_t tick = 0;
+  unsigned right_steps = 0;
+};
+thread_local Glitch glitch;
+
 std::uint32_t mix(std::uint32_t hash, std::uint32_t word) {
   return static_cast<std::uint32_t>(((std::uint64_t{hash} << 32 | word) + 1) * 0x9e3779b97f4a7c15 >> 29) ^
          hash;
@@ -35,6 +41,10 @@ const char* init(void* state, const tw_setup* setup) {
 std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   auto& witness = *static_cast<Witness*>(state);
   if (tick->number == witness.fails_at) return TW_EVENTS_PER_TICK_MAX + 1;
+  if (tick->number == glitch.tick && glitch.right_steps-- == 0) {
+    glitch = {};
+    ++witness.audience;
+  }
   std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number);
   for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
     chain = mix(chain, presence.player << 8 | presence.kind);
@@ -117,6 +127,10 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
                                         .public_view = rules.has_public_view ? public_view : nullptr});
   TW_CHECK(loaded.game != nullptr);
   return loaded.game;
+}
+
+void plant_glitch(std::uint32_t tick, unsigned right_steps) {
+  glitch = {tick, right_steps};
 }
 
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at, std::uint32_t fails_at) {

@@ -54,6 +54,10 @@ struct WitnessRules {
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);
 
+/// Makes one step of `tick` come out wrong, at whichever seat makes it after `right_steps` others. Only the
+/// state's hash shows it.
+void plant_glitch(std::uint32_t tick, unsigned right_steps);
+
 /// The match's blob of setup.
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at = 0xffffffff,
                     std::uint32_t fails_at = 0);
