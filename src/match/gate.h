@@ -18,6 +18,7 @@ class Gate {
     Tick touches;  ///< The earliest tick that the record does.
     Tick sealed;
     EventNumber next_event;
+    bool ending = false;
     bool concluded = false;
     std::uint32_t seated = 0;  ///< One bit for each player who joins, leaves or commands in it.
     std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};
@@ -26,8 +27,9 @@ class Gate {
   explicit Gate(std::uint32_t window_ticks) : window_ticks_(window_ticks) {}
 
   void written(LogIndex index, Tick touches, std::uint32_t seated, const Ledger& ledger) {
-    Mark& mark = pending_.emplace_back(
-        Mark{index, touches, ledger.sealed(), ledger.next_event(), ledger.outcome().has_value(), seated});
+    Mark& mark =
+        pending_.emplace_back(Mark{index, touches, ledger.sealed(), ledger.next_event(),
+                                   ledger.ending().has_value(), ledger.outcome().has_value(), seated});
     std::ranges::transform(ledger.players(), mark.next_seq.begin(), &Ledger::Player::next_seq);
   }
 

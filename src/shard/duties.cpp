@@ -190,6 +190,8 @@ void Authority::announce(Kind kind, RelayId other, Instant now) {
 
 report::Details::Live Authority::details() const {
   report::Details::Live live{whereabouts(), charter_.spec.reference, referee_.gate().committed().sealed};
+  // A backend that is told so stops asking for the end, which a takeover must therefore keep.
+  live.whereabouts.ending = referee_.gate().committed().ending;
   const std::span<const Ledger::Player> players = referee_.ledger().players();
   for (std::size_t player = 0; player < players.size(); ++player) {
     live.players.push_back(

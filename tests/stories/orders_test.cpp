@@ -215,6 +215,20 @@ TEST(Orders, WithoutAMajorityTheOutcomeIsUnknownUntilARepeatFindsIt) {
   EXPECT_FALSE(late.maybe_earlier);
 }
 
+TEST(Orders, AnEndThatWasAcknowledgedOutlivesTheAuthority) {
+  Story story;
+  Backend backend(story);
+  const Holder ada(story, backend.created.tickets[0]);
+  story.run_for(1s);
+  const Node authority = backend.authority();
+  fault::isolate(story, authority, kForGood, fault::From::kRelays, fault::Way::kOutOnly);
+  // On five sites it is one of the match's homes, so it needs no other relay to find the match.
+  const Reply reply = backend.ask(authority, request::End{backend.created.match});
+  fault::crash(story, authority, kForGood);
+  story.run_for(3s);
+  EXPECT_EQ(std::holds_alternative<reply::Ending>(reply), ada.close_cause == TW_CLOSE_SAVED);
+}
+
 TEST(SiteLimits, NoSeatIsEverOffTheSitesWhateverFails) {
   const std::vector<std::vector<std::string>> limits{{"c", "d", "e"}, {"b", "c", "d", "e"}};
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
