@@ -149,11 +149,13 @@ Instant Group::campaign(const Moment& moment) {
     const Duration adrift = now - std::max(in_touch_at_, lease_end_);
     const Duration unhurried = lease_end_ - now > 2 * kEarlyAskPeriod ? kEarlyAskPeriod : kAskPeriodMin;
     candidate->next_ask = now + std::min(std::max({adrift / 8, lag_ / 4, unhurried}), kAskPeriodMax);
+    // The first lease after a handoff was the heir's. If all insisted as it ended, they would split the vote.
+    const Duration deference = resignation_.epoch == epoch_ && resignation_.heir ? 2 * lease_ : lease_;
     const seat::VoteRequest request{.from = self_.token,
                                     .epoch = candidate->trial ? epoch_ + 1 : epoch_,
                                     .trial = candidate->trial,
-                                    .insists = candidate->heir || adrift > lease_,
-                                    .fit = condition.fit,
+                                    .insists = candidate->heir || adrift > deference,
+                                    .willing = condition.is_willing(),
                                     .released = resignation_.epoch,
                                     .last_epoch = log_.epoch_at(log_.last()),
                                     .last = log_.last(),
@@ -208,8 +210,8 @@ bool Group::deserves_vote(SeatId candidate, const seat::VoteRequest& request) co
 
   const Seating& seating = log_.seating();
   const bool we_are_better = theirs == ours && seating.has(self_) &&
-                             std::pair{!condition.fit || condition.leaving, seating.rank(self_)} <
-                                 std::pair{!request.fit, seating.rank(candidate)};
+                             std::pair{!condition.is_willing(), seating.rank(self_)} <
+                                 std::pair{!request.willing, seating.rank(candidate)};
   return request.insists || !we_are_better;
 }
 

@@ -48,6 +48,9 @@ struct Condition {
   bool leaving = false;  ///< It wants to be replaced.
   std::uint8_t linked_players = 0;
 
+  /// Of two seats with equal logs, one that is goes first, whatever their ranks.
+  [[nodiscard]] bool is_willing() const { return fit && !leaving; }
+
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(linked_players << 1 | (fit ? 1 : 0));
     with_flag(io, packed, leaving);
@@ -103,14 +106,14 @@ struct VoteRequest {
   Epoch epoch;           ///< That the candidate wants.
   bool trial = false;    ///< A pre-vote: it changes nothing at the voter.
   bool insists = false;  ///< It has deferred to its betters for a round, or it is the named heir.
-  bool fit = false;
-  Epoch released;  ///< The candidate knows that this epoch's authority has given up its lease.
+  bool willing = false;  ///< See Condition.
+  Epoch released;        ///< The candidate knows that this epoch's authority has given up its lease.
   Epoch last_epoch;
   LogIndex last;
   LogIndex revision;  ///< Of its seating.
 
   void fields(auto& io) {
-    io(Fixed<kSeatTokenBytes>(from), epoch, trial, insists, fit, released, last_epoch, last, revision);
+    io(Fixed<kSeatTokenBytes>(from), epoch, trial, insists, willing, released, last_epoch, last, revision);
   }
 };
 
@@ -133,7 +136,7 @@ struct Resign {
   void fields(auto& io) { io(epoch, heir, last, lost_players); }
 };
 
-/// The seat was no member as of this committed record.
+/// As of this committed record the seat was no member, or it wanted to leave and the group could spare it.
 struct Dismiss {
   LogIndex as_of;
 
