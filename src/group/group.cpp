@@ -44,11 +44,7 @@ std::optional<Snapshot> Group::receive(RelayId from, const seat::Message& messag
                    count({from, vote.from}, vote, now);
                  },
                  [&](const seat::Resign& resign) { hear_resignation(resign, now); },
-                 [&](const seat::Dismiss& dismiss) {
-                   // One that is older than our seating is from before we were taken back.
-                   if (leader() != nullptr || log_.seating().revision > dismiss.as_of) return;
-                   dismissed_ = dismissed_ || condition.leaving || now >= wanted_until_;
-                 },
+                 [&](const seat::Dismiss& dismiss) { hear_dismissal(dismiss, arrival, now); },
              },
              message);
   return snapshot;
@@ -139,6 +135,18 @@ std::optional<Snapshot> Group::accept(const seat::SnapshotPart& part, Instant no
     log_.restart_after(snapshot->index, snapshot->epoch, snapshot->seating);
   }
   return snapshot;
+}
+
+void Group::hear_dismissal(const seat::Dismiss& dismiss, Instant arrival, Instant now) {
+  // One that is older than our seating is from before we were taken back.
+  if (leader() != nullptr || log_.seating().revision > dismiss.as_of) return;
+  // A member may be needed again: another seat may have died while this lay unread, or have been let go by a
+  // later authority that counted on us. If we are still not wanted, we will be told again.
+  const bool superseded =
+      dismiss.as_of < log_.last() &&
+      (dismiss.as_of < log_.base() || log_.epoch_at(dismiss.as_of) < log_.epoch_at(log_.last()));
+  if ((superseded || now - arrival > kDismissalLife) && log_.seating().has(self_)) return;
+  dismissed_ = dismissed_ || condition.leaving || now >= wanted_until_;
 }
 
 void Group::enter_epoch(Epoch epoch, Instant now) {

@@ -63,6 +63,7 @@ class Group {
  private:
   /// By then the seat is in a newer seating than any dismissal names, or it was not wanted after all.
   static constexpr Duration kRejoinMax = 3s;
+  static constexpr Duration kDismissalLife = 300ms;
 
   struct Follower {};
   struct Candidate {
@@ -80,6 +81,7 @@ class Group {
   void answer_call(const seat::Call& call, Instant now);
   void accept(const seat::Append& append, Instant now);
   std::optional<Snapshot> accept(const seat::SnapshotPart& part, Instant now);
+  void hear_dismissal(const seat::Dismiss& dismiss, Instant arrival, Instant now);
   void enter_epoch(Epoch epoch, Instant now);
 
   // election.cpp

@@ -276,7 +276,9 @@ void Leader::recruit(SeatId id, Instant now) {
 void Leader::drop_recruit(SeatId id) {
   TW_CHECK(!log_.seating().has(id));
   std::erase_if(standbys_, [&](const Standby& standby) { return standby.id == id; });
-  if (may_change_seats()) courier_.send(id, seat::Dismiss{log_.committed()});
+  // It may be a former member whose removal can still be undone.
+  if (established() && !log_.seating_at(log_.committed()).has(id))
+    courier_.send(id, seat::Dismiss{log_.committed()});
 }
 
 void Leader::change_seats(const std::vector<SeatId>& seats, Instant now) {

@@ -127,12 +127,9 @@ void Authority::consider_leaving(const Moment& moment) {
   if (referee_.aborted() && !concluded) {
     // Our log won the election, but our state is wrong. Now that the others have the log, one of them can
     // lead.
-    const std::optional<SeatId> heir = steward_.heir(now);
-    const bool none_fit = std::ranges::all_of(
-        leader().standbys(), [](const Leader::Standby& standby) { return !standby.condition.fit; });
-    if (!heir && none_fit && now - *serving_since_ > kUnfitWaitMax)
-      referee_.abort(EndReason::kNondeterministic);
-    return hand_to(heir);
+    if (!steward_.has_fit_standby() && now - *serving_since_ > kUnfitWaitMax)
+      return referee_.abort(EndReason::kNondeterministic);
+    return hand_to(steward_.any_heir(now));
   }
   if (moment.lag == Duration{} && steward_.limps(now)) {
     const std::optional<SeatId> heir = steward_.heir(now);

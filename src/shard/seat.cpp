@@ -13,9 +13,10 @@ constexpr std::int64_t kRecordsKept = 96;
 constexpr Duration kAdriftAfter = 1s;
 /// A group that is cut apart waits this long to come together.
 constexpr Duration kOrphanWait = 5min;
-/// A drain waits only until the match is presumed lost.
-constexpr Duration kDrainWait = 15s;
-constexpr Duration kRecruitWait = 10s;
+/// A drain waits only until the match is presumed lost: 15 s, and up to 2 s more before a home looks. Ours
+/// may be the only home left that knows of it, and after a restart it would count from the beginning.
+constexpr Duration kDrainWait = 17s;
+constexpr Duration kSnapshotWait = 10s;
 constexpr Duration kClosedWait = 500ms;
 /// For each record, so that the estimate follows a trunk that has become slower.
 constexpr Duration kClockCreep = 20us;
@@ -225,21 +226,20 @@ bool Seat::adrift(Instant now) const {
   return !seeded_ || now - group_.in_touch_at() > kAdriftAfter;
 }
 
+Duration Seat::silence(Instant now) const {
+  return now - std::max(group_.in_touch_at(), commons_.awake_since);
+}
+
 bool Seat::holds_up_drain(Instant now) const {
-  return commons_.draining && seeded_ && group_.log().seating().has(group_.self()) &&
-         now - group_.in_touch_at() <= kDrainWait;
+  return seeded_ && silence(now) <= kDrainWait;
 }
 
 bool Seat::finished(Instant now) const {
   if (broken_ || group_.dismissed()) return true;
   if (authority_) return authority_->done();
-  const Duration silence = now - std::max(group_.in_touch_at(), commons_.awake_since);
-  if (silence <= kClosedWait) return false;
-  const Log& log = group_.log();
-  const Duration wait = log.closed()                       ? kClosedWait
-                        : log.seating().has(group_.self()) ? kOrphanWait
-                                                           : kRecruitWait;
-  return silence > wait;
+  if (silence(now) <= kClosedWait) return false;
+  // Once it has a snapshot, a recruit may be in a seating that has not reached it.
+  return group_.log().closed() || silence(now) > (seeded_ ? kOrphanWait : kSnapshotWait);
 }
 
 void Seat::send(SeatId to, const seat::Message& message) {

@@ -55,7 +55,8 @@ class Seat final : private Courier {
   [[nodiscard]] double unjoined_share();
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
-  /// Its relay is draining, and its group may yet come together and need its vote.
+  /// Its group may yet come together and need its vote. This does not ask whether the relay is draining: the
+  /// control plane may judge a drain by a report that the shard made before it had read the order.
   [[nodiscard]] bool holds_up_drain(Instant now) const;
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
@@ -71,6 +72,8 @@ class Seat final : private Courier {
   [[nodiscard]] Duration round_trip(RelayId relay) const override;
 
   [[nodiscard]] const Ledger& ledger() const { return authority_ ? authority_->ledger() : replica_.ledger; }
+  /// How long it has gone without an authority, while its thread was running.
+  [[nodiscard]] Duration silence(Instant now) const;
   void adopt(const Snapshot& snapshot);
   void start_tape();
   /// Forgets the records that neither this seat nor its standbys should need.

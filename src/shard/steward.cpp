@@ -19,16 +19,23 @@ constexpr Duration kPressedLately = 3s;
 Steward::Steward(Commons& commons, const MatchId& match, const MatchSpec& spec, Group& group, Instant now)
     : commons_(commons), match_(match), spec_(spec), group_(group), heard_until_(now), recruited_(now) {}
 
-bool Steward::is_well(const Standby& standby) const {
+bool Steward::is_heard(const Standby& standby) const {
   // A recruit is asked nothing while its snapshot waits for its turn.
   const Duration patience =
       std::max(kSilenceMin, 2 * leader().lease()) * (standby.answered || standby.member ? 1 : 3);
-  return heard_until_ - standby.heard < patience && !standby.condition.leaving &&
-         commons_.mesh().find(standby.id.relay) != nullptr;
+  return heard_until_ - standby.heard < patience;
+}
+
+bool Steward::is_well(const Standby& standby) const {
+  return is_heard(standby) && !standby.condition.leaving && commons_.mesh().find(standby.id.relay) != nullptr;
+}
+
+bool Steward::is_counted_on(const Standby& standby) const {
+  return standby.member && leader().is_caught_up(standby) && std::ranges::count(released_, standby.id) == 0;
 }
 
 bool Steward::can_lead(const Standby& standby) const {
-  return standby.member && is_well(standby) && standby.condition.fit && leader().is_caught_up(standby);
+  return is_counted_on(standby) && is_well(standby) && standby.condition.fit;
 }
 
 bool Steward::shares_site(RelayId a, RelayId b) const {
@@ -70,8 +77,7 @@ void Steward::review(const Moment& moment) {
     return standby.member && standby.answered && is_well(standby);
   }));
   const bool settled = leader().may_change_seats();
-  if (settled && staying_.size() == sound && sound + 1 >= group_.log().seating().majority())
-    release_leavers(now);
+  if (settled && staying_.size() == sound) release_leavers(now);
   whole_ = sound >= wanted && (whole_ || settled);
   busy_ = !settled || !std::ranges::all_of(standbys, &Standby::member);
 }
@@ -98,7 +104,9 @@ void Steward::notice_losses(Instant now) {
     avoid(failed_recruit->relay, now + kAvoidRefuser);
     leader().drop_recruit(*failed_recruit);
   }
-  std::erase_if(mourned_, [&](SeatId id) { return !group_.log().seating().has(id); });
+  const auto is_removed = [&](SeatId id) { return !group_.log().seating().has(id); };
+  std::erase_if(mourned_, is_removed);
+  std::erase_if(released_, is_removed);
   std::erase_if(invitations_, [&](const Invitation& invitation) {
     if (heard_until_ < invitation.expires) return false;
     avoid(invitation.relay, now + kAvoidRefuser);
@@ -106,13 +114,20 @@ void Steward::notice_losses(Instant now) {
   });
 }
 
-/// No relay can replace a seat whose own is draining, and the others are a majority without it. It may go,
-/// and stays in the seating as a dead seat would.
+/// No relay can replace the seats that want to leave. As many may go as leave a majority behind, and they
+/// stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
 void Steward::release_leavers(Instant now) {
-  for (const Standby& standby : leader().standbys()) {
-    if (!standby.member || !standby.condition.leaving || now - standby.heard > kSilenceMin) continue;
-    if (now - short_since_ > kReplacementWait)
-      commons_.post.send(standby.id, match_, seat::Dismiss{group_.log().committed()});
+  if (now - short_since_ <= kReplacementWait) return;
+  const std::span<const Standby> standbys = leader().standbys();
+  for (const Standby& leaver : standbys) {
+    const bool released = std::ranges::count(released_, leaver.id) != 0;
+    if (!leaver.member || !(leaver.condition.leaving || released) || now - leaver.heard > kSilenceMin)
+      continue;
+    const auto others = std::ranges::count_if(
+        standbys, [&](const Standby& other) { return &other != &leaver && is_counted_on(other); });
+    if (static_cast<std::size_t>(others) + 1 < group_.log().seating().majority()) continue;
+    if (!released) released_.push_back(leaver.id);
+    commons_.post.send(leaver.id, match_, seat::Dismiss{group_.log().committed()});
   }
 }
 
@@ -237,6 +252,20 @@ std::optional<SeatId> Steward::heir(Instant now, RelayId preferred) {
     if (!best || seat.relay == preferred) best = seat;
   }
   return best;
+}
+
+std::optional<SeatId> Steward::any_heir(Instant now) {
+  if (const std::optional<SeatId> best = heir(now); best || !leader().may_change_seats()) return best;
+  for (const Standby& standby : leader().standbys()) {
+    if (is_counted_on(standby) && standby.condition.fit) return standby.id;
+  }
+  return std::nullopt;
+}
+
+bool Steward::has_fit_standby() const {
+  return std::ranges::any_of(leader().standbys(), [&](const Standby& standby) {
+    return standby.condition.fit && is_heard(standby);
+  });
 }
 
 }  // namespace tw

@@ -27,6 +27,10 @@ class Steward {
   [[nodiscard]] std::optional<SeatId> ready_successor(std::size_t linked_players) const;
   /// The standby best able to lead at once, or the one at `preferred` if it is.
   [[nodiscard]] std::optional<SeatId> heir(Instant now, RelayId preferred = kNoRelay);
+  /// The same, or else one that is leaving: for an authority that cannot play at all.
+  [[nodiscard]] std::optional<SeatId> any_heir(Instant now);
+  /// One that is still heard from has the right state.
+  [[nodiscard]] bool has_fit_standby() const;
 
   /// Its links to a majority are bad and none is good, though those relays are not busy. Its own line is what
   /// they have in common, and its players' datagrams most likely cross that too.
@@ -51,7 +55,10 @@ class Steward {
   };
 
   [[nodiscard]] Leader& leader() const { return *group_.leader(); }
+  [[nodiscard]] bool is_heard(const Standby& standby) const;
   [[nodiscard]] bool is_well(const Standby& standby) const;
+  /// It is a member that keeps up with the log, and has not been let go.
+  [[nodiscard]] bool is_counted_on(const Standby& standby) const;
   [[nodiscard]] bool can_lead(const Standby& standby) const;
   [[nodiscard]] bool shares_site(RelayId a, RelayId b) const;
   /// Also lists the well standbys, recruits and invitations included, in `staying_`.
@@ -72,7 +79,8 @@ class Steward {
   bool whole_ = false;
   bool busy_ = true;
   std::vector<SeatId> mourned_;
-  Instant short_since_;  ///< When the last of those was noticed.
+  Instant short_since_;           ///< When the last of those was noticed.
+  std::vector<SeatId> released_;  ///< Members that were sent a dismissal, which may reach them at any time.
   std::vector<Invitation> invitations_;
   std::vector<Timed> avoided_;
   std::optional<Timed> successor_;

@@ -44,6 +44,16 @@ TEST(Takeover, DoesNotWaitForADeafAuthorityThatStandsAgain) {
   EXPECT_EQ(table[table.serving().at(0)].epoch(), Epoch{2});
 }
 
+TEST(Takeover, PassesOverAFirstHeirThatIsLeavingAndIsNoSlower) {
+  Table table(3);
+  table[2].condition.leaving = true;
+  while (table[2].log().last() != table[3].log().last()) table.run(1ms);
+  table.chair(1).running = false;
+  table.isolate(1);
+  EXPECT_LE(table.run_until_replaced(1), kLeaseMin + 40ms);
+  EXPECT_THAT(table.serving(), ElementsAre(3));
+}
+
 TEST(Takeover, GoesToTheMostCompleteLogWhateverItsRank) {
   Table table(3);
   table.cut(1, 2);
@@ -113,11 +123,18 @@ TEST(Handoff, DoesNotWaitForTheLease) {
   EXPECT_THAT(table.serving(), ElementsAre(3));
 }
 
-TEST(Handoff, ToADeadHeirBecomesAnElection) {
-  Table table(3);
-  table.chair(3).running = false;
-  table[1].resign(table[3].self(), false, table.now);
-  EXPECT_LT(table.run_until_replaced(0), 300ms);
+TEST(Handoff, ToADeadHeirBecomesOneElection) {
+  for (const int seats : {3, 4, 5}) {
+    for (const bool leaving : {false, true}) {
+      SCOPED_TRACE(testing::Message() << seats << " seats, leaving " << leaving);
+      Table table(seats);
+      table[1].condition.leaving = leaving;
+      table.chair(3).running = false;
+      table[1].resign(table[3].self(), false, table.now);
+      EXPECT_LT(table.run_until_replaced(0), kLeaseMin + 60ms);
+      EXPECT_EQ(table[table.serving().at(0)].epoch(), Epoch{2});
+    }
+  }
 }
 
 TEST(Seats, ADismissalThatCrossesANewInvitationIsIgnored) {
@@ -127,6 +144,21 @@ TEST(Seats, ADismissalThatCrossesANewInvitationIsIgnored) {
   for (const int seat : {2, 3}) table[seat].receive(RelayId{1}, dismiss, table.now, table.now);
   EXPECT_TRUE(table[2].dismissed());
   EXPECT_FALSE(table[3].dismissed());
+}
+
+TEST(Seats, AMemberIgnoresADismissalFromAnEarlierEpochOrLongUnread) {
+  Table table(3);
+  const seat::Dismiss stale{table[1].log().committed()};
+  table[1].resign(table[2].self(), false, table.now);
+  table.run(100ms);
+  table[3].condition.leaving = true;
+  table[3].receive(RelayId{1}, stale, table.now, table.now);
+  EXPECT_FALSE(table[3].dismissed());
+  const seat::Dismiss current{table[2].log().committed()};
+  table[3].receive(RelayId{2}, current, table.now - 1s, table.now);
+  EXPECT_FALSE(table[3].dismissed());
+  table[3].receive(RelayId{2}, current, table.now, table.now);
+  EXPECT_TRUE(table[3].dismissed());
 }
 
 TEST(Seats, ARemovedSeatIsDismissedEvenIfItMissesTheNews) {

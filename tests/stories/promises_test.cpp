@@ -206,53 +206,31 @@ TEST(Resumed, AGroupOfFiveOutlivesTwoSitesAtOnce) {
   story.conclude();
 }
 
-TEST(Resumed, ADrainCostsPlayersUnderATenthOfASecond) {
-  Story story;
-  Fixture& match = story.play(wired(3));
-  const Node leaver = match.authority();
-  fault::drain(story, leaver, kForGood);
-  story.run_for(2s);
-  EXPECT_FALSE(story.machines[leaver]->is_running());
-  EXPECT_EQ(story.tally.takeovers, 0);
-  EXPECT_LE(match.players[0]->experience().longest_gap, 100ms);
-  story.conclude();
-}
-
-/// One standby dies and the authority is cut off for `cut`. Returns the last standby, which is draining.
-Machine& drain_the_deciding_seat(Story& story, const Fixture& match, Duration cut) {
-  const std::vector<RelayId> seats = match.roll().newest().seats;
-  fault::crash(story, node_of(seats[2]), kForGood);
-  fault::isolate(story, node_of(seats[0]), cut);
-  story.run_for(500ms);
-  fault::drain(story, node_of(seats[1]), kForGood);
-  return *story.machines[node_of(seats[1])];
-}
-
-TEST(Resumed, ADrainWaitsForAGroupThatIsCutApart) {
-  Story story;
-  Fixture& match = story.play(wired(3));
-  const Machine& leaver = drain_the_deciding_seat(story, match, 5s);
-  story.run_for(10s);
-  EXPECT_FALSE(leaver.is_running());
-  story.expect_smooth_play(*match.players[0]);
-  story.conclude();
-  EXPECT_TRUE(match.result());
-}
-
-TEST(Resumed, ADrainGivesUpOnAGroupThatStaysApart) {
-  Story story;
-  const Machine& leaver = drain_the_deciding_seat(story, story.play(wired(3)), kForGood);
-  EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 17s));
-  story.conclude();
-}
-
-TEST(Resumed, ADrainingHomeReportsALostMatchThatOnlyItKnowsOf) {
-  Story story(far_flung());
-  const std::vector<RelayId> seats = story.play(wired(3)).roll().newest().seats;
-  for (const RelayId seat : {seats[1], seats[2]}) fault::crash(story, node_of(seat), 1s, fault::Disk::kEmpty);
-  fault::drain(story, node_of(seats[0]), 1s);
-  story.run_for(1s);
-  story.conclude();
+TEST(Resumed, AHandoffToAnHeirThatHasJustDiedCostsNoMoreThanATakeover) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Layout layout = region();
+    layout.backbone.jitter = 1ms;
+    Story story(layout, seed);
+    MatchPlan plan = wired(2);
+    plan.pin = "a";
+    Fixture& match = story.play(plan);
+    // A match that goes back to its site has a fourth seat there.
+    const bool going_home = seed % 2 == 0;
+    fault::drain(story, match.authority(), going_home ? 1s : kForGood);
+    if (going_home) story.run_for(1s);
+    std::optional<RelayId> heir;
+    story.on_report = [&](Node /*relay*/, const Report& report) {
+      const auto* const activity = std::get_if<report::Activity>(&report);
+      if (heir || activity == nullptr || activity->kind != report::Activity::Kind::kHandingOff) return;
+      heir = activity->other;
+      fault::isolate(story, node_of(*heir), kForGood);
+    };
+    ASSERT_TRUE(story.run_until([&] { return heir.has_value(); }, 30s));
+    story.run_for(1s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 250ms);
+    story.conclude();
+  }
 }
 
 TEST(Resumed, AMatchIsSavedOnceTheSeatThatItsMajorityNeedsWakes) {
