@@ -91,6 +91,7 @@ Client::Client(const Settings& settings)
 }
 
 Client::Client(Client&& other) noexcept = default;
+Client& Client::operator=(Client&& other) noexcept = default;
 Client::~Client() = default;
 
 Answer Client::look_up(const MatchId& match) {

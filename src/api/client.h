@@ -43,6 +43,7 @@ class Client {
   /// Throws std::invalid_argument for a URL or a token that HTTP cannot carry.
   explicit Client(const Settings& settings);
   Client(Client&& other) noexcept;
+  Client& operator=(Client&& other) noexcept;
   ~Client();
 
   Answer create(const Json& match) { return post("/v1/matches", to_text(match)); }

@@ -53,7 +53,7 @@ void give_order(const Target& target, const std::string& match, const std::strin
 
   bool in_doubt = false;
   try {
-    api::Answer answer = call(target, true, [&](api::Client& client) {
+    api::Answer answer = Caller(target, true).call([&](api::Client& client) {
       api::Answer attempt = client.post(path, api::to_text(body));
       const bool undecided =
           attempt.status == 0 || attempt.status >= 500 || attempt.status == api::kPresumedLost.status;
@@ -74,10 +74,11 @@ void print_endings(const Target& target, const EndingsArguments& wanted) {
   std::string cursor = remembers && std::filesystem::exists(wanted.cursor_file)
                            ? read_cursor(wanted.cursor_file)
                            : wanted.cursor;
+  Caller caller(target, true);
   for (bool more = true; more || wanted.follow;) {
     if (!more) std::this_thread::sleep_for(kFollowPeriod);
     const api::Json page =
-        body_of(call(target, true, [&](api::Client& client) { return client.endings(cursor); }));
+        body_of(caller.call([&](api::Client& client) { return client.endings(cursor); }));
     print_page(page);
     more = page.at("more") == true;
     const std::string before = std::exchange(cursor, page.at("next_cursor").get<std::string>());

@@ -48,7 +48,7 @@ void end_match(const Target& target, const std::string& match) {
 
 void print_result(const Target& target, const std::string& match, bool wait) {
   const MatchId id = match_id(match);
-  print(call(target, wait, [&](api::Client& client) { return client.result(id); }));
+  print(Caller(target, wait).call([&](api::Client& client) { return client.result(id); }));
 }
 
 }  // namespace tw::cli

@@ -22,20 +22,33 @@ MatchId match_id(const std::string& text) {
   return *match;
 }
 
-api::Answer call(const Target& target, bool wait, const std::function<api::Answer(api::Client&)>& attempt) {
+api::Answer Caller::call(const std::function<api::Answer(api::Client&)>& attempt) {
   using Clock = std::chrono::steady_clock;
-  std::optional<api::Client> client = connect(target);
-  for (Clock::time_point last_heard = Clock::now();; std::this_thread::sleep_for(kPollPeriod)) {
-    api::Answer answer = attempt(*client);
-    if (!wait) return answer;
-    if (answer.code() == api::kNotFinished.code) {
+  for (Clock::time_point last_heard = Clock::now();;) {
+    api::Answer answer = attempt(client_);
+    const bool unfinished = answer.code() == api::kNotFinished.code;
+    if (answer.ok() || unfinished) {
+      was_served_ = true;
       last_heard = Clock::now();
-      continue;
     }
-    const bool may_pass = answer.status == 0 || answer.code() == api::kUnavailable.code ||
-                          answer.code() == api::kOutcomeUnknown.code;
-    if (!may_pass || Clock::now() - last_heard > kOutageMax) return answer;
-    if (target.relay.empty()) client.emplace(connect(target));
+    if (!wait_ || !(unfinished || may_pass(answer)) || Clock::now() - last_heard > kOutageMax) return answer;
+    std::this_thread::sleep_for(kPollPeriod);
+    if (!unfinished) reconnect();
+  }
+}
+
+bool Caller::may_pass(const api::Answer& answer) const {
+  // A token that has stopped working was rotated, and the mesh file has the new one.
+  if (answer.code() == api::kUnauthorized.code) return was_served_;
+  return answer.status == 0 || answer.code() == api::kUnavailable.code ||
+         answer.code() == api::kOutcomeUnknown.code;
+}
+
+void Caller::reconnect() {
+  try {
+    client_ = connect(target_);
+  } catch (const std::runtime_error&) {
+    // No relay answers yet. If that lasts, the old connection's failure is what the user is told.
   }
 }
 

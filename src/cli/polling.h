@@ -1,4 +1,4 @@
-// What the commands about one match have in common.
+// What the commands about matches have in common.
 #pragma once
 
 #include <functional>
@@ -10,7 +10,23 @@ namespace tw::cli {
 /// Throws if it is not one.
 MatchId match_id(const std::string& text);
 
-/// With `wait`, repeats the call while the match has not finished, and through an outage.
-api::Answer call(const Target& target, bool wait, const std::function<api::Answer(api::Client&)>& attempt);
+/// Makes calls over one connection, and finds another only when that fails.
+class Caller {
+ public:
+  /// With `wait`, a call is repeated while its match has not finished, and through an outage.
+  /// Throws if no relay answers.
+  Caller(Target target, bool wait) : target_(std::move(target)), wait_(wait), client_(connect(target_)) {}
+
+  api::Answer call(const std::function<api::Answer(api::Client&)>& attempt);
+
+ private:
+  [[nodiscard]] bool may_pass(const api::Answer& answer) const;
+  void reconnect();
+
+  Target target_;
+  bool wait_;
+  api::Client client_;
+  bool was_served_ = false;
+};
 
 }  // namespace tw::cli

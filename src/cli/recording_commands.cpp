@@ -81,7 +81,7 @@ void download_recording(const Target& target, const std::string& match, fs::path
   const MatchId id = match_id(match);
   if (path.empty()) path = to_string(id) + ".twr";
   const PartFile part(path);
-  body_of(call(target, wait, [&](api::Client& client) { return part.fill(client, id); }));
+  body_of(Caller(target, wait).call([&](api::Client& client) { return part.fill(client, id); }));
   try {
     part.publish();
   } catch (const recording::ReplayError& error) {

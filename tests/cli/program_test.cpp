@@ -93,6 +93,31 @@ TEST_F(Program, RotatesItsSecretUnderARunningMatch) {
   EXPECT_EQ(finish(before.body.at("match"))["reason"], "ended_by_backend");
 }
 
+TEST_F(Program, FollowsTheFeedThroughAnOutageAndANewToken) {
+  start_relays();
+  const std::vector<std::string> words{TIDEWATER_PROGRAM, "endings", "--follow", "--mesh", path_};
+  lab::Child follower(words, folder_ / "endings");
+  const auto follows_another_match = [&] {
+    const std::string match = finish(create())["match"];
+    const auto printed = [&] { return contents(folder_ / "endings").find(match) != std::string::npos; };
+    return eventually([&] { return printed() || follower.ending(); }) && printed();
+  };
+  ASSERT_TRUE(follows_another_match());
+
+  relays_.clear();
+  std::this_thread::sleep_for(1s);  // Several of the follower's polls.
+  start_relays();
+  ASSERT_TRUE(follows_another_match()) << contents(folder_ / "endings");
+
+  file_.token = to_hex(fresh_secret());
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  for (auto& [name, relay] : relays_) {
+    relay.signal(SIGHUP);
+    ASSERT_TRUE(eventually([&, asked = client(name)]() mutable { return asked.status().ok(); }));
+  }
+  EXPECT_TRUE(follows_another_match()) << contents(folder_ / "endings");
+}
+
 TEST_F(Program, KeepsAllOfItsOldFileIfAnyOfTheNewIsBad) {
   start_relays();
   std::ofstream(path_, std::ios::app) << "thread = 2\n";
