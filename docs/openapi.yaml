@@ -522,8 +522,8 @@ components:
       enum: [born, took_over, inherited, handing_off, stepped_down, seat_lost, whole, nondeterminism, game_fault, tally]
     Status:
       type: object
-      required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, reloads, reload_refusal, leading,
-                 standing_by, slowed, results, threads, games, sites, peers, counters]
+      required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, mesh_file, reloads, reload_refusal,
+                 leading, standing_by, slowed, results, threads, games, sites, peers, counters]
       properties:
         relay: {type: string}
         id: *count
@@ -535,6 +535,7 @@ components:
         ready: {type: boolean}
         draining: {type: boolean}
         io: {type: string}
+        mesh_file: {type: string}
         reloads: *count
         reload_refusal: {type: string}
         leading: *count

@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(Lantern LANGUAGES C)
 
-find_package(Tidewater 0.1 REQUIRED)
+find_package(Tidewater 0.2 REQUIRED)
 
 set(CMAKE_C_VISIBILITY_PRESET hidden)
 add_compile_options(-O2 -g -Wall -Wextra -fstack-clash-protection)

@@ -47,6 +47,7 @@ struct Context {
   std::string reload_refusal;                      ///< Why the last was not. Empty if it was.
   std::function<Network()> network = [] { return Network{}; };
   std::map<std::string, Place> places;
+  std::string mesh_file;  ///< The fingerprint of the one that is in force.
 };
 
 }  // namespace tw::api

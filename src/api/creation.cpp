@@ -16,10 +16,6 @@ constexpr double kRttMsMax = 60'000;
 /// A seed of our choosing survives a backend that holds JSON numbers as doubles.
 constexpr std::uint64_t kDrawnSeedsEnd = std::uint64_t{1} << 53;
 
-bool has_site(const Mesh& mesh, std::string_view name) {
-  return std::ranges::find(mesh.sites, name, &Site::name) != mesh.sites.end();
-}
-
 std::vector<std::string> read_sites(const JsonObject& match, const Mesh& mesh) {
   const nlohmann::json* list = match.find("sites");
   if (list == nullptr) return {};
@@ -27,7 +23,7 @@ std::vector<std::string> read_sites(const JsonObject& match, const Mesh& mesh) {
   if (!list->is_array() || list->empty()) match.fail("sites", "must be a list of one or more sites");
   std::set<std::string> sites;
   for (const nlohmann::json& site : *list) {
-    if (!site.is_string() || !has_site(mesh, site.get<std::string>()))
+    if (!site.is_string() || !mesh.find_site(site.get<std::string>()))
       match.fail("sites", fmt::format("holds {}, which is not a site of this mesh", excerpt(site.dump())));
     sites.insert(site.get<std::string>());
   }
@@ -47,7 +43,7 @@ std::map<std::string, std::uint16_t> read_round_trips(const JsonObject& player, 
     if (!value.is_number() || value.get<double>() < 0 || value.get<double>() > kRttMsMax) {
       player.fail("rtt_ms." + excerpt(site), fmt::format("must be a number from 0 to {:.0f}", kRttMsMax));
     }
-    if (has_site(mesh, site)) {
+    if (mesh.find_site(site)) {
       round_trips.emplace_hint(round_trips.end(), site, std::lround(value.get<double>()));
     } else {
       ignored_sites.insert(site);
@@ -104,7 +100,7 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   request.setup = match.blob("setup", TW_MATCH_SETUP_BYTES_MAX);
   request.sites = read_sites(match, context.mesh);
   request.pin = match.text("pin", kNameBytesMax);
-  if (!request.pin.empty() && !has_site(context.mesh, request.pin)) {
+  if (!request.pin.empty() && !context.mesh.find_site(request.pin)) {
     match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", request.pin));
   }
   request.prefer = match.text("prefer", kNameBytesMax);

@@ -126,7 +126,8 @@ std::optional<std::uint64_t> JsonObject::integer(std::string_view key, std::uint
   const json* value = find(key);
   if (value == nullptr) return std::nullopt;
   if (!is_natural(*value) || value->get<std::uint64_t>() > max) {
-    fail(key, fmt::format("must be an integer from 0 to {}", max));
+    fail(key,
+         fmt::format("must be an integer from 0 to {}{}", max, value->is_string() ? ", without quotes" : ""));
   }
   return value->get<std::uint64_t>();
 }

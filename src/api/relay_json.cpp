@@ -146,6 +146,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"ready", status.ready},
           {"draining", status.draining},
           {"io", network.back_end},
+          {"mesh_file", context.mesh_file},
           {"reloads", context.reloads},
           {"reload_refusal", context.reload_refusal},
           {"leading", total(status, &report::Load::leading)},

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "api/order_routes.h"
+#include "cli/output.h"
 #include "cli/polling.h"
 
 namespace tw::cli {
@@ -15,7 +16,7 @@ constexpr Duration kFollowPeriod = 250ms;
 
 std::string read_cursor(const std::filesystem::path& path) {
   std::ifstream file(path);
-  if (!file) throw std::system_error(errno, std::generic_category(), path.string());
+  if (!file) fail_with_errno(path);
   std::string cursor;
   file >> cursor;
   return cursor;
@@ -24,8 +25,7 @@ std::string read_cursor(const std::filesystem::path& path) {
 /// Whole or not at all. If a crash loses it, the one before only repeats some endings.
 void write_cursor(const std::filesystem::path& path, const std::string& cursor) {
   const std::string draft = path.string() + ".new";
-  if (!(std::ofstream(draft) << cursor << std::endl))
-    throw std::system_error(errno, std::generic_category(), draft);
+  if (!(std::ofstream(draft) << cursor << std::endl)) fail_with_errno(draft);
   std::filesystem::rename(draft, path);
 }
 
@@ -35,8 +35,7 @@ void print_page(const api::Json& page) {
   if (page.at("missed") == true)
     fmt::print(stderr, "tidewater: endings after the cursor have outlived the retention\n");
   for (const api::Json& ending : page.at("endings")) fmt::print("{}\n", api::to_text(ending));
-  if (std::fflush(stdout) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  flush_output();
 }
 
 }  // namespace
@@ -61,7 +60,7 @@ void give_order(const Target& target, const std::string& match, const std::strin
                  (in_doubt || attempt.code() == "unreachable" || attempt.code() == api::kOutcomeUnknown.code);
       return attempt;
     });
-    fmt::print("{}\n", api::to_text(body_of(std::move(answer)), 2));
+    print_json(body_of(std::move(answer)));
   } catch (const std::runtime_error& error) {
     if (!in_doubt) throw;
     throw std::runtime_error(
@@ -77,8 +76,7 @@ void print_endings(const Target& target, const EndingsArguments& wanted) {
   Caller caller(target, true);
   for (bool more = true; more || wanted.follow;) {
     if (!more) std::this_thread::sleep_for(kFollowPeriod);
-    const api::Json page =
-        body_of(caller.call([&](api::Client& client) { return client.endings(cursor); }));
+    const api::Json page = body_of(caller.call([&](api::Client& client) { return client.endings(cursor); }));
     print_page(page);
     more = page.at("more") == true;
     const std::string before = std::exchange(cursor, page.at("next_cursor").get<std::string>());

@@ -28,10 +28,8 @@ void check_file(const MeshFile& file, Findings& findings) {
   }
 }
 
-void check_peers(const MeshFile& file, const Json& status, Findings& findings) {
-  std::set<std::string> known;
+void check_peers(const Json& status, Findings& findings) {
   for (const Json& peer : status.at("peers")) {
-    known.insert(name_of(peer));
     if (const std::string mismatch = peer.value("mismatch", ""); !mismatch.empty())
       findings.insert(fmt::format("{}: {}", name_of(peer), mismatch));
     if (peer.at("up") != true) continue;
@@ -41,10 +39,22 @@ void check_peers(const MeshFile& file, const Json& status, Findings& findings) {
       findings.insert(fmt::format("{} has no room for the worst failure next to it", name_of(peer)));
     }
   }
-  const auto is_known = [&](const RelayEntry& relay) { return known.contains(relay.name); };
-  if (known.size() != file.relays.size() || !std::ranges::all_of(file.relays, is_known)) {
+}
+
+/// Release 0.1 gives no fingerprint, so of its file only the relays' names can be compared.
+bool runs_with(const MeshFile& file, const std::string& fingerprint, const Json& status) {
+  if (status.contains("mesh_file")) return status["mesh_file"] == fingerprint;
+  const Json& peers = status.at("peers");
+  return peers.size() == file.relays.size() &&
+         std::ranges::all_of(peers, [&](const Json& peer) { return file.find(name_of(peer)) != nullptr; });
+}
+
+void check_copies(const MeshFile& file, const std::vector<Json>& statuses, Findings& findings) {
+  const std::string fingerprint = file.fingerprint();
+  for (const Json& status : statuses) {
+    if (runs_with(file, fingerprint, status)) continue;
     findings.insert(
-        fmt::format("{} runs with other relays than this file's; send it SIGHUP", name_of(status)));
+        fmt::format("{} runs with another mesh file; copy this one there and reload", name_of(status)));
   }
 }
 
@@ -104,10 +114,11 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
   Findings findings;
   check_file(file, findings);
   for (const Json& status : statuses) {
-    check_peers(file, status, findings);
+    check_peers(status, findings);
     check_standby(status, findings);
     check_complaints(status, findings);
   }
+  check_copies(file, statuses, findings);
   check_trunks(statuses, findings);
   check_games(statuses, findings);
   return {findings.begin(), findings.end()};

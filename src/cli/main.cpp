@@ -5,6 +5,7 @@
 
 #include "cli/backend_commands.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/recording_commands.h"
 #include "game/check/check.h"
 
@@ -202,9 +203,7 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadUsage;
   }
-  // Tickets that never reached their file are a failure.
-  if (std::fflush(stdout) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  flush_output();
   return 0;
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <thread>
 
+#include "api/http.h"
 #include "cli/commands.h"
 #include "cli/findings.h"
 #include "cli/games.h"
@@ -28,19 +29,25 @@ std::vector<api::Answer> ask_every_relay(const MeshFile& file, const Target& tar
   return answers;
 }
 
-std::vector<api::Json> gather_statuses(const MeshFile& file, const Target& target) {
+std::vector<std::string> find_live_weaknesses(const MeshFile& file, const Target& target) {
+  std::vector<std::string> weaknesses;
   std::vector<api::Json> statuses;
   std::vector<api::Answer> answers = ask_every_relay(file, target);
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (answers[i].ok()) {
       statuses.push_back(std::move(answers[i].body));
+    } else if (answers[i].code() == api::kUnauthorized.code) {
+      weaknesses.push_back(fmt::format(
+          "{} does not know this mesh file's token; copy the file there and reload", file.relays[i].name));
     } else {
       fmt::print("unknown: {} did not answer: {}\n", file.relays[i].name, answers[i].message());
     }
   }
-  if (statuses.empty()) throw std::runtime_error("no relay answered; --offline checks the file alone");
-  fmt::print("{} of {} relays answered\n", statuses.size(), answers.size());
-  return statuses;
+  const std::size_t answered = statuses.size() + weaknesses.size();
+  if (answered == 0) throw std::runtime_error("no relay answered; --offline checks the file alone");
+  fmt::print("{} of {} relays answered\n", answered, answers.size());
+  std::ranges::move(find_weaknesses(file, statuses), std::back_inserter(weaknesses));
+  return weaknesses;
 }
 
 }  // namespace
@@ -80,7 +87,7 @@ bool check_mesh(const Target& target, bool offline) {
       fmt::print("game {} {}\n", game->table().name, to_hex(game->version()));
   }
   const std::vector<std::string> weaknesses =
-      find_weaknesses(file, offline ? std::vector<api::Json>{} : gather_statuses(file, target));
+      offline ? find_weaknesses(file, {}) : find_live_weaknesses(file, target);
   for (const std::string& weakness : weaknesses) fmt::print("problem: {}\n", weakness);
   if (weaknesses.empty()) fmt::print("no problem found\n");
   return weaknesses.empty();

@@ -7,6 +7,7 @@
 
 #include "api/match_json.h"
 #include "cli/games.h"
+#include "cli/output.h"
 #include "cli/polling.h"
 #include "recording/replay.h"
 
@@ -14,10 +15,6 @@ namespace tw::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-[[noreturn]] void fail_with_errno(const fs::path& path) {
-  throw std::system_error(errno, std::generic_category(), path.string());
-}
 
 /// A download in progress, beside where it will go.
 class PartFile {
@@ -99,7 +96,7 @@ void replay_recording(const fs::path& path, const GameEntry& game, const fs::pat
     const recording::Replayed replayed = replay(file, *game_for(file.opening(), game, mesh));
     const api::Json report{
         {"verified", true}, {"state_hashes", replayed.hashes}, {"result", api::result_json(replayed.result)}};
-    fmt::print("{}\n", api::to_text(report, 2));
+    print_json(report);
   } catch (const recording::ReplayError& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
   }

@@ -3,6 +3,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <csignal>
 
@@ -10,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/games.h"
 #include "net/clock.h"
+#include "net/descriptor.h"
 #include "relay/relay.h"
 
 namespace tw::cli {
@@ -53,6 +56,21 @@ void allow_many_connections() {
   if (getrlimit(RLIMIT_NOFILE, &descriptors) != 0) return;
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
+}
+
+/// Lets `systemctl start` return, as sd_notify(3) describes.
+void tell_systemd_ready() {
+  const char* path = secure_getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
+  constexpr std::string_view kReady = "READY=1";
+  const net::Descriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (sendto(sender.get(), kReady.data(), kReady.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+             static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + size)) < 0) {
+    spdlog::warn("systemd_not_told cause=\"{}\"", std::generic_category().message(errno));
+  }
 }
 
 RelayProcess::Settings settings_of(const RelayEntry& relay) {
@@ -112,7 +130,8 @@ class RunningRelay {
             .run = run_,
             .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr,
             .network = [this] { return network_of(relay_.io()); },
-            .places = file.places};
+            .places = file.places,
+            .mesh_file = file.fingerprint()};
   }
 
   void reload() {
@@ -160,7 +179,9 @@ void run_relay(const std::filesystem::path& mesh, const std::string& name) {
   const sigset_t signals = take_over_signals();
   allow_many_connections();
   const Log log(name);
-  RunningRelay(mesh, name).run_until_stopped(signals);
+  RunningRelay relay(mesh, name);
+  tell_systemd_ready();
+  relay.run_until_stopped(signals);
 }
 
 }  // namespace tw::cli

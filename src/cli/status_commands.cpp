@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 
 namespace tw::cli {
 namespace {
@@ -86,7 +87,7 @@ void await_exit(api::Client& client, const api::Json& run) {
 void print_status(const Target& target, bool as_json) {
   const api::Json status = body_of(connect(target).status());
   if (as_json) {
-    fmt::print("{}\n", api::to_text(status, 2));
+    print_json(status);
     return;
   }
   print_summary(status);

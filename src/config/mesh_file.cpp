@@ -49,6 +49,20 @@ Mesh MeshFile::mesh() const {
   return mesh;
 }
 
+std::string MeshFile::fingerprint() const {
+  const Mesh shared = mesh();
+  Secret chain = derive(secret, "mesh file", other_secret, token, seats, shared.retention_s);
+  for (const ScopedToken& entry : tokens)
+    chain = derive(chain, "token", bytes_of(to_string(entry.scope)), entry.token);
+  for (const GameEntry& game : games)
+    chain = derive(chain, "game", game.path.filename().string(), game.options);
+  for (const Relay& relay : shared.relays) {
+    chain = derive(chain, "relay", relay.id, relay.name, sites[relay.site], relay.threads, relay.address,
+                   relay.trunk_address);
+  }
+  return to_hex(ByteView{chain}.first(8));
+}
+
 MeshFile fresh_mesh_file() {
   return {.secret = fresh_secret(), .token = to_hex(fresh_secret())};
 }

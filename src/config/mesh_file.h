@@ -92,6 +92,9 @@ struct MeshFile {
   [[nodiscard]] const RelayEntry* find(std::string_view relay_name) const;
   /// The part that relays must agree on.
   [[nodiscard]] Mesh mesh() const;
+  /// A hash of what every copy must have alike: all but folders, and the keys that concern one relay alone.
+  /// It reveals no secret or token.
+  [[nodiscard]] std::string fingerprint() const;
 };
 
 /// Both throw ConfigError (toml_reader.h), which names the first mistake and its line.

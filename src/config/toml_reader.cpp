@@ -30,6 +30,10 @@ std::optional<double> number_within(const toml::node& node, double min, double m
   return value && *value >= min && *value <= max ? value : std::nullopt;
 }
 
+std::string_view hint_for_number(const toml::node& node) {
+  return node.is_string() ? ", without quotes" : "";
+}
+
 }  // namespace
 
 struct TomlTable::File {
@@ -113,7 +117,7 @@ std::int64_t TomlTable::integer(std::string_view key, std::int64_t min, std::int
   if (fallback && !has(key)) return *fallback;
   const auto* value = required(key).as_integer();
   if (value == nullptr || value->get() < min || value->get() > max) {
-    fail(key, fmt::format("must be an integer from {} to {}", min, max));
+    fail(key, fmt::format("must be an integer from {} to {}{}", min, max, hint_for_number(required(key))));
   }
   return value->get();
 }
@@ -121,7 +125,8 @@ std::int64_t TomlTable::integer(std::string_view key, std::int64_t min, std::int
 double TomlTable::number(std::string_view key, double min, double max, std::optional<double> fallback) const {
   if (fallback && !has(key)) return *fallback;
   const std::optional<double> value = number_within(required(key), min, max);
-  if (!value) fail(key, fmt::format("must be a number from {} to {}", min, max));
+  if (!value)
+    fail(key, fmt::format("must be a number from {} to {}{}", min, max, hint_for_number(required(key))));
   return *value;
 }
 

@@ -94,6 +94,8 @@ TEST(Creation, NamesEachMistake) {
       {match_with(R"("sead": 1)"), "sead is an unknown key"},
       {match_with(R"("seed": 1, "seed": 2)"), "\"seed\" is repeated"},
       {match_with(R"("seed": 1.5)"), "seed must be an integer from 0"},
+      {match_with(R"("seed": "42")"),
+       "seed must be an integer from 0 to 18446744073709551615, without quotes"},
       {match_with(R"("seed": -1)"), "seed must be an integer from 0"},
       {match_with(R"("seed": 18446744073709551616)"), "seed must be an integer from 0"},
       {match_with(R"("game": "chess")"), "\"chess\" is not hosted here; the games are skyline-brawl"},

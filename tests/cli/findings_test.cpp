@@ -26,7 +26,9 @@ class FindingsTest : public testing::Test {
                        .rtt = 5ms,
                        .spare_millicores = 400});
     }
-    const api::Context context{.keyring = api::Keyring(file_), .games = {load_game(HEAVY_BRAWL).game}};
+    const api::Context context{.keyring = api::Keyring(file_),
+                               .games = {load_game(HEAVY_BRAWL).game},
+                               .mesh_file = file_.fingerprint()};
     for (const auto& peer : peers)
       statuses_.push_back(api::status_json({.self = peer.seat, .peers = peers}, context));
   }
@@ -62,18 +64,26 @@ TEST_F(FindingsTest, TellsADeadRelayFromACutTrunk) {
 }
 
 TEST_F(FindingsTest, NamesRelaysThatDisagreeOrCannotWrite) {
-  statuses_[0]["peers"].erase(2);
+  statuses_[0]["mesh_file"] = "another";
   statuses_[1]["games"][0]["version"] = "another";
   statuses_[2]["results"]["trouble"] = "disk full";
   EXPECT_THAT(findings(),
-              ElementsAre(HasSubstr("lima-1 runs with other relays"), HasSubstr("oslo-1 offers other game"),
-                          "rome-1 cannot write results: disk full"));
+              ElementsAre(HasSubstr("lima-1 runs with another mesh file"),
+                          HasSubstr("oslo-1 offers other game"), "rome-1 cannot write results: disk full"));
+}
+
+TEST_F(FindingsTest, ComparesOnlyTheRelaysOfTheFirstRelease) {
+  statuses_[0].erase("mesh_file");
+  EXPECT_THAT(findings(), IsEmpty());
+  statuses_[0]["peers"].erase(2);
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("lima-1 runs with another mesh file")));
 }
 
 TEST_F(FindingsTest, CountsSitesWithoutAskingARelay) {
   file_.seats = 5;
   EXPECT_THAT(find_weaknesses(file_, {}), ElementsAre(HasSubstr("only 3 sites")));
   file_.sites.pop_back();
+  file_.relays.pop_back();
   EXPECT_THAT(find_weaknesses(file_, {}), ElementsAre(HasSubstr("2 of the 3 sites")));
 }
 

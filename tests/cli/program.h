@@ -131,6 +131,11 @@ class Program : public testing::Test {
     return client(relay).status().body["reload_refusal"];
   }
 
+  void reload_with_new_token(const std::string& relay) {
+    relays_.at(relay).signal(SIGHUP);
+    EXPECT_TRUE(eventually([&] { return client(relay).status().ok(); }));
+  }
+
   void reload_all() {
     write_mesh_file(file_, path_, IfExists::kReplace);
     for (const RelayEntry& relay : file_.relays) EXPECT_EQ(reload(relay.name), "");

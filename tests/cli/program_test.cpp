@@ -1,6 +1,11 @@
 // The `tidewater` program as an operator uses it, with real relays on loopback.
 #include "tests/cli/program.h"
 
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include "net/descriptor.h"
+
 namespace tw::cli {
 namespace {
 
@@ -93,6 +98,40 @@ TEST_F(Program, RotatesItsSecretUnderARunningMatch) {
   EXPECT_EQ(finish(before.body.at("match"))["reason"], "ended_by_backend");
 }
 
+TEST_F(Program, NamesARelayThatMissedAStepOfARotation) {
+  start_relays();
+  file_.other_secret = fresh_secret();
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  ASSERT_EQ(reload("paris-1"), "");
+  const Outcome halfway = run({"mesh", "check"});
+  EXPECT_EQ(halfway.ending, kFailure);
+  EXPECT_THAT(halfway.output, HasSubstr("problem: london-1 runs with another mesh file"));
+  EXPECT_THAT(halfway.output, Not(HasSubstr("paris-1 runs with")));
+  reload_all();
+  EXPECT_THAT(run({"mesh", "check"}).output, Not(HasSubstr("mesh file")));
+
+  file_.token = to_hex(fresh_secret());
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  reload_with_new_token("paris-1");
+  EXPECT_THAT(run({"mesh", "check"}).output,
+              HasSubstr("problem: london-1 does not know this mesh file's token"));
+}
+
+TEST_F(Program, TellsSystemdOnceItServes) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::string path = folder_ / "notify";
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  const net::Descriptor systemd(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(bind(systemd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  const lab::Child relay({"/usr/bin/env", "NOTIFY_SOCKET=" + path, TIDEWATER_PROGRAM, "relay", "--mesh",
+                          path_, "--name", "paris-1"},
+                         folder_ / "paris-1");
+  std::array<char, 64> notice{};
+  ASSERT_TRUE(eventually([&] { return recv(systemd.get(), notice.data(), notice.size() - 1, 0) > 0; }));
+  EXPECT_STREQ(notice.data(), "READY=1");
+  EXPECT_TRUE(client("paris-1").status().ok());
+}
+
 TEST_F(Program, FollowsTheFeedThroughAnOutageAndANewToken) {
   start_relays();
   const std::vector<std::string> words{TIDEWATER_PROGRAM, "endings", "--follow", "--mesh", path_};
@@ -111,10 +150,7 @@ TEST_F(Program, FollowsTheFeedThroughAnOutageAndANewToken) {
 
   file_.token = to_hex(fresh_secret());
   write_mesh_file(file_, path_, IfExists::kReplace);
-  for (auto& [name, relay] : relays_) {
-    relay.signal(SIGHUP);
-    ASSERT_TRUE(eventually([&, asked = client(name)]() mutable { return asked.status().ok(); }));
-  }
+  for (const RelayEntry& relay : file_.relays) reload_with_new_token(relay.name);
   EXPECT_TRUE(follows_another_match()) << contents(folder_ / "endings");
 }
 

@@ -89,7 +89,8 @@ TEST(MeshFile, NamesEachMistakeAndItsLine) {
   const std::string zeros(64, '0');
   const std::vector<Mistake> mistakes{
       {"threads = 2", "thread = 2", ":11: relays.thread is an unknown key"},
-      {"threads = 2", "threads = \"2\"", ":11: relays.threads must be an integer from 1 to 64"},
+      {"threads = 2", "threads = \"2\"",
+       ":11: relays.threads must be an integer from 1 to 64, without quotes"},
       {"threads = 2", "threads = 2\ncpus = [1]", ":12: relays.cpus must name 2 CPUs"},
       {"threads = 2", "threads = 3", ":18: relays.address overlaps line 12 at 127.0.0.1:7003"},
       {"threads = 2", "io = \"xdp\"", ":7: relays.interface is missing"},
