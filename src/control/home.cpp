@@ -25,7 +25,7 @@ void Home::on(RelayId from, const Announce& announce) {
   }
   const auto note = [this, from, wanted = announce.wants_note,
                      noted = Noted{fresh.match, fresh.epoch, fresh.revision}] {
-    if (wanted) context_.send(from, noted);
+    if (wanted) detours_.answer(from, noted);
   };
   if (entry.on_disk == Entry::OnDisk::kYes) return note();
   if (std::exchange(entry.on_disk, Entry::OnDisk::kWriting) == Entry::OnDisk::kWriting) return;
@@ -80,7 +80,7 @@ void Home::on(RelayId from, Keep keep) {
     writing_.erase({match, from});
     if (!std::holds_alternative<store::Done>(answer)) return;
     entries_.erase(match);
-    context_.send(from, Kept{match});
+    detours_.answer(from, Kept{match});
   });
 }
 
@@ -100,7 +100,7 @@ Tell Home::recall(const Ask& ask) const {
 }
 
 void Home::on(RelayId from, const Ask& ask) {
-  if (const Tell early = recall(ask); early.whereabouts) context_.send(from, early);
+  if (const Tell early = recall(ask); early.whereabouts) detours_.answer(from, early);
 
   // Before the read, or it could miss a copy that repair is just bringing. And after, for the read may find
   // damage.
@@ -117,9 +117,9 @@ void Home::on(RelayId from, const Ask& ask) {
     } else {
       tell.disk = sure == Certainty::kFull ? Tell::Disk::kAbsent : Tell::Disk::kUnsure;
     }
-    context_.send(from, tell);
+    detours_.answer(from, tell);
     if (tell.disk == Tell::Disk::kUnsure && sure == Certainty::kButForHomes)
-      context_.send(from, Vouch{ask.question, ask.layout});
+      detours_.answer(from, Vouch{ask.question, ask.layout});
   });
 }
 
@@ -130,7 +130,7 @@ void Home::expire_and_tell(RelayId asker, Tell tell) {
   context_.on_disk(store::Expire{match},
                    [this, asker, tell = std::move(tell)](const store::Answer& answer) mutable {
                      if (!std::holds_alternative<store::Done>(answer)) tell.disk = Tell::Disk::kFailed;
-                     context_.send(asker, tell);
+                     detours_.answer(asker, tell);
                    });
 }
 

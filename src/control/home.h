@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "control/detours.h"
 #include "control/repair.h"
 
 namespace tw::control {
@@ -16,7 +17,8 @@ class Home {
   /// Near this many, the matches that are presumed lost are forgotten early.
   static constexpr std::size_t kEntriesMax = 500'000;
 
-  Home(Context& context, const Repair& repair) : context_(context), repair_(repair) {}
+  Home(Context& context, Detours& detours, const Repair& repair)
+      : context_(context), detours_(detours), repair_(repair) {}
 
   void on(RelayId from, const Announce& announce);
   void on(RelayId from, Keep keep);
@@ -52,6 +54,7 @@ class Home {
   [[nodiscard]] Tell recall(const Ask& ask) const;
 
   Context& context_;
+  Detours& detours_;
   const Repair& repair_;
   std::map<MatchId, Entry>
       entries_;  ///< One leaves only when its result is on the disk, or long after it was lost.

@@ -66,7 +66,7 @@ void Inquiries::ask(Open::iterator entry) {
   }
   inquiry.ask_at = context_.now + kRepeatPeriod;
   for (const RelayId home : context_.homes.of(inquiry.match)) {
-    context_.send(home, Ask{entry->first, inquiry.match, inquiry.layout});
+    detours_.ask(home, Ask{entry->first, inquiry.match, inquiry.layout}, is_slow(inquiry));
   }
 }
 
@@ -76,9 +76,10 @@ void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool
   for (const RelayId seat : whereabouts.seats) {
     if (inquiry.purpose == Purpose::kOrder) {
       inquiry.sent = true;
-      context_.send(seat, Deliver{entry->first, inquiry.match, inquiry.order});
+      detours_.ask(seat, Deliver{entry->first, inquiry.match, inquiry.order}, is_slow(inquiry));
     } else {
-      context_.send(seat, Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd});
+      detours_.ask(seat, Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd},
+                   is_slow(inquiry));
     }
     if (!every_seat) return;
   }

@@ -16,8 +16,8 @@ class Inquiries {
 
   enum class Purpose : std::uint8_t { kLookUp, kEnd, kReadResult, kSeek, kOrder };
 
-  Inquiries(Context& context, const Watch& watch, Saver& saver)
-      : context_(context), watch_(watch), saver_(saver) {}
+  Inquiries(Context& context, const Watch& watch, Detours& detours, Saver& saver)
+      : context_(context), watch_(watch), detours_(detours), saver_(saver) {}
 
   void start(RequestId id, Purpose purpose, const MatchId& match);
   void order(RequestId id, request::Order order);
@@ -68,6 +68,9 @@ class Inquiries {
   void open(Inquiry inquiry);
   void ask(Open::iterator entry);
   void visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat);
+  [[nodiscard]] bool is_slow(const Inquiry& inquiry) const {
+    return context_.now >= inquiry.started_at + Detours::kPatience;
+  }
   [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
   void judge(Open::iterator entry);
   void give_up(Open::iterator entry, const Evidence& evidence);
@@ -76,6 +79,7 @@ class Inquiries {
 
   Context& context_;
   const Watch& watch_;
+  Detours& detours_;
   Saver& saver_;
   Open open_;
   std::set<MatchId> seeking_;

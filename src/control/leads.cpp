@@ -24,8 +24,9 @@ void Leads::announce(const Lead& lead, bool refresh) {
   bool awaited = false;
   for (const RelayId home : context_.homes.of(match)) {
     const bool wanted = !lead.informed.contains(home) && !watch_.is_lost(home);
-    // A refresh goes to a home that seems down too: it may hear us though we cannot hear it.
-    if (wanted || refresh) context_.send(home, Announce{lead.whereabouts, wanted});
+    // A refresh goes to a home that seems down too: the fault may be in our link to it.
+    const bool round = wanted ? context_.now >= lead.reported_at + Detours::kPatience : watch_.is_lost(home);
+    if (wanted || refresh) detours_.ask(home, Announce{lead.whereabouts, wanted}, round);
     awaited |= wanted;
   }
   if (awaited) {
@@ -61,7 +62,7 @@ void Leads::on(report::Details details) {
   const auto visit = visits_.extract(details.request);
   // If its result was saved meanwhile, that is for the homes to say.
   if (visit.empty() || !details.live || !leads_.contains(details.live->whereabouts.match)) return;
-  context_.send(visit.mapped().first, Visited{visit.mapped().second, std::move(*details.live)});
+  detours_.answer(visit.mapped().first, Visited{visit.mapped().second, std::move(*details.live)});
 }
 
 void Leads::on(RelayId from, Deliver deliver) {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "control/watch.h"
+#include "control/detours.h"
 
 namespace tw::control {
 
@@ -12,7 +12,8 @@ class Leads {
  public:
   static constexpr std::size_t kVisitsMax = 10'000;
 
-  Leads(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
+  Leads(Context& context, const Watch& watch, Detours& detours)
+      : context_(context), watch_(watch), detours_(detours) {}
 
   void on(const report::Leading& leading);
   /// It has gone elsewhere, or its result is saved.
@@ -45,6 +46,7 @@ class Leads {
 
   Context& context_;
   const Watch& watch_;
+  Detours& detours_;
   std::map<MatchId, Lead> leads_;
   std::map<MatchId, Instant> announce_at_;  ///< Of those that some home has yet to note.
   std::map<std::uint64_t, std::pair<RelayId, Question>> visits_;

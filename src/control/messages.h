@@ -322,9 +322,20 @@ struct Inspected {
   void fields(auto& io) { io(question, inspection); }
 };
 
+// ---- Going round a broken link ----
+
+/// The relay that gets this from `from` passes it on to `to`.
+struct Detour {
+  RelayId from{};
+  RelayId to{};
+  Bytes message;  ///< A Message.
+
+  void fields(auto& io) { io(from, to, message); }
+};
+
 using Message =
     std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
                  Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
-                 Vouch, recording::Message, Deliver, report::Obeyed, ReadLog, LogRead>;
+                 Vouch, recording::Message, Deliver, report::Obeyed, ReadLog, LogRead, Detour>;
 
 }  // namespace tw::control

@@ -50,14 +50,15 @@ class Parts {
   [[nodiscard]] reply::Status status() const;
 
   Capacity capacity_{context};
-  Leads leads_{context, watch};
+  Detours detours_{context, watch};
+  Leads leads_{context, watch, detours_};
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
-  Saver saver_{context, watch, [this](const MatchId& match) { saved(match); }};
-  Inquiries inquiries_{context, watch, saver_};
+  Saver saver_{context, watch, detours_, [this](const MatchId& match) { saved(match); }};
+  Inquiries inquiries_{context, watch, detours_, saver_};
   Repair repair_{context, watch};
   Archive archive_{context, watch};
-  Home home_{context, repair_};
+  Home home_{context, detours_, repair_};
   Vigil vigil_{context, home_, inquiries_};
   Chronicle chronicle_{context, watch};
   FeedReaders feed_readers_{context, watch};

@@ -41,6 +41,9 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  },
                  [&](recording::Message& inner) { recorder.on(from, std::move(inner)); },
                  [&](Inspected& inspected) { inspections_.on(from, std::move(inspected)); },
+                 [&](Detour& detour) {
+                   if (auto inner = detours_.on(from, detour, arrival)) deliver(detour.from, *inner, arrival);
+                 },
              },
              message);
   welcome_returned();
@@ -69,7 +72,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Finished& finished) { saver_.save(finished.result); },
                  [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
-                 [&](report::Obeyed& obeyed) { context.send(obeyed.asker, obeyed); },
+                 [&](report::Obeyed& obeyed) { detours_.answer(obeyed.asker, obeyed); },
                  [&](report::Load& load) { capacity_.on(shard, std::move(load)); },
                  [&](recording::Cut& cut) { recorder.outbox.add(std::move(cut)); },
                  [&](report::Activity& activity) { feed_.add(activity); },

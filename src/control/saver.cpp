@@ -15,7 +15,9 @@ constexpr Duration kPersistence = 5s;
 
 Saver::Saving* Saver::open(const store::Copy& copy) {
   if (open_.size() >= kOpenMax && !open_.contains(copy.match)) return nullptr;
-  const auto [entry, fresh] = open_.try_emplace(copy.match, Saving{.copy = copy, .backoff = kBackoffFirst});
+  const auto [entry, fresh] = open_.try_emplace(
+      copy.match,
+      Saving{.copy = copy, .backoff = kBackoffFirst, .go_round_at = context_.now + Detours::kPatience});
   Saving& saving = entry->second;
   saving.give_up_at = context_.now + kPersistence;
   if (fresh) send(saving);
@@ -37,7 +39,7 @@ bool Saver::send(Saving& saving) {
   bool sent = false;
   for (const RelayId home : context_.homes.of(saving.copy.match)) {
     if (saving.copy.settled && (saving.kept_at.contains(home) || watch_.is_lost(home))) continue;
-    context_.send(home, Keep{saving.copy});
+    detours_.ask(home, Keep{saving.copy}, context_.now >= saving.go_round_at);
     sent = true;
   }
   saving.send_at = context_.now + saving.backoff;
@@ -62,7 +64,8 @@ void Saver::on(RelayId from, const Kept& kept) {
 
   saving.copy.settled = true;
   saving.give_up_at = context_.now + kPersistence;
-  for (const RelayId home : homes) context_.send(home, Settled{kept.match});
+  for (const RelayId home : homes)
+    detours_.ask(home, Settled{kept.match}, context_.now >= saving.go_round_at);
   if (!saving.ours) return;
   ++context_.counters.results_saved;
   on_saved_(kept.match);

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "control/watch.h"
+#include "control/detours.h"
 
 namespace tw::control {
 
@@ -14,8 +14,8 @@ class Saver {
   static constexpr std::size_t kOpenMax = 20'000;
 
   /// `on_saved` is called for results that a shard of ours finished, perhaps more than once.
-  Saver(Context& context, const Watch& watch, std::function<void(const MatchId&)> on_saved)
-      : context_(context), watch_(watch), on_saved_(std::move(on_saved)) {}
+  Saver(Context& context, const Watch& watch, Detours& detours, std::function<void(const MatchId&)> on_saved)
+      : context_(context), watch_(watch), detours_(detours), on_saved_(std::move(on_saved)) {}
 
   void save(const MatchResult& result);
   /// Completes a write that reached only one home.
@@ -34,6 +34,7 @@ class Saver {
     bool ours = false;  ///< A shard is waiting.
     std::map<RelayId, Instant> kept_at;
     Duration backoff{};
+    Instant go_round_at;  ///< From then on, homes are also written to by detours.
     Instant send_at;
     Instant give_up_at;
   };
@@ -44,6 +45,7 @@ class Saver {
 
   Context& context_;
   const Watch& watch_;
+  Detours& detours_;
   std::function<void(const MatchId&)> on_saved_;
   std::map<MatchId, Saving> open_;
 };

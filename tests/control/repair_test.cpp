@@ -87,7 +87,9 @@ TEST_F(Repair, ABrokenLinkBetweenTwoHomesDoesNotHoldUpNoSuchMatch) {
   world.restart(homes[1], {});
   world.run_for(3s);
   EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(homes[2], read)));
-  // Neither of the two can speak for the other.
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(homes[0], read)));
+  // Neither of the two can speak for the other, once no detour reaches it.
+  world.machine(homes[1]).cut_off = true;
   EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[0], read)));
 }
 

@@ -152,6 +152,75 @@ TEST(Saving, NeedsTwoSitesAndNoMore) {
   EXPECT_TRUE(is<reply::Saved>(world.ask(homes[4], request::ReadResult{match})));
 }
 
+/// A match on a mesh so large that its authority is none of its homes.
+class BrokenLinks : public testing::Test {
+ protected:
+  BrokenLinks() {
+    while (std::ranges::count(homes_, authority_) != 0 || homes_.empty()) {
+      created_ = world_.create("london");
+      authority_ = created_.seats.at(0).id;
+      homes_ = world_.homes_of(created_.match);
+    }
+    for (const Relay& relay : world_.mesh().relays) {
+      if (std::ranges::count(homes_, relay.id) +
+              std::ranges::count(created_.seats, relay.id, &reply::Seat::id) ==
+          0)
+        bystander_ = relay.id;
+    }
+  }
+
+  static Plan plan() {
+    Plan sites = europe(8);
+    for (MockMesh::SitePlan& site : sites) site.relays = 3;
+    return sites;
+  }
+
+  void cut(RelayId from, RelayId to) { world_.machine(from).out_of_reach.insert(to); }
+
+  World world_{plan()};
+  reply::Created created_;
+  RelayId authority_{};
+  RelayId bystander_{};
+  std::vector<RelayId> homes_;
+};
+
+TEST_F(BrokenLinks, AnAuthorityThatReachesNoHomeSavesItsResult) {
+  for (const RelayId home : homes_) cut(authority_, home);
+  EXPECT_TRUE(is<reply::Ending>(world_.ask(bystander_, request::End{created_.match})));
+  ASSERT_TRUE(world_.is_saved_within(created_.match, 3s));
+  EXPECT_GE(world_.copies_of(created_.match), 2);
+}
+
+TEST_F(BrokenLinks, AnAuthorityThatHearsOnlyOneLiveHomeSavesItsResult) {
+  for (const int nth : {0, 1, 2}) {
+    if (std::ranges::count(created_.seats, homes_[nth], &reply::Seat::id) == 0) world_.kill(homes_[nth]);
+    cut(homes_[nth], authority_);
+  }
+  cut(homes_[3], authority_);
+  EXPECT_TRUE(is<reply::Ending>(world_.ask(bystander_, request::End{created_.match})));
+  EXPECT_TRUE(world_.is_saved_within(created_.match, 5s));
+}
+
+TEST_F(BrokenLinks, AMatchWhoseAuthorityReachesNoHomeIsNotPresumedLost) {
+  for (const RelayId home : homes_) cut(authority_, home);
+  world_.run_for(3 * control::kLostAfter);
+  EXPECT_TRUE(is<reply::Live>(world_.ask(bystander_, request::LookUp{created_.match})));
+}
+
+TEST_F(BrokenLinks, ARelayThatReachesNeitherTheAuthorityNorAHomeEndsTheMatchAndReadsItsResult) {
+  cut(bystander_, authority_);
+  for (const RelayId home : homes_) cut(home, bystander_);
+  EXPECT_TRUE(is<reply::Ending>(world_.ask(bystander_, request::End{created_.match})));
+  ASSERT_TRUE(world_.is_saved_within(created_.match, 1s));
+  EXPECT_TRUE(is<reply::Saved>(world_.ask(bystander_, request::ReadResult{created_.match})));
+}
+
+TEST_F(BrokenLinks, ARelayThatReachesAllButTheAuthorityEndsTheMatch) {
+  cut(bystander_, authority_);
+  EXPECT_TRUE(is<reply::Ending>(world_.ask(bystander_, request::End{created_.match})));
+  EXPECT_TRUE(world_.is_saved_within(created_.match, 1s));
+}
+
 TEST(Saving, WorksOnSmallMeshes) {
   for (const std::size_t sites : {1, 2, 3, 4}) {
     World world(europe(sites));
