@@ -32,6 +32,7 @@ void print(const Findings& findings, std::ostream& out) {
   row("deliveries", &Counts::deliveries);
   row("confirmed ticks", &Counts::confirmed_ticks);
   row("provisional states", &Counts::provisional_states);
+  row("trailing frames", &Counts::trailing_frames);
   row("resumptions", &Counts::resumptions);
   row("spectators' states", &Counts::spectator_states);
   row("results", &Counts::results);

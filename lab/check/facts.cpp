@@ -26,9 +26,11 @@ class DiaryReader {
         commands_(facts, notebook, stay_) {}
 
   void read(const Diary& diary) {
+    const std::size_t first_frame = facts_.provisional.size();
     diary.read([this](Instant at, const Entry& entry) {
       std::visit([&](const auto& kind) { this->take(at, kind); }, entry);
     });
+    for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) frame.untimed = untimed_;
     commands_.finish();
     facts_.stays.push_back(stay_);
   }
@@ -38,20 +40,21 @@ class DiaryReader {
 
  private:
   void take(Instant at, const Joined& /*joined*/) { stay_.joined = at; }
+  void take(Instant /*at*/, const Untimed& /*untimed*/) { untimed_ = true; }
   void take(Instant at, const Stopped& /*stopped*/) { stay_.stopped = std::min(stay_.stopped, at); }
 
   void take(Instant /*at*/, const CommandsResume& resume) { commands_.resume(resume.next); }
   void take(Instant at, const Commanded& sent) { commands_.take(at, sent); }
   void take(Instant at, const CommandJudged& judged) { commands_.take(at, judged); }
 
-  void take(Instant /*at*/, const Submitted& submitted) {
+  void take(Instant at, const Submitted& submitted) {
     const std::size_t seq = submitted.seq.value;
     if (seq > inputs_.size() || (seq < inputs_.size() && inputs_[seq].verdict)) {
       return notebook_.broken(Promise::kOnce, "player {} was given seq {} out of turn", player_, seq);
     }
     // A new client numbers from the first input that the match never heard, so any later ones are void.
     inputs_.resize(seq);
-    inputs_.push_back({submitted.input, facts_.stays.size(), stay_.newest});
+    inputs_.push_back({submitted.input, facts_.stays.size(), stay_.newest, at});
     first_undelivered_ = std::min(first_undelivered_, seq);
   }
 
@@ -147,6 +150,7 @@ class DiaryReader {
   CommandReader commands_;
   std::size_t frames_ = 0;
   bool any_confirmed_ = false;
+  bool untimed_ = false;
   ViewHash newest_view_ = 0;
   std::size_t first_undelivered_ = SIZE_MAX;
   std::optional<InputSeq> next_verdict_;

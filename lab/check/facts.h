@@ -25,6 +25,7 @@ struct InputFact {
   Input input;
   std::size_t diary = 0;  ///< That submitted it.
   Position submitted_after;
+  Instant submitted_at;
   std::optional<Instant> delivered;
 
   std::optional<Verdict> verdict;
@@ -34,6 +35,8 @@ struct InputFact {
   history::ViewHash judged_with_view = 0;
 
   [[nodiscard]] bool accepted() const { return verdict && is_accepted(verdict->fate); }
+  /// An accepted input had reached the authority by the time that this tick was due.
+  [[nodiscard]] Tick arrival() const { return input.stamp + verdict->late_ticks; }
   /// The tick that an accepted input is applied at.
   [[nodiscard]] Tick landing() const {
     return verdict->fate == Fate::kMoved ? input.stamp + verdict->late_ticks : input.stamp;
@@ -54,8 +57,9 @@ struct Sight {
   Tick tick;
   std::uint8_t audience = 0;
   history::ViewHash view = 0;
-  Epoch epoch;  ///< If it is provisional.
-  Instant at;   ///< The earliest time at which anybody knew that it had been published.
+  Epoch epoch;           ///< If it is provisional.
+  Instant at;            ///< The earliest time at which anybody knew that it had been published.
+  bool untimed = false;  ///< It may have been published at any time before that.
 };
 
 /// What one client lived through.

@@ -7,7 +7,8 @@
 namespace tw::check {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks, results, provisional_states,
-                                                deliveries, resumptions, commands, spectator_states)
+                                                deliveries, resumptions, commands, spectator_states,
+                                                trailing_frames)
 
 std::string_view name_of(Promise promise) {
   constexpr std::array kNames{"once", "window", "one history", "order", "saved and resumed"};
@@ -23,6 +24,7 @@ Counts& Counts::operator+=(const Counts& other) {
   resumptions += other.resumptions;
   spectator_states += other.spectator_states;
   commands += other.commands;
+  trailing_frames += other.trailing_frames;
   return *this;
 }
 

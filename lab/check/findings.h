@@ -37,6 +37,9 @@ struct Counts {
   std::uint64_t resumptions = 0;
   std::uint64_t spectator_states = 0;  ///< Counted for each spectator.
   std::uint64_t commands = 0;          ///< As for inputs.
+  /// Only ever unchecked: untimed frames that lack an input, and came long after a later epoch acknowledged
+  /// it. Nothing shows whether they were queued or stale.
+  std::uint64_t trailing_frames = 0;
 
   Counts& operator+=(const Counts& other);
 };

@@ -7,33 +7,33 @@
 
 #include "lab/check/replay.h"
 #include "lab/check/rules.h"
+#include "lab/check/timetable.h"
 
 namespace tw::check {
 namespace {
 
 using Omitted = std::vector<const Landed*>;
 
-/// A frame may have been published this much before the time that its recorder worked out.
+/// A timed frame may have been published this much before the time that its recorder worked out.
 constexpr Duration kPublicationSlack = 100ms;
-/// Lapses add their length, up to this. A relay that wakes from a pause and publishes is later still.
-constexpr Duration kLapseSlackMax = 1s;
 /// Beyond so many, they are tried only one at a time.
 constexpr int kBorderlinePlayersMax = 7;
 /// Bounds the work on a match whose views cannot be explained.
 constexpr std::uint64_t kStepsPerTick = 64;
 constexpr std::uint64_t kStepsAtFirst = 100'000;
 
-/// The input had reached the authority by the time that this tick was due.
 Tick arrival(const Landed& input) {
-  return input.fact->input.stamp + input.fact->verdict->late_ticks;
+  return input.fact->arrival();
 }
 
 class Inquiry {
  public:
-  Inquiry(const Facts& facts, Replay& replay, const Sight& frame)
+  /// The frame is taken to have been published no sooner than `published`.
+  Inquiry(const Facts& facts, Replay& replay, const Sight& frame, Instant published)
       : facts_(facts),
         replay_(replay),
         frame_(frame),
+        published_(published),
         recent_(replay.inputs(frame.tick - (2 * facts.window() - 1), frame.tick)) {}
 
   /// Whether the view can be had by leaving out only what it was free to lack.
@@ -69,23 +69,38 @@ class Inquiry {
     const Position position{frame_.epoch, frame_.tick};
     const bool same_frame = fact.judged_with == position && fact.judged_with_view == frame_.view;
     const bool later_frame = fact.judged_with && *fact.judged_with < position;
-    const bool deposed = fact.judged_with && fact.judged_with->epoch > frame_.epoch &&
-                         fact.judged_at + slack_since(fact.judged_at) < frame_.at;
+    const bool deposed =
+        fact.judged_with && fact.judged_with->epoch > frame_.epoch && fact.judged_at < published_;
     if (same_frame || later_frame || deposed) return Promise::kOnce;
     if (input.tick < frame_.tick - facts_.window()) return Promise::kOrder;
     return std::nullopt;
   }
 
- private:
-  [[nodiscard]] Duration slack_since(Instant then) const {
-    Duration held_up{};
-    for (const history::Trouble& trouble : facts_.history.troubles) {
-      if (trouble.lapse && trouble.from < frame_.at && trouble.until > then)
-        held_up += trouble.until - trouble.from;
+  /// When the newest input that the view demonstrably holds was submitted. Call it once is_innocent() is
+  /// true.
+  Instant newest_held() {
+    const Omitted lacking = explanation_;
+    Instant newest = kLongAgo;
+    for (std::size_t player = 0; player < facts_.inputs.size(); ++player) {
+      // Leave out this player's inputs from the last back. The view needs the last that it cannot do without.
+      Omitted omitted = lacking;
+      const Landed* needed = nullptr;
+      for (std::size_t index = recent_.size(); index-- > 0;) {
+        const Landed& input = recent_[index];
+        if (input.input.player != player || std::ranges::count(lacking, &input) != 0) continue;
+        omitted.push_back(&input);
+        if (explains(omitted)) {
+          needed = nullptr;
+        } else if (needed == nullptr) {
+          needed = &input;
+        }
+      }
+      if (needed != nullptr) newest = std::max(newest, needed->fact->submitted_at);
     }
-    return kPublicationSlack + std::min(held_up, kLapseSlackMax);
+    return newest;
   }
 
+ private:
   Omitted select(auto&& wanted) const {
     Omitted chosen;
     for (const Landed& input : recent_) {
@@ -112,7 +127,9 @@ class Inquiry {
   }
 
   bool explains(const Omitted& omitted) {
-    return replay_.view_without(omitted, frame_.audience) == frame_.view;
+    if (replay_.view_without(omitted, frame_.audience) != frame_.view) return false;
+    explanation_ = omitted;
+    return true;
   }
 
   /// Not if the same view also comes of holding the inputs in question, with any number of that player's
@@ -163,15 +180,13 @@ class Inquiry {
   const Facts& facts_;
   Replay& replay_;
   const Sight& frame_;
+  Instant published_;
   std::span<const Landed> recent_;
+  Omitted explanation_;  ///< The last guess that gave the view.
 };
 
-/// Returns whether the view was explained, one way or the other.
-bool examine(const Facts& facts, Replay& replay, const Sight& frame, Notebook& notebook) {
-  if (replay.view(frame.audience) == frame.view) return true;
-  if (replay.steps() > kStepsAtFirst + kStepsPerTick * frame.tick.value) return false;
-  Inquiry inquiry(facts, replay, frame);
-  if (inquiry.is_innocent()) return true;
+/// Returns whether it could convict the frame.
+bool accuse(Inquiry& inquiry, const Sight& frame, Notebook& notebook) {
   const Landed* missing = inquiry.find_missing();
   if (missing == nullptr) return false;
   const Promise promise = inquiry.duty(*missing).value_or(Promise::kOnce);
@@ -181,16 +196,36 @@ bool examine(const Facts& facts, Replay& replay, const Sight& frame, Notebook& n
   return true;
 }
 
+/// Returns whether the view was explained, one way or the other.
+bool examine(const Facts& facts, const Timetable& timetable, Replay& replay, const Sight& frame,
+             Notebook& notebook) {
+  if (replay.view(frame.audience) == frame.view) return true;
+  if (replay.steps() > kStepsAtFirst + kStepsPerTick * frame.tick.value) return false;
+  const Instant earliest = frame.untimed ? timetable.earliest(frame) : kLongAgo;
+  Inquiry by_arrival(facts, replay, frame, std::max(frame.at - kPublicationSlack, earliest));
+  if (by_arrival.is_innocent()) return true;
+  if (!frame.untimed) return accuse(by_arrival, frame, notebook);
+
+  // It may have waited in a queue, so only what must have happened before it was made can convict it.
+  Inquiry by_head(facts, replay, frame, earliest);
+  if (!by_head.is_innocent()) return accuse(by_head, frame, notebook);
+  Inquiry by_content(facts, replay, frame, std::max(earliest, by_head.newest_held()));
+  if (!by_content.is_innocent() && accuse(by_content, frame, notebook)) return true;
+  ++notebook.counts(false).trailing_frames;
+  return false;
+}
+
 }  // namespace
 
 void check_provisional(const Facts& facts, Tick verified, Notebook& notebook) {
   std::uint64_t explained = 0;
   try {
+    const Timetable timetable(facts);
     Replay replay(facts, 2 * facts.window());
     for (const Sight& frame : facts.provisional) {
       if (frame.tick > verified) break;
       while (replay.tick() < frame.tick) replay.step();
-      if (examine(facts, replay, frame, notebook)) ++explained;
+      if (examine(facts, timetable, replay, frame, notebook)) ++explained;
     }
   } catch (const ReplayError&) {
     // A guess can crash a game that the real inputs did not. The views that remain are counted below.

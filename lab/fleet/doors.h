@@ -19,6 +19,8 @@ class Doors final : public Directory {
   /// Adds what the metered relays did within `timed` to a tally that has an entry for every relay.
   void poll(const Interval& timed, Tally& tally);
   [[nodiscard]] bool any_open() const;
+  /// All of them, if none is.
+  [[nodiscard]] std::vector<RelayNumber> healthy() const;
 
   RelayNumber any_healthy() override;
   RelayNumber healthy_near(City city) override;
@@ -41,7 +43,6 @@ class Doors final : public Directory {
   };
 
   void watch(const std::stop_token& stop, RelayNumber relay, const MeshFile& mesh);
-  [[nodiscard]] std::vector<RelayNumber> healthy() const;
 
   const Scenario& scenario_;
   Dice dice_;

@@ -15,30 +15,10 @@ constexpr int kNiceness = 19;
 /// Longer than the rewind window, for which another player's bad link can hold confirmation back.
 constexpr Duration kStallMin = 250ms;
 constexpr Duration kStallStep = 1s;
-constexpr Duration kTrailMax = 1s;
 
 const ResultAnswer* first_saved(const std::vector<ResultAnswer>& answers) {
   const auto found = std::ranges::find(answers, ResultAnswer::Status::kSaved, &ResultAnswer::status);
   return found == answers.end() ? nullptr : &*found;
-}
-
-/// On a real network a datagram that has left may not arrive, which to the checker is one long trouble. Nor
-/// does anyone know how long a frame took, so an authority's last ones may trail its successor's first.
-std::vector<history::Trouble> troubles_of(const MatchRecord& record) {
-  std::map<Epoch, Instant> first_seen;
-  for (const Session& session : record.sessions) {
-    session.diary.read([&](Instant at, const history::Entry& entry) {
-      if (const auto* frame = std::get_if<history::Provisional>(&entry)) {
-        Instant& first = first_seen.try_emplace(frame->epoch, at).first->second;
-        first = std::min(first, at);
-      }
-    });
-  }
-  if (!first_seen.empty()) first_seen.erase(first_seen.begin());
-  std::vector<history::Trouble> troubles{{record.requested, net::now()}};
-  for (const auto& [epoch, at] : first_seen)
-    troubles.push_back({.from = at, .until = at + kTrailMax, .lapse = true});
-  return troubles;
 }
 
 }  // namespace
@@ -68,11 +48,40 @@ void Examiner::file(MatchRecord record) {
 Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
   Tally tally{.figures = measure_match(record, Story(record, around_), around_)};
   find_stalls(record, tally);
-  history::MatchHistory history{record.match, record.setup, {}, record.answers, troubles_of(record)};
-  for (Session& session : record.sessions) history.diaries.push_back(std::move(session.diary));
+  if (first_saved(record.answers) == nullptr) tally.unsaved.push_back(describe(record));
+  // On a real network a datagram that has left may not arrive, which to the checker is one long trouble.
+  const Instant now = net::now();
+  history::MatchHistory history{record.match, record.setup, {}, record.answers, {{record.requested, now}}};
+  for (Session& session : record.sessions) {
+    session.diary.write(now, history::Untimed{});
+    history.diaries.push_back(std::move(session.diary));
+  }
   tally.add(check::check_match(history, game_));
-  if (is_sample || !tally.violations.empty()) history::save_match(options_.out, history);
+  if (is_sample || !tally.violations.empty() || !tally.unsaved.empty())
+    history::save_match(options_.out, history);
   return tally;
+}
+
+std::vector<std::string> Examiner::first_seats(const MatchRecord& record) const {
+  std::vector<std::string> names;
+  for (const RelayNumber seat : record.readings.at(0).seats)
+    names.push_back(around_.scenario.relays[seat].name);
+  return names;
+}
+
+Unsaved Examiner::describe(const MatchRecord& record) const {
+  Unsaved unsaved{.match = to_string(record.match),
+                  .created_unix_s = unix_s(record.live.from),
+                  .first_seats = first_seats(record)};
+  for (const Session& session : record.sessions) {
+    session.diary.read([&](Instant at, const history::Entry& entry) {
+      if (const auto* frame = std::get_if<history::Provisional>(&entry)) {
+        unsaved.last_frame_unix_s = std::max(unsaved.last_frame_unix_s, unix_s(at));
+        unsaved.last_epoch = std::max(unsaved.last_epoch, frame->epoch.value);
+      }
+    });
+  }
+  return unsaved;
 }
 
 void Examiner::find_stalls(const MatchRecord& record, Tally& tally) const {
@@ -81,9 +90,7 @@ void Examiner::find_stalls(const MatchRecord& record, Tally& tally) const {
     if (record.lineup.players[session.diary.player()].kind->name == kWired)
       wired.emplace_back(session, std::nullopt);
   }
-  Stall stall{.match = to_string(record.match)};
-  for (const RelayNumber seat : record.readings.at(0).seats)
-    stall.first_seats.push_back(around_.scenario.relays[seat].name);
+  Stall stall{.match = to_string(record.match), .first_seats = first_seats(record)};
 
   for (Instant from = record.live.from; from < record.live.until;) {
     Interval longest{};
@@ -94,7 +101,7 @@ void Examiner::find_stalls(const MatchRecord& record, Tally& tally) const {
     from += kStallStep;
     if (longest.length() < kStallMin) continue;
     stall.ms = in_ms(longest.length());
-    stall.unix_s = unix_origin_s_ + in_seconds(longest.from.time_since_epoch());
+    stall.unix_s = unix_s(longest.from);
     tally.add(stall);
     // The other players' waits in the same outage end about now.
     from = std::max(from, longest.until + kStallMin);
@@ -102,10 +109,15 @@ void Examiner::find_stalls(const MatchRecord& record, Tally& tally) const {
 }
 
 void Examiner::amend(const MatchId& match, std::vector<ResultAnswer> answers) {
-  const auto before = saved_.find(match);
-  if (before == saved_.end()) return;
-  const ResultAnswer& was = before->second;
   const ResultAnswer* now = first_saved(answers);
+  const auto before = saved_.find(match);
+  if (before == saved_.end()) {
+    if (now != nullptr)
+      std::erase_if(tally_.unsaved,
+                    [&](const Unsaved& unsaved) { return unsaved.match == to_string(match); });
+    return;
+  }
+  const ResultAnswer& was = before->second;
   check::Notebook notebook(match);
   if (now == nullptr) {
     notebook.broken(check::Promise::kSavedAndResumed, "its saved result could not be read back");

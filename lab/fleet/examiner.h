@@ -25,6 +25,9 @@ class Examiner final : public Filing {
  private:
   [[nodiscard]] Tally examine(MatchRecord& record, bool is_sample) const;
   void find_stalls(const MatchRecord& record, Tally& tally) const;
+  [[nodiscard]] Unsaved describe(const MatchRecord& record) const;
+  [[nodiscard]] std::vector<std::string> first_seats(const MatchRecord& record) const;
+  [[nodiscard]] double unix_s(Instant at) const { return unix_origin_s_ + in_seconds(at.time_since_epoch()); }
 
   const Circumstances& around_;
   const Game& game_;

@@ -69,7 +69,7 @@ Json seconds_json(const Tally& all) {
 }
 
 void print(const Json& report, const Tally& all, std::ostream& log) {
-  for (const char* key : {"matches", "frames", "failover", "cost", "lab", "checked"}) {
+  for (const char* key : {"matches", "frames", "failover", "cost", "lab", "checked", "unchecked"}) {
     log << fmt::format("{:<10}{}\n", key, api::to_text(report.at(key)));
   }
   log << fmt::format("{} parts. The longest stall was {:.0f} ms. {} violations.\n", all.parts.size(),
@@ -95,6 +95,8 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
   report["placement"].erase("regret_with_room_ms");
   report.erase("faults");
   report["stalls"] = stalls_json(all);
+  report["unsaved"] = Json::array();
+  for (const Unsaved& unsaved : all.unsaved) report["unsaved"].push_back(to_json(unsaved));
   report["seconds"] = seconds_json(all);
   report["lab"] = {{"parts", all.parts.size()},
                    {"late_ms", lab::to_json(all.bots.late_ms)},

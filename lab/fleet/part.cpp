@@ -2,6 +2,7 @@
 
 #include "lab/fleet/doors.h"
 #include "lab/fleet/examiner.h"
+#include "lab/fleet/inquest.h"
 #include "lab/history/files.h"
 #include "lab/trial/lab_game.h"
 #include "lab/trial/matchmaker.h"
@@ -65,6 +66,7 @@ class Part {
         around_{scenario_, await_mesh()},
         examiner_(around_, *game_.game, options, tally_),
         backend_(mesh_, kCallMax),
+        inquest_(mesh_, backend_, doors_),
         matchmaker_({around_, backend_, doors_, swarm_, examiner_, tally_.totals}, game_.players) {}
 
   Tally run() {
@@ -82,6 +84,9 @@ class Part {
       return reading.done();
     });
     tally_.totals.saved = reading.saved();
+    tally_.unsaved.resize(std::min(tally_.unsaved.size(), Tally::kListedMax));
+    for (Unsaved& unsaved : tally_.unsaved) inquest_.hold(unsaved);
+    turn_until([&] { return inquest_.done(); });
     return tally_;
   }
 
@@ -123,6 +128,7 @@ class Part {
       doors_.poll(around_.timed, tally_);
       backend_.poll();
       matchmaker_.poll(net::now());
+      inquest_.follow(matchmaker_.created(), now);
       examiner_.poll();
       if (now >= next_progress_) show_progress(now);
       net::sleep_until(now + kTurn);
@@ -149,6 +155,7 @@ class Part {
   Circumstances around_;
   Examiner examiner_;
   Backend backend_;
+  Inquest inquest_;
   Matchmaker matchmaker_;
   Instant next_progress_;
 };

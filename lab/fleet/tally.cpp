@@ -22,7 +22,8 @@ struct nlohmann::adl_serializer<tw::lab::Distribution> {
 
 namespace tw::check {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks, results, provisional_states,
-                                                deliveries, resumptions, commands, spectator_states)
+                                                deliveries, resumptions, commands, spectator_states,
+                                                trailing_frames)
 }  // namespace tw::check
 
 // Only what a part measures. The rest needs the relays' activity feeds and knowledge of the faults.
@@ -41,6 +42,8 @@ namespace tw::lab::fleet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, ms, unix_s, match, first_seats)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, results_saved, takeovers, ticks, late_ticks,
                                    worst_late_pct)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_unix_s, last_epoch, first_seats,
+                                   last_seats, homes, answers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
                                    stalls_by_second, worst_stalls)
@@ -91,6 +94,7 @@ void Tally::operator+=(const Tally& other) {
   totals += other.totals;
   bots += other.bots;
   violations.insert(violations.end(), other.violations.begin(), other.violations.end());
+  unsaved.insert(unsaved.end(), other.unsaved.begin(), other.unsaved.end());
   checked += other.checked;
   unchecked += other.unchecked;
   for (const auto& [second, sum] : other.stalls_by_second) stalls_by_second[second] += sum;
@@ -102,6 +106,10 @@ api::Json to_json(const Stall& stall) {
   return nlohmann::json(stall);
 }
 
+api::Json to_json(const Unsaved& unsaved) {
+  return nlohmann::json(unsaved);
+}
+
 api::Json to_json(const Pulse& pulse) {
   return nlohmann::json(pulse);
 }
@@ -111,6 +119,7 @@ void save_tally(const Tally& tally, const std::filesystem::path& path) {
   json["version"] = kFormatVersion;
   json["violations"] = tally.violations;
   json["pulses"] = nlohmann::json(tally.pulses);
+  json["unsaved"] = nlohmann::json(tally.unsaved);
   json["relays"] = api::Json::array();
   for (RelayNumber relay = 0; relay < tally.totals.relays.size(); ++relay) {
     const RelayFigures& figures = tally.totals.relays[relay];
@@ -128,6 +137,7 @@ Tally load_tally(const std::filesystem::path& path) {
     if (json.at("version") != kFormatVersion) throw std::runtime_error("it has another version");
     auto tally = json.get<Tally>();
     tally.pulses = json.value("pulses", tally.pulses);
+    tally.unsaved = json.value("unsaved", tally.unsaved);
     for (const nlohmann::json& violation : json.at("violations")) tally.violations.emplace_back(violation);
     for (const auto& [relay, figures] : json.at("relays").get<std::map<RelayNumber, RelayFigures>>()) {
       if (relay >= kRelaysMax) throw std::runtime_error("it has too many relays");

@@ -17,6 +17,19 @@ struct Stall {
   std::vector<std::string> first_seats;
 };
 
+/// A match whose result was never read.
+struct Unsaved {
+  std::string match;
+  double created_unix_s = 0;
+  double last_frame_unix_s = 0;  ///< 0 if no player got one.
+  std::uint32_t last_epoch = 0;
+  std::vector<std::string> first_seats;
+  std::vector<std::string> last_seats;
+  std::vector<std::string> homes;
+  /// What some relays said of the `match` and of its `result`, at the very end.
+  std::map<std::string, std::map<std::string, std::string>> answers;
+};
+
 /// The stalls that began in one second.
 struct StallSum {
   std::uint64_t matches = 0;
@@ -39,6 +52,7 @@ struct Tally {
   std::map<std::int64_t, StallSum> stalls_by_second;
   std::map<std::int64_t, Pulse> pulses;  ///< By second of Unix time, as are the stalls.
   std::vector<Stall> worst_stalls;       ///< The longest first.
+  std::vector<Unsaved> unsaved;
 
   void add(const check::Findings& findings);
   void add(const Stall& stall);
@@ -46,6 +60,7 @@ struct Tally {
 };
 
 api::Json to_json(const Stall& stall);
+api::Json to_json(const Unsaved& unsaved);
 api::Json to_json(const Pulse& pulse);
 
 /// part.json. Reading throws, with the path and the cause.

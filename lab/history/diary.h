@@ -120,9 +120,16 @@ struct CommandsResume {
   void fields(auto& io) { io(next); }
 };
 
+/// This client's frames crossed a real network, which may have held them for any time. So their arrivals do
+/// not say when they were published. It may stand anywhere in the diary.
+struct Untimed {
+  void fields(auto& /*io*/) {}
+};
+
 /// Stored by position: add new kinds at the end, and raise kFormatVersion if one changes.
-using Entry = std::variant<Joined, Submitted, Delivered, Judged, Provisional, Confirmed, Announced,
-                           MissedEvents, down::Closed, Stopped, Commanded, CommandJudged, CommandsResume>;
+using Entry =
+    std::variant<Joined, Submitted, Delivered, Judged, Provisional, Confirmed, Announced, MissedEvents,
+                 down::Closed, Stopped, Commanded, CommandJudged, CommandsResume, Untimed>;
 
 /// Entries in the order written, packed into some 50 bytes a tick. A restarted bot starts a new diary.
 /// All diaries of a trial share one clock. Times are kept to the microsecond, and need not rise.

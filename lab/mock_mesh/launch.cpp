@@ -1,5 +1,7 @@
 #include "lab/mock_mesh/launch.h"
 
+#include <fmt/format.h>
+
 #include "lab/mock_mesh/mock_mesh.h"
 
 namespace tw::lab {
@@ -51,7 +53,9 @@ class Rehearsal {
   Costs costs_over(Duration duration);
   /// Looks every 100 ms.
   Duration wait_for(const std::function<bool()>& done, Duration limit = kLimit);
-  double greatest_demand();
+  RelayId busiest();
+  double greatest_demand() { return world_.shards().demand(busiest()); }
+  std::map<RelayId, std::string> holdings();
 
   const Launch& launch_;
   MockMesh world_;
@@ -68,11 +72,18 @@ Duration Rehearsal::wait_for(const std::function<bool()>& done, Duration limit) 
   return world_.now() - began;
 }
 
-double Rehearsal::greatest_demand() {
-  double greatest = 0;
-  for (const Relay& relay : world_.mesh().relays)
-    greatest = std::max(greatest, world_.shards().demand(relay.id));
-  return greatest;
+RelayId Rehearsal::busiest() {
+  const auto demand = [&](const Relay& relay) { return world_.shards().demand(relay.id); };
+  return std::ranges::max_element(world_.mesh().relays, {}, demand)->id;
+}
+
+std::map<RelayId, std::string> Rehearsal::holdings() {
+  std::map<RelayId, std::string> held;
+  for (const RelayId id : others_) {
+    const report::Load& load = world_.shards().load(id);
+    held[id] = fmt::format("led {} and stood by for {}", load.leading, load.standing_by);
+  }
+  return held;
 }
 
 Rehearsal::Costs Rehearsal::costs_over(Duration duration) {
@@ -140,6 +151,7 @@ void Rehearsal::fill() {
 void Rehearsal::lose_the_hot_site() {
   const auto& matches = world_.shards().matches();
   const std::size_t before = matches.size();
+  const std::map<RelayId, std::string> held_before = holdings();
   for (const RelayId id : hot_) world_.kill(id);
   const Instant began = world_.now();
   const auto noticed = [&](RelayId id) {
@@ -150,7 +162,11 @@ void Rehearsal::lose_the_hot_site() {
   wait_for(
       [&] {
         const Duration elapsed = world_.now() - began + 100ms;
-        figures_.demand_peak = std::max(figures_.demand_peak, greatest_demand());
+        if (const RelayId id = busiest(); world_.shards().demand(id) > figures_.demand_peak) {
+          figures_.demand_peak = world_.shards().demand(id);
+          figures_.peak_story = fmt::format("{} {}; after {:.1f} s it {}", world_.mesh().find(id)->name,
+                                            held_before.at(id), in_seconds(elapsed), holdings().at(id));
+        }
         if (greatest_demand() > 1) figures_.overloaded_for += 100ms;
         if (!std::ranges::all_of(others_, noticed)) figures_.noticed_by_all = elapsed;
         for (const auto& [id, match] : matches) {

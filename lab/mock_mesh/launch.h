@@ -32,6 +32,7 @@ struct LaunchFigures {
   /// The greatest share of its thread that any relay was asked for. Over 1, it would be toppled.
   double demand_before = 0;
   double demand_peak = 0;
+  std::string peak_story;     ///< Which relay that was, and what it held before and then.
   Duration overloaded_for{};  ///< After the failure, while any relay was asked for more than it has.
 
   Duration noticed_by_all{};

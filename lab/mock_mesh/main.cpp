@@ -22,6 +22,7 @@ void print(const LaunchFigures& got) {
       "100% for {:.1f} s\n",
       in_seconds(got.noticed_by_all), got.heir_sites, got.lost, in_seconds(got.whole_after),
       100 * got.demand_peak, in_seconds(got.overloaded_for));
+  fmt::print("busiest  {}\n", got.peak_story);
   fmt::print("return   {:.1f}% back in 10 s, with {:.2f} handoffs each; busiest {:.0f}%\n",
              100 * got.share_back, got.handoffs_each, 100 * got.demand_peak_on_return);
 }

@@ -202,6 +202,7 @@ void MockShards::report_loads() {
       demand += wanted / relay.threads;
       load.busy = std::min(1.0, wanted);
       load.heir_to.assign(heir_to.begin(), heir_to.end());
+      relays_[relay.id].load = load;
       world_.report(relay.id, ++port, std::move(load));
     }
     relays_[relay.id].demand = demand;

@@ -40,6 +40,8 @@ class MockShards {
   [[nodiscard]] const std::vector<order::Sighting>& sightings() const { return sightings_; }
   /// As last reported. What the mean of its threads is asked to do, which may be over 1.
   [[nodiscard]] double demand(RelayId relay) const { return relays_.at(relay).demand; }
+  /// As last reported, by its last thread.
+  [[nodiscard]] const report::Load& load(RelayId relay) const { return relays_.at(relay).load; }
   [[nodiscard]] static MatchResult result_of(const MatchId& match);
 
   double match_cost = 0.002;
@@ -52,6 +54,7 @@ class MockShards {
     std::shared_ptr<const MeshView> view;
     bool draining = false;
     double demand = 0;
+    report::Load load;
   };
 
   void found(RelayId relay, PortIndex port, const order::Found& order);

@@ -157,20 +157,85 @@ TEST_F(Checker, OnceCatchesAnAcknowledgedInputMissingFromAProvisionalState) {
   expect_broken(Promise::kOnce, "head 100 of epoch 1 lacks player 1's seq 92");
 }
 
-TEST_F(Checker, ALapseExcusesADeposedAuthoritysFramesForASecondAtMost) {
-  const auto delay_old_frames = [&](Duration delay) {
-    for (auto& [at, written] : lines_[0]) at += std::holds_alternative<Provisional>(written) ? delay : 0s;
-  };
-  for (auto& [at, written] : lines_[1]) {
-    if (auto* frame = std::get_if<Provisional>(&written); frame != nullptr && at >= due(90))
-      frame->epoch = {2};
+/// Player 1 hears a successor from tick 90 on. Player 0 hears only the old authority, whose last frame is
+/// head 100.
+class Deposed : public Checker {
+ protected:
+  static constexpr std::uint32_t kHead = 100;
+
+  Deposed() {
+    for (auto& [at, written] : lines_[1]) {
+      if (auto* frame = std::get_if<Provisional>(&written); frame != nullptr && at >= due(90))
+        frame->epoch = {2};
+    }
+    erase_from<Provisional>(0, due(kHead + 1));
   }
-  delay_old_frames(300ms);
-  expect_broken(Promise::kOnce, "of epoch 1 lacks player 1");
-  match_.troubles = {{.from = due(0), .until = due(600), .lapse = true}};
+
+  template <class Kind>
+  Instant& time_of(std::size_t player, const Kind& found) {
+    const auto holds = [&](const Line& line) { return std::get_if<Kind>(&line.second) == &found; };
+    return std::ranges::find_if(lines_[player], holds)->first;
+  }
+  Provisional& last_frame() { return entry(0, &Provisional::head, kHead); }
+  void cross_a_real_network() {
+    for (std::vector<Line>& lines : lines_) lines.emplace_back(due(300), Untimed{});
+  }
+  /// The last frame rightly lacks player 1's seq 96, unless it left after the verdict.
+  Instant& verdict_time() { return time_of(1, entry(1, &Judged::seq, 96)); }
+  void expect_stale() { expect_broken(Promise::kOnce, "head 100 of epoch 1 lacks player 1's seq 96"); }
+};
+
+TEST_F(Deposed, ATimedFrameMayTrailAVerdictBy100MsAndNoLapseAddsToThat) {
+  time_of(0, last_frame()) = verdict_time() + 99ms;
   EXPECT_TRUE(check().violations.empty());
-  delay_old_frames(1s);
-  expect_broken(Promise::kOnce, "of epoch 1 lacks player 1");
+  time_of(0, last_frame()) = verdict_time() + 101ms;
+  expect_stale();
+  match_.troubles = {{.from = due(0), .until = due(600), .lapse = true}};
+  expect_stale();
+}
+
+TEST_F(Deposed, AQueuedFrameIsCountedAndNeverConvicted) {
+  cross_a_real_network();
+  for (const Duration queued : {Duration{0s}, Duration{300ms}, Duration{20s}}) {
+    time_of(0, last_frame()) = due(kHead) + queued;
+    const Findings findings = check();
+    EXPECT_TRUE(findings.violations.empty());
+    EXPECT_EQ(findings.unchecked.trailing_frames, queued > 0s ? 1 : 0);
+    EXPECT_EQ(findings.unchecked.provisional_states, findings.unchecked.trailing_frames);
+  }
+}
+
+TEST_F(Deposed, AnUntimedFrameIsStaleIfItsHeadFellDueAfterTheVerdict) {
+  cross_a_real_network();
+  // The old authority judged nothing after tick 90, and the frame holds nothing that was sent since then.
+  for (auto& [at, written] : lines_[0]) {
+    const auto* submitted = std::get_if<Submitted>(&written);
+    if (submitted != nullptr && at > due(90)) at = due(90);
+  }
+  for (auto& [at, written] : lines_[1]) {
+    if (std::holds_alternative<Submitted>(written) && at > due(90)) at = due(90);
+  }
+  EXPECT_TRUE(check().violations.empty());
+  verdict_time() = due(kHead - 2);
+  for (const Duration queued : {Duration{0s}, Duration{20s}}) {
+    time_of(0, last_frame()) = due(kHead) + queued;
+    expect_stale();
+  }
+}
+
+TEST_F(Deposed, AnUntimedFrameIsStaleIfItHoldsAnInputSubmittedAfterTheVerdict) {
+  cross_a_real_network();
+  // Its authority's clock stood still, and no verdict of its own says so.
+  erase_from<Judged>(0, due(kHead + 1));
+  lines_[0].emplace_back(due(kLastTick), Provisional{{2}, {kHead + 5}, view_at(kHead + 5, everything)});
+  for (std::uint32_t seq = kHead - 5; seq < kLastTick - 1; ++seq)
+    lines_[0].emplace_back(due(kLastTick), Judged{{seq}, {Fate::kApplied, 0}});
+  time_of(0, last_frame()) = due(150);
+  Instant& submitted = time_of(0, entry(0, &Submitted::seq, kHead - 2));
+  submitted = verdict_time() - 1ms;
+  EXPECT_TRUE(check().violations.empty());
+  submitted = verdict_time() + 1ms;
+  expect_stale();
 }
 
 TEST_F(Checker, OnceCatchesAVerdictThatChanges) {

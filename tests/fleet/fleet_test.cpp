@@ -6,6 +6,7 @@
 #include <fstream>
 #include <future>
 
+#include "api/client.h"
 #include "lab/fleet/examiner.h"
 #include "lab/mesh/child.h"
 #include "lab/mesh/port_claims.h"
@@ -53,6 +54,18 @@ class FleetTest : public testing::Test {
             .venue = venue};
   }
 
+  std::deque<Child> start_relays() {
+    list_hosts(4);
+    write_mesh(scenario, dir / "hosts.csv", venue, dir);
+    std::deque<Child> relays;
+    for (const RelayPlan& relay : scenario.relays) {
+      relays.emplace_back(std::vector<std::string>{venue.programs / "tidewater", "relay", "--mesh",
+                                                   dir / "mesh.toml", "--name", relay.name},
+                          dir / (relay.name + ".log"));
+    }
+    return relays;
+  }
+
   fs::path save(const Tally& tally) {
     fs::path path = dir / fmt::format("{}.json", files++);
     save_tally(tally, path);
@@ -67,14 +80,7 @@ class FleetTest : public testing::Test {
 };
 
 TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
-  list_hosts(4);
-  write_mesh(scenario, dir / "hosts.csv", venue, dir);
-  std::deque<Child> relays;
-  for (const RelayPlan& relay : scenario.relays) {
-    relays.emplace_back(std::vector<std::string>{venue.programs / "tidewater", "relay", "--mesh",
-                                                 dir / "mesh.toml", "--name", relay.name},
-                        dir / (relay.name + ".log"));
-  }
+  std::deque<Child> relays = start_relays();
   auto first = std::async(std::launch::async, [&] { return run_part(scenario, part(0)); });
   auto second = std::async(std::launch::async, [&] { return run_part(scenario, part(1)); });
   net::sleep_until(net::now() + 4s);
@@ -83,6 +89,7 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
 
   const api::Json report = merge(scenario, {dir / "0/part.json", dir / "1/part.json"}, dir, std::cout);
   EXPECT_THAT(report.at("violations"), IsEmpty());
+  EXPECT_THAT(report.at("unsaved"), IsEmpty());
   EXPECT_GE(created, 5);
   EXPECT_EQ(report.at("matches").at("saved"), created);
   EXPECT_EQ(report.at("checked").at("results"), created);
@@ -96,6 +103,36 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   };
   EXPECT_EQ(kept("0/history"), 0);
   EXPECT_GE(kept("1/history"), 2);
+}
+
+TEST_F(FleetTest, AMatchThatIsNeverSavedIsDescribed) {
+  std::deque<Child> relays = start_relays();
+  Scenario longer = scenario;
+  longer.matches.length = {60s, 60s};
+  auto only = std::async(std::launch::async, [&] { return run_part(longer, part(0)); });
+  const MeshFile mesh = read_mesh_file(dir / "mesh.toml");
+  api::Client london({mesh.relays[0].api_url(), mesh.token});
+  const auto led = [&] {
+    std::size_t held = 0;
+    for (const api::Json& peer : london.status().body.value("peers", api::Json::array()))
+      held += peer.value("leading", 0U);
+    return held;
+  };
+  while (led() < 3 && only.wait_for(100ms) != std::future_status::ready) {
+  }
+  for (std::size_t relay = 1; relay < relays.size(); ++relay) relays[relay].kill();
+  const Tally tally = only.get();
+
+  const api::Json unsaved = merge(scenario, {dir / "0/part.json"}, dir, std::cout).at("unsaved");
+  ASSERT_GE(unsaved.size(), 1);
+  EXPECT_EQ(unsaved.size(), tally.totals.created - tally.totals.saved);
+  const api::Json& first = unsaved.at(0);
+  EXPECT_THAT(first.at("homes"),
+              testing::UnorderedElementsAre("london-1", "paris-1", "amsterdam-1", "frankfurt-1"));
+  EXPECT_EQ(first.at("last_seats").size(), 3);
+  EXPECT_THAT(first.at("answers").at("london-1").at("result").get<std::string>(),
+              testing::AnyOf(HasSubstr("unavailable: "), HasSubstr("not_finished: ")));
+  EXPECT_TRUE(fs::exists(dir / "0/history" / (first.at("match").get<std::string>() + ".match")));
 }
 
 TEST_F(FleetTest, SharesAddUp) {
