@@ -15,12 +15,13 @@ class Gate {
   /// The match as of one record.
   struct Mark {
     LogIndex index;
-    Tick touches;  ///< The earliest tick that the record does.
+    Tick touches;  ///< The earliest tick that would change if the record were lost.
     Tick sealed;
     EventNumber next_event;
     bool ending = false;
     bool concluded = false;
-    std::uint32_t seated = 0;  ///< One bit for each player who joins, leaves or commands in it.
+    std::uint32_t seated =
+        0;  ///< One bit for each player who joins, leaves, commands or is given an order in it.
     std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};
   };
 

@@ -47,7 +47,7 @@ class Ledger {
     ConnectionId connection{};
     PlayerFigures figures;
     std::uint32_t generation = 0;  ///< Counts its connections.
-    Tick presence_tick;            ///< Of its last join or leave.
+    Tick presence_tick;            ///< Of its last join or leave, or the last order about it.
     CommandNumber next_command;
     Tick command_tick;  ///< Of its last command.
 

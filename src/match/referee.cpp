@@ -17,6 +17,16 @@ constexpr Duration kMatchLengthMax = 24h;
 static_assert(kOutageTicksMax > window_ticks(TW_TICK_RATE_MAX));
 static_assert(2 * kUnconfirmedTicksMax < Ledger::kOpenTicksMax);
 
+/// From the ledger alone, so that a change of authority does not start the count again.
+std::int64_t unattended_ticks(const Ledger& ledger) {
+  Tick last_left;
+  for (const Ledger::Player& player : ledger.players()) {
+    if (player.presence == Ledger::Presence::kPresent) return 0;
+    last_left = std::max(last_left, player.presence_tick);
+  }
+  return ledger.head() - last_left;
+}
+
 }  // namespace
 
 Referee::Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now)
@@ -29,7 +39,6 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       fit_(replica.fit),
       floor_(succession == Succession::kTakeover ? ledger_.head() : ledger_.sealed()),
       sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))),
-      last_attended_(ledger_.head()),
       draft_{.touches = ledger_.sealed() + 1} {
   // After a takeover, this is the furthest that the gate can have let the last authority publish.
   const Tick earliest = ledger_.head() + (succession == Succession::kTakeover ? window_ticks_ + 1 : 0);
@@ -153,9 +162,7 @@ void Referee::simulate() {
   // A tick is sealed when its window closes, or sooner if no present player can still change it.
   Tick passed = head;
   for (const Ledger::Player& player : ledger_.players()) {
-    if (player.presence != Ledger::Presence::kPresent) continue;
-    passed = std::min(passed, player.last_stamp);
-    last_attended_ = head;
+    if (player.presence == Ledger::Presence::kPresent) passed = std::min(passed, player.last_stamp);
   }
   const Tick seal = std::min(head, std::max({passed, due_ - std::int64_t{window_ticks_}, floor_}));
   if (seal <= ledger_.sealed() && !ledger_.ending()) return;
@@ -178,7 +185,7 @@ void Referee::look_for_the_end() {
   if (!over) return blame_game();
   if (*over) {
     end(EndReason::kFinished);
-  } else if (ledger_.head() - last_attended_ > clock_.ticks_in(kUnattendedMax)) {
+  } else if (unattended_ticks(ledger_) > clock_.ticks_in(kUnattendedMax)) {
     const bool attended =
         std::ranges::any_of(ledger_.players(), [](const auto& player) { return player.generation > 0; });
     end(attended ? EndReason::kAbandoned : EndReason::kExpired);

@@ -47,7 +47,7 @@ class Referee {
     ByteView payload;
     std::int64_t steps = 0;
     bool holds_gate = false;    ///< The next frame cannot go until this record is committed.
-    std::int64_t replayed = 0;  ///< Of those, the ones that had been stepped before.
+    std::int64_t replayed = 0;  ///< Of the steps, those that had been made before.
   };
   /// Every input that arrived before `heard_until` has been admitted.
   Progress advance(Instant heard_until);
@@ -100,7 +100,6 @@ class Referee {
   Tick due_;  ///< The newest tick that is known to be due.
   std::optional<Tick> corrected_from_;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
-  Tick last_attended_;         ///< A player was present.
 
   struct Draft {
     Bytes entries;

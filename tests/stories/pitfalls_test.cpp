@@ -141,7 +141,7 @@ TEST(Pitfall, TheGameCanTellAMissingInputFromAnEmptyOne) {
 
 TEST(Pitfall, MassLeavingAndRejoiningDisturbNobodyElse) {
   Story story;
-  for (int count = 0; count < 30; ++count) story.host(wired(6));
+  for (int count = 0; count < 40; ++count) story.host(wired(6));
   Fixture& bystanders = story.play(wired(2));
   for (const auto& match : story.fixtures) {
     if (match.get() == &bystanders) continue;
@@ -172,6 +172,25 @@ TEST(Pitfall, AMatchThatNobodyJoinsExpiresAndLeavesNoSeatBehind) {
   story.run_for(65s);
   EXPECT_EQ(match.result().value().reason, EndReason::kExpired);
   for (const report::Load& load : story.loads()) EXPECT_EQ(load.leading + load.standing_by, 0);
+}
+
+TEST(Pitfall, AnEmptyMatchEndsAfterAMinuteHoweverOftenItMoves) {
+  for (const bool joined : {false, true}) {
+    Story story;
+    MatchPlan plan = wired(1);
+    if (!joined) plan.entrants[0].joins_after = 1h;
+    Fixture& match = story.play(plan);
+    if (joined) match.players[0]->leave();
+    story.run_for(20s);
+    fault::crash(story, match.authority(), 1s);
+    story.run_for(20s);
+    fault::drain(story, match.authority(), 3s);
+    story.run_for(17s);
+    EXPECT_FALSE(match.roll().newest().ending);
+    story.run_for(5s);
+    ASSERT_TRUE(match.result());
+    EXPECT_EQ(match.result().value().reason, joined ? EndReason::kAbandoned : EndReason::kExpired);
+  }
 }
 
 TEST(Pitfall, SeatsWithoutAMajorityExpireAndPlayersAreTold) {
