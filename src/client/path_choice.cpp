@@ -81,7 +81,12 @@ void Paths::expect_frames(Instant now, Duration patience) {
   primary_->frame_at = now;
   // The cause may be that the relay has forgotten the link.
   if (!primary_->link.is_doubted()) primary_->asked_where_at = kLongAgo;
+  const Path* const failed = primary_;
   choose_primary(now);
+  // If the fault is the relay's, a question shows that sooner than another wait for frames.
+  if (primary_ != nullptr && primary_ != failed && primary_->relay == failed->relay &&
+      !primary_->link.is_doubted())
+    primary_->asked_where_at = kLongAgo;
   wake();
 }
 

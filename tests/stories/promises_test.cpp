@@ -181,6 +181,24 @@ TEST(Resumed, APlayerJoinsThroughAStandbyWhileTheAuthorityIsMuteTowardPlayers) {
   }
 }
 
+TEST(Resumed, ASecondInterfaceToAMuteAuthorityIsSoonGivenUp) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Layout layout = region();
+    layout.rules.tick_rate = 20;
+    layout.egress_bytes_per_s = 1000;  // Its frames are slowed, and so clients wait long for each.
+    Story story(layout, seed);
+    MatchPlan plan = wired(2);
+    plan.pin = "a";
+    plan.entrants[0].habits.interfaces = 2;
+    Fixture& match = story.play(plan);
+    story.run_for(story.dice.between({}, 150ms));
+    fault::isolate(story, match.authority(), kForGood, fault::From::kPlayers, fault::Way::kOutOnly);
+    story.run_for(2s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 1s);
+    story.conclude();
+  }
+}
+
 TEST(Resumed, AMatchGoesBackToItsBestSiteOnlyOnceTheLinkThereIsSound) {
   Story story;
   MatchPlan plan = wired(2);
