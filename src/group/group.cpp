@@ -79,6 +79,10 @@ void Group::follow(Instant now) {
   in_touch_at_ = now;
 }
 
+void Group::grant_lease(Instant now) {
+  if (resignation_.epoch != epoch_) lease_end_ = std::max(lease_end_, now + lease_);
+}
+
 /// If its word has come without a break, our answers left on time too, and so it must be deaf. Otherwise they
 /// may only be late, and the lease is left to run.
 void Group::answer_call(const seat::Call& call, Instant now) {
@@ -91,14 +95,11 @@ void Group::accept(const seat::Append& append, Instant now) {
   const auto answer = [&](bool gap, LogIndex index) {
     courier_.send(last_authority_.id, seat::Ack{epoch_, append.heading.tag, gap, index, condition});
   };
-  const auto promise = [&](Duration lease) {
-    if (resignation_.epoch != epoch_) lease_end_ = std::max(lease_end_, now + lease);
-  };
   const auto agrees = [&](LogIndex index, Epoch epoch) {
     return index <= log_.committed() || (index <= log_.last() && log_.epoch_at(index) == epoch);
   };
   if (log_.seating().seats.empty() || !agrees(append.previous, append.previous_epoch)) {
-    promise(lease_);
+    grant_lease(now);
     // Our last record may be of a dead epoch, but what is committed is in the authority's log too.
     answer(true, log_.epoch_at(log_.last()) == epoch_ ? log_.last() : log_.committed());
     return;
@@ -115,14 +116,14 @@ void Group::accept(const seat::Append& append, Instant now) {
     }
     ++index;
     lease_ = std::max(kLeaseMin, record->lease);
-    promise(lease_);
+    grant_lease(now);
   }
   log_.commit_through(std::min({index, log_.last(), append.previous + append.committed_from_previous}));
   answer(false, index);
 }
 
 std::optional<Snapshot> Group::accept(const seat::SnapshotPart& part, Instant now) {
-  if (resignation_.epoch != epoch_) lease_end_ = std::max(lease_end_, now + lease_);
+  grant_lease(now);
   courier_.send(last_authority_.id, seat::PartAck{epoch_, part.heading.tag, part.index, part.part});
   std::optional<Snapshot> snapshot = incoming_.add(part);
   if (!snapshot || snapshot->index < log_.base() || snapshot->seating.seats.empty()) return std::nullopt;

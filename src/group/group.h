@@ -78,6 +78,7 @@ class Group {
   // group.cpp: following an authority.
   bool obeys(RelayId from, const seat::Heading& heading, Instant arrival, Instant now);
   void follow(Instant now);
+  void grant_lease(Instant now);
   void answer_call(const seat::Call& call, Instant now);
   void accept(const seat::Append& append, Instant now);
   std::optional<Snapshot> accept(const seat::SnapshotPart& part, Instant now);

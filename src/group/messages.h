@@ -131,7 +131,7 @@ struct Resign {
   Epoch epoch;
   std::optional<SeatId> heir;
   LogIndex last;
-  bool lost_players = false;  ///< Why it hands off: the heir should be slow to hand back.
+  bool lost_players = false;  ///< Its own line is bad or its players cannot reach it: be slow to hand back.
 
   void fields(auto& io) { io(epoch, heir, last, lost_players); }
 };

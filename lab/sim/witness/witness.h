@@ -28,12 +28,11 @@ struct Witness {
   std::uint32_t ended_at = 0;
   std::uint32_t ending_chain = 0;
   std::uint32_t ballast_bytes = 0;
-  std::uint32_t audience = 0;  ///< In a view.
+  std::uint32_t audience = 0;  ///< In a view. In a state, only a glitch changes it.
   /// By tick: the hash of all that happened up to it.
   std::array<std::uint32_t, kTicksKept> chains{};
-  std::array<std::uint32_t, kPlayersMax> joined_at{};  ///< The latest time, by player.
-                                                       /// By player, then by seq.
-  std::array<std::array<Receipt, kInputsKept>, kPlayersMax> receipts{};
+  std::array<std::uint32_t, kPlayersMax> joined_at{};                    ///< The latest time, by player.
+  std::array<std::array<Receipt, kInputsKept>, kPlayersMax> receipts{};  ///< By player, then by seq.
   std::array<std::uint32_t, kPlayersMax> commands{};  ///< By player: with_command of all so far.
   std::uint32_t orders = 0;  ///< The sum of with_command(0, tick, kind, bytes) over the backend's orders.
 
