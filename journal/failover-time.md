@@ -32,8 +32,14 @@ links hold the seal in the same way, and were still in those runs.
 The other control has no failover in it. In the simulator, 1,600 matches of one wired player and five on Wi-Fi or mobile lines
 were measured over 50 ms in which nothing happened. The p99 "gap" was 150 ms, against 170 for a handoff and 284 for a takeover.
 With wired players alone it was 49, 72 and 240. A tick cannot be confirmed while a stalled player may still change it, so the
-handoff's goal of 100 ms is below what such a match does undisturbed. One handoff in those 1,150 took 415 ms for verdicts too, and
-is not explained.
+handoff's goal of 100 ms is below what such a match does undisturbed. One handoff in those 1,150 took 415 ms for verdicts too.
+
+**That handoff probably met a fault.** `failover.toml` strikes the busiest relay, which is where matches are returning to. In the simulator, with
+that scenario's faults and links, 4 of 4,464 handoffs took 368 to 413 ms, and each had named an heir that was paused or cut off within
+about 50 ms of it. The other seats gave the heir a lease's time. By then all of them had been out of touch for long enough to insist, so they
+split the vote and needed a second round. Rank now gets its round after the heir's, and the longest of 4,468 was 247 ms. The real run's history is
+gone, so that it had this cause is an inference. My first guesses were the client's 350 ms between greetings and the 400 ms wait for a
+good moment, on no better grounds than their sizes.
 
 Holding two sealed ticks in reserve and dealing them out during a stall would cap this at 50 ms and improve the figure. It
 was not built: every confirmation would come 33 ms later, always, to improve a statistic.

@@ -96,4 +96,4 @@ Seed 5627 of the spectators' storm, the only failure in 6,000, "kept its majorit
   for a nonce used twice (seed 3746).
 - The sleeper was needed only because another seat had drained away while the authority was cut off. A seat that had heard nothing
   for a second did not count as held, so its relay left with the deciding vote. No check saw it, since a relay that has exited
-  counts as dead. Such a seat now holds up a drain for 15 s. Its full five minutes would outlast the service's stop time-out.
+  counts as dead. Such a seat now holds up a drain, and the watchdog looks at every exit: see [drains.md](drains.md).

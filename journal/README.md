@@ -1,0 +1,73 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Figures here are those of the day
+on which they were taken. Today's are in [docs/](../docs).
+
+## Replication and failover
+
+| File | Decision |
+|---|---|
+| [authority-state.md](authority-state.md) | How an authority holds both the decided and the committed match, and what an unfit seat may do |
+| [failover-time.md](failover-time.md) | Where a takeover's and a handoff's time goes, and what makes their tails |
+| [drains.md](drains.md) | When a draining seat may go |
+| [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
+
+## The match and the game
+
+| File | Decision |
+|---|---|
+| [rewind-storms.md](rewind-storms.md) | Replaying once a frame, and who waits when a core is short |
+| [commands.md](commands.md) | Reliable commands from players |
+| [backend-orders.md](backend-orders.md) | Kicks, replacements and commands from the backend, each applied once |
+| [game-isolation.md](game-isolation.md) | Containing a game that crashes or hangs |
+| [game-check.md](game-check.md) | Finding nondeterminism without a mesh |
+| [skyline-brawl.md](skyline-brawl.md) | Keeping the measured game lean without making it small |
+| [second-game.md](second-game.md) | What writing a second game from the docs showed |
+
+## Clients and the wire
+
+| File | Decision |
+|---|---|
+| [input-clock.md](input-clock.md) | When a client sends its inputs |
+| [multipath.md](multipath.md) | Which paths a client uses, and when |
+| [frame-encoding.md](frame-encoding.md) | Getting the head and the confirmed view into one frame |
+| [links-and-forwarding.md](links-and-forwarding.md) | Where a player's encryption ends |
+| [cipher.md](cipher.md) | Which cipher, from which library |
+| [secret-rotation.md](secret-rotation.md) | Changing the mesh secret while matches run |
+| [spectators.md](spectators.md) | Serving spectators from the log, at no cost to players |
+
+## The mesh and its data
+
+| File | Decision |
+|---|---|
+| [placement.md](placement.md) | Placing matches on stale loads |
+| [results.md](results.md) | Where results live, and how lost copies come back |
+| [endings-feed.md](endings-feed.md) | One feed of endings without a coordinator, and retention |
+| [recordings.md](recordings.md) | Who writes a recording, and where it is kept |
+| [http-server.md](http-server.md) | The API's HTTP server |
+| [console.md](console.md) | The console and the playable demo |
+
+## Matches per core
+
+| File | Decision |
+|---|---|
+| [baseline.md](baseline.md) | The first version that ran, against which the others are measured |
+| [relay-threads.md](relay-threads.md) | A relay's threads, and what passes between them |
+| [packet-io.md](packet-io.md) | Sockets and AF_XDP |
+| [frames-by-exchange.md](frames-by-exchange.md) | Sending frames in the buffers of arriving packets |
+| [touching-a-match-once.md](touching-a-match-once.md) | An inbox, so that a match's memory is visited once a tick |
+| [fetching-ahead.md](fetching-ahead.md) | Fetching the next match's memory during this one |
+| [huge-pages.md](huge-pages.md) | The heap on huge pages |
+
+## Checking and measuring
+
+| File | Decision |
+|---|---|
+| [simulator.md](simulator.md) | Where the simulator watches from, its faults, and what it found |
+| [model.md](model.md) | Making the model small enough to search completely |
+| [checker.md](checker.md) | Checking provisional states from hashes |
+| [audit.md](audit.md) | A second checker that knows only the promises |
+| [measuring-trials.md](measuring-trials.md) | Measuring a trial without blaming the relays for the lab |
+| [cheap-bots.md](cheap-bots.md) | Running 25,000 bots beside the relays |
+| [benchmark.md](benchmark.md) | Making the benchmark fair |
+| [scale.md](scale.md) | Trials across machines, and what limited them |

@@ -1,0 +1,42 @@
+# When a draining seat may go
+
+**Problem.** A drain must end soon, since the service manager kills the relay after two minutes. It must also never take a
+vote that a match needs. A seat that another relay can replace is easy. The hard ones have nowhere to go, as in a mesh of three,
+or have lost touch with their group and cannot know whether they are needed.
+
+## Several at once
+
+At first a seat was let go only if the seats that were *not* draining made a majority. When two of three drained, both waited for
+the match to end, and the service manager would then have killed both.
+
+| Option | Why not, or why |
+|---|---|
+| Keep waiting | Safe only until the time-out, and two relays that are being restarted wait for each other |
+| Remove the seat from the seating | It would be in the log, so no successor could miscount. But the design has no group shrink below three, and the model covers none that does |
+| Let the seat of worst rank go, by a rule that every authority shares | Who is draining changes with time, so two authorities can still choose differently |
+| Count draining seats as voters, and let them go one by one (built) | Relays that all drain together now restart in turn |
+
+Only the last was built. A dismissal is not in the log, so it needs three guards.
+
+- An authority never again counts on a seat that it has dismissed, whether or not the message arrived.
+- A member ignores a dismissal from before the newest epoch in its log. A successor counts only seats that hold one of its records,
+  so none of them can still obey its predecessor. The message already named a committed index, and its format is unchanged.
+- A member ignores one that lay unread for 300 ms. I had not thought of this. In 6 of 10,500 runs of a storm of drains and long stalls, a
+  seat woke, obeyed a dismissal that was seconds old, and took the vote of a group that had lost another seat meanwhile.
+
+## Making the simulator see it
+
+A relay that had drained counted as dead, so a match that it abandoned had simply "lost its majority". The watchdog now asks, at each
+exit, whether the seats are a majority with that one and none without it. Two wrong rules show that it speaks. It and a reading of the
+code found these, and each has a story.
+
+| Fault | Found by | Cure |
+|---|---|---|
+| A shard that was stalled when the drain began reported no seats, since it had not read the order and its seat seemed adrift | Seed 20036103 | A seat counts as held for the whole wait, draining or not, and a stall is not silence |
+| A recruit that was cut off as its seating was sent expired after 10 s, and held up no drain. The others were then two of four for good | Reading | Any seat that has a snapshot waits as a member does |
+| An unfit authority would not hand off to a fit seat that was draining, and the match ended as nondeterministic | Reading | It does, if it has no other heir |
+| A drain gave up after 15 s, just before its own home looked for lost matches. After the restart that home counted 15 s again | Seed 20020660 | The wait is 17 s |
+| A draining first heir ranked itself last as a voter and first as a candidate. It and the second heir backed each other: 748 ms to take over | Reading | One rule for both |
+
+A drain still gives up on a group that stays apart for longer than the wait, and the match is then lost if it needed that vote.
+Waiting the group's whole five minutes would outlast the service's time-out.
