@@ -10,6 +10,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Time kEmptyTime = 60s;
+constexpr Time kSilence = 5s;  // Then a player has timed out.
 // In the order of tw_end_reason.
 constexpr std::array kReasons = {"finished", "ended_by_backend", "expired",   "abandoned",
                                  "too_long", "nondeterministic", "game_fault"};
@@ -46,6 +47,7 @@ void check_crash(Case& c, const json& result) {
             evidence);
 }
 
+// The match's own clock may slip in an outage, so only the lower bound is taken from the audit's.
 void check_emptiness(Case& c, const json& result) {
   const uint32_t final_tick = result.at("final_tick");
   Time emptied = c.match.creation.asked;
@@ -62,6 +64,8 @@ void check_emptiness(Case& c, const json& result) {
   };
   if (result.at("reason") != "ended_by_backend")
     c.require("empty-match-is-given-its-minute", c.saved_at >= emptied + kEmptyTime, evidence);
+  c.require("empty-match-ends", final_tick <= last_shown + (kEmptyTime + 2 * kSilence) / 1s * kTickRate,
+            evidence);
 }
 
 }  // namespace

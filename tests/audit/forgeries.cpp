@@ -358,6 +358,11 @@ Forgeries of_reasons() {
          result_with(m, "expired");
          last_word(m).answered = m.creation.asked + 59s;
        }},
+      {"empty-match-ends",
+       [](Record&, Match& m) {
+         result_with(m, "expired");
+         rewrite_result(m, "final_tick", 71 * kTickRate);
+       }},
   };
 }
 
