@@ -111,7 +111,8 @@ void Backend::begin_matches(uint32_t count, std::optional<uint32_t> near) {
     match.quota = (2 + dice_.below(8)) * kPlayers * kTickRate;
     if (!basics_only_ && dice_.one_in(4)) match.sites = draw_sites(api_.sites(), dice_);
     if (lobbies_.size() % kOneFlawedIn == 0) {
-      match.flaw = static_cast<Flaw>(1 + lobbies_.size() / kOneFlawedIn % static_cast<size_t>(Flaw::kHang));
+      match.flaw =
+          static_cast<Flaw>(1 + lobbies_.size() / kOneFlawedIn % static_cast<size_t>(Flaw::kDiverge));
       match.flaw_tick = 1 + dice_.below(3 * kTickRate);
       match.recorded &= match.flaw != Flaw::kDiverge;
     }
