@@ -41,9 +41,8 @@ Shelved Shelf::execute(std::span<const Task> tasks) {
     file_.reset();
     // Even eviction needs some room to write in, and results need it more. Either way, the other site has
     // a copy.
-    const bool corrupt = error.code() == SQLITE_CORRUPT || error.code() == SQLITE_NOTADB;
-    usage_.damages += corrupt ? 1 : 0;
-    if (corrupt || error.code() == SQLITE_FULL) discard();
+    usage_.damages += error.is_corruption() ? 1 : 0;
+    if (error.is_corruption() || error.code() == SQLITE_FULL) discard();
   } catch (const fs::filesystem_error& error) {
     usage_.trouble = error.what();
   }

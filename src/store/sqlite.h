@@ -19,6 +19,11 @@ class Error : public std::runtime_error {
 
   /// A primary result code, such as SQLITE_FULL.
   [[nodiscard]] int code() const { return code_; }
+  /// Our statements are fixed and right, so an error in one means that the schema has rotted.
+  [[nodiscard]] bool is_corruption() const {
+    return code_ == SQLITE_CORRUPT || code_ == SQLITE_NOTADB || code_ == SQLITE_ERROR ||
+           code_ == SQLITE_CONSTRAINT;
+  }
 
  private:
   int code_;

@@ -33,12 +33,6 @@ class Directory {
   int descriptor_;
 };
 
-/// Our statements are fixed and right, so an error in one means that the schema has rotted.
-bool is_corruption(const sqlite::Error& error) {
-  const int code = error.code();
-  return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR || code == SQLITE_CONSTRAINT;
-}
-
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
  public:
@@ -123,7 +117,7 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
       file_.reset();
       failure.why = error.what();
       const auto* const from_sqlite = dynamic_cast<const sqlite::Error*>(&error);
-      if (from_sqlite != nullptr && is_corruption(*from_sqlite)) {
+      if (from_sqlite != nullptr && from_sqlite->is_corruption()) {
         corrupt_ = damaged_ = true;
       } else {
         refusal = failure;  // A disk that takes no writes can still be read.

@@ -179,6 +179,17 @@ TEST_F(OnDisk, ACorruptOrDeletedFileIsBegunAgain) {
   EXPECT_EQ(put(1, {0, 1}, 0), State::kLacking);
 }
 
+TEST_F(OnDisk, AFileWithADamagedHeaderIsBegunAgain) {
+  constexpr std::streamoff kSchemaFormatAt = 47;
+  put(1, {0, 1});
+  shelf.reset();
+  std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(kSchemaFormatAt).put('c');
+  reopen();
+  EXPECT_FALSE(seek(1).readable);
+  EXPECT_EQ(usage.damages, 1U);
+  EXPECT_EQ(put(1, {0, 1}), State::kHeld);
+}
+
 TEST_F(OnDisk, ANewerReleasesFileIsLeftAlone) {
   put(1, {0, 1});
   tamper("PRAGMA user_version = 2");
