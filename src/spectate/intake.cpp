@@ -64,7 +64,7 @@ void Intake::hear(RelayId from, const Offer& offer, Instant now) {
     return ask(*source, Want::Ask::kRewind, now);
   }
   const bool needed = !started_ || (offer.key > received_ && stalled_for(kSkipAfter, now));
-  if (!needed || download_ || offer.key_bytes == 0 || offer.key < least_key_) return;
+  if (!needed || download_ || !has_usable_key(offer)) return;
   download_ = {from,
                offer.key,
                offer.ripe,
@@ -149,7 +149,8 @@ Intake::Outlook Intake::outlook(Instant now) const {
     outlook.wait_ms =
         outlook.sources.empty() ? source.offer.wait_ms : std::min(outlook.wait_ms, source.offer.wait_ms);
     outlook.growing = outlook.growing || source.offer.seated;
-    outlook.pending = outlook.pending || source.offer.newest > received_;
+    const bool has_a_start = started_ || source.offer.wait_ms > 0 || has_usable_key(source.offer);
+    outlook.pending = outlook.pending || (has_a_start && source.offer.newest > received_);
     outlook.barred = outlook.barred || source.offer.barred;
     outlook.sources.push_back(source.relay);
   }

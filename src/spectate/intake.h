@@ -69,6 +69,9 @@ class Intake {
 
   void ask(Source& source, Want::Ask ask, Instant now);
   void fetch(Instant now);
+  [[nodiscard]] bool has_usable_key(const Offer& offer) const {
+    return offer.key_bytes > 0 && offer.key >= least_key_;
+  }
 
   Venue& venue_;
   Mail& mail_;

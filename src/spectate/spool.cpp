@@ -27,7 +27,9 @@ void Spool::follow(const SeatView& seat, Duration span, Instant now) {
 }
 
 bool Spool::add_key(const SeatView& seat, Instant now) {
-  if (!seat.replica.fit) return false;
+  // A seat that ends a match for want of a right state counts as fit, since it needs no state any more.
+  const std::optional<entry::Ending>& ending = seat.replica.ledger.ending();
+  if (!seat.replica.fit || (ending && ending->reason == EndReason::kNondeterministic)) return false;
   Bytes teams(seat.spec.setup.players.size());
   std::ranges::transform(seat.spec.setup.players, teams.begin(), &GameSetup::Player::team);
   Bytes key = encode(seat.spec.game, teams, seat.replica);  // A Key, without copying the replica into one.

@@ -81,6 +81,30 @@ TEST(Spectators, GetEvenlySpacedStatesThoughAPlayerHoldsBackTheSeal) {
   expect_to_see_the_end(story, match, crowd);
 }
 
+TEST(Spectators, OfAGameThatDivergedGetItsResultAndNoWrongState) {
+  Layout three = region();
+  three.sites.resize(3);
+  Story story(three);
+  Fixture& match = story.play(wired(2));
+  Onlookers crowd(story, match, {5, 5});
+  crowd.add(crowd.ticket());
+  fault::glitch(story, 200, 0);
+  story.on_report = [&, authority = match.authority()](Node /*relay*/, const Report& report) {
+    const auto* const activity = std::get_if<report::Activity>(&report);
+    if (activity != nullptr && activity->kind == report::Activity::Kind::kNondeterminism)
+      story.timeline.after({}, [&story, authority] { fault::crash(story, authority, kForGood); });
+  };
+  ASSERT_TRUE(story.run_until([&] { return match.result().has_value(); }, 10s));
+  EXPECT_EQ(match.result().value().reason, EndReason::kNondeterministic);
+
+  crowd.add(crowd.ticket());
+  story.run_for(8s);
+  for (const One& one : crowd.all) {
+    EXPECT_EQ(one.closed, TW_CLOSE_SAVED);
+    EXPECT_FALSE(one.saw_final);
+  }
+}
+
 TEST(Spectators, ACrowdCostsOneStreamAndAFewEncodings) {
   Story story(wide());
   Fixture& match = story.play(wired(2));
