@@ -50,3 +50,31 @@ the time is in loads, not in instructions. So the build has neither.
 - *An arena for each match*, to touch about 10 pages where it touches 35. Every container would need an allocator.
 - *Hashing only the last state of a standby's batch*, for 0.3 µs. A difference that heals within 16 ticks could still have changed an event.
 - *Deltas from the union of each frame's changes*, so that old views are never read, for about 0.7 µs. It costs players bytes.
+
+## The wrong cache, on a Zen 5
+
+A profile on a Zen 5 still had `open_up` and the cipher waiting on lines of a link that were in the footprint. My guesses were that
+the footprint overflowed (it has 76 stretches of 95), that too much was left for the last burst (37 lines of 438), and that a
+prefetch which misses the TLB is dropped (a small test said no). Timing single loads just before their use showed that two or three
+lines of each link cost a whole miss, 200 to 330 cycles of the time stamp counter against 55, although they had been asked for.
+
+Runs of the benchmark differed by more than any change, so the relay was made to switch between variants every 50 ms and to add up
+its busy time for each. Two equal variants then agree within 3%. Busy time for each datagram, against the first row, on three relays
+of 300 matches over veth:
+
+| Variant | | | |
+|---|---|---|---|
+| `prefetcht1`, as it was | 1.00 | 1.00 | 1.00 |
+| No fetching of footprints | 1.24 | 1.30 | 1.45 |
+| The whole footprint asked for again as its turn begins | 0.91 | 0.96 | 1.01 |
+| 10 lines at a time | 0.97 | 1.00 | 1.07 |
+| 20 lines at a time | 1.00 | 1.03 | 1.06 |
+| `prefetchw` | 0.66 | 0.70 | 0.78 |
+| **`prefetcht0`** | **0.65** | **0.71** | **0.75** |
+
+With `prefetcht0`, asking again and sips of 10 to 28 lines made no difference. Why this core loses what it fetches into the second
+level is not known. The same change had done nothing on the Xeon (above), and it does nothing on a Zen 3: 473 matches a core (455 to
+516) against 465 (418 to 493), three runs each in turn. So a row of "no difference" holds only for the processor that it was run on.
+
+Filling each beat to 150 µs instead of 600 before using the next, to exchange more frames, gave 785 and 791 matches a core against
+759 and 783. At 350 matches every beat is in use either way, so that is noise, and nothing was changed.

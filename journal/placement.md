@@ -57,6 +57,17 @@ it.
 A relay that has just restarted has no measurement, and would offer room for 400 matches where 100 fit. The sender knows
 what its own matches cost, so it rations by that.
 
+### Matches that wait for their players
+
+A match is cheap until its players arrive. At first each counted as new, and so at the guess, for about ten seconds after its birth.
+That was wrong both ways. On a fast machine with AF_XDP a relay refused 78 to 91 matches of a ramp to 900 while its core was 43% busy,
+because the guess is three times their cost. And players who load a map for 40 s outlast the ten: in the mock mesh the relays then took
+2.2 to 2.7 times what they could run.
+
+Shards now report how many of their seats' players have never joined. The most that a match can cost is the measured work over the
+*joined* matches alone, and the least is the same work over all of them. The guess stands between the two. There is no fading to tune, and
+both cases are tests. A longer fade would have cured the second and worsened the first.
+
 ## Flapping
 
 - Shedding first went to the first heir. That was sometimes not the next best site, so the match moved twice.

@@ -11,7 +11,7 @@ namespace tw::bench {
 namespace {
 
 /// The links, players and match lengths of scenarios/failover.toml, without its faults. The ramp is long
-/// because relays take matches that are all new for dearer than they are, and would refuse a full load.
+/// because a relay takes matches for dearer than they are until it has measured some.
 constexpr std::string_view kScenario = R"(
 seed = 13
 duration_s = 1
