@@ -36,3 +36,20 @@ provisional views, in 8 s of CPU for the whole check.
   simulator feeds its diaries to the checker, and showed this in 4 of 30,000 seeds. That is the best test that the
   checker has for false alarms.
 - **"Presumed lost" after "saved"** was a violation at first. It is only what the far side of a partition can say.
+
+## Frames whose time is unknown
+
+Across machines a frame may have been queued for any time, so its arrival cannot show that it left after a verdict.
+
+| Option | Verdict |
+|---|---|
+| The 100 ms of one machine | It convicts queued frames |
+| A second more round each change of authority (0aff27d) | It excused stale frames without counting them, and a longer queue still convicted |
+| The frame holds an input submitted after the verdict, as in the audit | Built. Alone it is weak here, since a hash shows an input only if it changes the view |
+| The frame's head fell due after the verdict, going by when on-time inputs were submitted | Built |
+
+The simulator knows when each frame really left, so I tried the rule there with a temporary patch that hid those times.
+In 4,000 seeds, dating by arrival convicted 15 sound frames in 5 seeds. The causal rule convicted none, and counted 15 as
+trailing. Its earliest time was never later than the true one; it was 11 ms earlier at the median and 149 ms at p99.
+With the lease removed, 2,000 seeds gave the checker no conviction even with the true times, though the wiretap failed 62.
+So that says nothing of the rule's power, which rests on the forged histories in `tests/check`.

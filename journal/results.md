@@ -58,6 +58,29 @@ lost while the other side saved it, and a client that hears that leaves for good
 That alone would leave a five-site mesh that lost all three seats answering "unavailable" for ever, so two homes may
 still tell the backend, after twice as long.
 
+## Broken links
+
+Saving assumed that an authority reaches two homes, and ending that the relay asked reaches the authority. Among 1,000
+relays a typical one could not reach 3 to 9 others. The mock mesh showed three failures with every relay concerned up:
+
+| Broken | What happened |
+|---|---|
+| The relay asked, to the authority | Every request to end the match was `unavailable`, for as long as the backend kept to that relay. The lab does. |
+| The authority, to all live homes but one | The match never heard "saved", so it kept its seats and its players. |
+| The authority, to every home | The same, and the running match was presumed lost. |
+
+| Option | Verdict |
+|---|---|
+| A home that holds the only copy completes the write | It needs one home in reach, and does nothing for ending |
+| The authority hands off when it cannot save | The heir may be no better, and it too does nothing for ending |
+| Standbys pass requests on | It does nothing for the homes |
+| Any unanswered question also goes through a random third relay | Built: one rule for all three |
+
+It starts on a timer and not on the probes' verdict, because among 1,000 relays a far one is probed only every 25 s. For the
+same reason the answer follows the question's way back. Only questions open a way back: if answers did too, two relays
+could keep each other's detours open for ever. A courier drops what waited through its own pause, since "saved" rests on
+two homes' words being fresh. Four homes that are really down still mean waiting, for the reason given above.
+
 ## Memory under churn
 
 A 45-minute soak rose from 58 to 72 MiB with short matches, and not with long ones. The suspect was SQLite's page cache,

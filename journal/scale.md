@@ -2,7 +2,7 @@
 
 Today's figures are in docs/scale.md. Items 1 to 8 are from the first release (ee21a4e to about 37e914b), whose load runs
 held the service level at 120 matches on three relays and ended at 3,045 on 47. The 256-machine runs were at aa4966b
-with the change of e616659, the fault run at 479203f with the same, and the last 1,000-relay run at cd015d2.
+with the change of e616659, an earlier fault run at 479203f with the same, and the last 1,000-relay run at cd015d2.
 
 ## The design: parts that share nothing
 
@@ -73,7 +73,8 @@ socket. They cost about 17 ms of CPU a match-second on these machines, two to fo
 13. **The checker blamed relays for a slow link.** It dated a frame by its arrival, so frames that were queued for 105 to
     579 ms round a handoff looked like a deposed authority's. The evidence also names the oldest input in the window,
     not the one that is missing, which misled me. My first fix filed a whole match as a lapse (ffcb1e2), and that switched
-    off another rule. Now only the second after a change of epoch is one (0aff27d). A collapsed link still exceeds it.
+    off another rule. Then only the second after a change of epoch was one (0aff27d). A collapsed link still exceeded it.
+    Both were undone for a rule of cause and effect, which checker.md describes.
 14. **Two runs were spoiled by my launcher**, which left old relays on four machines and wiped disks while others were
     still reading results. They showed results "denied". Each run now has a secret of its own.
 15. **Links collapse, and stay so.** 470 matches a machine ran on 6 machines and collapsed on 30, as did 400; on 256, 350
@@ -88,6 +89,13 @@ socket. They cost about 17 ms of CPU a match-second on these machines, two to fo
     refused, and 9 saved results could not be read in time, which a part reports as violations. My launcher's time limit
     also killed 40 relays in that run. Checks now have a budget (cd015d2). The next run sent 85 kB a second and created
     in 59 ms. The price is that news spreads slowly once the budget is spent; neighbours are probed regardless.
+18. **One match of 1,265 was never saved** in that run. A match that loses its majority shows as a stall of 15 s or more,
+    and the longest was 929 ms. So this one played on, or finished, or was never joined. Broken links give the first two,
+    and results.md has the fix. That it was the cause is an inference. A part now describes each unsaved match.
+19. **The fault run was repeated** with detours and the new checker. The one at 479203f had stalls of up to 603 ms between
+    faults, on 66 machines; this one's longest was 461 ms, for two of London's matches, 5 s after a partition healed and
+    with no takeover. I did not find its cause. Replacing a machine delayed my later faults by 36 s, which pushed the end
+    of the rolling restart past the load, so that was run again.
 
 The control plane was never the limit under load: 0.03 of a core a relay at 61,000 matches and 525 results a second.
 Item 3's stall of 2.2 s was not found again. It fits item 15, but that is a guess.
