@@ -79,6 +79,9 @@ another path; it now also reads the authority's records. Three times an heir too
 still and so its clock means nothing; inputs that it refused were over 150 ms late by the clock on which the tick had been due,
 and such epochs are now left out. Once a ticket named only relays that had since drained. Once a draining seat had been let go.
 
+Seed 20425489 was the first kind again. Its authority was starved from the moment that the tickets were issued, and the auditor had not
+been given the records of the birth, which alone left on time. It is now.
+
 ## Fixed later
 
 An authority on a link with 31% loss holds a lease often enough to escape the rule of five leases, and limps on (seed

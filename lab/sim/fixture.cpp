@@ -58,8 +58,7 @@ void Fixture::hand_out(const reply::Created& created) {
   world_.timeline.note("the backend has match {:02x}", created.match.bytes[0]);
   history_.match = created.match;
   auditor_.emplace(world_.timeline, world_.failures, *world_.game, history_.setup);
-  if (!world_.leases_trusted) auditor_->distrust_leases();
-  for (const auto& [epoch, node] : roll().authorities()) auditor_->leads(node, epoch);
+  world_.brief(auditor(), id());
   watchdog_.emplace(world_, *this);
   for (std::size_t i = 0; i < players.size(); ++i) {
     NodeSet& ways_in = ways_in_.emplace_back();

@@ -13,6 +13,7 @@ constexpr std::uint16_t kBasePort = 7000;
 constexpr Duration kCalmSpell = 2s;
 constexpr Duration kLookPeriod = 20ms;
 constexpr Duration kSavingMax = 20s;
+constexpr std::size_t kEarlyAppendsMax = 64;
 
 std::shared_ptr<const Mesh> mesh_of(const Layout& layout, const Secret& secret) {
   Mesh mesh{secret, layout.seats};
@@ -212,8 +213,19 @@ void World::sent_between(Node from, Node to, const between::Message& message) {
   rolls_.overhear(*machines[from], message, timeline.now());
   const auto* to_seat = std::get_if<between::ToSeat>(&message);
   const auto* append = to_seat != nullptr ? std::get_if<seat::Append>(&to_seat->message) : nullptr;
-  Fixture* fixture = append != nullptr ? fixture_of(rolls_.match_of(to_seat->to)) : nullptr;
-  if (fixture != nullptr) fixture->auditor().replicated(machines[from]->now(), *append);
+  if (append == nullptr) return;
+  const MatchId& match = rolls_.match_of(to_seat->to);
+  if (Fixture* fixture = fixture_of(match))
+    return fixture->auditor().replicated(machines[from]->now(), *append);
+  std::vector<EarlyAppend>& early = early_appends_[match];
+  if (early.size() < kEarlyAppendsMax) early.push_back({machines[from]->now(), encode(*append)});
+}
+
+void World::brief(Auditor& auditor, const MatchId& match) {
+  if (!leases_trusted) auditor.distrust_leases();
+  for (const auto& [epoch, node] : roll(match).authorities()) auditor.leads(node, epoch);
+  for (const auto& [clock, bytes] : early_appends_[match])
+    auditor.replicated(clock, decode<seat::Append>(bytes).value());
 }
 
 void World::came_up(Node relay, const Hello& link, const up::Message& message) {

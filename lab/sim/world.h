@@ -65,6 +65,8 @@ class World : MachineObserver, Wiretap::Listener {
   /// From a place to each relay that is attached so far.
   [[nodiscard]] std::vector<lab::Link> links_from(const Place& place, const lab::Link& added) const;
   void distrust_leases();
+  /// Tells a new auditor what happened before the backend had the match.
+  void brief(Auditor& auditor, const MatchId& match);
 
   const Layout layout;
   Timeline timeline;
@@ -92,6 +94,11 @@ class World : MachineObserver, Wiretap::Listener {
     bool lasting = false;
     std::function<void()> undo;
   };
+  /// If the authority is strained from then on, only these show when its ticks were due.
+  struct EarlyAppend {
+    Instant clock;
+    Bytes bytes;
+  };
   struct Stored {
     Bytes result;
     NodeSet sites = 0;
@@ -113,6 +120,7 @@ class World : MachineObserver, Wiretap::Listener {
   Wiretap wiretap_;
   Rolls rolls_;
   std::map<MatchId, Stored> stored_;
+  std::map<MatchId, std::vector<EarlyAppend>> early_appends_;
   std::deque<Fault> faults_;
   std::size_t faults_in_force_ = 0;
   Instant last_change_ = kLongAgo;
