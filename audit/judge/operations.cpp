@@ -9,7 +9,7 @@
 namespace audit {
 namespace {
 
-// A seat that has lost touch with its match holds up a drain for 15 s. The rest tells slow from stuck.
+// A seat that has lost touch with its match holds up a drain for 17 s. The rest tells slow from stuck.
 constexpr Time kDrainTimeMax = 20s;
 
 void require(Report& report, const char* check, bool holds, const std::string& evidence) {

@@ -60,7 +60,9 @@ CsvFile::CsvFile(std::filesystem::path path) : path_(std::move(path)), rows_(spl
   if (rows_.size() < 2) throw ConfigError(path_.string() + " needs a header and at least one row");
   header_ = std::move(rows_.front());
   rows_.erase(rows_.begin());
-  if (header_.cells.size() < 2) fail(header_, "the first line must name the columns, separated by commas");
+  if (header_.cells.size() < 2)
+    fail(header_,
+         "the first line must name two or more columns, separated by commas, with no title above it");
   for (std::string& name : header_.cells) absl::AsciiStrToLower(&name);
   for (Row& row : rows_) {
     if (row.cells.size() > header_.cells.size()) {

@@ -375,8 +375,10 @@ Forgeries of_operations() {
   return {
       {"drain-ends-unless-needed",
        [](Record& r, Match&) {
-         // The matches that held it could have used any site.
-         for (Hold& hold : longest_drain(r).holds) hold.sites.clear();
+         // It waited for a match that could have used any site.
+         Drain& drain = longest_drain(r);
+         drain.wait.ended = drain.wait.began + 21s;
+         drain.holds = {{.seen = drain.wait, .seats = {drain.relay, drain.relay + 1, drain.relay + 2}}};
        }},
       {"rotation-is-taken-up",
        [](Record& r, Match&) {
