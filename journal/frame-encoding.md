@@ -35,3 +35,9 @@ now carry their own reference.
 
 **The delta itself** is three levels of byte bitmaps, with no entropy coder. It is branch-free SSSE3 over 64-byte blocks,
 and it relies on the game to keep unchanging bytes still.
+
+## Slowed matches
+
+Three seeds in 380,000 went a second without a confirmed tick. Their matches were sent a frame every third tick, the confirmed view
+leaned on a frame that the player had lost, and so did the next ones. A slowed frame now leans only on the one that the player has
+acknowledged, and otherwise on its own head.

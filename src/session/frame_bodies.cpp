@@ -84,11 +84,13 @@ void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from, bool one_
 
 std::optional<ByteView> FrameBodies::body(PlayerIndex player, FrameNumber acked, FrameNumber unbroken_from,
                                           std::uint8_t stride) {
-  const Shape shape{.audience = audience_of_[player],
-                    .baseline_age = static_cast<std::uint8_t>(remembers(acked) ? frame_.number - acked : 0),
-                    .reference_age = static_cast<std::uint8_t>(
-                        reference_ >= unbroken_from ? frame_.number - reference_ : 0),
-                    .stride = stride};
+  // Where frames are few, a confirmed view that leaned on a lost one would be a long time in coming again.
+  const bool may_hold_reference = stride == 1 ? reference_ >= unbroken_from : reference_ == acked;
+  const Shape shape{
+      .audience = audience_of_[player],
+      .baseline_age = static_cast<std::uint8_t>(remembers(acked) ? frame_.number - acked : 0),
+      .reference_age = static_cast<std::uint8_t>(may_hold_reference ? frame_.number - reference_ : 0),
+      .stride = stride};
   for (const Scratch::Body& made : std::span(scratch_.bodies).first(body_count_)) {
     if (made.shape == shape) return made.bytes;
   }
