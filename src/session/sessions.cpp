@@ -10,6 +10,8 @@ using Presence = Ledger::Presence;
 /// Frames move to another path when the one that the client chose has been silent for this long.
 constexpr Duration kPrimarySilenceMax = 60ms;
 constexpr Rate kCommandRate{4, 8};
+/// The log does not show a player who sends no inputs, so any player gets this long to find a new authority.
+constexpr Duration kGraceAfterMove = 2s;
 
 }  // namespace
 
@@ -21,8 +23,16 @@ Sessions::Sessions(Referee& referee, const MatchId& match, const GameSetup& setu
       epoch_(epoch),
       downlink_(downlink),
       scratch_(scratch),
-      sessions_(setup.players.size(), Session{.heard = now}),
-      bodies_(referee, setup, epoch, scratch) {}
+      sessions_(setup.players.size()),
+      bodies_(referee, setup, epoch, scratch) {
+  // A silence goes on across a change of authority, or a match that moved often would time nobody out.
+  const MatchClock& clock = referee.clock();
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Tick last_sign = std::max(entrant(player).last_stamp, entrant(player).presence_tick);
+    const Duration silence = clock.due(referee.ledger().head()) - clock.due(last_sign);
+    sessions_[player].heard = now - std::clamp(silence, Duration{}, kPlayerTimeout - kGraceAfterMove);
+  }
+}
 
 void Sessions::receive(const Origin& origin, const up::Message& message) {
   if (origin.player >= player_count() || origin.connection == ConnectionId{}) return;

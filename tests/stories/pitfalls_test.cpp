@@ -193,6 +193,18 @@ TEST(Pitfall, AnEmptyMatchEndsAfterAMinuteHoweverOftenItMoves) {
   }
 }
 
+TEST(Pitfall, APlayerWhoVanishesIsTimedOutThoughTheMatchMoves) {
+  Story story;
+  Fixture& match = story.play(wired(1));
+  match.players[0]->stop();
+  for (int moves = 0; moves < 3; ++moves) {
+    story.run_for(3s);
+    fault::crash(story, match.authority(), 1s);
+  }
+  story.run_for(58s);
+  EXPECT_TRUE(match.result());
+}
+
 TEST(Pitfall, SeatsWithoutAMajorityExpireAndPlayersAreTold) {
   Story story({.sites = {3, Layout::Site{}}});
   Fixture& match = story.play(wired(1));
