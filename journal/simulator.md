@@ -100,3 +100,9 @@ Seed 5627 of the spectators' storm, the only failure in 6,000, "kept its majorit
 - The sleeper was needed only because another seat had drained away while the authority was cut off. A seat that had heard nothing
   for a second did not count as held, so its relay left with the deciding vote. No check saw it, since a relay that has exited
   counts as dead. Such a seat now holds up a drain, and the watchdog looks at every exit: see [drains.md](drains.md).
+
+## A disk that knew of a match only by its result
+
+Seed 30016177 said that the feed had missed a lost match. Two homes had noted its birth, one of them had then stored its result,
+which takes the note's place, and both disks were emptied within 10 ms. The feed does not promise that case, and the check already
+excused two emptied disks, but it had counted only notes. It now counts results too, and excuses nothing while any disk has either.

@@ -62,6 +62,9 @@ void crash_to(World& world, Node relay, Duration span, MemoryStore old) {
   if (disk.copies().size() > old.copies().size()) ++world.disk_losses;
   for (const MatchId& match : disk.unfinished())
     world.births_erased[match] += old.unfinished().contains(match) ? 0 : 1;
+  // Storing a result takes the place of the note of its birth.
+  for (const auto& [match, copy] : disk.copies())
+    world.births_erased[match] += old.copies().contains(match) || old.unfinished().contains(match) ? 0 : 1;
   world.timeline.note("its disk goes from {} results to {}", disk.copies().size(), old.copies().size());
   disk = std::move(old);
   disk.set_full(false);

@@ -16,7 +16,9 @@ struct Reading {
 
 /// It left no result, and faults have emptied every disk that knew of it, which is at least two.
 bool left_no_trace(World& world, const Fixture& match) {
-  const auto knows = [&](const auto& machine) { return machine->disk.unfinished().contains(match.id()); };
+  const auto knows = [&](const auto& machine) {
+    return machine->disk.unfinished().contains(match.id()) || machine->disk.copies().contains(match.id());
+  };
   return !match.result() && world.births_erased[match.id()] >= 2 &&
          std::ranges::none_of(world.machines, knows);
 }
