@@ -99,12 +99,21 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
   for_each_candidate(least, [&](const Relay&, double cost) { least = cost; });
   const Relay* winner = nullptr;
   double best_time = kUnfit;
-  for_each_candidate(least * kSpreadTolerance, [&](const Relay& relay, double) {
+  const auto enter = [&](const Relay& relay, double /*cost*/ = 0) {
     const double time = race(relay, view_.of(relay).load.spare_millicores + 1.0);
     if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
-  });
-  // Just after a failure, evenness matters more than full datagrams.
-  if (winner == nullptr || view_.influx_millicores[winner->site] > 0) return winner;
+  };
+  for_each_candidate(least * kSpreadTolerance, enter);
+  if (winner == nullptr) return nullptr;
+
+  // Just after a failure, evenness matters more than full datagrams. With the crowd reckoned in, a site's
+  // idlest relay may be the only one within the tolerance, for every match at once. So all its mates run too.
+  if (view_.influx_millicores[winner->site] > 0) {
+    for (const Relay* mate : view_.site_relays[winner->site]) {
+      if (fit(*mate)) enter(*mate);
+    }
+    return winner;
+  }
 
   // The draw has chosen the site. Within it the partner goes first, unless it is worse off than the winner.
   const Relay& partner = partner_at(winner->site);

@@ -115,6 +115,24 @@ TEST_F(Placement, SeatsLostAtOnceDoNotAllFallOnTheNearestRelay) {
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kWest, about(480)), Key(kMiddling)));
 }
 
+TEST_F(Placement, AfterAFailureNoHerdGoesToASitesIdlestRelay) {
+  constexpr SiteIndex kLarge = 2;
+  constexpr RelayId kIdlest{3};
+  auto mesh = std::make_shared<Mesh>();
+  mesh->sites = {{"us"}, {"east"}, {"west"}};
+  mesh->relays = {{kUs, "us", 0}, {kEast, "east", 1}};
+  for (unsigned id = 3; id < 13; ++id) mesh->relays.push_back({static_cast<RelayId>(id), "west", kLarge});
+  view = {mesh, kUs};
+  std::ranges::fill(view.site_rtt_ms, 10);
+  for (RelayCondition& relay : view.relays) relay.load.spare_millicores = 680;
+  condition(kIdlest).load.spare_millicores = 740;
+  // Its seats come to 750 millicores for each of the ten.
+  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = 5000, .match_microcores = 5000}};
+  view.foresee_influx(now);
+  EXPECT_THAT(poll(choose_standby, {}),
+              testing::AllOf(testing::SizeIs(10), testing::Each(Pair(testing::_, about(100)))));
+}
+
 TEST_F(Placement, HeirsAreSpreadAndFavourThePlayers) {
   EXPECT_THAT(poll(first_heir, {kEast, kWest}),
               ElementsAre(Pair(kEast, about(500)), Pair(kWest, about(500))));
