@@ -47,6 +47,18 @@ have spent the budget. Instead each beacon passes on the loads of eight relays o
 clock of the relay that they describe. That adds about 120 bytes to a beacon and no datagram. The busiest relay then
 reached 78% and 82% on two seeds, and the 268 needless spills went too.
 
+## The rare peak
+
+Two early launches had peaked at 100 and 116%, so the rehearsal now names its busiest relay. In 12 fresh seeds, six on either
+side of 16b3cc2, none passed 100%: they peaked at 82 to 96%. Eleven were a Paris relay that inherited 270 to 390 matches.
+In seed 206 a Madrid relay went from no standbys to 1,804, and to 92%.
+
+Reckoning with the crowd makes a relay's penalty steep in its spare. For the matches in that range, only the idlest relay
+of a site was within 10% of the least spread, and it was the same one for all. Now the tolerance chooses the site, and all
+its relays share the draw. Seeds 201 to 206 went from 85, 86, 87, 89, 86 and 92% to 85, 86, 86, 85, 86 and 90%.
+That this herd made the two early peaks is a guess. The 96% (seed 101) was of the other kind: 389 first heirs on one relay,
+chosen on stale loads in the surge. Nothing was changed for that.
+
 ## What a match costs
 
 Busy time over matches is noise on an idle thread: 1% of error on 14 idle threads would make a match look like 7% of

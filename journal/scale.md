@@ -69,7 +69,7 @@ socket. They cost about 17 ms of CPU a match-second on these machines, two to fo
 
     A first simulated launch with partners peaked at 100% after the site's loss, and I blamed them. Then one without
     them peaked at 116%. Partners now give way for as long as groups are re-forming, and six seeds peak at 81 to 95%, but
-    I have not shown that this is why. The rare peak is unexplained.
+    I have not shown that this is why. placement.md has a herd that was found later, and may be that peak.
 13. **The checker blamed relays for a slow link.** It dated a frame by its arrival, so frames that were queued for 105 to
     579 ms round a handoff looked like a deposed authority's. The evidence also names the oldest input in the window,
     not the one that is missing, which misled me. My first fix filed a whole match as a lapse (ffcb1e2), and that switched
