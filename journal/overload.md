@@ -63,6 +63,9 @@ alone. The machine is still too small: 85 to 91% of frames were on time.
 
 Admission was not changed. It already counts waiting for a core as load, and these matches were pinned, which overrides it.
 
+Standbys at first rationed only inputs. Seed 30073724 had a player join a starved authority through four standbys and two interfaces, ten
+times a second on each, and wait over 5 s to play. Joins are now rationed as copies of inputs are.
+
 ## Two seats
 
 The audit's seed 5003 once stopped 21 matches for 2.3 to 3.2 s, with one of three sites drained and stalls of up to 0.55 s on the

@@ -13,7 +13,7 @@ constexpr Rate kHandshakeRate{10'000, 400};
 constexpr Rate kLinkRate{600, 400};
 /// Only up::Inputs is longer than this, and the rest want an answer at once.
 constexpr std::size_t kUrgentBytesMax = 9;
-/// Under strain, inputs are passed on no more often: those that have no other path, and copies.
+/// Under strain, inputs are passed on no more often: those that have no other path, and copies and joins.
 constexpr Duration kStrainedGap = 45ms;
 constexpr Duration kStrainedCopyGap = 400ms;
 /// The datagrams of one long run of inputs come together, and are of no use apart.
@@ -172,16 +172,17 @@ void Doorway::answer_where(Link& link, const up::Where& where, Instant now) {
   seek(room, now);
 }
 
-/// Players whose frames are late send their inputs by every way that they have. If lateness is the trouble,
-/// passing all that on would only make it last. Each datagram repeats what the ones before it held.
+/// Players who are joining, or whose frames are late, send by every way that they have. If lateness is the
+/// trouble, passing all that on would only make it last. Each datagram repeats what the ones before it held.
 bool Doorway::may_pass_on(Link& link, const up::Message& message, Instant arrival) const {
   const Seat* const seat = link.room->seat.get();
   const auto* const inputs = std::get_if<up::Inputs>(&message);
-  if (inputs == nullptr || (moment_.lag == Duration{} && (seat == nullptr || !seat->group().is_strained())))
+  const bool repeats = inputs != nullptr || std::holds_alternative<up::Join>(message);
+  if (!repeats || (moment_.lag == Duration{} && (seat == nullptr || !seat->group().is_strained())))
     return true;
   const Duration since = arrival - link.passed_on;
   if (since < kOneBurst) return true;
-  if (since < (inputs->primary ? kStrainedGap : kStrainedCopyGap)) return false;
+  if (since < (inputs != nullptr && inputs->primary ? kStrainedGap : kStrainedCopyGap)) return false;
   link.passed_on = arrival;
   return true;
 }

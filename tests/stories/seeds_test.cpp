@@ -23,6 +23,10 @@ TEST(Seeds, ASlowedMatchConfirmsTicksThoughFramesAreLost) {
     EXPECT_THAT(run_seed(seed).failures, testing::IsEmpty()) << "seed " << seed;
 }
 
+TEST(Seeds, APlayerJoinsAStarvedAuthority) {
+  EXPECT_THAT(run_seed(30073724).failures, testing::IsEmpty());
+}
+
 TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     std::ostringstream trace;
