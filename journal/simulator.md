@@ -106,3 +106,11 @@ Seed 5627 of the spectators' storm, the only failure in 6,000, "kept its majorit
 Seed 30016177 said that the feed had missed a lost match. Two homes had noted its birth, one of them had then stored its result,
 which takes the note's place, and both disks were emptied within 10 ms. The feed does not promise that case, and the check already
 excused two emptied disks, but it had counted only notes. It now counts results too, and excuses nothing while any disk has either.
+
+## A lead that dated the wrong arrival
+
+Seeds 30080610 and 30148992 convicted inputs that had come 146 and 124 ms late. By the authority's own clock they were 180 and 160.
+The auditor dates a tick from an input's direct arrival and the lead that a frame reports for it, and a copy that a standby passed on had
+come first. Ordinarily a prompt frame or record corrects that, but these authorities were starved from their first moment. Ignoring such
+leads cured it, and left 3% of arrivals unjudged. Instead the auditor now allows for exactly as much as the copy could have gained, and judges
+the same arrivals as before.

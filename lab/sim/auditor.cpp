@@ -60,9 +60,14 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
 void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
-  if (reign.authority != post.relay || reign.first_frame == kNever) return;
   std::vector<Submission>& submissions = players_[link.player].inputs;
   std::size_t seq = inputs.first_open.value + inputs.skipped;
+  if (reign.authority != post.relay) {
+    for (; seq < submissions.size(); ++seq)
+      submissions[seq].elsewhere_at = std::min(submissions[seq].elsewhere_at, timeline_.now());
+    return;
+  }
+  if (reign.first_frame == kNever) return;
   if (seq > submissions.size()) return;
   if (inputs.skipped > 0 && submissions[seq - 1].arrival.value_or(Arrival{}).epoch != epoch) return;
   Input input;
@@ -71,7 +76,8 @@ void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inp
     Submission& submission = submissions[seq];
     if (submission.connection != link.connection) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
-      submission.arrival = {epoch, post.clock, &link};
+      submission.arrival = {epoch, post.clock, &link,
+                            timeline_.now() - std::min(timeline_.now(), submission.elsewhere_at)};
   }
 }
 
@@ -93,7 +99,9 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
     if (last.arrival && last.arrival->epoch == body.epoch) {
       const Instant due = last.arrival->clock + *tail.lead * down::kLeadUnit;
       reign.origin = std::min(reign.origin, due - length_of(last.input.stamp));
-      reign.origin_is_tight |= last.input.stamp > body.head;
+      if (last.input.stamp > body.head)
+        reign.origin_floor =
+            std::max(reign.origin_floor, due - last.arrival->overtaken_by - length_of(last.input.stamp));
     }
   }
   if (direct) reign.origin = std::min(reign.origin, post.clock - length_of(body.head));
@@ -239,12 +247,14 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   const Reign& reign = reigns_[epoch];
   // An input that is younger than the epoch which tells its verdict was decided in no other.
   if (!submission.arrival || submission.arrival->epoch != epoch || submission.at <= reign.first_frame) return;
-  if (!reign.origin_is_tight || link_used_[submission.arrival->link] < submission.arrival->clock) return;
+  if (reign.origin_floor == kLongAgo || link_used_[submission.arrival->link] < submission.arrival->clock)
+    return;
   // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
   if (reign.highest_head <= reign.first_head) return;
   ++arrivals_checked_;
   const Tick stamp = submission.input.stamp;
-  const Duration lateness = submission.arrival->clock - (reign.origin + length_of(stamp));
+  const Duration lateness =
+      submission.arrival->clock - (std::min(reign.origin, reign.origin_floor) + length_of(stamp));
   if (lateness >= kRewindWindow - kDueSlack) return;
 
   if (verdict.fate == Fate::kOutOfOrder && stamp >= player.first_tick) player.awaits_join = stamp;

@@ -57,7 +57,8 @@ class Auditor {
     Tick highest_head;
     /// Tick 0 was due no later than this, on the authority's clock.
     Instant origin = kNever;
-    bool origin_is_tight = false;
+    /// And the earliest that it can be, from the leads that frames report.
+    Instant origin_floor = kLongAgo;
     /// By audience, then by number.
     std::map<std::uint8_t, std::array<Published, 2 * kFramesRemembered>> frames;
   };
@@ -67,6 +68,7 @@ class Auditor {
     Epoch epoch;
     Instant clock;  ///< The authority's.
     const Hello* link = nullptr;
+    Duration overtaken_by{};  ///< A copy that another relay passed on may have come this much sooner.
   };
 
   struct Submission {
@@ -75,6 +77,7 @@ class Auditor {
     Instant at;
 
     std::optional<Arrival> arrival{};
+    Instant elsewhere_at = kNever;  ///< When it first reached a relay that did not lead.
   };
 
   struct Acknowledged {
