@@ -81,6 +81,11 @@ append earns one answer, so it counts them. If its links to a majority stay bad,
 busy, it hands off. Standbys need not report on each other, as I had thought. Three poor spells are needed, because one stall
 spoils two, and so this takes over a second.
 
+An authority that is *deposed* on such a link has the longest log, and stood again after 50 ms. In seed 30275186 (40% loss and 300 ms more)
+it spoiled two elections, won the third and limped, and a player waited over 5 s. I first blamed votes that came after their round had
+ended, and counted them. It then only won sooner. Now one that learns of a later epoch stays out for 2 s, or until it hears its successor:
+a majority has just held a pre-vote without it.
+
 ## What the simulator holds to a second
 
 I took the excuses out and ran some 230,000 seeds, in three sweeps with fixes between. What still missed the second:

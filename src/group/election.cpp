@@ -78,6 +78,17 @@ void Group::resign(std::optional<SeatId> heir, bool lost_players, Instant now) {
   role_.emplace<Follower>();
 }
 
+void Group::enter_epoch(Epoch epoch, Instant now) {
+  if (leader() != nullptr) {
+    resign(std::nullopt, false, now);
+    // A majority has managed a pre-vote without us, so our own line is the likely trouble.
+    defer_until_ = now + kLongHeadStart;
+  }
+  epoch_ = epoch;
+  voted_for_.reset();
+  role_.emplace<Follower>();
+}
+
 /// Whether there is more to say.
 bool Group::say_farewell(Instant now) {
   if (farewell_.times_left == 0 || resignation_.epoch != epoch_) return false;

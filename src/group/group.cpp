@@ -65,7 +65,10 @@ bool Group::obeys(RelayId from, const seat::Heading& heading, Instant arrival, I
   // than that of the candidate whom we have just backed, and cost a second election.
   if (known && resignation_.epoch != epoch_ && now >= lease_end_ && now < defer_until_) return false;
 
-  if (!known) lease_end_ = kLongAgo;  // A majority has let every earlier lease go.
+  if (!known) {
+    lease_end_ = kLongAgo;                                 // A majority has let every earlier lease go.
+    defer_until_ = std::min(defer_until_, now + round());  // Any head start that we gave has been used.
+  }
   last_authority_ = {sender, epoch_};
   const Instant before = std::exchange(word_arrived_, arrival);
   if (known && now - before > kSuspicion) held_up_at_ = now;
@@ -148,13 +151,6 @@ void Group::hear_dismissal(const seat::Dismiss& dismiss, Instant arrival, Instan
       (dismiss.as_of < log_.base() || log_.epoch_at(dismiss.as_of) < log_.epoch_at(log_.last()));
   if ((superseded || now - arrival > kDismissalLife) && log_.seating().has(self_)) return;
   dismissed_ = dismissed_ || condition.leaving || now >= wanted_until_;
-}
-
-void Group::enter_epoch(Epoch epoch, Instant now) {
-  if (leader() != nullptr) resign(std::nullopt, false, now);
-  epoch_ = epoch;
-  voted_for_.reset();
-  role_.emplace<Follower>();
 }
 
 RelayId Group::authority(Instant now) const {

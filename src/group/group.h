@@ -83,9 +83,9 @@ class Group {
   void accept(const seat::Append& append, Instant now);
   std::optional<Snapshot> accept(const seat::SnapshotPart& part, Instant now);
   void hear_dismissal(const seat::Dismiss& dismiss, Instant arrival, Instant now);
-  void enter_epoch(Epoch epoch, Instant now);
 
   // election.cpp
+  void enter_epoch(Epoch epoch, Instant now);
   void consider(SeatId candidate, const seat::VoteRequest& request, Instant now);
   [[nodiscard]] bool deserves_vote(SeatId candidate, const seat::VoteRequest& request) const;
   void count(SeatId voter, const seat::Vote& vote, Instant now);

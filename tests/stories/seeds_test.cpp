@@ -27,6 +27,10 @@ TEST(Seeds, APlayerJoinsAStarvedAuthority) {
   EXPECT_THAT(run_seed(30073724).failures, testing::IsEmpty());
 }
 
+TEST(Seeds, AnAuthorityDeposedForItsBadLinkDoesNotWinAgain) {
+  EXPECT_THAT(run_seed(30275186).failures, testing::IsEmpty());
+}
+
 TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     std::ostringstream trace;
