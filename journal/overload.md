@@ -64,7 +64,15 @@ alone. The machine is still too small: 85 to 91% of frames were on time.
 Admission was not changed. It already counts waiting for a core as load, and these matches were pinned, which overrides it.
 
 Standbys at first rationed only inputs. Seed 30073724 had a player join a starved authority through four standbys and two interfaces, ten
-times a second on each, and wait over 5 s to play. Joins are now rationed as copies of inputs are.
+times a second on each, and wait over 5 s to play. Rationing joins as copies of inputs are cured the seed as gcc builds it,
+but not the slightly different run that clang makes of it. Rationing probes too, and by player instead of by link, only swapped which
+build failed, and was taken out.
+
+The cause lay elsewhere. The authority answered its players over a second late for four seconds, beside four idle standbys, and nothing moved
+the match. The control plane sheds after 3 s of overload, and never saw any: a load report that covers over 300 ms was put down to a pause
+and ignored, and every turn was that long. Two long periods in a row now count. That is still too slow for this seed, so an authority
+that stays 250 ms behind its clock for a second hands off by itself, to a standby whose relay is not pressed. My first version asked for a
+standby that was caught up, and so never fired: to an authority that reads their answers late, none is.
 
 ## Two seats
 

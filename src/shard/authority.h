@@ -131,6 +131,7 @@ class Authority {
   bool measured_for_the_end_ = false;
   std::optional<Instant> all_indirect_since_;
   std::optional<Instant> ready_to_go_since_;
+  Instant far_behind_since_ = kNever;
 };
 
 }  // namespace tw

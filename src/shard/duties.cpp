@@ -23,6 +23,9 @@ constexpr Duration kIndirectMax = 250ms;
 constexpr Duration kAvoidUnreachable = 7s;
 constexpr Duration kGoodMomentWait = 400ms;
 constexpr Duration kUnfitWaitMax = 3s;
+/// A match that stays this far behind its clock, for this long, cannot wait for the control plane to move it.
+constexpr Duration kFarBehind = 250ms;
+constexpr Duration kFarBehindMax = 1s;
 
 constexpr Duration kLingerMin = 300ms;
 constexpr Duration kLingerMax = 3s;
@@ -134,6 +137,11 @@ void Authority::consider_leaving(const Moment& moment) {
   if (moment.lag == Duration{} && steward_.limps(now)) {
     const std::optional<SeatId> heir = steward_.heir(now);
     return heir ? hand_off(*heir, true, now) : group_.resign(std::nullopt, true, now);
+  }
+  const bool far_behind = now - clock().due(last_due_) > kFarBehind;
+  far_behind_since_ = far_behind ? std::min(far_behind_since_, now) : kNever;
+  if (far_behind && now - far_behind_since_ > kFarBehindMax) {
+    if (const std::optional<SeatId> heir = steward_.idle_heir(now)) return hand_off(*heir, true, now);
   }
   if (commons_.draining) return hand_to(at_a_good_moment(steward_.heir(now), now));
   if (concluded) return;

@@ -93,8 +93,10 @@ void Governor::account(const Turn& turn, Instant now) {
   const auto egress_share = [&](const Authority& match, std::uint8_t stride) {
     return match.pace.bytes_per_tick(stride) * static_cast<double>(match.clock().tick_rate) / egress_budget_;
   };
-  // A period in which the thread was stopped says nothing about its load.
-  if (period < 3 * report::kLoadPeriod) {
+  // A period in which the thread was stopped says nothing about its load. Two long ones in a row are its
+  // load.
+  const bool is_long = period >= 3 * report::kLoadPeriod;
+  if (std::exchange(last_period_was_long_, is_long) || !is_long) {
     busy_ += (busy - busy_) / 2;
     // It is the demand that is smoothed. The load falls when strides lengthen, and a figure that lagged
     // behind that would have them lengthened again.

@@ -44,6 +44,7 @@ class Governor {
   Commons& commons_;
   Rooms& rooms_;
   double egress_budget_;
+  bool last_period_was_long_ = false;
   Instant period_start_;
   Duration slept_{};
   Duration reading_{};

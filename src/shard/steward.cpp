@@ -231,13 +231,16 @@ std::optional<SeatId> Steward::ready_successor(std::size_t linked_players) const
   return std::nullopt;
 }
 
+bool Steward::is_at_leisure(RelayId id, Instant now) const {
+  const Relay* const relay = commons_.mesh().find(id);
+  return relay != nullptr && now >= commons_.view->of(*relay).pressed_at + kPressedLately;
+}
+
 bool Steward::limps(Instant now) const {
   std::size_t bad = 0;
   for (const Standby& standby : leader().standbys()) {
     if (standby.member && standby.link.is_good()) return false;
-    if (!standby.member || !standby.link.is_bad()) continue;
-    const Relay* const relay = commons_.mesh().find(standby.id.relay);
-    bad += relay != nullptr && now >= commons_.view->of(*relay).pressed_at + kPressedLately ? 1 : 0;
+    bad += standby.member && standby.link.is_bad() && is_at_leisure(standby.id.relay, now) ? 1 : 0;
   }
   return bad >= group_.log().seating().majority();
 }
@@ -258,6 +261,15 @@ std::optional<SeatId> Steward::any_heir(Instant now) {
   if (const std::optional<SeatId> best = heir(now); best || !leader().may_change_seats()) return best;
   for (const Standby& standby : leader().standbys()) {
     if (is_counted_on(standby) && standby.condition.fit) return standby.id;
+  }
+  return std::nullopt;
+}
+
+std::optional<SeatId> Steward::idle_heir(Instant now) const {
+  if (!leader().may_change_seats() || !released_.empty()) return std::nullopt;
+  for (const Standby& standby : leader().standbys()) {
+    if (standby.member && is_well(standby) && standby.condition.fit && is_at_leisure(standby.id.relay, now))
+      return standby.id;
   }
   return std::nullopt;
 }

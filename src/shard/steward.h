@@ -29,6 +29,8 @@ class Steward {
   [[nodiscard]] std::optional<SeatId> heir(Instant now, RelayId preferred = kNoRelay);
   /// The same, or else one that is leaving: for an authority that cannot play at all.
   [[nodiscard]] std::optional<SeatId> any_heir(Instant now);
+  /// One whose relay has time to spare, for an authority that reads answers too late to know who keeps up.
+  [[nodiscard]] std::optional<SeatId> idle_heir(Instant now) const;
   /// One that is still heard from has the right state.
   [[nodiscard]] bool has_fit_standby() const;
 
@@ -55,6 +57,8 @@ class Steward {
   };
 
   [[nodiscard]] Leader& leader() const { return *group_.leader(); }
+  /// That relay has not lately said that it is short of CPU.
+  [[nodiscard]] bool is_at_leisure(RelayId id, Instant now) const;
   [[nodiscard]] bool is_heard(const Standby& standby) const;
   [[nodiscard]] bool is_well(const Standby& standby) const;
   /// It is a member that keeps up with the log, and has not been let go.
