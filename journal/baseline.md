@@ -1,6 +1,7 @@
 # The baseline
 
-Commit 0092964, tagged `baseline`, is the first on which a whole trial ran. Later versions are measured against it.
+Commit 0092964, tagged `baseline`, is the first on which a whole trial ran. Later versions are measured against it. Its
+`scripts/build` leaves the lab out, so also run `cmake --build build --target tidewater-lab`.
 
 | Figure | At the baseline | Method |
 |---|---|---|
