@@ -90,7 +90,7 @@ the exchanges. With the deadline test cut out of the XDP program, seed 7023 then
 
 The last six were first reported as broken by checks of this round, and the checks were then narrowed to what the docs promise.
 
-## The run before the last
+## The run at 012e83d
 
 At commit 012e83d, on 22 shared cores of a Xeon with a load average of 23 to 35, and with the default 24 matches and 10 episodes.
 
@@ -115,9 +115,37 @@ Two meshes were upgraded from the first release (6fa9d79) under that release's c
 9209 on AF_XDP with faults while the releases were mixed. Every check held, for 407 matches. Four of the old `results.db` files, with 315
 rows, were then opened by a new relay with no peer to repair from, and every row was as before.
 
+## The run at 6820019
+
+At commit 6820019, with the default 24 matches and 10 episodes. Each seed ran once, six at a time, on 32 shared cores of a Xeon
+whose load average rose from 7 to 93. **One seed of the 17 failed.**
+
+| | Sockets | AF_XDP on veth |
+|---|---|---|
+| Seeds | 12000 to 12007, the last two with `--throng` | 12104 to 12110, all but the last with `--throng` |
+| Single faults, double faults, starvations, blackouts | 84, 36, 16, 8 | 68, 37, 14, 7 |
+| Matches, results, changes of authority | 2,127, 2,078, 828 | 1,775, 1,728, 838 |
+| Inputs with a verdict, frames | 2,652,201, 2,600,314 | 2,191,157, 2,142,690 |
+| Commands, orders | 61,819, 14,303 | 51,028, 12,359 |
+| States shown to spectators, recordings replayed | 340,175, 6,402 | 274,223, 5,233 |
+| Datagrams sent in the buffers of arriving packets | | 581,076 |
+| Stale frames, stalls, waits that a stall excused | 0, 7, 0 | 0, 2, 0 |
+| The longest wait after a single fault | 739 ms | 750 ms |
+| Broken | `relays-exit-only-when-asked`, once | Nothing |
+
+Each match without a result fell silent in a blackout or another episode that may lose it.
+
+In seed 12002 two of five relays were drained together, and neither had exited after the 40 s that the audit allows. All 376 matches of
+that seed were saved. The likely cause is a match that was limited to three sites and needed both seats for its majority, so that
+both drains waited for its end.
+
+Two meshes were upgraded from the first release (6fa9d79) under that release's clients: seed 12201 on sockets with 60 matches at once, and seed
+12209 on AF_XDP with faults while the releases were mixed. Every check held, for 411 matches. Four of the old `results.db` files, with 318
+rows, were then opened by a new relay with no peer to repair from, and every row was as before.
+
 ## Two drains that waited for each other
 
-The whole run was repeated at 6820019 on new seeds, and `docs/audit.md` has its figures. No recording was short without cause. Its one finding
+In that run no recording was short without cause. Its one finding
 was in seed 12002: sites d and c were drained 82 ms apart, handed off their matches within 1.5 s, and then both stayed up. The audit
 killed d after 41 s, and c exited 0.6 s after d had restarted.
 
@@ -145,16 +173,28 @@ sites". Seed 20100 broke it with five seats: a match limited to four sites has f
 
 ## The third round: broken games, empty matches, rotation and several relays a site
 
-| Finding | Evidence |
-|---|---|
-| An empty match's 60 s begin again at every change of authority | They ended after up to 164 s. With three relays and no fault, a drain at 45 s made one last 106 s, beside one that lasted 61. A drain that such a match holds lasts as much longer |
-| A spectator of a match that ends as `nondeterministic` is given an older state as the final one | Ten matches, in seeds 20100, 20103, 20107, 20203, 20204 and 20205. In one, tick 570 came with the view of tick 497 |
-| A `recordings.db` with a damaged header is never replaced | Seed 20204: `unsupported file format` every 10 s until the disk was emptied, 167 s later. Mending never ended, and 22 downloads went unanswered for 4 s |
-| When a game crashes, its players get no final state and no verdict for their open inputs, and close 2 s after the last frame | The client's docs allow that close. Spectators do get the final state |
-| A game that diverges plays on to `finished` unless its authority changes, and its spectators stand still | Two in seed 20007 waited 21 and 41 s |
+| Finding | Evidence | Outcome |
+|---|---|---|
+| An empty match's 60 s begin again at every change of authority | They ended after up to 164 s. With three relays and no fault, a drain at 45 s made one last 106 s, beside one that lasted 61. A drain that such a match holds lasts as much longer | Fixed in ce2492d. Drains also wait less for each other now ([drains.md](drains.md)) |
+| A vanished player's 5 s begin again with each authority | An abandoned match that moved twice outlived its limit | Fixed in b61886e |
+| A spectator of a match that ends as `nondeterministic` is given an older state as the final one | Ten matches, in seeds 20100, 20103, 20107, 20203, 20204 and 20205. In one, tick 570 came with the view of tick 497 | Fixed in b6b1cf0 |
+| A `recordings.db` with a damaged header is never replaced | Seed 20204: `unsupported file format` every 10 s until the disk was emptied, 167 s later. Mending never ended, and 22 downloads went unanswered for 4 s | Fixed in 8085a56 |
+| When a game crashes, its players get no final state and no verdict for their open inputs, and close 2 s after the last frame | The client's docs allow that close. Spectators do get the final state | Left, and stated in the promises |
+| A game that diverges plays on to `finished` unless its authority changes, and its spectators stand still | Two in seed 20007 waited 21 and 41 s | Left. The promises say that it plays on |
 
 The first version held a crashed match to all of promise 1, and failed on inputs that were acknowledged for ticks after its last sealed one. The promises
 say that it ends there, so those ticks are now left out, for such matches alone.
+
+## The run at 793b4aa: a game that always diverges
+
+`docs/audit.md` has its figures. No check was changed, and no seed was run again. Tracer's flaw mixes the process id into every step, so a
+reseeded standby calls itself fit until it replays one more tick. The simulator's glitch gets only one step wrong, so no story has such a seat.
+
+| Finding | Evidence | Cause, from the logs and a reading of the code |
+|---|---|---|
+| A drain does not end while it leads such a match | Seed 30104: 72 s, to epoch 316. Seed 30111: 34 s, to epoch 630 | The draining relay hands off to a seat that only seems fit. Since 45b8e11 an unfit authority hands off even to a draining relay, so the match goes round, and no authority serves the 3 s after which it would end as `nondeterministic` |
+| A player gets no final state | Seed 30005: the last confirmed tick was 518 of 519, and the result came 2,137 ms later | The same handoff, made as the match ended. The heir had diverged, and sent that player no frame |
+| Play stops for as long as the one fit seat is paused | Seed 30003: 1,260 ms | Nobody else has the state. The promise of a second does not except such a game |
 
 ## Which other checks became looser
 
@@ -178,3 +218,19 @@ Every change since 6fa9d79 to a fault test or a checker was read against what it
 | The audit passed over a seat with no name (1b333aa) | Restored |
 | The audit's 40 s for a drain | Replaced, as above: half the time without a cause, and longer with one |
 | The stories | Only additions |
+
+The changes from d3eba2b to 793b4aa were read in the same way, by a checker who wrote none of them.
+
+| Change | Against what it replaced |
+|---|---|
+| `drain-ends-unless-needed` (5cef512) | Stricter without a cause, at 20 s. **Looser** while a live match needs the seat, up to 150 s, as the operator's page allows. It lets every such seat wait, so only the stories hold drains to leaving in turn |
+| The audit's excuses for a broken game (5cef512, 787c9cc) | As strict for every sound match. Two go beyond the promises: a match that ends as `nondeterministic` may drop acknowledged inputs for later ticks, and its spectators need never get the result. An empty match may be lost in any episode of its life that could lose it |
+| The forged long drain (bc65014) | As strict. The limit is the same, and the forgery is now always 1 s over it |
+| A deposed authority's frames, and `Deposed.*` (bb88290) | Stricter on one machine: 100 ms, and lapses add nothing. Across machines it is stricter where a cause shows, and **looser** where none does: a frame over 1.1 s late is counted, not convicted. The old rule also convicted queued frames |
+| `Repair.ABrokenLinkBetweenTwoHomes...` (5074031) | As strict. A detour now reaches the other home, so that answer is asserted, and `unavailable` is asserted once it is cut off |
+| The auditor sees the records of a birth (393ffeb) | As strict. They are more evidence of when a tick was due, and cannot date it too early |
+| A result counts among what an emptied disk knew (2c657a7) | A little **looser**, since such a disk counts toward the two that excuse the feed. Stricter too, since a copy that survives now ends the excuse |
+| A passed-on copy when a tick is dated (c41c93a) | **Looser** in an epoch whose every dating input reached another relay first, by the least such head start. That is not counted. Otherwise the same |
+| `Pitfall.MassLeavingAndRejoining...` has 40 matches for 30 (ce2492d) | A heavier load under the same assertions. Its commit gives no reason, and it passes with 30 too |
+| `Handoff.ToADeadHeir...` (45b8e11) | Stricter: 210 ms for 300, one election, and six cases for one |
+| The simulator's check of a drain's deciding vote (165c6fc) | New, and so stricter. The drains' stories moved with their limits unchanged |
