@@ -40,3 +40,17 @@ code found these, and each has a story.
 
 A drain still gives up on a group that stays apart for longer than the wait, and the match is then lost if it needed that vote.
 Waiting the group's whole five minutes would outlast the service's time-out.
+
+## A game that keeps diverging
+
+The audit's diverging game kept two drains going for 34 and 72 s, through 630 and 316 epochs. A draining authority handed the match to a
+standby that had just been reseeded and so called itself fit. That one replayed, found itself wrong, and handed the match back. The
+simulator had missed it because its glitch gets one step wrong, and a reseeded seat then really is fit.
+
+| Option | |
+|---|---|
+| A reseeded standby calls itself unfit until it has replayed a batch | A new recruit has never been wrong, so each would still get the match once |
+| A drain with no heir ends the match | It would destroy a match that is playing, to save an operator's time |
+| Once any member has been wrong, the authority trusts only a standby that has agreed for a second since its snapshot (built) | No new message, and a sound game never waits |
+
+The drain now waits for such a match to end.

@@ -222,6 +222,13 @@ void glitch(World& world, std::uint32_t tick, unsigned right_steps) {
   world.excuse_fault();
 }
 
+void diverge(World& world) {
+  world.game_trusted = false;
+  make_noisy(true);
+  world.begin_fault("the game gets every step wrong", kForGood, [] { make_noisy(false); });
+  world.excuse_fault();
+}
+
 void restart(World& world, Player& player, Duration span) {
   player.stop();
   note(world, player.node(), "dies", span, [&player] { player.restart(); });

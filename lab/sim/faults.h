@@ -44,6 +44,8 @@ void corrupt_disk(World& world, Node relay);
 
 /// The game is nondeterministic for once: see plant_glitch.
 void glitch(World& world, std::uint32_t tick, unsigned right_steps);
+/// And from now on: see make_noisy.
+void diverge(World& world);
 
 /// The client dies, and another starts after `span`.
 void restart(World& world, Player& player, Duration span);

@@ -150,6 +150,7 @@ void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instan
   Standby* const standby = answering(from, ack.epoch, ack.tag, arrival);
   if (standby == nullptr || ack.index > log_.last()) return;
   standby->condition = ack.condition;
+  saw_divergence_ = saw_divergence_ || (standby->member && !ack.condition.fit);
   if (!ack.condition.fit && now >= standby->may_reseed && !standby->snapshot) standby->needs_snapshot = true;
 
   standby->link.answered(!standby->late && (!ack.gap || now < standby->may_rewind));
@@ -259,6 +260,10 @@ void Leader::send_snapshot(const Snapshot& snapshot, Instant now) {
 
 bool Leader::is_caught_up(const Standby& standby) const {
   return !standby.snapshot && standby.lease_end + standby.round_trip > last_append_ + lease() / 2;
+}
+
+bool Leader::is_proven_fit(const Standby& standby) const {
+  return standby.condition.fit && (!saw_divergence_ || last_append_ >= standby.may_reseed);
 }
 
 std::vector<Leader::Unfinished> Leader::unfinished_business() const {

@@ -77,6 +77,9 @@ class Leader {
   [[nodiscard]] std::span<const Standby> standbys() const { return standbys_; }
   /// Whether it held a record when its answer to that record could first have been expected.
   [[nodiscard]] bool is_caught_up(const Standby& standby) const;
+  /// Whether its state is right. Once any member's has been wrong, a snapshot alone does not show that: the
+  /// standby must have replayed for a while since, and still agree.
+  [[nodiscard]] bool is_proven_fit(const Standby& standby) const;
   /// What an authority that resigns needs in order to complete its standbys' logs.
   struct Unfinished {
     SeatId id;
@@ -121,6 +124,7 @@ class Leader {
   RecentPeak delay_;     ///< Of the answers that commits waited for, beyond the distance.
   Duration patience_{};  ///< What that and our own lag call for.
   bool in_doubt_ = false;
+  bool saw_divergence_ = false;
   LogIndex waived_;  ///< No record up to this one earns a lease.
   Encoder encoder_;
 };

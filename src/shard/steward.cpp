@@ -35,7 +35,7 @@ bool Steward::is_counted_on(const Standby& standby) const {
 }
 
 bool Steward::can_lead(const Standby& standby) const {
-  return is_counted_on(standby) && is_well(standby) && standby.condition.fit;
+  return is_counted_on(standby) && is_well(standby) && leader().is_proven_fit(standby);
 }
 
 bool Steward::shares_site(RelayId a, RelayId b) const {
@@ -268,7 +268,8 @@ std::optional<SeatId> Steward::any_heir(Instant now) {
 std::optional<SeatId> Steward::idle_heir(Instant now) const {
   if (!leader().may_change_seats() || !released_.empty()) return std::nullopt;
   for (const Standby& standby : leader().standbys()) {
-    if (standby.member && is_well(standby) && standby.condition.fit && is_at_leisure(standby.id.relay, now))
+    if (standby.member && is_well(standby) && leader().is_proven_fit(standby) &&
+        is_at_leisure(standby.id.relay, now))
       return standby.id;
   }
   return std::nullopt;

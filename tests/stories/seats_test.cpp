@@ -210,6 +210,18 @@ TEST(Unfit, ASeatThatWinsPassesTheMatchOnEvenToADrainingRelay) {
   }
 }
 
+TEST(Unfit, ADrainDoesNotPassAMatchThatKeepsDivergingBackAndForth) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  fault::diverge(story);
+  story.run_for(2s);
+  fault::drain(story, match.authority(), kForGood);
+  story.run_for(10s);
+  EXPECT_EQ(match.roll().newest().epoch, Epoch{1});
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
 TEST(Unfit, AMatchWithNoFitSeatLeftEndsAsNondeterministic) {
   Story story(sites_for(3));
   Fixture& match = story.play(wired(2));

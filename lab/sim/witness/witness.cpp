@@ -18,6 +18,8 @@ struct Glitch {
   unsigned right_steps = 0;
 };
 thread_local Glitch glitch;
+/// If it is not 0, every step adds it to the state and raises it.
+thread_local std::uint32_t noise = 0;
 
 std::uint32_t mix(std::uint32_t hash, std::uint32_t word) {
   return static_cast<std::uint32_t>(((std::uint64_t{hash} << 32 | word) + 1) * 0x9e3779b97f4a7c15 >> 29) ^
@@ -45,6 +47,7 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
     glitch = {};
     ++witness.audience;
   }
+  if (noise != 0) witness.audience += static_cast<decltype(witness.audience)>(mix(0, noise++));
   std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number);
   for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
     chain = mix(chain, presence.player << 8 | presence.kind);
@@ -131,6 +134,10 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
 
 void plant_glitch(std::uint32_t tick, unsigned right_steps) {
   glitch = {tick, right_steps};
+}
+
+void make_noisy(bool noisy) {
+  noise = noisy ? 1 : 0;
 }
 
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at, std::uint32_t fails_at) {

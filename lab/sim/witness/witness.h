@@ -56,6 +56,8 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);
 /// Makes one step of `tick` come out wrong, at whichever seat makes it after `right_steps` others. Only the
 /// state's hash shows it.
 void plant_glitch(std::uint32_t tick, unsigned right_steps);
+/// Makes every step come out differently at every seat, in the same way.
+void make_noisy(bool noisy);
 
 /// The match's blob of setup.
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at = 0xffffffff,
