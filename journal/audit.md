@@ -187,7 +187,35 @@ say that it ends there, so those ticks are now left out, for such matches alone.
 
 ## The run at 793b4aa: a game that always diverges
 
-`docs/audit.md` has its figures. No check was changed, and no seed was run again. Tracer's flaw mixes the process id into every step, so a
+At commit 793b4aa, with the default 24 matches and 10 episodes. Each seed ran once, all 18 at the same time, on 32 cores of an AMD EPYC
+whose load average rose from 14 to 94. **Four seeds failed, each on one match whose game diverges between relays.**
+
+| | Sockets | AF_XDP on veth |
+|---|---|---|
+| Seeds | 30000 to 30007, the last with `--throng` | 30104 to 30111, the first four with `--throng` |
+| Seeds with two relays a site | 30004 to 30006 | 30108 to 30111 |
+| Single faults, double faults, starvations, blackouts | 87, 41, 16, 8 | 79, 49, 16, 8 |
+| Matches, results, changes of authority | 2,844, 2,791, 807 | 2,969, 2,910, 900 |
+| Inputs with a verdict, frames | 3,347,142, 3,309,177 | 3,523,438, 3,487,725 |
+| Orders, spectators | 19,351, 2,678 | 19,904, 2,722 |
+| Datagrams sent in the buffers of arriving packets | | 594,153 |
+| Stale frames, stalls, waits that a stall excused | 0, 4, 0 | 0, 0, 0 |
+| The longest wait after a single fault | 2,137 ms, and 676 in the seeds that passed | 508 ms |
+| Broken | `resumes-within-a-second`, twice | `drain-ends-unless-needed`, twice |
+
+| Seed | What happened to the match |
+|---|---|
+| 30104, 30111 | A drain took 72 s, and 34 s. The draining relay had the only right state. It handed off to a standby that had just been reseeded, which diverged again and handed back, for over 300 and 600 epochs |
+| 30003 | The only seat with the right state was paused. Play resumed when it woke, after 1,260 ms |
+| 30005 | A drain handed the match, at its last tick, to a seat that had diverged. A player got no final state, and the result after 2,137 ms |
+
+Every other check held, and every check held for the games that are sound or that crash. Each match without a result fell silent in a
+blackout or another episode that may lose it.
+
+Two meshes were upgraded from the first release (6fa9d79) under that release's clients: seed 30201 on sockets with 60 matches at once, and seed
+30209 on AF_XDP with faults while the releases were mixed. Every check held, for 528 matches.
+
+No check was changed, and no seed was run again. Tracer's flaw mixes the process id into every step, so a
 reseeded standby calls itself fit until it replays one more tick. The simulator's glitch gets only one step wrong, so no story has such a seat.
 
 | Finding | Evidence | Cause, from the logs and a reading of the code |
@@ -195,6 +223,33 @@ reseeded standby calls itself fit until it replays one more tick. The simulator'
 | A drain does not end while it leads such a match | Seed 30104: 72 s, to epoch 316. Seed 30111: 34 s, to epoch 630 | The draining relay hands off to a seat that only seems fit. Since 45b8e11 an unfit authority hands off even to a draining relay, so the match goes round, and no authority serves the 3 s after which it would end as `nondeterministic` |
 | A player gets no final state | Seed 30005: the last confirmed tick was 518 of 519, and the result came 2,137 ms later | The same handoff, made as the match ended. The heir had diverged, and sent that player no frame |
 | Play stops for as long as the one fit seat is paused | Seed 30003: 1,260 ms | Nobody else has the state. The promise of a second does not except such a game |
+
+## The second of a game that diverges
+
+38dc634 changed `resumes-within-a-second` for that game alone. A checker who wrote neither it nor the relay's fix (a2492fb) read it.
+
+**The old check was wrong for seed 30003, and right for seed 30005.** The design lets no seat with a wrong state lead, and ends the match if none is fit,
+but it does not say how soon. With the one fit seat paused, a relay could pass only by ending a match that was about to resume. In seed 30005 the
+authority had not failed: it was draining, and gave the match away.
+
+**The new check excuses more than it must.** `episode.ended` is not when the authority is back. It is when the whole fault has been undone and every relay is ready.
+
+| It also excuses | Why that is too much |
+|---|---|
+| A wait in a drain, until the relay has exited and restarted | The authority is alive and owes play. Seed 30005 waited from 37.737 to 39.874 s in an episode that ended at 39.925 s, so **the new check would have passed that bug**. A drain also waits for this very match, so a frozen match puts off its own deadline, and only the check of drains bounds it |
+| A fault of a standby or of a relay with no seat, and a full disk | The authority can play throughout |
+| A fault before `flaw_tick` | The standbys still agree, so there is an heir |
+
+What it excuses is counted as "waits of over a second that a stall explains", even with no stall, and no forgery tests the new rule. A check as strict as the promise
+would excuse only a kill, pause or cut that struck the match's authority from `flaw_tick` on, and would count from the undoing of that fault.
+
+The run at a2492fb does not rest on the change. Its longest wait after a single fault was 729 ms, so the old check would have held too. Seeds 30003, 30005
+and 30111 passed, though a seed does not fix how faults meet matches. No check was changed for that run, and each seed ran once. It found these.
+
+| Finding | Evidence | Cause |
+|---|---|---|
+| A drain waits for a diverging match, and the check allows it 20 s | Seed 30104: lobby-112 stayed in epoch 1. Seed 31000: lobby-232 stayed in epoch 3. Both were saved as `expired` at tick 3602 with no mark, and the relay left within 2 s of their last listing | The match no longer goes round, and a2492fb chose this wait. `needs_the_seat` counts only sites, so it knows nothing of a match without an heir. Both were probably left by creations that failed |
+| In an upgrade, an abandoned match ends late | Seed 31201: the players of lobby-3 vanished at tick 96, and it ended at tick 4568 against a limit of 4296. Relays of 0.1 led it from 0.6, 7 and 10 s, until a drain at 14 s | By the logs and the code, each of those began the players' 5 s again. That is the defect of 0.1 which b61886e fixed |
 
 ## Which other checks became looser
 
