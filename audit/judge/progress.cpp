@@ -16,9 +16,7 @@ Time deadline(const Case& c, Span wait) {
   Time since = wait.began;
   for (const Episode& episode : c.episodes) {
     if (episode.began > since + kResumeTimeMax) break;
-    // Where relays diverge, the authority alone has a right state, so nobody can resume until it is back.
-    const bool has_no_heir = c.match.flaw == Flaw::kDiverge && episode.ended > wait.began;
-    if (episode.stall || has_no_heir) since = std::max(since, episode.ended);
+    if (episode.stall) since = std::max(since, episode.ended);
     if (since > wait.began) since = std::max(since, episode.began);
   }
   return since + kResumeTimeMax;
