@@ -50,7 +50,8 @@ simulator had missed it because its glitch gets one step wrong, and a reseeded s
 | Option | |
 |---|---|
 | A reseeded standby calls itself unfit until it has replayed a batch | A new recruit has never been wrong, so each would still get the match once |
-| A drain with no heir ends the match | It would destroy a match that is playing, to save an operator's time |
 | Once any member has been wrong, the authority trusts only a standby that has agreed for a second since its snapshot (built) | No new message, and a sound game never waits |
 
-The drain now waits for such a match to end.
+At first the drain then waited for such a match to end, since I would not destroy one that was playing. The audit's next run had drains of 46
+and 56 s, and a long match would have outlasted systemd's patience and ended the same way, after a kill. It now ends as `nondeterministic`
+after 10 s without an heir.

@@ -266,6 +266,11 @@ bool Leader::is_proven_fit(const Standby& standby) const {
   return standby.condition.fit && (!saw_divergence_ || last_append_ >= standby.may_reseed);
 }
 
+bool Leader::stands_alone() const {
+  return saw_divergence_ &&
+         std::ranges::none_of(standbys_, [&](const Standby& standby) { return is_proven_fit(standby); });
+}
+
 std::vector<Leader::Unfinished> Leader::unfinished_business() const {
   std::vector<Unfinished> business;
   business.reserve(standbys_.size());

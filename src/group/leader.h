@@ -80,6 +80,8 @@ class Leader {
   /// Whether its state is right. Once any member's has been wrong, a snapshot alone does not show that: the
   /// standby must have replayed for a while since, and still agree.
   [[nodiscard]] bool is_proven_fit(const Standby& standby) const;
+  /// The game has diverged, and no standby is proven to agree with us.
+  [[nodiscard]] bool stands_alone() const;
   /// What an authority that resigns needs in order to complete its standbys' logs.
   struct Unfinished {
     SeatId id;

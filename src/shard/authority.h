@@ -132,6 +132,7 @@ class Authority {
   std::optional<Instant> all_indirect_since_;
   std::optional<Instant> ready_to_go_since_;
   Instant far_behind_since_ = kNever;
+  Instant heirless_since_ = kNever;
 };
 
 }  // namespace tw

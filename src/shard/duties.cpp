@@ -23,6 +23,8 @@ constexpr Duration kIndirectMax = 250ms;
 constexpr Duration kAvoidUnreachable = 7s;
 constexpr Duration kGoodMomentWait = 400ms;
 constexpr Duration kUnfitWaitMax = 3s;
+/// Time for several snapshots. A drain that waited for good would be killed, and end the match no better.
+constexpr Duration kHeirlessDrainMax = 10s;
 /// A match that stays this far behind its clock, for this long, cannot wait for the control plane to move it.
 constexpr Duration kFarBehind = 250ms;
 constexpr Duration kFarBehindMax = 1s;
@@ -143,6 +145,10 @@ void Authority::consider_leaving(const Moment& moment) {
   if (far_behind && now - far_behind_since_ > kFarBehindMax) {
     if (const std::optional<SeatId> heir = steward_.idle_heir(now)) return hand_off(*heir, true, now);
   }
+  const bool heirless = commons_.draining && leader().stands_alone();
+  heirless_since_ = heirless ? std::min(heirless_since_, now) : kNever;
+  if (heirless && now - heirless_since_ > kHeirlessDrainMax)
+    return referee_.abort(EndReason::kNondeterministic);
   if (commons_.draining) return hand_to(at_a_good_moment(steward_.heir(now), now));
   if (concluded) return;
   // Players also try other ways in when frames are late, which says nothing about their paths.

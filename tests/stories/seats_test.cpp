@@ -215,10 +215,13 @@ TEST(Unfit, ADrainDoesNotPassAMatchThatKeepsDivergingBackAndForth) {
   Fixture& match = story.play(wired(2));
   fault::diverge(story);
   story.run_for(2s);
-  fault::drain(story, match.authority(), kForGood);
-  story.run_for(10s);
-  EXPECT_EQ(match.roll().newest().epoch, Epoch{1});
+  const Node authority = match.authority();
+  fault::drain(story, authority, kForGood);
+  story.run_for(8s);
   story.expect_smooth_play(*match.players[0]);
+  EXPECT_EQ(match.roll().newest().epoch, Epoch{1});
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[authority]->is_running(); }, 7s));
+  EXPECT_EQ(match.result().value().reason, EndReason::kNondeterministic);
   story.conclude();
 }
 
