@@ -104,3 +104,15 @@ spoiled in the same way (under 89% on time). The earlier one gave 71% over veth 
 Loopback was run twice more. With the host still contended (223 s of waiting for a core in 226 s) it gave 248, 180 and 149, or 60%,
 and Tidewater held only at 40 matches a relay. On a quiet host it gave 306, 222 and 211, or 69%. Of a socket relay's 79 µs a tick,
 54 are the floor's, so the last point has to come out of our 25.
+
+## On a Zen 5
+
+At 793b4aa the whole contest gave 2.05 times ENet over veth and 75% of the floor on loopback (`docs/performance.md`). Before the fetch into
+the first-level cache ([fetching-ahead.md](fetching-ahead.md)), one round on twelve cores of a machine that was also compiling gave 1.79 times
+and 78%. Our own code is now 16% of a socket relay's time and a third of an AF_XDP relay's, and the rest is the kernel's.
+
+Pricing new matches by those that have their players let the climb go past 300 a relay, and showed the next limit: at 490, 92% of frames were
+on time and nothing was refused. The likely cause is that a shard does not see the receiving thread's share of its core while it sleeps.
+
+Twelve threads against one, over veth on the Zen 3, three rounds before that change and three after: 75, 90 and 79 to 87%; and 88 to 90, 83 to
+89 and 75 to 79%. Only the first two held the service level. In the others the bots' lead was over 20 ms, so the machine is too small for the test.

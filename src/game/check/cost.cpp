@@ -21,7 +21,7 @@ constexpr std::size_t kBaselineAgeTicks = 4;
 constexpr double kStepsPerTick = 6;
 constexpr double kViewsPerTick = 2;
 
-// A relay's own work for one tick, whatever the game. Fitted to the benchmark in docs/performance.md.
+// A relay's own work for one tick, whatever the game. Fitted to the Zen 3 in docs/performance.md.
 constexpr double kRelayUsPerMatch = 13;
 constexpr double kSocketUsPerPlayer = 6.3;
 constexpr double kXdpUsPerPlayer = 2.5;
