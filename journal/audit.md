@@ -243,13 +243,50 @@ authority had not failed: it was draining, and gave the match away.
 What it excuses is counted as "waits of over a second that a stall explains", even with no stall, and no forgery tests the new rule. A check as strict as the promise
 would excuse only a kill, pause or cut that struck the match's authority from `flaw_tick` on, and would count from the undoing of that fault.
 
-The run at a2492fb does not rest on the change. Its longest wait after a single fault was 729 ms, so the old check would have held too. Seeds 30003, 30005
+**21038a9 reverted 38dc634**, so the audit again holds a game that diverges to the same second as any other.
+
+## The run at a2492fb
+
+At commit a2492fb, with the default 24 matches and 10 episodes (6 in the upgrade). Each seed ran once, all 14 at the same time, on 32 cores of an
+AMD EPYC. **Three seeds failed, each on one empty match that lasted or held a drain too long.** Every check of the five promises held.
+
+| | Sockets | AF_XDP on veth | Upgrade from 0.1, under its clients |
+|---|---|---|---|
+| Seeds | 30003, 30005, 31000 to 31004 | 30104, 30111, 31105 to 31108 | 31201 |
+| With `--throng` | 31004 | 30104, 31105, 31106 | |
+| With two relays a site | 30005, 31003 | 30111, 31107, 31108 | |
+| Single faults, double faults, starvations, blackouts | 73, 39, 14, 7 | 59, 37, 12, 6 | 13, 2, 1, 1 |
+| Matches, results, changes of authority | 2,595, 2,550, 788 | 2,073, 2,027, 686 | 227, 212, 129 |
+| Inputs with a verdict, frames | 3,003,983, 2,958,441 | 2,438,155, 2,428,882 | 262,196, 260,074 |
+| Orders, spectators | 16,339, 2,444 | 13,852, 1,986 | |
+| Datagrams sent in the buffers of arriving packets | | 542,003 | |
+| Stale frames, stalls, waits that were excused | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| The longest wait after a single fault | 729 ms | 566 ms | 284 ms |
+| Broken | `drain-ends-unless-needed`, once | `drain-ends-unless-needed`, once | `empty-match-ends`, once |
+
+| Seed | What happened |
+|---|---|
+| 30104, 31000 | A drain took 46 s, and 56 s. The relay led a match that nobody had joined and whose game diverges, so it had no heir and stayed until the match expired. [The promises](../docs/promises.md) then allowed that wait, and the check did not |
+| 31201 | An abandoned match ended 4.5 s past the check's limit. It moved three times as its players timed out, and relays of 0.1 begin that count again at each move |
+
+Each match without a result fell silent in a blackout or another episode that may lose it.
+
+That run does not rest on 38dc634. Its longest wait after a single fault was 729 ms, so the old check would have held too. Seeds 30003, 30005
 and 30111 passed, though a seed does not fix how faults meet matches. No check was changed for that run, and each seed ran once. It found these.
 
 | Finding | Evidence | Cause |
 |---|---|---|
 | A drain waits for a diverging match, and the check allows it 20 s | Seed 30104: lobby-112 stayed in epoch 1. Seed 31000: lobby-232 stayed in epoch 3. Both were saved as `expired` at tick 3602 with no mark, and the relay left within 2 s of their last listing | The match no longer goes round, and a2492fb chose this wait. `needs_the_seat` counts only sites, so it knows nothing of a match without an heir. Both were probably left by creations that failed |
 | In an upgrade, an abandoned match ends late | Seed 31201: the players of lobby-3 vanished at tick 96, and it ended at tick 4568 against a limit of 4296. Relays of 0.1 led it from 0.6, 7 and 10 s, until a drain at 14 s | By the logs and the code, each of those began the players' 5 s again. That is the defect of 0.1 which b61886e fixed |
+
+## The run at deab8f1
+
+`docs/audit.md` has its figures. Seeds 30104 and 31000 ran once on the fix for their drains, and passed. No check was changed, and no seed was run again.
+
+| Finding | Evidence | Cause |
+|---|---|---|
+| A drain of two sites of three does not end | Seed 32003: relay-c was killed after 152 s with two seats. lobby-211 and lobby-244 expired at tick 3602, the second at 131 s, yet they were listed until 223 and 184 s. relay-a left 1 s after relay-c and relay-f were back. Seed 32107: relay-d was killed after 152 s, and lobby-312, on relay-d, relay-e and relay-f, was listed until 263 s | The matches were empty, and probably left by creations that failed. By the disks, their homes on both draining sites had left before they expired: relay-d and relay-f in seed 32003, relay-a and relay-e in seed 32107. One home cannot make a result durable, so each match kept its seats until another returned |
+| A game that diverges waits for its authority | Seed 32003: lobby-192 waited 2,468 ms from 62.486 s. Its authority's site was cut off at 62.483 s for 2,352 ms | No other seat has the state. It is the case of seed 30003 again |
 
 ## Which other checks became looser
 
