@@ -3,6 +3,7 @@
 
 #include "session/sessions.h"
 #include "shard/pace.h"
+#include "shard/spell.h"
 #include "shard/steward.h"
 #include "shard/tally.h"
 
@@ -81,12 +82,20 @@ class Authority {
   void attend_to_duties(const Moment& moment);
   void report_whereabouts(Instant now);
   void see_to_the_end(Instant now);
-  void consider_leaving(const Moment& moment);
-  [[nodiscard]] std::optional<RelayId> players_way_in(Instant now);
-  [[nodiscard]] std::optional<SeatId> at_a_good_moment(std::optional<SeatId> heir, Instant now);
-  void hand_off(SeatId heir, bool lost_players, Instant now);
   [[nodiscard]] Whereabouts whereabouts() const;
   void announce(report::Activity::Kind kind, RelayId other, Instant now);
+
+  // leaving.cpp: whether to stay. A reason says whether it applies, and then none after it is looked at.
+  void consider_leaving(const Moment& moment);
+  bool leave_if_unfit(Instant now);
+  bool leave_if_limping(const Moment& moment);
+  bool leave_if_far_behind(Instant now);
+  bool end_if_heirless(Instant now);
+  bool leave_if_draining(Instant now);
+  bool leave_if_unreachable(const Moment& moment);
+  void leave_for_a_better_site(Instant now);
+  void hand_off_at_a_good_moment(std::optional<SeatId> heir, Instant now);
+  void hand_off(SeatId heir, bool lost_players, Instant now);
 
   // backend_orders.cpp
   struct OwedAnswer {
@@ -129,10 +138,10 @@ class Authority {
   Whereabouts reported_;
   int routes_owed_ = 0;
   bool measured_for_the_end_ = false;
-  std::optional<Instant> all_indirect_since_;
-  std::optional<Instant> ready_to_go_since_;
-  Instant far_behind_since_ = kNever;
-  Instant heirless_since_ = kNever;
+  Spell all_indirect_;
+  Spell ready_to_go_;
+  Spell far_behind_;
+  Spell heirless_;
 };
 
 }  // namespace tw

@@ -1,0 +1,115 @@
+// Why an authority gives up a match that it could keep, most pressing reason first, and how it does.
+
+#include "shard/authority.h"
+
+namespace tw {
+namespace {
+
+constexpr Duration kUnfitWaitMax = 3s;
+/// A match that stays this far behind its clock, for this long, cannot wait for the control plane to move it.
+constexpr Duration kFarBehind = 250ms;
+constexpr Duration kFarBehindMax = 1s;
+/// Time for several snapshots. A drain that waited for good would be killed, and end the match no better.
+constexpr Duration kHeirlessDrainMax = 10s;
+/// A player heard this lately is playing.
+constexpr Duration kActive = 200ms;
+constexpr Duration kIndirectMax = 250ms;
+/// An authority does not move a match by choice until it has served this long.
+constexpr Duration kTenureMin = 1s;
+/// Duties come round every 200 ms or sooner.
+constexpr Duration kPlacementGapMin = 400ms;
+constexpr Duration kGoodMomentWait = 400ms;
+
+}  // namespace
+
+void Authority::consider_leaving(const Moment& moment) {
+  const Instant now = moment.now;
+  if (leave_if_unfit(now) || leave_if_limping(moment) || leave_if_far_behind(now) || end_if_heirless(now) ||
+      leave_if_draining(now))
+    return;
+  if (referee_.ledger().outcome() || leave_if_unreachable(moment)) return;
+  leave_for_a_better_site(now);
+}
+
+/// Our log won the election, but our state is wrong. Now that the others have the log, one of them can lead.
+bool Authority::leave_if_unfit(Instant now) {
+  if (!referee_.aborted() || referee_.ledger().outcome()) return false;
+  if (!steward_.has_fit_standby() && now - *serving_since_ > kUnfitWaitMax) {
+    referee_.abort(EndReason::kNondeterministic);
+  } else if (const std::optional<SeatId> heir = steward_.any_heir(now)) {
+    hand_off(*heir, false, now);
+  }
+  return true;
+}
+
+bool Authority::leave_if_limping(const Moment& moment) {
+  if (moment.lag != Duration{} || !steward_.limps(moment.now)) return false;
+  if (const std::optional<SeatId> heir = steward_.heir(moment.now)) {
+    hand_off(*heir, true, moment.now);
+  } else {
+    group_.resign(std::nullopt, true, moment.now);
+  }
+  return true;
+}
+
+bool Authority::leave_if_far_behind(Instant now) {
+  if (far_behind_.note(now - clock().due(last_due_) > kFarBehind, now) <= kFarBehindMax) return false;
+  const std::optional<SeatId> heir = steward_.idle_heir(now);
+  if (heir) hand_off(*heir, true, now);
+  return heir.has_value();
+}
+
+bool Authority::end_if_heirless(Instant now) {
+  if (heirless_.note(commons_.draining && leader().stands_alone(), now) <= kHeirlessDrainMax) return false;
+  referee_.abort(EndReason::kNondeterministic);
+  return true;
+}
+
+bool Authority::leave_if_draining(Instant now) {
+  if (!commons_.draining) return false;
+  hand_off_at_a_good_moment(steward_.heir(now), now);
+  return true;
+}
+
+/// None of its players can reach it any more. The heir is the relay through which most of them come.
+bool Authority::leave_if_unreachable(const Moment& moment) {
+  const Instant now = moment.now;
+  const Sessions::Attendance attendance = sessions_.attendance(now - kActive);
+  const std::size_t enough = std::min<std::size_t>(2, charter_.spec.setup.players.size());
+  if (all_indirect_.note(attendance.count >= enough && attendance.direct == 0, now) < kIndirectMax)
+    return false;
+  // Players also try other ways in when frames are late, which says nothing about their paths.
+  if (moment.lag != Duration{}) return false;
+  if (const std::optional<SeatId> heir = steward_.heir(now, attendance.commonest)) hand_off(*heir, true, now);
+  return true;
+}
+
+void Authority::leave_for_a_better_site(Instant now) {
+  if (now - *serving_since_ < kTenureMin || referee_.ledger().ending()) return;
+  if (now >= next_placement_) {
+    next_placement_ = now + kPlacementGapMin;
+    steward_.look_for_better(now);
+  }
+  if (steward_.has_successor())
+    hand_off_at_a_good_moment(steward_.ready_successor(sessions_.attendance(now - kActive).count), now);
+}
+
+/// While a stalled player is holding back the seal, a handoff would lengthen everyone's wait for it.
+void Authority::hand_off_at_a_good_moment(std::optional<SeatId> heir, Instant now) {
+  if (!heir) return;
+  const Duration waited = ready_to_go_.note(true, now);
+  next_duties_ = kLongAgo;
+  const bool flowing = referee_.ledger().sealed() == referee_.ledger().head();
+  if (flowing || waited > kGoodMomentWait) hand_off(*heir, false, now);
+}
+
+void Authority::hand_off(SeatId heir, bool lost_players, Instant now) {
+  // One that never simulated has not logged the jump that a takeover needs, so its heir must make it.
+  if (!referee_.aborted()) leader().append(Record::Kind::kHandoff, {}, now);
+  announce(report::Activity::Kind::kHandingOff, heir.relay, now);
+  sessions_.tell_all(
+      commons_.route(charter_.id, epoch_, group_.log().last().value, heir.relay, reported_.seats), now);
+  group_.resign(heir, lost_players, now);
+}
+
+}  // namespace tw
