@@ -55,3 +55,22 @@ simulator had missed it because its glitch gets one step wrong, and a reseeded s
 At first the drain then waited for such a match to end, since I would not destroy one that was playing. The audit's next run had drains of 46
 and 56 s, and a long match would have outlasted systemd's patience and ended the same way, after a kill. It now ends as `nondeterministic`
 after 10 s without an heir.
+
+## A drain whose match cannot be saved
+
+The audit drained two of three sites, of two relays each (seeds 32003 and 32107). One seat had to stay for the majority. The match's homes on those
+sites were the other two relays, which held no seat and left at once. When the match ended there was one home to save it to, the group lives until
+it is saved, and so the drain waited until it was killed. With one relay a site this cannot happen, since the seat that stays is also a home.
+
+| Option | |
+|---|---|
+| A draining home stays while a live match needs it | It could wait 45 minutes with no seat, and it is the homes' leaving and restarting that ends the hang under a service manager |
+| A seat leaves once the end is committed | The result could then be on one disk, or on none |
+| Choose homes among the seats' relays | Homes follow from the id, and seats move |
+| Each seat writes an unsaved result to its own disk, and may leave once another site has it too (built) | No new message: any relay already answers `Ask`, and repair already collects copies from relays that are not homes |
+
+I first meant this for draining seats alone. But a result that no home would take was in memory only, for as long as that lasted, so every seat does it,
+after 5 s. A power cut in that state used to lose the result, and the story `Result.ThatNoHomeTookOutlivesEverySeat` shows that it no longer does.
+
+One trap showed in reading. Repair called a copy *settled* when it came from another site. From a lodging seat, that would have reported a result as saved
+with one home holding it, and "no such match" needs all homes *but one*. Only a home's copy settles it now.

@@ -73,3 +73,14 @@ the empty row. Deleting the row would have needed a date in every match id, or "
 
 It used to leave lost matches to the others. Once a drain could wait 15 s for a seat, a draining home with the only disk that knew
 of a match reported it after that wait, a restart and 15 s more (seed 88624). It now keeps looking until it exits.
+
+## A match that only an orphan knows of
+
+Seed 40048597 bore a match inside a partition, where only the authority's own home could note it, and then emptied that disk. The standby lived on for five
+minutes, and nobody reported the loss. Tickets could wait for two homes without limit, but then slow disks would stop all creation. The authority could mint
+an id whose homes it can reach, but it does not know of a partition that is 400 ms old. Instead a seat that has heard no authority for 5 s has its own relay
+watch the match, as a home would. A seat that was merely replaced costs one look-up.
+
+The same reading found that an authority whose thread had stalled could describe its match after a successor had saved it, so that a result which one relay
+had given was "still running" at another. My first story for it passed on the old code: a relay that wakes steps down before its control thread can ask. It takes
+a stalled shard under a running control thread. An authority now answers only within its lease, and the simulator holds every run to this.

@@ -29,6 +29,7 @@ void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
                  [&](const order::UseView& use) { relays_[relay].view = use.view; },
                  [&](const order::UseGames&) {},
                  [&](const order::Obey&) {},
+                 [&](const order::Lodged&) {},
                  [&](const order::Found& birth) { found(relay, port, birth); },
                  [&](const order::End& end) {
                    Match* const match = led(end.match);

@@ -28,6 +28,14 @@ std::string describe(const report::Finished& finished) {
                      finished.result.final_tick, static_cast<int>(finished.result.reason));
 }
 
+std::string describe(const report::Unsaved& unsaved) {
+  return fmt::format("holds the unsaved result of {:02x}", unsaved.result.match.bytes[0]);
+}
+
+std::string describe(const report::Orphaned& orphaned) {
+  return fmt::format("is an orphan of {:02x}", orphaned.match.bytes[0]);
+}
+
 std::string describe(const report::NotLeading& report) {
   return fmt::format("no longer leads {:02x}", report.match.bytes[0]);
 }

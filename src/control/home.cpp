@@ -23,19 +23,29 @@ void Home::on(RelayId from, const Announce& announce) {
       std::tie(entry.whereabouts.epoch, entry.whereabouts.revision)) {
     entry = {fresh, context_.now, entry.on_disk};
   }
-  const auto note = [this, from, wanted = announce.wants_note,
-                     noted = Noted{fresh.match, fresh.epoch, fresh.revision}] {
-    if (wanted) detours_.answer(from, noted);
-  };
-  if (entry.on_disk == Entry::OnDisk::kYes) return note();
-  if (std::exchange(entry.on_disk, Entry::OnDisk::kWriting) == Entry::OnDisk::kWriting) return;
   // Tickets wait for the note. So even if every relay dies, some disk knows of a match that was played.
+  note_birth(
+      entry, fresh.match,
+      [this, from, wanted = announce.wants_note, noted = Noted{fresh.match, fresh.epoch, fresh.revision}] {
+        if (wanted) detours_.answer(from, noted);
+      });
+}
+
+void Home::on(const report::Orphaned& orphaned) {
+  if (entries_.size() >= kEntriesMax) return;
+  Entry& entry = entries_.try_emplace(orphaned.match, Entry{{orphaned.match}, orphaned.since}).first->second;
+  note_birth(entry, orphaned.match, [] {});
+}
+
+void Home::note_birth(Entry& entry, const MatchId& match, std::function<void()> then) {
+  if (entry.on_disk == Entry::OnDisk::kYes) return then();
+  if (std::exchange(entry.on_disk, Entry::OnDisk::kWriting) == Entry::OnDisk::kWriting) return;
   context_.on_disk(
-      store::MarkUnfinished{fresh.match}, [this, note, match = fresh.match](const store::Answer& answer) {
+      store::MarkUnfinished{match}, [this, match, then = std::move(then)](const store::Answer& answer) {
         if (const auto known = entries_.find(match); known != entries_.end())
           known->second.on_disk =
               std::holds_alternative<store::Done>(answer) ? Entry::OnDisk::kYes : Entry::OnDisk::kNo;
-        note();
+        then();
       });
 }
 

@@ -24,6 +24,8 @@ class Home {
   void on(RelayId from, Keep keep);
   void on(RelayId from, const Settled& settled);
   void on(RelayId from, const Ask& ask);
+  /// Its homes may never have heard of the match, so we watch over it too, home or not.
+  void on(const report::Orphaned& orphaned);
   /// The disk may have lost its record of the matches that we know.
   void distrust_disk();
   void beat();
@@ -35,7 +37,7 @@ class Home {
 
  private:
   struct Entry {
-    Whereabouts whereabouts;  ///< Without seats if it is only from the disk.
+    Whereabouts whereabouts;  ///< Without seats if it is only from the disk, or from an orphan.
     Instant refreshed_at;
     enum class OnDisk : std::uint8_t { kNo, kWriting, kYes } on_disk = OnDisk::kNo;
     bool mourned = false;
@@ -48,6 +50,8 @@ class Home {
   [[nodiscard]] bool is_overdue(const Entry& entry) const {
     return context_.now >= entry.refreshed_at + kLostAfter;
   }
+  /// Calls `then` once the disk has been tried, unless a write is under way already.
+  void note_birth(Entry& entry, const MatchId& match, std::function<void()> then);
   void recall_unfinished();
   void expire_and_tell(RelayId asker, Tell tell);
   [[nodiscard]] bool is_home_of(const MatchId& match) const;

@@ -116,9 +116,9 @@ void Inquiries::on(RelayId /*from*/, Visited visited) {
   } else if (inquiry.purpose == Purpose::kReadResult) {
     // An authority may not have heard yet what a reader has already been told.
     const Evidence evidence = weigh(inquiry);
-    if (!visited.live.whereabouts.ending || (evidence.complete && evidence.copy == nullptr)) {
+    if (!visited.live.whereabouts.ending ||
+        (evidence.complete && evidence.unsaved && evidence.copy == nullptr))
       return finish(entry, reply::Running{});
-    }
     inquiry.ask_at = std::min(inquiry.ask_at, context_.now + 2 * kBeat);
   } else {
     std::vector<reply::Seat> seats = context_.seats_of(visited.live.whereabouts.seats);
@@ -164,6 +164,8 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   }
   const bool all_read = evidence.read == context_.homes.of(inquiry.match).size() && !evidence.unreadable;
   if (all_read && evidence.copy == nullptr) evidence.absent += vouched;
+  evidence.unsaved =
+      evidence.absent + context_.homes.copies_needed() > context_.homes.of(inquiry.match).size();
   evidence.saved |= evidence.copy != nullptr && evidence.expired > 0;
   return evidence;
 }
@@ -210,17 +212,14 @@ void Inquiries::judge(Open::iterator entry) {
     if (evidence.unreadable) return;
     if (majority || (overdue && inquiry.purpose != Purpose::kSeek))
       finish(entry, reply::PresumedLost{evidence.silent_for});
-  } else if (evidence.absent + needed > context_.homes.of(inquiry.match).size()) {
-    // Too few homes are left over to have held a saved result.
+  } else if (evidence.unsaved) {
     finish(entry, reply::NoSuchMatch{});
   }
 }
 
 void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
   const bool live = evidence.whereabouts != nullptr && evidence.silent_for < kLostAfter;
-  const bool unsaved =
-      evidence.absent + context_.homes.copies_needed() > context_.homes.of(entry->second.match).size();
-  if (entry->second.purpose == Purpose::kReadResult && live && unsaved)
+  if (entry->second.purpose == Purpose::kReadResult && live && evidence.unsaved)
     return finish(entry, reply::Running{});
   const char* const why = evidence.copy != nullptr
                               ? "the result is on one site, and no second one has taken it yet"

@@ -55,6 +55,7 @@ class Inquiries {
   struct Evidence {
     const store::Copy* copy = nullptr;
     bool saved = false;
+    bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
     bool unreadable = false;                   ///< Some home is up, and its disk is not.
     const Whereabouts* whereabouts = nullptr;  ///< The newest.
     Duration silent_for = Duration::max();     ///< The least.

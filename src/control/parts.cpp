@@ -34,6 +34,7 @@ void Parts::beat() {
   births_.beat();
   leads_.beat();
   saver_.beat();
+  lodge_.beat();
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();

@@ -10,6 +10,7 @@
 #include "control/home.h"
 #include "control/inquiries.h"
 #include "control/inspections.h"
+#include "control/lodge.h"
 #include "control/misfits.h"
 #include "control/recorder.h"
 #include "control/vigil.h"
@@ -55,6 +56,7 @@ class Parts {
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
   Saver saver_{context, watch, detours_, [this](const MatchId& match) { saved(match); }};
+  Lodge lodge_{context, detours_};
   Inquiries inquiries_{context, watch, detours_, saver_};
   Repair repair_{context, watch};
   Archive archive_{context, watch};

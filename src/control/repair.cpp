@@ -15,7 +15,7 @@ constexpr Duration kRetryPeriod = 2s;
 constexpr Duration kRoutinePeriodMin = 10s;
 constexpr Duration kRoutineGap = 200ms;
 
-/// Beyond a slot's homes, only a change of the mesh file leaves its results anywhere, and then on five
+/// Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere, and then on five
 /// sites. So a few such relays, or those of one site, need not be heard from.
 constexpr std::size_t kStragglersPerHundred = 5;
 
@@ -204,7 +204,8 @@ void Repair::on(RelayId from, Fetched fetched) {
     fetched.copies[at].age_s = fetched.ages_s[at];
   const bool other_site = context_.mesh->find(from)->site != context_.me().site;
   for (store::Copy& copy : fetched.copies) {
-    copy.settled |= other_site;
+    // A copy that a seat lodged does not count: an inquiry asks only homes, and must not miss both.
+    copy.settled |= other_site && context_.homes.includes(slot_of(copy.match), from);
     // Outcomes come in order, and a failure ends the pass: so the last one speaks for all.
     const bool last = &copy == &fetched.copies.back();
     consult<store::Done>(question, store::Put{std::move(copy)},

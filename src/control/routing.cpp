@@ -18,7 +18,9 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Kept& kept) { saver_.on(from, kept); },
                  [&](Settled& settled) { home_.on(from, settled); },
                  [&](Ask& ask) { home_.on(from, ask); },
-                 [&](Tell& tell) { inquiries_.on(from, std::move(tell)); },
+                 [&](Tell& tell) {
+                   if (!lodge_.take(tell)) inquiries_.on(from, std::move(tell));
+                 },
                  [&](Vouch& vouch) { inquiries_.on(from, vouch); },
                  [&](Visit& visit) { leads_.on(from, visit); },
                  [&](Visited& visited) { inquiries_.on(from, std::move(visited)); },
@@ -70,6 +72,8 @@ void Parts::hear(PortIndex shard, Report& report) {
                  },
                  [&](report::Stillborn& stillborn) { births_.on(stillborn); },
                  [&](report::Finished& finished) { saver_.save(finished.result); },
+                 [&](report::Unsaved& unsaved) { lodge_.on(unsaved); },
+                 [&](report::Orphaned& orphaned) { home_.on(orphaned); },
                  [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Obeyed& obeyed) { detours_.answer(obeyed.asker, obeyed); },

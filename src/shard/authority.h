@@ -62,6 +62,7 @@ class Authority {
 
   [[nodiscard]] const MatchClock& clock() const { return referee_.clock(); }
   [[nodiscard]] const Ledger& ledger() const { return referee_.ledger(); }
+  [[nodiscard]] Instant lease_end() const { return leader().lease_end(); }
   [[nodiscard]] report::Details::Live details() const;
 
   Pace pace;

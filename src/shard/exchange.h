@@ -59,6 +59,11 @@ struct Saved {
   MatchId match;
 };
 
+/// Answers report::Unsaved: the result is on this relay's disk, and on another site's.
+struct Lodged {
+  MatchId match;
+};
+
 /// Answers report::Seeking. Send nothing if the homes are unavailable.
 struct Sighting {
   MatchId match;
@@ -85,7 +90,7 @@ struct Obey {
 }  // namespace order
 
 using Order = std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved,
-                           order::Sighting, order::Drain, order::Describe, order::Obey>;
+                           order::Lodged, order::Sighting, order::Drain, order::Describe, order::Obey>;
 
 /// Totals since the shard started.
 struct ShardCounters {
@@ -135,6 +140,19 @@ struct Finished {
   MatchResult result;
 };
 
+/// From any seat: the end was committed seconds ago, and the result is still not saved. Repeated every second
+/// until it is, or until order::Lodged.
+struct Unsaved {
+  MatchResult result;
+  std::vector<RelayId> seats;
+};
+
+/// A seat has heard from no authority for seconds. It may have been replaced, or its match may be lost.
+struct Orphaned {
+  MatchId match;
+  Instant since;
+};
+
 /// A player came to a relay with no seat in its match. Repeated while the player keeps asking.
 struct Seeking {
   MatchId match;
@@ -157,7 +175,7 @@ struct Details {
 
     void fields(auto& io) { io(whereabouts, reference, confirmed, players); }
   };
-  std::optional<Live> live;  ///< Nothing unless the shard leads the match.
+  std::optional<Live> live;  ///< Nothing unless the shard leads the match, and holds its lease.
 };
 
 struct Obeyed {
@@ -222,9 +240,9 @@ struct Activity {
 
 }  // namespace report
 
-using Report =
-    std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Finished, report::Seeking,
-                 report::Details, report::Load, report::Activity, report::Obeyed, recording::Cut>;
+using Report = std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Finished,
+                            report::Unsaved, report::Orphaned, report::Seeking, report::Details, report::Load,
+                            report::Activity, report::Obeyed, recording::Cut>;
 
 /// What a shard needs from the thread that runs it.
 class ShardHost : public Outlet {

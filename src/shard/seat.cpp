@@ -10,14 +10,6 @@ constexpr std::int64_t kBacklogMax = 1024;
 /// Behind the replica, for standbys that lag. One that is further back gets a snapshot.
 constexpr std::int64_t kRecordsKept = 96;
 
-constexpr Duration kAdriftAfter = 1s;
-/// A group that is cut apart waits this long to come together.
-constexpr Duration kOrphanWait = 5min;
-/// A drain waits only until the match is presumed lost: 15 s, and up to 2 s more before a home looks. Ours
-/// may be the only home left that knows of it, and after a restart it would count from the beginning.
-constexpr Duration kDrainWait = 17s;
-constexpr Duration kSnapshotWait = 10s;
-constexpr Duration kClosedWait = 500ms;
 /// For each record, so that the estimate follows a trunk that has become slower.
 constexpr Duration kClockCreep = 20us;
 
@@ -114,6 +106,7 @@ void Seat::run(const Moment& moment) {
   if (broken_) return;
   now_ = moment.now;
   poll(moment);
+  if (now_ >= next_review_) review_stay();
   if (!authority_) return;
   authority_->tick(moment);
   leave_office_if_deposed();
@@ -212,34 +205,19 @@ void Seat::trace(Footprint& footprint) {
   authority_->trace(footprint);
 }
 
-down::Route Seat::route(Instant now) const {
+std::vector<RelayId> Seat::relays() const {
   const Seating& seating = group_.log().seating();
   std::vector<RelayId> relays(seating.seats.size());
   std::ranges::transform(seating.seats, relays.begin(), &SeatId::relay);
+  return relays;
+}
+
+down::Route Seat::route(Instant now) const {
+  const Seating& seating = group_.log().seating();
   const bool resigned = group_.resignation().epoch == group_.epoch();
   return commons_.route(charter_.id, group_.epoch(),
                         (resigned ? group_.log().last() : seating.revision).value, group_.authority(now),
-                        relays);
-}
-
-bool Seat::adrift(Instant now) const {
-  return !seeded_ || now - group_.in_touch_at() > kAdriftAfter;
-}
-
-Duration Seat::silence(Instant now) const {
-  return now - std::max(group_.in_touch_at(), commons_.awake_since);
-}
-
-bool Seat::holds_up_drain(Instant now) const {
-  return seeded_ && silence(now) <= kDrainWait;
-}
-
-bool Seat::finished(Instant now) const {
-  if (broken_ || group_.dismissed()) return true;
-  if (authority_) return authority_->done();
-  if (silence(now) <= kClosedWait) return false;
-  // Once it has a snapshot, a recruit may be in a seating that has not reached it.
-  return group_.log().closed() || silence(now) > (seeded_ ? kOrphanWait : kSnapshotWait);
+                        relays());
 }
 
 void Seat::send(SeatId to, const seat::Message& message) {

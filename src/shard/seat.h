@@ -53,6 +53,8 @@ class Seat final : private Courier {
   }
   /// The share of the roster that has never joined, as far as this seat knows.
   [[nodiscard]] double unjoined_share();
+
+  // seat_stay.cpp
   /// It has heard from no authority for so long that the homes may know more than it does.
   [[nodiscard]] bool adrift(Instant now) const;
   /// Its group may yet come together and need its vote. This does not ask whether the relay is draining: the
@@ -60,6 +62,8 @@ class Seat final : private Courier {
   [[nodiscard]] bool holds_up_drain(Instant now) const;
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
+  /// Its result is on this relay's disk and another site's, so a drain need not wait for the homes.
+  void lodged() { lodged_ = true; }
 
   /// What its next tick or append will touch.
   void trace(Footprint& footprint);
@@ -74,6 +78,9 @@ class Seat final : private Courier {
   [[nodiscard]] const Ledger& ledger() const { return authority_ ? authority_->ledger() : replica_.ledger; }
   /// How long it has gone without an authority, while its thread was running.
   [[nodiscard]] Duration silence(Instant now) const;
+  /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
+  void review_stay();
+  [[nodiscard]] std::vector<RelayId> relays() const;
   void adopt(const Snapshot& snapshot);
   void start_tape();
   /// Forgets the records that neither this seat nor its standbys should need.
@@ -92,6 +99,7 @@ class Seat final : private Courier {
   std::unique_ptr<recording::Tape> tape_;  ///< If the match is recorded.
   Instant now_;                            ///< As of the call in progress.
   Instant next_poll_;
+  Instant next_review_ = kLongAgo;
 
   /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.
   MatchClock clock_;
@@ -101,7 +109,10 @@ class Seat final : private Courier {
   bool seeded_ = false;
   bool broken_ = false;      ///< The log made no sense. The group will replace this seat.
   bool all_joined_ = false;  ///< Spares each report of load a trip to the ledger.
+  bool orphaned_ = false;
+  bool lodged_ = false;
   Replica replica_;
+  Instant concluded_at_ = kNever;  ///< When replica_ was first seen to have an outcome.
   std::vector<KeptInputs> kept_;
   Charter charter_;
 };

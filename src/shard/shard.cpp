@@ -36,7 +36,9 @@ class Shard::Parts {
   void receive_trunk(ByteSpan datagram, Instant arrival);
   void handle(RelayId from, const Letter& letter, Instant arrival);
   void answer_invite(RelayId from, const between::Invite& invite);
+  Seat* seat_of(const MatchId& match);
   Authority* authority_of(const MatchId& match);
+  void describe(const order::Describe& question);
 
   Commons commons_;
   Random random_;
@@ -52,40 +54,52 @@ class Shard::Parts {
 
 void Shard::Parts::obey(Order order) {
   scheduler_.read_clock();
-  std::visit(
-      Overloaded{
-          [&](order::UseView& use) {
-            commons_.view = std::move(use.view);
-            commons_.post.set_mesh(commons_.view->mesh);
-          },
-          [&](order::UseGames& use) { commons_.games = std::move(use.games); },
-          [&](order::Found& birth) { found(std::move(birth)); },
-          [&](const order::End& end) {
-            if (Authority* const authority = authority_of(end.match)) authority->end();
-          },
-          [&](const order::Obey& obey) {
-            if (Authority* const authority = authority_of(obey.match)) authority->obey(obey);
-          },
-          [&](const order::Saved& saved) {
-            if (Authority* const authority = authority_of(saved.match)) authority->saved(moment_.now);
-          },
-          [&](const order::Sighting& sighting) {
-            doorway_.relay_sighting(sighting);
-            grandstand_.hear(sighting);
-          },
-          [&](const order::Drain& /*drain*/) { commons_.draining = true; },
-          [&](const order::Describe& describe) {
-            const Authority* const authority = authority_of(describe.match);
-            commons_.host.report(report::Details{
-                describe.request, authority != nullptr ? std::optional(authority->details()) : std::nullopt});
-          },
-      },
-      order);
+  std::visit(Overloaded{
+                 [&](order::UseView& use) {
+                   commons_.view = std::move(use.view);
+                   commons_.post.set_mesh(commons_.view->mesh);
+                 },
+                 [&](order::UseGames& use) { commons_.games = std::move(use.games); },
+                 [&](order::Found& birth) { found(std::move(birth)); },
+                 [&](const order::End& end) {
+                   if (Authority* const authority = authority_of(end.match)) authority->end();
+                 },
+                 [&](const order::Obey& obey) {
+                   if (Authority* const authority = authority_of(obey.match)) authority->obey(obey);
+                 },
+                 [&](const order::Saved& saved) {
+                   if (Authority* const authority = authority_of(saved.match)) authority->saved(moment_.now);
+                 },
+                 [&](const order::Lodged& lodged) {
+                   if (Seat* const seat = seat_of(lodged.match)) seat->lodged();
+                 },
+                 [&](const order::Sighting& sighting) {
+                   doorway_.relay_sighting(sighting);
+                   grandstand_.hear(sighting);
+                 },
+                 [&](const order::Drain& /*drain*/) { commons_.draining = true; },
+                 [&](const order::Describe& question) { describe(question); },
+             },
+             order);
+}
+
+Seat* Shard::Parts::seat_of(const MatchId& match) {
+  Room* const room = rooms_.find(match);
+  return room != nullptr && room->seat ? &*room->seat : nullptr;
 }
 
 Authority* Shard::Parts::authority_of(const MatchId& match) {
-  Room* const room = rooms_.find(match);
-  return room != nullptr && room->seat ? room->seat->authority() : nullptr;
+  Seat* const seat = seat_of(match);
+  return seat != nullptr ? seat->authority() : nullptr;
+}
+
+/// Without its lease an authority may have a successor, which may already have saved the result.
+void Shard::Parts::describe(const order::Describe& question) {
+  report::Details details{question.request};
+  Seat* const seat = seat_of(question.match);
+  if (seat != nullptr && seat->authority() != nullptr && commons_.host.now() < seat->authority()->lease_end())
+    details.live = seat->authority()->details();
+  commons_.host.report(std::move(details));
 }
 
 void Shard::Parts::found(order::Found order) {

@@ -1,0 +1,60 @@
+// How long a seat stays, and what it makes sure of in case its group never finishes the job.
+
+#include "shard/seat.h"
+
+namespace tw {
+namespace {
+
+constexpr Duration kAdriftAfter = 1s;
+/// A group that is cut apart waits this long to come together.
+constexpr Duration kOrphanWait = 5min;
+/// A drain waits only until the match is presumed lost: 15 s, and up to 2 s more before a home looks. Ours
+/// may be the only home left that knows of it, and after a restart it would count from the beginning.
+constexpr Duration kDrainWait = 17s;
+constexpr Duration kSnapshotWait = 10s;
+constexpr Duration kClosedWait = 500ms;
+
+constexpr Duration kReviewPeriod = 1s;
+/// Both outlast a takeover, and any save that has homes to go to.
+constexpr Duration kOrphanedAfter = 5s;
+constexpr Duration kUnsavedAfter = 5s;
+
+}  // namespace
+
+bool Seat::adrift(Instant now) const {
+  return !seeded_ || now - group_.in_touch_at() > kAdriftAfter;
+}
+
+Duration Seat::silence(Instant now) const {
+  return now - std::max(group_.in_touch_at(), commons_.awake_since);
+}
+
+bool Seat::holds_up_drain(Instant now) const {
+  return seeded_ && silence(now) <= kDrainWait;
+}
+
+bool Seat::finished(Instant now) const {
+  if (broken_ || group_.dismissed() || (lodged_ && commons_.draining)) return true;
+  if (authority_) return authority_->done();
+  if (silence(now) <= kClosedWait) return false;
+  // Once it has a snapshot, a recruit may be in a seating that has not reached it.
+  return group_.log().closed() || silence(now) > (seeded_ ? kOrphanWait : kSnapshotWait);
+}
+
+void Seat::review_stay() {
+  next_review_ = now_ + kReviewPeriod;
+  if (!seeded_ || lodged_ || group_.log().closed()) return;
+
+  if (adrift(now_)) catch_up(group_.log().committed() - replayed_);  // No batch will fill now.
+  const bool orphaned = silence(now_) > kOrphanedAfter;
+  if (!std::exchange(orphaned_, orphaned) && orphaned)
+    commons_.host.report(report::Orphaned{match_, now_ - silence(now_)});
+
+  if (broken_ || !replica_.ledger.outcome()) return;
+  concluded_at_ = std::min(concluded_at_, now_);
+  if (now_ - concluded_at_ < kUnsavedAfter) return;
+  commons_.host.report(
+      report::Unsaved{result_of(match_, charter_.spec, *charter_.game, replica_.ledger), relays()});
+}
+
+}  // namespace tw
