@@ -84,3 +84,8 @@ watch the match, as a home would. A seat that was merely replaced costs one look
 The same reading found that an authority whose thread had stalled could describe its match after a successor had saved it, so that a result which one relay
 had given was "still running" at another. My first story for it passed on the old code: a relay that wakes steps down before its control thread can ask. It takes
 a stalled shard under a running control thread. An authority now answers only within its lease, and the simulator holds every run to this.
+
+Neither cure was enough, as 360,000 seeds showed. In one (51653192) both seats died within 5 s, so no orphan was left. A birth that two homes have not
+noted after 350 ms is now noted by the seats' relays as well. In ten the answer was still "running". The four that I traced had a machine suspended with its clock, so that
+it woke with a lease. I could have excused those, as promises 1 and 4 do. But "running" need not rest on a clock at all: either all homes but one lack the
+result, or the authority confirms a tick that it began after the question. The first is the usual case, and spares the visit to the authority.

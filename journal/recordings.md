@@ -82,3 +82,5 @@ whole piece and holds up that stretch for over 250 ms, which probably explains t
 - In the simulator, over 4,000 seeds (half with one fault, half with a storm), all 3,833 matches that had a result replayed. An earlier build, whose dice fell
   differently, lost the last piece in one seed of 1,233: the authority crashed between saving the result and logging that it had, and its successor crashed too. The
   surviving seat never learns that the match is over. That is two sites at once, and the answer is "incomplete".
+  It came up again within the test's 40 seeds, when the dice moved. That seat did hold the committed end, and was only waiting for the record that closes the log. It now
+  cuts its last piece once it is adrift. After that, all 2,896 matches with a result in 3,000 seeds replayed. A survivor that never heard of the commit still cannot.

@@ -114,10 +114,11 @@ void Inquiries::on(RelayId /*from*/, Visited visited) {
     // The order takes effect at the next tick.
     inquiry.ask_at = std::min(inquiry.ask_at, context_.now + kBeat);
   } else if (inquiry.purpose == Purpose::kReadResult) {
-    // An authority may not have heard yet what a reader has already been told.
-    const Evidence evidence = weigh(inquiry);
-    if (!visited.live.whereabouts.ending ||
-        (evidence.complete && evidence.unsaved && evidence.copy == nullptr))
+    // An authority may have a successor that it does not know of, or a result that it has not heard is saved.
+    // Not so if it confirms a tick that it began after we asked, and is not ending.
+    const Whereabouts& now = visited.live.whereabouts;
+    if (!inquiry.first_seen || inquiry.first_seen->epoch != now.epoch) inquiry.first_seen = now;
+    if (!now.ending && visited.live.confirmed > inquiry.first_seen->head)
       return finish(entry, reply::Running{});
     inquiry.ask_at = std::min(inquiry.ask_at, context_.now + 2 * kBeat);
   } else {
@@ -197,6 +198,8 @@ void Inquiries::judge(Open::iterator entry) {
                         order::Sighting{inquiry.match, *evidence.whereabouts});
     return close(entry);
   }
+  if (live && inquiry.purpose == Purpose::kReadResult && evidence.unsaved && evidence.copy == nullptr)
+    return finish(entry, reply::Running{});
   if (live) {
     if (inquiry.visited < evidence.whereabouts->epoch) visit(entry, *evidence.whereabouts, false);
     return;

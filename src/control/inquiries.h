@@ -44,7 +44,8 @@ class Inquiries {
     std::uint64_t layout = 0;
     std::map<RelayId, Tell> told;
     std::set<RelayId> vouched;
-    std::optional<Epoch> visited;  ///< The epoch whose seats were last visited.
+    std::optional<Epoch> visited;           ///< The epoch whose seats were last visited.
+    std::optional<Whereabouts> first_seen;  ///< As the latest authority to answer first gave them.
     BackendOrder order;
     bool sent = false;  ///< The order has left for a seat, so it may be applied whatever we hear.
     std::function<void(const Reply&)> then;  ///< In place of a reply to the host.

@@ -29,7 +29,14 @@ void Leads::announce(const Lead& lead, bool refresh) {
     if (wanted || refresh) detours_.ask(home, Announce{lead.whereabouts, wanted}, round);
     awaited |= wanted;
   }
-  if (awaited) {
+  // Failing two homes, the seats' relays keep the note, so that some disk knows of the match if it is lost.
+  const bool unnoted = lead.aware.size() < context_.homes.copies_needed();
+  if (unnoted && !refresh) {
+    for (const RelayId seat : lead.whereabouts.seats) {
+      if (!context_.homes.includes(slot_of(match), seat)) context_.send(seat, Announce{lead.whereabouts});
+    }
+  }
+  if (awaited || unnoted) {
     announce_at_[match] = context_.now + kRepeatPeriod;
   } else {
     announce_at_.erase(match);

@@ -31,7 +31,7 @@ void Vigil::conclude(const MatchId& match, const Reply& reply) {
     return;
   }
   open_.erase(match);
-  // Its homes know of it. We did because of an orphaned seat, or an older mesh file.
+  // Its homes know of it. We did because of a seat, or of an older mesh file.
   const bool moved =
       std::holds_alternative<reply::Live>(reply) && !context_.homes.includes(slot_of(match), context_.self);
   if (moved || std::holds_alternative<reply::Saved>(reply) || std::holds_alternative<reply::Expired>(reply))

@@ -12,8 +12,9 @@ constexpr Duration kPreVoteSlack = 50ms;
 constexpr Duration kHeadStart = 50ms;
 /// One whose own line is bad has the longest log, and would otherwise win again.
 constexpr Duration kLongHeadStart = 2s;
-/// Its last words are sent this many times, since an heir that misses them waits out the lease.
-constexpr int kFarewells = 4;
+/// Its last words are sent up to this many times, until the next epoch begins. An heir that misses them waits
+/// out the lease, and a bad line, which loses in bursts, is one reason to leave.
+constexpr int kFarewells = 24;
 constexpr Duration kAskPeriodMin = 4ms;
 /// While the lease has long to run. A dead relay's matches all ask at once.
 constexpr Duration kEarlyAskPeriod = 12ms;

@@ -45,6 +45,11 @@ void Tape::take(const Log& log) {
   if (ended_) cut(true);
 }
 
+void Tape::conclude(const Log& log) {
+  if (!ended_) take(log);
+  if (!std::exchange(ended_, true)) cut(true);
+}
+
 void Tape::finish(const Log& log) {
   if (ended_) return;
   take(log);

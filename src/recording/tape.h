@@ -20,6 +20,8 @@ class Tape {
 
   /// Call it before the log is cut.
   void follow(const Log& log, bool leading);
+  /// The end is committed, and the record that closes the log may never come.
+  void conclude(const Log& log);
   /// The seat is going.
   void finish(const Log& log);
 

@@ -52,7 +52,9 @@ void Seat::review_stay() {
 
   if (broken_ || !replica_.ledger.outcome()) return;
   concluded_at_ = std::min(concluded_at_, now_);
-  if (now_ - concluded_at_ < kUnsavedAfter) return;
+  const bool overdue = now_ - concluded_at_ >= kUnsavedAfter;
+  if (tape_ && (overdue || adrift(now_))) tape_->conclude(group_.log());
+  if (!overdue) return;
   commons_.host.report(
       report::Unsaved{result_of(match_, charter_.spec, *charter_.game, replica_.ledger), relays()});
 }

@@ -84,6 +84,27 @@ TEST(Recordings, OnlyTheAuthoritySendsAndOnlyTwoHomesStore) {
   }
 }
 
+TEST(Recordings, AreFinishedByASeatThatOutlivesTheOthersAtTheEnd) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Recorded story(region(), seed);
+    Fixture& match = story.play_recorded();
+    const std::vector<RelayId> seats = match.roll().newest().seats;
+    for (const auto& machine : story.machines) fault::slow_disk(story, machine->node(), 300ms, 1s);
+    bool finished = false;
+    story.on_report = [&](Node /*relay*/, const Report& report) {
+      finished |= std::holds_alternative<report::Finished>(report);
+    };
+    match.end();
+    ASSERT_TRUE(story.run_until([&] { return finished; }, 2s));
+    story.on_report = nullptr;
+    story.run_for(100ms);
+    for (const RelayId seat : {seats[0], seats[1]}) fault::crash(story, node_of(seat), 1s);
+    story.run_for(4s);
+    ASSERT_TRUE(match.result());
+    EXPECT_EQ(story.verify(match, 0), std::nullopt) << seed;
+  }
+}
+
 TEST(Recordings, AnUnrecordedMatchCutsNothing) {
   Recorded story;
   bool cut = false;

@@ -21,6 +21,13 @@ Reply ask(Story& story, Node relay, Request request) {
   return reply->value_or(reply::Unavailable{});
 }
 
+bool is_reported_lost(Story& story, const MatchId& match) {
+  const Reply reply = ask(story, 0, request::Endings{});
+  return std::ranges::any_of(std::get<reply::Endings>(reply).endings, [&](const MatchEnding& ending) {
+    return ending.match == match && ending.presumed_lost;
+  });
+}
+
 TEST(Drain, EndsWithItsMatchThoughTheHomesHaveLeft) {
   for (std::uint64_t seed = 1; seed <= 24; ++seed) {
     SCOPED_TRACE(seed);
@@ -79,11 +86,29 @@ TEST(Feed, ReportsALostMatchThatOnlyAnOrphanKnowsOf) {
       if (machine->node() != orphan) fault::crash(story, machine->node(), 1s, fault::Disk::kEmpty);
     }
     story.run_for(22s);
-    const Reply reply = ask(story, orphan, request::Endings{});
-    const auto is_the_loss = [&](const MatchEnding& ending) {
-      return ending.match == id && ending.presumed_lost;
-    };
-    EXPECT_EQ(std::ranges::count_if(std::get<reply::Endings>(reply).endings, is_the_loss), 1);
+    EXPECT_TRUE(is_reported_lost(story, id));
+  }
+  EXPECT_GT(unknown, 0);
+}
+
+TEST(Feed, ReportsALostMatchThatWasBornOutOfItsHomesReach) {
+  int unknown = 0;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story(three_pairs(), seed);
+    const NodeSet firsts = 0b010101;
+    fault::partition(story, firsts, kForGood);
+    story.run_for(1s);
+    const MatchId id = story.play(wired(2)).id();
+    const NodeSet seated = story.roll(id).nodes();
+    const Homes homes(*story.mesh);
+    if (std::ranges::any_of(homes.of(id), [&](RelayId home) { return (seated >> node_of(home) & 1) != 0; }))
+      continue;
+    ++unknown;
+    for (const auto& machine : story.machines) fault::crash(story, machine->node(), 1s);
+    story.heal();
+    story.run_for(20s);
+    EXPECT_TRUE(is_reported_lost(story, id));
   }
   EXPECT_GT(unknown, 0);
 }
@@ -95,6 +120,11 @@ TEST(Result, IsNotCalledRunningByAnAuthorityThatSleptThroughItsEnd) {
     Fixture& match = story.play(wired(2));
     const Node sleeper = match.authority();
     fault::pause_inside(story, sleeper, 5s, false);
+    if (seed % 2 == 0) {
+      story.distrust_leases();
+      story.timeline.after(100ms,
+                           [&] { story.machines[sleeper]->clock.stand_still(story.timeline.now(), 4700ms); });
+    }
     story.timeline.after(100ms, [&] { fault::isolate(story, sleeper, kForGood); });
     story.timeline.after(1s, [&] { match.end(); });
     std::optional<Reply> reply;
