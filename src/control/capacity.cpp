@@ -1,5 +1,6 @@
 #include "control/capacity.h"
 
+#include <cmath>
 #include <map>
 
 namespace tw::control {
@@ -9,6 +10,10 @@ namespace {
 
 /// What our own matches and a failed neighbour's may come to.
 constexpr double kBusyLimit = 0.85;
+/// What our own may come to: as a rule, and at their dearest of late. Frames are late from about the second,
+/// and a shared host's speed can fall by a third for a second at a time.
+constexpr double kBusyPunctual = 0.7;
+constexpr double kBusyPunctualAtPeak = 0.8;
 /// Below this a relay takes its own players' matches whatever it holds in reserve: a certain detour for
 /// them is worse than a possible squeeze, which shedding would end.
 constexpr double kBusyAlwaysOpen = 0.5;
@@ -27,6 +32,9 @@ constexpr double kGuessedCost = 0.002;
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
 constexpr double kCostSmoothing = 0.06;
+constexpr double kPeakFading = 0.005;
+/// Times the present cost. A higher peak was a stall or a flood, and would take minutes to fade.
+constexpr double kPeakMax = 2;
 
 double weight_of(const report::Load& load) {
   return load.leading + RelayLoad::kStandbyWeight * load.standing_by;
@@ -47,6 +55,10 @@ void Capacity::on(PortIndex port, report::Load load) {
   lane.mean_work += kCostSmoothing * (std::max(0.0, busy - kIdleBusy) - lane.mean_work);
   lane.mean_weight += kCostSmoothing * (weight_of(load) - lane.mean_weight);
   lane.mean_joined += kCostSmoothing * (joined_weight_of(load) - lane.mean_joined);
+  // When matches leave, the load takes a while to follow. So does this weight.
+  const double cost = (lane.busy - kIdleBusy) / std::max({weight_of(load), lane.mean_weight, 1.0});
+  lane.peak_cost = std::min(std::lerp(lane.peak_cost, cost, kPeakFading), kPeakMax * cost);
+  if (lane.busy > kBusyAlwaysOpen) lane.peak_cost = std::max(lane.peak_cost, cost);
   const bool overloaded = lane.busy > (load.slowed > 0 ? kBusyOverloadedIfSlowing : kBusyOverloaded);
   lane.overloaded_since = overloaded ? std::min(lane.overloaded_since, context_.now) : kNever;
   lane.last = std::move(load);
@@ -94,11 +106,13 @@ RelayLoad Capacity::load() const {
   RelayLoad load;
   double busy = 0;
   double used = 0;
+  double used_at_peak = 0;
   for (const Lane& lane : lanes_) {
     load.leading += lane.last.leading + lane.ordered;
     load.standing_by += lane.last.standing_by;
     busy += lane.busy;
     used += committed(lane, cost);
+    used_at_peak += committed(lane, std::max(cost, lane.peak_cost));
   }
   const auto threads = static_cast<double>(lanes_.size());
   load.busy_permille = static_cast<std::uint16_t>(1000 * busy / threads);
@@ -106,7 +120,9 @@ RelayLoad Capacity::load() const {
   if (context_.draining) return load;
 
   const double spare = std::max(0.0, kBusyLimit * threads - used - reserve(cost));
-  const double open = std::max(spare, kBusyAlwaysOpen * threads - used);
+  const double punctual =
+      std::min(kBusyPunctual * threads - used, kBusyPunctualAtPeak * threads - used_at_peak);
+  const double open = std::max({0.0, std::min(spare, punctual), kBusyAlwaysOpen * threads - used});
   load.spare_millicores = static_cast<std::uint32_t>(1000 * spare);
   load.room = static_cast<std::uint32_t>(std::min(open / cost, 1e6));
   // However dear the last matches were, an empty relay can try another.

@@ -33,6 +33,7 @@ class Capacity {
     double mean_work = 0;       ///< This and the next are smoothed over seconds. Their ratio is a cost.
     double mean_weight = 0;
     double mean_joined = 0;  ///< The part of that weight whose players have come.
+    double peak_cost = 0;    ///< The most that a match has cost lately, while the thread was well loaded.
     Instant overloaded_since = kNever;
   };
 

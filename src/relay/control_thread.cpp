@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "net/clock.h"
 
 namespace tw {
@@ -29,6 +31,7 @@ ControlThread::ControlThread(Setup setup)
       plane_({setup.self, fresh_secret()}, setup.mesh, setup.games, *this, net::now()),
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
       shelf_(std::make_unique<ShelfThread>(std::move(setup.shelf), doorbell_)),
+      cpus_(std::move(setup.cpus)),
       port_counters_(setup.shard_ports.size()) {
   const std::uint64_t threads = setup.shard_ports.size();
   for (std::unique_ptr<net::Port>& port : setup.shard_ports) {
@@ -37,7 +40,7 @@ ControlThread::ControlThread(Setup setup)
                                    .egress_bytes_per_s = (setup.egress_bytes_per_s + threads - 1) / threads};
     shards_.push_back(
         std::make_unique<ShardThread>(settings, plane_.view(), setup.games, std::move(port), doorbell_));
-    if (!setup.cpus.empty()) shards_.back()->pin(setup.cpus.at(shards_.size() - 1));
+    if (!cpus_.empty()) shards_.back()->pin(cpus_.at(shards_.size() - 1));
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -110,6 +113,7 @@ void ControlThread::turn() {
     heard = true;
   });
   hear_shards(net::now());
+  meter_sleep(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
   if (auto shelved = shelf_->take_shelved()) plane_.shelved(std::move(*shelved), net::now());
   run_tasks(true);
@@ -140,6 +144,18 @@ void ControlThread::hear_shards(Instant now) {
       const std::scoped_lock lock(mutex_);
       port_counters_[index] = std::get<net::PortCounters>(news);
     });
+  }
+}
+
+/// Here, because on a large machine the reading takes longer than a shard can spare.
+void ControlThread::meter_sleep(Instant now) {
+  if (cpus_.empty() || now < next_metering_) return;
+  next_metering_ = now + SleepMeter::kPeriod;
+  std::ifstream stat("/proc/stat");
+  const std::map<int, net::CoreTimes> cores = net::read_core_times(stat);
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    if (const auto core = cores.find(cpus_[index]); core != cores.end())
+      shards_[index]->meter_sleep(core->second, net::now());
   }
 }
 

@@ -55,6 +55,7 @@ class ControlThread final : private ControlHost {
   void run(const std::stop_token& stop);
   void turn();
   void hear_shards(Instant now);
+  void meter_sleep(Instant now);
   void run_tasks(bool running);
   void finish();
 
@@ -64,6 +65,8 @@ class ControlThread final : private ControlHost {
   std::unique_ptr<DiskThread> disk_;
   std::unique_ptr<ShelfThread> shelf_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
+  std::vector<int> cpus_;  ///< One for each shard, or none.
+  Instant next_metering_ = kLongAgo;
   std::unordered_map<RequestId, std::function<void(Reply)>> open_requests_;
   RequestId next_request_ = 1;
   RelayLog log_;

@@ -42,6 +42,14 @@ void ShardThread::pin(int cpu) {
   }
 }
 
+void ShardThread::meter_sleep(const net::CoreTimes& core, Instant now) {
+  meter_.note({.now = now,
+               .slept = slept_in_all_.load(std::memory_order_relaxed),
+               .idle = core.idle,
+               .others_user = core.user - net::user_time_of(thread_.native_handle())});
+  sleep_taken_.store(meter_.taken_share(), std::memory_order_relaxed);
+}
+
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
   while (!stop.stop_requested()) {
@@ -64,6 +72,9 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     net::sleep_until(wake);
     // Waiting for a core after the timer fired is not spare time: no match could have used it.
     slept = wake - finished;
+    slept_in_all_.store(slept_in_all_.load(std::memory_order_relaxed) + slept, std::memory_order_relaxed);
+    // Nor is what the kernel took meanwhile.
+    slept -= std::chrono::duration_cast<Duration>(slept * sleep_taken_.load(std::memory_order_relaxed));
   }
 }
 

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
+#include "net/core_times.h"
 #include "net/doorbell.h"
 #include "net/port.h"
 #include "relay/channel.h"
 #include "relay/shard_heap.h"
+#include "relay/sleep_meter.h"
 #include "shard/shard.h"
 
 namespace tw {
@@ -21,6 +24,8 @@ class ShardThread final : private ShardHost {
 
   /// Throws std::system_error if the process may not use that core.
   void pin(int cpu);
+  /// From the control thread, once each SleepMeter::kPeriod, for the core that it is pinned to.
+  void meter_sleep(const net::CoreTimes& core, Instant now);
 
   /// The control plane's ends of the two channels.
   Channel<Order>& orders() { return orders_; }
@@ -46,6 +51,9 @@ class ShardThread final : private ShardHost {
   bool thronged_ = false;  ///< Frames may wait for a cheaper way out.
   std::uint64_t received_ = 0;
   Instant next_counters_ = kLongAgo;
+  SleepMeter meter_;  ///< The control thread's. The two threads share the next two.
+  std::atomic<Duration> slept_in_all_{};
+  std::atomic<double> sleep_taken_{0};
   ShardHeap heap_;
   std::jthread thread_;
 };

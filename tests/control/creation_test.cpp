@@ -195,6 +195,63 @@ TEST(Admission, MatchesAreNotCheapWhileTheirPlayersLoad) {
   for (const Relay& relay : world.mesh().relays) EXPECT_LT(world.shards().demand(relay.id), 0.85);
 }
 
+/// Asks for a match in London every 25 ms. Its relay is heir to none, so no reserve holds it back.
+void press_london(World& world, Duration duration) {
+  for (const Instant end = world.now() + duration; world.now() < end; world.run_for(25ms)) {
+    world.ask(world.relay_at("london"), world.lobby_in("london"),
+              [](const Reply& reply) { EXPECT_TRUE(is<reply::Created>(reply)); });
+  }
+  world.run_for(200ms);
+}
+
+/// London has one thread, and the others have room for all that it spills.
+Plan small_london() {
+  return {{"london"}, {"amsterdam", 1, 8}, {"paris", 1, 8}, {"frankfurt", 1, 8}};
+}
+
+TEST(Admission, ARelayWithNothingInReserveSpillsBeforeItsFramesAreLate) {
+  World world(small_london());
+  world.shards().match_cost = 0.004;
+  world.shards().standby_cost = 0.0012;
+  press_london(world, 8s);
+  EXPECT_NEAR(world.shards().demand(world.relay_at("london")), 0.7, 0.03);
+}
+
+TEST(Admission, ALullIsNotTakenForRoom) {
+  World world(small_london());
+  const RelayId london = world.relay_at("london");
+  const auto set_cost = [&](double cost) {
+    world.shards().match_cost = cost;
+    world.shards().standby_cost = 0.3 * cost;
+  };
+  set_cost(0.004);
+  press_london(world, 3500ms);
+  const std::size_t led = world.led_at("london");
+  ASSERT_NEAR(world.shards().demand(london), 0.58, 0.02);
+
+  set_cost(0.006);  // As when a neighbour on the host takes the other half of the core.
+  world.run_for(1s);
+  set_cost(0.004);
+  world.run_for(2s);
+  press_london(world, 1s);
+  EXPECT_EQ(world.led_at("london"), led);
+
+  world.run_for(40s);
+  press_london(world, 1s);
+  EXPECT_GT(world.shards().demand(london), 0.65);
+}
+
+TEST(Admission, AStallOfANearlyEmptyRelayIsNotItsMatchesCost) {
+  World world(small_london());
+  world.create("london");
+  world.shards().match_cost = 1;
+  world.run_for(500ms);
+  world.shards().match_cost = 0.004;
+  world.run_for(3s);
+  press_london(world, 8s);
+  EXPECT_GT(world.shards().demand(world.relay_at("london")), 0.65);
+}
+
 TEST(Admission, OpensAgainWhenTheCauseEnds) {
   World world(europe(3));
   world.surge("london", 30);

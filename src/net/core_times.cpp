@@ -1,0 +1,42 @@
+#include "net/core_times.h"
+
+#include <unistd.h>
+
+#include <sstream>
+#include <string>
+
+#include "net/clock.h"
+
+namespace tw::net {
+
+std::map<int, CoreTimes> read_core_times(std::istream& stat) {
+  const Duration step = Duration{1s} / sysconf(_SC_CLK_TCK);
+  std::map<int, CoreTimes> cores;
+  std::string line;
+  std::getline(stat, line);  // The sum of them all.
+  while (std::getline(stat, line) && line.starts_with("cpu")) {
+    std::istringstream fields(line.substr(3));
+    int core = 0;
+    std::int64_t user = 0;
+    std::int64_t nice = 0;
+    std::int64_t system = 0;
+    std::int64_t idle = 0;
+    std::int64_t iowait = 0;
+    if (fields >> core >> user >> nice >> system >> idle >> iowait)
+      cores[core] = {.idle = (idle + iowait) * step, .user = (user + nice) * step};
+  }
+  return cores;
+}
+
+Duration user_time_of(pthread_t thread) {
+  // The low bits of a CPU clock's id say what it counts. The C library only gives out the one for all time.
+  constexpr clockid_t kKindBits = 3;
+  constexpr clockid_t kUserOnly = 1;
+  clockid_t clock{};
+  pthread_getcpuclockid(thread, &clock);
+  timespec time{};
+  clock_gettime((clock & ~kKindBits) | kUserOnly, &time);
+  return to_duration(time);
+}
+
+}  // namespace tw::net

@@ -1,0 +1,50 @@
+#include "relay/shard_thread.h"
+
+#include <gtest/gtest.h>
+
+#include "net/clock.h"
+
+namespace tw {
+namespace {
+
+/// Hears nothing, and takes about half of an empty shard's time to do so.
+class SlowPort final : public net::Port {
+ public:
+  Batch receive() override {
+    net::sleep_until(net::now() + 3ms);
+    return {{}, net::now()};
+  }
+  ByteSpan datagram(const Address& /*to*/, std::size_t size, Instant /*not_after*/) override {
+    return ByteSpan(buffer_).first(size);
+  }
+  void flush() override {}
+  [[nodiscard]] Address address() const override { return {}; }
+  [[nodiscard]] int descriptor() const override { return -1; }
+  [[nodiscard]] net::PortCounters counters() const override { return {}; }
+
+ private:
+  Bytes buffer_ = Bytes(net::kPayloadBytesMax);
+};
+
+TEST(ShardThread, IsFullWhenItsCoreIsNeverIdleThoughItSleeps) {
+  const auto mesh = std::make_shared<Mesh>();
+  mesh->sites = {{"a"}};
+  mesh->relays = {{RelayId{1}, "a", 0, 1}};
+  net::Doorbell control;
+  ShardThread shard({.port = 1}, std::make_shared<MeshView>(mesh, RelayId{1}), {},
+                    std::make_unique<SlowPort>(), control);
+
+  double busiest = 0;
+  for (const Instant give_up = net::now() + 30s; busiest < 0.9 && net::now() < give_up;) {
+    shard.meter_sleep({}, net::now());
+    net::sleep_until(net::now() + SleepMeter::kPeriod);
+    shard.news().receive([&](const ShardThread::News& news) {
+      if (const auto* const load = std::get_if<report::Load>(std::get_if<Report>(&news)))
+        busiest = std::max(busiest, load->busy);
+    });
+  }
+  EXPECT_GE(busiest, 0.9);
+}
+
+}  // namespace
+}  // namespace tw
