@@ -149,7 +149,8 @@ Instant Group::campaign(const Moment& moment) {
   if (!candidate->trial && has_majority()) {
     in_touch_at_ = now;
     const Duration wait = now - candidate->stood_at;
-    Leader& elected = role_.emplace<Leader>(self_, epoch_, log_, courier_, now);
+    Leader& elected =
+        role_.emplace<Leader>(self_, epoch_, log_, courier_, now, shortest_log_.value_or(log_.last()));
     elected.elected_after(wait, now);
     elected.review(moment);
     return now;
@@ -187,6 +188,7 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
     return;
   }
   if (leader() != nullptr) return;
+  shortest_log_ = std::min(request.last, shortest_log_.value_or(request.last));
   release_lease(request.released, now);
   if (now < lease_end_ - (request.trial ? lease_ - kSuspicion : Duration{})) return;
 
@@ -205,10 +207,15 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
                          epoch_ > resignation_.epoch &&
                          log_.seating().rank(candidate) < log_.seating().rank(self_) &&
                          std::exchange(gave_way_in_, epoch_) != epoch_;
+  // The one that we stood aside for is starting again.
+  const bool has_lost =
+      request.trial && request.epoch > epoch_ && !granted && stood_aside_in_ == epoch_ && !voted_for_;
   if (backed || under_way || gives_way) {
     const Candidate* const own = std::get_if<Candidate>(&role_);
     if (own == nullptr || own->trial || gives_way) role_.emplace<Follower>();
-    defer_until_ = now + round();
+    defer_until_ = std::max(now + round(), under_way ? defer_until_ : kLongAgo);
+  } else if (has_lost && defer_until_ <= now + round()) {
+    defer_until_ = std::min(defer_until_, now);  // A deposed authority's longer head start stands.
   }
   courier_.send(candidate, seat::Vote{self_.token, granted ? request.epoch : epoch_, request.trial, granted});
 }
@@ -231,7 +238,12 @@ void Group::count(SeatId voter, const seat::Vote& vote, Instant now) {
   Candidate* const candidate = std::get_if<Candidate>(&role_);
   if (candidate == nullptr) return;
   if (!vote.granted) {
-    if (vote.epoch > epoch_) enter_epoch(vote.epoch, now);
+    if (vote.epoch > epoch_) return enter_epoch(vote.epoch, now);
+    if (candidate->trial || vote.trial || vote.epoch != epoch_) return;
+    if (std::ranges::count(candidate->opponents, voter) == 0) candidate->opponents.push_back(voter);
+    // Those who refused us wait for a round, unless they see that we have lost.
+    if (candidate->opponents.size() + log_.seating().majority() > log_.seating().seats.size())
+      stand(true, now);
     return;
   }
   if (vote.trial != candidate->trial || vote.epoch != (vote.trial ? epoch_ + 1 : epoch_)) return;

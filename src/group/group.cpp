@@ -11,7 +11,7 @@ void Group::found(Instant now) {
   epoch_ = Epoch{1};
   voted_for_ = self_;
   log_.restart_after(LogIndex{}, Epoch{}, Seating{.seats = {self_}});
-  role_.emplace<Leader>(self_, epoch_, log_, courier_, now);
+  role_.emplace<Leader>(self_, epoch_, log_, courier_, now, log_.last());
 }
 
 std::optional<Snapshot> Group::receive(RelayId from, const seat::Message& message, Instant arrival,
@@ -23,9 +23,7 @@ std::optional<Snapshot> Group::receive(RelayId from, const seat::Message& messag
   };
   std::visit(Overloaded{
                  [&](const seat::Append& append) {
-                   if (!obeys(from, append.heading, arrival, now)) return;
-                   follow(now);
-                   accept(append, now);
+                   if (obeys(from, append.heading, arrival, now)) accept(append, now);
                  },
                  [&](const seat::Call& call) {
                    if (obeys(from, call.heading, arrival, now)) answer_call(call, now);
@@ -80,6 +78,7 @@ void Group::follow(Instant now) {
   if (resignation_.epoch == epoch_) return;
   role_.emplace<Follower>();
   in_touch_at_ = now;
+  shortest_log_.reset();
 }
 
 void Group::grant_lease(Instant now) {
@@ -102,12 +101,20 @@ void Group::accept(const seat::Append& append, Instant now) {
     return index <= log_.committed() || (index <= log_.last() && log_.epoch_at(index) == epoch);
   };
   if (log_.seating().seats.empty() || !agrees(append.previous, append.previous_epoch)) {
-    grant_lease(now);
+    // An authority that does not mend the gap can commit nothing with us, so its appends hold back no
+    // election. A new one is given a lease in which to find out what we lack.
+    if (lease_end_ == kLongAgo || !log_.seating().has(self_)) {
+      follow(now);
+      grant_lease(now);
+    } else if (resignation_.epoch != epoch_) {
+      in_touch_at_ = now;
+    }
     // Our last record may be of a dead epoch, but what is committed is in the authority's log too.
     answer(true, log_.epoch_at(log_.last()) == epoch_ ? log_.last() : log_.committed());
     return;
   }
 
+  follow(now);
   LogIndex index = append.previous;
   for (Reader reader(append.records); !reader.empty();) {
     const auto encoded = reader.read<ByteView>();

@@ -73,6 +73,7 @@ class Group {
     Instant round_end;
     Instant next_ask = kLongAgo;
     std::vector<SeatId> supporters{};  ///< Itself among them.
+    std::vector<SeatId> opponents{};
   };
 
   // group.cpp: following an authority.
@@ -118,6 +119,8 @@ class Group {
   Instant defer_until_ = kLongAgo;  ///< A better candidate is standing.
   Epoch stood_aside_in_;            ///< For a candidate that we refused.
   Epoch gave_way_in_;               ///< To a candidate of better rank that insisted.
+  /// The shortest log of any rival since we last followed an authority.
+  std::optional<LogIndex> shortest_log_;
   seat::Resign resignation_;
   struct Farewell {
     std::vector<Leader::Unfinished> standbys;

@@ -8,6 +8,11 @@ namespace tw {
 namespace {
 
 constexpr std::size_t kAppendBytesMax = 4096;
+/// Records are repeated unasked for this long after a gap, while they fit in one datagram.
+constexpr Duration kRepeatSpan = 2s;
+constexpr std::size_t kRepeatBytesMax = 1024;
+/// The seats that elected us may lack this many of our predecessor's records without having lost any.
+constexpr std::int64_t kRecordsInFlight = 3;
 constexpr Duration kLeaseBeyondRoundTrip = 100ms;
 /// In leases. On a bad enough link an authority hears answers, but too late for any to let it publish.
 constexpr int kLeaselessMax = 5;
@@ -35,10 +40,14 @@ Shipment append_after(LogIndex previous, const seat::Heading& heading, const Log
           run.last};
 }
 
-Leader::Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now)
+Leader::Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now, LogIndex shortest_log)
     : self_(self), epoch_(epoch), log_(log), courier_(courier), excused_at_(now) {
+  const LogIndex in_flight_after = log.last() - std::min(kRecordsInFlight, log.last() - log.base());
   for (const SeatId id : log.seating().seats) {
-    if (id != self) add_standby(id, now).member = true;
+    if (id == self) continue;
+    Standby& standby = add_standby(id, now);
+    standby.member = true;
+    standby.presumed = std::min(in_flight_after, shortest_log);
   }
 }
 
@@ -98,6 +107,7 @@ void Leader::review(const Moment& moment) {
   in_doubt_ =
       moment.heard_until - since > kSuspicion && moment.silence_reached(since + lease() - kAnswerSlack);
   if (!in_doubt_) return;
+  doubted_at_ = moment.now;
   waived_ = log_.last();
   for (Standby& standby : standbys_) {
     standby.lease_end = kLongAgo;
@@ -127,7 +137,7 @@ void Leader::replicate(Standby& standby, Instant now) {
   }
   if (standby.sent >= log_.last() || standby.sent < log_.base()) return;
 
-  const Shipment run = append_after(standby.sent, heading(standby), log_);
+  const Shipment run = append_after(start_for(standby, now), heading(standby), log_);
   courier_.send(standby.id, run.message);
   standby.link.asked();
   standby.sent = run.last;
@@ -135,6 +145,15 @@ void Leader::replicate(Standby& standby, Instant now) {
     standby.timed = run.last;
     standby.timed_from = now;
   }
+}
+
+/// A record is of no use without the one before it, and mending a gap takes two more datagrams, either of
+/// which may be lost too. So where a gap is likely, each append repeats what is not yet acknowledged.
+LogIndex Leader::start_for(const Standby& standby, Instant now) const {
+  if (!standby.member || (established() && !is_losing(now))) return standby.sent;
+  const LogIndex start = std::max({standby.held, standby.presumed, log_.base()});
+  const std::size_t room = established() ? kRepeatBytesMax : kAppendBytesMax;
+  return start < standby.sent && log_.run_from(start + 1, room).last == log_.last() ? start : standby.sent;
 }
 
 Leader::Standby* Leader::answering(RelayId from, Epoch epoch, std::uint8_t tag, Instant arrival) {
@@ -155,7 +174,11 @@ void Leader::receive(RelayId from, const seat::Ack& ack, Instant arrival, Instan
 
   standby->link.answered(!standby->late && (!ack.gap || now < standby->may_rewind));
   if (ack.gap) {
-    if (standby->member) standby->missed_at = now;
+    if (standby->member) {
+      standby->missed_at = now;
+      standby->presumed = ack.index;
+      losing_until_ = now + kRepeatSpan;
+    }
     if (now < standby->may_rewind) return;
     standby->may_rewind = now + standby->round_trip + kAnswerSlack;
     standby->sent = std::max(standby->held, ack.index);

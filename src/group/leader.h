@@ -34,6 +34,7 @@ class Leader {
     seat::Condition condition;
     LogIndex held;  ///< Its log is known to agree with ours up to here.
     LogIndex sent;
+    LogIndex presumed;              ///< Its log probably agrees with ours up to here.
     Instant heard;                  ///< Starts as when we began to expect answers.
     Instant asked = kNever;         ///< When we first sent it something after that.
     Instant lease_end = kLongAgo;   ///< It has promised not to vote until then, on our clock.
@@ -48,7 +49,8 @@ class Leader {
     std::unique_ptr<SnapshotSender> snapshot;
   };
 
-  Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now);
+  /// `shortest_log` is the end of the shortest that another seat is known to have.
+  Leader(SeatId self, Epoch epoch, Log& log, Courier& courier, Instant now, LogIndex shortest_log);
 
   /// Writes a record and sends it. An urgent one goes to every standby at once.
   LogIndex append(Record::Kind kind, ByteView payload, Instant now, bool urgent = false);
@@ -66,6 +68,14 @@ class Leader {
   /// No majority has answered for a lease. They may be late, or we may be deaf, so it sends calls and no
   /// records. Standbys that were answering all along then elect a successor, and late ones answer.
   [[nodiscard]] bool in_doubt() const { return in_doubt_; }
+  [[nodiscard]] Instant doubted_at() const { return doubted_at_; }
+  /// A member has lately missed a record.
+  [[nodiscard]] bool is_losing(Instant now) const { return now < losing_until_; }
+  /// And some link is poor.
+  [[nodiscard]] bool is_losing_much(Instant now) const {
+    return is_losing(now) &&
+           std::ranges::any_of(standbys_, [](const Standby& standby) { return standby.link.is_poor(); });
+  }
   /// When it should give up, if no majority grants it a lease.
   [[nodiscard]] Instant abandoned_at() const;
   [[nodiscard]] Duration lease() const;
@@ -103,6 +113,8 @@ class Leader {
   Standby* answering(RelayId from, Epoch epoch, std::uint8_t tag, Instant arrival);
   [[nodiscard]] seat::Heading heading(const Standby& standby) const;
   void replicate(Standby& standby, Instant now);
+  /// The record after which its next append starts.
+  [[nodiscard]] LogIndex start_for(const Standby& standby, Instant now) const;
   [[nodiscard]] bool can_wait(const Standby& standby, Instant now) const;
   void time_answer(Standby& standby, LogIndex index, Instant arrival);
   void advance_commit();
@@ -125,6 +137,8 @@ class Leader {
   Instant excused_at_;
   RecentPeak delay_;     ///< Of the answers that commits waited for, beyond the distance.
   Duration patience_{};  ///< What that and our own lag call for.
+  Instant losing_until_ = kLongAgo;
+  Instant doubted_at_ = kLongAgo;
   bool in_doubt_ = false;
   bool saw_divergence_ = false;
   LogIndex waived_;  ///< No record up to this one earns a lease.

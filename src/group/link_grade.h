@@ -30,6 +30,7 @@ class LinkGrade {
 
   /// One stall spoils two spells at most: those in which it begins and ends.
   [[nodiscard]] bool is_bad() const { return poor_spells_ >= 3; }
+  [[nodiscard]] bool is_poor() const { return poor_spells_ > 0; }
   [[nodiscard]] bool is_good() const { return poor_spells_ == 0 && !silent_; }
 
  private:

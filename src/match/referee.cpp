@@ -11,6 +11,9 @@ constexpr std::int64_t kOutageTicksMax = 52;
 /// The head waits this far past the confirmed tick, which bounds the states held while commits stall.
 constexpr std::int64_t kUnconfirmedTicksMax = 320;
 constexpr std::size_t kDraftBytesMax = 48 * 1024;
+constexpr Duration kSealPause = 50ms;
+/// By then the players have heard that a pause is over.
+constexpr Duration kSealNews = 100ms;
 constexpr Duration kUnattendedMax = 60s;
 constexpr Duration kMatchLengthMax = 24h;
 
@@ -165,7 +168,11 @@ void Referee::simulate() {
     if (player.presence == Ledger::Presence::kPresent) passed = std::min(passed, player.last_stamp);
   }
   const Tick seal = std::min(head, std::max({passed, due_ - std::int64_t{window_ticks_}, floor_}));
-  if (seal <= ledger_.sealed() && !ledger_.ending()) return;
+  if (seal <= ledger_.sealed() && !ledger_.ending()) {
+    if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
+    return;
+  }
+  seal_moved_ = due_;
   while (ledger_.sealed() < seal) ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
   sealed_hash_ = hash_state(rollback_.state(ledger_.sealed()));
   look_for_the_end();
@@ -211,6 +218,10 @@ bool Referee::is_settled(PlayerIndex player) const {
   std::uint32_t seated = draft_.seated;
   for (const Gate::Mark& mark : gate_.pending()) seated |= mark.seated;
   return gate_.open() && ((seated >> player) & 1) == 0;
+}
+
+bool Referee::seal_flows() const {
+  return seal_moved_ == due_ && due_ - seal_paused_ > clock_.ticks_in(kSealNews);
 }
 
 void Referee::copy_to(Replica& replica) const {

@@ -77,6 +77,8 @@ class Referee {
   [[nodiscard]] ByteView state(Tick tick) const { return rollback_.state(tick); }
   /// The player's last join, leave or command is committed.
   [[nodiscard]] bool is_settled(PlayerIndex player) const;
+  /// The seal has just moved, and has not paused lately.
+  [[nodiscard]] bool seal_flows() const;
   [[nodiscard]] bool aborted() const { return !fit_; }
 
  private:
@@ -97,7 +99,9 @@ class Referee {
   /// Ticks up to here take no input, whatever the seal: an earlier authority may have shown them as past
   /// the window.
   Tick floor_;
-  Tick due_;  ///< The newest tick that is known to be due.
+  Tick due_;          ///< The newest tick that is known to be due.
+  Tick seal_moved_;   ///< The tick that was due when the seal last moved.
+  Tick seal_paused_;  ///< And when it had last stood still for long enough to be noticed.
   std::optional<Tick> corrected_from_;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
 

@@ -139,6 +139,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   if (message.epoch == epoch_ && message.frame > session.acked) {
     if (const std::optional<Instant> sent = bodies_.sent_at(message.frame)) {
       session.acked = message.frame;
+      session.acked_at = origin.arrival;
       session.meter.time_round_trip(origin.arrival - *sent - message.held_ms * 1ms, origin.arrival);
     }
   }
@@ -249,6 +250,12 @@ Sessions::Attendance Sessions::attendance(Instant since) const {
     if (alike > std::exchange(most, std::max(most, alike))) attendance.commonest = session.path.via;
   }
   return attendance;
+}
+
+bool Sessions::has_one_last_served(Instant from, Instant until) const {
+  return std::ranges::any_of(sessions_, [&](const Session& session) {
+    return session.streaming && session.acked_at > from && session.acked_at < until;
+  });
 }
 
 }  // namespace tw

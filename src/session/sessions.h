@@ -36,6 +36,7 @@ class Sessions {
     std::uint8_t stride = 1;
     bool one_path = false;
     Instant lease_end;
+    bool lossy = false;  ///< Many frames are being lost, so no confirmed view may lean on an earlier one.
   };
   /// Sends a frame to every player, and returns the bytes sent.
   std::size_t publish(const Terms& terms, Instant now);
@@ -56,6 +57,8 @@ class Sessions {
     RelayId commonest = kNoRelay;  ///< The relay that most of the others' do.
   };
   [[nodiscard]] Attendance attendance(Instant since) const;
+  /// Whether some player last acknowledged a new frame between two instants.
+  [[nodiscard]] bool has_one_last_served(Instant from, Instant until) const;
 
  private:
   struct Session {
@@ -64,6 +67,7 @@ class Sessions {
     Path path;
     Instant heard;
     Instant primary_heard = kLongAgo;
+    Instant acked_at = kLongAgo;
     FrameNumber acked;
     FrameNumber unbroken_from;  ///< It has been sent every frame since this one.
     InputSeq first_open;

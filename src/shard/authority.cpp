@@ -60,7 +60,8 @@ void Authority::tick(const Moment& moment) {
   }
   tally_.report_if_due(commons_.host, moment.now);
   supply_snapshot(moment.now);
-  if (serving_since_ && moment.now >= next_duties_) attend_to_duties(moment);
+  if (serving_since_ && (moment.now >= next_duties_ || steward_.stumbles(moment.now)))
+    attend_to_duties(moment);
 }
 
 void Authority::make_frame(const Moment& moment) {
@@ -146,7 +147,8 @@ void Authority::publish(bool again) {
   const Instant now = commons_.host.now();
   const Instant lease_end = leader().lease_end();
   if (now >= lease_end) return;
-  pace.sent(sessions_.publish({head, pace.stride, commons_.one_path, lease_end}, now));
+  pace.sent(sessions_.publish({head, pace.stride, commons_.one_path, lease_end, leader().is_losing_much(now)},
+                              now));
 }
 
 void Authority::supply_snapshot(Instant now) {

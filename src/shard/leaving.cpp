@@ -6,6 +6,11 @@ namespace tw {
 namespace {
 
 constexpr Duration kUnfitWaitMax = 3s;
+/// A player who has gone this long without a frame is waiting. After longer, it is more likely gone.
+constexpr Duration kWaitingAfter = 250ms;
+constexpr Duration kGoneAfter = 1s;
+/// Time for the players to acknowledge a frame, once a stall of the trunks is over.
+constexpr Duration kAfterDoubt = 150ms;
 /// A match that stays this far behind its clock, for this long, cannot wait for the control plane to move it.
 constexpr Duration kFarBehind = 250ms;
 constexpr Duration kFarBehindMax = 1s;
@@ -42,12 +47,17 @@ bool Authority::leave_if_unfit(Instant now) {
   return true;
 }
 
+/// To be sure of a bad line takes over a second, so the first signs will do once a player is kept waiting.
 bool Authority::leave_if_limping(const Moment& moment) {
-  if (moment.lag != Duration{} || !steward_.limps(moment.now)) return false;
-  if (const std::optional<SeatId> heir = steward_.heir(moment.now)) {
-    hand_off(*heir, true, moment.now);
+  const Instant now = moment.now;
+  if (moment.lag != Duration{}) return false;
+  const bool hurts = steward_.stumbles(now) && now > leader().doubted_at() + kAfterDoubt &&
+                     sessions_.has_one_last_served(now - kGoneAfter, now - kWaitingAfter);
+  if (!hurts && !steward_.limps(now)) return false;
+  if (const std::optional<SeatId> heir = steward_.heir(now)) {
+    hand_off(*heir, true, now);
   } else {
-    group_.resign(std::nullopt, true, moment.now);
+    group_.resign(std::nullopt, true, now);
   }
   return true;
 }
@@ -90,17 +100,20 @@ void Authority::leave_for_a_better_site(Instant now) {
     next_placement_ = now + kPlacementGapMin;
     steward_.look_for_better(now);
   }
-  if (steward_.has_successor())
+  if (steward_.has_successor()) {
     hand_off_at_a_good_moment(steward_.ready_successor(sessions_.attendance(now - kActive).count), now);
+  } else {
+    ready_to_go_.note(false, now);
+  }
 }
 
-/// While a stalled player is holding back the seal, a handoff would lengthen everyone's wait for it.
+/// While a stalled player is holding back the seal, and until the others have heard that it moves again, a
+/// handoff would lengthen their wait for it.
 void Authority::hand_off_at_a_good_moment(std::optional<SeatId> heir, Instant now) {
   if (!heir) return;
-  const Duration waited = ready_to_go_.note(true, now);
   next_duties_ = kLongAgo;
-  const bool flowing = referee_.ledger().sealed() == referee_.ledger().head();
-  if (flowing || waited > kGoodMomentWait) hand_off(*heir, false, now);
+  const bool overdue = ready_to_go_.note(true, now) > kGoodMomentWait;
+  if (overdue || referee_.seal_flows()) hand_off(*heir, false, now);
 }
 
 void Authority::hand_off(SeatId heir, bool lost_players, Instant now) {

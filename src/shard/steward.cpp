@@ -236,13 +236,13 @@ bool Steward::is_at_leisure(RelayId id, Instant now) const {
   return relay != nullptr && now >= commons_.view->of(*relay).pressed_at + kPressedLately;
 }
 
-bool Steward::limps(Instant now) const {
-  std::size_t bad = 0;
+bool Steward::has_links_that(bool (LinkGrade::*are)() const, Instant now) const {
+  std::size_t count = 0;
   for (const Standby& standby : leader().standbys()) {
     if (standby.member && standby.link.is_good()) return false;
-    bad += standby.member && standby.link.is_bad() && is_at_leisure(standby.id.relay, now) ? 1 : 0;
+    count += standby.member && (standby.link.*are)() && is_at_leisure(standby.id.relay, now) ? 1 : 0;
   }
-  return bad >= group_.log().seating().majority();
+  return count >= group_.log().seating().majority();
 }
 
 std::optional<SeatId> Steward::heir(Instant now, RelayId preferred) {

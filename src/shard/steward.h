@@ -36,7 +36,11 @@ class Steward {
 
   /// Its links to a majority are bad and none is good, though those relays are not busy. Its own line is what
   /// they have in common, and its players' datagrams most likely cross that too.
-  [[nodiscard]] bool limps(Instant now) const;
+  [[nodiscard]] bool limps(Instant now) const { return has_links_that(&LinkGrade::is_bad, now); }
+  /// The first signs of that: records are being lost, and those links are poor.
+  [[nodiscard]] bool stumbles(Instant now) const {
+    return leader().is_losing(now) && has_links_that(&LinkGrade::is_poor, now);
+  }
 
   /// The group is at full strength, every seat has answered, and that is committed.
   [[nodiscard]] bool whole() const { return whole_; }
@@ -59,6 +63,8 @@ class Steward {
   [[nodiscard]] Leader& leader() const { return *group_.leader(); }
   /// That relay has not lately said that it is short of CPU.
   [[nodiscard]] bool is_at_leisure(RelayId id, Instant now) const;
+  /// To a majority, on relays that are at leisure, and no link that is good.
+  [[nodiscard]] bool has_links_that(bool (LinkGrade::*are)() const, Instant now) const;
   [[nodiscard]] bool is_heard(const Standby& standby) const;
   [[nodiscard]] bool is_well(const Standby& standby) const;
   /// It is a member that keeps up with the log, and has not been let go.

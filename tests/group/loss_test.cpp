@@ -1,0 +1,80 @@
+// What lost datagrams cost a group, in round trips.
+#include <gmock/gmock.h>
+
+#include "tests/group/table.h"
+
+namespace tw {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Duration kOneWay = 20ms;
+
+/// Runs until seat 1 has written a record, which does not reach `seats`.
+void lose_a_record(Table& table, std::initializer_list<int> seats) {
+  const auto cuts = table.cuts;
+  for (const int seat : seats) table.cut(1, seat);
+  const LogIndex last = table[1].log().last();
+  while (table[1].log().last() == last) table.run(1ms);
+  table.cuts = cuts;
+}
+
+TEST(Loss, OnceARecordIsLostTheNextAppendMendsEachGap) {
+  Table table(3, kOneWay);
+  lose_a_record(table, {2});
+  table.run(200ms);
+  lose_a_record(table, {2, 3});
+  const LogIndex lost = table[1].log().last();
+  table.run(2 * kOneWay + 20ms);
+  EXPECT_GT(table[1].log().committed(), lost);
+}
+
+TEST(Loss, AppendsThatDoNotFitHoldBackNoElection) {
+  Table table(3, kOneWay);
+  table.cut(2, 1);
+  table.cut(3, 1);
+  // Two, because one standby gets its records in pairs.
+  for (int record = 0; record < 2; ++record) lose_a_record(table, {2, 3});
+  EXPECT_LE(table.run_until_replaced(1), kLeaseMin + 5 * kOneWay + 5ms);
+  EXPECT_EQ(table.most_serving, 1);
+}
+
+TEST(Loss, AVoterWithAShorterLogCostsASuccessorNoRoundTrip) {
+  for (const int behind : {1, 5}) {
+    Table table(3, kOneWay);
+    for (int record = 0; record < behind; ++record) lose_a_record(table, {3});
+    table.run(kOneWay + 1ms);
+    table.chair(1).running = false;
+    table.isolate(1);
+    while (table[2].leader() == nullptr) table.run(1ms);
+    EXPECT_LE(table.run_until_replaced(1), 2 * kOneWay + 2ms) << behind << " records behind";
+  }
+}
+
+TEST(Loss, AHandoffOutlastsABurst) {
+  Table table(3, 5ms);
+  table.isolate(1);
+  table[1].resign(table[2].self(), true, table.now);
+  table.run(60ms);
+  table.cuts.clear();
+  EXPECT_LE(table.run_until_replaced(1), 40ms);
+  EXPECT_THAT(table.serving(), ElementsAre(2));
+}
+
+TEST(Loss, ACandidateThatAllRefuseMakesWayAtOnce) {
+  Table table(3, 5ms);
+  table[1].leader()->append(Record::Kind::kPlay, {}, table.now, true);
+  table.isolate(1);
+  // Seat 3 backs seat 2's pre-vote, and then gets records that make its own log the longer.
+  table.run(kLeaseMin - 20ms);
+  const Shipment late = append_after(table[3].log().last(), {.epoch = Epoch{1}}, table[1].log());
+  table[3].receive(RelayId{1}, late.message, table.now, table.now);
+  table.run(30ms);
+  ASSERT_EQ(table[2].epoch(), Epoch{2});
+  table.cuts.clear();
+  EXPECT_LE(table.run_until_replaced(1), kLeaseMin);
+  EXPECT_THAT(table.serving(), ElementsAre(3));
+}
+
+}  // namespace
+}  // namespace tw
