@@ -1,7 +1,7 @@
 // The second half of promise 5: play resumes.
 #include <algorithm>
 
-#include "audit/judge/case.h"
+#include "audit/judge/heirless.h"
 
 namespace audit {
 namespace {
@@ -12,14 +12,23 @@ constexpr Time kResumeTimeMax = 1s;
 constexpr Time kPatience = 5s;
 
 // A stall is a fault too, so the second begins again at its end, and at a fault that follows it in the wait.
-Time deadline(const Case& c, Span wait) {
-  Time since = wait.began;
+Time deadline(const Case& c, Time began) {
+  Time since = began;
   for (const Episode& episode : c.episodes) {
     if (episode.began > since + kResumeTimeMax) break;
     if (episode.stall) since = std::max(since, episode.ended);
-    if (since > wait.began) since = std::max(since, episode.began);
+    if (since > began) since = std::max(since, episode.began);
   }
   return since + kResumeTimeMax;
+}
+
+// Nobody can resume a match without an heir until its authority is back, so the second begins then.
+bool awaited_its_authority(const Case& c, Span wait) {
+  return std::ranges::any_of(heirless_outages(c), [&](const Outage& outage) {
+    const Span& away = outage.span;
+    return away.began <= deadline(c, wait.began) &&
+           wait.ended <= deadline(c, std::min(away.ended, away.began + kHeirlessOutageMax));
+  });
 }
 
 void check_wait(Case& c, const Connection& connection, const char* what, Span wait, bool is_promised) {
@@ -28,14 +37,13 @@ void check_wait(Case& c, const Connection& connection, const char* what, Span wa
     return fmt::format("player {} waited {} ms for {}, from {:.3f} s", connection.player,
                        (wait.ended - wait.began) / 1ms, what, seconds(wait.began));
   };
-  if (is_promised && !c.overlaps_episode(wait, [](const Episode& episode) {
-        return episode.faults > 1 || episode.starves;
-      })) {
+  if (is_promised && !c.overlaps_episode(wait, is_beyond_one_fault)) {
     const Time length = wait.ended - wait.began;
-    c.note_gap(length);
-    const bool in_time = length <= kResumeTimeMax || wait.ended <= deadline(c, wait);
+    const bool in_time = length <= kResumeTimeMax || wait.ended <= deadline(c, wait.began);
+    const bool had_no_heir = !in_time && awaited_its_authority(c, wait);
     if (in_time && length > kResumeTimeMax) c.count("waits of over a second that a stall explains");
-    c.require("resumes-within-a-second", in_time, evidence);
+    had_no_heir ? c.count("waits of over a second for a diverging game's authority") : c.note_gap(length);
+    c.require("resumes-within-a-second", in_time || had_no_heir, evidence);
     return;
   }
   Time healthy_since = wait.began;
@@ -57,7 +65,7 @@ Time end_of_play(const Case& c) {
     const Confirmed& seen = connection.confirmed.back();
     if (std::tie(seen.tick, last.at) > std::tie(last.tick, seen.at)) last = seen;
   }
-  return last.at;
+  return c.match.flaw == Flaw::kDiverge ? std::max(last.at, right_seat_lost_at(c)) : last.at;
 }
 
 void check_connection(Case& c, const Connection& connection) {
@@ -105,9 +113,31 @@ void check_spectator(Case& c, const Connection& spectator) {
   wait_until(std::min(spectator.closing.at, spectator.stopped));
 }
 
+// If the authority is not back in time, the second is for ending the match and saving its result.
+void check_heirless_end(Case& c, const Outage& outage) {
+  const Time given_up = outage.span.began + kHeirlessOutageMax;
+  const Time due = deadline(c, given_up);
+  const bool played_on = c.newest.at > outage.span.ended;
+  if (outage.span.ended <= given_up || c.saved_at <= outage.span.began ||
+      (played_on && outage.span.ended < due) ||
+      c.overlaps_episode({outage.span.began, due}, is_beyond_one_fault)) {
+    return;
+  }
+  // The backend may not have asked just then, and a client that gets no final state tells of it 2 s later.
+  const bool seen_unfinished = std::ranges::any_of(c.match.answers, [&](const Answer& answer) {
+    return answer.call == Call::kResult && answer.status == 409 && answer.asked > due;
+  });
+  c.require("heirless-match-ends", !seen_unfinished && c.saved_at <= due + 2s, [&] {
+    return fmt::format(
+        "its only right seat, on relay {}, failed at {:.3f} s, and it was called saved at {:.3f} s",
+        outage.relay, seconds(outage.span.began), seconds(c.saved_at));
+  });
+}
+
 }  // namespace
 
 void check_progress(Case& c) {
+  for (const Outage& outage : heirless_outages(c)) check_heirless_end(c, outage);
   for (const Connection& connection : c.match.connections) check_connection(c, connection);
   if (c.match.flaw == Flaw::kDiverge) return;  // A spectator's relay cannot replay it.
   for (const Connection& spectator : c.match.spectators) check_spectator(c, spectator);

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "audit/judge/case.h"
+#include "audit/judge/heirless.h"
 
 namespace audit {
 namespace {
@@ -25,7 +25,7 @@ bool is_true(const Case& c, const json& result) {
   if (reason == "finished") return result.at("outcome").at("marks") >= match.quota;
   if (reason == "ended_by_backend") return std::ranges::count(match.answers, Call::kEnd, &Answer::call) > 0;
   if (reason == "game_fault") return crashes(match);
-  if (reason == "nondeterministic") return match.flaw == Flaw::kDiverge;
+  if (reason == "nondeterministic") return right_seat_lost_at(c) != kNever;
   if (reason == "expired") return is_left_empty(match) && c.newest.node == 0;
   return reason == "abandoned" && match.attendance == Attendance::kEverybodyVanishes;
 }

@@ -44,6 +44,16 @@ void Saboteur::signal(const Target& target, int number) const {
   for (const uint32_t relay : target) mesh_.signal(relay, number);
 }
 
+void Saboteur::begin_outage(Outage::Kind kind, const Target& target, Episode& episode) {
+  for (const uint32_t relay : target) episode.outages.push_back({kind, relay, {now(), kNever}});
+}
+
+void Saboteur::end_outage(const Target& target, Episode& episode) {
+  for (Outage& outage : episode.outages) {
+    if (std::ranges::count(target, outage.relay) > 0) outage.span.ended = now();
+  }
+}
+
 Episode Saboteur::begin(uint32_t near) {
   const bool while_mending = api_.is_mending();
   backend_.begin_matches(kBurstMatches, near);
@@ -192,6 +202,7 @@ Saboteur::Fault Saboteur::kill(const Target& target, Episode& episode) {
   episode.what += fmt::format("kill {} for {} ms, disk {}", name_of(target), down / 1ms, kDiskNames[disk]);
   episode.loses_datagrams = true;
   episode.loses_disk |= disk != 0;
+  begin_outage(Outage::Kind::kKill, target, episode);
   signal(target, SIGKILL);
   for (const uint32_t relay : target) mesh_.kill(relay);
   return {now() + down, false, [this, target, disk, dice = Dice(dice_.bits())]() mutable {
@@ -207,10 +218,14 @@ Saboteur::Fault Saboteur::pause(const Target& target, Episode& episode) {
   const Time length = lengths[dice_.below(lengths.size())];
   episode.what += fmt::format("pause {} for {} ms", name_of(target), length / 1ms);
   episode.loses_datagrams |= shape_.throng && shape_.xdp;  // Nothing outside sees a ring overflow.
+  begin_outage(Outage::Kind::kPause, target, episode);
   signal(target, SIGSTOP);
   const Time undo_at = now() + length;
   for (const uint32_t relay : target) mesh_.back_up(relay);
-  return {undo_at, false, [this, target] { signal(target, SIGCONT); }};
+  return {undo_at, false, [this, target, &episode] {
+            signal(target, SIGCONT);
+            end_outage(target, episode);
+          }};
 }
 
 Saboteur::Fault Saboteur::drain(const Target& target, Episode& episode) {
@@ -218,6 +233,7 @@ Saboteur::Fault Saboteur::drain(const Target& target, Episode& episode) {
   episode.what += fmt::format("drain {} by {}", name_of(target), by_signal ? "SIGTERM" : "the API");
   episode.loses_datagrams = true;
   if (target.size() == shape_.relays_per_site) ++episode.drains;
+  begin_outage(Outage::Kind::kDrain, target, episode);
   for (const uint32_t relay : target) {
     by_signal ? mesh_.signal(relay, SIGTERM) : static_cast<void>(api_.post(relay, "/v1/drain"));
     watch_.note_away(relay);
@@ -263,9 +279,12 @@ Saboteur::Fault Saboteur::cut_off(const Target& target, Episode& episode) {
       if (way != 1) links.emplace_back(end, relay);
     }
   }
+  // Cut off from players or from one site alone, it can still lead.
+  if (from == "relays" || from == "all") begin_outage(Outage::Kind::kCut, target, episode);
   for (const auto& link : links) network_.cut(link.first, link.second);
-  return {now() + length, false, [this, links] {
+  return {now() + length, false, [this, links, target, &episode] {
             for (const auto& link : links) network_.mend(link.first, link.second);
+            end_outage(target, episode);
           }};
 }
 

@@ -43,6 +43,9 @@ class Saboteur {
     std::function<void()> undo;
   };
 
+  static void begin_outage(Outage::Kind kind, const Target& target, Episode& episode);
+  static void end_outage(const Target& target, Episode& episode);
+
   Episode begin(uint32_t near);
   Episode conclude(Episode episode);
   void stutter(const std::vector<uint32_t>& relays, Time until);

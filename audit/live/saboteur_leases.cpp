@@ -20,6 +20,7 @@ Episode Saboteur::ambush() {
   episode.loses_datagrams = true;
 
   network_.blinker(relay);
+  begin_outage(Outage::Kind::kCut, {relay}, episode);
   for (uint32_t end = 0; end <= kAllPlayers; ++end) network_.cut(end, relay);
   std::this_thread::sleep_for(dice_.between(0ms, 30ms));
   mesh_.signal(relay, SIGSTOP);
@@ -30,6 +31,7 @@ Episode Saboteur::ambush() {
   mesh_.signal(relay, SIGCONT);
   std::this_thread::sleep_for(250ms);
   for (uint32_t end = 0; end < kAllPlayers; ++end) network_.mend(end, relay);
+  end_outage({relay}, episode);
   network_.blinker(std::nullopt);
   return conclude(episode);
 }

@@ -35,9 +35,10 @@ AUDIT_TO_JSON(Order, kind, player, ticket, text, answers)
 AUDIT_TO_JSON(Ending, at, entry)
 AUDIT_TO_JSON(Match, id, reference, seed, quota, sites, recorded, attendance, flaw, flaw_tick, creation,
               answers, downloads, orders, endings, nodes, connections, spectators)
-AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, drains, loses_datagrams, loses_disk, while_mending,
-              starves)
 AUDIT_TO_JSON(Span, began, ended)
+AUDIT_TO_JSON(Outage, kind, relay, span)
+AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, drains, loses_datagrams, loses_disk, while_mending,
+              starves, outages)
 AUDIT_TO_JSON(Hold, seen, match, reference, sites, seats)
 AUDIT_TO_JSON(Drain, relay, wait, exited, open_sites, holds, last_status)
 AUDIT_TO_JSON(Trespass, is_retired, answer)

@@ -160,6 +160,19 @@ inline bool is_left_empty(const Match& match) {
   return match.attendance != Attendance::kPlayed;
 }
 
+struct Span {
+  Time began{};
+  Time ended{};
+};
+
+// A time in which one relay could not lead, or was to stop leading.
+struct Outage {
+  enum class Kind : uint8_t { kKill, kPause, kCut, kDrain };  // A cut is from every other relay.
+  Kind kind = Kind::kKill;
+  uint32_t relay = 0;
+  Span span;  // A kill or a drain never ends: the relay comes back without its seats.
+};
+
 // Faults that overlap, from the first strike until the last is undone.
 struct Episode {
   std::string what;
@@ -173,12 +186,13 @@ struct Episode {
   bool while_mending = false;  // A relay said beforehand that some recordings had one copy.
   bool starves = false;
   bool stall = false;  // Of the machine, and not planned.
+  std::vector<Outage> outages;
 };
 
-struct Span {
-  Time began{};
-  Time ended{};
-};
+// Promise 5 gives its second for one failure at a time, on relays that have their CPU.
+inline bool is_beyond_one_fault(const Episode& episode) {
+  return episode.faults > 1 || episode.starves;
+}
 
 // A match that its authority said had a seat on a draining relay.
 struct Hold {

@@ -168,6 +168,14 @@ Forgeries of_clients() {
          r.stalls = {{at, at + 110ms}};  // It explains no more than its own length.
          stall(m, 1110ms);
        }},
+      {"heirless-match-ends",
+       [](Record& r, Match& m) {
+         m.flaw = Flaw::kDiverge;
+         const Frame& last = steady(m).frames.at(kMid);
+         const Outage kill{Outage::Kind::kKill, last.authority, {last.arrived, kNever}};
+         r.episodes = {{.began = last.arrived, .ended = last.arrived + 1s, .faults = 1, .outages = {kill}}};
+         never_save(m);
+       }},
       {"resumes-when-healed",
        [](Record& r, Match& m) {
          const Time at = steady(m).confirmed.at(kMid).at;
