@@ -136,6 +136,14 @@ bool differ_only_by_new_keys(const Answer& one, const Answer& other) {
   });
 }
 
+// Without a result, it may have been if the next takeover could have reached the flaw.
+bool was_cut_short(const Case& c) {
+  if (c.match.flaw == Flaw::kNone) return false;
+  if (c.result == nullptr) return c.highest_head + kWindowTicks + 1 >= c.match.flaw_tick;
+  const json reason = json::parse(c.result->body).at("reason");
+  return reason == "game_fault" || reason == "nondeterministic";
+}
+
 }  // namespace
 
 void check_answers(Case& c) {
@@ -152,8 +160,7 @@ void check_answers(Case& c) {
                   (c.record.upgraded_at > 0s && differ_only_by_new_keys(answer, *result)),
               [&] { return describe(*result) + ", and " + describe(answer); });
   }
-  const json reason = result != nullptr ? json::parse(result->body).at("reason") : json();
-  c.cut_short = c.match.flaw != Flaw::kNone && reason != "finished" && reason != "ended_by_backend";
+  c.cut_short = was_cut_short(c);
   c.count("API answers", c.match.answers.size());
   c.count(result != nullptr ? "results" : "matches without a result");
   if (result != nullptr) check_content(c, json::parse(result->body));

@@ -52,6 +52,9 @@ Case::Case(const Record& of_record, const Match& of_match, Report& report)
       }
     }
   }
+  for (const Connection& connection : match.connections) {
+    for (const Frame& frame : connection.frames) highest_head = std::max(highest_head, frame.head);
+  }
   for (uint32_t node = newest.node; node != 0; node = match.nodes[node].parent) history_.push_back(node);
   std::ranges::reverse(history_);
 }

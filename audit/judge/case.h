@@ -95,8 +95,9 @@ class Case {
   const Match& match;
   std::vector<Episode> episodes;  // With the stalls, in order of beginning.
   std::vector<Fate> fates;        // By connection, then by seq.
-  Confirmed newest;        // The highest confirmed tick that anyone saw. Its ancestry is "the history".
-  Time saved_at = kNever;  // When anyone was first told so.
+  Confirmed newest;           // The highest confirmed tick that anyone saw. Its ancestry is "the history".
+  uint32_t highest_head = 0;  // Of any frame.
+  Time saved_at = kNever;     // When anyone was first told so.
   const Answer* result = nullptr;  // The first.
   bool cut_short = false;          // A broken game ended it at its last sealed tick, or may have.
 

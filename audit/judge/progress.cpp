@@ -10,6 +10,8 @@ constexpr Time kResumeTimeMax = 1s;
 // No figure is promised for joining, nor for play after a majority was out of touch. This only tells slow
 // from stuck.
 constexpr Time kPatience = 5s;
+// More of it for a spectator whom each relay sends on, because it cannot replay the match.
+constexpr Time kWanderingMax = 10s;
 
 // A stall is a fault too, so the second begins again at its end, and at a fault that follows it in the wait.
 Time deadline(const Case& c, Time began) {
@@ -102,15 +104,34 @@ void check_connection(Case& c, const Connection& connection) {
   }
 }
 
-// One that changes relay may have to sit out its delay again.
+// When a player first saw a state that a spectator's relay cannot reproduce.
+Time diverged_at(const Case& c) {
+  Time first = kNever;
+  if (c.match.flaw != Flaw::kDiverge) return first;
+  for (const Connection& connection : c.match.connections) {
+    for (const Confirmed& confirmed : connection.confirmed) {
+      if (confirmed.tick >= c.match.flaw_tick) first = std::min(first, confirmed.at);
+    }
+  }
+  return first;
+}
+
+// One that changes relay may have to sit out its delay again. Once a game has diverged, only its result is
+// owed.
 void check_spectator(Case& c, const Connection& spectator) {
+  const Time states_owed_until = diverged_at(c);
   Time since = spectator.opened;
   const auto wait_until = [&](Time time) {
     check_wait(c, spectator, "a spectator's next state or CLOSED",
-               {std::exchange(since, time), time - spectator.delay}, false);
+               {std::exchange(since, time), std::min(time - spectator.delay, states_owed_until)}, false);
   };
   for (const Confirmed& confirmed : spectator.confirmed) wait_until(confirmed.at);
-  wait_until(std::min(spectator.closing.at, spectator.stopped));
+  const Time gone = std::min(spectator.closing.at, spectator.stopped);
+  if (states_owed_until != kNever) {
+    check_wait(c, spectator, "a spectator's result",
+               {std::max(since, c.saved_at) + kWanderingMax, gone - spectator.delay}, false);
+  }
+  wait_until(gone);
 }
 
 // If the authority is not back in time, the second is for ending the match and saving its result.
@@ -139,7 +160,6 @@ void check_heirless_end(Case& c, const Outage& outage) {
 void check_progress(Case& c) {
   for (const Outage& outage : heirless_outages(c)) check_heirless_end(c, outage);
   for (const Connection& connection : c.match.connections) check_connection(c, connection);
-  if (c.match.flaw == Flaw::kDiverge) return;  // A spectator's relay cannot replay it.
   for (const Connection& spectator : c.match.spectators) check_spectator(c, spectator);
 }
 

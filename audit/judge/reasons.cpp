@@ -47,24 +47,30 @@ void check_crash(Case& c, const json& result) {
             evidence);
 }
 
+// What a broken game takes back is only what a correction could have: ticks from the window of a head.
+void check_cut(Case& c, const json& result) {
+  const uint32_t final_tick = result.at("final_tick");
+  c.require("broken-game-keeps-sealed-ticks", final_tick + 1 + kWindowTicks >= c.highest_head, [&] {
+    return fmt::format("it ended at tick {}, and head {} had been published", final_tick, c.highest_head);
+  });
+}
+
 // The match's own clock may slip in an outage, so only the lower bound is taken from the audit's.
 void check_emptiness(Case& c, const json& result) {
   const uint32_t final_tick = result.at("final_tick");
   Time emptied = c.match.creation.asked;
-  uint32_t last_shown = 0;
   for (const Connection& connection : c.match.connections) {
     if (connection.frames.empty()) continue;
     emptied = std::max(emptied, connection.frames.back().at - 1s);
-    last_shown = std::max(last_shown, connection.frames.back().head);
   }
   const auto evidence = [&] {
     return fmt::format("it was empty from {:.3f} s and tick {}, and was saved as {} at {:.3f} s and tick {}",
-                       seconds(emptied), last_shown, result.at("reason").dump(), seconds(c.saved_at),
+                       seconds(emptied), c.highest_head, result.at("reason").dump(), seconds(c.saved_at),
                        final_tick);
   };
   if (result.at("reason") != "ended_by_backend")
     c.require("empty-match-is-given-its-minute", c.saved_at >= emptied + kEmptyTime, evidence);
-  c.require("empty-match-ends", final_tick <= last_shown + (kEmptyTime + 2 * kSilence) / 1s * kTickRate,
+  c.require("empty-match-ends", final_tick <= c.highest_head + (kEmptyTime + 2 * kSilence) / 1s * kTickRate,
             evidence);
 }
 
@@ -86,6 +92,7 @@ void check_reason(Case& c) {
     }
   }
   if (crashes(c.match)) check_crash(c, result);
+  if (c.cut_short) check_cut(c, result);
   if (is_left_empty(c.match)) check_emptiness(c, result);
 }
 

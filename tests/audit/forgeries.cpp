@@ -355,6 +355,11 @@ Forgeries of_reasons() {
          m.flaw = Flaw::kAbort;
          m.flaw_tick = result_with(m, "finished").at("final_tick");
        }},
+      {"broken-game-keeps-sealed-ticks",
+       [](Record&, Match& m) {
+         const uint32_t final_tick = result_with(m, "game_fault").at("final_tick");
+         steady(m).frames.push_back({.head = final_tick + 11});
+       }},
       {"broken-game-says-why",
        [](Record&, Match& m) {
          json outcome = result_with(m, "game_fault").at("outcome");

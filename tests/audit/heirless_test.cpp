@@ -185,5 +185,29 @@ TEST_F(Heirless, ADrainEndsTheMatchOnlyAfterTenSeconds) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Heirless, ASpectatorIsOwedTheResultButNoStateFromTheFlawOn) {
+  for (Time wait = 500ms; wait < 20s; wait += 500ms) show(kStruck + wait, 1, kAuthority);
+  strike(Kind::kKill, kAuthority, kNever, kStruck + 20s);
+  record_.episodes.front().ended = kStruck + 21s;
+  end_after(23500ms);
+  match_.spectators = {{.player = kSpectator, .stopped = kStruck + 38500ms}};
+  EXPECT_THAT(broken(), IsEmpty());
+  match_.spectators.front().stopped += 1ms;
+  EXPECT_THAT(broken(), ElementsAre("resumes-when-healed"));
+
+  match_.spectators.front().stopped -= 1ms;
+  match_.flaw_tick += 7;  // It is first seen 5.5 s after the spectator came.
+  EXPECT_THAT(broken(), ElementsAre("resumes-when-healed"));
+}
+
+TEST_F(Heirless, ALostMatchWasNotCutShortByAFlawThatItNeverReached) {
+  match_.flaw = Flaw::kAbort;
+  player().stopped = kStruck + 2s;
+  match_.flaw_tick = kLastTick + 10;
+  EXPECT_THAT(broken(), IsEmpty());
+  ++match_.flaw_tick;
+  EXPECT_THAT(broken(), ElementsAre(kSecond));
+}
+
 }  // namespace
 }  // namespace audit
