@@ -81,8 +81,7 @@ void check_endings(Case& c) {
                   : c.result == nullptr || (agrees("reason") && agrees("reference") && agrees("final_tick")),
               evidence);
     if (!is_lost && first_true != kNever) {
-      c.require("endings-repeat-only-in-faults",
-                c.overlaps_episode({first_true - 5s, ending.at}, [](const Episode&) { return true; }),
+      c.require("endings-repeat-only-in-faults", c.overlaps_episode({first_true - 5s, ending.at}, is_any),
                 evidence);
     }
     first = std::min(first, ending.at);

@@ -18,8 +18,7 @@ std::string state_in(const Answer& answer) {
 void check_creation(Case& c) {
   const Answer& creation = c.match.creation;
   const auto evidence = [&] { return describe(creation); };
-  const bool calm =
-      !c.overlaps_episode({creation.asked - 2s, creation.answered}, [](const Episode&) { return true; });
+  const bool calm = !c.overlaps_episode({creation.asked - 2s, creation.answered}, is_any);
   const bool names_a_dropped_site =
       creation.status == 400 && creation.body.find("not a site of this mesh") != std::string::npos &&
       c.overlaps_episode({creation.asked, creation.answered},

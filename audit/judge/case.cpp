@@ -134,6 +134,16 @@ Time Case::made_after(uint32_t node) const {
   return latest;
 }
 
+Time Case::first_confirmed(uint32_t tick) const {
+  Time first = kNever;
+  for (const Connection& connection : match.connections) {
+    for (const Confirmed& confirmed : connection.confirmed) {
+      if (confirmed.tick >= tick) first = std::min(first, confirmed.at);
+    }
+  }
+  return first;
+}
+
 uint32_t Case::seats() const {
   return match.sites.empty() ? record.seats
                              : std::min(record.seats, static_cast<uint32_t>(match.sites.size()));

@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 
 constexpr Time kWindow = 150ms;
 constexpr uint32_t kWindowTicks = kWindow * kTickRate / 1s;
+constexpr Time kSilence = 5s;  // Then a player has timed out.
+// By docs/protocol.md, this many of a ticket's characters hold its match, its player and its key.
+constexpr size_t kTicketKeyEnd = 66;
 constexpr uint32_t kNoTick = UINT32_MAX;
 
 inline double seconds(Time time) {
@@ -39,6 +42,10 @@ inline bool saw_the_end(const Connection& connection) {
 std::string describe(const Answer& answer);
 // The code of an error, or else nothing.
 std::string code_of(const Answer& answer);
+
+inline bool is_any(const Episode& /*episode*/) {
+  return true;
+}
 
 // An input, and all that its player was told of it.
 struct Fate {
@@ -81,6 +88,8 @@ class Case {
 
   // When the last of the inputs that a state's newest ticks hold was submitted. The state was made later.
   Time made_after(uint32_t node) const;
+  // When a player first saw that tick, or a later one, confirmed. It may be kNever.
+  Time first_confirmed(uint32_t tick) const;
   // Whether the history would show what was applied at that tick.
   bool has_settled(uint32_t tick) const { return tick <= newest.tick || (newest.final && !cut_short); }
   // How many seats the match has when it is whole.
@@ -121,8 +130,11 @@ void check_progress(Case& c);
 void check_leases(Case& c);
 void check_commands(Case& c);
 void check_orders(Case& c);
+void check_presence(Case& c);
 void check_spectators(Case& c);
 void check_sites(Case& c);
+void check_regrouping(Case& c);
+void check_divergence_report(Case& c);
 void check_recording(Case& c);
 void check_endings(Case& c);
 void check_retention(Case& c);

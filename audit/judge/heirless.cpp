@@ -62,4 +62,31 @@ Time right_seat_lost_at(const Case& c) {
   return lost_at;
 }
 
+// A standby has surely replayed the flaw a second later. A relay keeps its activity only until it restarts.
+void check_divergence_report(Case& c) {
+  const Match& match = c.match;
+  if (match.activity.empty() || c.newest.tick < match.flaw_tick + kTickRate) return;
+  const Span life = {match.creation.asked, match.activity.back().answered};
+  if (c.overlaps_episode(life, is_beyond_one_fault)) return;
+  std::set<uint32_t> silent;
+  for (const Answer& answer : match.activity) {
+    if (answer.status != 200) silent.insert(answer.relay);
+  }
+  for (const Episode& episode : c.episodes) {
+    for (const auto& [kind, relay, away] : episode.outages) {
+      if (away.ended == kNever && away.began < life.ended && episode.ended > life.began) silent.insert(relay);
+    }
+  }
+  if (silent.size() + 1 >= c.seats()) return;
+  c.require("divergence-is-reported",
+            std::ranges::any_of(match.activity,
+                                [](const Answer& answer) {
+                                  return answer.body.find(R"("nondeterminism")") != std::string::npos;
+                                }),
+            [&] {
+              return fmt::format("it diverged from tick {} to {}, and no relay noted it", match.flaw_tick,
+                                 c.newest.tick);
+            });
+}
+
 }  // namespace audit

@@ -11,8 +11,9 @@ void judge(const Record& record, const Match& match, Report& report) {
   check_verdicts(c);
   check_events(c);
   check_progress(c);
-  for (const auto check : {check_reason, check_leases, check_commands, check_orders, check_spectators,
-                           check_sites, check_recording, check_endings, check_retention}) {
+  for (const auto check : {check_reason, check_leases, check_commands, check_orders, check_presence,
+                           check_spectators, check_sites, check_regrouping, check_divergence_report,
+                           check_recording, check_endings, check_retention}) {
     if (!match.id.empty()) check(c);
   }
   c.close();

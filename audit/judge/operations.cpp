@@ -1,4 +1,4 @@
-// What is promised to an operator: exits, drains, reloads and tokens.
+// What is promised to an operator: exits, drains, reloads, tokens and logs.
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -39,6 +39,26 @@ void check_drain(const Record& record, const Drain& drain, Report& report) {
           fmt::format("relay {} drained from {:.3f} s and {} at {:.3f} s, with sites {} open; it said {}{}",
                       drain.relay, seconds(drain.wait.began), drain.exited ? "exited" : "was killed",
                       seconds(drain.wait.ended), drain.open_sites, drain.last_status, holds));
+  if (drain.readiness.empty()) return;
+  require(report, "draining-is-not-ready", std::ranges::count(drain.readiness, 200) == 0,
+          fmt::format("relay {} drained from {:.3f} s, and /readyz gave {}", drain.relay,
+                      seconds(drain.wait.began), drain.readiness));
+}
+
+void check_logs(const Record& record, Report& report) {
+  const std::string logged = fmt::to_string(fmt::join(record.logged_words, " "));
+  const auto require_absent = [&](const std::string& secret, const std::string& evidence) {
+    require(report, "logs-hold-no-secret", logged.find(secret) == std::string::npos, evidence);
+  };
+  for (const std::string& secret : record.secrets) require_absent(secret, "a log has a secret or a token");
+  for (const Match& match : record.matches) {
+    if (match.creation.status != 201) continue;
+    const auto created = nlohmann::json::parse(match.creation.body);
+    for (const auto& player : created.at("players")) {
+      require_absent(player.at("ticket").get<std::string>().substr(0, kTicketKeyEnd),
+                     "a log has a ticket of " + match.reference);
+    }
+  }
 }
 
 }  // namespace
@@ -48,6 +68,7 @@ void check_operations(const Record& record, Report& report) {
   for (const std::string& exit : record.bad_exits)
     report.findings.push_back({"relays-exit-only-when-asked", "", exit});
   for (const Drain& drain : record.drains) check_drain(record, drain, report);
+  check_logs(record, report);
   for (const Answer& status : record.reloads) {
     const std::string refusal =
         status.status == 200 ? nlohmann::json::parse(status.body).at("reload_refusal").get<std::string>()

@@ -1,4 +1,4 @@
-// The backend's orders, and its limits on sites.
+// The backend's orders.
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -24,6 +24,11 @@ bool is_mark_of(const Mark& mark, const Order& order) {
              hash_of_input(reinterpret_cast<const uint8_t*>(order.text.data()), order.text.size());
 }
 
+std::string key_in(const Answer& receipt) {
+  const json ticket = json::parse(receipt.body).value("ticket", json());
+  return ticket.is_string() ? ticket.get<std::string>().substr(0, kTicketKeyEnd) : "";
+}
+
 void check_repeats(Case& c, const Order& order) {
   const Answer* receipt = receipt_of(order);
   for (const Answer& answer : order.answers) {
@@ -35,6 +40,13 @@ void check_repeats(Case& c, const Order& order) {
         says_nothing || (receipt == nullptr ? code_of(answer) == "match_over"
                                             : answer.status == 200 && tick_in(answer) == tick_in(*receipt)),
         [&] { return describe(answer) + (receipt != nullptr ? ", and " + describe(*receipt) : ""); });
+    if (answer.status != 200 || &answer == receipt || key_in(answer).empty()) continue;
+    const Span& swap = c.record.secret_swap;  // Every ticket derives from the secret.
+    if (swap.began < answer.answered && receipt->asked < swap.ended) continue;
+    c.require("order-keeps-its-key", key_in(answer) == key_in(*receipt), [&] {
+      return fmt::format("a repeat at {:.3f} s had another key for player {}", seconds(answer.asked),
+                         order.player);
+    });
   }
 }
 
@@ -127,30 +139,6 @@ void check_orders(Case& c) {
   if (!c.cut_short && c.newest.final) check_roster(c, marks.size());
   // An order that a broken game never got has still revoked its ticket.
   if (c.cut_short && receipt_of(c.match.orders.back()) != nullptr) check_roster(c, c.match.orders.size());
-}
-
-void check_sites(Case& c) {
-  if (c.match.sites.empty()) return;
-  const auto is_allowed = [&](uint32_t site) { return std::ranges::count(c.match.sites, site) > 0; };
-  const auto check_seats = [&](const Answer& answer) {
-    if (answer.status / 100 != 2) return;
-    for (const json& seat : json::parse(answer.body).value("seats", json::array())) {
-      const auto site = seat.at("site").get<std::string>();
-      c.require("seats-keep-to-their-sites", !site.empty() && is_allowed(site.back() - 'a'),
-                [&] { return seat.dump() + " is in " + describe(answer); });
-    }
-  };
-  check_seats(c.match.creation);
-  std::ranges::for_each(c.match.answers, check_seats);
-  for (const Connection& connection : c.match.connections) {
-    for (const Frame& frame : connection.frames) {
-      if (!frame.direct) continue;
-      c.require("authority-keeps-to-its-sites", is_allowed(frame.authority % c.record.sites), [&] {
-        return fmt::format("relay {} led epoch {} at {:.3f} s", frame.authority, frame.epoch,
-                           seconds(frame.at));
-      });
-    }
-  }
 }
 
 }  // namespace audit

@@ -104,22 +104,11 @@ void check_connection(Case& c, const Connection& connection) {
   }
 }
 
-// When a player first saw a state that a spectator's relay cannot reproduce.
-Time diverged_at(const Case& c) {
-  Time first = kNever;
-  if (c.match.flaw != Flaw::kDiverge) return first;
-  for (const Connection& connection : c.match.connections) {
-    for (const Confirmed& confirmed : connection.confirmed) {
-      if (confirmed.tick >= c.match.flaw_tick) first = std::min(first, confirmed.at);
-    }
-  }
-  return first;
-}
-
 // One that changes relay may have to sit out its delay again. Once a game has diverged, only its result is
 // owed.
 void check_spectator(Case& c, const Connection& spectator) {
-  const Time states_owed_until = diverged_at(c);
+  const Time states_owed_until =
+      c.match.flaw == Flaw::kDiverge ? c.first_confirmed(c.match.flaw_tick) : kNever;
   Time since = spectator.opened;
   const auto wait_until = [&](Time time) {
     check_wait(c, spectator, "a spectator's next state or CLOSED",

@@ -10,7 +10,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Time kEmptyTime = 60s;
-constexpr Time kSilence = 5s;  // Then a player has timed out.
 // In the order of tw_end_reason.
 constexpr std::array kReasons = {"finished", "ended_by_backend", "expired",   "abandoned",
                                  "too_long", "nondeterministic", "game_fault"};
@@ -55,6 +54,23 @@ void check_cut(Case& c, const json& result) {
   });
 }
 
+// An input that was on time shows that its tick was not yet due, and the match's clock never runs fast. Play
+// goes on through the last input accepted, up to two windows ahead, and a takeover jumps by one more.
+void check_end(Case& c, const Answer& end, uint32_t final_tick) {
+  constexpr uint32_t kOverrunTicksMax = 4 * kWindowTicks;
+  const Input* last = nullptr;
+  for (const Fate& fate : c.fates) {
+    if (fate.connection->player == 0 && fate.accepted() && fate.verdict->late_ticks == 0 &&
+        fate.input->at < end.asked)
+      last = fate.input;
+  }
+  if (last == nullptr) return;
+  const int64_t due = last->stamp + (end.answered - last->at) * kTickRate / 1s;
+  c.require("end-is-never-forgotten", final_tick <= due + kOverrunTicksMax, [&] {
+    return fmt::format("{}, by tick {}, and it went on to tick {}", describe(end), due, final_tick);
+  });
+}
+
 // The match's own clock may slip in an outage, so only the lower bound is taken from the audit's.
 void check_emptiness(Case& c, const json& result) {
   const uint32_t final_tick = result.at("final_tick");
@@ -90,6 +106,9 @@ void check_reason(Case& c) {
         return fmt::format("player {} got {} for {}", viewer.player, kReasons.at(closing.reason), reason);
       });
     }
+  }
+  for (const Answer& answer : c.match.answers) {
+    if (answer.call == Call::kEnd && answer.status == 202) check_end(c, answer, result.at("final_tick"));
   }
   if (crashes(c.match)) check_crash(c, result);
   if (c.cut_short) check_cut(c, result);

@@ -175,6 +175,8 @@ void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
     if (match.attendance != Attendance::kNobodyJoins) play_match(match, tickets, desk, network_, stop);
     steering = {};
     mark_revoked(match);
+    for (uint32_t asked = 0; match.flaw == Flaw::kDiverge && asked < api_.relays(); ++asked)
+      match.activity.push_back(api_.get(asked, "/v1/relays/" + relay_name(asked) + "?match=" + match.id));
     if (is_left_empty(match)) await_expiry(lobby, stop);
   } else {
     std::this_thread::sleep_for(50ms);

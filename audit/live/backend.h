@@ -43,7 +43,8 @@ class Backend {
   void hand_in(Record& record);
 
  private:
-  // `mutex_` guards all but the match's nodes, connections, spectators and orders, which belong to `players`.
+  // `mutex_` guards all but the match's nodes, connections, spectators, orders and activity, which belong to
+  // `players`.
   struct Lobby {
     Match match;
     bool over = false;    // Its steady player has stopped, or its result has been read.

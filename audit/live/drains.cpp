@@ -39,6 +39,7 @@ void DrainWatch::survey(Drain& drain) const {
   json kept;
   for (const char* key : {"draining", "leading", "standing_by", "results"}) kept[key] = status.at(key);
   drain.last_status = kept.dump();
+  if (status.at("draining")) drain.readiness.push_back(api_.get(drain.relay, "/readyz").status);
 }
 
 void DrainWatch::survey_matches_of(uint32_t leader, Drain& drain) const {

@@ -137,6 +137,19 @@ Mesh::~Mesh() {
   for (uint32_t relay = 0; relay < pids_.size(); ++relay) kill(relay);
 }
 
+void Mesh::hand_in(Record& record) const {
+  constexpr size_t kKeyCharactersMin = 43;  // 32 bytes in base64.
+  record.bad_exits = bad_exits_;
+  record.secrets.assign(secrets_.begin(), secrets_.end());
+  record.secrets.insert(record.secrets.end(), tokens_.begin(), tokens_.end());
+  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+    std::ifstream log(path_of(relay, "log"));
+    for (std::string word; log >> word;) {
+      if (word.size() >= kKeyCharactersMin) record.logged_words.push_back(word);
+    }
+  }
+}
+
 fs::path Mesh::path_of(uint32_t relay, const char* name) const {
   return folder_ / relay_name(relay) / name;
 }

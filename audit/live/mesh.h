@@ -28,7 +28,8 @@ class Mesh {
   const std::string& old_token() const { return tokens_[0]; }
   const std::string& new_token() const { return tokens_[1]; }
   const std::string& read_token() const { return tokens_[2]; }
-  const std::vector<std::string>& bad_exits() const { return bad_exits_; }
+  // Its bad exits, its secrets, and what its logs could give away.
+  void hand_in(Record& record) const;
 
   void start(uint32_t relay);
   void signal(uint32_t relay, int number) const;

@@ -141,7 +141,7 @@ Record run(const Plan& plan, std::ostream& progress) {
 
   mesh.revive_the_dead();
   watcher = {};
-  record.bad_exits = mesh.bad_exits();
+  mesh.hand_in(record);
   record.drains = saboteur.drains();
   backend.hand_in(record);
   record.exchanges = network.exchanges();

@@ -34,16 +34,16 @@ AUDIT_TO_JSON(Answer, call, asked, answered, relay, status, body, last_word)
 AUDIT_TO_JSON(Order, kind, player, ticket, text, answers)
 AUDIT_TO_JSON(Ending, at, entry)
 AUDIT_TO_JSON(Match, id, reference, seed, quota, sites, recorded, attendance, flaw, flaw_tick, creation,
-              answers, downloads, orders, endings, nodes, connections, spectators)
+              answers, downloads, orders, endings, activity, nodes, connections, spectators)
 AUDIT_TO_JSON(Span, began, ended)
 AUDIT_TO_JSON(Outage, kind, relay, span)
 AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, drains, loses_datagrams, loses_disk, while_mending,
               starves, outages)
 AUDIT_TO_JSON(Hold, seen, match, reference, sites, seats)
-AUDIT_TO_JSON(Drain, relay, wait, exited, open_sites, holds, last_status)
+AUDIT_TO_JSON(Drain, relay, wait, exited, open_sites, holds, last_status, readiness)
 AUDIT_TO_JSON(Trespass, is_retired, answer)
-AUDIT_TO_JSON(Record, sites, seats, episodes, overflows, bad_exits, drains, reloads, trespasses, stalls,
-              feed_waits, feed_rewinds, retention, retention_in_force)
+AUDIT_TO_JSON(Record, sites, seats, episodes, overflows, bad_exits, drains, reloads, secret_swap, trespasses,
+              stalls, feed_waits, feed_rewinds, retention, retention_in_force)
 
 void save(const Match& match, const std::filesystem::path& file) {
   std::ofstream(file) << nlohmann::json(match) << '\n';

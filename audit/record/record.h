@@ -151,6 +151,8 @@ struct Match {
   std::vector<Answer> downloads;  // The body of a whole one is what `tidewater replay` said of it.
   std::vector<Order> orders;      // Each was settled before the next was sent.
   std::vector<Ending> endings;
+  std::vector<Answer>
+      activity;  // If it diverges: what each relay had noted of it, once its players had gone.
   std::vector<Node> nodes{1};
   std::vector<Connection> connections;  // Each player's are in the order of opening.
   std::vector<Connection> spectators;
@@ -209,7 +211,8 @@ struct Drain {
   bool exited = false;
   std::vector<uint32_t> open_sites;  // Those with a relay that was neither draining nor down.
   std::vector<Hold> holds;
-  std::string last_status;  // What it last said of itself.
+  std::string last_status;     // What it last said of itself.
+  std::vector<int> readiness;  // Each status of /readyz after it had said that it was draining.
 };
 
 // A call with a token that the mesh file does not let make it.
@@ -225,8 +228,11 @@ struct Record {
   std::vector<Span> overflows;         // The kernel dropped datagrams at a relay's socket.
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.
   std::vector<Drain> drains;
-  std::vector<Answer> reloads;  // Each relay's status after each step of the rotation.
+  std::vector<Answer> reloads;       // Each relay's status after each step of the rotation.
+  Span secret_swap{kNever, kNever};  // From its reload until every relay had surely taken it up.
   std::vector<Trespass> trespasses;
+  std::vector<std::string> secrets;       // The mesh file's, and its tokens.
+  std::vector<std::string> logged_words;  // Those in the relays' logs that are long enough to hold a key.
   std::vector<Match> matches;
   std::vector<Span> stalls;      // An overloaded machine held up every trunk at once.
   std::vector<Span> feed_waits;  // The reader was given this long to get all that had ended before.

@@ -161,6 +161,7 @@ Forgeries of_clients() {
        [](Record&, Match& m) {
          for (Confirmed& confirmed : steady(m).confirmed) confirmed.final = false;
        }},
+      {"nobody-leaves-without-cause", [](Record&, Match& m) { confirmed_input(m).kind = TW_TIMED_OUT; }},
       {"close-cause-is-true", [](Record&, Match& m) { steady(m).closing.cause = TW_CLOSE_REPLACED; }},
       {"resumes-within-a-second",
        [](Record& r, Match& m) {
@@ -197,6 +198,21 @@ Forgeries of_answers() {
          json created = json::parse(m.creation.body);
          created["seats"][1] = created["seats"][0];
          m.creation.body = created.dump();
+       }},
+      {"group-is-made-whole",
+       [](Record& r, Match& m) {
+         r.episodes.clear();
+         Answer& answer =
+             first(m.answers, [](const Answer& a) { return a.body.find("\"head\"") != std::string::npos; });
+         json found = json::parse(answer.body);
+         found["seats"] = {found["seats"][0], found["seats"][1]};
+         answer.body = found.dump();
+       }},
+      {"figures-follow-history",
+       [](Record&, Match& m) {
+         json players = json::parse(last_word(m).body).at("players");
+         players[0]["network"]["inputs"] = players[0]["network"]["inputs"].get<int>() - 1;
+         rewrite_result(m, "players", players);
        }},
       {"status-is-documented", [](Record&, Match& m) { last_word(m).status = 500; }},
       {"saved-is-never-denied", [](Record&, Match& m) { last_word(m).status = 404; }},
@@ -246,6 +262,14 @@ Forgeries of_orders() {
        [](Record&, Match& m) {
          std::vector<Answer>& answers = revocation(m).answers;
          add_to_number(answers.emplace_back(Answer(answers[0])), "tick", 1);
+       }},
+      {"order-keeps-its-key",
+       [](Record&, Match& m) {
+         std::vector<Answer>& answers = revocation(m).answers;
+         json body = json::parse(answers[0].body);
+         if (!body.value("ticket", json()).is_string()) throw std::out_of_range("no ticket");
+         body["ticket"].get_ref<std::string&>().at(60) ^= 1;
+         answers.emplace_back(Answer(answers[0])).body = body.dump();
        }},
       {"revoked-stays-revoked",
        [](Record&, Match& m) {
@@ -350,6 +374,18 @@ json result_with(Match& match, const char* reason) {
 Forgeries of_reasons() {
   return {
       {"players-get-the-same-reason", [](Record&, Match& m) { steady(m).closing.reason = TW_END_TOO_LONG; }},
+      {"end-is-never-forgotten",
+       [](Record&, Match& m) {
+         // The match played on for about 45 ticks.
+         const Time at = steady(m).inputs.at(steady(m).inputs.size() - 45).at;
+         m.answers.push_back({.call = Call::kEnd, .asked = at, .answered = at, .status = 202, .body = "{}"});
+       }},
+      {"divergence-is-reported",
+       [](Record& r, Match& m) {
+         r.episodes.clear();
+         m.flaw = Flaw::kDiverge;
+         m.activity = {{.status = 200, .body = R"({"events": []})"}};
+       }},
       {"broken-game-ends-its-match",
        [](Record&, Match& m) {
          m.flaw = Flaw::kAbort;
@@ -392,6 +428,12 @@ Forgeries of_operations() {
          Drain& drain = longest_drain(r);
          drain.wait.ended = drain.wait.began + 21s;
          drain.holds = {{.seen = drain.wait, .seats = {drain.relay, drain.relay + 1, drain.relay + 2}}};
+       }},
+      {"draining-is-not-ready", [](Record& r, Match&) { longest_drain(r).readiness.push_back(200); }},
+      {"logs-hold-no-secret",
+       [](Record& r, Match& m) {
+         r.logged_words.push_back("ticket=" +
+                                  json::parse(m.creation.body)["players"][0]["ticket"].get<std::string>());
        }},
       {"rotation-is-taken-up",
        [](Record& r, Match&) {
