@@ -9,37 +9,6 @@ namespace {
 
 using nlohmann::json;
 
-std::string state_in(const Answer& answer) {
-  if (answer.status == 410) return code_of(answer) == "result_expired" ? "result_expired" : "presumed_lost";
-  if (answer.call == Call::kResult) return answer.status == 200 ? "saved" : "";
-  return answer.status / 100 == 2 ? json::parse(answer.body).value("state", "") : "";
-}
-
-void check_creation(Case& c) {
-  const Answer& creation = c.match.creation;
-  const auto evidence = [&] { return describe(creation); };
-  const bool calm = !c.overlaps_episode({creation.asked - 2s, creation.answered}, is_any);
-  const bool names_a_dropped_site =
-      creation.status == 400 && creation.body.find("not a site of this mesh") != std::string::npos &&
-      c.overlaps_episode({creation.asked, creation.answered},
-                         [](const Episode& episode) { return episode.drains > 0 && episode.loses_disk; });
-  c.require("creation-succeeds",
-            creation.status == 201 || names_a_dropped_site ||
-                (!calm && (creation.status == 0 || creation.status == 503)),
-            evidence);
-  if (creation.status != 201) return c.count("creations that failed in a fault or a stall");
-  c.count("matches");
-  const json seats = json::parse(creation.body).at("seats");
-  std::set<std::string> sites;
-  for (const json& seat : seats) sites.insert(seat.at("site").get<std::string>());
-  c.require(
-      "seats-on-distinct-sites",
-      sites.size() == seats.size() && sites.size() >= (calm                        ? c.seats()
-                                                       : c.match.sites.size() == 3 ? 1
-                                                                                   : 2),
-      [&] { return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump()); });
-}
-
 // What Tracer must have written, by the history.
 json outcome_due(const Case& c, uint32_t final_tick) {
   uint32_t tick = 0;
@@ -92,23 +61,12 @@ void check_content(Case& c, const json& result) {
   std::ranges::for_each(c.match.spectators, check_closing);
 }
 
-Time first_called_saved(const Match& match) {
-  Time first = kNever;
-  for (const Answer& answer : match.answers) {
-    if (state_in(answer) == "saved") first = std::min(first, answer.answered);
-  }
-  for (const Connection& connection : match.connections) {
-    if (connection.closing.cause == TW_CLOSE_SAVED) first = std::min(first, connection.closing.at);
-  }
-  return first;
-}
-
-void check_answer(Case& c, const Answer& answer, Time saved_at) {
+void check_answer(Case& c, const Answer& answer) {
   const std::string state = state_in(answer);
-  const bool was_saved = saved_at < answer.asked;
+  const bool was_saved = c.saved_at < answer.asked;
   const auto evidence = [&] {
     return describe(answer) +
-           (was_saved ? fmt::format("; it was called saved at {:.3f} s", seconds(saved_at)) : "");
+           (was_saved ? fmt::format("; it was called saved at {:.3f} s", seconds(c.saved_at)) : "");
   };
   constexpr std::array kDocumented = {0, 200, 202, 404, 409, 410, 503};
   c.require("status-is-documented", std::ranges::count(kDocumented, answer.status) == 1, evidence);
@@ -135,31 +93,43 @@ bool differ_only_by_new_keys(const Answer& one, const Answer& other) {
   });
 }
 
-// Without a result, it may have been if the next takeover could have reached the flaw.
-bool was_cut_short(const Case& c) {
-  if (c.match.flaw == Flaw::kNone) return false;
-  if (c.result == nullptr) return c.highest_head + kWindowTicks + 1 >= c.match.flaw_tick;
-  const json reason = json::parse(c.result->body).at("reason");
-  return reason == "game_fault" || reason == "nondeterministic";
-}
-
 }  // namespace
 
+void check_creation(Case& c) {
+  const Answer& creation = c.match.creation;
+  const auto evidence = [&] { return describe(creation); };
+  const bool calm = !c.overlaps_episode({creation.asked - 2s, creation.answered}, is_any);
+  const bool names_a_dropped_site =
+      creation.status == 400 && creation.body.find("not a site of this mesh") != std::string::npos &&
+      c.overlaps_episode({creation.asked, creation.answered},
+                         [](const Episode& episode) { return episode.drains > 0 && episode.loses_disk; });
+  c.require("creation-succeeds",
+            creation.status == 201 || names_a_dropped_site ||
+                (!calm && (creation.status == 0 || creation.status == 503)),
+            evidence);
+  if (creation.status != 201) return c.count("creations that failed in a fault or a stall");
+  c.count("matches");
+  const json seats = json::parse(creation.body).at("seats");
+  std::set<std::string> sites;
+  for (const json& seat : seats) sites.insert(seat.at("site").get<std::string>());
+  c.require(
+      "seats-on-distinct-sites",
+      sites.size() == seats.size() && sites.size() >= (calm                        ? c.seats()
+                                                       : c.match.sites.size() == 3 ? 1
+                                                                                   : 2),
+      [&] { return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump()); });
+}
+
 void check_answers(Case& c) {
-  check_creation(c);
-  if (c.match.id.empty()) return;
-  c.saved_at = first_called_saved(c.match);
-  const Answer*& result = c.result;
+  const Answer* result = c.result;
   for (const Answer& answer : c.match.answers) {
-    check_answer(c, answer, c.saved_at);
+    check_answer(c, answer);
     if (answer.call != Call::kResult || answer.status != 200) continue;
-    if (result == nullptr) result = &answer;
     c.require("result-never-changes",
               answer.body == result->body ||
                   (c.record.upgraded_at > 0s && differ_only_by_new_keys(answer, *result)),
               [&] { return describe(*result) + ", and " + describe(answer); });
   }
-  c.cut_short = was_cut_short(c);
   c.count("API answers", c.match.answers.size());
   c.count(result != nullptr ? "results" : "matches without a result");
   if (result != nullptr) check_content(c, json::parse(result->body));

@@ -4,6 +4,37 @@
 #include <nlohmann/json.hpp>
 
 namespace audit {
+namespace {
+
+using nlohmann::json;
+
+Time first_called_saved(const Match& match) {
+  Time first = kNever;
+  for (const Answer& answer : match.answers) {
+    if (state_in(answer) == "saved") first = std::min(first, answer.answered);
+  }
+  for (const Connection& connection : match.connections) {
+    if (connection.closing.cause == TW_CLOSE_SAVED) first = std::min(first, connection.closing.at);
+  }
+  return first;
+}
+
+const Answer* first_result(const Match& match) {
+  const auto found = std::ranges::find_if(match.answers, [](const Answer& answer) {
+    return answer.call == Call::kResult && answer.status == 200;
+  });
+  return found == match.answers.end() ? nullptr : &*found;
+}
+
+// Without a result, it may have been if the next takeover could have reached the flaw.
+bool was_cut_short(const Case& c) {
+  if (c.match.flaw == Flaw::kNone) return false;
+  if (c.result == nullptr) return c.highest_head + kWindowTicks + 1 >= c.match.flaw_tick;
+  const json reason = json::parse(c.result->body).at("reason");
+  return reason == "game_fault" || reason == "nondeterministic";
+}
+
+}  // namespace
 
 std::string describe(const Answer& answer) {
   constexpr std::array kCalls = {"create", "look up", "end", "result", "order", "recording", "status"};
@@ -15,8 +46,14 @@ std::string describe(const Answer& answer) {
 }
 
 std::string code_of(const Answer& answer) {
-  const auto body = nlohmann::json::parse(answer.body, nullptr, false);
+  const auto body = json::parse(answer.body, nullptr, false);
   return answer.status >= 400 && body.is_object() ? body.value("/error/code"_json_pointer, "") : "";
+}
+
+std::string state_in(const Answer& answer) {
+  if (answer.status == 410) return code_of(answer) == "result_expired" ? "result_expired" : "presumed_lost";
+  if (answer.call == Call::kResult) return answer.status == 200 ? "saved" : "";
+  return answer.status / 100 == 2 ? json::parse(answer.body).value("state", "") : "";
 }
 
 Mark Fate::mark() const {
@@ -36,7 +73,12 @@ std::string Fate::describe() const {
 }
 
 Case::Case(const Record& of_record, const Match& of_match, Report& report)
-    : record(of_record), match(of_match), episodes(record.episodes), report_(report) {
+    : record(of_record),
+      match(of_match),
+      episodes(record.episodes),
+      saved_at(first_called_saved(match)),
+      result(first_result(match)),
+      report_(report) {
   for (const Span& stall : record.stalls) {
     episodes.push_back({.began = stall.began, .ended = stall.ended, .stall = true});
   }
@@ -57,6 +99,7 @@ Case::Case(const Record& of_record, const Match& of_match, Report& report)
   }
   for (uint32_t node = newest.node; node != 0; node = match.nodes[node].parent) history_.push_back(node);
   std::ranges::reverse(history_);
+  cut_short = was_cut_short(*this);
 }
 
 // A seq belongs to the player's latest connection that used it: the join fenced the earlier ones.
@@ -150,8 +193,7 @@ uint32_t Case::seats() const {
 }
 
 bool Case::may_be_lost(Time by) const {
-  const auto seats_at_birth =
-      static_cast<uint32_t>(nlohmann::json::parse(match.creation.body).at("seats").size());
+  const auto seats_at_birth = static_cast<uint32_t>(json::parse(match.creation.body).at("seats").size());
   Time last_seen = match.creation.answered;
   for (const Connection& connection : match.connections) {
     if (!connection.frames.empty()) last_seen = std::max(last_seen, connection.frames.back().at);

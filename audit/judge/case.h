@@ -42,6 +42,8 @@ inline bool saw_the_end(const Connection& connection) {
 std::string describe(const Answer& answer);
 // The code of an error, or else nothing.
 std::string code_of(const Answer& answer);
+// What it says of the match, in the words of a look-up, or else nothing.
+std::string state_in(const Answer& answer);
 
 inline bool is_any(const Episode& /*episode*/) {
   return true;
@@ -121,10 +123,12 @@ class Case {
   std::map<std::tuple<uint8_t, uint32_t, uint32_t>, size_t> by_content_;
 };
 
+void check_creation(Case& c);
+// The rest are for a match that was created.
 void check_states(Case& c);
 void check_verdicts(Case& c);
 void check_events(Case& c);
-void check_answers(Case& c);  // It sets `saved_at`, `result` and `cut_short`, so it goes first.
+void check_answers(Case& c);
 void check_reason(Case& c);
 void check_progress(Case& c);
 void check_leases(Case& c);

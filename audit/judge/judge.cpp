@@ -6,14 +6,11 @@ namespace audit {
 
 void judge(const Record& record, const Match& match, Report& report) {
   Case c(record, match, report);
-  check_answers(c);
-  check_states(c);
-  check_verdicts(c);
-  check_events(c);
-  check_progress(c);
-  for (const auto check : {check_reason, check_leases, check_commands, check_orders, check_presence,
-                           check_spectators, check_sites, check_regrouping, check_divergence_report,
-                           check_recording, check_endings, check_retention}) {
+  check_creation(c);
+  for (const auto check :
+       {check_answers, check_states, check_verdicts, check_events, check_progress, check_reason, check_leases,
+        check_commands, check_orders, check_presence, check_spectators, check_sites, check_regrouping,
+        check_divergence_report, check_recording, check_endings, check_retention}) {
     if (!match.id.empty()) check(c);
   }
   c.close();

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/types.h>
 
+#include <array>
 #include <filesystem>
 
 #include "audit/live/network.h"
@@ -11,6 +12,7 @@
 namespace audit {
 
 enum class Disk : uint8_t { kKept, kEmpty, kOld, kCorrupt };
+inline constexpr std::array<const char*, 4> kDiskNames = {"kept", "empty", "old", "corrupt"};
 
 // The steps by which the secret and the backend's token are replaced, in order.
 enum class Keys : uint8_t { kOld, kNewAdded, kSwapped, kOldRemoved };

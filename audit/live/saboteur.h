@@ -38,9 +38,8 @@ class Saboteur {
   using Target = std::vector<uint32_t>;  // One relay, or all those of a site.
   struct Fault {
     Time undo_at;
-    bool undo_blocks;  // Such a fault is undone last: a draining relay may wait for somewhere to put its
-                       // matches.
-    std::function<void()> undo;
+    bool undo_blocks;  // Such a fault is undone last: a drain may wait for somewhere to put its matches.
+    std::function<void()> undo;  // It may write to the episode.
   };
 
   static void begin_outage(Outage::Kind kind, const Target& target, Episode& episode);
