@@ -288,6 +288,31 @@ and 30111 passed, though a seed does not fix how faults meet matches. No check w
 | A drain of two sites of three does not end | Seed 32003: relay-c was killed after 152 s with two seats. lobby-211 and lobby-244 expired at tick 3602, the second at 131 s, yet they were listed until 223 and 184 s. relay-a left 1 s after relay-c and relay-f were back. Seed 32107: relay-d was killed after 152 s, and lobby-312, on relay-d, relay-e and relay-f, was listed until 263 s | The matches were empty, and probably left by creations that failed. By the disks, their homes on both draining sites had left before they expired: relay-d and relay-f in seed 32003, relay-a and relay-e in seed 32107. One home cannot make a result durable, so each match kept its seats until another returned |
 | A game that diverges waits for its authority | Seed 32003: lobby-192 waited 2,468 ms from 62.486 s. Its authority's site was cut off at 62.483 s for 2,352 ms | No other seat has the state. It is the case of seed 30003 again |
 
+## The second of a game that diverges, again
+
+**The check was wrong for seeds 30003 and 32003.** The design lets no seat with a wrong state lead, so nobody could have resumed those matches, and it does not say how
+soon a match with no fit seat ends. The promises say 3 s. The record now has each relay's outages, and the second begins at the undoing of one only if it was a kill, a pause or
+a cut from all other relays, of the match's authority, once that had published the flawed tick. A cut from players or from one site is no excuse, since the authority can still lead.
+
+| It had been excused | Now |
+|---|---|
+| A diverging match could end as `nondeterministic` at any time | Only after 3 s of such an outage or 10 s of a drain, and it must play until then |
+| Its spectators could wait for ever | They are owed the states before the flaw, and the result |
+| A broken game could end at any tick before its flaw | It keeps every tick from before the window of a published head |
+| A flawed match without a result counted as cut short | Only if it came within a takeover of its flaw |
+
+Chance seldom strikes such an authority, so faults were aimed at one. They found two defects. The checks were written first, and the relay's code was then read for the causes.
+
+| Finding | Evidence | Cause, from the activity and a reading of the code |
+|---|---|---|
+| A pause of 2 s ends the match, if a site is spare | Seeds 1 and 32000, on five and seven sites: no frame came again, and it ended as `nondeterministic`. On three sites (30003) it resumed | The unfit standby that wins the election reports the seat lost after 0.3 s and replaces it, so the one right seat is out of the group when it wakes |
+| Players get that result 2 s after it is saved | Seed 32000: killed at 112.63 s, saved by 116.24 s, and closed at 118.11 s, which broke `resumes-when-healed` | The client counts its 2 s without frames from the news of the result, and not from the last frame |
+
+Four of the new checks were wrong at first. A repeated order brought another key in seed 30003, across a swap of the secret from which tickets derive.
+A result's `inputs` include the refused ones, which no page says. The time at which a match is first called saved
+depends on when somebody asks, so a late ending now needs a `409` as evidence, or 2 s more. And a diverging game's spectator waited 6.1 s for the result, because each
+relay sends it on and holds a result for 3 s. No time is promised for that, so it has 15 s where others have 5.
+
 ## Which other checks became looser
 
 Every change since 6fa9d79 to a fault test or a checker was read against what it replaced.
