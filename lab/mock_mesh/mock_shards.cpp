@@ -133,6 +133,7 @@ void MockShards::place(Match& match) {
   if (seats.size() == wanted + 1 && match.whereabouts.whole && !due && !host.draining) return;
   if (due) match.placed_at = world_.now();
 
+  const std::size_t seated = seats.size();
   const auto placing = [&] {
     return Placing{*host.view, match.whereabouts.match, match.spec, standbys, {}, world_.now()};
   };
@@ -165,7 +166,7 @@ void MockShards::place(Match& match) {
       kept.push_back(id);
   }
   // As in a real group, the order of succession changes only with the seats.
-  if (!std::ranges::is_permutation(kept, seats)) seats = std::move(kept);
+  if (seats.size() != seated || !std::ranges::is_permutation(kept, seats)) seats = std::move(kept);
   match.whereabouts.whole = standbys.size() >= wanted;
 }
 

@@ -75,6 +75,15 @@ TEST(Drain, EndsOnlyWhenEverySeatIsGone) {
   }
 }
 
+TEST(Succession, TheFirstHeirIsDrawnBySpareAndNotByWhoWasSeatedFirst) {
+  World world({{"london"}, {"amsterdam"}, {"milan", 1, 16}});
+  world.surge("london", 100);
+  std::size_t in_milan = 0;
+  for (const auto& [id, match] : world.shards().matches())
+    in_milan += world.site_of(match.whereabouts.seats.at(1)) == "milan" ? 1 : 0;
+  EXPECT_GT(in_milan, 50);
+}
+
 // The same at 1,000 relays takes a quarter of an hour: see lab/mock_mesh/main.cpp.
 TEST(Launch, LosingTheBusiestSiteTopplesNoNeighbour) {
   const lab::LaunchFigures got =
