@@ -5,6 +5,8 @@ namespace {
 
 /// The share of its time that a shard may be busy before it slows any match.
 constexpr double kBusyMax = 0.9;
+/// The same while no frame is late. Slowing a match makes most of its frames so.
+constexpr double kBusyMaxIfPunctual = 0.98;
 /// As shares of that, or of the egress budget.
 constexpr double kOnePathFrom = 0.9;
 constexpr double kRelievedAt = 0.9;
@@ -33,11 +35,10 @@ double Governor::unslowed(double pressure, const auto& share) const {
   return pressure;
 }
 
-void Governor::set_strides(double pressure, const auto& share) {
+void Governor::set_strides(double pressure, double tolerated, const auto& share) {
   // Chosen afresh each time, so that no match stays slow because of who was costliest earlier.
-  bool slowed = false;
-  for (Authority* const match : led_) slowed = std::exchange(match->pace.stride, 1) > 1 || slowed;
-  if (pressure <= (slowed ? kRelievedAt : 1)) return;
+  for (Authority* const match : led_) match->pace.stride = 1;
+  if (pressure <= tolerated) return;
 
   // Those with the most to give give it all, before any other gives anything.
   const auto saving = [&](const Authority* match) {
@@ -112,10 +113,13 @@ void Governor::account(const Turn& turn, Instant now) {
   }
   commons_.one_path = std::max(busy_ / kBusyMax, egress_pressure) > kOnePathFrom;
   load.busy = std::clamp(egress_pressure * kBusyMax, busy_, 1.0);  // So that admission heeds the budget too.
-  if (egress_demand > time_demand_) {
-    set_strides(egress_demand, egress_share);
+  const bool punctual = std::exchange(late_before_, counters.late_ticks) == counters.late_ticks;
+  const double time_tolerated = punctual && load.slowed == 0 ? kBusyMaxIfPunctual / kBusyMax : 1;
+  const double egress_tolerated = load.slowed > 0 ? kRelievedAt : 1;
+  if (egress_demand / egress_tolerated > time_demand_ / time_tolerated) {
+    set_strides(egress_demand, egress_tolerated, egress_share);
   } else {
-    set_strides(time_demand_, time_share);
+    set_strides(time_demand_, time_tolerated, time_share);
   }
   commons_.host.report(std::move(load));
 }

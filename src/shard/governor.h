@@ -36,8 +36,8 @@ class Governor {
   void thin_inputs(Duration period);
   void take_stock(report::Load& load);
   /// `pressure` is the load as a share of what the shard may carry; `share` gives one match's part of it at a
-  /// stride.
-  void set_strides(double pressure, const auto& share);
+  /// stride. Nothing is slowed at a pressure that is `tolerated`.
+  void set_strides(double pressure, double tolerated, const auto& share);
   /// What the pressure would be if no match were slowed.
   [[nodiscard]] double unslowed(double pressure, const auto& share) const;
 
@@ -51,6 +51,7 @@ class Governor {
   Duration least_behind_{};
   double inputs_kept_ = 1;
   std::uint64_t bytes_before_ = 0;
+  std::uint64_t late_before_ = 0;
   double busy_ = 0;
   double egress_beyond_ = 0;  ///< The share of the budget that its matches' paces do not account for.
   double time_demand_ = 0;

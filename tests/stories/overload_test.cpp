@@ -35,6 +35,48 @@ TEST(Overload, SlowsFramesButNoVerdictAndEndsWhenItsCauseEnds) {
   story.conclude();
 }
 
+/// Keeps the shard at "a" this much busier, evenly, with junk datagrams that take `each` to read.
+void add_reading(Story& story, double share, Duration span, Duration each) {
+  Machine& machine = *story.machines[0];
+  machine.starvation.per_datagram = each;
+  const Datagram junk{.to = machine.relay().address.plus_ports(1), .bytes = {0}};
+  const auto gap = std::chrono::duration_cast<Duration>(each / share);
+  for (Duration wait{}; wait < span; wait += gap)
+    story.timeline.after(wait, [&machine, junk] { machine.arrive(junk); });
+}
+
+TEST(Overload, AShardThatFillsUpSlowsNothingWhileItIsPunctual) {
+  Story story;
+  story.play(pinned(2));
+  std::vector<report::Load> loads;
+  story.on_report = [&](Node relay, const Report& report) {
+    if (const auto* load = std::get_if<report::Load>(&report); load != nullptr && relay == 0)
+      loads.push_back(*load);
+  };
+  for (int percent = 84; percent < 96; ++percent) {
+    add_reading(story, percent / 100.0, 500ms, 10us);
+    story.run_for(500ms);
+  }
+  story.on_report = nullptr;
+  const auto slowed = std::ranges::find_if(loads, [](const report::Load& load) { return load.slowed > 0; });
+  ASSERT_NE(slowed, loads.end());
+  EXPECT_GT(std::prev(slowed)->counters.late_ticks, 0U) << "at " << std::prev(slowed)->busy;
+  story.conclude();
+}
+
+TEST(Overload, ASpikeDoesNotLeaveABusyShardSlowed) {
+  Story story;
+  const Player& player = *story.play(pinned(2)).players[0];
+  add_reading(story, 0.81, 4s, 50us);
+  add_reading(story, 0.2, 1s, 50us);
+  story.run_for(700ms);
+  EXPECT_EQ(slowed_matches(story), 1U);
+  story.run_for(1s);
+  story.expect_smooth_play(player);
+  EXPECT_GT(story.loads().at(0).busy, 0.81);
+  story.conclude();
+}
+
 /// Matches at "a" that take all of its shard's time when a datagram takes 40 us to read.
 std::size_t fill(Story& story) {
   constexpr std::size_t kMatches = 16;
