@@ -28,7 +28,9 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
       session.unbroken_from = bodies_.number() + 1;
       continue;
     }
-    if (terms.lossy) session.unbroken_from = bodies_.number();
+    // An epoch's first frames leave together or by different ways, and a client drops those that are
+    // overtaken.
+    if (terms.lossy || session.acked == FrameNumber{}) session.unbroken_from = bodies_.number();
     const std::optional<ByteView> body =
         bodies_.body(player, session.acked, session.unbroken_from, spared ? kCongestedStride : terms.stride);
     if (!body) {

@@ -95,7 +95,7 @@ class Authority {
   bool leave_if_draining(Instant now);
   bool leave_if_unreachable(const Moment& moment);
   void leave_for_a_better_site(Instant now);
-  void hand_off_at_a_good_moment(std::optional<SeatId> heir, Instant now);
+  void hand_off_at_a_good_moment(std::optional<SeatId> heir, bool lost_players, Instant now);
   void hand_off(SeatId heir, bool lost_players, Instant now);
 
   // backend_orders.cpp

@@ -77,7 +77,7 @@ bool Authority::end_if_heirless(Instant now) {
 
 bool Authority::leave_if_draining(Instant now) {
   if (!commons_.draining) return false;
-  hand_off_at_a_good_moment(steward_.heir(now), now);
+  hand_off_at_a_good_moment(steward_.heir(now), false, now);
   return true;
 }
 
@@ -90,7 +90,7 @@ bool Authority::leave_if_unreachable(const Moment& moment) {
     return false;
   // Players also try other ways in when frames are late, which says nothing about their paths.
   if (moment.lag != Duration{}) return false;
-  if (const std::optional<SeatId> heir = steward_.heir(now, attendance.commonest)) hand_off(*heir, true, now);
+  hand_off_at_a_good_moment(steward_.heir(now, attendance.commonest), true, now);
   return true;
 }
 
@@ -101,7 +101,8 @@ void Authority::leave_for_a_better_site(Instant now) {
     steward_.look_for_better(now);
   }
   if (steward_.has_successor()) {
-    hand_off_at_a_good_moment(steward_.ready_successor(sessions_.attendance(now - kActive).count), now);
+    hand_off_at_a_good_moment(steward_.ready_successor(sessions_.attendance(now - kActive).count), false,
+                              now);
   } else {
     ready_to_go_.note(false, now);
   }
@@ -109,11 +110,11 @@ void Authority::leave_for_a_better_site(Instant now) {
 
 /// While a stalled player is holding back the seal, and until the others have heard that it moves again, a
 /// handoff would lengthen their wait for it.
-void Authority::hand_off_at_a_good_moment(std::optional<SeatId> heir, Instant now) {
+void Authority::hand_off_at_a_good_moment(std::optional<SeatId> heir, bool lost_players, Instant now) {
   if (!heir) return;
   next_duties_ = kLongAgo;
   const bool overdue = ready_to_go_.note(true, now) > kGoodMomentWait;
-  if (overdue || referee_.seal_flows()) hand_off(*heir, false, now);
+  if (overdue || referee_.seal_flows()) hand_off(*heir, lost_players, now);
 }
 
 void Authority::hand_off(SeatId heir, bool lost_players, Instant now) {

@@ -44,5 +44,24 @@ TEST(Handoff, AddsNothingToTheWaitForAStalledPlayer) {
   }
 }
 
+TEST(Handoff, TheFirstFrameToArriveConfirmsATickThoughEarlierOnesWereLost) {
+  Story story;
+  Fixture& match = story.play(wired(1));
+  const Player& player = *match.players[0];
+  std::optional<Instant> inherited;
+  story.on_report = [&](Node /*relay*/, const Report& report) {
+    const auto* const activity = std::get_if<report::Activity>(&report);
+    if (activity == nullptr || activity->kind != report::Activity::Kind::kInherited) return;
+    inherited = story.timeline.now();
+    fault::isolate(story, player.node(), 20ms, fault::From::kAll, fault::Way::kInOnly);
+  };
+  fault::drain(story, match.authority(), kForGood);
+  ASSERT_TRUE(story.run_until([&] { return inherited.has_value(); }, 1s));
+  story.on_report = nullptr;
+  const std::uint32_t frames = player.experience().frames;
+  for (int ms = 0; ms < 200 && player.experience().frames == frames; ++ms) story.run_for(1ms);
+  EXPECT_GT(player.experience().last_confirmation, inherited);
+}
+
 }  // namespace
 }  // namespace tw::sim
