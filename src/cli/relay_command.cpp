@@ -3,8 +3,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
-#include <sys/un.h>
+#include <systemd/sd-daemon.h>
 
 #include <csignal>
 
@@ -12,7 +11,6 @@
 #include "cli/commands.h"
 #include "cli/games.h"
 #include "net/clock.h"
-#include "net/descriptor.h"
 #include "relay/relay.h"
 
 namespace tw::cli {
@@ -58,19 +56,10 @@ void allow_many_connections() {
   setrlimit(RLIMIT_NOFILE, &descriptors);
 }
 
-/// Lets `systemctl start` return, as sd_notify(3) describes.
+/// Lets `systemctl start` return. Outside systemd it does nothing.
 void tell_systemd_ready() {
-  const char* path = secure_getenv("NOTIFY_SOCKET");
-  if (path == nullptr) return;
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
-  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
-  constexpr std::string_view kReady = "READY=1";
-  const net::Descriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (sendto(sender.get(), kReady.data(), kReady.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-             static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + size)) < 0) {
-    spdlog::warn("systemd_not_told cause=\"{}\"", std::generic_category().message(errno));
-  }
+  if (const int result = sd_notify(0, "READY=1"); result < 0)
+    spdlog::warn("systemd_not_told cause=\"{}\"", std::generic_category().message(-result));
 }
 
 RelayProcess::Settings settings_of(const RelayEntry& relay) {
