@@ -3,6 +3,7 @@ if(NOT TIDEWATER_SANITIZE)
   add_test(NAME install.ServesAStudioOutsideTheCheckout
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR})
 endif()
+add_test(NAME install.APurgeDisablesItsRelays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/purge ${PROJECT_SOURCE_DIR})
 
 # So that it gets our warnings and lint too.
 add_library(studio_player OBJECT studio/player.c)
