@@ -8,31 +8,35 @@
 namespace tw::cli {
 namespace {
 
-/// Short, because a relay answers for its status at once and there may be many to try.
-constexpr Duration kStatusTimeout = 2s;
+/// A relay answers for its status at once, so this is a long round trip.
+constexpr Duration kPromptStatusTimeout = 250ms;
 
 api::Client::Settings settings_for(const MeshFile& file, const RelayEntry& relay, const Target& target) {
   return {.url = relay.api_url(), .token = file.token, .ca_file = target.ca_file};
 }
 
-const RelayEntry& first_that_serves(const MeshFile& file, const Target& target) {
-  const RelayEntry* draining = nullptr;
-  std::string first_failure;
-  for (const RelayEntry& relay : file.relays) {
-    const api::Answer status = status_of(file, relay, target);
-    if (status.ok() && !status.body.value("draining", false)) return relay;
-    if (status.ok()) draining = &relay;
-    if (first_failure.empty()) first_failure = status.message();
-  }
-  if (draining != nullptr) return *draining;
-  throw std::runtime_error(fmt::format("no relay of {} answered. {}", target.mesh.string(), first_failure));
-}
-
 }  // namespace
 
-api::Answer status_of(const MeshFile& file, const RelayEntry& relay, const Target& target) {
+const RelayEntry& first_that_serves(const MeshFile& file, const std::filesystem::path& path,
+                                    const AskForStatus& ask) {
+  const RelayEntry* draining = nullptr;
+  std::string first_failure;
+  for (const Duration timeout : {kPromptStatusTimeout, kStatusTimeout}) {
+    first_failure.clear();
+    for (const RelayEntry& relay : file.relays) {
+      const api::Answer status = ask(relay, timeout);
+      if (status.ok() && !status.body.value("draining", false)) return relay;
+      if (status.ok()) draining = &relay;
+      if (first_failure.empty()) first_failure = status.message();
+    }
+  }
+  if (draining != nullptr) return *draining;
+  throw std::runtime_error(fmt::format("no relay of {} answered. {}", path.string(), first_failure));
+}
+
+api::Answer status_of(const MeshFile& file, const RelayEntry& relay, const Target& target, Duration timeout) {
   api::Client::Settings settings = settings_for(file, relay, target);
-  settings.timeout = kStatusTimeout;
+  settings.timeout = timeout;
   api::Answer status = api::Client(settings).status();
   if (!status.ok() || status.body["relay"] == relay.name) return status;
   return api::Answer::failure(0, "unreachable",
@@ -51,7 +55,12 @@ api::Client connect(const Target& target) {
                         .ca_file = target.ca_file});
   }
   const MeshFile file = read_mesh_file(target.mesh);
-  if (target.relay.empty()) return api::Client(settings_for(file, first_that_serves(file, target), target));
+  if (target.relay.empty()) {
+    const auto ask = [&](const RelayEntry& relay, Duration timeout) {
+      return status_of(file, relay, target, timeout);
+    };
+    return api::Client(settings_for(file, first_that_serves(file, target.mesh, ask), target));
+  }
   const RelayEntry& relay = relay_named(file, target.relay, target.mesh);
   body_of(status_of(file, relay, target));
   return api::Client(settings_for(file, relay, target));

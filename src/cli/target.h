@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "api/client.h"
@@ -16,11 +17,22 @@ struct Target {
   std::filesystem::path ca_file;
 };
 
+/// Short, because there may be many relays to try.
+inline constexpr Duration kStatusTimeout = 2s;
+
 /// Asks a relay of the file for its status. Relays on different machines may all have one loopback
 /// address for their APIs, so an answer from any other relay counts as none.
-api::Answer status_of(const MeshFile& file, const RelayEntry& relay, const Target& target);
+api::Answer status_of(const MeshFile& file, const RelayEntry& relay, const Target& target,
+                      Duration timeout = kStatusTimeout);
 
-/// A client for the target, or for the first relay that answers and is not draining.
+using AskForStatus = std::function<api::Answer(const RelayEntry& relay, Duration timeout)>;
+
+/// The first relay that answers promptly and is not draining; or else a slow one; or else a draining one.
+/// Throws if none answers.
+const RelayEntry& first_that_serves(const MeshFile& file, const std::filesystem::path& path,
+                                    const AskForStatus& ask);
+
+/// A client for the target, or else for the first relay that serves.
 api::Client connect(const Target& target);
 
 /// The body of a success. Throws the message of anything else.
