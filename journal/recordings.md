@@ -65,6 +65,12 @@ indexes turn 4.4 kB into 15, but needs its own index, torn-write recovery and bu
 A budget alone does not protect results, because anything may fill the disk. On 12 MB file systems, with 1 MB left and then with none, every result of
 18 matches was saved, older recordings answered "evicted" and the new ones "incomplete"; recording resumed when space came back.
 
+A corrupt file was at first deleted, since the other site has a copy, and any `SQLITE_ERROR` or `SQLITE_CONSTRAINT` counted as corruption,
+since our statements are fixed. But then one statement that failed in a sound file cost every recording on the disk. Neither code can simply be
+left out: a rotten header fails as `SQLITE_ERROR`, and an index out of step with its table as `SQLITE_CONSTRAINT`, for good. So the first counts only
+when a statement does not compile, and the second only if `integrity_check` agrees. The file is then set aside. Counting it against the budget was
+the other option, but a file is normally as large as its budget, so it would have been deleted for the next piece.
+
 ## Downloads
 
 A download keeps no state in the control plane: each request carries a cursor and fetches 16 blocks at once, which is as many long messages as a trunk

@@ -2,12 +2,21 @@
 
 #include <fmt/format.h>
 
+#include "store/wrecks.h"
+
 namespace tw {
 
 using namespace recording;
 namespace fs = std::filesystem;
 
 namespace {
+
+/// Enough for any one transaction.
+constexpr std::uint64_t kWorkingBytes = 64U << 20;
+
+std::uint64_t reserve_of(const fs::space_info& disk) {
+  return std::min<std::uint64_t>(Shelf::kReserveBytes, disk.capacity / 4);
+}
 
 /// What a shelf with no file answers.
 Answer answer_when_bare(const Task& task, bool has_room) {
@@ -38,11 +47,7 @@ Shelved Shelf::execute(std::span<const Task> tasks) {
     return {std::move(answers), usage_};
   } catch (const sqlite::Error& error) {
     usage_.trouble = fmt::format("{}: {}", path_.string(), error.what());
-    file_.reset();
-    // Even eviction needs some room to write in, and results need it more. Either way, the other site has
-    // a copy.
-    usage_.damages += error.is_corruption() ? 1 : 0;
-    if (error.is_corruption() || error.code() == SQLITE_FULL) discard();
+    recover_from(error);
   } catch (const fs::filesystem_error& error) {
     usage_.trouble = error.what();
   }
@@ -52,13 +57,18 @@ Shelved Shelf::execute(std::span<const Task> tasks) {
 }
 
 std::vector<Answer> Shelf::attempt(std::span<const Task> tasks) {
-  if (file_ && file_->has_moved()) discard();
+  if (file_ && file_->has_moved()) {
+    file_.reset();
+    count_as_lost();
+  }
   const bool exists = file_ || fs::exists(path_);
-  const fs::space_info disk = measure_(path_.parent_path());
-  const std::uint64_t reserve = std::min<std::uint64_t>(kReserveBytes, disk.capacity / 4);
+  fs::space_info disk = measure_(path_.parent_path());
+  // Wrecks give way before any recording has to.
+  while (disk.available < reserve_of(disk) + kWorkingBytes && delete_oldest_wreck(path_))
+    disk = measure_(path_.parent_path());
   const std::uint64_t ours = exists ? fs::file_size(path_) : 0;
   const std::uint64_t within_reach = disk.available + ours;
-  usage_.allowed_bytes = std::min(budget_bytes_, within_reach - std::min(within_reach, reserve));
+  usage_.allowed_bytes = std::min(budget_bytes_, within_reach - std::min(within_reach, reserve_of(disk)));
 
   const bool has_room = usage_.allowed_bytes >= RecordingsFile::kUsefulBytesMin;
   if (!exists && !(has_room && std::ranges::any_of(tasks, brings_a_piece))) {
@@ -72,15 +82,30 @@ std::vector<Answer> Shelf::attempt(std::span<const Task> tasks) {
   return answers;
 }
 
-void Shelf::discard() {
+void Shelf::recover_from(const sqlite::Error& error) {
   file_.reset();
-  ++usage_.losses;
-  usage_.evictions += std::exchange(usage_.recordings, 0);
-  usage_.bytes = 0;
-  for (const char* const suffix : {"-wal", "-shm", ""}) {
-    std::error_code ignored;  // If it stays, the next attempt fails again and says why.
-    fs::remove(path_.string() + suffix, ignored);
+  try {
+    if (error.is_corruption()) {
+      ++usage_.damages;
+      set_aside(path_);
+      count_as_lost();
+    } else if (error.code() == SQLITE_FULL && measure_(path_.parent_path()).available < kWorkingBytes &&
+               !delete_oldest_wreck(path_)) {
+      // Even eviction needs some room to write in, and results need it more.
+      delete_database(path_);
+      usage_.evictions += usage_.recordings;
+      count_as_lost();
+    }
+  } catch (const fs::filesystem_error& failure) {
+    usage_.trouble = failure.what();
   }
+}
+
+/// The other relays then make second copies again.
+void Shelf::count_as_lost() {
+  ++usage_.losses;
+  usage_.recordings = 0;
+  usage_.bytes = 0;
 }
 
 }  // namespace tw

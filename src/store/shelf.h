@@ -25,7 +25,8 @@ class Shelf {
   static std::filesystem::space_info measure_disk(const std::filesystem::path& directory);
 
   std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks);
-  void discard();
+  void recover_from(const sqlite::Error& error);
+  void count_as_lost();
 
   std::filesystem::path path_;
   std::uint64_t budget_bytes_;

@@ -10,12 +10,29 @@ void check(sqlite3* handle, int code) {
   if (code != SQLITE_OK) throw Error(code, sqlite3_errmsg(handle));
 }
 
+/// Our statements are fixed, so one that does not compile has met a header or a schema that has rotted.
+void check_compiled(sqlite3* handle, int code) {
+  check(handle, code == SQLITE_ERROR ? SQLITE_CORRUPT : code);
+}
+
+/// Reads the whole file. False too if it cannot.
+bool fails_integrity_check(sqlite3* handle) {
+  const auto abort_unless_ok = [](void* /*context*/, int /*columns*/, char** row, char** /*names*/) {
+    return std::string_view(row[0]) == "ok" ? 0 : 1;
+  };
+  const int code = sqlite3_exec(handle, "PRAGMA integrity_check(1)", abort_unless_ok, nullptr, nullptr);
+  return code == SQLITE_ABORT || code == SQLITE_CORRUPT;
+}
+
 }  // namespace
 
 bool Rows::next() {
   const int code = sqlite3_step(statement_.get());
-  if (code != SQLITE_ROW && code != SQLITE_DONE) check(sqlite3_db_handle(statement_.get()), code);
-  return code == SQLITE_ROW;
+  if (code == SQLITE_ROW || code == SQLITE_DONE) return code == SQLITE_ROW;
+  sqlite3* const handle = sqlite3_db_handle(statement_.get());
+  const std::string message = sqlite3_errmsg(handle);
+  // An index that has lost step with its table shows as a broken constraint.
+  throw Error(code == SQLITE_CONSTRAINT && fails_integrity_check(handle) ? SQLITE_CORRUPT : code, message);
 }
 
 ByteView Rows::blob(int column) const {
@@ -42,19 +59,25 @@ Database::Database(const std::filesystem::path& file, int open_flags) {
   check(handle, sqlite3_busy_timeout(handle, kBusyTimeoutMs));
 }
 
+Database::~Database() {
+  // SQLite would leave a moved file's log behind, to be replayed into whatever file has taken its place.
+  if (has_moved())
+    sqlite3_wal_checkpoint_v2(handle_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+}
+
 sqlite3_stmt* Database::prepare(std::string_view sql) {
   auto& statement = statements_[sql];
   if (!statement) {
     sqlite3_stmt* prepared = nullptr;
-    check(handle_.get(), sqlite3_prepare_v3(handle_.get(), sql.data(), static_cast<int>(sql.size()),
-                                            SQLITE_PREPARE_PERSISTENT, &prepared, nullptr));
+    check_compiled(handle_.get(), sqlite3_prepare_v3(handle_.get(), sql.data(), static_cast<int>(sql.size()),
+                                                     SQLITE_PREPARE_PERSISTENT, &prepared, nullptr));
     statement.reset(prepared);
   }
   return statement.get();
 }
 
 void Database::run_script(const std::string& sql) {
-  check(handle_.get(), sqlite3_exec(handle_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+  check_compiled(handle_.get(), sqlite3_exec(handle_.get(), sql.c_str(), nullptr, nullptr, nullptr));
 }
 
 std::int64_t Database::integer(std::string_view sql) {

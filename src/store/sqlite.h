@@ -19,11 +19,8 @@ class Error : public std::runtime_error {
 
   /// A primary result code, such as SQLITE_FULL.
   [[nodiscard]] int code() const { return code_; }
-  /// Our statements are fixed and right, so an error in one means that the schema has rotted.
-  [[nodiscard]] bool is_corruption() const {
-    return code_ == SQLITE_CORRUPT || code_ == SQLITE_NOTADB || code_ == SQLITE_ERROR ||
-           code_ == SQLITE_CONSTRAINT;
-  }
+  /// The file itself is damaged, so trying again is of no use.
+  [[nodiscard]] bool is_corruption() const { return code_ == SQLITE_CORRUPT || code_ == SQLITE_NOTADB; }
 
  private:
   int code_;
@@ -62,6 +59,9 @@ class Rows {
 class Database {
  public:
   Database(const std::filesystem::path& file, int open_flags);
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
+  ~Database();
 
   /// `sql` is a literal: it is prepared once, and remembered by its text.
   Rows query(std::string_view sql, const auto&... values) {

@@ -1,37 +1,19 @@
 #include "store/sqlite_store.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <cstring>
 
+#include "store/directory.h"
 #include "store/results_file.h"
 #include "store/results_format.h"
+#include "store/wrecks.h"
 
 namespace tw {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// A directory, open so that it can be locked and synced.
-class Directory {
- public:
-  explicit Directory(const fs::path& path)
-      : descriptor_(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
-  ~Directory() {
-    if (descriptor_ >= 0) ::close(descriptor_);
-  }
-  Directory(const Directory&) = delete;
-  Directory& operator=(const Directory&) = delete;
-
-  [[nodiscard]] bool lock() const { return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
-  void sync() const { ::fsync(descriptor_); }
-
- private:
-  int descriptor_;
-};
 
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
@@ -45,7 +27,6 @@ class SqliteStore : public Store {
 
  private:
   void open();
-  void set_aside();
 
   Directory directory_;
   fs::path path_;
@@ -75,28 +56,15 @@ std::optional<std::string> SqliteStore::start() {
   return std::nullopt;
 }
 
-/// Kept, for it may hold the last copy of something. The log goes first: it must never meet a new file.
-void SqliteStore::set_aside() {
-  fs::path wreck;
-  for (int number = 1; wreck.empty() || fs::exists(wreck); ++number) {
-    wreck = path_.parent_path() / fmt::format("results-corrupt-{}.db", number);
-  }
-  fs::remove(path_.string() + "-shm");
-  if (fs::exists(path_.string() + "-wal")) fs::rename(path_.string() + "-wal", wreck.string() + "-wal");
-  if (fs::exists(path_)) fs::rename(path_, wreck);
-  directory_.sync();
-  wreck_ = wreck;
-  corrupt_ = false;
-}
-
 void SqliteStore::open() {
   if (file_ && file_->has_moved()) {
     file_.reset();
     damaged_ = true;
   }
-  if (corrupt_) set_aside();
   if (!file_) {
     fs::create_directories(path_.parent_path());
+    if (corrupt_) wreck_ = set_aside(path_);
+    corrupt_ = false;
     file_.emplace(path_, calendar_);
   }
   // Only one try: if the disk is too full for it, repair from the other homes must not be held up for good.

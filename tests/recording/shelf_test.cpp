@@ -62,6 +62,7 @@ class OnDisk : public testing::Test {
   static constexpr std::uint64_t kCapacity = 100ULL << 30;
   fs::path folder = fs::path(testing::TempDir()) / fmt::format("tidewater-shelf-{}", getpid());
   fs::path file = folder / "recordings.db";
+  fs::path wreck = folder / "recordings-corrupt-1.db";
   std::uint64_t others_bytes = 0;
   std::optional<Shelf> shelf;
   Usage usage;
@@ -174,9 +175,72 @@ TEST_F(OnDisk, APieceDamagedWhileTheRelayWasDownIsNeverClaimed) {
 TEST_F(OnDisk, ACorruptOrDeletedFileIsBegunAgain) {
   std::ofstream(file) << std::string(8192, 'x');
   EXPECT_FALSE(seek(1).readable);
+  EXPECT_EQ(fs::file_size(wreck), 8192U);
   EXPECT_EQ(put(1, {0, 1}), State::kHeld);
   fs::remove(file);
   EXPECT_EQ(put(1, {0, 1}, 0), State::kLacking);
+}
+
+TEST_F(OnDisk, AFileThatHasLostATableIsSetAsideWithItsPieces) {
+  fill(1);
+  tamper("DROP TABLE evicted");
+  EXPECT_EQ(put(2, {0, 1}), State::kRefused);
+  EXPECT_EQ(usage.losses, 1U);
+  EXPECT_EQ(usage.evictions, 0U);
+  EXPECT_EQ(put(2, {0, 1}), State::kHeld);
+  EXPECT_EQ(sqlite::Database(wreck, SQLITE_OPEN_READONLY).integer("SELECT count(*) FROM pieces"), 8);
+}
+
+TEST_F(OnDisk, AWreckGivesWayBeforeAnyRecording) {
+  std::ofstream(wreck) << "junk";
+  fill(1);
+  EXPECT_TRUE(fs::exists(wreck));
+  others_bytes = kCapacity - Shelf::kReserveBytes - 2 * kMib;
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
+  EXPECT_FALSE(fs::exists(wreck));
+}
+
+TEST_F(OnDisk, AStatementThatFailsInASoundFileLosesNothing) {
+  fill(1);
+  for (const char* const failure : {"RAISE(ABORT, 'a constraint')", "abs(-9223372036854775808)"}) {
+    tamper(fmt::format("CREATE TRIGGER fail BEFORE INSERT ON pieces BEGIN SELECT {}; END", failure));
+    EXPECT_EQ(put(2, {0, 1}), State::kRefused) << failure;
+    EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8})) << failure;
+    EXPECT_EQ(usage.damages, 0U);
+    tamper("DROP TRIGGER IF EXISTS fail");
+  }
+}
+
+TEST_F(OnDisk, AWriteThatFindsNoRoomCostsTheFileOnlyIfTheDiskIsStillFull) {
+  // A connection that may not grow its file fails as it would on a full disk.
+  const auto forbid_growth = +[](sqlite3* handle, char** /*error*/, const sqlite3_api_routines* /*api*/) {
+    return sqlite3_exec(handle, "PRAGMA max_page_count = 1", nullptr, nullptr, nullptr);
+  };
+  fill(1);
+  sqlite3_auto_extension(reinterpret_cast<void (*)()>(forbid_growth));
+  reopen();
+  EXPECT_EQ(put(2, {0, 1}, 50'000), State::kRefused);
+  EXPECT_THAT(usage.trouble, HasSubstr("full"));
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
+
+  shelf.emplace(folder, 2 * kMib, [free = kCapacity](const fs::path& /*directory*/) mutable {
+    return fs::space_info{.capacity = kCapacity, .available = std::exchange(free, 0)};
+  });
+  EXPECT_EQ(put(2, {0, 1}, 50'000), State::kRefused);
+  sqlite3_reset_auto_extension();
+  EXPECT_EQ(usage.evictions, 1U);
+  EXPECT_TRUE(fs::is_empty(folder));
+}
+
+TEST_F(OnDisk, ABackupThatTakesTheFilesPlaceIsUsed) {
+  fill(1);
+  reopen();
+  fs::copy_file(file, folder / "backup");
+  fill(2);
+  fs::rename(folder / "backup", file);
+  EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
+  EXPECT_THAT(seek(2).spans, ElementsAre());
+  EXPECT_EQ(usage.losses, 1U);
 }
 
 TEST_F(OnDisk, AFileWithADamagedHeaderIsBegunAgain) {

@@ -1,5 +1,6 @@
 #include "store/sqlite_store.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
@@ -10,6 +11,7 @@
 #include "control/context.h"
 #include "store/memory_store.h"
 #include "store/sqlite.h"
+#include "store/wrecks.h"
 
 namespace tw {
 namespace {
@@ -311,6 +313,65 @@ TEST_F(SqliteStore, AFileOfJunkIsSetAside) {
   EXPECT_EQ(readable(10), 10);
 }
 
+TEST_F(SqliteStore, OnlySoManyWrecksAreKeptAndTheNewestAlways) {
+  const auto wreck = [&](std::size_t number) {
+    return directory / fmt::format("results-corrupt-{}.db", number);
+  };
+  const auto wreck_another = [&] {
+    tamper([](std::string& bytes) { bytes.assign(10'000, 'j'); });
+    fill(1);
+  };
+  std::ofstream(directory / "results-corrupt-1.db.mine") << "an operator's";
+  for (std::size_t count = 0; count <= kWrecksMax; ++count) wreck_another();
+  EXPECT_FALSE(fs::exists(wreck(1)));
+  EXPECT_TRUE(fs::exists(wreck(2)));
+
+  // Sparse, so it takes no room.
+  const std::uintmax_t too_large = fs::space(directory).capacity / 100 * (kWrecksDiskPercentMax + 1);
+  fs::resize_file(wreck(5), too_large);
+  wreck_another();
+  EXPECT_FALSE(fs::exists(wreck(5)));
+  EXPECT_TRUE(fs::exists(wreck(6)));
+
+  store.reset();
+  fs::resize_file(file, too_large);
+  EXPECT_EQ(set_aside(file), wreck(kWrecksMax + 3));
+  EXPECT_THAT(std::vector<fs::path>(fs::directory_iterator(directory), {}),
+              testing::UnorderedElementsAre(wreck(kWrecksMax + 3), directory / "results-corrupt-1.db.mine"));
+}
+
+TEST_F(SqliteStore, AStatementThatFailsInASoundFileLeavesItInPlace) {
+  fill(10);
+  sqlite::Database(file, SQLITE_OPEN_READWRITE)
+      .run("CREATE TRIGGER fail BEFORE INSERT ON results BEGIN SELECT RAISE(ABORT, 'a constraint'); END");
+  EXPECT_TRUE(std::holds_alternative<store::Failed>(run(store::Put{copy_number(10)})));
+  EXPECT_EQ(readable(11), 10);
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, AConstraintThatARottenIndexBreaksIsCorruption) {
+  fill(10);
+  store.reset();
+  // Deletes a row while the table's index is out of sight.
+  const auto run_script = [&](const char* sql) {
+    sqlite::Database(file, SQLITE_OPEN_READWRITE).run_script(sql);
+  };
+  run_script(R"(CREATE TABLE hidden AS SELECT * FROM sqlite_schema WHERE name LIKE '%autoindex_results%';
+                PRAGMA writable_schema = ON;
+                DELETE FROM sqlite_schema WHERE name IN (SELECT name FROM hidden);
+                UPDATE sqlite_schema SET sql = replace(sql, 'UNIQUE', '/**/') WHERE name = 'results')");
+  run_script(R"(DELETE FROM results WHERE rowid = 1;
+                PRAGMA writable_schema = ON;
+                INSERT INTO sqlite_schema SELECT * FROM hidden;
+                UPDATE sqlite_schema SET sql = replace(sql, '/**/', 'UNIQUE') WHERE name = 'results')");
+  reopen();
+  EXPECT_EQ(readable(10), 9);
+  EXPECT_FALSE(damaged);
+  fill(10);
+  EXPECT_TRUE(damaged);
+  EXPECT_EQ(readable(10), 10);
+}
+
 TEST_F(SqliteStore, RandomDamageIsNeverSilentAndAlwaysHeals) {
   for (std::uint64_t seed = 0; seed < 25; ++seed) {
     SCOPED_TRACE(seed);
@@ -337,6 +398,23 @@ TEST_F(SqliteStore, NoticesThatItsFileWasDeleted) {
   EXPECT_TRUE(damaged);
   reopen();
   EXPECT_EQ(readable(10), 1);
+}
+
+TEST_F(SqliteStore, ABackupThatTakesTheFilesPlaceDoesNotGetItsLog) {
+  fill(500);
+  reopen();
+  fs::copy_file(file, directory / "backup");
+  fill(1000);
+  reopen();
+  fill(1010);
+  fs::rename(file, directory / "moved");
+  fs::rename(directory / "backup", file);
+  EXPECT_EQ(readable(1010), 500);
+  EXPECT_EQ(std::get<store::Summary>(run(store::Summarize{})).count, 500);
+  EXPECT_FALSE(fs::exists(directory / "results-corrupt-1.db"));
+  EXPECT_EQ(
+      sqlite::Database(directory / "moved", SQLITE_OPEN_READWRITE).integer("SELECT count(*) FROM results"),
+      1010);
 }
 
 TEST_F(SqliteStore, AFullDiskFailsWritesButNotReads) {

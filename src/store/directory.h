@@ -1,0 +1,29 @@
+#pragma once
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+namespace tw {
+
+/// A directory, open so that it can be locked and synced.
+class Directory {
+ public:
+  explicit Directory(const std::filesystem::path& path)
+      : descriptor_(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+  ~Directory() {
+    if (descriptor_ >= 0) ::close(descriptor_);
+  }
+  Directory(const Directory&) = delete;
+  Directory& operator=(const Directory&) = delete;
+
+  [[nodiscard]] bool lock() const { return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
+  void sync() const { ::fsync(descriptor_); }
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace tw

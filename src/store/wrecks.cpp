@@ -1,0 +1,76 @@
+#include "store/wrecks.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <set>
+
+#include "store/directory.h"
+
+namespace tw {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path log_of(const fs::path& file) {
+  return file.string() + "-wal";
+}
+
+fs::path log_index_of(const fs::path& file) {
+  return file.string() + "-shm";
+}
+
+fs::path wreck_of(const fs::path& file, std::uint64_t number) {
+  return file.parent_path() / fmt::format("{}-corrupt-{}.db", file.stem().string(), number);
+}
+
+/// A higher number is a newer wreck.
+std::set<std::uint64_t> wreck_numbers(const fs::path& file) {
+  std::set<std::uint64_t> numbers;
+  for (const fs::directory_entry& entry : fs::directory_iterator(file.parent_path())) {
+    const std::string stem = entry.path().stem();
+    std::uint64_t number = 0;
+    std::from_chars(stem.data() + (stem.rfind('-') + 1), stem.data() + stem.size(), number);
+    if (entry.is_regular_file() && entry.path() == wreck_of(file, number)) numbers.insert(number);
+  }
+  return numbers;
+}
+
+bool are_within_bounds(const fs::path& file, const std::set<std::uint64_t>& numbers) {
+  std::uintmax_t bytes = 0;
+  for (const std::uint64_t number : numbers) bytes += fs::file_size(wreck_of(file, number));
+  return numbers.size() <= kWrecksMax &&
+         bytes <= fs::space(file.parent_path()).capacity / 100 * kWrecksDiskPercentMax;
+}
+
+}  // namespace
+
+fs::path set_aside(const fs::path& file) {
+  std::set<std::uint64_t> numbers = wreck_numbers(file);
+  const std::uint64_t newest = numbers.empty() ? 1 : *numbers.rbegin() + 1;
+  fs::path wreck = wreck_of(file, newest);
+  if (!fs::exists(file)) return wreck;
+
+  // The log goes first: it must never meet a new file.
+  fs::remove(log_index_of(file));
+  if (fs::exists(log_of(file))) fs::rename(log_of(file), log_of(wreck));
+  fs::rename(file, wreck);
+  Directory(file.parent_path()).sync();
+
+  numbers.insert(newest);
+  for (; numbers.size() > 1 && !are_within_bounds(file, numbers); numbers.erase(numbers.begin()))
+    delete_database(wreck_of(file, *numbers.begin()));
+  return wreck;
+}
+
+bool delete_oldest_wreck(const fs::path& file) {
+  const std::set<std::uint64_t> numbers = wreck_numbers(file);
+  if (!numbers.empty()) delete_database(wreck_of(file, *numbers.begin()));
+  return !numbers.empty();
+}
+
+void delete_database(const fs::path& file) {
+  for (const fs::path& part : {log_of(file), log_index_of(file), file}) fs::remove(part);
+}
+
+}  // namespace tw
