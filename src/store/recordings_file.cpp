@@ -75,7 +75,7 @@ void RecordingsFile::check_format() {
         fmt::format("its format is version {}, and this release reads up to {}", version, kSchemaVersion));
   }
   if (database_.integer("SELECT count(*) FROM sqlite_schema") != 0)
-    throw sqlite::Error(SQLITE_MISMATCH, "it is some other database");
+    sqlite::fail_as_corrupt("it is not a file of recordings");
   database_.run_script(fmt::format(
       "PRAGMA page_size = {}; PRAGMA auto_vacuum = INCREMENTAL; BEGIN; {} PRAGMA application_id = {}; "
       "PRAGMA user_version = {}; COMMIT",
