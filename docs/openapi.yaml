@@ -535,6 +535,7 @@ components:
         ready: {type: boolean}
         draining: {type: boolean}
         io: {type: string}
+        io_refusal: {type: string}
         mesh_file: {type: string}
         reloads: *count
         reload_refusal: {type: string}

@@ -34,6 +34,7 @@ class Keyring {
 /// What the shell counts, below the control plane.
 struct Network {
   std::string back_end;
+  std::string refusal;         ///< Why it is on sockets, if it was asked for AF_XDP.
   net::PortCounters counters;  ///< Of all the shards' ports.
 };
 

@@ -74,7 +74,7 @@ RelayProcess::Settings settings_of(const RelayEntry& relay) {
 }
 
 api::Network network_of(const RelayProcess::Io& io) {
-  api::Network network{.back_end = io.back_end};
+  api::Network network{.back_end = io.back_end, .refusal = io.refusal};
   for (const net::PortCounters& port : io.shards) network.counters += port;
   return network;
 }

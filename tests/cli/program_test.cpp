@@ -117,6 +117,14 @@ TEST_F(Program, NamesARelayThatMissedAStepOfARotation) {
               HasSubstr("problem: london-1 does not know this mesh file's token"));
 }
 
+TEST_F(Program, SaysWhyItIsOnSocketsIfItWasRefusedXdp) {
+  file_.relays[0].xdp_interface = "tw-absent";
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  start_relays();
+  EXPECT_EQ(client("paris-1").status().body["io_refusal"], "there is no network interface named tw-absent");
+  EXPECT_EQ(client("london-1").status().body["io_refusal"], "");
+}
+
 TEST_F(Program, TellsSystemdOnceItServes) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::string path = folder_ / "notify";
