@@ -7,6 +7,7 @@
 
 #include "api/context.h"
 #include "api/daemon.h"
+#include "api/errors.h"
 #include "api/json_reader.h"
 #include "lab/play/arcade.h"
 #include "net/clock.h"

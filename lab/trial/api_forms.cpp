@@ -4,16 +4,16 @@
 
 #include <algorithm>
 
+#include "api/match_json.h"
+
 namespace tw::lab {
 namespace {
 
 EndReason parse_reason(const std::string& name) {
-  constexpr std::array<std::string_view, 7> kNames{"finished", "ended_by_backend", "expired",   "abandoned",
-                                                   "too_long", "nondeterministic", "game_fault"};
-  static_assert(kNames.size() == static_cast<std::size_t>(EndReason::kLast) + 1);
-  const auto* const found = std::ranges::find(kNames, name);
-  if (found == kNames.end()) throw std::runtime_error("a result has the unknown reason " + name);
-  return static_cast<EndReason>(found - kNames.begin());
+  for (int number = 0; number <= static_cast<int>(EndReason::kLast); ++number) {
+    if (const auto reason = static_cast<EndReason>(number); api::name_of(reason) == name) return reason;
+  }
+  throw std::runtime_error("a result has the unknown reason " + name);
 }
 
 }  // namespace

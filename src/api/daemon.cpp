@@ -254,7 +254,8 @@ Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
 net::Descriptor listen_on(const Address& address) {
   const std::string what = "cannot serve the API on " + address.to_string();
   const auto local = net::SocketAddress::of(address);
-  net::Descriptor listener(net::checked(socket(local.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK, 0), what));
+  net::Descriptor listener(
+      net::checked(socket(local.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
   const auto set = [&](int level, int option, int value) {
     net::checked(setsockopt(listener.get(), level, option, &value, sizeof value), what);
   };

@@ -36,34 +36,13 @@ struct HttpResponse {
   std::shared_ptr<Question> sequel;
 };
 
-/// A row of the table of errors in docs/api.md.
-struct Error {
-  int status = 0;
-  std::string_view code;
-};
-
-inline constexpr Error kInvalidRequest{400, "invalid_request"};
-inline constexpr Error kUnauthorized{401, "unauthorized"};
-inline constexpr Error kForbidden{403, "forbidden"};
-inline constexpr Error kNotFound{404, "not_found"};
-inline constexpr Error kNoSuchMatch{404, "no_such_match"};
-inline constexpr Error kNoSuchRelay{404, "no_such_relay"};
-inline constexpr Error kMethodNotAllowed{405, "method_not_allowed"};
-inline constexpr Error kNotFinished{409, "not_finished"};
-inline constexpr Error kPresumedLost{410, "presumed_lost"};
-inline constexpr Error kResultExpired{410, "result_expired"};
-inline constexpr Error kTooLarge{413, "too_large"};
-inline constexpr Error kRejected{422, "rejected"};
-inline constexpr Error kNoRoom{503, "no_room"};
-inline constexpr Error kUpgradeNeeded{503, "upgrade_needed"};
-inline constexpr Error kUnavailable{503, "unavailable"};
+inline HttpResponse with_header(HttpResponse response, std::string name, std::string value) {
+  response.headers.emplace_back(std::move(name), std::move(value));
+  return response;
+}
 
 inline HttpResponse json_response(int status, const Json& body) {
   return {.status = status, .body = to_text(body) + '\n'};
-}
-
-inline HttpResponse error_response(const Error& error, std::string_view message) {
-  return json_response(error.status, {{"error", {{"code", error.code}, {"message", message}}}});
 }
 
 }  // namespace tw::api

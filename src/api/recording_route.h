@@ -6,9 +6,6 @@
 
 namespace tw::api {
 
-inline constexpr Error kNotRecorded{404, "not_recorded"};
-inline constexpr Error kRecordingEvicted{410, "recording_evicted"};
-inline constexpr Error kRecordingIncomplete{410, "recording_incomplete"};
 inline constexpr std::string_view kRecordingContentType = "application/vnd.tidewater.recording";
 
 Question download_recording(const MatchId& match);

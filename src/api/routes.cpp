@@ -22,11 +22,6 @@ namespace {
 
 constexpr std::uint32_t kFeedEventsMax = request::Feed{}.limit;
 
-HttpResponse with_header(HttpResponse response, std::string name, std::string value) {
-  response.headers.emplace_back(std::move(name), std::move(value));
-  return response;
-}
-
 HttpResponse forbidden(std::string_view what, Scope needed) {
   return error_response(kForbidden,
                         fmt::format("{} needs a token with the scope \"{}\"", what, to_string(needed)));
@@ -214,39 +209,6 @@ const Route* find_route(const std::string& path) {
 }
 
 }  // namespace
-
-HttpResponse come_back(const Error& error, std::string_view why, Duration after) {
-  const auto seconds = std::max(std::chrono::ceil<std::chrono::seconds>(after), 1s);
-  return with_header(error_response(error, why), "Retry-After", std::to_string(seconds.count()));
-}
-
-HttpResponse failure(const Reply& reply) {
-  return std::visit(
-      Overloaded{
-          [](const reply::Invalid& invalid) {
-            return error_response(invalid.by_game ? kRejected : kInvalidRequest, invalid.why);
-          },
-          [](const reply::Full& full) { return come_back(kNoRoom, "no site has room", full.retry_after); },
-          [](const reply::Unavailable& away) { return come_back(kUnavailable, away.why, away.retry_after); },
-          [](const reply::Running&) {
-            return come_back(kNotFinished, "the match has no saved result yet", 1s);
-          },
-          [](const reply::Expired&) {
-            return error_response(kResultExpired, "the match's result has outlived the mesh's retention");
-          },
-          [](const reply::Outdated& outdated) {
-            return error_response(
-                kUpgradeNeeded, fmt::format("this needs every relay upgraded, and {} runs the first release",
-                                            outdated.relay));
-          },
-          [](const reply::NoSuchMatch&) { return error_response(kNoSuchMatch, "there is no such match"); },
-          [](const reply::PresumedLost& lost) {
-            return error_response(kPresumedLost, fmt::format("no authority has reported the match for {} s",
-                                                             to_ms(lost.silent_for) / 1000));
-          },
-          [](const auto&) { return come_back(kUnavailable, "the mesh gave no answer to this call", 1s); }},
-      reply);
-}
 
 MatchId match_of(const Call& call) {
   return read_match_id(segment_after(kMatchesPrefix, call.http.path));

@@ -7,8 +7,7 @@
 #include <variant>
 
 #include "api/context.h"
-#include "api/http.h"
-#include "control/requests.h"
+#include "api/errors.h"
 
 namespace tw::api {
 
@@ -19,10 +18,6 @@ struct Question {
   Request request;
   Render render;
 };
-
-HttpResponse come_back(const Error& error, std::string_view why, Duration after);
-/// What a reply means to a call that hoped for another.
-HttpResponse failure(const Reply& reply);
 
 /// The refusal that a request earns by its method, path and token alone, so that its body need not be kept.
 std::optional<HttpResponse> screen(const HttpRequest& request, const Context& context);

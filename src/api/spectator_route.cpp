@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "api/json_reader.h"
-#include "api/order_routes.h"
 #include "spectate/tickets.h"
 
 namespace tw::api {

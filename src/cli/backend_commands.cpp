@@ -5,7 +5,7 @@
 #include <fstream>
 #include <thread>
 
-#include "api/order_routes.h"
+#include "api/errors.h"
 #include "cli/output.h"
 #include "cli/polling.h"
 

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <thread>
 
-#include "api/http.h"
+#include "api/errors.h"
 #include "cli/commands.h"
 #include "cli/findings.h"
 #include "cli/games.h"

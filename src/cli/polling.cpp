@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "api/order_routes.h"
+#include "api/errors.h"
 
 namespace tw::cli {
 namespace {

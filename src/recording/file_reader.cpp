@@ -1,6 +1,6 @@
-#include <fmt/format.h>
+#include "recording/file_reader.h"
 
-#include "recording/replay.h"
+#include <fmt/format.h>
 
 namespace tw::recording {
 namespace {

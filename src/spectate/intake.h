@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "spectate/venue.h"
+#include "spectate/mail.h"
 
 namespace tw::spectate {
 

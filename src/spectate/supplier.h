@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/token_bucket.h"
+#include "spectate/mail.h"
 #include "spectate/rota.h"
 #include "spectate/spool.h"
 

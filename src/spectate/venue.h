@@ -1,8 +1,6 @@
 // What the work for spectators needs from the shard that it runs in.
 #pragma once
 
-#include <deque>
-
 #include "group/log.h"
 #include "mesh/mesh.h"
 #include "spectate/letters.h"
@@ -33,47 +31,6 @@ class Venue {
   [[nodiscard]] virtual bool draining() const = 0;
   [[nodiscard]] virtual std::shared_ptr<const Game> game(const GameVersion& version) const = 0;
   [[nodiscard]] virtual std::optional<SeatView> seat(const MatchId& match) = 0;
-};
-
-/// Letters that wait for spare time. One that a relay sends to itself takes the same way.
-class Mail {
- public:
-  static constexpr std::size_t kLettersMax = 8192;
-  static constexpr std::size_t kBytesMax = 4 << 20;
-
-  struct Delivery {
-    RelayId from{};
-    Bytes letter;
-  };
-
-  explicit Mail(Venue& venue) : venue_(venue) {}
-
-  void send(RelayId to, const Letter& letter) {
-    if (to != venue_.view().self) return venue_.send(to, letter.showing.match, encoder_(letter));
-    (void)put(to, encoder_(letter));
-  }
-
-  /// False if there is no room.
-  [[nodiscard]] bool put(RelayId from, ByteView letter) {
-    if (waiting_.size() == kLettersMax || bytes_ + letter.size() > kBytesMax) return false;
-    bytes_ += letter.size();
-    waiting_.push_back({from, {letter.begin(), letter.end()}});
-    return true;
-  }
-
-  [[nodiscard]] bool empty() const { return waiting_.empty(); }
-  Delivery take() {
-    Delivery first = std::move(waiting_.front());
-    waiting_.pop_front();
-    bytes_ -= first.letter.size();
-    return first;
-  }
-
- private:
-  Venue& venue_;
-  Encoder encoder_;
-  std::deque<Delivery> waiting_;
-  std::size_t bytes_ = 0;
 };
 
 }  // namespace tw::spectate
