@@ -2,11 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <regex>
 #include <set>
 
 #include "tests/api/fixtures.h"
+#include "tests/base/scratch.h"
 
 namespace tw::api {
 namespace {
@@ -183,9 +183,7 @@ TEST(Routes, AlertsAndTheDashboardUseOnlyMetricsThatExist) {
   const std::string metrics = respond(call("GET", "/metrics"), busy_status()).body;
   const std::regex metric("tidewater_[a-z_]+");
   for (const char* file : {"/alerts.yml", "/dashboard.json"}) {
-    std::ostringstream contents;
-    contents << std::ifstream(std::string(DEPLOY_FOLDER) + file).rdbuf();
-    const std::string text = contents.str();
+    const std::string text = contents(std::string(DEPLOY_FOLDER) + file);
     const std::set<std::string> names(std::sregex_token_iterator(text.begin(), text.end(), metric), {});
     EXPECT_GT(names.size(), 10U) << file;
     for (const std::string& name : names) EXPECT_THAT(metrics, testing::ContainsRegex("\n" + name + "[ {]"));

@@ -10,10 +10,10 @@
 
 #include "api/client.h"
 #include "api/http.h"
-#include "net/clock.h"
 #include "net/descriptor.h"
 #include "net/socket_address.h"
 #include "tests/api/fixtures.h"
+#include "tests/base/scratch.h"
 
 namespace tw::api {
 namespace {
@@ -180,18 +180,14 @@ TEST_F(ServerTest, ARevokedTokenStopsWorkingOnAnOpenConnection) {
   MeshFile file = test_mesh_file();
   file.tokens[1].token = "next-token";
   server_->use(std::make_shared<Context>(test_context(file)));
-  for (int turns = 0; turns < 100 && !client("next-token").status().ok(); ++turns)
-    net::sleep_until(net::now() + 10ms);
+  ASSERT_TRUE(eventually([&] { return client("next-token").status().ok(); }));
   EXPECT_EQ(reader.status().code(), "unauthorized");
 }
 
 class TlsTest : public ServerTest {
  protected:
-  void SetUp() override { std::filesystem::create_directories(folder_); }
-  void TearDown() override { std::filesystem::remove_all(folder_); }
-
   [[nodiscard]] TlsFiles self_signed(const std::string& name) const {
-    TlsFiles files{folder_ / (name + ".pem"), folder_ / (name + ".key")};
+    TlsFiles files{folder_.path / (name + ".pem"), folder_.path / (name + ".key")};
     const std::string command = fmt::format(
         "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj /CN={} "
         "-addext subjectAltName=IP:127.0.0.1 -out '{}' -keyout '{}' 2>/dev/null",
@@ -212,8 +208,7 @@ class TlsTest : public ServerTest {
                    .ca_file = files.certificate});
   }
 
-  std::filesystem::path folder_ =
-      std::filesystem::path(testing::TempDir()) / fmt::format("api-tls-{}", getpid());
+  ScratchFolder folder_;
 };
 
 TEST_F(TlsTest, RenewsItsCertificateWithoutClosingAConnection) {
@@ -226,14 +221,14 @@ TEST_F(TlsTest, RenewsItsCertificateWithoutClosingAConnection) {
   EXPECT_FALSE(client().status().ok()) << "it served plain HTTP";
 
   server_->use(std::make_shared<Context>(context_with(second)));
+  EXPECT_TRUE(eventually([&] { return trusting(second).status().ok(); }));
   EXPECT_TRUE(connected.status().ok());
-  EXPECT_TRUE(trusting(second).status().ok());
 }
 
 TEST_F(TlsTest, NamesABadCertificate) {
   const TlsFiles first = self_signed("first");
   const TlsFiles mixed{first.certificate, self_signed("second").key};
-  const TlsFiles keyless{first.certificate, folder_ / "absent.key"};
+  const TlsFiles keyless{first.certificate, folder_.path / "absent.key"};
   EXPECT_THAT([&] { Certificate{mixed}; }, ThrowsMessage<std::runtime_error>(HasSubstr("do not match")));
   EXPECT_THAT([&] { Certificate{keyless}; },
               ThrowsMessage<std::runtime_error>(HasSubstr("absent.key: No such file")));

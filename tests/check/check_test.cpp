@@ -1,7 +1,6 @@
 #include "lab/check/check.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <functional>
 #include <sstream>
@@ -9,6 +8,7 @@
 #include "game/module.h"
 #include "lab/history/files.h"
 #include "lab/sim/witness/witness.h"
+#include "tests/base/scratch.h"
 
 namespace tw::check {
 namespace {
@@ -396,12 +396,10 @@ int check_folder(const std::function<ViewHash(ByteView)>& view_seen, bool same_g
   EXPECT_TRUE(game->view(state, {}, view));
   match.diaries.emplace_back(0).write(due(0), Confirmed{{}, view_seen(view)});
 
-  const std::filesystem::path dir = testing::TempDir() + "/check-" + std::to_string(getpid());
-  begin_history(dir, {BRAWL_MODULE, "", same_game ? game->version() : GameVersion{}});
-  save_match(dir, match);
-  const int status = run_check(dir, out);
-  std::filesystem::remove_all(dir);
-  return status;
+  const ScratchFolder dir;
+  begin_history(dir.path, {BRAWL_MODULE, "", same_game ? game->version() : GameVersion{}});
+  save_match(dir.path, match);
+  return run_check(dir.path, out);
 }
 
 TEST(CheckCommand, ExitsWithWhatItFound) {

@@ -7,14 +7,13 @@
 #include <csignal>
 #include <fstream>
 #include <map>
-#include <sstream>
-#include <thread>
 
 #include "api/client.h"
 #include "config/mesh_file.h"
 #include "lab/mesh/child.h"
 #include "lab/mesh/port_claims.h"
 #include "net/clock.h"
+#include "tests/base/scratch.h"
 #include "tidewater/client.h"
 
 namespace tw::cli {
@@ -27,21 +26,6 @@ using testing::Not;
 
 inline constexpr std::string_view kSuccess = "exited with status 0";
 inline constexpr std::string_view kFailure = "exited with status 1";
-
-/// The limit only keeps a broken test from hanging.
-inline bool eventually(const std::function<bool()>& holds) {
-  for (int tries = 0; tries < 3000; ++tries) {
-    if (holds()) return true;
-    std::this_thread::sleep_for(10ms);
-  }
-  return false;
-}
-
-inline std::string contents(const fs::path& path) {
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  return text.str();
-}
 
 inline Json lobby_near(const std::string& site) {
   return {
@@ -68,7 +52,6 @@ class Program : public testing::Test {
   };
 
   void SetUp() override {
-    fs::create_directories(folder_);
     ASSERT_EQ(run({"mesh", "new", path_, "paris", "london", "frankfurt"}, false).ending, kSuccess);
     file_ = read_mesh_file(path_);
     for (RelayEntry& relay : file_.relays) {
@@ -87,7 +70,6 @@ class Program : public testing::Test {
       EXPECT_THAT(log, Not(HasSubstr("Sanitizer")));
       if (HasFailure()) std::cerr << log;
     }
-    fs::remove_all(folder_);
   }
 
   Outcome run(std::vector<std::string> words, bool with_mesh = true) {
@@ -157,7 +139,8 @@ class Program : public testing::Test {
     return run_for_json({"match", "result", match, "--wait"});
   }
 
-  fs::path folder_ = fs::path(testing::TempDir()) / fmt::format("tidewater-program-{}", getpid());
+  ScratchFolder scratch_;
+  fs::path folder_ = scratch_.path;
   fs::path path_ = folder_ / "mesh.toml";
   lab::PortClaims ports_;
   MeshFile file_;

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include "config/toml_reader.h"
+#include "tests/base/scratch.h"
 
 namespace tw {
 namespace {
@@ -175,9 +175,8 @@ TEST(MeshFile, ReadsBackEveryKeyThatItWrites) {
 
 TEST(MeshFile, IsWrittenPrivatelyAndNeverOverAnother) {
   namespace fs = std::filesystem;
-  const fs::path folder = fs::path(testing::TempDir()) / fmt::format("mesh-file-{}", getpid());
-  fs::create_directories(folder);
-  const fs::path path = folder / "mesh.toml";
+  const ScratchFolder folder;
+  const fs::path path = folder.path / "mesh.toml";
   const MeshFile first = parse(good_file());
   MeshFile second = first;
   second.secret = fresh_secret();
@@ -188,8 +187,8 @@ TEST(MeshFile, IsWrittenPrivatelyAndNeverOverAnother) {
   EXPECT_EQ(read_mesh_file(path), first);
   write_mesh_file(second, path, IfExists::kReplace);
   EXPECT_EQ(read_mesh_file(path), second);
-  EXPECT_THROW(read_mesh_file(folder), ConfigError);
-  EXPECT_EQ(fs::remove_all(folder), 2U) << "a draft was left behind";
+  EXPECT_THROW(read_mesh_file(folder.path), ConfigError);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder.path), {}), 1) << "a draft was left behind";
 }
 
 TEST(MeshFile, KnowsWhichChangesNeedARestart) {

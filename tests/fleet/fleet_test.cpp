@@ -12,6 +12,7 @@
 #include "lab/mesh/port_claims.h"
 #include "lab/trial/lab_game.h"
 #include "net/clock.h"
+#include "tests/base/scratch.h"
 
 namespace tw::lab::fleet {
 namespace {
@@ -34,11 +35,6 @@ name = "wired"
 
 class FleetTest : public testing::Test {
  protected:
-  FleetTest() { fs::create_directories(dir); }
-  ~FleetTest() override {
-    if (!HasFailure()) fs::remove_all(dir);
-  }
-
   void list_hosts(std::size_t count) {
     std::ofstream file(dir / "hosts.csv");
     file << "address,api\n";
@@ -72,7 +68,8 @@ class FleetTest : public testing::Test {
     return path;
   }
 
-  const fs::path dir = fs::temp_directory_path() / fmt::format("tidewater-fleet-{}", getpid());
+  const ScratchFolder scratch;
+  const fs::path dir = scratch.path;
   const Scenario scenario = parse_scenario(kScenario, "s.toml", Geography::modelled());
   const Venue venue{.programs = PROGRAMS};
   PortClaims ports;

@@ -1,11 +1,11 @@
 #include "game/module.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <fstream>
 
 #include "games/skyline_brawl/brawl.h"
+#include "tests/base/scratch.h"
 
 namespace tw {
 namespace {
@@ -15,14 +15,13 @@ using testing::HasSubstr;
 
 class Module : public testing::Test {
  protected:
-  ~Module() override { fs::remove(path); }
-
   /// In place, as cp does it.
   void install(const char* module) const {
     fs::copy_file(module, path, fs::copy_options::overwrite_existing);
   }
 
-  const fs::path path = fs::path(testing::TempDir()) / ("my game " + std::to_string(getpid()) + ".so");
+  const ScratchFolder folder;
+  const fs::path path = folder.path / "my game.so";
 };
 
 TEST_F(Module, VersionFollowsContentAndOptionsButNotThePath) {
@@ -81,7 +80,7 @@ TEST_F(Module, TheHeavyGameWrapsAnyModule) {
 
 TEST_F(Module, ABadFileIsRefusedWithItsPathAndTheCause) {
   EXPECT_THAT(load_game(path).error, AllOf(HasSubstr(path), HasSubstr("No such file")));
-  EXPECT_THAT(load_game(testing::TempDir()).error, HasSubstr("Is a directory"));
+  EXPECT_THAT(load_game(folder.path).error, HasSubstr("Is a directory"));
   std::ofstream(path) << "version https://git-lfs.github.com/spec/v1\n";
   EXPECT_THAT(load_game(path).error, HasSubstr("not a shared library"));
   EXPECT_THAT(load_game(NOT_A_GAME_MODULE).error, HasSubstr("does not export tw_game_entry"));

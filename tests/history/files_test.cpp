@@ -1,9 +1,10 @@
 #include "lab/history/files.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <fstream>
+
+#include "tests/base/scratch.h"
 
 namespace tw::history {
 namespace {
@@ -23,7 +24,6 @@ class HistoryFiles : public testing::Test {
     save_match(dir_, history_);
     file_ = list_matches(dir_).at(0);
   }
-  ~HistoryFiles() override { fs::remove_all(dir_); }
 
   void overwrite(std::streamoff offset, char byte) {
     std::fstream(file_, std::ios::in | std::ios::out | std::ios::binary).seekp(offset).put(byte);
@@ -32,7 +32,8 @@ class HistoryFiles : public testing::Test {
     EXPECT_THAT([&] { load_match(file_); }, ThrowsMessage<FileError>(HasSubstr(cause)));
   }
 
-  fs::path dir_ = fs::path(testing::TempDir()) / ("history-" + std::to_string(getpid()));
+  ScratchFolder scratch_;
+  fs::path dir_ = scratch_.path;
   fs::path file_;
   MatchHistory history_;
 };

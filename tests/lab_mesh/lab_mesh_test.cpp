@@ -8,6 +8,7 @@
 #include "lab/mesh/trunk_proxy.h"
 #include "net/clock.h"
 #include "net/socket_port.h"
+#include "tests/base/scratch.h"
 
 namespace tw::lab {
 namespace {
@@ -53,7 +54,6 @@ class ProxyTest : public testing::Test {
     for (const RelayEntry& relay : mesh.file().relays)
       ports.push_back(net::open_socket_port(relay.bind.plus_ports(1)));
   }
-  ~ProxyTest() override { std::filesystem::remove_all(dir); }
 
   void send(RelayNumber from, RelayNumber to, std::string_view text) {
     ports[from]->send(mesh.file().relays[to].trunk_address.plus_ports(1), bytes_of(text));
@@ -80,8 +80,8 @@ faults = [
   { at_s = 2, kind = "degrade", target = "london", peer = "new-york", link = { duplicate_pct = 100 } },
 ])",
                                            "s.toml", Geography::modelled());
-  const std::filesystem::path dir = testing::TempDir() + "lab-mesh-" + std::to_string(getpid());
-  LocalMesh mesh{scenario, {}, dir};
+  const ScratchFolder dir;
+  LocalMesh mesh{scenario, {}, dir.path};
   Weather weather;
   std::vector<std::unique_ptr<net::Port>> ports;
 };
@@ -117,7 +117,7 @@ TEST_F(ProxyTest, ADegradedTrunkCrossesTheFurtherLinkBothWays) {
 }
 
 TEST_F(ProxyTest, TwoLabsCannotShareAFolder) {
-  EXPECT_THAT([&] { LocalMesh(scenario, {}, dir); },
+  EXPECT_THAT([&] { LocalMesh(scenario, {}, dir.path); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("another lab")));
 }
 

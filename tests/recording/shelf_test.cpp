@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
-#include <csignal>
 #include <fstream>
 
+#include "tests/base/scratch.h"
 #include "tests/recording/studio.h"
 
 namespace tw::recording {
@@ -21,11 +20,7 @@ constexpr std::uint64_t kMib = 1 << 20;
 
 class OnDisk : public testing::Test {
  protected:
-  OnDisk() {
-    fs::create_directories(folder);
-    reopen();
-  }
-  ~OnDisk() override { fs::remove_all(folder); }
+  OnDisk() { reopen(); }
 
   /// On a disk of 100 GiB, which holds `others_bytes` besides our file.
   void reopen(std::uint64_t budget_bytes = 2 * kMib) {
@@ -60,7 +55,8 @@ class OnDisk : public testing::Test {
   }
 
   static constexpr std::uint64_t kCapacity = 100ULL << 30;
-  fs::path folder = fs::path(testing::TempDir()) / fmt::format("tidewater-shelf-{}", getpid());
+  ScratchFolder scratch;
+  fs::path folder = scratch.path;
   fs::path file = folder / "recordings.db";
   fs::path wreck = folder / "recordings-corrupt-1.db";
   std::uint64_t others_bytes = 0;
@@ -140,14 +136,10 @@ TEST_F(OnDisk, ABudgetOfNothingRefusesEverything) {
 
 TEST_F(OnDisk, AWriteThatFailsIsRefusedAndLosesNothing) {
   fill(1);
-  rlimit usual{};
-  getrlimit(RLIMIT_FSIZE, &usual);
-  const rlimit tight{1, usual.rlim_max};
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
-  setrlimit(RLIMIT_FSIZE, &tight);
-  const State state = put(2, {0, 1});
-  setrlimit(RLIMIT_FSIZE, &usual);
-  static_cast<void>(std::signal(SIGXFSZ, handler));
+  const State state = [&] {
+    const FileSizeLimit limit(1);
+    return put(2, {0, 1});
+  }();
 
   EXPECT_EQ(state, State::kRefused);
   EXPECT_THAT(usage.trouble, HasSubstr("recordings.db"));
@@ -219,14 +211,14 @@ TEST_F(OnDisk, AWriteThatFindsNoRoomCostsTheFileOnlyIfTheDiskIsStillFull) {
   fill(1);
   sqlite3_auto_extension(reinterpret_cast<void (*)()>(forbid_growth));
   reopen();
-  EXPECT_EQ(put(2, {0, 1}, 50'000), State::kRefused);
+  EXPECT_EQ(put(1, {8, 9}, 50'000), State::kRefused);
   EXPECT_THAT(usage.trouble, HasSubstr("full"));
   EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
 
   shelf.emplace(folder, 2 * kMib, [free = kCapacity](const fs::path& /*directory*/) mutable {
     return fs::space_info{.capacity = kCapacity, .available = std::exchange(free, 0)};
   });
-  EXPECT_EQ(put(2, {0, 1}, 50'000), State::kRefused);
+  EXPECT_EQ(put(1, {8, 9}, 50'000), State::kRefused);
   sqlite3_reset_auto_extension();
   EXPECT_EQ(usage.evictions, 1U);
   EXPECT_TRUE(fs::is_empty(folder));
@@ -245,13 +237,16 @@ TEST_F(OnDisk, ABackupThatTakesTheFilesPlaceIsUsed) {
 
 TEST_F(OnDisk, AFileWithADamagedHeaderIsBegunAgain) {
   constexpr std::streamoff kSchemaFormatAt = 47;
-  put(1, {0, 1});
-  shelf.reset();
-  std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(kSchemaFormatAt).put('c');
-  reopen();
-  EXPECT_FALSE(seek(1).readable);
-  EXPECT_EQ(usage.damages, 1U);
-  EXPECT_EQ(put(1, {0, 1}), State::kHeld);
+  constexpr std::streamoff kApplicationIdAt = 68;
+  for (const std::streamoff offset : {kSchemaFormatAt, kApplicationIdAt}) {
+    put(1, {0, 1});
+    shelf.reset();
+    std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(offset).put('c');
+    reopen();
+    EXPECT_FALSE(seek(1).readable) << offset;
+    EXPECT_EQ(usage.damages, 1U) << offset;
+    EXPECT_EQ(put(1, {0, 1}), State::kHeld) << offset;
+  }
 }
 
 TEST_F(OnDisk, ANewerReleasesFileIsLeftAlone) {

@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <fstream>
 
 #include "config/toml_reader.h"
 #include "lab/scenario/lineup.h"
 #include "lab/scenario/trace_file.h"
+#include "tests/base/scratch.h"
 
 namespace tw::lab {
 namespace {
@@ -27,9 +27,9 @@ Scenario parse(const std::string& more) {
 class ScratchFile {
  public:
   explicit ScratchFile(std::string_view text) { std::ofstream(path, std::ios::binary) << text; }
-  ~ScratchFile() { std::filesystem::remove(path); }
 
-  const std::filesystem::path path = testing::TempDir() + "scenario-" + std::to_string(getpid()) + ".csv";
+  const ScratchFolder folder;
+  const std::filesystem::path path = folder.path / "table.csv";
 };
 
 TEST(Scenario, FiveKeysAreEnough) {

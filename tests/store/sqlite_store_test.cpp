@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
-#include <csignal>
 #include <fstream>
 #include <random>
 
@@ -12,6 +10,7 @@
 #include "store/memory_store.h"
 #include "store/sqlite.h"
 #include "store/wrecks.h"
+#include "tests/base/scratch.h"
 
 namespace tw {
 namespace {
@@ -49,13 +48,7 @@ Bytes flatten(const store::Answer& answer) {
 
 class SqliteStore : public testing::Test {
  protected:
-  SqliteStore() {
-    std::string name = testing::TempDir() + "tidewater-store-XXXXXX";
-    directory = ::mkdtemp(name.data());
-    file = directory / "results.db";
-    reopen();
-  }
-  ~SqliteStore() override { fs::remove_all(directory); }
+  SqliteStore() { reopen(); }
 
   void reopen() {
     store.reset();
@@ -101,16 +94,16 @@ class SqliteStore : public testing::Test {
   /// Closes the store, changes its file's bytes, and opens it again.
   void tamper(const std::function<void(std::string&)>& change) {
     store.reset();
-    std::string bytes(fs::file_size(file), 0);
-    std::ifstream(file, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+    std::string bytes = contents(file);
     change(bytes);
     std::ofstream(file, std::ios::binary) << bytes;
     reopen();
   }
 
   std::int64_t now_s = 1'800'000'000;
-  fs::path directory;
-  fs::path file;
+  ScratchFolder scratch;
+  fs::path directory = scratch.path;
+  fs::path file = directory / "results.db";
   std::unique_ptr<Store> store;
   bool damaged = false;
 };
@@ -249,11 +242,10 @@ TEST_F(SqliteStore, ARottenEndingIsNeverReadAndItsLogIsMadeAgain) {
 TEST_F(SqliteStore, OpensTheFirstReleasesFileWholeAndLogsItsEndings) {
   store.reset();
   fs::remove(file);
-  std::ifstream dump(RELEASED_RESULTS);
   std::vector<store::Copy> before;
   {
     sqlite::Database old(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
-    old.run_script({std::istreambuf_iterator<char>(dump), {}});
+    old.run_script(contents(RELEASED_RESULTS));
     for (sqlite::Rows rows = old.query("SELECT id, result FROM results ORDER BY rowid"); rows.next();)
       before.push_back({decode<MatchId>(rows.blob(0)).value(), {rows.blob(1).begin(), rows.blob(1).end()}});
   }
@@ -419,17 +411,13 @@ TEST_F(SqliteStore, ABackupThatTakesTheFilesPlaceDoesNotGetItsLog) {
 
 TEST_F(SqliteStore, AFullDiskFailsWritesButNotReads) {
   fill(100);
-  rlimit before{};
-  ::getrlimit(RLIMIT_FSIZE, &before);
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
-  const rlimit tight{fs::file_size(file.string() + "-wal") + 64 * 1024, before.rlim_max};
-  ::setrlimit(RLIMIT_FSIZE, &tight);
   std::vector<store::Job> jobs{{0, store::Get{{copy_number(1).match}}}};
   for (std::uint64_t number = 100; number < 2000; ++number)
     jobs.push_back({number, store::Put{copy_number(number)}});
-  const std::vector<store::Outcome> outcomes = store->execute(jobs);
-  ::setrlimit(RLIMIT_FSIZE, &before);
-  std::signal(SIGXFSZ, handler);
+  const std::vector<store::Outcome> outcomes = [&] {
+    const FileSizeLimit limit(fs::file_size(file.string() + "-wal") + 64 * 1024);
+    return store->execute(jobs);
+  }();
 
   EXPECT_EQ(std::get<store::Copies>(outcomes.front().answer).copies.size(), 1);
   for (const store::Outcome& outcome : std::span(outcomes).subspan(1)) {

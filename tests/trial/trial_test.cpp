@@ -5,12 +5,11 @@
 
 #include <csignal>
 #include <fstream>
-#include <sstream>
 
 #include "api/client.h"
 #include "lab/check/check.h"
 #include "lab/mesh/child.h"
-#include "net/clock.h"
+#include "tests/base/scratch.h"
 
 namespace tw::lab {
 namespace {
@@ -18,33 +17,14 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-std::string text_in(const std::filesystem::path& path) {
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  return text.str();
-}
-
-bool eventually(auto&& holds) {
-  for (const Instant deadline = net::now() + 60s; net::now() < deadline;
-       net::sleep_until(net::now() + 20ms)) {
-    if (holds()) return true;
-  }
-  return false;
-}
-
 /// A zombie is dead: it only waits for a parent that may never ask.
 bool is_alive(int pid) {
-  const std::string stat = text_in("/proc/" + std::to_string(pid) + "/stat");
+  const std::string stat = contents("/proc/" + std::to_string(pid) + "/stat");
   return !stat.empty() && stat.find(") Z ") == std::string::npos;
 }
 
 class TrialTest : public testing::Test {
  protected:
-  TrialTest() { std::filesystem::create_directories(dir); }
-  ~TrialTest() override {
-    if (!HasFailure()) std::filesystem::remove_all(dir);
-  }
-
   api::Json trial(const std::string& text) {
     api::Json report = run_trial(parse_scenario(text, "s.toml", Geography::modelled()),
                                  {.out = dir, .venue = {.programs = PROGRAMS}, .log = &std::cout});
@@ -67,8 +47,8 @@ class TrialTest : public testing::Test {
 
   api::Json await_relays() {
     EXPECT_TRUE(eventually([&] { return std::filesystem::exists(dir / "relays.json"); }))
-        << text_in(dir / "log");
-    return relays = api::Json::parse(text_in(dir / "relays.json"));
+        << contents(dir / "log");
+    return relays = api::Json::parse(contents(dir / "relays.json"));
   }
 
   bool relays_are_gone() {
@@ -76,7 +56,8 @@ class TrialTest : public testing::Test {
     return std::ranges::none_of(relays, [](const api::Json& relay) { return is_alive(relay.at("pid")); });
   }
 
-  const std::filesystem::path dir = testing::TempDir() + "trial-" + std::to_string(getpid());
+  const ScratchFolder scratch;
+  const std::filesystem::path dir = scratch.path;
   api::Json relays;
 };
 
@@ -93,7 +74,7 @@ faults = [{ at_s = 1, kind = "kill", target = "busiest" }])");
   EXPECT_GE(report["failover"]["takeovers"], 1);
   EXPECT_GT(report["failover"]["gap_ms"]["max"], 100);
   EXPECT_GT(report["cost"]["matches_per_core"], 0);
-  EXPECT_EQ(api::Json::parse(text_in(dir / "report.json")), report);
+  EXPECT_EQ(api::Json::parse(contents(dir / "report.json")), report);
   EXPECT_EQ(check::run_check(dir, std::cout), 0);
 }
 
@@ -165,7 +146,7 @@ game = ")" CHAT_GAME R"(")");
 TEST_F(TrialTest, UpServesUntilItIsStopped) {
   Child up = lab({"up", "--out", dir});
   const api::Json first = await_relays().at(0);
-  api::Client client({.url = first.at("api"), .token = text_in(dir / "token")});
+  api::Client client({.url = first.at("api"), .token = contents(dir / "token")});
   EXPECT_EQ(client.status().body.at("relay"), first.at("name"));
   up.signal(SIGTERM);
   EXPECT_EQ(ending_of(std::move(up)), "exited with status 0");
@@ -187,7 +168,7 @@ TEST_F(TrialTest, WhatCannotRunExitsWithTwoAndSaysWhy) {
                                     {"matches.setup = \"gravity=3\"", "could not be created"}}) {
     std::ofstream(dir / "s.toml") << start << line;
     EXPECT_EQ(ending_of(lab({"trial", dir / "s.toml", "--out", dir})), "exited with status 2");
-    EXPECT_THAT(text_in(dir / "log"), HasSubstr(cause));
+    EXPECT_THAT(contents(dir / "log"), HasSubstr(cause));
   }
   EXPECT_EQ(ending_of(lab({"trial"})), "exited with status 2");
   EXPECT_EQ(ending_of(lab({"check", dir / "nowhere"})), "exited with status 2");

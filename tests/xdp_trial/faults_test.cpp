@@ -1,11 +1,9 @@
 // Real relays on AF_XDP, each in a network namespace of the test's own.
 #include <gmock/gmock.h>
 
-#include <fstream>
-#include <sstream>
-
 #include "lab/network/veth_network.h"
 #include "lab/trial/trial.h"
+#include "tests/base/scratch.h"
 
 namespace tw::lab {
 namespace {
@@ -26,8 +24,8 @@ faults = [
 ])",
                                            "s.toml", Geography::modelled());
   const VethNetwork network(std::vector(scenario.relays.size(), 2U));
-  TrialOptions options{.out = testing::TempDir() + "xdp-trial-" + std::to_string(getpid()),
-                       .venue = network.venue()};
+  const ScratchFolder folder;
+  TrialOptions options{.out = folder.path, .venue = network.venue()};
   options.venue.programs = PROGRAMS;
 
   const api::Json report = run_trial(scenario, options);
@@ -36,12 +34,10 @@ faults = [
   EXPECT_GT(report["checked"]["inputs"], 0);
   EXPECT_GE(report["failover"]["takeovers"], 3);
   for (const RelayPlan& relay : scenario.relays) {
-    std::ostringstream log;
-    log << std::ifstream(options.out / "relays" / relay.name / "log").rdbuf();
-    EXPECT_THAT(log.str(), testing::HasSubstr("io=xdp"));
-    EXPECT_THAT(log.str(), testing::Not(testing::HasSubstr("io=sockets"))) << "after a restart";
+    const std::string log = contents(options.out / "relays" / relay.name / "log");
+    EXPECT_THAT(log, testing::HasSubstr("io=xdp"));
+    EXPECT_THAT(log, testing::Not(testing::HasSubstr("io=sockets"))) << "after a restart";
   }
-  if (!HasFailure()) std::filesystem::remove_all(options.out);
 }
 
 }  // namespace
