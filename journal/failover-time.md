@@ -9,7 +9,7 @@ design, so only the rest can be worked on.
 | The pre-vote runs inside the lease | It promises nothing, so it need not wait | One round trip |
 | It starts after 100 ms of silence, not 50 ms before the lease ends | With standbys 150 ms apart the lease is 275 ms, and 50 ms hid a third of the round trip | A scripted takeover that had reached 1,080 ms is back under a second |
 | An authority that hears no majority resigns aloud (it now waives its lease instead: `overload.md`) | The design had it stop asking for a lease after some silence; the standbys then wait that silence plus a lease. Resigning needs no second kind of append | An authority that can send but not hear is replaced as fast as a dead one |
-| A resigning authority repeats its last records four times | One handoff in thirty took 200 ms: jitter put the handoff record ahead of the one before it, and the heir's request for the gap went to an authority that had already resigned | Those failures went away |
+| A resigning authority repeats its last records (four times then, and up to 24 now) | One handoff in thirty took 200 ms: jitter put the handoff record ahead of the one before it, and the heir's request for the gap went to an authority that had already resigned | Those failures went away |
 | A handoff waits up to 400 ms for a tick whose seal has caught up | See below | |
 
 **The tail is not the failover's.** The gap is the longest wait for a new confirmed tick or a new verdict. One player whose
@@ -54,3 +54,75 @@ whole again in about 700 ms.
 **Stalls of a whole machine.** When every process on a host stops for 200 ms, each standby wakes to an expired lease, and
 its authority wakes a moment later. A thread that has itself been stalled therefore waits 60 ms more before it blames
 anyone, but never more than one lease in all.
+
+## The slowest gaps, taken apart
+
+For each gap in real trials I printed when it began and ended, beside the fault, the first commit and the player's frames. Relays
+printed the steps of each election. A takeover was 5 ms for the last record's trip, 151 for the lease, 2 to the next beat, 12 to 21
+for the vote and as much again for the first commit. Four things were avoidable.
+
+| Found | Cure |
+|---|---|
+| In about a third of takeovers the first commit took two round trips. The voter got its records in pairs and lacked the last one | A successor's first append repeats the last three records, or all that a rival said it lacks |
+| A handoff waited for a stalled seal, and then left on the very tick at which it moved, before any player had heard so. That was 68 of 92 handoffs over 100 ms | It waits until the seal has not paused for 100 ms. The limit is still 400 ms |
+| An authority that its players had lost did not wait at all, though they were playing through standbys | It waits too |
+| An epoch's first frames leave together or by different ways. The client drops one that is overtaken, and the next two leaned on it for their confirmed views | Frames stand alone until the player has acknowledged one |
+
+Each row below pools three seeds of `failover.toml` and three of `restarts.toml`, on ten cores of a busy machine, in ms. It counts all
+groups, including Milan's, whose seats are up to 27 ms apart. The last row's seeds were not used before.
+
+| | Takeovers: p50, p90, p99 | For verdicts alone | Handoffs: p50, p90, p99 | Handoffs over 100 |
+|---|---|---|---|---|
+| Before (c00288a), seeds 101 to 103 | 203, 224, 279 | 202, 220, 230 | 41, 65, 150 | 92 of 2,350 |
+| The first two cures, the same seeds | 197, 213, 266 | 197, 208, 225 | 41, 60, 117 | 38 of 2,232 |
+| All four (e4c4e8d), seeds 201 to 203 | 197, 215, 285 | 196, 209, 226 | 41, 57, 95 | 19 of 2,286 |
+
+In the last row, single runs gave a p99 of 255 to 292 for takeovers and 77 to 119 for handoffs. Of its 19 slow handoffs, 17 were
+waits that began after the heir was serving, and two were long waits for verdicts too.
+
+**The takeover's p99 did not move.** All 47 gaps over 250 ms in the last row began with the seal already held by a player, as did
+40 of 41 before. About 2% of matches have been stalled for over 55 ms when their authority dies. To get under 1%, I estimate that
+the takeover itself would have to take about 165 ms, which is less than the lease and two round trips. Counting the lease from a
+record's arrival would save 2 ms, and early votes 6. Both touch the lease, and neither would be enough, so neither was built.
+
+I had expected a stretched lease, or the clients' alarm taking the heir's CPU, to explain the slow first commits. Every election that I
+looked at had a lease of 150 ms and no lag.
+
+## An authority on a bad line
+
+Seed 40056538 kept a player waiting for over a second on a line that lost 19% and also stalled. It was one of a large class, which the
+simulator seldom draws. I scripted it: three seats, three players, and for 3 s a line at the authority that loses 19.9%, delays by
+8 ms plus jitter, and reorders. Bursts are five datagrams on average. Stalls last 50 to 600 ms and come every second, on each path
+by itself. The table counts runs that broke the second, of 5,000 seeds that were not used for tuning.
+
+| Seats and rate | Line | Before | After | Longest wait for a confirmed tick, p99 in ms |
+|---|---|---|---|---|
+| 45 to 75 ms apart, 30 Hz | Loss | 1 | 0 | 757 to 414 |
+| | In bursts | 156 | 0 | 1,203 to 711 |
+| | With stalls | 272 | 9 | 1,486 to 828 |
+| Drawn, 20 to 60 Hz | Loss | 15 | 0 | 875 to 505 |
+| | In bursts | 138 | 3 | 1,162 to 695 |
+| | In bursts, with stalls | 293 | 13 | 1,482 to 849 |
+
+No single cause was most of it.
+
+| Cause | Cure |
+|---|---|
+| One lost record made every later append useless, until a report and a repair had both got through | For 2 s after a gap, appends repeat what is not acknowledged, while that fits in a datagram |
+| Those useless appends renewed the lease, so an authority that could commit nothing kept office | They renew none. The authority never counted such a lease, and the model grants one only for an accepted append |
+| A confirmed view needs its own frame and an earlier one. A player could get frames for a second and confirm nothing | While a link is poor, frames stand alone |
+| Being sure of a bad line takes three poor spells on each link | One will do, if records have been lost and a player has had no frame for 250 ms. Not just after a doubt, which may have been only a stall |
+| Four repeats of a resignation took 24 ms, and one burst took them all | Up to 24, until the next epoch begins |
+| A voter backed a pre-vote, got more records, and refused the vote. All then waited a round, and the deposed authority won again | A candidate that cannot win starts again at once, which frees the others. The deposed one keeps its 2 s handicap |
+
+| Option that lost | Why |
+|---|---|
+| Grade links faster or more strictly | On a backbone that loses 5%, 500 matches of 20 s made 107 handoffs instead of 3. As built they make 4, and 5 takeovers instead of 1 |
+| Always repeat unacknowledged records | No better, and it would multiply what is sent to a dead or starved relay |
+| Leave when commits or frames are held for 150 to 200 ms | It misses the player whose own path is the unlucky one: 14 to 16 failures in 3,000 with bursts, against 4 |
+| Never stretch the lease | A little better here, but a starved mesh needs it (`overload.md`) |
+
+My first guess was that the repair of gaps was the whole cause. Curing it took away only a third to a half of the failures.
+
+The class is rarer but not gone. In the stalled runs that I read, several stalls on different paths followed each other, and the first
+had stretched the lease. I did not read the three that failed with bursts alone.
