@@ -112,7 +112,7 @@ the first-level cache ([fetching-ahead.md](fetching-ahead.md)), one round on twe
 and 78%. Our own code is now 16% of a socket relay's time and a third of an AF_XDP relay's, and the rest is the kernel's.
 
 Pricing new matches by those that have their players let the climb go past 300 a relay, and showed the next limit: at 490, 92% of frames were
-on time and nothing was refused. The likely cause is that a shard does not see the receiving thread's share of its core while it sleeps.
+on time and nothing was refused. A shard did not see the receiving thread's share of its core while it slept ([overload.md](overload.md#admitting-more-than-runs-on-time)).
 
 Twelve threads against one, over veth on the Zen 3, three rounds before that change and three after: 75, 90 and 79 to 87%; and 88 to 90, 83 to
 89 and 75 to 79%. Only the first two held the service level. In the others the bots' lead was over 20 ms, so the machine is too small for the test.

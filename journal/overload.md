@@ -110,3 +110,62 @@ At 4d83d6a `launch-relay.toml` and `burst.toml` each held in three runs of three
 (`docs/performance.md`). One earlier run of each on the Xeon, beside a simulator sweep on 14 cores, shows what starvation now costs.
 The bots ran 1.4 and 2.7 s late at p99, and 97.9 and 97.4% of frames were on time. The longest gap was 2.6 s. There was no
 violation and no unprovoked takeover.
+
+## Admitting more than runs on time
+
+On AF_XDP a one-thread relay refused nothing at 490 matches while 92% of its frames were on time. All figures below are from twelve
+cores or fewer of a Zen 5 whose other twenty were compiling and simulating. A match cost up to twice what it does on the quiet machine, and one
+core's speed changed by a third within a second. Shards logged each load report beside their scheduler statistics and their core's idle time.
+
+**The guess was right.** At 390 matches a shard reported 40% and ran for 32%, on a core that was 58% busy. It counted the receiving
+thread only where that kept it waiting. With the core's idle time read from `/proc/stat`, reports are within 3 points of the core at full load.
+
+| Other ways to see it, none built | Why not |
+|---|---|
+| Take the core's whole busy time | A batch job on that core, which the shard displaces at will, would close the relay. So others' user time counts as spare, and the rest is capped at the shard's own time |
+| Assume that the sleep is disturbed as much as the work | From the same logs, 51% for that 58% |
+| Sum the gaps between arrival stamps | It cannot tell a busy core from a card without moderation |
+| Compare unpinned threads with all the cores that they may use | A relay with more threads than cores would look busy when empty |
+
+**It was not the whole cause.** With the true figure, 53 to 98% of frames were on time in three runs of four. These are the late
+frames in the 100 ms before each report, while no match was slowed:
+
+| Reported load | 60 to 70% | 70 to 75% | 75 to 80% | 80 to 85% | 85 to 90% |
+|---|---|---|---|---|---|
+| AF_XDP | 0.06% | 0.03% | 1.7% | 10% | 51% |
+| Sockets | 0.16% | 0% | 0.05% | 2.3% | 0.2% |
+
+AF_XDP without zero-copy has a cliff. A shard that is a beat behind cannot let frames wait for arriving packets, so the share that leaves
+by [exchange](frames-by-exchange.md) falls from about 55% to between 7 and 15%, and the shard gets dearer just when it is behind. Letting late frames
+wait too might soften that. It was not tried, because it spends the margin that rides out a stall.
+
+So 85% was too much for a relay with little in reserve. And admission acted in the lulls: one relay went from 430 matches to 471 between
+two spells in which nearly every frame was late. A relay now stops at 70%, or at 80% for the dearest that its matches have lately been.
+A fixed 60% would have been safer on this host, and would waste a steady one. Closing on late frames would let one stall refuse matches.
+
+| Frames on time, worst relay, four runs each in turn | Before | After |
+|---|---|---|
+| veth, 490 matches a relay asked for | 42, 25, 34, 51% | 97, 70, 84, 97% |
+| Loopback, 260 asked for | 68, over 99.9, 96, 93% | Over 99.9 in three, and 95% |
+| veth again, with the next section's change, as loopback had | 56, 70, 59, 52% | 92, 89, 87, 96% |
+
+Over veth that is still short of 99.9%. Where I read the logs, a core had slowed by a third after its matches were admitted, and the bots filled
+most of the other nine. It has not been run on a quiet machine. `burst.toml` at a quarter of its size, on
+one thread a relay, refused nothing and had 0.7 ms of regret at p99, before and after.
+
+## Slowing made its own late frames
+
+`launch-relay.toml` had missed in one run of three, with 99.64% of frames on time. In a copy with 535 matches on three threads, the shards
+sat at 81% busy with a few matches slowed, for many seconds. They began to slow at 90%, where no frame was yet late on sockets, and stopped only when their
+demand was under 81%. Each skipped tick is a late frame.
+
+Now a shard that has no late frame slows nothing below 98%, and slowing ends at a demand of 90%. To cancel the host's drift, one
+build changed between the two rules every two seconds:
+
+| Late frames | Old rule | New rule |
+|---|---|---|
+| That copy, two runs | 12.6%, 5.9% | 4.9%, 2.5% |
+| veth, 330 matches a relay, four runs together | 3.5% | 4.3% |
+
+On AF_XDP the cliff comes first, and there is no gain. `overload.toml` gave 53% on time, and 100% for calm matches, under both.
+That this was what spoiled the full-size run is a guess: that run needs the whole machine, and was not repeated.

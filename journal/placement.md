@@ -57,7 +57,20 @@ Reckoning with the crowd makes a relay's penalty steep in its spare. For the mat
 of a site was within 10% of the least spread, and it was the same one for all. Now the tolerance chooses the site, and all
 its relays share the draw. Seeds 201 to 206 went from 85, 86, 87, 89, 86 and 92% to 85, 86, 86, 85, 86 and 90%.
 That this herd made the two early peaks is a guess. The 96% (seed 101) was of the other kind: 389 first heirs on one relay,
-chosen on stale loads in the surge. Nothing was changed for that.
+which I put down to stale loads in the surge.
+
+That was wrong. Squaring the weight of spare in the heirs' draw left the busiest relay's count exactly as it was, in four seeds of four,
+because the mock never made that draw. It ranked the standbys only when one left, so the first that it had seated stayed first heir. A real
+group ranks them whenever a seat is added. With the mock doing the same:
+
+| Busiest relay after the failure | Before | After | After, with the weight squared |
+|---|---|---|---|
+| 204 relays and 24,000 matches, seeds 1 to 4 | 81, 79, 79, 78% | 76, 76, 79, 76% | 74, 76, 74, 75% |
+| 1,000 relays, seed 101, which no longer gave 96% | 88% | 80% | |
+| 1,000 relays, seeds 201 to 206 | 85 to 90% | 80 to 83% | |
+
+The placer was not changed. Two points did not seem worth a draw that herds more on a stale load. The earlier rows of this file that
+concern heirs were measured on the faulty mock.
 
 ## What a match costs
 
