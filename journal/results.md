@@ -95,3 +95,11 @@ once, for 200 s: one relay's resident MiB, after so many results.
 
 The kernel caches the file anyway. With two million rows the store still takes 9,000 puts a second in groups, now with an
 ending each, on a loaded machine (it was 13,400).
+
+## Answers that straddle a change of the mesh file
+
+Of 735,000 seeds, 11 said "running" of a saved result. In each, the result was on two homes, and one of those had its site dropped from the mesh file.
+An inquiry forgot what the homes had told it only when it next asked, up to 200 ms later. Until then it weighed the old homes' "I have none" against a
+set with one home fewer, and "all but one" came true. The same slip could give "no such match", which the simulator had never hit, and a test now shows it. Each open
+inquiry now starts again under a new number, so that late answers are dropped too. In one of the 11 the other copy's disk had been emptied as well. So a match
+that is ending counts as running only while its authority answers.

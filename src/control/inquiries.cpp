@@ -58,15 +58,20 @@ void Inquiries::open(Inquiry inquiry) {
   ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
 }
 
-void Inquiries::ask(Open::iterator entry) {
-  Inquiry& inquiry = entry->second;
-  if (std::exchange(inquiry.layout, context_.homes.layout()) != context_.homes.layout()) {
+/// What a home said of the old set of homes proves nothing of the new, so each question gets a new number.
+void Inquiries::mesh_changed() {
+  for (auto& [question, inquiry] : std::exchange(open_, {})) {
     inquiry.told.clear();
     inquiry.vouched.clear();
+    ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
   }
+}
+
+void Inquiries::ask(Open::iterator entry) {
+  Inquiry& inquiry = entry->second;
   inquiry.ask_at = context_.now + kRepeatPeriod;
   for (const RelayId home : context_.homes.of(inquiry.match)) {
-    detours_.ask(home, Ask{entry->first, inquiry.match, inquiry.layout}, is_slow(inquiry));
+    detours_.ask(home, Ask{entry->first, inquiry.match, context_.homes.layout()}, is_slow(inquiry));
   }
 }
 
@@ -100,7 +105,7 @@ void Inquiries::on(RelayId from, Tell tell) {
 
 void Inquiries::on(RelayId from, const Vouch& vouch) {
   const auto entry = open_.find(vouch.question);
-  if (entry == open_.end() || vouch.layout != entry->second.layout) return;
+  if (entry == open_.end() || vouch.layout != context_.homes.layout()) return;
   entry->second.vouched.insert(from);
   judge(entry);
 }
@@ -121,6 +126,7 @@ void Inquiries::on(RelayId /*from*/, Visited visited) {
     if (!now.ending && visited.live.confirmed > inquiry.first_seen->head)
       return finish(entry, reply::Running{});
     inquiry.ask_at = std::min(inquiry.ask_at, context_.now + 2 * kBeat);
+    judge(entry);
   } else {
     std::vector<reply::Seat> seats = context_.seats_of(visited.live.whereabouts.seats);
     finish(entry, reply::Live{std::move(visited.live), std::move(seats)});
@@ -171,6 +177,16 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   return evidence;
 }
 
+bool Inquiries::Evidence::is_live() const {
+  return whereabouts != nullptr && silent_for < kLostAfter;
+}
+
+/// If it is ending and no authority answers, it may as well have been saved on disks that are gone.
+bool Inquiries::is_running(const Inquiry& inquiry, const Evidence& evidence) {
+  return inquiry.purpose == Purpose::kReadResult && evidence.is_live() && evidence.unsaved &&
+         (!evidence.whereabouts->ending || inquiry.first_seen);
+}
+
 void Inquiries::judge(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
   const Evidence evidence = weigh(inquiry);
@@ -190,7 +206,7 @@ void Inquiries::judge(Open::iterator entry) {
     return;
   }
 
-  const bool live = evidence.whereabouts != nullptr && evidence.silent_for < kLostAfter;
+  const bool live = evidence.is_live();
   if (live && inquiry.purpose == Purpose::kSeek) {
     // One home alone may have missed a takeover.
     if (inquiry.told.size() < needed && !evidence.complete) return;
@@ -198,8 +214,7 @@ void Inquiries::judge(Open::iterator entry) {
                         order::Sighting{inquiry.match, *evidence.whereabouts});
     return close(entry);
   }
-  if (live && inquiry.purpose == Purpose::kReadResult && evidence.unsaved && evidence.copy == nullptr)
-    return finish(entry, reply::Running{});
+  if (evidence.copy == nullptr && is_running(inquiry, evidence)) return finish(entry, reply::Running{});
   if (live) {
     if (inquiry.visited < evidence.whereabouts->epoch) visit(entry, *evidence.whereabouts, false);
     return;
@@ -221,9 +236,8 @@ void Inquiries::judge(Open::iterator entry) {
 }
 
 void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
-  const bool live = evidence.whereabouts != nullptr && evidence.silent_for < kLostAfter;
-  if (entry->second.purpose == Purpose::kReadResult && live && evidence.unsaved)
-    return finish(entry, reply::Running{});
+  const bool live = evidence.is_live();
+  if (is_running(entry->second, evidence)) return finish(entry, reply::Running{});
   const char* const why = evidence.copy != nullptr
                               ? "the result is on one site, and no second one has taken it yet"
                           : live ? "the match's authority does not answer"

@@ -30,6 +30,7 @@ class Inquiries {
   void on(RelayId from, const Vouch& vouch);
   void on(RelayId from, Visited visited);
   void on(const report::Obeyed& obeyed);
+  void mesh_changed();
   void beat();
 
   [[nodiscard]] bool idle() const { return open_.size() == seeking_.size(); }
@@ -41,7 +42,6 @@ class Inquiries {
     MatchId match;
     Instant started_at;
     Instant ask_at;
-    std::uint64_t layout = 0;
     std::map<RelayId, Tell> told;
     std::set<RelayId> vouched;
     std::optional<Epoch> visited;           ///< The epoch whose seats were last visited.
@@ -64,6 +64,8 @@ class Inquiries {
     std::size_t absent = 0;
     std::size_t expired = 0;  ///< Homes whose copies have.
     bool complete = true;     ///< No home that may yet answer is worth waiting for.
+
+    [[nodiscard]] bool is_live() const;
   };
 
   void admit(Inquiry inquiry);
@@ -74,6 +76,7 @@ class Inquiries {
     return context_.now >= inquiry.started_at + Detours::kPatience;
   }
   [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
+  [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence& evidence);
   void judge(Open::iterator entry);
   void give_up(Open::iterator entry, const Evidence& evidence);
   void finish(Open::iterator entry, Reply reply);

@@ -72,6 +72,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
   recorder.mender.doubt_all();
   archive_.mesh_changed();
   repair_.start_over();
+  inquiries_.mesh_changed();
 }
 
 void Parts::drain() {

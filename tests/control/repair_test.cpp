@@ -126,6 +126,24 @@ TEST_F(Repair, CostsWhatIsMissingNotWhatIsStored) {
   EXPECT_LT(world.bytes_sent() - before, 10'000 * sizeof(MatchId) / 2);
 }
 
+TEST_F(Repair, WhatHomesSaidUnderTheOldMeshFileDeniesNothing) {
+  const MatchId match = numbered_match(1);
+  const RelayId milan = world.relay_at("milan");
+  const RelayId london = world.relay_at("london");
+  for (const RelayId home : {milan, london}) {
+    world.machine(home).cut_off = true;
+    world.machine(home).disk.execute(
+        {{1, store::Put{{match, control::pack_result({.match = match}), true}}}});
+  }
+  std::optional<Reply> reply;
+  world.ask(paris, request::ReadResult{match}, [&](Reply given) { reply = std::move(given); });
+  world.run_for(1050ms);
+  world.rewrite_mesh(europe(4));
+  world.reload(paris);
+  world.run_for(3s);
+  EXPECT_TRUE(is<reply::Unavailable>(reply.value()));
+}
+
 TEST_F(Repair, CopiesFollowTheMeshFileAndNoneIsDeniedOnTheWay) {
   plant(400);
   const std::vector<Relay> old_relays = world.mesh().relays;
