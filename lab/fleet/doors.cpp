@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kSpareDoors = 4;
 constexpr Duration kPeriod = 1s;
 constexpr Duration kAnswerMax = 2s;
+/// A relay that is cut off from its peers still says that it is ready.
+constexpr Duration kShunned = 10s;
 
 using Values = std::map<std::string, double>;
 
@@ -56,8 +58,8 @@ Pulse meter(Values before, Values now, RelayFigures& figures) {
 
 }  // namespace
 
-Doors::Doors(const Scenario& scenario, const MeshFile& mesh, PartShare share)
-    : scenario_(scenario), dice_(scenario.seed + 1) {
+Doors::Doors(const Scenario& scenario, const MeshFile& mesh, const Backend& backend, PartShare share)
+    : scenario_(scenario), backend_(backend), dice_(scenario.seed + 1) {
   const std::size_t count = mesh.relays.size();
   for (RelayNumber relay = share.index; relay < count; relay += share.count) doors_[relay].metered = true;
   for (std::size_t nth = 0; nth < kSpareDoors; ++nth) {
@@ -111,7 +113,9 @@ std::vector<RelayNumber> Doors::healthy() const {
   for (const auto& [relay, door] : doors_) {
     if (door.ready || !choosy) relays.push_back(relay);
   }
-  return relays;
+  std::vector<RelayNumber> sound = relays;
+  std::erase_if(sound, [&](RelayNumber relay) { return net::now() < backend_.failed_at(relay) + kShunned; });
+  return sound.empty() ? relays : sound;
 }
 
 RelayNumber Doors::any_healthy() {

@@ -6,6 +6,7 @@
 #include "lab/fleet/fleet.h"
 #include "lab/mesh/mailbox.h"
 #include "lab/shaping/dice.h"
+#include "lab/trial/backend.h"
 #include "lab/trial/roles.h"
 
 namespace tw::lab::fleet {
@@ -14,12 +15,12 @@ namespace tw::lab::fleet {
 /// match, so watching costs a relay the same in a mesh of any size. Each relay is metered by just one part.
 class Doors final : public Directory {
  public:
-  Doors(const Scenario& scenario, const MeshFile& mesh, PartShare share);
+  Doors(const Scenario& scenario, const MeshFile& mesh, const Backend& backend, PartShare share);
 
   /// Adds what the metered relays did within `timed` to a tally that has an entry for every relay.
   void poll(const Interval& timed, Tally& tally);
   [[nodiscard]] bool any_open() const;
-  /// All of them, if none is.
+  /// The open ones whose calls have not lately failed. If there is none the open ones, or else all.
   [[nodiscard]] std::vector<RelayNumber> healthy() const;
 
   RelayNumber any_healthy() override;
@@ -45,6 +46,7 @@ class Doors final : public Directory {
   void watch(const std::stop_token& stop, RelayNumber relay, const MeshFile& mesh);
 
   const Scenario& scenario_;
+  const Backend& backend_;
   Dice dice_;
   std::map<RelayNumber, Door> doors_;
   Mailbox<Reading> readings_;

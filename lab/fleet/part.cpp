@@ -61,11 +61,11 @@ class Part {
                .parts = {options.share.index},
                .totals = {.tick_rate = game_.game->table().tick_rate,
                           .relays = std::vector<RelayFigures>(mesh_.relays.size())}},
-        doors_(scenario_, mesh_, options.share),
+        backend_(mesh_, kCallMax),
+        doors_(scenario_, mesh_, backend_, options.share),
         swarm_(bots_setting(), scenario_.matches.concurrent * game_.players),
         around_{scenario_, await_mesh()},
         examiner_(around_, *game_.game, options, tally_),
-        backend_(mesh_, kCallMax),
         inquest_(mesh_, backend_, doors_),
         matchmaker_({around_, backend_, doors_, swarm_, examiner_, tally_.totals}, game_.players) {}
 
@@ -149,12 +149,12 @@ class Part {
   MeshFile mesh_;
   LabGame game_;
   Tally tally_;
+  Backend backend_;
   Doors doors_;
   Weather weather_;
   Swarm swarm_;
   Circumstances around_;
   Examiner examiner_;
-  Backend backend_;
   Inquest inquest_;
   Matchmaker matchmaker_;
   Instant next_progress_;

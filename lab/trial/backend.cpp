@@ -1,5 +1,7 @@
 #include "lab/trial/backend.h"
 
+#include "net/clock.h"
+
 namespace tw::lab {
 
 void Backend::call(Queue queue, RelayNumber relay, Call call, Reply reply) {
@@ -8,7 +10,10 @@ void Backend::call(Queue queue, RelayNumber relay, Call call, Reply reply) {
     std::unique_ptr<api::Client> client = borrow(relay);
     api::Answer answer = call(*client);
     give_back(relay, std::move(client));
-    return [reply, answer = std::move(answer)] { reply(answer); };
+    return [this, relay, reply, answer = std::move(answer)] {
+      if (answer.status == 0 || answer.code() == "unavailable") failed_at_[relay] = net::now();
+      reply(answer);
+    };
   });
 }
 

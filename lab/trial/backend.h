@@ -17,11 +17,13 @@ class Backend {
   enum class Queue : std::uint8_t { kChanges, kReads };
 
   explicit Backend(const MeshFile& mesh, Duration timeout = api::Client::Settings{}.timeout)
-      : mesh_(mesh), timeout_(timeout), idle_(mesh.relays.size()) {}
+      : mesh_(mesh), timeout_(timeout), idle_(mesh.relays.size()), failed_at_(mesh.relays.size(), kLongAgo) {}
 
   void call(Queue queue, RelayNumber relay, Call call, Reply reply);
   /// Runs the replies that have come.
   void poll();
+  /// When a call last got no answer from it, or "unavailable".
+  [[nodiscard]] Instant failed_at(RelayNumber relay) const { return failed_at_[relay]; }
 
  private:
   static constexpr std::size_t kChangesAtOnceMax = 192;
@@ -35,6 +37,7 @@ class Backend {
   Duration timeout_;
   std::mutex mutex_;
   std::vector<std::vector<std::unique_ptr<api::Client>>> idle_;
+  std::vector<Instant> failed_at_;
   WorkPool changes_{kChangesAtOnceMax};
   WorkPool reads_{kReadsAtOnceMax};
 };
