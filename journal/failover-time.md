@@ -126,3 +126,14 @@ My first guess was that the repair of gaps was the whole cause. Curing it took a
 
 The class is rarer but not gone. In the stalled runs that I read, several stalls on different paths followed each other, and the first
 had stretched the lease. I did not read the three that failed with bursts alone.
+
+## Three more from a sweep
+
+After those changes, 3 of 250,000 seeds missed the second with no bad line at all.
+
+| Seeds | Cause | Cure |
+|---|---|---|
+| 70000043, 70177374 | A standby that had backed a pre-vote ignored its authority, which needed its answer. The candidate could not win without the authority's vote. Each doubt renewed the campaign, until the authority gave up after five leases | A standby shuns its authority for one round only. In a group of four with a dead seat, the longest wait fell from 813 to 193 ms |
+| 70124917 | One standby was cut off and the other's trunk lost a burst, which looked like the first signs of a bad line. The authority resigned, and then refused its only voter for rank | First signs count only if the standbys that are heard make a majority. One that makes way sends its last records, and claims no rank |
+
+My first guess at the last was a deadlock on the longer log. The trace showed equal logs. But a test showed that the deadlock was there too, for 2 s.

@@ -94,8 +94,10 @@ void Group::enter_epoch(Epoch epoch, Instant now) {
 bool Group::say_farewell(Instant now) {
   if (farewell_.times_left == 0 || resignation_.epoch != epoch_) return false;
   if (now < farewell_.next) return true;
+  // A successor may need our vote, which a shorter log cannot have.
+  const bool makes_way = resignation_.heir || resignation_.lost_players;
   for (const Leader::Unfinished& standby : farewell_.standbys) {
-    if (resignation_.heir && standby.held >= log_.base() && standby.held < log_.last()) {
+    if (makes_way && standby.held >= log_.base() && standby.held < log_.last()) {
       courier_.send(standby.id, append_after(standby.held, standby.heading, log_).message);
     }
     courier_.send(standby.id, resignation_);
@@ -214,6 +216,7 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
     const Candidate* const own = std::get_if<Candidate>(&role_);
     if (own == nullptr || own->trial || gives_way) role_.emplace<Follower>();
     defer_until_ = std::max(now + round(), under_way ? defer_until_ : kLongAgo);
+    first_round_end_ = std::min(first_round_end_, now + round());
   } else if (has_lost && defer_until_ <= now + round()) {
     defer_until_ = std::min(defer_until_, now);  // A deposed authority's longer head start stands.
   }
@@ -228,7 +231,10 @@ bool Group::deserves_vote(SeatId candidate, const seat::VoteRequest& request) co
   if (request.epoch <= epoch_) return false;
 
   const Seating& seating = log_.seating();
-  const bool we_are_better = theirs == ours && seating.has(self_) &&
+  // We led this epoch, having followed nobody in it, and will not be standing.
+  const bool made_way =
+      resignation_.epoch == epoch_ && resignation_.lost_players && last_authority_.epoch < epoch_;
+  const bool we_are_better = theirs == ours && seating.has(self_) && !made_way &&
                              std::pair{!condition.is_willing(), seating.rank(self_)} <
                                  std::pair{!request.willing, seating.rank(candidate)};
   return request.insists || !we_are_better;

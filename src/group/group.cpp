@@ -60,8 +60,10 @@ bool Group::obeys(RelayId from, const seat::Heading& heading, Instant arrival, I
   if (heading.epoch > epoch_) enter_epoch(heading.epoch, now);
   if (leader() != nullptr) return false;
   // An authority that wakes too late is as good as deposed. Its records would only make our log longer
-  // than that of the candidate whom we have just backed, and cost a second election.
-  if (known && resignation_.epoch != epoch_ && now >= lease_end_ && now < defer_until_) return false;
+  // than that of the candidate whom we have just backed, and cost a second election. But only for one
+  // round: that candidate may need the authority's own vote, and lose for as long as the authority needs us.
+  const bool shunned = now >= lease_end_ && now < std::min(defer_until_, first_round_end_);
+  if (known && resignation_.epoch != epoch_ && shunned) return false;
 
   if (!known) {
     lease_end_ = kLongAgo;                                 // A majority has let every earlier lease go.
@@ -79,6 +81,7 @@ void Group::follow(Instant now) {
   role_.emplace<Follower>();
   in_touch_at_ = now;
   shortest_log_.reset();
+  first_round_end_ = kNever;
 }
 
 void Group::grant_lease(Instant now) {

@@ -114,11 +114,12 @@ class Group {
   Duration lag_{};              ///< Our own, as of the last poll.
   Predecessor last_authority_;
   Instant in_touch_at_;
-  Instant word_arrived_;            ///< The last of any kind from last_authority_.
-  Instant held_up_at_ = kLongAgo;   ///< When a break in that, or in our reading of it, last ended.
-  Instant defer_until_ = kLongAgo;  ///< A better candidate is standing.
-  Epoch stood_aside_in_;            ///< For a candidate that we refused.
-  Epoch gave_way_in_;               ///< To a candidate of better rank that insisted.
+  Instant word_arrived_;              ///< The last of any kind from last_authority_.
+  Instant held_up_at_ = kLongAgo;     ///< When a break in that, or in our reading of it, last ended.
+  Instant defer_until_ = kLongAgo;    ///< A better candidate is standing.
+  Instant first_round_end_ = kNever;  ///< Of the first such since we last followed an authority.
+  Epoch stood_aside_in_;              ///< For a candidate that we refused.
+  Epoch gave_way_in_;                 ///< To a candidate of better rank that insisted.
   /// The shortest log of any rival since we last followed an authority.
   std::optional<LogIndex> shortest_log_;
   seat::Resign resignation_;

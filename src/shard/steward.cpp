@@ -26,6 +26,12 @@ bool Steward::is_heard(const Standby& standby) const {
   return heard_until_ - standby.heard < patience;
 }
 
+bool Steward::is_dispensable() const {
+  const auto heard = std::ranges::count_if(
+      leader().standbys(), [&](const Standby& standby) { return standby.member && is_heard(standby); });
+  return static_cast<std::size_t>(heard) >= group_.log().seating().majority();
+}
+
 bool Steward::is_well(const Standby& standby) const {
   return is_heard(standby) && !standby.condition.leaving && commons_.mesh().find(standby.id.relay) != nullptr;
 }

@@ -39,7 +39,7 @@ class Steward {
   [[nodiscard]] bool limps(Instant now) const { return has_links_that(&LinkGrade::is_bad, now); }
   /// The first signs of that: records are being lost, and those links are poor.
   [[nodiscard]] bool stumbles(Instant now) const {
-    return leader().is_losing(now) && has_links_that(&LinkGrade::is_poor, now);
+    return leader().is_losing(now) && has_links_that(&LinkGrade::is_poor, now) && is_dispensable();
   }
 
   /// The group is at full strength, every seat has answered, and that is committed.
@@ -65,6 +65,8 @@ class Steward {
   [[nodiscard]] bool is_at_leisure(RelayId id, Instant now) const;
   /// To a majority, on relays that are at leisure, and no link that is good.
   [[nodiscard]] bool has_links_that(bool (LinkGrade::*are)() const, Instant now) const;
+  /// The standbys that are heard make a majority. Otherwise a successor would depend on our line too.
+  [[nodiscard]] bool is_dispensable() const;
   [[nodiscard]] bool is_heard(const Standby& standby) const;
   [[nodiscard]] bool is_well(const Standby& standby) const;
   /// It is a member that keeps up with the log, and has not been let go.

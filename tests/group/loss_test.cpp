@@ -51,6 +51,30 @@ TEST(Loss, AVoterWithAShorterLogCostsASuccessorNoRoundTrip) {
   }
 }
 
+TEST(Loss, ACandidateThatCannotWinKeepsAVoterFromItsAuthorityForOneRound) {
+  Duration longest{};
+  for (Duration cut = 100ms; cut <= 300ms; cut += 4ms) {
+    Table table(4, 2ms);
+    table.chair(3).running = false;
+    table.cut(1, 2);
+    table.run(cut);
+    table.cuts.clear();
+    const Instant healed = table.now;
+    const LogIndex written = table[1].log().last();
+    while (table[2].log().committed() <= written && table.now < healed + 5s) table.run(1ms);
+    longest = std::max(longest, table.now - healed);
+  }
+  EXPECT_LE(longest, 2 * kLeaseMin);
+}
+
+TEST(Loss, AnAuthorityThatLeavesABadLineLetsItsOnlyStandbyWin) {
+  Table table(3, 5ms);
+  table.chair(3).running = false;
+  lose_a_record(table, {2});
+  table[1].resign(std::nullopt, true, table.now);
+  EXPECT_LE(table.run_until_replaced(1), kLeaseMin);
+}
+
 TEST(Loss, AHandoffOutlastsABurst) {
   Table table(3, 5ms);
   table.isolate(1);
