@@ -18,9 +18,7 @@ const Frame* newest_frame(const Match& match, Time by) {
 }
 
 uint32_t first_authority(const Match& match) {
-  const auto name =
-      nlohmann::json::parse(match.creation.body).at("seats").at(0).at("relay").get<std::string>();
-  return name.back() - 'a';
+  return relay_number(nlohmann::json::parse(match.creation.body).at("seats").at(0).at("relay"));
 }
 
 }  // namespace

@@ -103,6 +103,13 @@ void Backend::start_hosting(Lobby& lobby, uint32_t near) {
   });
 }
 
+void Backend::await_creation(const Lobby& lobby) const {
+  await(kMatchTimeMax, [&] {
+    const std::lock_guard lock(mutex_);
+    return lobby.over || !lobby.match.id.empty();
+  });
+}
+
 void Backend::begin_matches(uint32_t count, std::optional<uint32_t> near) {
   const std::lock_guard lock(mutex_);
   for (uint32_t i = 0; i < count; ++i) {
@@ -128,11 +135,22 @@ std::string Backend::begin_empty_match(Attendance attendance, std::vector<uint32
   lobby.match.sites = std::move(sites);
   start_hosting(lobby, dice_.below(api_.sites()));
   lock.unlock();
-  await(kMatchTimeMax, [&] {
-    const std::lock_guard again(mutex_);
-    return lobby.over || !lobby.match.id.empty();
-  });
+  await_creation(lobby);
   return lobby.match.reference;
+}
+
+std::string Backend::begin_diverging_match() {
+  std::unique_lock lock(mutex_);
+  Lobby& lobby = open_lobby();
+  lobby.match.quota = UINT32_MAX;
+  lobby.match.recorded = false;
+  lobby.match.flaw = Flaw::kDiverge;
+  lobby.match.flaw_tick = kTickRate;
+  start_hosting(lobby, dice_.below(api_.sites()));
+  lock.unlock();
+  await_creation(lobby);
+  lock.lock();
+  return lobby.match.id;
 }
 
 bool Backend::are_over(bool empty_ones, Time began_before) const {

@@ -27,6 +27,9 @@ class Backend {
 
   // A match that is left empty, and that only `end_match` ends early. Returns its reference once it is made.
   std::string begin_empty_match(Attendance attendance, std::vector<uint32_t> sites);
+  // A match that diverges after a second, and that its game never ends. Returns its id, or nothing if it was
+  // refused.
+  std::string begin_diverging_match();
   void end_match(const std::string& reference);
   // Whether all the matches of that kind that began before that time are over.
   bool are_over(bool empty_ones, Time began_before) const;
@@ -57,6 +60,7 @@ class Backend {
 
   Lobby& open_lobby();
   void start_hosting(Lobby& lobby, uint32_t near);
+  void await_creation(const Lobby& lobby) const;
   void send_errand(Lobby& lobby);
   void await_expiry(Lobby& lobby, const std::stop_token& stop);
   int ask(Lobby& lobby, Call what, uint32_t relay);

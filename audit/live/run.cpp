@@ -28,7 +28,7 @@ void watch_for_overflows(const std::stop_token& stop, const Network& network, st
 using Note = std::function<void(const Episode&)>;
 
 // After every second episode comes one more, aimed at leases. An upgrade goes a relay at a time between them.
-void make_trouble(const Plan& plan, Saboteur& saboteur, Rotation& rotation, Record& record,
+void make_trouble(const Plan& plan, Saboteur& saboteur, Backend& backend, Rotation& rotation, Record& record,
                   const Note& note) {
   const uint32_t upgrades = plan.upgrade_from.empty() ? 0 : plan.shape.relays();
   const auto after_calm = [&](auto act) {
@@ -44,6 +44,12 @@ void make_trouble(const Plan& plan, Saboteur& saboteur, Rotation& rotation, Reco
     if (turn % 2 == 1) after_calm([&] { return turn % 4 == 1 ? saboteur.ambush() : saboteur.starve(); });
   }
   if (upgrades == 0) after_calm([&] { return saboteur.pincer(plan.seed % 4 == 2 ? kNever : kPincerHold); });
+  std::this_thread::sleep_for(kCalm);
+
+  // Chance seldom strikes the one right seat of a game that diverges.
+  const std::string match = backend.begin_diverging_match();
+  after_calm([&] { return saboteur.stun_authority(match); });
+  after_calm([&] { return saboteur.remove_authority(match, plan.seed % 3 == 0); });
   std::this_thread::sleep_for(kCalm);
 }
 
@@ -125,7 +131,7 @@ Record run(const Plan& plan, std::ostream& progress) {
   api.await_ready();
   begin_empty_matches(plan, backend);
   backend.keep_running(plan.matches);
-  make_trouble(plan, saboteur, rotation, record, note);
+  make_trouble(plan, saboteur, backend, rotation, record, note);
   backend.keep_running(0);
   await(kEmptyMatchTimeMax, [&] { return backend.are_over(true, now()); });
   backend.wind_down(20s);

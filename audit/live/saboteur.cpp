@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 namespace audit {
 namespace {
@@ -32,6 +33,14 @@ uint32_t Saboteur::draw_relay(uint32_t site) {
 
 Saboteur::Target Saboteur::draw_target(uint32_t site) {
   return shape_.relays_per_site == 1 || dice_.one_in(2) ? shape_.relays_at(site) : Target{draw_relay(site)};
+}
+
+// A match that is over has none, and then any relay will do.
+Saboteur::Target Saboteur::authority_of(const std::string& match) const {
+  const Answer answer = api_.get(0, "/v1/matches/" + match);
+  if (answer.status != 200) return {0};
+  return {
+      relay_number(nlohmann::json::parse(answer.body).value("/seats/0/relay"_json_pointer, relay_name(0)))};
 }
 
 std::string Saboteur::name_of(const Target& target) const {
@@ -83,6 +92,27 @@ Episode Saboteur::pincer(Time hold) {
   });
   one.undo();
   other.undo();
+  return conclude(episode);
+}
+
+Episode Saboteur::stun_authority(const std::string& match) {
+  const Target target = authority_of(match);
+  Episode episode{.began = now(), .faults = 1};
+  const Fault fault = pause(target, 2s, episode);
+  episode.what += ", which leads a game that diverges";
+  sleep_until(fault.undo_at);
+  fault.undo();
+  return conclude(episode);
+}
+
+Episode Saboteur::remove_authority(const std::string& match, bool by_drain) {
+  const Target target = authority_of(match);
+  Episode episode{.faults = 1, .while_mending = api_.is_mending()};
+  episode.began = now();
+  const Fault fault = by_drain ? drain(target, episode) : kill(target, episode);
+  episode.what += "; it leads a game that diverges";
+  sleep_until(fault.undo_at);
+  fault.undo();
   return conclude(episode);
 }
 

@@ -22,6 +22,10 @@ class Saboteur {
   Episode ambush();
   // Leaves one relay, or all of them, a small share of a core. Sometimes one is killed meanwhile.
   Episode starve();
+  // These two strike the relay that leads a match. The first is soon undone, and the second is a kill or a
+  // drain.
+  Episode stun_authority(const std::string& match);
+  Episode remove_authority(const std::string& match, bool by_drain);
   // Drains a relay, and starts this release on its disk.
   Episode upgrade(uint32_t relay);
   // Restarts a relay at once, on a disk that is empty or as it was at `back_up`.
@@ -53,12 +57,14 @@ class Saboteur {
   void replace(const Target& target, Episode& episode, const std::function<void()>& meanwhile);
   uint32_t draw_relay(uint32_t site);
   Target draw_target(uint32_t site);
+  Target authority_of(const std::string& match) const;
   std::string name_of(const Target& target) const;
   void signal(const Target& target, int number) const;
   Kind draw_kind();
   Fault inflict(const Target& target, Episode& episode);
   Fault kill(const Target& target, Episode& episode);
-  Fault pause(const Target& target, Episode& episode);
+  Time draw_pause();
+  Fault pause(const Target& target, Time length, Episode& episode);
   Fault drain(const Target& target, Episode& episode);
   Fault fill_disk(const Target& target, Episode& episode);
   Fault cut_off(const Target& target, Episode& episode);

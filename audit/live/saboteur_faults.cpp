@@ -35,7 +35,7 @@ Saboteur::Fault Saboteur::inflict(const Target& target, Episode& episode) {
     case Kind::kKill:
       return kill(target, episode);
     case Kind::kPause:
-      return pause(target, episode);
+      return pause(target, draw_pause(), episode);
     case Kind::kDrain:
       return drain(target, episode);
     case Kind::kFillDisk:
@@ -61,11 +61,14 @@ Saboteur::Fault Saboteur::kill(const Target& target, Episode& episode) {
           }};
 }
 
-Saboteur::Fault Saboteur::pause(const Target& target, Episode& episode) {
+Time Saboteur::draw_pause() {
   const Time lease = std::max<Time>(150ms, shape_.trunk_delay_max * 2 + 100ms);
   const std::array lengths = {dice_.between(20ms, 100ms), dice_.between(lease - 50ms, lease + 80ms),
                               dice_.between(500ms, 3s)};
-  const Time length = lengths[dice_.below(lengths.size())];
+  return lengths[dice_.below(lengths.size())];
+}
+
+Saboteur::Fault Saboteur::pause(const Target& target, Time length, Episode& episode) {
   episode.what += fmt::format("pause {} for {} ms", name_of(target), length / 1ms);
   episode.loses_datagrams |= shape_.throng && shape_.xdp;  // Nothing outside sees a ring overflow.
   begin_outage(Outage::Kind::kPause, target, episode);

@@ -221,6 +221,11 @@ struct Trespass {
   Answer answer;
 };
 
+// Of a relay that the API names: relay-a is 0.
+inline uint32_t relay_number(const std::string& name) {
+  return name.back() - 'a';
+}
+
 struct Record {
   uint32_t sites = 0;  // Relay number n is at site n % sites.
   uint32_t seats = 0;
