@@ -56,6 +56,24 @@ At first the drain then waited for such a match to end, since I would not destro
 and 56 s, and a long match would have outlasted systemd's patience and ended the same way, after a kill. It now ends as `nondeterministic`
 after 10 s without an heir.
 
+The audit then paused such an authority for 2 s, and the match ended although the promise allows 3 s (seed 1). The standby that won the election
+knew that its state was wrong and waited for a fit seat. Meanwhile its steward replaced the silent one, which had the only right state. With no
+site to spare that cannot happen.
+
+| Option | |
+|---|---|
+| An unfit authority leaves the seats alone altogether | Its last committed state may be right, and then a recruit can take the match on |
+| It adds seats and removes none | Four seats with one silent need all of the other three, and an unfit recruit brings nothing for that risk |
+| For its 3 s it removes no seat, and seats only a fit recruit (built) | Other recruits catch up meanwhile, and are seated when the wait is over |
+
+The price is that the group is one seat short for those 3 s. If the authority stays away and a second seat dies in that time, the match is lost
+where it would have had a result that says `nondeterministic`. The authority that returns replays from its last checkpoint, so this saves a
+game that differs between processes, as the audit's does. One that differs on every replay still ends.
+
+Players learned of such an end 2 s late (seed 32000), since the client began its wait for the last frames when it heard the result. A broken
+game has no last frames, so that wait now counts from the last one that came. Other results still get the whole wait: a player who returns from
+an outage may hear the result just ahead of the final state.
+
 ## A drain whose match cannot be saved
 
 The audit drained two of three sites, of two relays each (seeds 32003 and 32107). One seat had to stay for the majority. The match's homes on those

@@ -133,8 +133,11 @@ std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
   if (!ending_) return std::nullopt;
   const Instant quiet_since = std::max(ending_at_, alive_at_);
   if (ending_->why == down::Closed::Why::kSaved) {
-    const bool done =
-        !is_exchanging() || (play_.is_complete() && commands_.empty()) || now >= quiet_since + kLastFrameWait;
+    // The news may come just ahead of the last frames, unless the game broke and there are none.
+    const bool cut_short =
+        ending_->reason == EndReason::kNondeterministic || ending_->reason == EndReason::kGameFault;
+    const bool done = !is_exchanging() || (play_.is_complete() && commands_.empty()) ||
+                      now >= (cut_short ? alive_at_ : quiet_since) + kLastFrameWait;
     return done ? std::optional(TW_CLOSE_SAVED) : std::nullopt;
   }
   if (now < std::max(quiet_since, located_at_) + kDenialStands) return std::nullopt;

@@ -5,7 +5,6 @@
 namespace tw {
 namespace {
 
-constexpr Duration kUnfitWaitMax = 3s;
 /// A player who has gone this long without a frame is waiting. After longer, it is more likely gone.
 constexpr Duration kWaitingAfter = 250ms;
 constexpr Duration kGoneAfter = 1s;
@@ -39,7 +38,7 @@ void Authority::consider_leaving(const Moment& moment) {
 /// Our log won the election, but our state is wrong. Now that the others have the log, one of them can lead.
 bool Authority::leave_if_unfit(Instant now) {
   if (!referee_.aborted() || referee_.ledger().outcome()) return false;
-  if (!steward_.has_fit_standby() && now - *serving_since_ > kUnfitWaitMax) {
+  if (!steward_.has_fit_standby() && !steward_.awaits_a_fit_seat(now)) {
     referee_.abort(EndReason::kNondeterministic);
   } else if (const std::optional<SeatId> heir = steward_.any_heir(now)) {
     hand_off(*heir, false, now);

@@ -10,6 +10,7 @@ constexpr Duration kCatchUpMax = 20s;
 constexpr Duration kAvoidRefuser = 1s;
 constexpr Duration kReplacementWait = 1200ms;
 constexpr Duration kSuccessionMax = 4s;
+constexpr Duration kUnfitWaitMax = 3s;
 constexpr Duration kSteadyMin = 500ms;
 /// A relay that was pressed this lately may be to blame for its own late answers.
 constexpr Duration kPressedLately = 3s;
@@ -172,6 +173,7 @@ void Steward::change_seats(Instant now) {
   // The seat that a successor displaces stays until the handoff, in case that never comes.
   const std::size_t size_max = group_size(commons_.mesh(), spec_) + (successor_ && mourned_.empty() ? 1 : 0);
   if (size > size_max) {
+    if (awaits_a_fit_seat(now)) return;
     std::vector<SeatId> seats = ranked_seats(nullptr, now);
     seats.pop_back();
     // While it is unknown who is alive, letting the wrong seat go could cost the majority.
@@ -183,7 +185,8 @@ void Steward::change_seats(Instant now) {
     return;
   }
   const auto ready = std::ranges::find_if(standbys, [&](const Standby& standby) {
-    return !standby.member && is_well(standby) && leader().is_caught_up(standby);
+    return !standby.member && is_well(standby) && leader().is_caught_up(standby) &&
+           (standby.condition.fit || !awaits_a_fit_seat(now));
   });
   if (ready != standbys.end() && size < kSeatsMax) leader().change_seats(ranked_seats(&*ready, now), now);
 }
@@ -285,6 +288,10 @@ bool Steward::has_fit_standby() const {
   return std::ranges::any_of(leader().standbys(), [&](const Standby& standby) {
     return standby.condition.fit && is_heard(standby);
   });
+}
+
+void Steward::await_a_fit_seat(Instant now) {
+  awaiting_until_ = now + kUnfitWaitMax;
 }
 
 }  // namespace tw

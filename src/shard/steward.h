@@ -33,6 +33,10 @@ class Steward {
   [[nodiscard]] std::optional<SeatId> idle_heir(Instant now) const;
   /// One that is still heard from has the right state.
   [[nodiscard]] bool has_fit_standby() const;
+  /// For an authority whose state is wrong. A silent member may have the only right one, so for a while no
+  /// member is removed. Nor is an unfit recruit seated, since it would only raise the majority.
+  void await_a_fit_seat(Instant now);
+  [[nodiscard]] bool awaits_a_fit_seat(Instant now) const { return now <= awaiting_until_; }
 
   /// Its links to a majority are bad and none is good, though those relays are not busy. Its own line is what
   /// they have in common, and its players' datagrams most likely cross that too.
@@ -97,6 +101,7 @@ class Steward {
   std::vector<Timed> avoided_;
   std::optional<Timed> successor_;
   Instant recruited_;
+  Instant awaiting_until_ = kLongAgo;
   std::vector<RelayId> staying_;
   std::vector<RelayId> avoiding_;
 };

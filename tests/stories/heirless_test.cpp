@@ -1,0 +1,80 @@
+// A diverging game's authority has the only right state, and fails.
+#include "lab/sim/witness/witness.h"
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+/// The game is wrong on every relay but the authority's, since it is noisy only while that one is paused.
+void pause_the_only_right_seat(Story& story, Node authority, Duration span) {
+  fault::pause(story, authority, span);
+  fault::diverge(story);
+  story.run_for(span - 1ms);
+  make_noisy(false);
+}
+
+Node a_seat_that_follows(const Fixture& match, Node absent) {
+  const std::vector<RelayId>& seats = match.roll().newest().seats;
+  return node_of(node_of(seats.at(1)) != absent ? seats.at(1) : seats.at(2));
+}
+
+TEST(Heirless, AnAuthorityThatIsBackInTimePlaysOnThoughASiteIsSpare) {
+  for (const Duration pause : {1000ms, 2000ms, 2900ms}) {
+    SCOPED_TRACE(pause / 1ms);
+    Story story;
+    Fixture& match = story.play(wired(2));
+    const Node authority = match.authority();
+    pause_the_only_right_seat(story, authority, pause);
+    EXPECT_NE(match.authority(), authority);
+    EXPECT_GT(story.during(1s, *match.players[0]).frames, 0);
+    story.run_for(3s);
+    story.expect_smooth_play(*match.players[0]);
+    story.conclude();
+    EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
+  }
+}
+
+TEST(Heirless, AnAuthorityThatIsBackInTimeRestoresTheMajority) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  const Node authority = match.authority();
+  story.timeline.after(1500ms, [&] { fault::crash(story, a_seat_that_follows(match, authority), kForGood); });
+  pause_the_only_right_seat(story, authority, 2s);
+  story.run_for(3s);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+  EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
+}
+
+TEST(Heirless, AMatchEndsWithoutItsAuthorityThoughAnotherSeatDrains) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  const Node authority = match.authority();
+  fault::diverge(story);
+  story.run_for(2s);
+  fault::crash(story, authority, kForGood);
+  story.run_for(1s);
+  const Node leaver = a_seat_that_follows(match, authority);
+  fault::drain(story, leaver, kForGood);
+  ASSERT_TRUE(story.run_until([&] { return match.result().has_value(); }, 4s));
+  EXPECT_EQ(match.result().value().reason, EndReason::kNondeterministic);
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[leaver]->is_running(); }, 5s));
+  story.conclude();
+}
+
+TEST(Heirless, PlayersWhoseFramesStoppedLongAgoGetTheResultAtOnce) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  fault::diverge(story);
+  story.run_for(2s);
+  fault::crash(story, match.authority(), kForGood);
+  story.run_for(3s);
+  EXPECT_EQ(match.players[0]->experience().closed, std::nullopt);
+  story.run_for(1s);
+  for (const auto& player : match.players) EXPECT_EQ(player->experience().closed, TW_CLOSE_SAVED);
+  story.conclude();
+  EXPECT_EQ(match.result().value().reason, EndReason::kNondeterministic);
+}
+
+}  // namespace
+}  // namespace tw::sim
