@@ -68,7 +68,8 @@ site to spare that cannot happen.
 
 The price is that the group is one seat short for those 3 s. If the authority stays away and a second seat dies in that time, the match is lost
 where it would have had a result that says `nondeterministic`. The authority that returns replays from its last checkpoint, so this saves a
-game that differs between processes, as the audit's does. One that differs on every replay still ends.
+game that differs between processes, as the audit's does. One that differs on every replay still ends. An outage of over 2.3 s that also lost the
+datagrams still ended it, because the unfit authority had cut its log and reseeded the one right seat. It now cuts nothing while it waits.
 
 Players learned of such an end 2 s late (seed 32000), since the client began its wait for the last frames when it heard the result. A broken
 game has no last frames, so that wait now counts from the last one that came. Other results still get the whole wait: a player who returns from

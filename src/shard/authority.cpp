@@ -100,7 +100,9 @@ Referee::Progress Authority::write_record(const Moment& moment) {
   const LogIndex index =
       leader().append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
   referee_.written(index);
-  if (checkpoint_index_ == LogIndex{} && index - committed_index_ >= kRecordsPerCheckpoint) {
+  // While our state is wrong the log is not cut, or a fit seat that returns would be reseeded from us.
+  const bool awaits_heir = referee_.aborted() && !referee_.ledger().outcome();
+  if (checkpoint_index_ == LogIndex{} && index - committed_index_ >= kRecordsPerCheckpoint && !awaits_heir) {
     referee_.copy_to(checkpoint_);
     checkpoint_index_ = index;
   }

@@ -34,6 +34,16 @@ TEST(Heirless, AnAuthorityThatIsBackInTimePlaysOnThoughASiteIsSpare) {
   }
 }
 
+TEST(Heirless, AnAuthorityThatHeardNothingMeanwhileKeepsItsState) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  fault::isolate(story, match.authority(), 2800ms);
+  pause_the_only_right_seat(story, match.authority(), 2800ms);
+  story.run_for(4s);
+  story.conclude();
+  EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
+}
+
 TEST(Heirless, AnAuthorityThatIsBackInTimeRestoresTheMajority) {
   Story story;
   Fixture& match = story.play(wired(2));
