@@ -351,3 +351,47 @@ The changes from d3eba2b to 793b4aa were read in the same way, by a checker who 
 | `Pitfall.MassLeavingAndRejoining...` has 40 matches for 30 (ce2492d) | A heavier load under the same assertions. Its commit gives no reason, and it passes with 30 too |
 | `Handoff.ToADeadHeir...` (45b8e11) | Stricter: 210 ms for 300, one election, and six cases for one |
 | The simulator's check of a drain's deciding vote (165c6fc) | New, and so stricter. The drains' stories moved with their limits unchanged |
+
+## The run at 111aa2b
+
+`docs/audit.md` has its figures. No check was changed, and no seed was judged twice. Seeds 32000, 32003 and 32107, which had failed before, passed, though a
+seed does not fix how faults meet matches. The 22 seeds from 47205 on were added to catch the failure of 47109 with the neighbour tables under watch.
+
+**A successor that crashes at once seals nothing.** In seed 47005, what relay-a sent to other relays was cut at 40.898 s. It had confirmed tick 131 of lobby-288, and went on within its lease to head 147.
+relay-d took over, stepped to the abort at tick 148, and ended the match at 131. The gate lets head 147 out only if the log is committed through tick 137, and by the design a successor seals
+all of its log. But `Referee::simulate` replays to the new head before it seals, and `abort` takes the predecessor's seal. So at least six ticks that no correction could have touched are missing from the result.
+The words of the promises hold, since the match ended at its last sealed tick and no later frame came. The design's rule for a takeover does not, so the check is right. That order is the same in 0.2.0.
+
+**A relay that went dark was the audit's own network.** In seed 47109 relay-d came back after 44 s, lost every peer 3 s later, and heard them again after 41 s. My first suspect was the XDP program.
+
+| Step | Evidence |
+|---|---|
+| The kernel's counters | ARP had failed on three machines of eleven. On each, a pincer had lasted about a minute |
+| Flushing a relay's neighbours, in a run that was stopped after a few seconds | Its entry for the hub stayed `INCOMPLETE`, and its peers went down |
+| The same namespaces with no relay and no XDP | `INCOMPLETE` with the inherited `arp_ignore` of 1, and `REACHABLE` with 0 |
+| Seed 47314, under watch | relay-a's entry for the hub was `INCOMPLETE` in the 33 s for which it had no peer |
+
+The hub's addresses are on its loopback, so with that setting it answers for none of them. A relay learns the hub's address only when the hub asks for the relay's. `Hosts` should
+clear the setting in the hub. The same cause probably kept a relay of seed 47103 from its peers for 12 s. That seed passed, and the time counted as part of its fault.
+
+## The changes from bf0acd3 to 111aa2b
+
+A checker who wrote none of them read each against what it replaced.
+
+| Change | Verdict |
+|---|---|
+| The second of a game that diverges (29a1134) | **Looser, and justified.** The design lets no wrong state lead, and the promises of 0.2.0 already gave that authority 3 s. The excuse has none of the three excesses of 38dc634, is counted apart, and is tested at its edges. The reason `nondeterministic` now needs a cause, which is stricter |
+| `heirless-match-ends`, eased after a run (29a1134) | New. It holds the relay to 4 s only if somebody asks, and otherwise to 6 s. The client's delay of 2 s, which is the reason given for that, was fixed in ddb5ea4, so the allowance could shrink |
+| A broken game's excuses (8e865ac) | Stricter throughout. The 15 s for a diverging game's spectator was chosen after a wait of 6.1 s was seen, but no time is promised, and there had been no limit |
+| Eight more checks (cd199af) | Stricter. Taking refused inputs out of `inputs` is right, and the equality is still exact |
+| `order-keeps-its-key`, eased after a run (cd199af) | New, and it excuses only a repeat across a swap of the secret. But the backend's page of 0.2.0 promised the same key with no exception, so **the promise was narrowed to fit the relay** (a846ed2) |
+| Checks in any order (8ffd510) | The same. A creation that failed now skips four checks, and it has no clients for them to judge |
+| Faults aimed at a diverging game's authority (1448968) | Stricter: two more faults a seed, and none fewer. If the look-up fails they strike relay-a without saying so. `heirless-match-ends` was applied 21 times in the first 21 runs that finished |
+| A game that differs on every replay (111aa2b) | No check changed, but **the promise was narrowed**: such a match ends even if its authority is back within 3 s. The design allows it, since no seat is then fit. The audit has no such excuse |
+| The simulator convicts "running" after "saved" (673dcef) | Stricter |
+| A fleet's part avoids a relay whose call failed (63b0fdf) | No check or limit changed, and any relay may answer for any match. **Milder**: a relay that fails calls is not asked for 10 s, so its wrong answers would be seen less often, and the avoiding is not counted. It has no test. Trials on one machine are unchanged |
+| The mock ranks heirs when a seat is added (50ddde4) | Justified: `Steward` does so too. The launch test keeps its limits, and a test was added. The better peak in `docs/mesh.md` comes at least partly from this change to the mock, and the placer was not changed |
+| `ARevokedTokenStopsWorking...` (b9200bf) | It waits 60 s for the reload where it waited about 1 s, and now asserts that it came. The refusal must still be immediate from then on. No time is promised, so it is as strict |
+| `RenewsItsCertificate...` (b9200bf) | It now waits for the reload. It is stricter in what it is for, since the old connection is tried after the renewal has surely happened |
+| The limit on a wait in the tests of the commands (b9200bf) | 60 s for at least 30. It only stops a hang, and asserts no promised time |
+| Every other changed line of `tests/` | Shared helpers, and added cases or assertions. No assertion was removed or eased |
