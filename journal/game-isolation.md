@@ -63,3 +63,8 @@ The signal is SIGSYS because ThreadSanitizer defers ordinary signals until the t
 relay when someone copies a new build over the old. So a module is read once, hashed, and loaded from a memfd.
 Its descriptor stays open, because glibc knows a library by its path and `/proc/self/fd/N` would be reused.
 The price is that `$ORIGIN` means nothing, and that profilers may not find the module's symbols.
+
+## A crash just after a takeover
+
+The audit (seed 47005) had a successor's game abort during its first jump, and the match ended at tick 131 though players had seen head 147. The successor
+replayed to its new head before it sealed what it had inherited, so the end fell on its predecessor's seal. It now seals the inherited ticks that it could step first.

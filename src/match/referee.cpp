@@ -157,6 +157,8 @@ Referee::Progress Referee::advance(Instant heard_until) {
 void Referee::simulate() {
   const Tick head = ledger_.ending() ? std::min(due_, ledger_.ending()->final_tick) : due_;
   if (!rollback_.replay(ledger_, head)) {
+    // After a takeover, players may have seen the ticks that we inherited leave the window.
+    seal_through(std::min(floor_, rollback_.first_wrong() - 1));
     const tw_tick failed = ledger_.tick(rollback_.first_wrong());
     return blame_game(&failed);
   }
@@ -173,9 +175,13 @@ void Referee::simulate() {
     return;
   }
   seal_moved_ = due_;
-  while (ledger_.sealed() < seal) ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
-  sealed_hash_ = hash_state(rollback_.state(ledger_.sealed()));
+  seal_through(seal);
   look_for_the_end();
+}
+
+void Referee::seal_through(Tick tick) {
+  while (ledger_.sealed() < tick) ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
+  sealed_hash_ = hash_state(rollback_.state(ledger_.sealed()));
 }
 
 /// Only sealed state is asked, because a rewind could undo the winning shot.

@@ -87,6 +87,7 @@ class Referee {
   [[nodiscard]] Tick head_limit() const;
   void touch(Tick tick);
   void simulate();
+  void seal_through(Tick tick);
   void look_for_the_end();
 
   const Game& game_;

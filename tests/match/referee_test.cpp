@@ -149,6 +149,17 @@ TEST_F(RefereeTest, TheEndIsReadFromSealedStateAndWaitsForAcceptedInputs) {
   EXPECT_EQ(summing::state_of(standby.state).inputs, 3U);
 }
 
+TEST_F(RefereeTest, ASuccessorWhoseGameFailsKeepsTheTicksThatItInherited) {
+  frames_through(29);
+  send(1, 35, -90ms, IfLate::kRefuse, summing::kPoison);
+  frame(30);
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{31}));
+  frame(40);
+  EXPECT_EQ(standby.ledger.ending().value().reason, EndReason::kGameFault);
+  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{30});
+  EXPECT_TRUE(standby.fit);
+}
+
 TEST_F(RefereeTest, AStepThatFailsEndsTheMatchWithItsInputsAndNeverReachesAStandby) {
   frames_through(20);
   send(1, 21, -1ms, IfLate::kRefuse, summing::kPoison);
