@@ -39,7 +39,9 @@ std::string run_script(const std::string& script) {
 
 Hosts::Hosts(const std::vector<std::string>& hub, const std::vector<std::string>& relays, uint32_t queues)
     : home_(present_namespace()), hub_(enter_new_namespace()) {
-  run_script("ip link set lo up");
+  // The hub's addresses are on its loopback, so it must answer ARP for them whatever the machine's habit.
+  run_script(
+      "ip link set lo up\nfor all in all default; do echo 0 >/proc/sys/net/ipv4/conf/$all/arp_ignore; done");
   for (const std::string& address : hub) run_script(fmt::format("ip address add {}/32 dev lo", address));
   for (const std::string& address : relays) {
     relays_.push_back(enter_new_namespace());
