@@ -7,6 +7,7 @@
 #include <future>
 
 #include "api/client.h"
+#include "lab/fleet/doors.h"
 #include "lab/fleet/examiner.h"
 #include "lab/mesh/child.h"
 #include "lab/mesh/port_claims.h"
@@ -130,6 +131,25 @@ TEST_F(FleetTest, AMatchThatIsNeverSavedIsDescribed) {
   EXPECT_THAT(first.at("answers").at("london-1").at("result").get<std::string>(),
               testing::AnyOf(HasSubstr("unavailable: "), HasSubstr("not_finished: ")));
   EXPECT_TRUE(fs::exists(dir / "0/history" / (first.at("match").get<std::string>() + ".match")));
+}
+
+TEST_F(FleetTest, ARelayWhoseCallFailedIsPassedOverUnlessAllHave) {
+  list_hosts(4);
+  write_mesh(scenario, dir / "hosts.csv", venue, dir);
+  const MeshFile mesh = read_mesh_file(dir / "mesh.toml");
+  Backend backend(mesh);
+  const Doors doors(scenario, mesh, backend, {0, 1});
+  const auto call_in_vain = [&](RelayNumber relay) {
+    bool answered = false;
+    backend.call(
+        Backend::Queue::kReads, relay, [](api::Client& client) { return client.status(); },
+        [&](const api::Answer& /*answer*/) { answered = true; });
+    for (; !answered; net::sleep_until(net::now() + 1ms)) backend.poll();
+  };
+  call_in_vain(0);
+  EXPECT_THAT(doors.healthy(), testing::ElementsAre(1, 2, 3));
+  for (RelayNumber relay = 1; relay < 4; ++relay) call_in_vain(relay);
+  EXPECT_THAT(doors.healthy(), testing::ElementsAre(0, 1, 2, 3));
 }
 
 TEST_F(FleetTest, SharesAddUp) {
