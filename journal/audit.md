@@ -281,7 +281,7 @@ and 30111 passed, though a seed does not fix how faults meet matches. No check w
 
 ## The run at deab8f1
 
-`docs/audit.md` has its figures. Seeds 30104 and 31000 ran once on the fix for their drains, and passed. No check was changed, and no seed was run again.
+Seeds 30104 and 31000 ran once on the fix for their drains, and passed. No check was changed, and no seed was run again.
 
 | Finding | Evidence | Cause |
 |---|---|---|
@@ -354,13 +354,15 @@ The changes from d3eba2b to 793b4aa were read in the same way, by a checker who 
 
 ## The run at 111aa2b
 
-`docs/audit.md` has its figures. No check was changed, and no seed was judged twice. Seeds 32000, 32003 and 32107, which had failed before, passed, though a
+Of 44 seeds, 47005 broke `broken-game-keeps-sealed-ticks`, and 47109 and 47314 could not finish. The 42 that finished held 17,806 matches and 5,839 changes of authority,
+and no check of the five promises broke in them. The longest wait after a single fault, but for a diverging game's, was 976 ms.
+No check was changed, and no seed was judged twice. Seeds 32000, 32003 and 32107, which had failed before, passed, though a
 seed does not fix how faults meet matches. The 22 seeds from 47205 on were added to catch the failure of 47109 with the neighbour tables under watch.
 
 **A successor that crashes at once seals nothing.** In seed 47005, what relay-a sent to other relays was cut at 40.898 s. It had confirmed tick 131 of lobby-288, and went on within its lease to head 147.
 relay-d took over, stepped to the abort at tick 148, and ended the match at 131. The gate lets head 147 out only if the log is committed through tick 137, and by the design a successor seals
 all of its log. But `Referee::simulate` replays to the new head before it seals, and `abort` takes the predecessor's seal. So at least six ticks that no correction could have touched are missing from the result.
-The words of the promises hold, since the match ended at its last sealed tick and no later frame came. The design's rule for a takeover does not, so the check is right. That order is the same in 0.2.0.
+The words of the promises hold, since the match ended at its last sealed tick and no later frame came. The design's rule for a takeover does not, so the check is right. That order is the same in 0.2.0. It was fixed in 9617b97.
 
 **A relay that went dark was the audit's own network.** In seed 47109 relay-d came back after 44 s, lost every peer 3 s later, and heard them again after 41 s. My first suspect was the XDP program.
 
@@ -371,8 +373,8 @@ The words of the promises hold, since the match ended at its last sealed tick an
 | The same namespaces with no relay and no XDP | `INCOMPLETE` with the inherited `arp_ignore` of 1, and `REACHABLE` with 0 |
 | Seed 47314, under watch | relay-a's entry for the hub was `INCOMPLETE` in the 33 s for which it had no peer |
 
-The hub's addresses are on its loopback, so with that setting it answers for none of them. A relay learns the hub's address only when the hub asks for the relay's. `Hosts` should
-clear the setting in the hub. The same cause probably kept a relay of seed 47103 from its peers for 12 s. That seed passed, and the time counted as part of its fault.
+The hub's addresses are on its loopback, so with that setting it answers for none of them. A relay learns the hub's address only when the hub asks for the relay's. `Hosts` has
+cleared the setting in the hub since 5dedca2. The same cause probably kept a relay of seed 47103 from its peers for 12 s. That seed passed, and the time counted as part of its fault.
 
 ## The changes from bf0acd3 to 111aa2b
 
@@ -395,3 +397,30 @@ A checker who wrote none of them read each against what it replaced.
 | `RenewsItsCertificate...` (b9200bf) | It now waits for the reload. It is stricter in what it is for, since the old connection is tried after the renewal has surely happened |
 | The limit on a wait in the tests of the commands (b9200bf) | 60 s for at least 30. It only stops a hang, and asserts no promised time |
 | Every other changed line of `tests/` | Shared helpers, and added cases or assertions. No assertion was removed or eased |
+
+## The run at eb16b3f
+
+`docs/audit.md` has its figures. No check was changed, and no seed was run twice. Seeds 47005, 47109 and 47314 passed, the last two on machines whose `arp_ignore` was 1.
+A seed does not fix how faults meet matches, so 47005 is weak evidence for its fix. The change to `Hosts` (5dedca2) sets `arp_ignore` in the hub's own namespace, and touches no check, limit or fault.
+The records of the matches were kept, but the relays' logs were not.
+
+**Two inputs lost their ticks behind a backlog.** In seed 48106, relay-e sent no frame from 40.457 to 40.545 s. No fault was in force, no stall was measured, and no drop was counted.
+
+| Match | Sent straight to relay-e | At most this long after its tick | Verdict | Judged as of |
+|---|---|---|---|---|
+| lobby-137 | Seq 159, at 40.478 s | 140 ms | Moved | 40.507 to 40.524 s |
+| lobby-145 | Seq 66, at 40.482 s | 144 ms | Refused | 40.507 to 40.524 s |
+
+Each player's next input was refused as of the same time. The steady players' inputs of 40.488 to 40.505 s were dated rightly, so the relay's packets were not all lost or held up.
+The two late players' verdicts were overdue from about 40.497 s, when they would have sent exactly those inputs to the standbys, whose copies would have come at about the time shown.
+`XdpPort::receive` takes a batch from its ordinary socket and one from its queue, and does not merge them by arrival. The relay had two threads, and the audit steers no flow to its queue, so both sources were in use.
+About 2,600 junk datagrams had gathered for each shard. A copy in the short line can then be read before the original in the long one, and the first that is read is judged.
+That fits the record and the code, which is the same in 0.2.0, but no test has shown it. The other candidate is a veth queue that the machine held up, which would make the audit's time of arrival wrong.
+Until one is shown, the finding counts against the relay.
+
+**Two diverging games met old releases.**
+
+| Seed | Evidence | Cause |
+|---|---|---|
+| 48110 | relay-f led lobby-232, and was away from 64.938 to 66.170 s. relay-g, still 0.2.0, took over at 65.2 s and reported that seat lost 0.4 s later. No frame came again, and the match ended at 68.3 s | By these signs it is the defect that ddb5ea4 fixed: an unfit successor replaces the only right seat when a site is spare |
+| 48007 | relay-e, still 0.1, drained from 41.9 s and handed lobby-192 to an unfit standby at least seven times. Players last had tick 629 confirmed, at 50.036 s. relay-d inherited the match at 50.155 s, and it was saved as `finished` at tick 636 by 50.232 s | An unfit seat has no state to publish, so the clients waited their 2 s for last frames. Later releases hand a match only to a standby that agrees |
