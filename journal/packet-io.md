@@ -102,3 +102,11 @@ The thread counts the flood as load and sheds frame rate. In the last run the ke
 the checker named two of 92,741 inputs as delivered in time yet not applied. It takes a datagram that the lab sent for one
 that arrived, so those were probably among the dropped; that was not proven. A socket filter on the first byte would stop
 only junk that does not try, and would hide it from the counters, so there is none.
+
+## Two sources, one order
+
+An AF_XDP port also has an ordinary socket, for whatever the program does not divert. Each batch took from both, so that a flood on one could not starve the
+other, and a test asserted that a datagram on the socket came out ahead of the queue's backlog. That was the bug. In the audit's seed 48106 a shard fell 88 ms
+behind, and two inputs that had come inside their window were judged late. The likely cause, which the record could not prove, is that their later copies came by the other source and
+were read first: a verdict goes by the first copy read. A source now waits while the other has an older backlog. With no backlog nothing waits, and a batch with
+nothing from the socket is not copied.

@@ -261,26 +261,39 @@ TEST_F(Xdp, OtherPortsOtherQueuesAndLoopbackGoThroughTheKernel) {
   EXPECT_EQ(receive(*other, 1)[0].bytes, pattern(14));
 }
 
-TEST_F(Xdp, AFloodOnTheQueueNeitherStarvesTheSocketNorStopsTime) {
+TEST_F(Xdp, AFloodOnOneSourceDelaysTheOtherOnlyByItsBacklogAndDoesNotStopTime) {
   const auto ports = open();
   net::Port& port = *ports[0];
   const auto local = host().space.inside([&] { return net::open_socket_port({host().ipv4.ip, 0}); });
   const auto marker = host().space.inside([&] { return net::open_socket_port(shard(kQueues)); });
   send_until(true, port, *player);
-  const Instant start = net::now();
-  for (int count = 0; count < 1000; ++count) send_now(*player, shard(0), pattern(8));
-  // One more through the same queue, which arrives when all those have.
-  send_now(*player, marker->address(), pattern(1));
-  receive(*marker, 1);
+  const auto deliver = [&](net::Port& sender, int count) {
+    while (count-- > 0) send_now(sender, shard(0), pattern(8));
+    // One more by the same way, which arrives when all those have.
+    send_now(sender, marker->address(), pattern(1));
+    receive(*marker, 1);
+  };
 
-  ASSERT_TRUE(port.receive().more);
-  const Instant heard_until = port.receive().heard_until;
-  send_now(*local, shard(0), pattern(9));
-  const net::Port::Batch batch = port.receive();
-  ASSERT_TRUE(batch.more);
-  EXPECT_EQ(std::ranges::count(batch.datagrams, local->address(), &net::Datagram::from), 1);
-  EXPECT_GE(heard_until, start);
-  EXPECT_GT(batch.heard_until, heard_until);
+  // The player's go to the queue, and the local sender's to the kernel's socket.
+  for (const auto& [flooder, other, backlog] :
+       {std::tuple{player.get(), local.get(), 500}, std::tuple{local.get(), player.get(), 100}}) {
+    Instant heard_until = net::now();
+    deliver(*flooder, backlog);
+    deliver(*other, 1);
+    deliver(*flooder, backlog);
+    std::vector<Address> senders;
+    for (bool more = true; more;) {
+      const net::Port::Batch batch = port.receive();
+      for (const net::Datagram& datagram : batch.datagrams) senders.push_back(datagram.from);
+      more = batch.more;
+      if (!batch.datagrams.empty()) {
+        EXPECT_GT(batch.heard_until, heard_until);
+        heard_until = batch.heard_until;
+      }
+    }
+    ASSERT_EQ(senders.size(), 2 * backlog + 1);
+    EXPECT_EQ(senders[backlog], other->address());
+  }
 }
 
 TEST_F(Xdp, FollowsAGatewayThatChangesItsMacAddress) {

@@ -31,6 +31,16 @@ Address source(const std::optional<Address>& of_interface, const Address& bind) 
   return of_interface ? Address{of_interface->ip, bind.port} : Address{};
 }
 
+/// Takes from the front of `batch` what no datagram that `other`'s source has yet to give can precede.
+std::span<const Datagram> take_in_turn(Port::Batch& batch, const Port::Batch& other) {
+  const bool waits = other.more && other.heard_until < batch.heard_until;
+  const auto is_ahead = [&](const Datagram& datagram) { return datagram.arrival > other.heard_until; };
+  const auto end = waits ? std::ranges::find_if(batch.datagrams, is_ahead) : batch.datagrams.end();
+  const std::span<const Datagram> taken{batch.datagrams.begin(), end};
+  batch.datagrams = batch.datagrams.subspan(taken.size());
+  return taken;
+}
+
 class XdpPort final : public Port {
  public:
   XdpPort(std::shared_ptr<Attachment> attachment, const Address& bind, std::uint32_t queue)
@@ -45,7 +55,8 @@ class XdpPort final : public Port {
         queue_heard_until_(now()) {
     attachment_->diverter.add_socket(queue, queue_.descriptor());
     attachment_->routes.update(hops_, hops_version_);
-    datagrams_.reserve(Queue::kReceiveBatch + TW_BERTHS + SocketOptions{}.batch * kCoalescedMax);
+    datagrams_.reserve(Queue::kReceiveBatch + TW_BERTHS);
+    merged_.reserve(datagrams_.capacity() + SocketOptions{}.batch * kCoalescedMax);
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
@@ -77,13 +88,26 @@ class XdpPort final : public Port {
     return recall_at_ != kNever ? kNever : std::max(recalled_at_, quay_.last_left());
   }
 
-  /// Each batch draws on both sources, so that a flood on one neither starves the other nor stops time.
+  /// In order of arrival, or a late copy of an input could be judged before the one that came in time. So a
+  /// source waits while the other has an older backlog, and a flood on one neither starves it nor stops time.
   Batch receive() override {
     if (recall_at_ != kNever && now() >= recall_at_) flush_all();
-    const Batch slow = kernel_->receive();
-    datagrams_.assign(slow.datagrams.begin(), slow.datagrams.end());
-    const bool more = receive_from_queue();
-    return {datagrams_, std::min(queue_heard_until_, slow.heard_until), more || slow.more};
+    // One that is not read now has had time to gather more.
+    slow_.more = fast_.more = true;
+    if (slow_.datagrams.empty()) slow_ = kernel_->receive();
+    if (fast_.datagrams.empty()) {
+      datagrams_.clear();
+      const bool more = receive_from_queue();
+      fast_ = {datagrams_, queue_heard_until_, more};
+    }
+    const std::span<const Datagram> slow = take_in_turn(slow_, fast_);
+    std::span<const Datagram> both = take_in_turn(fast_, slow_);
+    if (!slow.empty()) {
+      merged_.clear();
+      std::ranges::merge(slow, both, std::back_inserter(merged_), {}, &Datagram::arrival, &Datagram::arrival);
+      both = merged_;
+    }
+    return {both, std::min(fast_.heard_until, slow_.heard_until), fast_.more || slow_.more};
   }
 
   [[nodiscard]] Address address() const override { return kernel_->address(); }
@@ -181,7 +205,11 @@ class XdpPort final : public Port {
   NextHops hops_;
   std::uint64_t hops_version_ = 0;
 
-  std::vector<Datagram> datagrams_;
+  /// What has been read from the kernel's socket and from the queue, and not yet handed on.
+  Batch slow_;
+  Batch fast_;
+  std::vector<Datagram> datagrams_;  ///< The queue's.
+  std::vector<Datagram> merged_;
   Instant queue_heard_until_;
   PortCounters counters_;
 };
