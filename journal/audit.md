@@ -424,3 +424,34 @@ Until one is shown, the finding counts against the relay.
 |---|---|---|
 | 48110 | relay-f led lobby-232, and was away from 64.938 to 66.170 s. relay-g, still 0.2.0, took over at 65.2 s and reported that seat lost 0.4 s later. No frame came again, and the match ended at 68.3 s | By these signs it is the defect that ddb5ea4 fixed: an unfit successor replaces the only right seat when a site is spare |
 | 48007 | relay-e, still 0.1, drained from 41.9 s and handed lobby-192 to an unfit standby at least seven times. Players last had tick 629 confirmed, at 50.036 s. relay-d inherited the match at 50.155 s, and it was saved as `finished` at tick 636 by 50.232 s | An unfit seat has no state to publish, so the clients waited their 2 s for last frames. Later releases hand a match only to a standby that agrees |
+
+## The order of an AF_XDP port's two sources (1b1b0cd)
+
+A checker who did not write it read the change. It is right for a backlog: only one source waits at a time, what it holds stays in buffers that are not yet given back,
+`heard_until` never passes a held datagram, and `more` is true while one is held. The new test failed in both directions on the old port, and passed on the new.
+
+| The replaced test | Verdict |
+|---|---|
+| Starvation | **Looser in one respect, and justified.** The old test wanted the socket's datagram in the very next batch, ahead of some 870 older ones, which is the defect. The new one fixes its place exactly: after all that came before it, and before all that came later. A port that emptied one source first would fail. It also tries both directions, where the old one tried one |
+| Time | **As strict or stricter.** `heard_until` must rise with every batch that holds a datagram, where two batches were compared. Empty batches are exempt, and it no longer asserts that the backlog takes several batches, though 1,001 datagrams do |
+
+Two gaps remain, and neither test covers them.
+
+- **A stall between the two reads still reorders.** `take_in_turn` waits only if the other source said `more`. If the socket is found empty and the thread then loses its core, the queue's next batch is handed on
+  ahead of what reached the socket meanwhile. A probe that wrapped `recvmmsg` sent one datagram to the socket and, 30 ms later, one to the queue. Sent before `receive`, they came in order. Sent between its two reads, they came reversed.
+  So an original on the socket can still lose to a copy among the queue's first 64 packets. No audit has shown that.
+- **Malformed packets do not advance the queue's time.** While they come faster than they are read, time stops, as it did before. Now the socket's datagrams wait too. This was read, not run.
+
+## The run at 1b1b0cd
+
+`docs/audit.md` has its figures. No check was changed, and no seed was run twice at this commit. `in-window-keeps-its-tick` held all 3,584,457 times, 69,892 of them in seed 48106.
+That is weak evidence for the fix: a seed does not fix how faults meet matches, and of the 14 runs on AF_XDP with `--throng`, only 48106 and 59106 had two threads a relay.
+
+| Seed | Evidence | Cause |
+|---|---|---|
+| 59011 | lobby-232 diverged from tick 118. Its authority, relay-a, was starved from 78.669 s, and the others took over many of its matches. The backend's end was saved at tick 624 by 79.851 s. Players got nothing after tick 622. At 80.915 s the spectator without a delay got, as tick 624, a sound view with the tick and the 1,559 marks of tick 565. The other spectator got the right one | A standby stops stepping at its first wrong hash. `Referee::copy_to` calls a replica fit once the ledger has an outcome, and `Spool::add_key` refuses such a replica only if the reason is `nondeterministic`. So an unfit successor can make a key of its stale state. That fits the record, but the logs do not name this match's successor, and no test has shown it. It breaks the promise that spectators get no state that fails the hash check |
+| 59110 | Player 3 of lobby-151 was heard until it crashed. It sent its last input at 44.017 s, stamped 241, when the head was 252. The match was handed off by 45.146 s. The time-out is at tick 543, published at 48.862 s | The constructor of `Sessions` dates a silence from `last_stamp`, so a late player loses its lateness from the 5 s. The player joined again at tick 546 |
+| 59105 | Player 1 of lobby-14 sent its last input at 4.196 s, stamped 175. A takeover and a handoff followed. Tick 176 was published at 4.235 s, tick 194 at 4.426 s and the time-out's tick 476 at 9.124 s, so 300 ticks took 4.89 s | The same constructor turns ticks into time, and a takeover may move the clock ahead to pass every published head |
+| 59012 | relay-c led lobby-32, and what it sent was cut from 7.316 s for 2.2 s. Only relay-a had been upgraded. relay-d took over, no frame came again, and the match ended by 10.775 s | By these signs it is the defect of 0.2.0 that seed 48110 met, and ddb5ea4 fixed |
+
+The check is right in all four. The two time-outs came 0.15 and 0.07 s early, to players who had really gone, but the docs say 5 s.
