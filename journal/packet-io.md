@@ -110,3 +110,6 @@ other, and a test asserted that a datagram on the socket came out ahead of the q
 behind, and two inputs that had come inside their window were judged late. The likely cause, which the record could not prove, is that their later copies came by the other source and
 were read first: a verdict goes by the first copy read. A source now waits while the other has an older backlog. With no backlog nothing waits, and a batch with
 nothing from the socket is not copied.
+
+A reviewer then stopped the thread between the two reads, and the queue overtook the socket again. A source now also waits if it was read over 1 ms after the other.
+Malformed packets advance the queue's time too, or a flood of them would have held the socket up.

@@ -33,7 +33,9 @@ Address source(const std::optional<Address>& of_interface, const Address& bind) 
 
 /// Takes from the front of `batch` what no datagram that `other`'s source has yet to give can precede.
 std::span<const Datagram> take_in_turn(Port::Batch& batch, const Port::Batch& other) {
-  const bool waits = other.more && other.heard_until < batch.heard_until;
+  // The two are read one after the other, and only a thread that was stopped in between need mind that.
+  constexpr Duration kReadTogether = 1ms;
+  const bool waits = batch.heard_until > other.heard_until + (other.more ? Duration{} : kReadTogether);
   const auto is_ahead = [&](const Datagram& datagram) { return datagram.arrival > other.heard_until; };
   const auto end = waits ? std::ranges::find_if(batch.datagrams, is_ahead) : batch.datagrams.end();
   const std::span<const Datagram> taken{batch.datagrams.begin(), end};
@@ -107,7 +109,8 @@ class XdpPort final : public Port {
       std::ranges::merge(slow, both, std::back_inserter(merged_), {}, &Datagram::arrival, &Datagram::arrival);
       both = merged_;
     }
-    return {both, std::min(fast_.heard_until, slow_.heard_until), fast_.more || slow_.more};
+    const bool held = !fast_.datagrams.empty() || !slow_.datagrams.empty();
+    return {both, std::min(fast_.heard_until, slow_.heard_until), held || fast_.more || slow_.more};
   }
 
   [[nodiscard]] Address address() const override { return kernel_->address(); }
@@ -183,6 +186,7 @@ class XdpPort final : public Port {
     if (!read_packet(packet, datagram)) {
       datagrams_.pop_back();
       ++counters_.malformed;
+      queue_heard_until_ = std::clamp(arrival_of(packet), queue_heard_until_, taken);
       return;
     }
     // A packet is stamped a little before it shows.
