@@ -93,3 +93,10 @@ after 5 s. A power cut in that state used to lose the result, and the story `Res
 
 One trap showed in reading. Repair called a copy *settled* when it came from another site. From a lodging seat, that would have reported a result as saved
 with one home holding it, and "no such match" needs all homes *but one*. Only a home's copy settles it now.
+
+## A wrong state that called itself right
+
+The audit's seed 59011 showed a spectator a diverged standby's stale state as the final one. Any authority's checkpoint counted as fit once the match had an outcome,
+so that a crashed game's authority would not be reseeded for ever. A later authority could have shown that state to players too. Only the outcome of a broken game does so now.
+The same run timed two silent players out 0.07 and 0.15 s early, since a successor dates a silence from the last stamp. It now allows half a second for late stamps and
+skipped ticks. A whole second failed the story in which the authority dies every 3 s.

@@ -234,7 +234,8 @@ void Referee::copy_to(Replica& replica) const {
   TW_CHECK(draft_.entries.empty());
   replica.ledger = ledger_;
   replica.state = rollback_.state(ledger_.sealed());
-  replica.fit = fit_ || ledger_.outcome().has_value();
+  // A broken game's state is never shown again. Any other's may be, by a later authority or to spectators.
+  replica.fit = fit_ || (ledger_.outcome() && ledger_.ending()->reason >= EndReason::kNondeterministic);
 }
 
 }  // namespace tw

@@ -12,6 +12,8 @@ constexpr Duration kPrimarySilenceMax = 60ms;
 constexpr Rate kCommandRate{4, 8};
 /// The log does not show a player who sends no inputs, so any player gets this long to find a new authority.
 constexpr Duration kGraceAfterMove = 2s;
+/// A player may have been heard this long after its last stamp: it stamped late, or takeovers skipped ticks.
+constexpr Duration kStampSlack = 500ms;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ Sessions::Sessions(Referee& referee, const MatchId& match, const GameSetup& setu
   const MatchClock& clock = referee.clock();
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Tick last_sign = std::max(entrant(player).last_stamp, entrant(player).presence_tick);
-    const Duration silence = clock.due(referee.ledger().head()) - clock.due(last_sign);
+    const Duration silence = clock.due(referee.ledger().head()) - clock.due(last_sign) - kStampSlack;
     sessions_[player].heard = now - std::clamp(silence, Duration{}, kPlayerTimeout - kGraceAfterMove);
   }
 }

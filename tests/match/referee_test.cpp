@@ -172,6 +172,18 @@ TEST_F(RefereeTest, AStepThatFailsEndsTheMatchWithItsInputsAndNeverReachesAStand
                              testing::HasSubstr(R"({"player":1,"seq":0,"late_ticks":0,"hex":"dd"})")));
 }
 
+TEST_F(RefereeTest, AWrongStateIsNotMadeFitByLeadingAMatchThatIsOver) {
+  frames_through(12);
+  standby.state[0] ^= 1;
+  referee->end(EndReason::kEndedByBackend);
+  for (std::uint32_t tick = 13; tick < 30; ++tick) frame(tick);
+  ASSERT_TRUE(standby.ledger.outcome());
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{31}));
+  frame(31);
+  referee->copy_to(standby);
+  EXPECT_FALSE(standby.fit);
+}
+
 TEST_F(RefereeTest, AStandbyWhoseStateDiffersKnowsIt) {
   frames_through(12);
   standby.state[0] ^= 1;

@@ -174,6 +174,27 @@ TEST(Pitfall, AMatchThatNobodyJoinsExpiresAndLeavesNoSeatBehind) {
   for (const report::Load& load : story.loads()) EXPECT_EQ(load.leading + load.standing_by, 0);
 }
 
+TEST(Pitfall, AMoveDoesNotShortenALatePlayersFiveSeconds) {
+  Story story;
+  MatchPlan plan = wired(1);
+  plan.entrants[0].habits.late_by = 130ms;
+  Fixture& match = story.play(plan);
+  fault::isolate(story, match.players[0]->node(), kForGood);
+  story.timeline.after(1s, [&] { fault::drain(story, match.authority(), kForGood); });
+  const auto is_present = [&] {
+    bool present = false;
+    story.machines[match.authority()]->ask(request::LookUp{match.id()}, [&](const Reply& reply) {
+      present = std::get<reply::Live>(reply).details.players.at(0).present;
+    });
+    story.run_for(60ms);
+    return present;
+  };
+  story.run_for(4950ms);
+  EXPECT_TRUE(is_present());
+  story.run_for(1500ms);
+  EXPECT_FALSE(is_present());
+}
+
 TEST(Pitfall, AnEmptyMatchEndsAfterAMinuteHoweverOftenItMoves) {
   for (const bool joined : {false, true}) {
     Story story;
