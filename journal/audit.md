@@ -455,3 +455,35 @@ That is weak evidence for the fix: a seed does not fix how faults meet matches, 
 | 59012 | relay-c led lobby-32, and what it sent was cut from 7.316 s for 2.2 s. Only relay-a had been upgraded. relay-d took over, no frame came again, and the match ended by 10.775 s | By these signs it is the defect of 0.2.0 that seed 48110 met, and ddb5ea4 fixed |
 
 The check is right in all four. The two time-outs came 0.15 and 0.07 s early, to players who had really gone, but the docs say 5 s.
+
+## The fixes for that run (79b6235, bd3d826)
+
+A checker who wrote neither read both. Nothing was built or probed, so what follows is from the code alone. No check, limit or existing test was changed.
+
+| Fix | Verdict |
+|---|---|
+| A stall between a port's two reads | Right. What arrived after the other source was read now waits, unless the reads were within 1 ms, which bounds the disorder. Only one source waits at a time, and `more` is true while it does. **It has no test** |
+| Malformed packets advance the queue's time | Right, and clamped like any other arrival. **It has no test** |
+| An unfit state stays unfit after the end | Right for seed 59011, and tested at the referee. **A narrow case remains:** after a `game_fault`, `copy_to` still calls any replica fit, and `Spool::add_key` refuses only `nondeterministic`. So spectators could get a stale state of a game that both diverges and crashes |
+| Half a second of slack in a silence | It covers the 0.15 and 0.07 s that were seen, has a story, and does not add up over moves. It is an allowance, not a bound: a player whose last stamp is over 0.5 s older than its last datagram can still time out early. One that sends no inputs may get only the 2 s of `docs/architecture.md` |
+
+## The run at bd3d826
+
+`docs/audit.md` has its figures. No check was changed, and no seed was run twice at this commit. Seeds 59011, 59105, 59110 and 48106 passed, which is weak evidence, since a seed
+does not fix how faults meet matches. `nobody-leaves-without-cause` held all 40,406 times, `client-keeps-its-contract` all 212,963, and `in-window-keeps-its-tick` all 3,502,376.
+
+**A corrupt date kept a result past its retention.** In seed 63250, lobby-85 was saved at 26.550 s, and a retention of 144 s was in force from 203.778 to 226.795 s. relay-e served the result
+at 206, 212, 218 and 229 s, when the other four had expired it. My first guesses were a repair without ages and a copy completed by a read. The disks showed otherwise.
+
+| File | The copy's `stored_at` |
+|---|---|
+| The backups of four relays, relay-e among them | 1799150123 |
+| What relay-e set aside after its disk was corrupted at 170.488 s | 1803475499: one byte differs, and it is 50 days ahead |
+| relay-e's new file | 1799150268, the second of its restart, under the same checksum |
+
+The checksum does not cover the date, so the copy passed as sound, and its age began again. Any copy outweighs the homes that call a result expired. The check is right: the docs excuse a wrong calendar, a home that was down
+and a backup, but not this. Nothing was lost or changed. A date corrupted the other way would expire that one copy early.
+
+**The audit wanted a result for a match that was lost.** In seed 63002, lobby-192 had seats on relay-d, relay-b and relay-c. The first two were killed 11 ms apart at 47.826 s, its last frame came at 47.831 s,
+and the feed called it `presumed_lost` at 62.787 s, as promised. relay-d was killed again at 93.255 s. `heirless_outages` takes the sender of a match's newest frame for its authority however old that frame is,
+and `check_heirless_end` looks for a double fault only from that kill on. It should pass over a match that may already have been lost.
