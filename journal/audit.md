@@ -473,7 +473,7 @@ A checker who wrote neither read both. Nothing was built or probed, so what foll
 does not fix how faults meet matches. `nobody-leaves-without-cause` held all 40,406 times, `client-keeps-its-contract` all 212,963, and `in-window-keeps-its-tick` all 3,502,376.
 
 **A corrupt date kept a result past its retention.** In seed 63250, lobby-85 was saved at 26.550 s, and a retention of 144 s was in force from 203.778 to 226.795 s. relay-e served the result
-at 206, 212, 218 and 229 s, when the other four had expired it. My first guesses were a repair without ages and a copy completed by a read. The disks showed otherwise.
+at 206, 212, 218 and 229 s, and by the end the other four had expired it. My first guesses were a repair without ages and a copy completed by a read. The disks showed otherwise.
 
 | File | The copy's `stored_at` |
 |---|---|
