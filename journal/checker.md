@@ -53,3 +53,8 @@ In 4,000 seeds, dating by arrival convicted 15 sound frames in 5 seeds. The caus
 trailing. Its earliest time was never later than the true one; it was 11 ms earlier at the median and 149 ms at p99.
 With the lease removed, 2,000 seeds gave the checker no conviction even with the true times, though the wiretap failed 62.
 So that says nothing of the rule's power, which rests on the forged histories in `tests/check`.
+
+## A second collision
+
+Seed 64870086, at 1e3da1c, convicted a frame of breaking promise 1, while the simulator's own exact check of that frame passed. With the other half of the 64-bit hash, and
+the same dice, the finding went away. Wider hashes would change the history's format and double the bots' diaries of views, for one false alarm in about a million seeds, so they stay.

@@ -96,6 +96,14 @@ socket. They cost about 17 ms of CPU a match-second on these machines, two to fo
     faults, on 66 machines; this one's longest was 461 ms, for two of London's matches, 5 s after a partition healed and
     with no takeover. I did not find its cause. Replacing a machine delayed my later faults by 36 s, which pushed the end
     of the rolling restart past the load, so that was run again.
+20. **The 1,000 relays again**, at 1e3da1c, to see whether detours had cured item 18. Seven matches of 1,866 were reported lost. Five were still running, and for each, one of the
+    three relays asked was unavailable. The other two had copies on disks all over the mesh. Two such relays' machines were called down and up again by their peers
+    some 20,000 times each. A part always called its nearest relay, which still said that it was ready. So item 18 may have been the lab too. A part now passes over a relay whose call
+    failed. I tried to repeat the run and could not get the machines.
+21. **A wrong guess about those machines.** I thought that news of each return had the whole mesh probe a flapping relay, and keep it congested. Among 200 simulated relays
+    a flapper sent 7,304 datagrams in 10 s, against 2,538 when calm. Ignoring news of a flapper's return made that 7,278, so it was not kept.
+22. **Collapsed links, on purpose.** Item 15's violations were never all examined. With links capped far below the load on 12 relays, today's checker found none in 1,328
+    matches and 720 takeovers.
 
 The control plane was never the limit under load: 0.03 of a core a relay at 61,000 matches and 525 results a second.
 Item 3's stall of 2.2 s was not found again. It fits item 15, but that is a guess.
