@@ -144,7 +144,10 @@ TEST_F(FleetTest, ARelayWhoseCallFailedIsPassedOverUnlessAllHave) {
     backend.call(
         Backend::Queue::kReads, relay, [](api::Client& client) { return client.status(); },
         [&](const api::Answer& /*answer*/) { answered = true; });
-    for (; !answered; net::sleep_until(net::now() + 1ms)) backend.poll();
+    while (!answered) {
+      net::sleep_until(net::now() + 1ms);
+      backend.poll();
+    }
   };
   call_in_vain(0);
   EXPECT_THAT(doors.healthy(), testing::ElementsAre(1, 2, 3));
