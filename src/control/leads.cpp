@@ -30,7 +30,7 @@ void Leads::announce(const Lead& lead, bool refresh) {
     awaited |= wanted;
   }
   // Failing two homes, the seats' relays keep the note, so that some disk knows of the match if it is lost.
-  const bool unnoted = lead.aware.size() < context_.homes.copies_needed();
+  const bool unnoted = !is_noted(match);
   if (unnoted && !refresh) {
     for (const RelayId seat : lead.whereabouts.seats) {
       if (!context_.homes.includes(slot_of(match), seat)) context_.send(seat, Announce{lead.whereabouts});

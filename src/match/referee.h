@@ -80,6 +80,8 @@ class Referee {
   /// The seal has just moved, and has not paused lately.
   [[nodiscard]] bool seal_flows() const;
   [[nodiscard]] bool aborted() const { return !fit_; }
+  /// Our state is wrong and the match is not over, so only another seat can carry it on.
+  [[nodiscard]] bool needs_heir() const { return !fit_ && !ledger_.outcome(); }
 
  private:
   [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant arrival) const;

@@ -101,8 +101,8 @@ Referee::Progress Authority::write_record(const Moment& moment) {
       leader().append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
   referee_.written(index);
   // While our state is wrong the log is not cut, or a fit seat that returns would be reseeded from us.
-  const bool awaits_heir = referee_.aborted() && !referee_.ledger().outcome();
-  if (checkpoint_index_ == LogIndex{} && index - committed_index_ >= kRecordsPerCheckpoint && !awaits_heir) {
+  if (checkpoint_index_ == LogIndex{} && index - committed_index_ >= kRecordsPerCheckpoint &&
+      !referee_.needs_heir()) {
     referee_.copy_to(checkpoint_);
     checkpoint_index_ = index;
   }

@@ -23,7 +23,7 @@ constexpr Duration kLingerMax = 3s;
 
 void Authority::begin_serving(Instant now) {
   serving_since_ = now;
-  if (referee_.aborted() && !referee_.ledger().outcome()) steward_.await_a_fit_seat(now);
+  if (referee_.needs_heir()) steward_.await_a_fit_seat(now);
   commons_.counters.takeovers += accession_ == Kind::kTookOver ? 1 : 0;
   commons_.counters.handoffs += accession_ == Kind::kInherited ? 1 : 0;
   announce(accession_, accession_ == Kind::kBorn ? kNoRelay : predecessor_, now);

@@ -37,7 +37,7 @@ void Authority::consider_leaving(const Moment& moment) {
 
 /// Our log won the election, but our state is wrong. Now that the others have the log, one of them can lead.
 bool Authority::leave_if_unfit(Instant now) {
-  if (!referee_.aborted() || referee_.ledger().outcome()) return false;
+  if (!referee_.needs_heir()) return false;
   if (!steward_.has_fit_standby() && !steward_.awaits_a_fit_seat(now)) {
     referee_.abort(EndReason::kNondeterministic);
   } else if (const std::optional<SeatId> heir = steward_.any_heir(now)) {
