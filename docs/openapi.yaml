@@ -320,7 +320,7 @@ components:
     Rejected: {description: The game cannot take it., x-codes: [rejected], content: *error}
     Unavailable:
       description: Ask again, or ask another relay. An order that gets this was not sent to its match.
-      x-codes: [unavailable, no_room, upgrade_needed]
+      x-codes: [unavailable, no_room]
       headers: *retry
       content: *error
     OutcomeUnknown:

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "base/addition.h"
 #include "game/game.h"
 #include "lab/history/diary.h"
 
@@ -80,9 +79,7 @@ struct MatchHistory {
   std::vector<Trouble> troubles;
   std::vector<Watching> spectators;
 
-  void fields(auto& io) {
-    io(match, setup, diaries, answers, troubles, Addition{AdditionTag::kSpectators, spectators});
-  }
+  void fields(auto& io) { io(match, setup, diaries, answers, troubles, spectators); }
 };
 
 /// The game that every match of a trial played.

@@ -29,11 +29,6 @@ HttpResponse failure(const Reply& reply) {
           [](const reply::Expired&) {
             return error_response(kResultExpired, "the match's result has outlived the mesh's retention");
           },
-          [](const reply::Outdated& outdated) {
-            return error_response(
-                kUpgradeNeeded, fmt::format("this needs every relay upgraded, and {} runs the first release",
-                                            outdated.relay));
-          },
           [](const reply::NoSuchMatch&) { return error_response(kNoSuchMatch, "there is no such match"); },
           [](const reply::PresumedLost& lost) {
             return error_response(kPresumedLost, fmt::format("no authority has reported the match for {} s",

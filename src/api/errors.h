@@ -32,7 +32,6 @@ inline constexpr Error kRecordingIncomplete{410, "recording_incomplete"};
 inline constexpr Error kTooLarge{413, "too_large"};
 inline constexpr Error kRejected{422, "rejected"};
 inline constexpr Error kNoRoom{503, "no_room"};
-inline constexpr Error kUpgradeNeeded{503, "upgrade_needed"};
 inline constexpr Error kUnavailable{503, "unavailable"};
 inline constexpr Error kOutcomeUnknown{504, "outcome_unknown"};
 

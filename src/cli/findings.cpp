@@ -41,18 +41,10 @@ void check_peers(const Json& status, Findings& findings) {
   }
 }
 
-/// Release 0.1 gives no fingerprint, so of its file only the relays' names can be compared.
-bool runs_with(const MeshFile& file, const std::string& fingerprint, const Json& status) {
-  if (status.contains("mesh_file")) return status["mesh_file"] == fingerprint;
-  const Json& peers = status.at("peers");
-  return peers.size() == file.relays.size() &&
-         std::ranges::all_of(peers, [&](const Json& peer) { return file.find(name_of(peer)) != nullptr; });
-}
-
 void check_copies(const MeshFile& file, const std::vector<Json>& statuses, Findings& findings) {
   const std::string fingerprint = file.fingerprint();
   for (const Json& status : statuses) {
-    if (runs_with(file, fingerprint, status)) continue;
+    if (status.at("mesh_file") == fingerprint) continue;
     findings.insert(
         fmt::format("{} runs with another mesh file; copy this one there and reload", name_of(status)));
   }

@@ -60,7 +60,8 @@ void print_peers(const api::Json& peers) {
   for (const api::Json& peer : peers) {
     fmt::print("{1:{0}}  {2:{0}}  ", width, text(peer, "relay"), text(peer, "site"));
     if (peer.at("up") != true) {
-      fmt::print("down\n");
+      const std::string mismatch = text(peer, "mismatch");
+      fmt::print("{}\n", mismatch.empty() ? "down" : mismatch);
       continue;
     }
     const api::Json& rtt = peer.at("rtt_ms");

@@ -80,10 +80,7 @@ void Archive::on(RelayId from, const Fetch& fetch) {
         fetched.left_out.push_back(copy.match);
       }
     }
-    const Relay* const asker = context_.mesh->find(from);
-    if (asker != nullptr && !watch_.view()->of(*asker).is_outdated()) {
-      for (const store::Copy& copy : fetched.copies) fetched.ages_s.push_back(copy.age_s);
-    }
+    for (const store::Copy& copy : fetched.copies) fetched.ages_s.push_back(copy.age_s);
     context_.send(from, fetched);
   });
 }

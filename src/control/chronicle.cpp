@@ -87,8 +87,7 @@ void Chronicle::beat() {
        ++turn_) {
     const Relay& relay = relays[turn_];
     const RelayCondition& condition = watch_.view()->of(relay);
-    if (relay.id == context_.self || !condition.up || condition.is_outdated() || pulls_.contains(relay.id))
-      continue;
+    if (relay.id == context_.self || !condition.up || pulls_.contains(relay.id)) continue;
     pull(relay.id);
     ++begun;
   }

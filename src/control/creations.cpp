@@ -28,9 +28,6 @@ void Creations::start(RequestId id, request::Create request) {
     held_.push_back({id, std::move(request)});
     return;
   }
-  if (const Relay* const outdated =
-          request.sites.empty() && !request.record ? nullptr : watch_.view()->outdated_relay())
-    return context_.host.reply(id, reply::Outdated{outdated->name});
   auto lobby = read_lobby(request, context_.games, *watch_.view(), context_.random);
   if (auto* const fault = std::get_if<std::string>(&lobby)) {
     context_.host.reply(id, reply::Invalid{std::move(*fault)});

@@ -23,26 +23,20 @@ bool is_answer(const Message& message) {
 
 }  // namespace
 
-bool Detours::understands(RelayId id) const {
-  const Relay* const relay = watch_.view()->mesh->find(id);
-  return relay != nullptr && !watch_.view()->of(*relay).is_outdated();
-}
-
 const Relay* Detours::draw_courier(RelayId to) {
   const std::vector<Relay>& relays = watch_.view()->mesh->relays;
   const std::size_t first = context_.random() % relays.size();
   for (std::size_t step = 0; step < relays.size(); ++step) {
     const Relay& relay = relays[(first + step) % relays.size()];
     const RelayCondition& condition = watch_.view()->of(relay);
-    if (relay.id != to && relay.id != context_.self && condition.up && !condition.is_outdated())
-      return &relay;
+    if (relay.id != to && relay.id != context_.self && condition.up) return &relay;
   }
   return nullptr;
 }
 
 void Detours::ask(RelayId to, const Message& message, bool also_round) {
   context_.send(to, message);
-  if (!also_round || to == context_.self || !understands(to)) return;
+  if (!also_round || to == context_.self) return;
   if (const Relay* const courier = draw_courier(to))
     context_.send(courier->id, Detour{context_.self, to, encode(message)});
 }
@@ -57,7 +51,7 @@ void Detours::answer(RelayId to, const Message& message) {
 std::optional<Message> Detours::on(RelayId sender, const Detour& detour, Instant arrival) {
   if (context_.now >= arrival + kHeldMax) return std::nullopt;
   if (detour.to != context_.self) {
-    if (detour.from == sender && understands(detour.to)) context_.send(detour.to, detour);
+    if (detour.from == sender) context_.send(detour.to, detour);
     return std::nullopt;
   }
   if (detour.from == context_.self || context_.mesh->find(detour.from) == nullptr) return std::nullopt;

@@ -30,7 +30,6 @@ class Detours {
   };
 
   [[nodiscard]] const Relay* draw_courier(RelayId to);
-  [[nodiscard]] bool understands(RelayId id) const;
 
   Context& context_;
   const Watch& watch_;

@@ -31,8 +31,6 @@ void Inquiries::start(RequestId id, Purpose purpose, const MatchId& match) {
 }
 
 void Inquiries::order(RequestId id, request::Order order) {
-  if (const Relay* const outdated = watch_.view()->outdated_relay())
-    return context_.host.reply(id, reply::Outdated{outdated->name});
   admit({.id = id, .purpose = Purpose::kOrder, .match = order.match, .order = std::move(order.order)});
 }
 

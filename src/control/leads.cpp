@@ -74,8 +74,6 @@ void Leads::on(report::Details details) {
 
 void Leads::on(RelayId from, Deliver deliver) {
   if (!leads_.contains(deliver.match)) return;
-  // A seat of the first release would drop out when it met the entry. The asker has looked, but may see less.
-  if (watch_.view()->outdated_relay(leads_.at(deliver.match).whereabouts.seats) != nullptr) return;
   context_.host.order(context_.me().port_for(deliver.match),
                       order::Obey{from, deliver.question, deliver.match, std::move(deliver.order)});
 }

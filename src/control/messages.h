@@ -84,12 +84,7 @@ struct Found {
   MatchSpec spec;
   bool record = false;
 
-  void fields(auto& io) {
-    io(question, spec);
-    // Written only if it is set: a release that cannot record then fails to decode it, and another is asked.
-    if constexpr (std::remove_reference_t<decltype(io)>::kReading) record = !io.empty();
-    if (record) io(record);
-  }
+  void fields(auto& io) { io(question, spec, record); }
 };
 
 struct Founding {
@@ -292,9 +287,9 @@ struct Fetched {
   Question question = 0;
   std::vector<store::Copy> copies;
   std::vector<MatchId> left_out;      ///< Held, but they did not fit.
-  std::vector<std::uint32_t> ages_s;  ///< Of the copies, unless either end runs the first release.
+  std::vector<std::uint32_t> ages_s;  ///< Of the copies.
 
-  void fields(auto& io) { io(question, copies, left_out, Addition{AdditionTag::kAges, ages_s}); }
+  void fields(auto& io) { io(question, copies, left_out, ages_s); }
 };
 
 /// Everything that you held in these slots, of which you are not a home, is durable here.

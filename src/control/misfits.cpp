@@ -21,8 +21,8 @@ void Misfits::examine(ByteView datagram) {
   RelayId from{};
   reader(Fixed<2>(from));
   const bool trunk = (first & 0xf) == (static_cast<unsigned>(DatagramType::kTrunk) & 0xf);
-  if (reader.ok() && trunk && first >> 4 != kProtocolVersion)
-    note(from, "protocol", first >> 4U, kProtocolVersion);
+  if (reader.ok() && trunk && first >> 4 != kTrunkVersion)
+    note(from, "trunk protocol", first >> 4U, kTrunkVersion);
 }
 
 void Misfits::note_messages(RelayId from, std::uint8_t version) {
@@ -44,9 +44,7 @@ void Misfits::note(RelayId from, std::string_view format, unsigned theirs, unsig
 }
 
 std::string Misfits::mismatch_of(const Relay& relay) const {
-  const RelayCondition& condition = watch_.view()->of(relay);
-  if (condition.up)
-    return condition.is_outdated() ? "it runs the first release, so orders and site limits are refused" : "";
+  if (watch_.view()->of(relay).up) return "";
   const auto found = misfits_.find(relay.id);
   return found != misfits_.end() && context_.now < found->second.heard_at + kRemembered ? found->second.why
                                                                                         : "";

@@ -38,11 +38,8 @@ bool Recorder::may_exit(Instant emptied_at) const {
   return outbox.empty() || context_.now >= emptied_at + kExitWaitMax;
 }
 
-/// One that runs the first release would not understand.
 bool Recorder::is_lost(RelayId relay) const {
-  const MeshView& view = *watch_.view();
-  const Relay* const known = view.mesh->find(relay);
-  return watch_.is_lost(relay) || (known != nullptr && view.of(*known).is_outdated());
+  return watch_.is_lost(relay);
 }
 
 void Recorder::reply(std::uint64_t request, recording::Reply reply) {

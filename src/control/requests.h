@@ -59,7 +59,7 @@ struct ReadResult {
   MatchId match;
 };
 
-/// Applied, Refused, OutcomeUnknown, Outdated, or else Expired, PresumedLost, NoSuchMatch or Unavailable, all
+/// Applied, Refused, OutcomeUnknown, or else Expired, PresumedLost, NoSuchMatch or Unavailable, all
 /// of which mean that this request did nothing. It is safe to repeat.
 struct Order {
   MatchId match;
@@ -182,11 +182,6 @@ struct Refused {
 /// The order may have been applied, or may yet be.
 struct OutcomeUnknown {};
 
-/// The request needs every relay to be of this release, and one is not.
-struct Outdated {
-  std::string relay;
-};
-
 struct Endings {
   std::vector<MatchEnding> endings;
   FeedCursor next;
@@ -264,8 +259,8 @@ using Reply =
     std::variant<reply::Created, reply::Full, reply::Invalid, reply::Unavailable, reply::Live, reply::Ending,
                  reply::Running, reply::Saved, reply::PresumedLost, reply::NoSuchMatch, reply::PingTicket,
                  reply::Status, reply::Feed, reply::Inspected, recording::Located, recording::Sections,
-                 recording::Missing, reply::Applied, reply::Refused, reply::OutcomeUnknown, reply::Outdated,
-                 reply::Expired, reply::Endings>;
+                 recording::Missing, reply::Applied, reply::Refused, reply::OutcomeUnknown, reply::Expired,
+                 reply::Endings>;
 
 /// Chosen by the host, and given back with the reply.
 using RequestId = std::uint64_t;

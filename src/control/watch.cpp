@@ -64,7 +64,7 @@ void Watch::mesh_changed() {
   undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
   atlas_.set_mesh(context_.mesh);
 
-  std::vector<GameVersion> games{kSecondRelease};
+  std::vector<GameVersion> games;
   for (const auto& game : context_.games) games.push_back(game->version());
   own_.games = std::make_shared<const std::vector<GameVersion>>(std::move(games));
   own_.rtt = Duration{};

@@ -266,8 +266,8 @@ void Ledger::trace(Footprint& footprint) const {
 }
 
 void Ledger::Player::fields(auto& io) {
-  io(presence, last_bytes.size, last_bytes.data, Addition{AdditionTag::kPass, pass}, next_seq, last_stamp,
-     Fixed<8>(connection), figures, generation, presence_tick, next_command, command_tick);
+  io(presence, last_bytes.size, last_bytes.data, pass, next_seq, last_stamp, Fixed<8>(connection), figures,
+     generation, presence_tick, next_command, command_tick);
   io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
 }
 
@@ -279,8 +279,8 @@ void Ledger::fields(Writer& io) const {
     for (InputSeq seq = next - std::int64_t{kOpenInputsMax}; seq < next; ++seq)
       rulings[seq.value % kOpenInputsMax * players_.size() + player] = ruling(player, seq);
   }
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_,
-     Addition{AdditionTag::kOrderBook, orders_}, open_.size());
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_, orders_,
+     open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -296,8 +296,7 @@ void Ledger::fields(Writer& io) const {
 
 void Ledger::fields(Reader& io) {
   std::vector<Ruling> rulings;
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_,
-     Addition{AdditionTag::kOrderBook, orders_});
+  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());

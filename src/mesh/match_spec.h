@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/addition.h"
+#include "base/wire.h"
 #include "game/game.h"
 #include "mesh/backend_order.h"
 #include "protocol/terms.h"
@@ -34,8 +34,7 @@ struct MatchSpec {
   }
 
   void fields(auto& io) {
-    io(reference, game, setup, player_names, sites, Addition{AdditionTag::kSiteLimit, allowed_sites},
-       pinned_site);
+    io(reference, game, setup, player_names, sites, allowed_sites, pinned_site);
     io.require(player_names.size() == setup.players.size());
   }
 };
@@ -104,8 +103,18 @@ struct MatchResult {
   OrderHistory orders;
 
   void fields(auto& io) {
-    io(match, reference, game_name, game, seed, reason, final_tick, outcome, players,
-       Addition{AdditionTag::kOrderHistory, orders});
+    io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
+    // Stored results and recordings fix these bytes: a match that had no orders has no trace of them.
+    constexpr std::array<std::uint8_t, 5> kOrdersFollow{0xff, 0xff, 0xff, 0xff, 0x13};
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      orders = {};
+      if (io.empty()) return;
+    } else if (orders.empty()) {
+      return;
+    }
+    auto mark = kOrdersFollow;
+    io(mark, orders);
+    io.require(mark == kOrdersFollow);
   }
 };
 

@@ -21,13 +21,6 @@ MeshView::MeshView(std::shared_ptr<const Mesh> described, RelayId viewer)
     site_rtt_ms[site * (site_relays.size() + 1)] = 0;
 }
 
-const Relay* MeshView::outdated_relay(std::span<const RelayId> seats) const {
-  const auto found = std::ranges::find_if(mesh->relays, [&](const Relay& relay) {
-    return of(relay).is_outdated() && (of(relay).up || std::ranges::count(seats, relay.id) != 0);
-  });
-  return found != mesh->relays.end() ? &*found : nullptr;
-}
-
 void MeshView::foresee_influx(Instant now) {
   for (const Relay& relay : mesh->relays) {
     const RelayCondition& gone = of(relay);

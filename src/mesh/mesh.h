@@ -88,9 +88,6 @@ struct RelayLoad {
   void fields(auto& io) { io(leading, standing_by, busy_permille, room, spare_millicores, match_microcores); }
 };
 
-/// Every release after the first lists this among its games, which the first takes for a game that it lacks.
-inline constexpr GameVersion kSecondRelease{'t', 'i', 'd', 'e', 'w', 'a', 't', 'e', 'r', '/', '2'};
-
 struct RelayCondition {
   bool up = true;
   bool draining = false;
@@ -102,8 +99,6 @@ struct RelayCondition {
   std::shared_ptr<const std::vector<GameVersion>> games;  ///< Null if it has not said.
 
   [[nodiscard]] bool well() const { return up && !draining; }
-  /// It last said that it runs the first release, and so cannot read what has been added since.
-  [[nodiscard]] bool is_outdated() const { return games && std::ranges::count(*games, kSecondRelease) == 0; }
   [[nodiscard]] bool can_host(const GameVersion& game) const {
     return well() && (!games || std::ranges::count(*games, game) != 0);
   }
@@ -132,8 +127,6 @@ struct MeshView {
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }
-  /// A relay of the first release that is up, or is one of `seats`. Null if there is none.
-  [[nodiscard]] const Relay* outdated_relay(std::span<const RelayId> seats = {}) const;
   [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
   [[nodiscard]] std::uint16_t rtt_ms(SiteIndex a, SiteIndex b) const {
     return site_rtt_ms[a * site_relays.size() + b];

@@ -20,13 +20,16 @@
 
 namespace tw {
 
-/// A datagram's first byte: the protocol version in the high four bits, and its type in the low four.
+/// Of all that relays say to each other. Those whose versions differ refuse each other. Clients never see it.
+inline constexpr std::uint8_t kTrunkVersion = 2;
+
+/// A datagram's first byte: its protocol's version in the high four bits, and its type in the low four.
 enum class DatagramType : std::uint8_t {
   kHello = kProtocolVersion << 4,
   kWelcome,
   kUp,
   kDown,
-  kTrunk,
+  kTrunk = kTrunkVersion << 4 | 4,
 };
 
 /// A relay forgets a link that has been silent for this long.

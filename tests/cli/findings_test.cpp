@@ -72,13 +72,6 @@ TEST_F(FindingsTest, NamesRelaysThatDisagreeOrCannotWrite) {
                           HasSubstr("oslo-1 offers other game"), "rome-1 cannot write results: disk full"));
 }
 
-TEST_F(FindingsTest, ComparesOnlyTheRelaysOfTheFirstRelease) {
-  statuses_[0].erase("mesh_file");
-  EXPECT_THAT(findings(), IsEmpty());
-  statuses_[0]["peers"].erase(2);
-  EXPECT_THAT(findings(), ElementsAre(HasSubstr("lima-1 runs with another mesh file")));
-}
-
 TEST_F(FindingsTest, CountsSitesWithoutAskingARelay) {
   file_.seats = 5;
   EXPECT_THAT(find_weaknesses(file_, {}), ElementsAre(HasSubstr("only 3 sites")));

@@ -116,18 +116,18 @@ TEST_F(Orders, AGameOfTheFirstAbiCanLoseAPlayerButIsSentNoCommand) {
   EXPECT_TRUE(std::holds_alternative<Receipt>(of_old.obey(order(2, Kind::kKick))));
 }
 
-TEST(Additions, CostNothingWhenEmptyAndStopAnOlderReader) {
-  MatchSpec spec{.setup = {.players = {{}}}, .player_names = {"ada"}, .pinned_site = "oslo"};
-  const Bytes released =
-      encode(spec.reference, spec.game, spec.setup, spec.player_names, spec.sites, spec.pinned_site);
-  EXPECT_EQ(encode(spec), released);
+TEST(StoredResults, EndInTheirOrdersOnlyIfThereWereAny) {
+  MatchResult result{.reference = "final", .outcome = "{}"};
+  const Bytes plain = encode(result.match, result.reference, result.game_name, result.game, result.seed,
+                             result.reason, result.final_tick, result.outcome, result.players);
+  EXPECT_EQ(encode(result), plain);
 
-  spec.allowed_sites = {"oslo"};
-  const Bytes limited = encode(spec);
-  EXPECT_EQ(decode<MatchSpec>(limited).value().allowed_sites, spec.allowed_sites);
-  Reader older(limited);
-  older(spec.reference, spec.game, spec.setup, spec.player_names, spec.sites, spec.pinned_site);
-  EXPECT_FALSE(older.ok());
+  result.orders.count = 1;
+  ByteView start = plain;
+  const Bytes ordered =
+      encode(Rest{start}, std::array<std::uint8_t, 5>{0xff, 0xff, 0xff, 0xff, 0x13}, result.orders);
+  EXPECT_EQ(encode(result), ordered);
+  EXPECT_EQ(decode<MatchResult>(ordered).value().orders.count, 1);
 }
 
 }  // namespace
