@@ -12,6 +12,7 @@ endif()
 # Logic: no sockets, disks, threads or clocks. Lowest layer first.
 add_subdirectory(src/base)
 add_subdirectory(src/crypto)
+add_subdirectory(src/congestion)
 add_subdirectory(src/protocol)
 add_subdirectory(src/game)
 add_subdirectory(src/trunk)

@@ -1,0 +1,1 @@
+tidewater_component(congestion tw_base)

@@ -1,0 +1,131 @@
+// Clocks a sender by what its receiver confirms. One serves each direction of each path: a client's uplink,
+// the authority's frames for a player, and a trunk.
+//
+// Two things can hold a sender back. A *window* bounds the bytes in flight, so a stalled path is sent only
+// probes. A *rate* applies only while the path is known to be full: it shows a standing queue or heavy loss,
+// and sending less helps. Delay or loss that sending less does not cure is taken as the path's own.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tw::congestion {
+
+/// What suits one kind of traffic. Where two kinds share a queue, the lower target gives way first.
+struct Tuning {
+  /// The queue to keep on a full path. The path counts as full once one and a half times this stands.
+  Duration queue_target = 40ms;
+  /// How much of the usual traffic may be unconfirmed beyond its round trip, before only probes go.
+  Duration stall_allowance = 200ms;
+  /// Loss, beyond the path's own, that may mean a full path even though no queue shows.
+  float loss_tolerance = 0.15F;
+  std::uint32_t window_min_bytes = 2400;
+  std::uint32_t rate_min = 1000;  ///< Bytes a second.
+};
+
+/// A place in the stream. The sender keeps it, or has the receiver echo it, until it is confirmed.
+struct Mark {
+  std::uint32_t bytes = 0;  ///< All that had been sent by then. It wraps.
+  Instant sent;
+};
+
+class Controller {
+ public:
+  /// `tuning` must outlive it. Assign a new one when the path is known to be another.
+  /// `opening_bytes` more than the least window may go before anything is known of the path.
+  explicit Controller(const Tuning& tuning, std::uint32_t opening_bytes = 0)
+      : tuning_(&tuning), window_(tuning.window_min_bytes + opening_bytes) {}
+
+  /// Whether a message of any size may go now. Ask only with one to send: a refusal counts as demand.
+  [[nodiscard]] bool may_send(Instant now) {
+    if (now >= ready_at()) return true;
+    held_ = true;
+    return false;
+  }
+  /// When may_send will next agree, unless a confirmation comes first.
+  [[nodiscard]] Instant ready_at() const {
+    return in_flight() < window_ ? paced_at_ : std::max(paced_at_, probe_at_);
+  }
+
+  /// Counts bytes that left, including any that were too urgent to ask for. Include the headers.
+  Mark sent(std::size_t bytes, Instant now);
+  /// The receiver has what was sent at `mark`, and whatever went before has arrived or is lost. It waited for
+  /// `held` before it said so. A mark that is no newer than the last is ignored.
+  void confirmed(Mark mark, Duration held, Instant now);
+  /// What became of some datagrams, for a receiver that tells. Without it only delay is heeded.
+  void count(std::uint32_t arrived, std::uint32_t lost) {
+    arrived_ += arrived;
+    lost_ += lost;
+  }
+
+  /// Smoothed; zero until something is confirmed.
+  [[nodiscard]] Duration round_trip() const { return smoothed_; }
+  /// With no queue.
+  [[nodiscard]] Duration base_round_trip() const { return std::min(base_, smoothed_); }
+  /// The delay that recent datagrams all had, which leaves jitter out.
+  [[nodiscard]] Duration queue_delay() const { return std::max(recent_ - base_, Micros{}); }
+  /// The share of datagrams that were lost lately, from 0 to 1.
+  [[nodiscard]] float loss() const { return loss_; }
+  /// Bytes a second that arrived lately.
+  [[nodiscard]] std::uint32_t delivery_rate() const {
+    return static_cast<std::uint32_t>(passed_ * (1 - loss_));
+  }
+  /// Bytes a second that may be sent, or 0 if the path is not known to be full.
+  [[nodiscard]] std::uint32_t rate_limit() const { return static_cast<std::uint32_t>(rate_); }
+  [[nodiscard]] std::uint32_t in_flight() const { return sent_ - confirmed_; }
+  /// The sender has been refused in the last tenth of a second or two.
+  [[nodiscard]] bool is_limiting() const { return held_ || was_held_; }
+  /// The window is full, so only probes go.
+  [[nodiscard]] bool is_stalled() const { return in_flight() >= window_; }
+  /// An early sign, well short of what sets a rate. It means little for one path, and much for many at once.
+  [[nodiscard]] bool is_worsening() const;
+
+ private:
+  using Micros = std::chrono::duration<std::int32_t, std::micro>;
+  static constexpr Micros kUnknown = 60s;
+
+  enum class Loss : std::uint8_t { kUnjudged, kTolerable, kHeavy };
+
+  void time_round_trip(Micros sample);
+  void end_round(Mark mark, Instant now);
+  Loss judge_loss();
+  void watch(Loss loss, Instant now);
+  void steer(Loss loss, Instant now);
+  [[nodiscard]] bool is_queue_futile();
+  void cut_for_loss(Instant now);
+  void lift();
+
+  const Tuning* tuning_;
+  Instant paced_at_ = kLongAgo;
+  Instant probe_at_ = kLongAgo;
+  Instant heard_at_ = kLongAgo;   ///< The last confirmation, or the first send since all were confirmed.
+  Instant round_began_ = kNever;  ///< A round is just long enough to average over.
+  std::uint32_t sent_ = 0;
+  std::uint32_t confirmed_ = 0;
+  std::uint32_t window_;
+  Micros base_ = kUnknown;
+  Micros recent_{};  ///< Falls at once and rises slowly.
+  Micros smoothed_{};
+  Micros least_ = kUnknown;  ///< In this round.
+  float rate_ = 0;
+  bool held_ = false;
+  bool was_held_ = false;
+
+  bool lossy_ = false;              ///< The rate was set by loss.
+  std::uint8_t queued_rounds_ = 0;  ///< In a row. Under a rate, those in which the queue stood still.
+  std::uint8_t heavy_losses_ = 0;   ///< In a row. Under a rate, those that a cut did not lessen.
+  std::uint8_t clear_rounds_ = 0;   ///< In a row, under a rate.
+  Micros last_least_ = kUnknown;    ///< In the last round, or under a rate, when it was `trial_rate_`.
+  Instant trial_began_ = kLongAgo;  ///< Only what was sent after a cut shows whether it helped.
+  std::uint32_t round_from_ = 0;    ///< `confirmed_` when the round began.
+  std::uint32_t arrived_ = 0;       ///< This and the next, since loss was last judged.
+  std::uint32_t lost_ = 0;
+  float passed_ = 0;  ///< Bytes a second that arrived or were lost.
+  float trial_rate_ = 0;
+  float loss_ = 0;
+  float own_loss_ = 0;  ///< What the path loses however little is sent.
+};
+
+}  // namespace tw::congestion

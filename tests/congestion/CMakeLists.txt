@@ -1,0 +1,1 @@
+tidewater_tests(congestion tw_congestion)

@@ -1,0 +1,95 @@
+#include <gtest/gtest.h>
+
+#include "tests/congestion/model.h"
+
+namespace tw::congestion {
+namespace {
+
+constexpr Tuning kTuning;
+constexpr double kNeeded = 200 * 60;
+
+Model<Controller> settled(const Conditions& conditions, const Traffic& traffic = {}) {
+  Model model(Controller(kTuning), traffic);
+  model.run(5s, conditions);
+  return model;
+}
+
+TEST(Controller, HoldsNothingBackOnARoomyPath) {
+  for (const Duration round_trip : {1ms, 50ms, 600ms}) {
+    auto model = settled({.round_trip = round_trip});
+    EXPECT_EQ(model.run(10s, {.round_trip = round_trip}).sent, 1);
+    EXPECT_FALSE(model.law().is_limiting());
+    EXPECT_FALSE(model.law().is_worsening());
+    EXPECT_LT(std::chrono::abs(model.law().round_trip() - round_trip), 1ms);
+  }
+}
+
+TEST(Controller, TellsALossyPathFromAFullOne) {
+  for (const double loss : {0.02, 0.1, 0.3})
+    EXPECT_GT(settled({.loss = loss}).run(60s, {.loss = loss}).sent, 0.97) << loss;
+
+  const Conditions shallow{.rate = kNeeded / 2, .buffer = 10ms};
+  const Outcome full = settled(shallow).run(60s, shallow);
+  EXPECT_LT(full.sent, 0.7);
+  EXPECT_GT(full.arrived, 0.35);
+}
+
+TEST(Controller, FillsAThinPathAndKeepsItsQueueShort) {
+  for (const double share : {0.25, 0.5, 0.9}) {
+    const Conditions thin{.rate = kNeeded * share};
+    auto model = settled(thin);
+    const Outcome outcome = model.run(30s, thin);
+    EXPECT_GT(outcome.arrived, 0.85 * share);
+    EXPECT_LT(outcome.queue_p95, 130ms) << share;
+    model.run(2s, Conditions{});
+    EXPECT_EQ(model.run(1s, Conditions{}).sent, 1) << share;
+  }
+}
+
+TEST(Controller, SendsOnlyProbesIntoAStallAndComesBackAtOnce) {
+  for (const Conditions& stall : {Conditions{.rate = 0}, Conditions{.loss = 1}}) {
+    const Conditions line{.rate = kNeeded * 1.5};
+    auto model = settled(line);
+    EXPECT_LT(model.run(3s, stall).sent, 0.3);
+    model.run(1s, line);
+    const Outcome after = model.run(1s, line);
+    EXPECT_EQ(after.sent, 1);
+    EXPECT_LT(after.queue_p95, 40ms);
+  }
+}
+
+TEST(Controller, TakesALongerRouteAsNormal) {
+  auto model = settled(Conditions{});
+  model.run(2500ms, {.round_trip = 250ms});
+  EXPECT_EQ(model.run(5s, {.round_trip = 250ms}).sent, 1);
+  EXPECT_LT(model.law().queue_delay(), 5ms);
+}
+
+TEST(Controller, SharesOneQueueEvenly) {
+  const Conditions shared{.rate = kNeeded * 25};
+  auto model = settled(Conditions{}, {.senders = 50});
+  model.run(2s, shared);
+  const Outcome outcome = model.run(20s, shared);
+  EXPECT_GT(outcome.least_arrived, 0.45);
+  EXPECT_LT(outcome.queue_p95, 100ms);
+
+  // One who begins behind a queue takes it for part of the route, and gets more than its share.
+  const Outcome cold = settled(shared, {.senders = 50}).run(20s, shared);
+  EXPECT_GT(cold.least_arrived, 0.3);
+  EXPECT_LT(cold.queue_p95, 100ms);
+}
+
+TEST(Controller, IgnoresAMarkThatIsOldOrWasNeverSent) {
+  Controller controller(kTuning);
+  const Mark first = controller.sent(100, Instant{});
+  const Mark second = controller.sent(100, Instant{10ms});
+  controller.sent(100, Instant{20ms});
+  controller.confirmed(second, 5ms, Instant{65ms});
+  controller.confirmed(first, {}, Instant{70ms});
+  controller.confirmed({.bytes = 301, .sent = Instant{69ms}}, {}, Instant{70ms});
+  EXPECT_EQ(controller.in_flight(), 100);
+  EXPECT_EQ(controller.round_trip(), 50ms);
+}
+
+}  // namespace
+}  // namespace tw::congestion
