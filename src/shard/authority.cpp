@@ -7,7 +7,6 @@ using Kind = report::Activity::Kind;
 
 /// A match that makes fewer records than this renews its lease with empty ones.
 constexpr Duration kHeartbeatPeriod = 30ms;
-constexpr std::int64_t kRecordsPerCheckpoint = 64;
 
 Kind accession_of(const Log& log) {
   if (log.last() == LogIndex{}) return Kind::kBorn;
@@ -18,7 +17,7 @@ Kind accession_of(const Log& log) {
 }  // namespace
 
 Authority::Authority(Commons& commons, const Charter& charter, Group& group, Inheritance inheritance,
-                     Replica& committed, LogIndex& committed_index, const Moment& moment)
+                     CommittedState& state, const Moment& moment)
     : commons_(commons),
       charter_(charter),
       group_(group),
@@ -34,8 +33,7 @@ Authority::Authority(Commons& commons, const Charter& charter, Group& group, Inh
       tally_(commons.counters, charter.id, epoch_, moment.now),
       last_due_(referee_.clock().tick_at(moment.heard_until)),
       last_frame_(last_due_),
-      committed_(committed),
-      committed_index_(committed_index),
+      state_(state),
       steward_(commons, charter.id, charter.spec, group, moment.now),
       next_measurements_(moment.now) {
   for (const KeptInputs& kept : inheritance.kept) sessions_.adopt(kept);
@@ -44,6 +42,7 @@ Authority::Authority(Commons& commons, const Charter& charter, Group& group, Inh
 }
 
 void Authority::leave_office(Instant now) {
+  state_.leave_office();
   tally_.report(commons_.host, now);
   commons_.host.report(report::NotLeading{charter_.id});
   if (!done_ && !group_.resignation().heir) announce(Kind::kSteppedDown, kNoRelay, now);
@@ -100,12 +99,7 @@ Referee::Progress Authority::write_record(const Moment& moment) {
   const LogIndex index =
       leader().append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
   referee_.written(index);
-  // While our state is wrong the log is not cut, or a fit seat that returns would be reseeded from us.
-  if (checkpoint_index_ == LogIndex{} && index - committed_index_ >= kRecordsPerCheckpoint &&
-      !referee_.needs_heir()) {
-    referee_.copy_to(checkpoint_);
-    checkpoint_index_ = index;
-  }
+  state_.written(referee_, index);
   return progress;
 }
 
@@ -127,12 +121,8 @@ bool Authority::at_ease() const {
 }
 
 void Authority::take_commits(Instant now) {
-  const LogIndex committed = group_.log().committed();
-  if (!referee_.commit_through(committed)) return;
-  if (checkpoint_index_ != LogIndex{} && checkpoint_index_ <= committed) {
-    std::swap(committed_, checkpoint_);
-    committed_index_ = std::exchange(checkpoint_index_, LogIndex{});
-  }
+  if (!referee_.commit_through(group_.log().committed())) return;
+  state_.take_commits();
   if (!serving_since_) begin_serving(now);
   sessions_.answer_settled(now);
   if (!answers_owed_.empty()) answer_orders();
@@ -155,11 +145,8 @@ void Authority::publish(bool again) {
 
 void Authority::supply_snapshot(Instant now) {
   if (!leader().wants_snapshot() || !commons_.bulk.take(kBulkRate, now, kSnapshotPriceBytes)) return;
-  const Log& log = group_.log();
   ++commons_.counters.snapshots_sent;
-  leader().send_snapshot({committed_index_, log.epoch_at(committed_index_), log.seating_at(committed_index_),
-                          encode(charter_.spec, committed_)},
-                         now);
+  leader().send_snapshot(state_.snapshot(), now);
 }
 
 }  // namespace tw

@@ -2,19 +2,13 @@
 #pragma once
 
 #include "session/sessions.h"
+#include "shard/committed_state.h"
 #include "shard/pace.h"
 #include "shard/spell.h"
 #include "shard/steward.h"
 #include "shard/tally.h"
 
 namespace tw {
-
-/// What is fixed about a match, as a seat holds it.
-struct Charter {
-  MatchId id;
-  MatchSpec spec;
-  std::shared_ptr<const Game> game;
-};
 
 class Authority {
  public:
@@ -24,10 +18,9 @@ class Authority {
     std::span<const KeptInputs> kept;
   };
 
-  /// Writes the epoch's first record. It keeps `committed` and `committed_index` close behind the log's
-  /// commits, so that the seat can send snapshots, and be a standby again at any moment.
+  /// Writes the epoch's first record. It keeps `state` close behind the log's commits.
   Authority(Commons& commons, const Charter& charter, Group& group, Inheritance inheritance,
-            Replica& committed, LogIndex& committed_index, const Moment& moment);
+            CommittedState& state, const Moment& moment);
 
   /// The last call.
   void leave_office(Instant now);
@@ -49,7 +42,8 @@ class Authority {
   /// Nothing that a player or a standby can say would make it act before its next tick.
   [[nodiscard]] bool at_ease() const;
   void trace(Footprint& footprint) const {
-    footprint.add(this, reinterpret_cast<const char*>(&checkpoint_) - reinterpret_cast<const char*>(this));
+    footprint.add(this,
+                  reinterpret_cast<const char*>(&next_placement_) - reinterpret_cast<const char*>(this));
     sessions_.trace(footprint);
     referee_.trace(footprint);
   }
@@ -120,9 +114,7 @@ class Authority {
   std::int64_t doubted_ticks_ = 0;  ///< Not yet in the tally.
   std::optional<Instant> serving_since_;
 
-  Replica& committed_;
-  LogIndex& committed_index_;
-  LogIndex checkpoint_index_;
+  CommittedState& state_;
 
   std::vector<OwedAnswer> answers_owed_;
   Instant next_duties_ = kLongAgo;
@@ -131,7 +123,6 @@ class Authority {
   Steward steward_;
 
   // An ordinary tick touches nothing from here on.
-  Replica checkpoint_;  ///< Becomes committed_ when checkpoint_index_ commits.
   Instant next_placement_ = kLongAgo;
   Instant next_measurements_;
   Instant next_refresh_ = kLongAgo;

@@ -3,13 +3,6 @@
 namespace tw {
 namespace {
 
-/// Replaying several records at once pays for one trip to memory instead of several.
-constexpr std::int64_t kRecordsPerBatch = 16;
-/// A standby this far behind cannot keep up with its game, and asks to be replaced.
-constexpr std::int64_t kBacklogMax = 1024;
-/// Behind the replica, for standbys that lag. One that is further back gets a snapshot.
-constexpr std::int64_t kRecordsKept = 96;
-
 /// For each record, so that the estimate follows a trunk that has become slower.
 constexpr Duration kClockCreep = 20us;
 
@@ -23,24 +16,25 @@ Seat::Seat(Commons& commons, const MatchId& match, std::shared_ptr<const Game> g
       now_(now),
       next_poll_(now),
       clock_{now, game->table().tick_rate},
+      state_(commons, charter_, group_),
       charter_{.id = match, .game = std::move(game)} {}
 
 void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment) {
   now_ = moment.now;
   charter_.spec = std::move(spec);
-  replica_ = {Ledger(charter_.spec.setup.players.size(), charter_.game->table().tick_rate), std::move(state)};
-  seeded_ = group_.condition.fit = true;
+  state_.found(std::move(state));
+  group_.condition.fit = true;
   group_.found(moment.now);
-  authority_ = std::make_unique<Authority>(
-      commons_, charter_, group_, Authority::Inheritance{replica_, clock}, replica_, replayed_, moment);
+  authority_ = std::make_unique<Authority>(commons_, charter_, group_,
+                                           Authority::Inheritance{state_.replica(), clock}, state_, moment);
   start_tape();
 }
 
 void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment) {
-  if (broken_) return;
+  if (state_.broken()) return;
   now_ = moment.now;
   const LogIndex last = group_.log().last();
-  group_.condition.leaving = commons_.draining || group_.log().committed() - replayed_ > kBacklogMax;
+  group_.condition.leaving = commons_.draining || state_.is_overwhelmed();
   if (const std::optional<Snapshot> snapshot = group_.receive(from, message, arrival, moment.now))
     adopt(*snapshot);
   leave_office_if_deposed();
@@ -49,7 +43,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
     authority_->hear_standby(moment);
   } else if (std::holds_alternative<seat::Append>(message) && group_.authority(moment.now) == from) {
     if (group_.log().last() != last) follow_clock(arrival);
-  } else if (!broken_) {
+  } else if (!state_.broken()) {
     poll(moment);
   }
 }
@@ -57,27 +51,19 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
 void Seat::receive(const Origin& origin, const up::Message& message) {
   if (authority_) return authority_->receive(origin, message);
   const auto* const inputs = std::get_if<up::Inputs>(&message);
-  if (inputs == nullptr || origin.player >= replica_.ledger.players().size()) return;
-  kept_.resize(replica_.ledger.players().size());
+  if (inputs == nullptr || origin.player >= ledger().players().size()) return;
+  kept_.resize(ledger().players().size());
   kept_[origin.player].keep(origin, *inputs);
 }
 
 void Seat::adopt(const Snapshot& snapshot) {
-  if (seeded_ && replica_.fit && snapshot.index <= replayed_) return;
-  Reader reader(snapshot.content);
-  charter_.spec = reader.read<MatchSpec>();
-  replica_ = reader.read<Replica>();
-  broken_ = !reader.ok() || replica_.state.size() != charter_.game->table().state_bytes ||
-            replica_.ledger.players().size() != charter_.spec.setup.players.size() ||
-            charter_.spec.setup.players.size() > charter_.game->table().players_max;
-  replayed_ = snapshot.index;
-  seeded_ = true;
-  group_.condition.fit = replica_.fit;
+  state_.adopt(snapshot);
+  group_.condition.fit = state_.fit();
   start_tape();
 }
 
 void Seat::start_tape() {
-  if (tape_ || broken_ || !recording::is_recorded(match_)) return;
+  if (tape_ || state_.broken() || !recording::is_recorded(match_)) return;
   tape_ = std::make_unique<recording::Tape>(
       match_, recording::Opening::of(charter_.spec, *charter_.game), group_.log(), authority_ != nullptr,
       [&host = commons_.host](recording::Cut cut) { host.report(std::move(cut)); });
@@ -85,7 +71,7 @@ void Seat::start_tape() {
 
 void Seat::trim_log() {
   if (tape_) tape_->follow(group_.log(), authority_ != nullptr);
-  group_.log().cut_through(replayed_ - kRecordsKept);
+  group_.log().cut_through(state_.spent());
 }
 
 void Seat::leave(Instant now) {
@@ -103,7 +89,7 @@ void Seat::follow_clock(Instant arrival) {
 }
 
 void Seat::run(const Moment& moment) {
-  if (broken_) return;
+  if (state_.broken()) return;
   now_ = moment.now;
   poll(moment);
   if (now_ >= next_review_) review_stay();
@@ -122,10 +108,11 @@ void Seat::poll(const Moment& moment) {
 }
 
 void Seat::take_office(const Moment& moment) {
-  const Log& log = group_.log();
-  catch_up(log.committed() - replayed_);
-  Authority::Inheritance inheritance{replica_, clock_, kept_};
-  if (broken_ || !replay(inheritance.replica, replayed_, log.last())) return;
+  std::optional<Replica> replica = state_.inherit(now_);
+  if (!replica) return;
+  group_.condition.fit = state_.fit();
+  trim_log();
+  Authority::Inheritance inheritance{*std::move(replica), clock_, kept_};
 
   if (clock_epoch_ == group_.last_authority().epoch) {
     constexpr Duration kHalfBeat = 1ms;
@@ -135,8 +122,8 @@ void Seat::take_office(const Moment& moment) {
     const Instant due = MatchClock{sent, clock_.tick_rate}.due(lately);
     inheritance.clock = MatchClock::with(lately, on_the_beat(due - kHalfBeat), clock_.tick_rate);
   }
-  authority_ = std::make_unique<Authority>(commons_, charter_, group_, std::move(inheritance), replica_,
-                                           replayed_, moment);
+  authority_ =
+      std::make_unique<Authority>(commons_, charter_, group_, std::move(inheritance), state_, moment);
   kept_ = {};
 }
 
@@ -146,39 +133,20 @@ void Seat::leave_office_if_deposed() {
   clock_epoch_ = group_.resignation().epoch;
   authority_->leave_office(now_);
   authority_.reset();
-  group_.condition.fit = replica_.fit;
+  group_.condition.fit = state_.fit();
   next_poll_ = now_;
 }
 
 bool Seat::is_behind() const {
-  return !authority_ && !broken_ && group_.log().committed() - replayed_ >= kRecordsPerBatch;
+  return !authority_ && state_.is_behind();
 }
 
 bool Seat::catch_up(std::int64_t records_max) {
-  if (authority_ || broken_) return false;
-  const LogIndex through = std::min(group_.log().committed(), replayed_ + records_max);
-  const bool was_fit = replica_.fit;
-  if (!replay(replica_, replayed_, through)) return false;
-  replayed_ = through;
-  group_.condition.fit = replica_.fit;
+  if (authority_ || state_.broken()) return false;
+  const bool more = state_.catch_up(records_max, now_);
+  group_.condition.fit = state_.fit();
   trim_log();
-  if (was_fit && !replica_.fit) {
-    commons_.host.report(
-        report::Activity{report::Activity::Kind::kNondeterminism, now_, charter_.id, group_.epoch()});
-  }
-  return replayed_ < group_.log().committed();
-}
-
-bool Seat::replay(Replica& replica, LogIndex after, LogIndex through) {
-  for (LogIndex index = after + 1; index <= through && !broken_; ++index) {
-    const Record record = group_.log().record(index);
-    if (record.kind != Record::Kind::kPlay || record.payload.empty()) continue;
-    commons_.post.lookahead.sip();
-    const std::optional<std::int64_t> steps = replica.replay(*charter_.game, record.payload);
-    commons_.counters.standby_steps += steps.value_or(0);
-    broken_ = !steps;
-  }
-  return !broken_;
+  return more;
 }
 
 double Seat::unjoined_share() {
@@ -192,14 +160,9 @@ double Seat::unjoined_share() {
 }
 
 void Seat::trace(Footprint& footprint) {
-  footprint.add(this, reinterpret_cast<const char*>(&replica_) - reinterpret_cast<const char*>(this));
+  footprint.add(this, state_.cold_part() - reinterpret_cast<const char*>(this));
   group_.log().trace(footprint);
-  if (is_behind()) {
-    footprint.add_object(replica_);
-    footprint.add_elements(group_.log().run_from(replayed_ + 1, Footprint::kStretchBytesMax).bytes);
-    replica_.ledger.trace(footprint);
-    footprint.add_elements(replica_.state);
-  }
+  if (is_behind()) state_.trace(footprint);
   if (!authority_) return;
   footprint.add_elements(group_.leader()->standbys());
   authority_->trace(footprint);

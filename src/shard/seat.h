@@ -43,8 +43,8 @@ class Seat final : private Courier {
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] down::Route route(Instant now) const;
   [[nodiscard]] std::optional<spectate::SeatView> committed() const {
-    if (!seeded_ || broken_) return std::nullopt;
-    return spectate::SeatView{charter_.spec, replica_, replayed_, group_.log()};
+    if (!state_.seeded() || state_.broken()) return std::nullopt;
+    return spectate::SeatView{charter_.spec, state_.replica(), state_.index(), group_.log()};
   }
   /// As far as this seat knows.
   [[nodiscard]] TicketNumber newest_ticket(PlayerIndex player) const {
@@ -75,7 +75,9 @@ class Seat final : private Courier {
   bool may_send_bulk(std::size_t bytes) override;
   [[nodiscard]] Duration round_trip(RelayId relay) const override;
 
-  [[nodiscard]] const Ledger& ledger() const { return authority_ ? authority_->ledger() : replica_.ledger; }
+  [[nodiscard]] const Ledger& ledger() const {
+    return authority_ ? authority_->ledger() : state_.replica().ledger;
+  }
   /// How long it has gone without an authority, while its thread was running.
   [[nodiscard]] Duration silence(Instant now) const;
   /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
@@ -83,14 +85,11 @@ class Seat final : private Courier {
   [[nodiscard]] std::vector<RelayId> relays() const;
   void adopt(const Snapshot& snapshot);
   void start_tape();
-  /// Forgets the records that neither this seat nor its standbys should need.
   void trim_log();
   void follow_clock(Instant arrival);
   void poll(const Moment& moment);
   void take_office(const Moment& moment);
   void leave_office_if_deposed();
-  /// False if a record is malformed.
-  [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
 
   Commons& commons_;
   MatchId match_;
@@ -105,14 +104,11 @@ class Seat final : private Courier {
   MatchClock clock_;
   Epoch clock_epoch_;
 
-  LogIndex replayed_;  ///< The last record in replica_. It is committed.
-  bool seeded_ = false;
-  bool broken_ = false;      ///< The log made no sense. The group will replace this seat.
   bool all_joined_ = false;  ///< Spares each report of load a trip to the ledger.
   bool orphaned_ = false;
   bool lodged_ = false;
-  Replica replica_;
-  Instant concluded_at_ = kNever;  ///< When replica_ was first seen to have an outcome.
+  CommittedState state_;
+  Instant concluded_at_ = kNever;  ///< When state_ was first seen to have an outcome.
   std::vector<KeptInputs> kept_;
   Charter charter_;
 };

@@ -22,7 +22,7 @@ constexpr Duration kUnsavedAfter = 5s;
 }  // namespace
 
 bool Seat::adrift(Instant now) const {
-  return !seeded_ || now - group_.in_touch_at() > kAdriftAfter;
+  return !state_.seeded() || now - group_.in_touch_at() > kAdriftAfter;
 }
 
 Duration Seat::silence(Instant now) const {
@@ -30,33 +30,33 @@ Duration Seat::silence(Instant now) const {
 }
 
 bool Seat::holds_up_drain(Instant now) const {
-  return seeded_ && silence(now) <= kDrainWait;
+  return state_.seeded() && silence(now) <= kDrainWait;
 }
 
 bool Seat::finished(Instant now) const {
-  if (broken_ || group_.dismissed() || (lodged_ && commons_.draining)) return true;
+  if (state_.broken() || group_.dismissed() || (lodged_ && commons_.draining)) return true;
   if (authority_) return authority_->done();
   if (silence(now) <= kClosedWait) return false;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
-  return group_.log().closed() || silence(now) > (seeded_ ? kOrphanWait : kSnapshotWait);
+  return group_.log().closed() || silence(now) > (state_.seeded() ? kOrphanWait : kSnapshotWait);
 }
 
 void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
-  if (!seeded_ || lodged_ || group_.log().closed()) return;
+  if (!state_.seeded() || lodged_ || group_.log().closed()) return;
 
-  if (adrift(now_)) catch_up(group_.log().committed() - replayed_);  // No batch will fill now.
+  if (adrift(now_)) catch_up(group_.log().committed() - state_.index());  // No batch will fill now.
   const bool orphaned = silence(now_) > kOrphanedAfter;
   if (!std::exchange(orphaned_, orphaned) && orphaned)
     commons_.host.report(report::Orphaned{match_, now_ - silence(now_)});
 
-  if (broken_ || !replica_.ledger.outcome()) return;
+  if (state_.broken() || !state_.replica().ledger.outcome()) return;
   concluded_at_ = std::min(concluded_at_, now_);
   const bool overdue = now_ - concluded_at_ >= kUnsavedAfter;
   if (tape_ && (overdue || adrift(now_))) tape_->conclude(group_.log());
   if (!overdue) return;
   commons_.host.report(
-      report::Unsaved{result_of(match_, charter_.spec, *charter_.game, replica_.ledger), relays()});
+      report::Unsaved{result_of(match_, charter_.spec, *charter_.game, state_.replica().ledger), relays()});
 }
 
 }  // namespace tw

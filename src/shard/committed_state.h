@@ -1,0 +1,76 @@
+// A seat's copy of its match as of a committed record, and every way in which that copy moves on.
+#pragma once
+
+#include "group/group.h"
+#include "match/referee.h"
+#include "shard/charter.h"
+#include "shard/commons.h"
+
+namespace tw {
+
+/// A standby moves it on by replaying the log, and an authority by copying from its referee. So a seat can
+/// send a snapshot, take office or be a standby again at any moment.
+class CommittedState {
+ public:
+  /// Empty until found() or adopt(). The latter fills in the charter's spec.
+  CommittedState(Commons& commons, Charter& charter, const Group& group)
+      : commons_(commons), charter_(charter), group_(group) {}
+
+  /// The start of a new match, whose spec is in the charter.
+  void found(Bytes state);
+  /// The log now continues from this snapshot.
+  void adopt(const Snapshot& snapshot);
+
+  [[nodiscard]] bool seeded() const { return seeded_; }
+  /// The log made no sense. The group will replace this seat.
+  [[nodiscard]] bool broken() const { return broken_; }
+  /// It has a state, which has matched every hash that it was compared with.
+  [[nodiscard]] bool fit() const { return seeded_ && replica_.fit; }
+  [[nodiscard]] const Replica& replica() const { return replica_; }
+  /// The last record in replica().
+  [[nodiscard]] LogIndex index() const { return index_; }
+  /// The log may be cut through this record: neither this seat nor its standbys should need it.
+  [[nodiscard]] LogIndex spent() const;
+
+  // As a standby.
+  /// It has a batch to replay, when its shard has nothing more urgent.
+  [[nodiscard]] bool is_behind() const;
+  /// It cannot keep up with its game, and should ask to be replaced.
+  [[nodiscard]] bool is_overwhelmed() const;
+  /// Says whether there is more to replay.
+  bool catch_up(std::int64_t records_max, Instant now);
+  /// Replays all that is committed.
+  void catch_up_fully(Instant now);
+  /// What a successor starts from: a replica with every record in the log. Nothing if broken().
+  [[nodiscard]] std::optional<Replica> inherit(Instant now);
+
+  // As the authority.
+  /// The referee's record has just been logged at `index`.
+  void written(const Referee& referee, LogIndex index);
+  /// The log's commit has moved.
+  void take_commits();
+  [[nodiscard]] Snapshot snapshot() const;
+  void leave_office() { draft_index_ = {}; }
+
+  /// What the next batch will touch.
+  void trace(Footprint& footprint) const;
+  /// An ordinary tick or append touches nothing of this object from here on.
+  [[nodiscard]] const char* cold_part() const { return reinterpret_cast<const char*>(&replica_); }
+
+ private:
+  [[nodiscard]] const Log& log() const { return group_.log(); }
+  /// False if a record is malformed.
+  [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
+
+  Commons& commons_;
+  Charter& charter_;
+  const Group& group_;
+  LogIndex index_;
+  LogIndex draft_index_;
+  bool seeded_ = false;
+  bool broken_ = false;
+  Replica replica_;
+  Replica draft_;  ///< The authority's next replica_, once draft_index_ commits.
+};
+
+}  // namespace tw
