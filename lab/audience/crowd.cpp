@@ -131,8 +131,8 @@ void Crowd::seat(Admission& admission, Instant now) {
                                               admission.match,
                                               host,
                                               dice_.pick(kind.cities, &Lobby::Home::weight).city,
-                                              {kind.link, dice_.next(), now, phase},
-                                              {kind.link, dice_.next(), now, phase},
+                                              {kind.link, dice_.next(), now, phase, Direction::kUp},
+                                              {kind.link, dice_.next(), now, phase, Direction::kDown},
                                               opened,
                                               {.kind = &kind, .watching = {kind.delay_s, kind.audience}}});
     Spectator& spectator = *spectators_[host];
@@ -166,17 +166,22 @@ void Crowd::carry(Spectator& spectator, const Packet& packet, ByteView bytes, In
   const auto blocks = [&](const Strike& strike) {
     return packet.up ? strike.blocks_players_to(packet.relay) : strike.blocks_players_from(packet.relay);
   };
-  if (std::ranges::any_of(outlook_.strikes, blocks)) return;
+  const std::optional<Instant> left =
+      packet.up ? sent : cross(setting_.weather.line_from(packet.relay), sent, bytes.size());
+  if (!left || std::ranges::any_of(outlook_.strikes, blocks)) return;
   const Scenario& scenario = setting_.scenario;
   const Duration distance = scenario.geography.round_trip(spectator.city, scenario.city_of(packet.relay)) / 2;
-  for (const Instant at : (packet.up ? spectator.up : spectator.down).pass(sent)) {
+  for (const Instant at : (packet.up ? spectator.up : spectator.down).pass(*left, bytes.size())) {
     if (!line_.push(at + distance, packet, bytes)) ++figures_.dropped;
   }
 }
 
 void Crowd::deliver(Instant at, const Packet& packet, ByteView bytes) {
-  if (packet.up)
-    return sockets_[packet.host / BotSockets::kRoomMin]->send(packet.host, packet.relay_address, bytes);
+  if (packet.up) {
+    if (clears_line(setting_.weather.line_to(packet.relay), line_, packet, bytes, figures_))
+      sockets_[packet.host / BotSockets::kRoomMin]->send(packet.host, packet.relay_address, bytes);
+    return;
+  }
   Spectator* const spectator = spectators_[packet.host].get();
   if (spectator == nullptr || (bytes.empty() && at != spectator->alarm)) return;
   const Instant now = net::now();

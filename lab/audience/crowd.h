@@ -67,6 +67,7 @@ class Crowd {
     bool up = false;
     Address relay_address;
     RelayNumber relay = 0;
+    bool queued = false;
   };
 
   void run(const std::stop_token& stop);

@@ -60,8 +60,8 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
     Dice dice(~entrant.seed);
     for (const Link& link : entrant.kind->links) {
       const Duration phase = draw_trace_phase(link, dice);
-      interfaces.push_back({{link, dice.next(), now, phase},
-                            {link, dice.next(), now, phase},
+      interfaces.push_back({{link, dice.next(), now, phase, Direction::kUp},
+                            {link, dice.next(), now, phase, Direction::kDown},
                             thread.assign({this, interfaces.size()})});
     }
   }
@@ -75,7 +75,7 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
     if (!relay) return;
     Up label{interfaces[via].host, socket, to, static_cast<std::uint16_t>(*relay)};
     if (cargo.authority == id_of(*relay)) label.through = cargo.through;
-    for (const Instant at : interfaces[via].up.pass(acting_at)) {
+    for (const Instant at : interfaces[via].up.pass(acting_at, datagram.size())) {
       if (!thread.up_.push(at + thread.distance(city, *relay), label, datagram)) ++thread.figures_.dropped;
     }
   }
@@ -291,10 +291,14 @@ void BotThread::take_in() {
 void BotThread::admit(const BotSockets::Datagram& datagram) {
   const auto [player, via] = hosts_[datagram.to];
   const std::optional<RelayNumber> relay = finder_.at(datagram.from);
-  if (player == nullptr || !relay || mute_[*relay] || player->stopped) return;
-  player->uncounted_bytes += datagram.bytes.size();
+  if (!relay) return;
+  const std::size_t size = datagram.bytes.size();
+  const std::optional<Instant> left = cross(setting_.weather.line_from(*relay), datagram.arrival, size);
+  if (player == nullptr || mute_[*relay] || player->stopped) return;
+  player->uncounted_bytes += size;
+  if (!left) return;
   const Duration patience = player->patience_for(*relay, datagram.arrival);
-  for (const Instant at : player->interfaces[via].down.pass(datagram.arrival)) {
+  for (const Instant at : player->interfaces[via].down.pass(*left, size)) {
     const Instant arrives = at + distance(player->city, *relay);
     if (!player->inbox.add(spares_, datagram.arrival, arrives, arrives + patience, datagram.bytes)) {
       ++figures_.dropped;
@@ -305,7 +309,9 @@ void BotThread::admit(const BotSockets::Datagram& datagram) {
 
 void BotThread::pass_up(Instant until) {
   up_.release(until, [&](Instant /*due*/, const Up& label, ByteView bytes) {
-    if (deaf_[label.relay]) return;
+    if (deaf_[label.relay] ||
+        !clears_line(setting_.weather.line_to(label.relay), up_, label, bytes, figures_))
+      return;
     sockets_[label.socket]->send(label.from, label.to, bytes);
     Player* player = hosts_[label.from].player;
     if (!label.through || player == nullptr) return;

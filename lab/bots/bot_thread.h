@@ -46,6 +46,7 @@ class BotThread {
     Address to;
     std::uint16_t relay;
     std::optional<InputSeq> through;  ///< If it takes the bot's open inputs straight to the authority.
+    bool queued = false;
   };
 
   void run(const std::stop_token& stop);

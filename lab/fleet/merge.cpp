@@ -91,7 +91,8 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
   report["failover"] = {{"takeovers", all.figures.failover.takeovers},
                         {"handoffs", all.figures.failover.handoffs}};
   report["frames"].erase("calm_on_time_pct");
-  report["frames"].erase("steps_per_tick");
+  for (const char* key : {"steps_per_tick", "mean_steps_per_tick", "own_late_pct"})
+    report["frames"].erase(key);
   report["placement"].erase("regret_with_room_ms");
   report.erase("faults");
   report["stalls"] = stalls_json(all);

@@ -45,6 +45,7 @@ Scenario share_of(Scenario scenario, const PartOptions& options) {
     scenario.matches.preferred_relay = options.beside;
   }
   scenario.matches.concurrent = share.of(scenario.matches.concurrent);
+  scenario.line = {};  // No part sees all that crosses a relay's line.
   scenario.seed = Dice(scenario.seed).next() ^ Dice(share.index).next();
   return scenario;
 }
@@ -63,6 +64,7 @@ class Part {
                           .relays = std::vector<RelayFigures>(mesh_.relays.size())}},
         backend_(mesh_, kCallMax),
         doors_(scenario_, mesh_, backend_, options.share),
+        weather_(scenario_),
         swarm_(bots_setting(), scenario_.matches.concurrent * game_.players),
         around_{scenario_, await_mesh()},
         examiner_(around_, *game_.game, options, tally_),

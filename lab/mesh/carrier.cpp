@@ -2,9 +2,6 @@
 
 #include <sched.h>
 
-#include "lab/shaping/delay_line.h"
-#include "net/clock.h"
-
 namespace tw::lab {
 
 void CarrierFigures::note_turn(Instant first, Instant next, const Weather& weather, bool timed) {

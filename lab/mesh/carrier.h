@@ -7,7 +7,9 @@
 
 #include "config/mesh_file.h"
 #include "lab/mesh/weather.h"
+#include "lab/shaping/delay_line.h"
 #include "lab/shaping/distribution.h"
+#include "net/clock.h"
 
 namespace tw::lab {
 
@@ -22,6 +24,22 @@ struct CarrierFigures {
   void note_turn(Instant first, Instant next, const Weather& weather, bool timed);
   CarrierFigures& operator+=(const CarrierFigures& other);
 };
+
+/// When a datagram that reached a relay's line at `at` comes out of it, if it does.
+inline std::optional<Instant> cross(RelayLine& line, Instant at, std::size_t payload_bytes) {
+  return line.limits() ? line.pass(net::now(), payload_bytes) : at;
+}
+
+/// For a datagram that has come as far as its receiver's line. False if the line drops it, or if it has been
+/// put back among the `waiting` for its turn. `Label::queued` marks one that has had that.
+template <class Label>
+bool clears_line(RelayLine& line, DelayLine<Label>& waiting, Label label, ByteView bytes,
+                 CarrierFigures& figures) {
+  if (std::exchange(label.queued, true) || !line.limits()) return true;
+  const std::optional<Instant> left = line.pass(net::now(), bytes.size());
+  if (left && !waiting.push(*left, label, bytes)) ++figures.dropped;
+  return false;
+}
 
 /// The calling thread's.
 Duration thread_cpu_time();

@@ -58,8 +58,14 @@ void Child::signal(int number) const {
   if (!ending_) ::kill(pid_, number);
 }
 
+void Child::signal_all(int number) const {
+  if (ending_) return;
+  if (number == SIGKILL) ::kill(-pid_, SIGSTOP);
+  ::kill(-pid_, number);
+}
+
 void Child::kill() {
-  signal(SIGKILL);
+  signal_all(SIGKILL);
   while (!ending_) reap(0);
 }
 

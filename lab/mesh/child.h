@@ -22,7 +22,9 @@ class Child {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const;
-  /// Returns once it is gone.
+  /// For it and every process that it started. On SIGKILL none of them sees another die.
+  void signal_all(int number) const;
+  /// Kills them all, and returns once it is gone.
   void kill();
   /// How it ended, in words, if it has.
   const std::optional<std::string>& ending();

@@ -37,7 +37,7 @@ class LocalMesh {
   void start_all();
   void kill_all();
 
-  /// For kills, pauses and drains. They may overlap: a relay runs again when the last is undone.
+  /// For kills, crashes, pauses and drains. They may overlap: a relay runs again when the last is undone.
   void apply(const Strike& strike);
   void undo(const Strike& strike);
   /// Copies each relay's disk, for a fault that will bring the old one back.

@@ -22,7 +22,7 @@ std::string last_line_of(const std::filesystem::path& log) {
 }  // namespace
 
 Rig::Rig(const Scenario& scenario, const Venue& venue, const std::filesystem::path& dir)
-    : mesh(scenario, venue, dir), proxy(scenario, mesh.file(), weather) {
+    : mesh(scenario, venue, dir), weather(scenario), proxy(scenario, mesh.file(), weather) {
   for (const char* stale : {"relays.json", "token", "report.json", "report.html"})
     std::filesystem::remove(dir / stale);
   mesh.start_all();

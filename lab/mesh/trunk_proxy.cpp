@@ -23,13 +23,14 @@ class TrunkProxy::Lane {
     const RelayEntry& entry = file_.relays[relay];
     for (unsigned above = 0; above <= entry.threads; ++above) {
       doors_.push_back({net::open_socket_port(entry.trunk_address.plus_ports(above), {.batch = 16}),
-                        entry.address.plus_ports(above), trunks_.size()});
+                        entry.address.plus_ports(above), relay, trunks_.size()});
       polled_.push_back({.fd = doors_.back().port->descriptor(), .events = POLLIN});
     }
     for (RelayNumber sender = 0; sender < file_.relays.size(); ++sender) {
       const Duration distance =
           scenario_.geography.round_trip(scenario_.city_of(sender), scenario_.city_of(relay));
-      trunks_.push_back({sender, relay, distance / 2, shaper_for(scenario_.backbone, sender, relay, 0)});
+      trunks_.push_back({sender, relay, distance / 2,
+                         shaper_for(scenario_.backbone, sender, relay, 0, Direction::kAcross)});
     }
   }
 
@@ -48,8 +49,14 @@ class TrunkProxy::Lane {
   struct Door {
     std::unique_ptr<net::Port> port;
     Address onward;
+    RelayNumber relay = 0;
     std::size_t first_trunk = 0;
     bool unflushed = false;
+  };
+
+  struct Label {
+    std::size_t door = 0;
+    bool queued = false;
   };
 
   /// One direction between two relays.
@@ -63,11 +70,11 @@ class TrunkProxy::Lane {
   };
 
   [[nodiscard]] Shaper shaper_for(const Link& link, RelayNumber sender, RelayNumber receiver,
-                                  std::uint64_t layer) const {
+                                  std::uint64_t layer, Direction direction) const {
     Dice pair(scenario_.seed ^
               Dice(layer << 32 | std::min(sender, receiver) << 16 | std::max(sender, receiver)).next());
     const Duration phase = draw_trace_phase(link, pair);
-    return {link, Dice(pair.next() + sender).next(), net::now(), phase};
+    return {link, Dice(pair.next() + sender).next(), net::now(), phase, direction};
   }
 
   void run(const std::stop_token& stop) {
@@ -94,8 +101,9 @@ class TrunkProxy::Lane {
         if (!strike.degrades_trunk(trunk.sender, trunk.receiver)) continue;
         const auto layer = static_cast<std::uint64_t>(strike.fault - scenario_.faults.data()) + 1;
         trunk.degradations.insert(before.extract(strike.fault));
-        trunk.degradations.emplace(strike.fault,
-                                   shaper_for(strike.fault->link, trunk.sender, trunk.receiver, layer));
+        trunk.degradations.emplace(
+            strike.fault, shaper_for(strike.fault->link, trunk.sender, trunk.receiver, layer,
+                                     strike.aims_at(trunk.sender) ? Direction::kUp : Direction::kDown));
       }
     }
   }
@@ -113,26 +121,31 @@ class TrunkProxy::Lane {
     if (!sender) return;
     if (outlook_.timed) figures_.bytes += datagram.bytes.size();
     Trunk& trunk = trunks_[doors_[door].first_trunk + *sender];
-    if (trunk.blocked) return;
+    const std::size_t size = datagram.bytes.size();
+    const std::optional<Instant> left = cross(weather_.line_from(*sender), datagram.arrival, size);
+    if (!left || trunk.blocked) return;
 
     // Links are in series: each copy that leaves one enters the next.
-    times_.assign(1, datagram.arrival);
-    const auto cross = [&](Shaper& shaper) {
+    times_.assign(1, *left);
+    const auto shape = [&](Shaper& shaper) {
       std::swap(times_, entering_);
       times_.clear();
-      for (const Instant sent : entering_) std::ranges::copy(shaper.pass(sent), std::back_inserter(times_));
+      for (const Instant sent : entering_)
+        std::ranges::copy(shaper.pass(sent, size), std::back_inserter(times_));
     };
-    cross(trunk.backbone);
-    for (auto& [fault, shaper] : trunk.degradations) cross(shaper);
+    shape(trunk.backbone);
+    for (auto& [fault, shaper] : trunk.degradations) shape(shaper);
     for (const Instant at : times_) {
-      if (!line_.push(at + trunk.distance, door, datagram.bytes)) ++figures_.dropped;
+      if (!line_.push(at + trunk.distance, {door}, datagram.bytes)) ++figures_.dropped;
     }
   }
 
   void pass_on() {
-    line_.release(net::now(), [&](Instant /*due*/, std::size_t door, ByteView bytes) {
-      doors_[door].port->send(doors_[door].onward, bytes);
-      doors_[door].unflushed = true;
+    line_.release(net::now(), [&](Instant /*due*/, const Label& label, ByteView bytes) {
+      Door& door = doors_[label.door];
+      if (!clears_line(weather_.line_to(door.relay), line_, label, bytes, figures_)) return;
+      door.port->send(door.onward, bytes);
+      door.unflushed = true;
     });
     for (Door& door : doors_) {
       if (std::exchange(door.unflushed, false)) door.port->flush();
@@ -147,7 +160,7 @@ class TrunkProxy::Lane {
   std::vector<Door> doors_;
   std::vector<pollfd> polled_;
   std::vector<Trunk> trunks_;
-  DelayLine<std::size_t> line_;
+  DelayLine<Label> line_;
   std::vector<Instant> times_;
   std::vector<Instant> entering_;
   CarrierFigures figures_;

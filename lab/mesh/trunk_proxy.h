@@ -8,7 +8,8 @@
 namespace tw::lab {
 
 /// The backbone. It listens at every relay's trunk address, and passes each datagram on to the relay
-/// itself after the delay between the two cities, the scenario's backbone link and any fault's.
+/// itself after the delay between the two cities, the scenario's backbone link, any fault's, and both relays'
+/// lines.
 class TrunkProxy {
  public:
   /// All three must outlive it.

@@ -3,12 +3,12 @@
 #include <atomic>
 #include <mutex>
 
-#include "lab/scenario/interval.h"
+#include "lab/mesh/relay_line.h"
 #include "lab/scenario/strike.h"
 
 namespace tw::lab {
 
-/// What the threads that carry packets need to know of the trial's course.
+/// What the threads that carry packets share: the faults in force, and the relays' lines.
 class Weather {
  public:
   struct Outlook {
@@ -17,7 +17,17 @@ class Weather {
     bool timed = false;
   };
 
+  explicit Weather(const Scenario& scenario) : line_(scenario.line), lines_(2 * scenario.relays.size()) {
+    set({}, false);
+  }
+
   void set(std::vector<Strike> strikes, bool timed) {
+    for (RelayNumber relay = 0; 2 * relay < lines_.size(); ++relay) {
+      Bottleneck line = line_;
+      for (const Strike& strike : strikes) line = strike.narrow(relay, line);
+      line_from(relay).set(line, timed);
+      line_to(relay).set(line, timed);
+    }
     const std::lock_guard lock(mutex_);
     outlook_ = {++version_, std::move(strikes), timed};
   }
@@ -30,26 +40,20 @@ class Weather {
     return true;
   }
 
-  /// A thread that holds packets up for too long is itself a fault in the network, which nobody planned.
-  void note_lapse(Interval lapse) const {
-    const std::lock_guard lock(mutex_);
-    for (; !lapses_.empty() && lapses_.back().until >= lapse.from; lapses_.pop_back()) {
-      lapse = {std::min(lapse.from, lapses_.back().from), std::max(lapse.until, lapses_.back().until)};
-    }
-    lapses_.push_back(lapse);
-  }
+  [[nodiscard]] RelayLine& line_from(RelayNumber sender) const { return lines_[2 * sender]; }
+  [[nodiscard]] RelayLine& line_to(RelayNumber receiver) const { return lines_[2 * receiver + 1]; }
 
-  /// In order, and apart.
-  [[nodiscard]] std::vector<Interval> lapses() const {
-    const std::lock_guard lock(mutex_);
-    return lapses_;
-  }
+  /// A thread that holds packets up for too long is itself a fault in the network, which nobody planned.
+  void note_lapse(Interval lapse) const { lapses_.note(lapse); }
+  [[nodiscard]] Intervals lapses() const { return lapses_.all(); }
 
  private:
+  Bottleneck line_;
+  mutable std::vector<RelayLine> lines_;
   mutable std::mutex mutex_;
   std::atomic<std::uint64_t> version_ = 0;
   Outlook outlook_;
-  mutable std::vector<Interval> lapses_;
+  mutable IntervalLog lapses_;
 };
 
 }  // namespace tw::lab

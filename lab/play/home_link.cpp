@@ -12,8 +12,8 @@ HomeLink::HomeLink(const Scenario& scenario, const MeshFile& mesh, City home, co
       mesh_(mesh),
       home_(home),
       socket_(net::checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
-      up_(link, scenario.seed, now),
-      down_(link, scenario.seed + 1, now),
+      up_(link, scenario.seed, now, {}, Direction::kUp),
+      down_(link, scenario.seed + 1, now, {}, Direction::kDown),
       line_(now),
       transport_{.context = this,
                  .interface_count = 1,
@@ -33,7 +33,8 @@ void HomeLink::hold(Shaper& shaper, const Address& relay, std::optional<Address>
     const RelayEntry& entry = mesh_.relays[number];
     if (relay < entry.address || relay > entry.address.plus_ports(entry.threads)) continue;
     const Duration distance = scenario_.geography.round_trip(home_, scenario_.city_of(number)) / 2;
-    for (const Instant due : shaper.pass(net::now())) line_.push(due + distance, to, datagram);
+    for (const Instant due : shaper.pass(net::now(), datagram.size()))
+      line_.push(due + distance, to, datagram);
   }
 }
 

@@ -8,6 +8,7 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
   in_match.until = session.ended;
   InputSeq first_seq;
   std::size_t unconfirmed = 0;
+  Tick head;
   session.diary.read([&](Instant at, const history::Entry& entry) {
     const auto on_submit = [&](const history::Submitted& submitted) {
       if (inputs.empty()) first_seq = submitted.seq;
@@ -26,9 +27,13 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
         inputs[unconfirmed++].confirmed = at;
       }
     };
-    std::visit(Overloaded{on_submit, on_verdict, on_confirmed,
+    const auto on_frame = [&](const history::Provisional& frame) {
+      frames.push_back(at);
+      if (frame.head > head) heads.push_back(at);
+      head = std::max(head, frame.head);
+    };
+    std::visit(Overloaded{on_submit, on_verdict, on_confirmed, on_frame,
                           [&](const history::Joined& /*joined*/) { in_match.from = at; },
-                          [&](const history::Provisional& /*frame*/) { frames.push_back(at); },
                           [](const auto& /*other*/) {}},
                entry);
   });

@@ -21,12 +21,15 @@ struct Experience {
 
   /// The longest that it waited for a verdict, among the waits that overlap `around`.
   [[nodiscard]] Interval verdict_wait(const Interval& around) const { return longest_wait(verdicts, around); }
+  /// Likewise for a frame with a newer head.
+  [[nodiscard]] Interval frame_wait(const Interval& around) const { return longest_wait(heads, around); }
   /// Likewise for a verdict or a confirmed tick, whichever was longer.
   [[nodiscard]] Interval gap(const Interval& around) const;
 
   Interval in_match{kNever, kNever};
   std::vector<Input> inputs;
   std::vector<Instant> frames;
+  std::vector<Instant> heads;  ///< Those of the frames that had a newer head than any before.
   std::vector<Instant> verdicts;
   std::vector<Instant> confirmations;
 

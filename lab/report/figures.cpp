@@ -2,6 +2,15 @@
 
 namespace tw::lab {
 
+// A tally is dated by its first late tick, and sent soon after. Its others are among the next few.
+std::uint32_t own_late_ticks(const Activity& tally, const Intervals& stalls, std::uint32_t tick_rate) {
+  const std::uint32_t candidates = std::max(tally.late_ticks, tick_rate / 10);
+  std::uint32_t own = tally.late_ticks;
+  for (std::uint32_t nth = 0; nth < candidates && own > 0; ++nth)
+    own -= any_contains(stalls, tally.at + Duration{1s} * nth / tick_rate) ? 1 : 0;
+  return own;
+}
+
 void KindFigures::operator+=(const KindFigures& other) {
   sessions += other.sessions;
   on_tick += other.on_tick;
@@ -20,6 +29,7 @@ void FrameFigures::operator+=(const FrameFigures& other) {
   on_time += other.on_time;
   calm_on_time += other.calm_on_time;
   gated += other.gated;
+  own_late += other.own_late;
 }
 
 void Waits::add(const Incident& incident) {
@@ -52,6 +62,9 @@ void FailoverFigures::operator+=(const FailoverFigures& other) {
   verdict_gaps += other.verdict_gaps;
   handoff_gaps += other.handoff_gaps;
   handoff_verdict_gaps += other.handoff_verdict_gaps;
+  frame_gaps += other.frame_gaps;
+  handoff_frame_gaps += other.handoff_frame_gaps;
+  recovery += other.recovery;
   regroupings += other.regroupings;
   returned += other.returned;
   handoffs_per_match += other.handoffs_per_match;

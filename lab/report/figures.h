@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "lab/report/recovery.h"
 #include "lab/report/story.h"
 #include "lab/shaping/distribution.h"
 
@@ -21,6 +22,9 @@ struct Share {
     return whole == 0 ? if_empty : 100.0 * static_cast<double>(part) / static_cast<double>(whole);
   }
 };
+
+/// How many of a tally's late ticks came due outside the shadows of its machine's stalls.
+std::uint32_t own_late_ticks(const Activity& tally, const Intervals& stalls, std::uint32_t tick_rate);
 
 struct KindFigures {
   std::uint64_t sessions = 0;
@@ -42,6 +46,7 @@ struct FrameFigures {
   Share on_time;
   Share calm_on_time;
   Share gated;
+  Share own_late;
 
   void operator+=(const FrameFigures& other);
 };
@@ -76,12 +81,15 @@ struct FailoverFigures {
   std::uint64_t unprovoked = 0;
   Waits gaps;
   Waits verdict_gaps;
+  Waits frame_gaps;
   Waits handoff_gaps;
   Waits handoff_verdict_gaps;
+  Waits handoff_frame_gaps;
   Waits regroupings;
   Distribution handoffs_per_match;
   Share outage_on_tick;
   Share returned;
+  Recovery recovery;
 
   void operator+=(const FailoverFigures& other);
 };

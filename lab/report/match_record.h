@@ -45,7 +45,11 @@ struct Circumstances {
   Interval timed;
   std::vector<Strike> strikes;
   std::vector<Overflow> overflows;
-  std::vector<Interval> lapses;  ///< See Weather::note_lapse.
+  Intervals lapses;  ///< See Weather::note_lapse.
+  Intervals stalls;  ///< See StallMeter::shadows.
+  /// By relay: when its line dropped datagrams or kept them waiting, either way.
+  std::map<RelayNumber, std::vector<Interval>> full_lines;
+  std::uint32_t tick_rate = 60;
 };
 
 }  // namespace tw::lab

@@ -21,8 +21,8 @@ class MatchMeter {
       : record_(record),
         story_(story),
         scenario_(circumstances.scenario),
-        timed_(circumstances.timed),
-        strikes_(circumstances.strikes) {}
+        around_(circumstances),
+        timed_(circumstances.timed) {}
 
   Figures measure() && {
     figures_.match_time = record_.live.within(timed_).length();
@@ -64,8 +64,10 @@ class MatchMeter {
       if (tally.ticks == 0 || !story_.counts(tally.at) || !story_.counts(tally.at + kFrameDeadline)) continue;
       const std::uint32_t free = tally.ticks - std::min(tally.gated_ticks, tally.ticks);
       const Share on_time{free - std::min(tally.late_ticks, free), free};
-      figures_.frames[tally.relay] +=
-          {on_time, deep.pct(0) < 1 ? on_time : Share{}, {tally.gated_ticks, tally.ticks}};
+      figures_.frames[tally.relay] += {on_time,
+                                       deep.pct(0) < 1 ? on_time : Share{},
+                                       {tally.gated_ticks, tally.ticks},
+                                       {own_late_ticks(tally, around_.stalls, around_.tick_rate), free}};
     }
   }
 
@@ -104,6 +106,8 @@ class MatchMeter {
       kind.rejoin_ms.add(in_ms(experience.frames.front() - session.started));
     }
     measure_traffic(session, kind);
+    if (player.kind->name == kWired || std::ranges::count(scenario_.players, kWired, &PlayerKind::name) == 0)
+      figures_.failover.recovery.add(experience, story_, around_);
     if (player.kind->name == kWired) wired_.push_back(std::move(experience));
   }
 
@@ -158,11 +162,13 @@ class MatchMeter {
     for (const Interval& handoff : story_.handoffs()) {
       add_longest(failover.handoff_gaps, &Experience::gap, as_heard(handoff));
       add_longest(failover.handoff_verdict_gaps, &Experience::verdict_wait, as_heard(handoff));
+      add_longest(failover.handoff_frame_gaps, &Experience::frame_wait, as_heard(handoff));
     }
     for (const auto& [from, until] : outages()) {
       const Interval around = as_heard({from, until});
       add_longest(failover.gaps, &Experience::gap, around);
       add_longest(failover.verdict_gaps, &Experience::verdict_wait, around);
+      add_longest(failover.frame_gaps, &Experience::frame_wait, around);
       for (const Experience& player : wired_) {
         const Interval gap = player.gap(around);
         for (const Experience::Input& input : player.inputs) {
@@ -179,7 +185,7 @@ class MatchMeter {
     std::iota(sites.begin(), sites.end(), 0);
     std::ranges::sort(sites, {}, lag);
     if (sites.size() < 2 || lag(sites[1]) - lag(sites[0]) < kClearlyBetter) return;
-    for (const Strike& strike : strikes_) {
+    for (const Strike& strike : around_.strikes) {
       const Instant deadline = strike.until + kReturnWithin;
       if (!record_.live.contains(strike.until) || !record_.live.contains(deadline)) continue;
       if (std::ranges::count(story_.untouched_sites({strike.until + 1ns, deadline}), sites[0]) == 0) continue;
@@ -194,8 +200,8 @@ class MatchMeter {
   const MatchRecord& record_;
   const Story& story_;
   const Scenario& scenario_;
+  const Circumstances& around_;
   Interval timed_;
-  const std::vector<Strike>& strikes_;
   std::vector<Experience> wired_;
   Figures figures_;
 };

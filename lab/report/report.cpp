@@ -19,16 +19,27 @@ Json frames_json(const Figures& figures, const TrialTotals& totals) {
   double on_time_pct = 100;
   double calm_on_time_pct = 100;
   Share gated;
+  Share own_late;
   for (const auto& [relay, frames] : figures.frames) {
     on_time_pct = std::min(on_time_pct, frames.on_time.pct(100));
     calm_on_time_pct = std::min(calm_on_time_pct, frames.calm_on_time.pct(100));
     gated += frames.gated;
+    own_late += frames.own_late;
+  }
+  double ticks = 0;
+  double standby_steps = 0;
+  for (const RelayFigures& relay : totals.relays) {
+    ticks += relay.count("ticks");
+    standby_steps += relay.count("standby_steps");
   }
   const bool unmeasured = gated.whole == 0 && figures.match_time > 0s;
   return {{"on_time_pct", unmeasured ? 0 : on_time_pct},
           {"calm_on_time_pct", unmeasured ? 0 : calm_on_time_pct},
           {"gated_pct", gated.pct(0)},
+          {"own_late_pct", own_late.pct(unmeasured ? 100 : 0)},
           {"steps_per_tick", to_json(totals.steps_per_tick)},
+          {"mean_steps_per_tick", totals.steps_per_tick.mean()},
+          {"standby_steps_per_tick", ticks > 0 ? standby_steps / ticks : 0},
           {"ticks", gated.whole}};
 }
 
@@ -63,13 +74,19 @@ Json worst_json(const Circumstances& circumstances, const Waits& waits) {
 }
 
 Json failover_json(const Circumstances& circumstances, const FailoverFigures& failover) {
+  Distribution recovery_ms;
+  for (std::size_t strike = 0; strike < circumstances.strikes.size(); ++strike)
+    recovery_ms.add(in_ms(failover.recovery.time_after(strike, circumstances)));
   return {{"takeovers", failover.takeovers},
           {"handoffs", failover.handoffs},
           {"unprovoked", failover.unprovoked},
           {"gap_ms", to_json(failover.gaps.ms)},
           {"verdict_gap_ms", to_json(failover.verdict_gaps.ms)},
+          {"frame_gap_ms", to_json(failover.frame_gaps.ms)},
           {"handoff_gap_ms", to_json(failover.handoff_gaps.ms)},
           {"handoff_verdict_gap_ms", to_json(failover.handoff_verdict_gaps.ms)},
+          {"handoff_frame_gap_ms", to_json(failover.handoff_frame_gaps.ms)},
+          {"recovery_ms", to_json(recovery_ms)},
           {"handoffs_per_match", to_json(failover.handoffs_per_match)},
           {"outage_on_tick_pct", failover.outage_on_tick.pct(100)},
           {"regroup_ms", to_json(failover.regroupings.ms)},
@@ -107,15 +124,22 @@ Json relays_json(const Scenario& scenario, const Figures& figures, const TrialTo
         {"rss_mib_max", relay.peak_rss_mib},
         {"most_led", relay.most_led},
         {"counters", relay.counters}};
+    for (const auto& [way, line] : {std::pair{"out", relay.line_out}, {"in", relay.line_in}}) {
+      if (line.bytes == 0) continue;
+      relays[scenario.relays[number].name]["line"][way] = {
+          {"mbit_s", per_second(8 * line.bytes, scenario.duration) / 1e6}, {"dropped", line.dropped}};
+    }
   }
   return relays;
 }
 
-Json faults_json(const Circumstances& circumstances) {
+Json faults_json(const Circumstances& circumstances, const Recovery& recovery) {
   Json faults = Json::array();
   for (const Strike& strike : circumstances.strikes) {
+    const Duration recovered = recovery.time_after(faults.size(), circumstances);
     Json& fault = faults.emplace_back(Json{{"kind", name_of(strike.fault->kind)},
                                            {"at_s", in_seconds(strike.from - circumstances.timed.from)},
+                                           {"recovery_ms", in_ms(recovered)},
                                            {"relays", Json::array()}});
     for (const RelayNumber relay : strike.targets)
       fault["relays"].push_back(circumstances.scenario.relays[relay].name);
@@ -154,7 +178,7 @@ Json make_report(const Circumstances& circumstances, const Figures& figures, con
                {{"regret_ms", to_json(figures.regret_ms)},
                 {"regret_with_room_ms", to_json(figures.regret_with_room_ms)}}},
               {"cost", cost_json(figures, totals)},
-              {"faults", faults_json(circumstances)},
+              {"faults", faults_json(circumstances, figures.failover.recovery)},
               {"relays", relays_json(scenario, figures, totals)},
               {"timeline", totals.timeline.to_json(circumstances, figures.failover)}};
   std::vector<std::string> missed = missed_by(report, scenario.matches.concurrent);

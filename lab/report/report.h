@@ -14,6 +14,13 @@ struct RelayFigures {
   double peak_rss_mib = 0;
   std::size_t most_led = 0;
   std::map<std::string, std::uint64_t> counters;
+  LineFigures line_out;
+  LineFigures line_in;
+
+  [[nodiscard]] double count(const std::string& counter) const {
+    const auto found = counters.find(counter);
+    return found == counters.end() ? 0 : static_cast<double>(found->second);
+  }
 };
 
 /// What is not a sum over matches.

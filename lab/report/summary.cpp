@@ -48,7 +48,10 @@ void print_failover(const Json& failover, std::ostream& out) {
                      spread(failover.at("gap_ms")), number(failover, "outage_on_tick_pct"));
   out << fmt::format("handoffs   {}; gap ms {}\n", number(failover, "handoffs"),
                      spread(failover.at("handoff_gap_ms")));
-  out << fmt::format("regrouped  ms {}\n", spread(failover.at("regroup_ms")));
+  out << fmt::format("frame gaps ms {}; at handoffs {}\n", spread(failover.at("frame_gap_ms")),
+                     spread(failover.at("handoff_frame_gap_ms")));
+  out << fmt::format("regrouped  ms {}; recovered ms {}\n", spread(failover.at("regroup_ms")),
+                     spread(failover.at("recovery_ms")));
 }
 
 void print_verdict(const Json& report, std::ostream& out) {
@@ -76,9 +79,12 @@ void print_summary(const Json& report, std::ostream& out) {
   out << fmt::format("\nmatches    {} created, {} saved, {} refused; {:.1f} live; start ms {}\n",
                      number(matches, "created"), number(matches, "saved"), number(matches, "refused"),
                      number(matches, "mean_live"), spread(matches.at("start_ms")));
-  out << fmt::format("frames     {:.3f}% on time (calm {:.3f}%), {:.3f}% gated; steps {}\n",
+  out << fmt::format("frames     {:.3f}% on time (calm {:.3f}%), {:.3f}% late of their own, {:.3f}% gated\n",
                      number(frames, "on_time_pct"), number(frames, "calm_on_time_pct"),
-                     number(frames, "gated_pct"), spread(frames.at("steps_per_tick")));
+                     number(frames, "own_late_pct"), number(frames, "gated_pct"));
+  out << fmt::format("steps      {:.2f} a tick ({}); standbys {:.2f}\n",
+                     number(frames, "mean_steps_per_tick"), spread(frames.at("steps_per_tick")),
+                     number(frames, "standby_steps_per_tick"));
   print_failover(report.at("failover"), out);
   out << fmt::format("cost       {:.0f} matches a core, {:.0f} MiB, {:.0f} trunk bytes a match-second\n",
                      number(cost, "matches_per_core"), number(cost, "rss_mib_max"),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "base/time.h"
 
@@ -16,5 +17,13 @@ struct Interval {
     return {std::max(from, other.from), std::min(until, other.until)};
   }
 };
+
+/// In order, and apart.
+using Intervals = std::vector<Interval>;
+
+inline bool any_contains(const Intervals& intervals, Instant at) {
+  const auto found = std::ranges::upper_bound(intervals, at, {}, &Interval::until);
+  return found != intervals.end() && found->contains(at);
+}
 
 }  // namespace tw::lab

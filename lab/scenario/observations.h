@@ -1,4 +1,4 @@
-// What relays say of themselves through their API.
+// What relays say of themselves through their API, and what the lab sees of their lines.
 #pragma once
 
 #include <map>
@@ -49,6 +49,12 @@ struct RelayStatus {
   std::map<std::string, std::uint64_t> counters;
   std::vector<std::uint64_t> ticks_by_steps;
   std::uint64_t activity_missed = 0;
+};
+
+/// One direction of a relay's line, while it had a rate.
+struct LineFigures {
+  std::uint64_t bytes = 0;  ///< Carried, with their headers.
+  std::uint64_t dropped = 0;
 };
 
 }  // namespace tw::lab

@@ -82,7 +82,18 @@ struct Target {
 };
 
 struct Fault {
-  enum class Kind : std::uint8_t { kKill, kPause, kDrain, kIsolate, kCut, kDegrade, kSurge, kReconnect };
+  enum class Kind : std::uint8_t {
+    kKill,
+    kCrash,
+    kPause,
+    kDrain,
+    kThrottle,
+    kIsolate,
+    kCut,
+    kDegrade,
+    kSurge,
+    kReconnect
+  };
   enum class Disk : std::uint8_t { kKeep, kEmpty, kOld };
   enum class From : std::uint8_t { kRelays, kPlayers, kAll };
 
@@ -97,6 +108,9 @@ struct Fault {
   Link link;
   std::size_t matches = 0;
   double share = 1;
+  double mbit_s = 0;
+
+  [[nodiscard]] bool stops_process() const { return kind <= Kind::kDrain; }
 };
 
 /// As a scenario spells it.
@@ -113,6 +127,7 @@ struct Scenario {
   std::size_t threads_per_relay = 1;
   std::size_t seats = 3;
   Link backbone;
+  Bottleneck line{0, 50ms};  ///< Each relay's own, each way.
 
   MatchPlan matches;
   std::vector<Lobby> lobbies;

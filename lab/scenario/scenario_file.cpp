@@ -37,19 +37,32 @@ std::optional<DurationRange> range(const TomlTable& table, std::string_view key)
 
 Link read_link(const TomlTable& table) {
   table.allow_only({"delay_ms", "jitter_ms", "loss_pct", "loss_burst", "reorder_pct", "duplicate_pct",
-                    "stall_every_s", "stall_ms", "trace"});
+                    "stall_every_s", "stall_ms", "trace", "up_kbit_s", "down_kbit_s", "buffer_kb", "mtu"});
+  if (table.has("buffer_kb") && !table.has("up_kbit_s") && !table.has("down_kbit_s"))
+    table.fail("buffer_kb", "needs up_kbit_s or down_kbit_s");
+  const auto optional = [&](std::string_view key, double min, double max) {
+    return table.has(key) ? table.number(key, min, max) : 0;
+  };
   if (table.has("stall_every_s") != table.has("stall_ms")) {
     table.fail(table.has("stall_ms") ? "stall_ms" : "stall_every_s", "needs both stall_every_s and stall_ms");
   }
   return {.delay = milliseconds(table, "delay_ms"),
           .jitter = milliseconds(table, "jitter_ms"),
           .loss_pct = table.number("loss_pct", 0, 100, 0),
-          .loss_burst = table.has("loss_burst") ? table.number("loss_burst", 1, 1e6) : 0,
+          .loss_burst = optional("loss_burst", 1, 1e6),
           .reorder_pct = table.number("reorder_pct", 0, 100, 0),
           .duplicate_pct = table.number("duplicate_pct", 0, 100, 0),
           .stall_every = seconds(table, "stall_every_s"),
           .stall = milliseconds(table, "stall_ms"),
-          .trace = table.has("trace") ? std::make_shared<Trace>(read_trace(table.path("trace"))) : nullptr};
+          .trace = table.has("trace") ? std::make_shared<Trace>(read_trace(table.path("trace"))) : nullptr,
+          .up_kbit_s = optional("up_kbit_s", 1, 1e9),
+          .down_kbit_s = optional("down_kbit_s", 1, 1e9),
+          .buffer_kb = optional("buffer_kb", 0.1, 1e6),
+          .mtu = static_cast<std::size_t>(optional("mtu", 68, 65'535))};
+}
+
+double read_mbit_s(const TomlTable& table) {
+  return table.number("mbit_s", 0.001, 1e6);
 }
 
 std::string read_name(const TomlTable& table, const char* fallback) {
@@ -116,7 +129,8 @@ class ScenarioReader {
   }
 
   void read_mesh(const TomlTable& mesh) {
-    mesh.allow_only({"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "seats"});
+    mesh.allow_only(
+        {"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "line", "seats"});
     for (const std::string& name : mesh.texts("sites")) {
       const City place = city(mesh, "sites", name);
       if (std::ranges::count(scenario_.sites, place) > 0) mesh.fail("sites", "names " + name + " twice");
@@ -140,6 +154,12 @@ class ScenarioReader {
     scenario_.seats = mesh.integer("seats", 3, 5, 3);
     if (scenario_.seats == 4) mesh.fail("seats", "must be 3 or 5");
     scenario_.backbone = read_link(mesh.table("backbone"));
+    if (mesh.has("line")) {
+      const TomlTable line = mesh.table("line");
+      line.allow_only({"mbit_s", "buffer_ms"});
+      scenario_.line.bit_s = 1e6 * read_mbit_s(line);
+      if (line.has("buffer_ms")) scenario_.line.buffer = milliseconds(line, "buffer_ms");
+    }
   }
 
   void read_matches(const TomlTable& table) {
@@ -228,11 +248,12 @@ class ScenarioReader {
 
   [[nodiscard]] Fault read_fault(const TomlTable& table) const {
     using enum Fault::Kind;
-    table.allow_only(
-        {"at_s", "kind", "target", "for_s", "disk", "from", "one_way", "peer", "link", "matches", "share"});
+    table.allow_only({"at_s", "kind", "target", "for_s", "disk", "from", "one_way", "peer", "link", "matches",
+                      "share", "mbit_s"});
     Fault fault{.at = seconds(table, "at_s", std::nullopt),
-                .kind = static_cast<Fault::Kind>(table.choice(
-                    "kind", {"kill", "pause", "drain", "isolate", "cut", "degrade", "surge", "reconnect"}))};
+                .kind = static_cast<Fault::Kind>(
+                    table.choice("kind", {"kill", "crash", "pause", "drain", "throttle", "isolate", "cut",
+                                          "degrade", "surge", "reconnect"}))};
     if (fault.at > scenario_.duration) table.fail("at_s", "is later than duration_s");
     if (table.has("for_s")) fault.length = seconds(table, "for_s");
 
@@ -245,7 +266,7 @@ class ScenarioReader {
     if (table.has("target") || (fault.kind != kSurge && fault.kind != kReconnect)) {
       fault.target = target(table, "target");
     }
-    if (takes("disk", {kKill, kDrain})) {
+    if (takes("disk", {kKill, kCrash, kDrain})) {
       fault.disk = static_cast<Fault::Disk>(table.choice("disk", {"keep", "empty", "old"}, 0));
     }
     if (takes("from", {kIsolate})) {
@@ -256,6 +277,7 @@ class ScenarioReader {
     if (takes("link", {kDegrade})) fault.link = read_link(table.table("link"));
     if (fault.kind == kDegrade && !table.has("link")) table.fail("link", "is required for a degrade fault");
     if (takes("matches", {kSurge})) fault.matches = table.integer("matches", 0, kMatchesMax);
+    if (takes("mbit_s", {kThrottle})) fault.mbit_s = read_mbit_s(table);
     if (takes("share", {kReconnect})) fault.share = table.number("share", 0, 1, 1);
     return fault;
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/terms.h"
+
 namespace tw::lab {
 namespace {
 
@@ -9,9 +11,10 @@ using Kind = Fault::Kind;
 
 /// A lease leaves 100 ms to spare, which is six appends. A milder link gives no excuse for a takeover.
 bool can_outlast_a_lease(const Link& link) {
-  const Duration worst_round_trip = 2 * (link.delay + link.jitter) + link.stall;
+  const Duration worst_round_trip =
+      2 * (link.delay + link.jitter) + link.stall + link.bottleneck(Direction::kAcross).buffer;
   return worst_round_trip >= 80ms || link.loss_pct >= 10 || (link.loss_pct > 0 && link.loss_burst > 1) ||
-         link.trace != nullptr;
+         link.trace != nullptr || (link.mtu > 0 && link.mtu < kDatagramBytesMax + kPacketHeaderBytes);
 }
 
 }  // namespace
@@ -26,12 +29,17 @@ bool Strike::touches(RelayNumber relay) const {
 }
 
 bool Strike::stops(RelayNumber relay) const {
-  return (fault->kind == Kind::kKill || fault->kind == Kind::kPause || fault->kind == Kind::kDrain) &&
-         aims_at(relay);
+  return fault->stops_process() && aims_at(relay);
 }
 
 bool Strike::isolates(RelayNumber relay) const {
   return fault->kind == Kind::kIsolate && aims_at(relay);
+}
+
+Bottleneck Strike::narrow(RelayNumber relay, Bottleneck line) const {
+  if (fault->kind != Kind::kThrottle || !aims_at(relay)) return line;
+  const double bit_s = 1e6 * fault->mbit_s;
+  return {line.limits() ? std::min(line.bit_s, bit_s) : bit_s, line.buffer};
 }
 
 bool Strike::blocks_trunk(RelayNumber sender, RelayNumber receiver) const {

@@ -20,6 +20,9 @@ struct Strike {
   [[nodiscard]] bool stops(RelayNumber relay) const;
   [[nodiscard]] bool isolates(RelayNumber relay) const;
 
+  /// The relay's line, as this leaves it.
+  [[nodiscard]] Bottleneck narrow(RelayNumber relay, Bottleneck line) const;
+
   /// These four are about one direction.
   [[nodiscard]] bool blocks_trunk(RelayNumber sender, RelayNumber receiver) const;
   [[nodiscard]] bool degrades_trunk(RelayNumber sender, RelayNumber receiver) const;

@@ -15,6 +15,12 @@ std::uint64_t Distribution::count() const {
   return total;
 }
 
+double Distribution::mean() const {
+  double sum = 0;
+  for (const auto& [tenths, count] : counts_) sum += static_cast<double>(tenths) * static_cast<double>(count);
+  return counts_.empty() ? 0 : sum / 10 / static_cast<double>(count());
+}
+
 double Distribution::quantile(double share) const {
   const double rank = share * static_cast<double>(count());
   std::uint64_t seen = 0;

@@ -15,6 +15,8 @@ class Distribution {
   Distribution& operator+=(const Distribution& other);
 
   [[nodiscard]] std::uint64_t count() const;
+  /// 0 if there are none.
+  [[nodiscard]] double mean() const;
   /// The least value that this share of all are at or below, or 0 if there are none.
   [[nodiscard]] double quantile(double share) const;
   /// How often each value came, by its tenths.

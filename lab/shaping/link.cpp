@@ -26,4 +26,12 @@ const Trace::Sample& Trace::at(Duration elapsed) const {
   return *std::prev(std::ranges::upper_bound(samples_, sent, {}, &Sample::sent));
 }
 
+Bottleneck Link::bottleneck(Direction direction) const {
+  const bool up_is_lower = up_kbit_s > 0 && (down_kbit_s == 0 || up_kbit_s < down_kbit_s);
+  const bool up = direction == Direction::kAcross ? up_is_lower : direction == Direction::kUp;
+  Bottleneck bottleneck{1000 * (up ? up_kbit_s : down_kbit_s)};
+  if (bottleneck.limits()) bottleneck.buffer = buffer_kb > 0 ? bottleneck.time_for(1000 * buffer_kb) : 100ms;
+  return bottleneck;
+}
+
 }  // namespace tw::lab

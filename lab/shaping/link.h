@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/time.h"
+#include "lab/shaping/bottleneck.h"
 
 namespace tw::lab {
 
@@ -33,6 +33,9 @@ class Trace {
 
 inline constexpr Duration kReorderHold = 20ms;
 
+/// A trunk has no up or down, and is held to the lower of the two rates.
+enum class Direction : std::uint8_t { kUp, kDown, kAcross };
+
 /// Applies to each direction on its own.
 struct Link {
   Duration delay{};
@@ -44,6 +47,12 @@ struct Link {
   Duration stall_every{};  ///< The mean time from the start of one stall to the next; 0 for none.
   Duration stall{};
   std::shared_ptr<const Trace> trace;
+  double up_kbit_s = 0;  ///< This and the next are 0 for no limit.
+  double down_kbit_s = 0;
+  double buffer_kb = 0;  ///< Before each rate; 0 for 100 ms of it.
+  std::size_t mtu = 0;   ///< The largest packet, headers included; 0 for any.
+
+  [[nodiscard]] Bottleneck bottleneck(Direction direction) const;
 
   /// What the link adds to a player's base round trip.
   [[nodiscard]] Duration base_round_trip() const {

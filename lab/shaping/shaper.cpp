@@ -4,13 +4,17 @@
 
 namespace tw::lab {
 
-Shaper::Shaper(const Link& link, std::uint64_t seed, Instant start, Duration trace_phase)
-    : link_(&link), dice_(seed), trace_start_(start - trace_phase) {
+Shaper::Shaper(const Link& link, std::uint64_t seed, Instant start, Duration trace_phase, Direction direction)
+    : link_(&link),
+      dice_(seed),
+      trace_start_(start - trace_phase),
+      queue_empty_at_(start),
+      direction_(direction) {
   if (link.stall_every > 0s && link.stall > 0s) next_stall_ = start + calm_spell();
 }
 
-Passage Shaper::pass(Instant sent) {
-  if (loses()) return {};
+Passage Shaper::pass(Instant sent, std::size_t payload_bytes) {
+  if (loses() || (link_->mtu > 0 && payload_bytes + kPacketHeaderBytes > link_->mtu)) return {};
   Duration delay = link_->delay;
   if (link_->trace) {
     const Trace::Sample& sample = link_->trace->at(sent - trace_start_);
@@ -20,6 +24,12 @@ Passage Shaper::pass(Instant sent) {
 
   Passage passage{.copies = dice_.chance(link_->duplicate_pct / 100) ? 2U : 1U};
   const Instant released = after_stall(sent);
+  if (const Bottleneck bottleneck = link_->bottleneck(direction_); bottleneck.limits()) {
+    const std::optional<Instant> left = bottleneck.pass(queue_empty_at_, released, payload_bytes);
+    if (!left) return {};
+    queue_empty_at_ = *left;
+    delay += *left - released;
+  }
   for (std::size_t copy = 0; copy < passage.copies; ++copy) {
     const Duration hold = dice_.chance(link_->reorder_pct / 100) ? kReorderHold : Duration{};
     const Instant unstalled = sent + delay + dice_.between({}, link_->jitter) + hold;

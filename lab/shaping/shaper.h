@@ -21,9 +21,11 @@ class Shaper {
  public:
   /// `link` must outlive this. A trace is `trace_phase` into its loop at `start`: give both directions
   /// the same phase, and together they replay its round trips.
-  Shaper(const Link& link, std::uint64_t seed, Instant start, Duration trace_phase = {});
+  Shaper(const Link& link, std::uint64_t seed, Instant start, Duration trace_phase = {},
+         Direction direction = Direction::kAcross);
 
-  Passage pass(Instant sent);
+  /// The size matters only on a link with a rate or an MTU.
+  Passage pass(Instant sent, std::size_t payload_bytes = 0);
 
  private:
   bool loses();
@@ -34,6 +36,8 @@ class Shaper {
   Dice dice_;
   Instant trace_start_;
   Instant next_stall_ = kNever;  ///< The start of the first stall that has not ended.
+  Instant queue_empty_at_;
+  Direction direction_;
   bool losing_ = false;
 };
 

@@ -9,10 +9,6 @@ namespace {
 
 using Kind = Fault::Kind;
 
-bool acts_on_process(const Fault& fault) {
-  return fault.kind == Kind::kKill || fault.kind == Kind::kPause || fault.kind == Kind::kDrain;
-}
-
 }  // namespace
 
 Injector::Injector(Circumstances& circumstances, Rig& rig, Matchmaker& matchmaker, std::ostream& log)
@@ -57,7 +53,7 @@ void Injector::start(const Fault& fault, Instant now) {
   if (fault.kind == Kind::kCut || fault.kind == Kind::kDegrade)
     strike.peers = choose(fault.peer, strike.targets);
   around_.strikes.push_back(strike);
-  if (acts_on_process(fault)) rig_.mesh.apply(strike);
+  if (fault.stops_process()) rig_.mesh.apply(strike);
   announce(strike, now, "");
   if (fault.kind == Kind::kSurge) matchmaker_.surge(strike);
   if (fault.kind == Kind::kReconnect) matchmaker_.reconnect(strike, dice_);
@@ -65,7 +61,7 @@ void Injector::start(const Fault& fault, Instant now) {
 
 void Injector::undo(Strike& strike, Instant now) {
   strike.until = now;
-  if (acts_on_process(*strike.fault)) rig_.mesh.undo(strike);
+  if (strike.fault->stops_process()) rig_.mesh.undo(strike);
   if (strike.fault->kind == Kind::kSurge) matchmaker_.end_surge(strike);
   announce(strike, now, "end of ");
 }

@@ -6,13 +6,15 @@
 
 namespace tw::lab {
 
-Monitor::Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals)
+Monitor::Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals, bool meter_stalls)
     : around_(circumstances),
       rig_(rig),
       totals_(totals),
       dice_(circumstances.scenario.seed + 1),
       latest_(circumstances.scenario.relays.size(), {.at = circumstances.timed.from, .ready = true}) {
   totals_.relays.resize(latest_.size());
+  around_.tick_rate = totals.tick_rate;
+  if (meter_stalls) stall_meter_.emplace();
 }
 
 void Monitor::poll(Instant now) {
@@ -22,8 +24,15 @@ void Monitor::poll(Instant now) {
   std::ranges::move(rig_.mesh.tend(), std::back_inserter(totals_.mishaps));
   if (now < next_weighing_) return;
   next_weighing_ = now + 500ms;
+  if (stall_meter_) around_.stalls = stall_meter_->shadows();
   for (RelayNumber relay = 0; relay < latest_.size(); ++relay) {
     totals_.relays[relay].peak_rss_mib = rig_.mesh.peak_rss_mib(relay);
+    const RelayLine& out = rig_.weather.line_from(relay);
+    const RelayLine& in = rig_.weather.line_to(relay);
+    totals_.relays[relay].line_out = out.figures();
+    totals_.relays[relay].line_in = in.figures();
+    around_.full_lines[relay] = out.full_times();
+    std::ranges::copy(in.full_times(), std::back_inserter(around_.full_lines[relay]));
   }
 }
 

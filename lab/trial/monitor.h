@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/mesh/rig.h"
+#include "lab/mesh/stall_meter.h"
 #include "lab/report/report.h"
 #include "lab/shaping/dice.h"
 #include "lab/trial/roles.h"
@@ -10,7 +11,7 @@ namespace tw::lab {
 /// Follows the relays as wholes: their health, their load and what they cost.
 class Monitor final : public Directory {
  public:
-  Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals);
+  Monitor(Circumstances& circumstances, Rig& rig, TrialTotals& totals, bool meter_stalls);
 
   void poll(Instant now);
   void start_timing();
@@ -29,6 +30,7 @@ class Monitor final : public Directory {
   Circumstances& around_;
   Rig& rig_;
   TrialTotals& totals_;
+  std::optional<StallMeter> stall_meter_;
   Dice dice_;
   std::vector<RelayStatus> latest_;
   Instant next_weighing_;

@@ -52,7 +52,7 @@ class Trial {
                most_matches(scenario) * game_.players),
         around_{scenario, timed_from(net::now() + scenario.warmup)},
         totals_{.tick_rate = game_.game->table().tick_rate},
-        monitor_(around_, rig_, totals_),
+        monitor_(around_, rig_, totals_, options.meter_stalls),
         archive_(around_, options.out),
         backend_(rig_.mesh.file()),
         usher_({scenario, rig_.mesh.file(), rig_.weather, options.venue.bots_prefix}, backend_, monitor_,

@@ -17,6 +17,8 @@ struct TrialOptions {
   std::ostream* log = &std::cout;  ///< For progress and the summary.
   /// Called with true as the timed part starts, and with false as it ends.
   std::function<void(bool)> on_timing;
+  /// The meter wakes on every core, which a benchmark does without. Every late tick is then a relay's own.
+  bool meter_stalls = true;
 };
 
 /// Returns what it wrote to report.json. Throws if the trial could not run. No process outlives the call.

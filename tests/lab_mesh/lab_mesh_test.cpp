@@ -36,12 +36,61 @@ TEST(Child, SaysHowItEnded) {
   EXPECT_THROW(Child({"/no/such/program"}, "/dev/null"), std::system_error);
 }
 
-TEST(Weather, MergesTheLapsesOfSeveralThreads) {
-  const Weather weather;
-  for (const auto& [from, until] : {std::pair{1s, 2s}, {4s, 5s}, {6s, 7s}, {3s, 8s}})
-    weather.note_lapse({Instant{from}, Instant{until}});
-  ASSERT_EQ(weather.lapses().size(), 2U);
-  EXPECT_EQ(weather.lapses()[1].length(), 5s);
+/// A shell with a child of its own, which writes `told` as soon as the shell has gone.
+class FamilyTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(eventually([&] { return contents(dir.path / "log").ends_with('\n'); }));
+    watcher = "/proc/" + std::to_string(std::stoi(contents(dir.path / "log"))) + "/stat";
+  }
+
+  [[nodiscard]] bool watcher_is(std::string_view state) const {
+    return contents(watcher).find(state) != std::string::npos;
+  }
+  [[nodiscard]] bool told() const {
+    EXPECT_TRUE(eventually([&] { return contents(watcher).empty() || watcher_is(") Z "); }));
+    return contents(dir.path / "log").ends_with("told\n");
+  }
+
+  const ScratchFolder dir;
+  Child shell{{"/bin/bash", "-c", "exec 3> >(echo $BASHPID; read; echo told); exec sleep 100"},
+              dir.path / "log"};
+  std::string watcher;
+};
+
+TEST_F(FamilyTest, AKillLeavesNobodyToTell) {
+  shell.signal_all(SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return watcher_is(") T "); }));
+  shell.signal_all(SIGCONT);
+  shell.kill();
+  EXPECT_FALSE(told());
+}
+
+TEST_F(FamilyTest, ACrashLeavesTheWatcher) {
+  shell.signal(SIGKILL);
+  EXPECT_TRUE(told());
+}
+
+TEST(IntervalLog, MergesWhatSeveralThreadsNote) {
+  IntervalLog log;
+  for (const auto& [from, until] : {std::pair{4s, 5s}, {6s, 7s}, {3s, 8s}, {1s, 2s}})
+    log.note({Instant{from}, Instant{until}});
+  ASSERT_EQ(log.all().size(), 2U);
+  EXPECT_EQ(log.all()[1].length(), 5s);
+  EXPECT_TRUE(any_contains(log.all(), Instant{1s}));
+  EXPECT_FALSE(any_contains(log.all(), Instant{2s}));
+}
+
+TEST(RelayLine, DropsWhatItsBufferCannotHoldAndSaysWhen) {
+  constexpr Instant kNow{10s};
+  RelayLine line;
+  line.set({8e6, 50ms}, true);
+  for (int packet = 1; packet <= 50; ++packet) ASSERT_EQ(line.pass(kNow, 972), kNow + packet * 1ms);
+  EXPECT_EQ(line.pass(kNow, 972), std::nullopt);
+  EXPECT_EQ(line.figures().bytes, 50'000U);
+  EXPECT_EQ(line.figures().dropped, 1U);
+  EXPECT_TRUE(any_contains(line.full_times(), kNow + 49ms));
+  EXPECT_FALSE(any_contains(line.full_times(), kNow + 200ms));
 }
 
 /// Plain sockets stand in for the relays.
@@ -78,11 +127,12 @@ players = [{}]
 faults = [
   { at_s = 1, kind = "cut", target = "london", peer = "new-york", one_way = true },
   { at_s = 2, kind = "degrade", target = "london", peer = "new-york", link = { duplicate_pct = 100 } },
+  { at_s = 3, kind = "throttle", target = "london", mbit_s = 0.08 },
 ])",
                                            "s.toml", Geography::modelled());
   const ScratchFolder dir;
   LocalMesh mesh{scenario, {}, dir.path};
-  Weather weather;
+  Weather weather{scenario};
   std::vector<std::unique_ptr<net::Port>> ports;
 };
 
@@ -114,6 +164,20 @@ TEST_F(ProxyTest, ADegradedTrunkCrossesTheFurtherLinkBothWays) {
   const TrunkProxy proxy(scenario, mesh.file(), weather);
   send(kNewYork, kLondon, "twice");
   EXPECT_THAT(await(kLondon, 2), ElementsAre("twice", "twice"));
+}
+
+TEST_F(ProxyTest, AThrottledRelaysLineTakesItsTimeEachWay) {
+  weather.set({{&scenario.faults.at(2), {kLondon}}}, true);
+  const TrunkProxy proxy(scenario, mesh.file(), weather);
+  for (const RelayNumber from : {kLondon, kNewYork}) {
+    const Instant sent = net::now();
+    send(from, 1 - from, std::string(972, 'x'));
+    EXPECT_EQ(await(1 - from, 1).size(), 1U);
+    EXPECT_GE(net::now() - sent, 119ms);
+  }
+  EXPECT_EQ(weather.line_from(kLondon).figures().bytes, 1000U);
+  EXPECT_EQ(weather.line_to(kLondon).figures().bytes, 1000U);
+  EXPECT_FALSE(weather.line_to(kNewYork).limits());
 }
 
 TEST_F(ProxyTest, TwoLabsCannotShareAFolder) {

@@ -87,7 +87,7 @@ lobbies = [{ cities = { london = 1 } }]
 players = [{ name = "wired", link = { delay_ms = 3 } }])",
                                            "s.toml", Geography::modelled());
   std::deque<Fault> faults;
-  Circumstances around{scenario, {kStart, kStart + 10s}};
+  Circumstances around{.scenario = scenario, .timed = {kStart, kStart + 10s}, .tick_rate = 50};
   MatchRecord record;
 };
 
@@ -145,10 +145,29 @@ TEST_F(ReportTest, ATakeoverIsTimedByWhatThePlayerHeard) {
   EXPECT_EQ(figure("/failover/takeovers"), 1);
   EXPECT_EQ(figure("/failover/unprovoked"), 0);
   EXPECT_EQ(figure("/failover/gap_ms/max"), 220);
+  EXPECT_EQ(figure("/failover/frame_gap_ms/max"), 220);
   EXPECT_NEAR(figure("/failover/outage_on_tick_pct"), 100.0 * 10 / 11, 0.01);
   EXPECT_EQ(figure("/failover/regroup_ms/max"), 700);
   EXPECT_EQ(report()["failover"]["worst"]["gaps"][0]["authority"], "london-1");
   EXPECT_TRUE(must_resume());
+}
+
+TEST_F(ReportTest, RecoveryRunsFromAFaultsEndToItsLastPoorSecondBeforeTheNextFault) {
+  play({kStart + 4900ms, kStart + 5400ms});
+  strike({.kind = Fault::Kind::kThrottle, .length = 1s}, {kLondon}, 1s);
+  EXPECT_EQ(figure("/failover/recovery_ms/max"), 2000);
+  strike({.kind = Fault::Kind::kCrash}, {kMilan}, 3950ms);
+  EXPECT_EQ(figure("/faults/0/recovery_ms"), 0);
+  EXPECT_EQ(figure("/faults/1/recovery_ms"), 0);
+}
+
+TEST_F(ReportTest, AStallOfTheMachineExplainsOnlyTheTicksThatCameDueInIt) {
+  tally(kLondon, 2s, 100, 3);
+  tally(kParis, 4s, 100, 1);
+  EXPECT_EQ(figure("/frames/own_late_pct"), 2);
+  around.stalls = {{kStart + 1995ms, kStart + 2030ms}};
+  EXPECT_EQ(figure("/frames/own_late_pct"), 1);
+  EXPECT_EQ(figure("/frames/on_time_pct"), 97);
 }
 
 TEST_F(ReportTest, AMatchThatNeverResumesHasAGapUntilItsPlayersGiveUp) {

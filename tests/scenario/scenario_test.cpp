@@ -80,6 +80,8 @@ TEST(Scenario, AMistakeIsNamed) {
       {"link = { delay = 3 }", "delay"},
       {"link = { stall_ms = 3 }", "stall_every_s"},
       {"link = { trace = \"nowhere.csv\" }", "nowhere.csv"},
+      {"link = { buffer_kb = 3 }", "up_kbit_s"},
+      {fault + "kind = \"throttle\"\ntarget = \"paris\"", "mbit_s"},
       {"share = 1\nper_match = 1", "per_match"},
       {"leave_after_s = [9, 2]", "leave_after_s"},
       {"[[lobbies]]\ncities = { atlantis = 1 }", "atlantis"},

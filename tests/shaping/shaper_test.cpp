@@ -87,6 +87,38 @@ TEST(Shaper, LoopsATraceWithHalfOfEachRoundTrip) {
   EXPECT_EQ(shaper.pass(kStart + 31ms).times[0], kStart + 41ms);
 }
 
+TEST(Shaper, ARateCountsHeadersAndItsQueueDropsAtTheTail) {
+  const Link link{.delay = 5ms, .up_kbit_s = 800, .down_kbit_s = 8000, .buffer_kb = 3};
+  for (const auto& [direction, each] :
+       {std::pair{Direction::kUp, 10ms}, {Direction::kDown, 1ms}, {Direction::kAcross, 10ms}}) {
+    Shaper shaper(link, 1, kStart, {}, direction);
+    for (int packet = 1; packet <= 3; ++packet)
+      EXPECT_EQ(shaper.pass(kStart, 972).times[0], kStart + 5ms + packet * each);
+    EXPECT_EQ(shaper.pass(kStart, 972).copies, 0U);
+    EXPECT_EQ(shaper.pass(kStart + each, 972).times[0], kStart + 5ms + 4 * each);
+  }
+}
+
+TEST(Shaper, WhatAStallHeldStillLeavesAtTheRate) {
+  const Link link{.stall_every = 2s, .stall = 500ms, .up_kbit_s = 400, .buffer_kb = 5};
+  Shaper shaper(link, 1, kStart);
+  Instant last = kStart;
+  int dropped = 0;
+  for (int packet = 0; packet < kPackets; ++packet) {
+    const Passage passage = shaper.pass(sent_at(packet), 72);
+    dropped += passage.copies == 0 ? 1 : 0;
+    for (const Instant at : passage) ASSERT_GE(at - std::exchange(last, at), 2ms);
+  }
+  EXPECT_NEAR(dropped, kPackets / 8.0, kPackets / 40.0);
+}
+
+TEST(Shaper, PacketsOverTheMtuVanish) {
+  const Link link{.mtu = 576};
+  Shaper shaper(link, 1, kStart);
+  EXPECT_EQ(shaper.pass(kStart, 548).copies, 1U);
+  EXPECT_EQ(shaper.pass(kStart, 549).copies, 0U);
+}
+
 TEST(Shaper, TheSeedDecidesEverything) {
   const Link link{.jitter = 20ms, .loss_pct = 5, .duplicate_pct = 5, .stall_every = 3s, .stall = 400ms};
   const auto same = [&](std::uint64_t a, std::uint64_t b) {

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <thread>
+
+#include "lab/mesh/interval_log.h"
+
+namespace tw::lab {
+
+/// Finds when the machine itself stood still, as a virtual one does when its host takes a core away. On each
+/// core that this process may use, a thread of the highest priority only sleeps, and notes when it woke late.
+class StallMeter {
+ public:
+  StallMeter();
+
+  /// The times at which a tick that came due can have been made late by a stall: the stall, the few
+  /// milliseconds before it, and as long again after it for catching up.
+  [[nodiscard]] Intervals shadows() const { return shadows_.all(); }
+
+ private:
+  void watch(const std::stop_token& stop, int core);
+
+  IntervalLog shadows_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace tw::lab
