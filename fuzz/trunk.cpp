@@ -37,14 +37,14 @@ void fuzz(FuzzedDataProvider& input) {
   NoOutlet outlet;
   Trunks trunks(mesh, kReceiver, {}, outlet);
   Bytes well_formed = seal(0, 0, Bytes{1, 1});
-  TW_CHECK(trunks.receive(well_formed));  // Or else the format has changed, and this tests nothing.
+  TW_CHECK(trunks.receive(well_formed, {}));  // Or else the format has changed, and this tests nothing.
 
   while (input.remaining_bytes() > 0) {
     Bytes bytes = take_bytes(input, 255);
     if (input.ConsumeBool()) bytes = encode(ByteView{}, take_piece(input, bytes));
     const auto run = input.ConsumeIntegralInRange(0, 5);
     Bytes datagram = run == 5 ? bytes : seal(run, input.ConsumeIntegral<std::uint8_t>(), bytes);
-    const std::optional<Trunks::Delivery> delivery = trunks.receive(datagram);
+    const std::optional<Trunks::Delivery> delivery = trunks.receive(datagram, {});
     if (!delivery) continue;
     TW_CHECK(run != 5 && delivery->from == kSender);
     for (const ByteView message : delivery->messages) (void)encode(message);  // Reads every byte.

@@ -11,14 +11,14 @@ class TrunkTap : private Outlet {
 
   /// Good until the next call, and for as long as `datagram` is.
   std::span<const ByteView> read(Bytes& datagram) {
-    const std::optional<Trunks::Delivery> delivery = trunks_.receive(datagram);
+    const std::optional<Trunks::Delivery> delivery = trunks_.receive(datagram, {});
     return delivery ? delivery->messages : std::span<const ByteView>{};
   }
 
   /// The datagrams that carry the message.
   std::vector<Bytes> write(Peer to, ByteView message) {
     if (!message.empty()) trunks_.send(to, message);
-    trunks_.flush();
+    trunks_.flush({});
     return std::exchange(written_, {});
   }
 

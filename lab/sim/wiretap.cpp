@@ -34,7 +34,7 @@ void Wiretap::read_trunk(const Datagram& datagram) {
   if (to.port == kControlPort) return;
   opened_ = datagram.bytes;
   const auto delivery = trunks_.try_emplace(to, mesh_, to, Secret{}, static_cast<Outlet&>(*this))
-                            .first->second.receive(opened_);
+                            .first->second.receive(opened_, {});
   if (!delivery)
     return listener_.misbehaved("a trunk's datagram does not open, or repeats a key and a nonce");
   for (const ByteView bytes : delivery->messages) {

@@ -25,7 +25,7 @@ std::shared_ptr<const MeshView> ControlPlane::view() const {
 
 void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now) {
   Parts& parts = at(now);
-  const std::optional<Trunks::Delivery> delivery = parts.context.trunks.receive(datagram);
+  const std::optional<Trunks::Delivery> delivery = parts.context.trunks.receive(datagram, arrival);
   if (!delivery || delivery->from.port != kControlPort) {
     parts.misfits.examine(datagram);
     ++parts.context.counters.bad_datagrams;

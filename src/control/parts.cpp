@@ -20,7 +20,7 @@ Instant Parts::run() {
     context.to_self.pop_front();
     deliver(context.self, message, context.now);
   }
-  context.trunks.flush();
+  context.trunks.flush(context.now);
   context.host.flush();
   return beat_at_;
 }

@@ -98,9 +98,9 @@ bool Group::say_farewell(Instant now) {
   const bool makes_way = resignation_.heir || resignation_.lost_players;
   for (const Leader::Unfinished& standby : farewell_.standbys) {
     if (makes_way && standby.held >= log_.base() && standby.held < log_.last()) {
-      courier_.send(standby.id, append_after(standby.held, standby.heading, log_).message);
+      courier_.send(standby.id, Traffic::kLog, append_after(standby.held, standby.heading, log_).message);
     }
-    courier_.send(standby.id, resignation_);
+    courier_.send(standby.id, Traffic::kLog, resignation_);
   }
   farewell_.next = now + 2 * kAskPeriodMin;
   return --farewell_.times_left > 0;
@@ -176,7 +176,8 @@ Instant Group::campaign(const Moment& moment) {
                                     .last = log_.last(),
                                     .revision = log_.seating().revision};
     for (const SeatId seat : log_.seating().seats) {
-      if (seat != self_ && std::ranges::count(candidate->supporters, seat) == 0) courier_.send(seat, request);
+      if (seat != self_ && std::ranges::count(candidate->supporters, seat) == 0)
+        courier_.send(seat, Traffic::kLog, request);
     }
   }
   // A round must end on time: two that ended only when it was time to ask again would start in step.
@@ -186,7 +187,7 @@ Instant Group::campaign(const Moment& moment) {
 void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant now) {
   const Seating& settled = log_.seating_at(log_.committed());
   if (log_.closed() || (!settled.has(candidate) && settled.revision > request.revision)) {
-    courier_.send(candidate, seat::Dismiss{log_.closed() ? LogIndex{~0U} : log_.committed()});
+    courier_.send(candidate, Traffic::kLog, seat::Dismiss{log_.closed() ? LogIndex{~0U} : log_.committed()});
     return;
   }
   if (leader() != nullptr) return;
@@ -220,7 +221,8 @@ void Group::consider(SeatId candidate, const seat::VoteRequest& request, Instant
   } else if (has_lost && defer_until_ <= now + round()) {
     defer_until_ = std::min(defer_until_, now);  // A deposed authority's longer head start stands.
   }
-  courier_.send(candidate, seat::Vote{self_.token, granted ? request.epoch : epoch_, request.trial, granted});
+  courier_.send(candidate, Traffic::kLog,
+                seat::Vote{self_.token, granted ? request.epoch : epoch_, request.trial, granted});
 }
 
 bool Group::deserves_vote(SeatId candidate, const seat::VoteRequest& request) const {

@@ -54,7 +54,7 @@ bool Group::obeys(RelayId from, const seat::Heading& heading, Instant arrival, I
   if (!known && !heading.introduces) return false;
   const SeatId sender = known ? last_authority_.id : SeatId{from, heading.from};
   if (heading.epoch < epoch_) {
-    courier_.send(sender, seat::Ack{.epoch = epoch_, .gap = true});
+    courier_.send(sender, Traffic::kLog, seat::Ack{.epoch = epoch_, .gap = true});
     return false;
   }
   if (heading.epoch > epoch_) enter_epoch(heading.epoch, now);
@@ -91,14 +91,15 @@ void Group::grant_lease(Instant now) {
 /// If its word has come without a break, our answers left on time too, and so it must be deaf. Otherwise they
 /// may only be late, and the lease is left to run.
 void Group::answer_call(const seat::Call& call, Instant now) {
-  courier_.send(last_authority_.id,
+  courier_.send(last_authority_.id, Traffic::kLog,
                 seat::Ack{.epoch = epoch_, .tag = call.heading.tag, .condition = condition});
   if (log_.last() <= call.waived && now - held_up_at_ > 2 * lease_) lease_end_ = std::min(lease_end_, now);
 }
 
 void Group::accept(const seat::Append& append, Instant now) {
   const auto answer = [&](bool gap, LogIndex index) {
-    courier_.send(last_authority_.id, seat::Ack{epoch_, append.heading.tag, gap, index, condition});
+    courier_.send(last_authority_.id, Traffic::kLog,
+                  seat::Ack{epoch_, append.heading.tag, gap, index, condition});
   };
   const auto agrees = [&](LogIndex index, Epoch epoch) {
     return index <= log_.committed() || (index <= log_.last() && log_.epoch_at(index) == epoch);
@@ -137,7 +138,8 @@ void Group::accept(const seat::Append& append, Instant now) {
 
 std::optional<Snapshot> Group::accept(const seat::SnapshotPart& part, Instant now) {
   grant_lease(now);
-  courier_.send(last_authority_.id, seat::PartAck{epoch_, part.heading.tag, part.index, part.part});
+  courier_.send(last_authority_.id, Traffic::kLog,
+                seat::PartAck{epoch_, part.heading.tag, part.index, part.part});
   std::optional<Snapshot> snapshot = incoming_.add(part);
   if (!snapshot || snapshot->index < log_.base() || snapshot->seating.seats.empty()) return std::nullopt;
 

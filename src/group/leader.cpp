@@ -112,7 +112,7 @@ void Leader::review(const Moment& moment) {
   for (Standby& standby : standbys_) {
     standby.lease_end = kLongAgo;
     if (!standby.member) continue;
-    courier_.send(standby.id, seat::Call{heading(standby), waived_});
+    courier_.send(standby.id, Traffic::kLog, seat::Call{heading(standby), waived_});
     standby.link.asked();
   }
 }
@@ -138,7 +138,7 @@ void Leader::replicate(Standby& standby, Instant now) {
   if (standby.sent >= log_.last() || standby.sent < log_.base()) return;
 
   const Shipment run = append_after(start_for(standby, now), heading(standby), log_);
-  courier_.send(standby.id, run.message);
+  courier_.send(standby.id, Traffic::kLog, run.message);
   standby.link.asked();
   standby.sent = run.last;
   if (standby.timed <= standby.held) {
@@ -244,7 +244,7 @@ void Leader::advance_commit() {
   if (held <= log_.committed() || log_.epoch_at(held) != epoch_) return;
   log_.commit_through(held);
   if (removed_ && log_.seating().revision <= held) {
-    courier_.send(*std::exchange(removed_, std::nullopt), seat::Dismiss{held});
+    courier_.send(*std::exchange(removed_, std::nullopt), Traffic::kLog, seat::Dismiss{held});
   }
 }
 
@@ -311,7 +311,7 @@ void Leader::drop_recruit(SeatId id) {
   std::erase_if(standbys_, [&](const Standby& standby) { return standby.id == id; });
   // It may be a former member whose removal can still be undone.
   if (established() && !log_.seating_at(log_.committed()).has(id))
-    courier_.send(id, seat::Dismiss{log_.committed()});
+    courier_.send(id, Traffic::kLog, seat::Dismiss{log_.committed()});
 }
 
 void Leader::change_seats(const std::vector<SeatId>& seats, Instant now) {

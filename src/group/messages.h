@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/traffic.h"
 #include "group/record.h"
 
 namespace tw::seat {
@@ -163,9 +164,10 @@ class Courier {
  public:
   virtual ~Courier() = default;
 
-  virtual void send(SeatId to, const seat::Message& message) = 0;
-  /// Snapshots share a budget, so that a mass takeover cannot starve the appends that keep its leases.
-  [[nodiscard]] virtual bool may_send_bulk(std::size_t bytes) = 0;
+  virtual void send(SeatId to, Traffic traffic, const seat::Message& message) = 0;
+  /// Whether the trunk has room for so many bytes now. Snapshots and repeats ask, so that they cannot starve
+  /// the appends.
+  [[nodiscard]] virtual bool admits(RelayId to, Traffic traffic, std::size_t bytes) = 0;
   /// An estimate, for use until the group has its own.
   [[nodiscard]] virtual Duration round_trip(RelayId relay) const = 0;
 };

@@ -24,9 +24,10 @@ void SnapshotSender::pump(Courier& courier, SeatId to, const seat::Heading& head
     if (acknowledged_[cursor_]) continue;
     const ByteView rest = ByteView{bytes_}.subspan(cursor_ * kPartBytes);
     const ByteView part = rest.first(std::min(rest.size(), kPartBytes));
-    if (!courier.may_send_bulk(part.size())) return;
-    courier.send(to, seat::SnapshotPart{heading, index_, static_cast<std::uint16_t>(cursor_),
-                                        static_cast<std::uint16_t>(acknowledged_.size()), part});
+    if (!courier.admits(to.relay, Traffic::kBulk, part.size())) return;
+    courier.send(to, Traffic::kBulk,
+                 seat::SnapshotPart{heading, index_, static_cast<std::uint16_t>(cursor_),
+                                    static_cast<std::uint16_t>(acknowledged_.size()), part});
   }
   cursor_ = 0;
   resume_at_ = now + patience;

@@ -28,7 +28,7 @@ Link* displaced_by(const Hello& hello, TicketNumber ticket, const std::vector<Li
 }  // namespace
 
 void Links::welcome(const Hello& hello, const Secret& player_key, TicketNumber ticket, const Address& from,
-                    Room* room, std::vector<Link*>& siblings, Instant now) {
+                    LocalMatch* local, std::vector<Link*>& siblings, Instant now) {
   const auto repeated = std::ranges::find_if(siblings, [&](const Link* sibling) {
     return sibling->hello.player == hello.player && sibling->hello.nonce == hello.nonce &&
            sibling->address == from && sibling->ticket == ticket;
@@ -36,7 +36,7 @@ void Links::welcome(const Hello& hello, const Secret& player_key, TicketNumber t
   Link* link = repeated != siblings.end() ? *repeated : nullptr;
   if (link == nullptr) {
     if (Link* const surplus = displaced_by(hello, ticket, siblings)) close(*surplus, siblings);
-    link = open(hello, player_key, from, room, now);
+    link = open(hello, player_key, from, local, now);
     if (link == nullptr) return;
     link->ticket = ticket;
     siblings.push_back(link);
@@ -48,7 +48,7 @@ void Links::pong(const Hello& hello, const Secret& player_key, const Address& fr
   outlet_.send(from, write_welcome({.tag = hello.tag}, hello, player_key));
 }
 
-Link* Links::open(const Hello& hello, const Secret& player_key, const Address& from, Room* room,
+Link* Links::open(const Hello& hello, const Secret& player_key, const Address& from, LocalMatch* local,
                   Instant now) {
   if (free_slots_.empty()) {
     if (slots_.size() == kCountMax) return nullptr;
@@ -63,7 +63,7 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
   Welcome welcome{hello.tag,
                   static_cast<std::uint32_t>((random_() * kCountMax + slot) % kSpectatorBit) | handle_bit_};
   random_.fill(welcome.nonce);
-  auto link = std::make_unique<Link>(Link{.room = room,
+  auto link = std::make_unique<Link>(Link{.local = local,
                                           .handle = welcome.handle,
                                           .address = from,
                                           .heard = now,
@@ -71,7 +71,7 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
                                           .opener = Opener(up_key(player_key, hello, welcome)),
                                           .sealer = Sealer(down_key(player_key, hello, welcome)),
                                           .nonce = welcome.nonce});
-  slots_[slot] = {std::move(link), room, welcome.handle, hello.player};
+  slots_[slot] = {std::move(link), local, welcome.handle, hello.player};
   return slots_[slot].link.get();
 }
 

@@ -13,10 +13,10 @@
 namespace tw {
 
 /// Whatever the shard keeps for one match.
-struct Room;
+struct LocalMatch;
 
 struct Link {
-  Room* room = nullptr;
+  LocalMatch* local = nullptr;
   std::uint32_t handle = 0;
   std::uint32_t split_messages = 0;
   Address address;      ///< Proven by the handshake, or by a challenge since.
@@ -48,16 +48,16 @@ class Links {
   Links(const Secret& seed, Outlet& outlet, std::uint32_t handle_bit = 0)
       : random_(seed), outlet_(outlet), handle_bit_(handle_bit) {}
 
-  /// Answers an authentic Hello. `siblings` are the room's links, to which a new one may be added.
+  /// Answers an authentic Hello. `siblings` are the match's links, to which a new one may be added.
   void welcome(const Hello& hello, const Secret& player_key, TicketNumber ticket, const Address& from,
-               Room* room, std::vector<Link*>& siblings, Instant now);
+               LocalMatch* local, std::vector<Link*>& siblings, Instant now);
   /// Answers the Hello of a ping ticket, and remembers nothing.
   void pong(const Hello& hello, const Secret& player_key, const Address& from);
 
   /// Enough to sort a datagram by, without a trip to its link.
   struct Slot {
     std::unique_ptr<Link> link;
-    Room* room = nullptr;
+    LocalMatch* local = nullptr;
     std::uint32_t handle = 0;
     PlayerIndex player = 0;
   };
@@ -101,7 +101,8 @@ class Links {
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
-  Link* open(const Hello& hello, const Secret& player_key, const Address& from, Room* room, Instant now);
+  Link* open(const Hello& hello, const Secret& player_key, const Address& from, LocalMatch* local,
+             Instant now);
   void send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after);
 
   Random random_;

@@ -9,7 +9,7 @@
 
 namespace tw {
 
-/// It counts only if its seat's room is still scheduled for it.
+/// It counts only if its seat's match is still scheduled for it.
 struct Appointment {
   Instant when;
   SeatToken seat;

@@ -16,9 +16,9 @@ Kind accession_of(const Log& log) {
 
 }  // namespace
 
-Authority::Authority(Commons& commons, const Charter& charter, Group& group, Inheritance inheritance,
+Authority::Authority(ShardContext& context, const Charter& charter, Group& group, Inheritance inheritance,
                      CommittedState& state, const Moment& moment)
-    : commons_(commons),
+    : context_(context),
       charter_(charter),
       group_(group),
       epoch_(group.epoch()),
@@ -29,12 +29,13 @@ Authority::Authority(Commons& commons, const Charter& charter, Group& group, Inh
       referee_(*charter.game, std::move(inheritance.replica),
                accession_ == Kind::kTookOver ? Referee::Succession::kTakeover : Referee::Succession::kOrderly,
                inheritance.clock, moment.heard_until),
-      sessions_(referee_, charter.id, charter.spec.setup, epoch_, commons.post, commons.scratch, moment.now),
-      tally_(commons.counters, charter.id, epoch_, moment.now),
+      sessions_(referee_, charter.id, charter.spec.setup, epoch_, context.egress, context.scratch,
+                moment.now),
+      tally_(context.counters, charter.id, epoch_, moment.now),
       last_due_(referee_.clock().tick_at(moment.heard_until)),
       last_frame_(last_due_),
       state_(state),
-      steward_(commons, charter.id, charter.spec, group, moment.now),
+      steward_(context, charter.id, charter.spec, group, moment.now),
       next_measurements_(moment.now) {
   for (const KeptInputs& kept : inheritance.kept) sessions_.adopt(kept);
   write_record(moment);
@@ -43,8 +44,8 @@ Authority::Authority(Commons& commons, const Charter& charter, Group& group, Inh
 
 void Authority::leave_office(Instant now) {
   state_.leave_office();
-  tally_.report(commons_.host, now);
-  commons_.host.report(report::NotLeading{charter_.id});
+  tally_.report(context_.host, now);
+  context_.host.report(report::NotLeading{charter_.id});
   if (!done_ && !group_.resignation().heir) announce(Kind::kSteppedDown, kNoRelay, now);
 }
 
@@ -57,7 +58,7 @@ void Authority::tick(const Moment& moment) {
   } else if (moment.now - leader().last_append() >= kHeartbeatPeriod) {
     leader().append(Record::Kind::kPlay, {}, moment.now);
   }
-  tally_.report_if_due(commons_.host, moment.now);
+  tally_.report_if_due(context_.host, moment.now);
   supply_snapshot(moment.now);
   if (serving_since_ && (moment.now >= next_duties_ || steward_.stumbles(moment.now)))
     attend_to_duties(moment);
@@ -85,7 +86,7 @@ void Authority::make_frame(const Moment& moment) {
   tally_.stepped(ticks, progress.steps, progress.replayed);
   tally_.late(doubted + ticks - 1, clock.due(first - doubted));
   if (sessions_.published() == last_due_) {
-    commons_.departures.push_back({group_.self().token, clock.due(last_due_)});
+    context_.departures.push_back({group_.self().token, clock.due(last_due_)});
   } else if (referee_.gate().publishable(last_due_) < last_due_) {
     tally_.gated(clock.due(last_due_));
   } else {
@@ -136,16 +137,16 @@ void Authority::publish(bool again) {
   if (head <= sessions_.published() && !repeats) return;
 
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
-  const Instant now = commons_.host.now();
+  const Instant now = context_.host.now();
   const Instant lease_end = leader().lease_end();
   if (now >= lease_end) return;
-  pace.sent(sessions_.publish({head, pace.stride, commons_.one_path, lease_end, leader().is_losing_much(now)},
+  pace.sent(sessions_.publish({head, pace.stride, context_.one_path, lease_end, leader().is_losing_much(now)},
                               now));
 }
 
 void Authority::supply_snapshot(Instant now) {
-  if (!leader().wants_snapshot() || !commons_.bulk.take(kBulkRate, now, kSnapshotPriceBytes)) return;
-  ++commons_.counters.snapshots_sent;
+  if (!leader().wants_snapshot() || !context_.bulk.take(kBulkRate, now, kSnapshotPriceBytes)) return;
+  ++context_.counters.snapshots_sent;
   leader().send_snapshot(state_.snapshot(), now);
 }
 

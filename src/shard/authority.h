@@ -19,7 +19,7 @@ class Authority {
   };
 
   /// Writes the epoch's first record. It keeps `state` close behind the log's commits.
-  Authority(Commons& commons, const Charter& charter, Group& group, Inheritance inheritance,
+  Authority(ShardContext& context, const Charter& charter, Group& group, Inheritance inheritance,
             CommittedState& state, const Moment& moment);
 
   /// The last call.
@@ -99,7 +99,7 @@ class Authority {
   };
   void answer_orders();
 
-  Commons& commons_;
+  ShardContext& context_;
   const Charter& charter_;
   Group& group_;
   Epoch epoch_;

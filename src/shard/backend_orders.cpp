@@ -32,7 +32,7 @@ void Authority::answer_orders() {
                                             &OwedAnswer::decided_after);
   for (auto owed = answers_owed_.begin(); owed != end; ++owed) {
     owed->answer.seats = whereabouts().seats;
-    commons_.host.report(std::move(owed->answer));
+    context_.host.report(std::move(owed->answer));
   }
   answers_owed_.erase(answers_owed_.begin(), end);
 }

@@ -48,7 +48,7 @@ bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
   if (!replay(replica_, index_, through)) return false;
   index_ = through;
   if (was_fit && !replica_.fit) {
-    commons_.host.report(
+    context_.host.report(
         report::Activity{report::Activity::Kind::kNondeterminism, now, charter_.id, group_.epoch()});
   }
   return index_ < log().committed();
@@ -69,9 +69,9 @@ bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) 
   for (LogIndex index = after + 1; index <= through && !broken_; ++index) {
     const Record record = log().record(index);
     if (record.kind != Record::Kind::kPlay || record.payload.empty()) continue;
-    commons_.post.lookahead.sip();
+    context_.egress.lookahead.sip();
     const std::optional<std::int64_t> steps = replica.replay(*charter_.game, record.payload);
-    commons_.counters.standby_steps += steps.value_or(0);
+    context_.counters.standby_steps += steps.value_or(0);
     broken_ = !steps;
   }
   return !broken_;

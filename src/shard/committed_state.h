@@ -4,7 +4,7 @@
 #include "group/group.h"
 #include "match/referee.h"
 #include "shard/charter.h"
-#include "shard/commons.h"
+#include "shard/context.h"
 
 namespace tw {
 
@@ -13,8 +13,8 @@ namespace tw {
 class CommittedState {
  public:
   /// Empty until found() or adopt(). The latter fills in the charter's spec.
-  CommittedState(Commons& commons, Charter& charter, const Group& group)
-      : commons_(commons), charter_(charter), group_(group) {}
+  CommittedState(ShardContext& context, Charter& charter, const Group& group)
+      : context_(context), charter_(charter), group_(group) {}
 
   /// The start of a new match, whose spec is in the charter.
   void found(Bytes state);
@@ -62,7 +62,7 @@ class CommittedState {
   /// False if a record is malformed.
   [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
 
-  Commons& commons_;
+  ShardContext& context_;
   Charter& charter_;
   const Group& group_;
   LogIndex index_;

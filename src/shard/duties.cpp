@@ -24,8 +24,8 @@ constexpr Duration kLingerMax = 3s;
 void Authority::begin_serving(Instant now) {
   serving_since_ = now;
   if (referee_.needs_heir()) steward_.await_a_fit_seat(now);
-  commons_.counters.takeovers += accession_ == Kind::kTookOver ? 1 : 0;
-  commons_.counters.handoffs += accession_ == Kind::kInherited ? 1 : 0;
+  context_.counters.takeovers += accession_ == Kind::kTookOver ? 1 : 0;
+  context_.counters.handoffs += accession_ == Kind::kInherited ? 1 : 0;
   announce(accession_, accession_ == Kind::kBorn ? kNoRelay : predecessor_, now);
   if (accession_ == Kind::kInherited && group_.resignation().lost_players) {
     steward_.avoid(predecessor_, now + kAvoidUnreachable);
@@ -42,7 +42,7 @@ void Authority::attend_to_duties(const Moment& moment) {
   if (routes_owed_ > 0) {
     --routes_owed_;
     sessions_.tell_all(
-        commons_.route(charter_.id, epoch_, reported_.revision, group_.self().relay, reported_.seats), now);
+        context_.route(charter_.id, epoch_, reported_.revision, group_.self().relay, reported_.seats), now);
   }
   if (now >= next_measurements_) {
     next_measurements_ = now + kMeasurementPeriod;
@@ -51,7 +51,7 @@ void Authority::attend_to_duties(const Moment& moment) {
   if (referee_.gate().committed().concluded) see_to_the_end(now);
 
   const bool urgent = !steward_.whole() || routes_owed_ > 0 || referee_.ledger().ending() ||
-                      commons_.draining || all_indirect_.is_on() || referee_.aborted();
+                      context_.draining || all_indirect_.is_on() || referee_.aborted();
   next_duties_ = now + (urgent ? kUrgentDutiesPeriod : kDutiesPeriod);
   if (!saved_at_) consider_leaving(moment);
 }
@@ -85,7 +85,7 @@ void Authority::report_whereabouts(Instant now) {
   }
   reported_ = whereabouts();
   next_refresh_ = now + report::kRefreshPeriod - 2 * kDutiesPeriod;
-  commons_.host.report(report::Leading{reported_});
+  context_.host.report(report::Leading{reported_});
 }
 
 void Authority::see_to_the_end(Instant now) {
@@ -100,7 +100,7 @@ void Authority::see_to_the_end(Instant now) {
       announce(Kind::kGameFault, kNoRelay, now);
     }
     next_finished_ = now + kFinishedPeriod;
-    commons_.host.report(report::Finished{result_of(charter_.id, charter_.spec, *charter_.game, ledger)});
+    context_.host.report(report::Finished{result_of(charter_.id, charter_.spec, *charter_.game, ledger)});
   }
 }
 
@@ -112,7 +112,7 @@ void Authority::saved(Instant now) {
 }
 
 void Authority::announce(Kind kind, RelayId other, Instant now) {
-  commons_.host.report(report::Activity{kind, now, charter_.id, epoch_, other});
+  context_.host.report(report::Activity{kind, now, charter_.id, epoch_, other});
 }
 
 report::Details::Live Authority::details() const {

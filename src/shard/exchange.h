@@ -201,6 +201,11 @@ struct Obeyed {
 /// Every kLoadPeriod.
 struct Load {
   double busy = 0;  ///< The share of recent time that its thread worked, as the shell measured it.
+  /// What it would ask of the relay's link if it gave nothing up, as a share of its part of what that link
+  /// was found or set to carry. It may exceed 1, and is 0 while no limit is known.
+  double link_share = 0;
+  std::uint64_t link_limit_bytes_per_s = 0;  ///< That part, with IP and UDP headers. 0 while none is known.
+  Duration link_queueing{};                  ///< The delay that all its paths have in common just now.
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.

@@ -63,7 +63,7 @@ void Governor::thin_inputs(Duration period) {
                         : least_behind_ < kBehindMax / 2 ? kThickeningStep
                                                          : 0;
   const double kept = std::clamp(inputs_kept_ + change, kInputsKeptMin, 1.0);
-  if (std::exchange(inputs_kept_, kept) != kept) commons_.host.thin_inputs(1 - kept);
+  if (std::exchange(inputs_kept_, kept) != kept) context_.host.thin_inputs(1 - kept);
   reading_ = {};
   least_behind_ = Duration::max();
 }
@@ -76,10 +76,10 @@ void Governor::account(const Turn& turn, Instant now) {
   if (period < report::kLoadPeriod) return;
   thin_inputs(period);
 
-  ShardCounters& counters = commons_.counters;
-  counters.player_datagrams_out = commons_.post.links.datagrams_sent();
-  counters.player_bytes_out = commons_.post.links.bytes_sent();
-  counters.trunk_bytes_out = commons_.post.trunks.bytes_sent();
+  ShardCounters& counters = context_.counters;
+  counters.player_datagrams_out = context_.egress.links.datagrams_sent();
+  counters.player_bytes_out = context_.egress.links.bytes_sent();
+  counters.trunk_bytes_out = context_.egress.trunks.bytes_sent();
   const double egress = static_cast<double>(counters.player_bytes_out - bytes_before_) / seconds(period);
   const double busy = std::clamp(1 - seconds(slept_) / seconds(period), 0.0, 1.0);
   period_start_ = now;
@@ -111,8 +111,10 @@ void Governor::account(const Turn& turn, Instant now) {
     egress_beyond_ += (unslowed(egress_pressure, egress_share) - egress_demand - egress_beyond_) / 8;
     egress_demand += egress_beyond_;
   }
-  commons_.one_path = std::max(busy_ / kBusyMax, egress_pressure) > kOnePathFrom;
+  context_.one_path = std::max(busy_ / kBusyMax, egress_pressure) > kOnePathFrom;
   load.busy = std::clamp(egress_pressure * kBusyMax, busy_, 1.0);  // So that admission heeds the budget too.
+  load.link_share = egress_demand;
+  load.link_limit_bytes_per_s = static_cast<std::uint64_t>(egress_budget_);
   const bool punctual = std::exchange(late_before_, counters.late_ticks) == counters.late_ticks;
   const double time_tolerated = punctual && load.slowed == 0 ? kBusyMaxIfPunctual / kBusyMax : 1;
   const double egress_tolerated = load.slowed > 0 ? kRelievedAt : 1;
@@ -121,14 +123,14 @@ void Governor::account(const Turn& turn, Instant now) {
   } else {
     set_strides(time_demand_, time_tolerated, time_share);
   }
-  commons_.host.report(std::move(load));
+  context_.host.report(std::move(load));
 }
 
 void Governor::take_stock(report::Load& load) {
   led_.clear();
   beat_costs_ = {};
   Duration total{};
-  rooms_.for_each_seat([&](Seat& seat) {
+  matches_.for_each_seat([&](Seat& seat) {
     if (Authority* const match = seat.authority()) {
       led_.push_back(match);
       load.leading_unjoined += seat.unjoined_share();

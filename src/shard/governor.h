@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "shard/rooms.h"
+#include "shard/match_table.h"
 
 namespace tw {
 
@@ -13,9 +13,9 @@ namespace tw {
 /// thinned: each repeats the inputs of those before it.
 class Governor {
  public:
-  Governor(Commons& commons, Rooms& rooms, std::uint64_t egress_bytes_per_s, Instant now)
-      : commons_(commons),
-        rooms_(rooms),
+  Governor(ShardContext& context, MatchTable& matches, std::uint64_t egress_bytes_per_s, Instant now)
+      : context_(context),
+        matches_(matches),
         egress_budget_(static_cast<double>(egress_bytes_per_s)),
         period_start_(now) {}
 
@@ -41,8 +41,8 @@ class Governor {
   /// What the pressure would be if no match were slowed.
   [[nodiscard]] double unslowed(double pressure, const auto& share) const;
 
-  Commons& commons_;
-  Rooms& rooms_;
+  ShardContext& context_;
+  MatchTable& matches_;
   double egress_budget_;
   bool last_period_was_long_ = false;
   Instant period_start_;

@@ -2,18 +2,18 @@
 #pragma once
 
 #include "protocol/ticket.h"
-#include "shard/rooms.h"
+#include "shard/match_table.h"
 #include "spectate/gallery.h"
 
 namespace tw {
 
 class Grandstand final : spectate::Venue {
  public:
-  Grandstand(Commons& commons, Rooms& rooms, const Secret& seed, std::uint64_t egress_bytes_per_s)
-      : gallery(*this, commons.host, commons.counters.spectating, derive(seed, "spectators"),
+  Grandstand(ShardContext& context, MatchTable& matches, const Secret& seed, std::uint64_t egress_bytes_per_s)
+      : gallery(*this, context.host, context.counters.spectating, derive(seed, "spectators"),
                 egress_bytes_per_s),
-        commons_(commons),
-        rooms_(rooms) {}
+        context_(context),
+        matches_(matches) {}
 
   /// By the top bit of an Up's handle, or a Hello's player.
   static bool is_for_spectators(ByteView datagram) {
@@ -34,31 +34,31 @@ class Grandstand final : spectate::Venue {
   /// Works until `deadline` at the latest. Its time is not load: the shard can have it back at any moment.
   spectate::Gallery::Worked run(Instant deadline, Duration slept) {
     if (gallery.idle()) return {};
-    return gallery.run({deadline, slept, commons_.post.links.bytes_sent()});
+    return gallery.run({deadline, slept, context_.egress.links.bytes_sent()});
   }
 
   spectate::Gallery gallery;
 
  private:
-  Instant now() override { return commons_.host.now(); }
-  void flush() override { commons_.host.flush(); }
+  Instant now() override { return context_.host.now(); }
+  void flush() override { context_.host.flush(); }
   void send(RelayId to, const MatchId& match, ByteView letter) override {
-    commons_.post.send(to, match, between::Spectating{letter});
+    context_.egress.send(to, match, Traffic::kBulk, between::Spectating{letter});
   }
-  void seek(const MatchId& match) override { commons_.host.report(report::Seeking{match}); }
+  void seek(const MatchId& match) override { context_.host.report(report::Seeking{match}); }
 
-  [[nodiscard]] const MeshView& view() const override { return *commons_.view; }
-  [[nodiscard]] bool draining() const override { return commons_.draining; }
+  [[nodiscard]] const MeshView& view() const override { return *context_.view; }
+  [[nodiscard]] bool draining() const override { return context_.draining; }
   [[nodiscard]] std::shared_ptr<const Game> game(const GameVersion& version) const override {
-    return commons_.game(version);
+    return context_.game(version);
   }
   [[nodiscard]] std::optional<spectate::SeatView> seat(const MatchId& match) override {
-    const Room* const room = rooms_.find(match);
-    return room != nullptr && room->seat ? room->seat->committed() : std::nullopt;
+    const LocalMatch* const local = matches_.find(match);
+    return local != nullptr && local->seat ? local->seat->committed() : std::nullopt;
   }
 
-  Commons& commons_;
-  Rooms& rooms_;
+  ShardContext& context_;
+  MatchTable& matches_;
 };
 
 }  // namespace tw

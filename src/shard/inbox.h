@@ -29,7 +29,7 @@ class Inbox {
   static constexpr std::size_t kLetterBytesMax = 255;
   static constexpr std::size_t kLettersMax = 48;
 
-  /// Whether the room's authority can wait for its mail just now.
+  /// Whether the match's authority can wait for its mail just now.
   bool open = false;
 
   /// False if it must be handled at once, after everything that is here.

@@ -69,13 +69,13 @@ bool Authority::leave_if_far_behind(Instant now) {
 }
 
 bool Authority::end_if_heirless(Instant now) {
-  if (heirless_.note(commons_.draining && leader().stands_alone(), now) <= kHeirlessDrainMax) return false;
+  if (heirless_.note(context_.draining && leader().stands_alone(), now) <= kHeirlessDrainMax) return false;
   referee_.abort(EndReason::kNondeterministic);
   return true;
 }
 
 bool Authority::leave_if_draining(Instant now) {
-  if (!commons_.draining) return false;
+  if (!context_.draining) return false;
   hand_off_at_a_good_moment(steward_.heir(now), false, now);
   return true;
 }
@@ -121,7 +121,7 @@ void Authority::hand_off(SeatId heir, bool lost_players, Instant now) {
   if (!referee_.aborted()) leader().append(Record::Kind::kHandoff, {}, now);
   announce(report::Activity::Kind::kHandingOff, heir.relay, now);
   sessions_.tell_all(
-      commons_.route(charter_.id, epoch_, group_.log().last().value, heir.relay, reported_.seats), now);
+      context_.route(charter_.id, epoch_, group_.log().last().value, heir.relay, reported_.seats), now);
   group_.resign(heir, lost_players, now);
 }
 

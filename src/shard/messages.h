@@ -37,19 +37,12 @@ struct Reply {
 struct Up {
   MatchId match;
   PlayerIndex player = 0;
+  TicketNumber ticket = 0;  ///< Whose key opened the link.
   ConnectionId connection{};
   std::uint32_t handle = 0;
   ByteView message;
 
-  void fields(auto& io) { io(match, player, Fixed<8>(connection), Fixed<4>(handle), Rest{message}); }
-};
-
-/// The same, from a link that was opened with any but the player's first ticket.
-struct UpOnTicket {
-  TicketNumber ticket = 0;
-  Up up;
-
-  void fields(auto& io) { io(ticket, up); }
+  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), Rest{message}); }
 };
 
 /// One down::Message in a Down. Its first part may be one that an earlier item carried.
@@ -77,6 +70,6 @@ struct Spectating {
   void fields(auto& io) { io(Rest{letter}); }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down, UpOnTicket, Spectating>;
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating>;
 
 }  // namespace tw::between

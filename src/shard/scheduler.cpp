@@ -22,9 +22,9 @@ constexpr Duration kPatienceAfterStall = 60ms;
 }  // namespace
 
 void Scheduler::read_clock() {
-  const Instant before = std::exchange(moment_.now, commons_.host.now());
+  const Instant before = std::exchange(moment_.now, context_.host.now());
   if (moment_.now - before > kStall) moment_.patient_until = moment_.now + kPatienceAfterStall;
-  if (moment_.now - before > 1s) commons_.awake_since = moment_.now;
+  if (moment_.now - before > 1s) context_.awake_since = moment_.now;
 }
 
 void Scheduler::run(Instant heard_until, Duration reading) {
@@ -40,14 +40,14 @@ void Scheduler::run(Instant heard_until, Duration reading) {
 
 /// Fetches what is left of the seat whose turn it is, and starts on those next in line.
 void Scheduler::look_ahead(const auto& line) {
-  Lookahead& lookahead = commons_.post.lookahead;
+  Lookahead& lookahead = context_.egress.lookahead;
   lookahead.finish();
-  const Room* const next = !line.empty() ? rooms_.find(line[0].seat) : nullptr;
+  const LocalMatch* const next = !line.empty() ? matches_.find(line[0].seat) : nullptr;
   if (next != nullptr && (next->queued || !next->stormy))
     lookahead.aim(next->footprint, next->inbox.contents());
-  if (const Room* const after = line.size() > 1 ? rooms_.find(line[1].seat) : nullptr)
+  if (const LocalMatch* const after = line.size() > 1 ? matches_.find(line[1].seat) : nullptr)
     prefetch_object(*after);
-  if (line.size() > 2) rooms_.prefetch(line[2].seat);
+  if (line.size() > 2) matches_.prefetch(line[2].seat);
 }
 
 void Scheduler::run_due(Duration reading) {
@@ -57,15 +57,15 @@ void Scheduler::run_due(Duration reading) {
   while (!agenda_.line().empty() && moment_.now < slice_end) {
     const Appointment appointment = agenda_.serve();
     look_ahead(agenda_.line());
-    Room* const room = rooms_.find(appointment.seat);
-    if (room == nullptr || room->scheduled != appointment.when) continue;
-    room->scheduled = kNever;
+    LocalMatch* const local = matches_.find(appointment.seat);
+    if (local == nullptr || local->scheduled != appointment.when) continue;
+    local->scheduled = kNever;
     note_lag(appointment.when);
-    const Authority* const authority = room->seat->authority();
-    if (authority != nullptr && room->stormy) {
-      wait_for_spare_time(*room);
+    const Authority* const authority = local->seat->authority();
+    if (authority != nullptr && local->stormy) {
+      wait_for_spare_time(*local);
     } else {
-      run_seat(*room);
+      run_seat(*local);
     }
   }
 }
@@ -81,67 +81,67 @@ void Scheduler::run_waiting(Duration fair_share) {
     const Appointment waiter = waiting_.front();
     waiting_.pop_front();
     look_ahead(waiting_);
-    Room* const room = rooms_.find(waiter.seat);
-    if (room == nullptr) continue;
-    room->queued = false;
-    if (room->seat->authority() != nullptr) note_lag(waiter.when);
-    for (std::int64_t records = 0; records < kRecordsPerSlice && room->seat->catch_up(kRecordsPerLook);
+    LocalMatch* const local = matches_.find(waiter.seat);
+    if (local == nullptr) continue;
+    local->queued = false;
+    if (local->seat->authority() != nullptr) note_lag(waiter.when);
+    for (std::int64_t records = 0; records < kRecordsPerSlice && local->seat->catch_up(kRecordsPerLook);
          records += kRecordsPerLook) {
       read_clock();
       if (moment_.now >= slice_end) break;
     }
-    run_seat(*room);
+    run_seat(*local);
   } while (!waiting_.empty() && moment_.now < slice_end);
   flush();
 }
 
 /// A pause of over a second was no load, and says nothing of the next few.
 void Scheduler::note_lag(Instant due) {
-  const Duration lag = moment_.now - std::max(due, commons_.awake_since);
+  const Duration lag = moment_.now - std::max(due, context_.awake_since);
   if (lag <= kDelayOrdinary) return;
   lag_.note(lag, moment_.now);
   moment_.lag = lag_.at(moment_.now);
 }
 
-void Scheduler::run_seat(Room& room) {
+void Scheduler::run_seat(LocalMatch& local) {
   const Instant start = moment_.now;
-  doorway_.empty_inbox(room);
-  room.seat->run(moment_);
+  ingress_.empty_inbox(local);
+  local.seat->run(moment_);
   read_clock();
-  if (Authority* const authority = room.seat->authority()) {
+  if (Authority* const authority = local.seat->authority()) {
     authority->pace.charge(moment_.now - start);
-    room.stormy = authority->pace.stormy();
+    local.stormy = authority->pace.stormy();
   } else {
-    Doorway::count_linked_players(room, moment_.now);
+    Ingress::count_linked_players(local, moment_.now);
   }
-  tend(room);
-  if (moment_.now - flushed_ > kFlushPeriod && !commons_.departures.empty()) flush_frames();
+  tend(local);
+  if (moment_.now - flushed_ > kFlushPeriod && !context_.departures.empty()) flush_frames();
 }
 
-void Scheduler::tend(Room& room) {
-  Seat& seat = *room.seat;
+void Scheduler::tend(LocalMatch& local) {
+  Seat& seat = *local.seat;
   if (seat.finished(moment_.now)) {
     seat.leave(moment_.now);
-    return rooms_.remove_seat(room);
+    return matches_.remove_seat(local);
   }
-  room.trace(commons_.post.links);
-  room.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
-  if (seat.is_behind()) wait_for_spare_time(room);
+  local.trace(context_.egress.links);
+  local.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
+  if (seat.is_behind()) wait_for_spare_time(local);
   // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
   const Instant when = std::max(seat.next_run(), moment_.heard_until + 1ns);
-  if (when >= room.scheduled || (room.queued && seat.authority() != nullptr)) return;
-  room.scheduled = when;
+  if (when >= local.scheduled || (local.queued && seat.authority() != nullptr)) return;
+  local.scheduled = when;
   agenda_.add({when, seat.group().self().token, seat.authority() != nullptr});
 }
 
-void Scheduler::wait_for_spare_time(Room& room) {
-  if (!std::exchange(room.queued, true)) waiting_.push_back({moment_.now, room.seat->group().self().token});
+void Scheduler::wait_for_spare_time(LocalMatch& local) {
+  if (!std::exchange(local.queued, true)) waiting_.push_back({moment_.now, local.seat->group().self().token});
 }
 
 /// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.
 void Scheduler::flush() {
   if (waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod) {
-    commons_.post.trunks.flush();
+    context_.egress.trunks.flush(moment_.now);
     trunks_flushed_ = moment_.now;
   }
   flush_frames();
@@ -150,8 +150,8 @@ void Scheduler::flush() {
 void Scheduler::flush_frames() {
   // A frame may wait until the beat after it was due, which leaves another beat before it is late.
   Instant due = moment_.now;
-  for (const Commons::Departure& departure : commons_.departures) due = std::min(due, departure.due);
-  commons_.host.flush_by(on_the_beat(due + 10us));  // Ticks and beats round differently.
+  for (const ShardContext::Departure& departure : context_.departures) due = std::min(due, departure.due);
+  context_.host.flush_by(on_the_beat(due + 10us));  // Ticks and beats round differently.
   read_clock();
   flushed_ = moment_.now;
   judge_departures();
@@ -159,15 +159,15 @@ void Scheduler::flush_frames() {
 
 /// Frames that waited together are all judged by the last to leave.
 void Scheduler::judge_departures() {
-  const Instant left = std::max(flushed_, commons_.host.waited_until());
+  const Instant left = std::max(flushed_, context_.host.waited_until());
   if (left == kNever) return;
-  for (const Commons::Departure& departure : commons_.departures) {
+  for (const ShardContext::Departure& departure : context_.departures) {
     if (left - departure.due <= Tally::kLateAfter) continue;
-    Room* const room = rooms_.find(departure.seat);
-    if (room != nullptr && room->seat->authority() != nullptr)
-      room->seat->authority()->left_late(departure.due);
+    LocalMatch* const local = matches_.find(departure.seat);
+    if (local != nullptr && local->seat->authority() != nullptr)
+      local->seat->authority()->left_late(departure.due);
   }
-  commons_.departures.clear();
+  context_.departures.clear();
 }
 
 }  // namespace tw

@@ -5,7 +5,7 @@
 
 #include "base/recent_peak.h"
 #include "shard/agenda.h"
-#include "shard/doorway.h"
+#include "shard/ingress.h"
 
 namespace tw {
 
@@ -14,8 +14,8 @@ namespace tw {
 class Scheduler {
  public:
   /// It keeps `moment` up to date.
-  Scheduler(Commons& commons, Rooms& rooms, Doorway& doorway, Moment& moment)
-      : commons_(commons), rooms_(rooms), doorway_(doorway), moment_(moment) {}
+  Scheduler(ShardContext& context, MatchTable& matches, Ingress& ingress, Moment& moment)
+      : context_(context), matches_(matches), ingress_(ingress), moment_(moment) {}
 
   void read_clock();
 
@@ -23,7 +23,7 @@ class Scheduler {
   void run(Instant heard_until, Duration reading);
 
   /// After anything that a seat has done: puts it where it now belongs, or ends it.
-  void tend(Room& room);
+  void tend(LocalMatch& local);
 
   /// The earliest appointment that has not been kept, or kNever.
   [[nodiscard]] Instant next_due() const { return agenda_.next(); }
@@ -35,15 +35,15 @@ class Scheduler {
   void run_waiting(Duration fair_share);
   void look_ahead(const auto& line);
   void note_lag(Instant due);
-  void run_seat(Room& room);
-  void wait_for_spare_time(Room& room);
+  void run_seat(LocalMatch& local);
+  void wait_for_spare_time(LocalMatch& local);
   void flush();
   void flush_frames();
   void judge_departures();
 
-  Commons& commons_;
-  Rooms& rooms_;
-  Doorway& doorway_;
+  ShardContext& context_;
+  MatchTable& matches_;
+  Ingress& ingress_;
   Moment& moment_;
   Agenda agenda_;
   std::deque<Appointment> waiting_;

@@ -8,15 +8,15 @@ constexpr Duration kClockCreep = 20us;
 
 }  // namespace
 
-Seat::Seat(Commons& commons, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
+Seat::Seat(ShardContext& context, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
            Instant now)
-    : commons_(commons),
+    : context_(context),
       match_(match),
-      group_({commons.view->self, token}, *this, now),
+      group_({context.view->self, token}, *this, now),
       now_(now),
       next_poll_(now),
       clock_{now, game->table().tick_rate},
-      state_(commons, charter_, group_),
+      state_(context, charter_, group_),
       charter_{.id = match, .game = std::move(game)} {}
 
 void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment) {
@@ -25,7 +25,7 @@ void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& mo
   state_.found(std::move(state));
   group_.condition.fit = true;
   group_.found(moment.now);
-  authority_ = std::make_unique<Authority>(commons_, charter_, group_,
+  authority_ = std::make_unique<Authority>(context_, charter_, group_,
                                            Authority::Inheritance{state_.replica(), clock}, state_, moment);
   start_tape();
 }
@@ -34,7 +34,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   if (state_.broken()) return;
   now_ = moment.now;
   const LogIndex last = group_.log().last();
-  group_.condition.leaving = commons_.draining || state_.is_overwhelmed();
+  group_.condition.leaving = context_.draining || state_.is_overwhelmed();
   if (const std::optional<Snapshot> snapshot = group_.receive(from, message, arrival, moment.now))
     adopt(*snapshot);
   leave_office_if_deposed();
@@ -66,7 +66,7 @@ void Seat::start_tape() {
   if (tape_ || state_.broken() || !recording::is_recorded(match_)) return;
   tape_ = std::make_unique<recording::Tape>(
       match_, recording::Opening::of(charter_.spec, *charter_.game), group_.log(), authority_ != nullptr,
-      [&host = commons_.host](recording::Cut cut) { host.report(std::move(cut)); });
+      [&host = context_.host](recording::Cut cut) { host.report(std::move(cut)); });
 }
 
 void Seat::trim_log() {
@@ -123,7 +123,7 @@ void Seat::take_office(const Moment& moment) {
     inheritance.clock = MatchClock::with(lately, on_the_beat(due - kHalfBeat), clock_.tick_rate);
   }
   authority_ =
-      std::make_unique<Authority>(commons_, charter_, group_, std::move(inheritance), state_, moment);
+      std::make_unique<Authority>(context_, charter_, group_, std::move(inheritance), state_, moment);
   kept_ = {};
 }
 
@@ -178,21 +178,22 @@ std::vector<RelayId> Seat::relays() const {
 down::Route Seat::route(Instant now) const {
   const Seating& seating = group_.log().seating();
   const bool resigned = group_.resignation().epoch == group_.epoch();
-  return commons_.route(charter_.id, group_.epoch(),
+  return context_.route(charter_.id, group_.epoch(),
                         (resigned ? group_.log().last() : seating.revision).value, group_.authority(now),
                         relays());
 }
 
-void Seat::send(SeatId to, const seat::Message& message) {
-  commons_.post.send(to, match_, message);
+void Seat::send(SeatId to, Traffic traffic, const seat::Message& message) {
+  context_.egress.send(to, match_, traffic, message);
 }
 
-bool Seat::may_send_bulk(std::size_t bytes) {
-  return commons_.bulk.take(kBulkRate, now_, static_cast<std::int64_t>(bytes));
+bool Seat::admits(RelayId to, Traffic traffic, std::size_t bytes) {
+  return context_.egress.admits(to, match_, traffic, bytes) &&
+         (traffic != Traffic::kBulk || context_.bulk.take(kBulkRate, now_, static_cast<std::int64_t>(bytes)));
 }
 
 Duration Seat::round_trip(RelayId relay) const {
-  return round_trip_to(*commons_.view, relay);
+  return round_trip_to(*context_.view, relay);
 }
 
 }  // namespace tw

@@ -13,7 +13,7 @@ namespace tw {
 class Seat final : private Courier {
  public:
   /// A seat that waits for its first snapshot.
-  Seat(Commons& commons, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
+  Seat(ShardContext& context, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
        Instant now);
 
   /// Makes this the first authority of a new match.
@@ -71,8 +71,8 @@ class Seat final : private Courier {
   void set_linked_players(std::uint8_t count) { group_.condition.linked_players = count; }
 
  private:
-  void send(SeatId to, const seat::Message& message) override;
-  bool may_send_bulk(std::size_t bytes) override;
+  void send(SeatId to, Traffic traffic, const seat::Message& message) override;
+  bool admits(RelayId to, Traffic traffic, std::size_t bytes) override;
   [[nodiscard]] Duration round_trip(RelayId relay) const override;
 
   [[nodiscard]] const Ledger& ledger() const {
@@ -91,7 +91,7 @@ class Seat final : private Courier {
   void take_office(const Moment& moment);
   void leave_office_if_deposed();
 
-  Commons& commons_;
+  ShardContext& context_;
   MatchId match_;
   Group group_;
   std::unique_ptr<Authority> authority_;   ///< While group_ has a leader.

@@ -26,7 +26,7 @@ bool Seat::adrift(Instant now) const {
 }
 
 Duration Seat::silence(Instant now) const {
-  return now - std::max(group_.in_touch_at(), commons_.awake_since);
+  return now - std::max(group_.in_touch_at(), context_.awake_since);
 }
 
 bool Seat::holds_up_drain(Instant now) const {
@@ -34,7 +34,7 @@ bool Seat::holds_up_drain(Instant now) const {
 }
 
 bool Seat::finished(Instant now) const {
-  if (state_.broken() || group_.dismissed() || (lodged_ && commons_.draining)) return true;
+  if (state_.broken() || group_.dismissed() || (lodged_ && context_.draining)) return true;
   if (authority_) return authority_->done();
   if (silence(now) <= kClosedWait) return false;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
@@ -48,14 +48,14 @@ void Seat::review_stay() {
   if (adrift(now_)) catch_up(group_.log().committed() - state_.index());  // No batch will fill now.
   const bool orphaned = silence(now_) > kOrphanedAfter;
   if (!std::exchange(orphaned_, orphaned) && orphaned)
-    commons_.host.report(report::Orphaned{match_, now_ - silence(now_)});
+    context_.host.report(report::Orphaned{match_, now_ - silence(now_)});
 
   if (state_.broken() || !state_.replica().ledger.outcome()) return;
   concluded_at_ = std::min(concluded_at_, now_);
   const bool overdue = now_ - concluded_at_ >= kUnsavedAfter;
   if (tape_ && (overdue || adrift(now_))) tape_->conclude(group_.log());
   if (!overdue) return;
-  commons_.host.report(
+  context_.host.report(
       report::Unsaved{result_of(match_, charter_.spec, *charter_.game, state_.replica().ledger), relays()});
 }
 

@@ -1,8 +1,8 @@
 #include "shard/shard.h"
 
-#include "shard/doorway.h"
 #include "shard/governor.h"
 #include "shard/grandstand.h"
+#include "shard/ingress.h"
 #include "shard/scheduler.h"
 
 namespace tw {
@@ -12,14 +12,14 @@ class Shard::Parts {
  public:
   Parts(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
         ShardHost& host)
-      : commons_{host, view, std::move(games),
-                 Post(view->mesh, {view->self, settings.port}, settings.seed, host)},
+      : context_{host, view, std::move(games),
+                 Egress(view->mesh, {view->self, settings.port}, settings.seed, host)},
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
-        doorway_(commons_, rooms_, moment_),
-        scheduler_(commons_, rooms_, doorway_, moment_),
-        governor_(commons_, rooms_, settings.egress_bytes_per_s, moment_.now),
-        grandstand_(commons_, rooms_, settings.seed, settings.egress_bytes_per_s) {}
+        ingress_(context_, matches_, moment_),
+        scheduler_(context_, matches_, ingress_, moment_),
+        governor_(context_, matches_, settings.egress_bytes_per_s, moment_.now),
+        grandstand_(context_, matches_, settings.seed, settings.egress_bytes_per_s) {}
 
   void obey(Order order);
   void receive(std::span<const Received> batch);
@@ -29,7 +29,7 @@ class Shard::Parts {
   /// One message in a trunk's datagram.
   struct Letter {
     between::Message message;
-    Room* room = nullptr;  ///< Only a hint.
+    LocalMatch* local = nullptr;  ///< Only a hint.
   };
 
   void found(order::Found order);
@@ -40,11 +40,11 @@ class Shard::Parts {
   Authority* authority_of(const MatchId& match);
   void describe(const order::Describe& question);
 
-  Commons commons_;
+  ShardContext context_;
   Random random_;
-  Rooms rooms_;
+  MatchTable matches_;
   Moment moment_;
-  Doorway doorway_;
+  Ingress ingress_;
   Scheduler scheduler_;
   Governor governor_;
   Grandstand grandstand_;
@@ -56,10 +56,10 @@ void Shard::Parts::obey(Order order) {
   scheduler_.read_clock();
   std::visit(Overloaded{
                  [&](order::UseView& use) {
-                   commons_.view = std::move(use.view);
-                   commons_.post.set_mesh(commons_.view->mesh);
+                   context_.view = std::move(use.view);
+                   context_.egress.set_mesh(context_.view->mesh);
                  },
-                 [&](order::UseGames& use) { commons_.games = std::move(use.games); },
+                 [&](order::UseGames& use) { context_.games = std::move(use.games); },
                  [&](order::Found& birth) { found(std::move(birth)); },
                  [&](const order::End& end) {
                    if (Authority* const authority = authority_of(end.match)) authority->end();
@@ -74,18 +74,18 @@ void Shard::Parts::obey(Order order) {
                    if (Seat* const seat = seat_of(lodged.match)) seat->lodged();
                  },
                  [&](const order::Sighting& sighting) {
-                   doorway_.relay_sighting(sighting);
+                   ingress_.relay_sighting(sighting);
                    grandstand_.hear(sighting);
                  },
-                 [&](const order::Drain& /*drain*/) { commons_.draining = true; },
+                 [&](const order::Drain& /*drain*/) { context_.draining = true; },
                  [&](const order::Describe& question) { describe(question); },
              },
              order);
 }
 
 Seat* Shard::Parts::seat_of(const MatchId& match) {
-  Room* const room = rooms_.find(match);
-  return room != nullptr && room->seat ? &*room->seat : nullptr;
+  LocalMatch* const local = matches_.find(match);
+  return local != nullptr && local->seat ? &*local->seat : nullptr;
 }
 
 Authority* Shard::Parts::authority_of(const MatchId& match) {
@@ -97,31 +97,31 @@ Authority* Shard::Parts::authority_of(const MatchId& match) {
 void Shard::Parts::describe(const order::Describe& question) {
   report::Details details{question.request};
   Seat* const seat = seat_of(question.match);
-  if (seat != nullptr && seat->authority() != nullptr && commons_.host.now() < seat->authority()->lease_end())
+  if (seat != nullptr && seat->authority() != nullptr && context_.host.now() < seat->authority()->lease_end())
     details.live = seat->authority()->details();
-  commons_.host.report(std::move(details));
+  context_.host.report(std::move(details));
 }
 
 void Shard::Parts::found(order::Found order) {
   const auto refuse = [&](std::string why, bool by_game = false) {
-    commons_.host.report(report::Stillborn{order.match, std::move(why), by_game});
+    context_.host.report(report::Stillborn{order.match, std::move(why), by_game});
   };
-  std::shared_ptr<const Game> game = commons_.game(order.spec.game);
+  std::shared_ptr<const Game> game = context_.game(order.spec.game);
   if (!game) return refuse("the relay does not have this version of the game");
   Bytes state;
   if (std::optional<std::string> complaint = game->init(order.spec.setup, state))
     return refuse(*std::move(complaint), true);
-  Room* const room = rooms_.find_or_add(order.match);
-  if (room == nullptr || room->seat) return refuse("the relay has no room for the match");
+  LocalMatch* const local = matches_.find_or_add(order.match);
+  if (local == nullptr || local->seat) return refuse("the relay has no room for the match");
 
   const MatchClock clock = governor_.clock_for_new_match(game->table().tick_rate, moment_.now);
-  rooms_.add_seat(*room, commons_, std::move(game), random_, moment_.now)
+  matches_.add_seat(*local, context_, std::move(game), random_, moment_.now)
       .found(std::move(order.spec), std::move(state), clock, moment_);
-  scheduler_.tend(*room);
+  scheduler_.tend(*local);
 }
 
 void Shard::Parts::receive(std::span<const Received> batch) {
-  doorway_.expect(batch);
+  ingress_.expect(batch);
   for (const Received& datagram : batch) {
     if (Grandstand::is_for_spectators(datagram.bytes)) [[unlikely]] {
       grandstand_.gallery.receive(datagram.bytes, datagram.from, datagram.arrival);
@@ -129,23 +129,23 @@ void Shard::Parts::receive(std::span<const Received> batch) {
     }
     switch (static_cast<DatagramType>(datagram.bytes.empty() ? 0 : datagram.bytes[0])) {
       case DatagramType::kUp:
-        doorway_.receive_up(datagram);
+        ingress_.receive_up(datagram);
         break;
       case DatagramType::kTrunk:
         receive_trunk(datagram.bytes, datagram.arrival);
         break;
       case DatagramType::kHello:
-        doorway_.receive_hello(datagram.bytes, datagram.from, datagram.arrival);
+        ingress_.receive_hello(datagram.bytes, datagram.from, datagram.arrival);
         break;
       default:
-        ++commons_.counters.bad_datagrams;
+        ++context_.counters.bad_datagrams;
     }
   }
 }
 
 void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
-  const std::optional<Trunks::Delivery> delivery = commons_.post.trunks.receive(datagram);
-  if (!delivery) return void(++commons_.counters.bad_datagrams);
+  const std::optional<Trunks::Delivery> delivery = context_.egress.trunks.receive(datagram, arrival);
+  if (!delivery) return void(++context_.counters.bad_datagrams);
   scheduler_.read_clock();
 
   // Each pass asks for the memory that the next will need, for all the datagram's matches at once.
@@ -153,74 +153,73 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   for (const ByteView bytes : delivery->messages) {
     const std::optional<between::Message> message = decode<between::Message>(bytes);
     if (!message) {
-      ++commons_.counters.bad_datagrams;
+      ++context_.counters.bad_datagrams;
       continue;
     }
-    if (const auto* const envelope = std::get_if<between::ToSeat>(&*message)) rooms_.prefetch(envelope->to);
+    if (const auto* const envelope = std::get_if<between::ToSeat>(&*message)) matches_.prefetch(envelope->to);
     letters_.push_back({*message});
   }
   for (Letter& letter : letters_) {
     if (const auto* const envelope = std::get_if<between::ToSeat>(&letter.message))
-      letter.room = rooms_.find(envelope->to);
-    if (letter.room != nullptr) prefetch_bytes(letter.room, Room::kStandbyBytes);
+      letter.local = matches_.find(envelope->to);
+    if (letter.local != nullptr) prefetch_bytes(letter.local, LocalMatch::kStandbyBytes);
   }
   for (const Letter& letter : letters_) {
-    if (letter.room == nullptr) continue;
-    letter.room->inbox.open ? letter.room->inbox.prefetch_end() : letter.room->footprint.fetch();
+    if (letter.local == nullptr) continue;
+    letter.local->inbox.open ? letter.local->inbox.prefetch_end() : letter.local->footprint.fetch();
   }
   for (const Letter& letter : letters_) handle(delivery->from.relay, letter, arrival);
 }
 
 void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
-  std::visit(
-      Overloaded{
-          [&](const between::ToSeat& envelope) {
-            Room* const room = rooms_.find(envelope.to);  // An earlier letter may have ended the seat.
-            if (room == nullptr) return;
-            const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
-            if (ack != nullptr && Doorway::put_aside(*room, from, *ack, arrival)) return;
-            doorway_.empty_inbox(*room);
-            room->seat->receive(from, envelope.message, arrival, moment_);
-            scheduler_.tend(*room);
-          },
-          [&](const between::Invite& invite) { answer_invite(from, invite); },
-          [&](const between::Reply& reply) {
-            Room* const room = rooms_.find(reply.to);
-            if (room == nullptr || room->seat->authority() == nullptr) return;
-            room->seat->authority()->hear_reply(from, reply, moment_.now);
-            scheduler_.tend(*room);
-          },
-          [&](const between::Up& up) { doorway_.receive_relayed(from, up, 0, arrival); },
-          [&](const between::UpOnTicket& on) { doorway_.receive_relayed(from, on.up, on.ticket, arrival); },
-          [&](const between::Spectating& spectating) {
-            grandstand_.gallery.receive(from, spectating.letter);
-          },
-          [&](const between::Down& down) {
-            commons_.counters.bad_datagrams += commons_.post.deliver(down) ? 0 : 1;
-          },
-      },
-      letter.message);
+  std::visit(Overloaded{
+                 [&](const between::ToSeat& envelope) {
+                   LocalMatch* const local =
+                       matches_.find(envelope.to);  // An earlier letter may have ended the seat.
+                   if (local == nullptr) return;
+                   const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
+                   if (ack != nullptr && Ingress::put_aside(*local, from, *ack, arrival)) return;
+                   ingress_.empty_inbox(*local);
+                   local->seat->receive(from, envelope.message, arrival, moment_);
+                   scheduler_.tend(*local);
+                 },
+                 [&](const between::Invite& invite) { answer_invite(from, invite); },
+                 [&](const between::Reply& reply) {
+                   LocalMatch* const local = matches_.find(reply.to);
+                   if (local == nullptr || local->seat->authority() == nullptr) return;
+                   local->seat->authority()->hear_reply(from, reply, moment_.now);
+                   scheduler_.tend(*local);
+                 },
+                 [&](const between::Up& up) { ingress_.receive_relayed(from, up, arrival); },
+                 [&](const between::Spectating& spectating) {
+                   grandstand_.gallery.receive(from, spectating.letter);
+                 },
+                 [&](const between::Down& down) {
+                   context_.counters.bad_datagrams += context_.egress.deliver(down) ? 0 : 1;
+                 },
+             },
+             letter.message);
 }
 
 void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   between::Reply reply{.to = invite.from};
-  std::shared_ptr<const Game> game = commons_.game(invite.game);
-  Room* const room = game && !commons_.draining ? rooms_.find_or_add(invite.match) : nullptr;
-  if (room != nullptr) {
-    if (room->seat) room->seat->wanted_again(moment_.now);
-    if (!room->seat) rooms_.add_seat(*room, commons_, std::move(game), random_, moment_.now);
+  std::shared_ptr<const Game> game = context_.game(invite.game);
+  LocalMatch* const local = game && !context_.draining ? matches_.find_or_add(invite.match) : nullptr;
+  if (local != nullptr) {
+    if (local->seat) local->seat->wanted_again(moment_.now);
+    if (!local->seat) matches_.add_seat(*local, context_, std::move(game), random_, moment_.now);
     reply.accepted = true;
-    reply.seat = room->seat->group().self().token;
-    scheduler_.tend(*room);
+    reply.seat = local->seat->group().self().token;
+    scheduler_.tend(*local);
   }
-  commons_.post.send(from, invite.match, reply);
+  context_.egress.send(from, invite.match, Traffic::kLog, reply);
 }
 
 Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.read_clock();
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
   scheduler_.run(heard_until, reading);
-  doorway_.sweep(moment_.heard_until);
+  ingress_.sweep(moment_.heard_until);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());
   const spectate::Gallery::Worked spare =
       grandstand_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);
@@ -229,7 +228,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   turn_ended_ = moment_.now;
 
   if (scheduler_.has_backlog() || spare.more) return moment_.now;
-  const Instant beat = on_the_beat(moment_.now + (rooms_.empty() ? 2ms : 1ns));
+  const Instant beat = on_the_beat(moment_.now + (matches_.empty() ? 2ms : 1ns));
   return std::min(beat, scheduler_.next_due());
 }
 

@@ -17,8 +17,9 @@ constexpr Duration kPressedLately = 3s;
 
 }  // namespace
 
-Steward::Steward(Commons& commons, const MatchId& match, const MatchSpec& spec, Group& group, Instant now)
-    : commons_(commons), match_(match), spec_(spec), group_(group), heard_until_(now), recruited_(now) {}
+Steward::Steward(ShardContext& context, const MatchId& match, const MatchSpec& spec, Group& group,
+                 Instant now)
+    : context_(context), match_(match), spec_(spec), group_(group), heard_until_(now), recruited_(now) {}
 
 bool Steward::is_heard(const Standby& standby) const {
   // A recruit is asked nothing while its snapshot waits for its turn.
@@ -34,7 +35,7 @@ bool Steward::is_dispensable() const {
 }
 
 bool Steward::is_well(const Standby& standby) const {
-  return is_heard(standby) && !standby.condition.leaving && commons_.mesh().find(standby.id.relay) != nullptr;
+  return is_heard(standby) && !standby.condition.leaving && context_.mesh().find(standby.id.relay) != nullptr;
 }
 
 bool Steward::is_counted_on(const Standby& standby) const {
@@ -46,8 +47,8 @@ bool Steward::can_lead(const Standby& standby) const {
 }
 
 bool Steward::shares_site(RelayId a, RelayId b) const {
-  const Relay* const first = commons_.mesh().find(a);
-  const Relay* const second = commons_.mesh().find(b);
+  const Relay* const first = context_.mesh().find(a);
+  const Relay* const second = context_.mesh().find(b);
   return first != nullptr && second != nullptr && first->site == second->site;
 }
 
@@ -60,7 +61,7 @@ Placing Steward::placing(Instant now) {
   std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
   avoiding_.clear();
   for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
-  return {*commons_.view, match_, spec_, staying_, avoiding_, now};
+  return {*context_.view, match_, spec_, staying_, avoiding_, now};
 }
 
 void Steward::review(const Moment& moment) {
@@ -70,7 +71,7 @@ void Steward::review(const Moment& moment) {
   if (successor_ && now >= successor_->until) successor_.reset();
   notice_losses(now);
 
-  const std::size_t wanted = group_size(commons_.mesh(), spec_) - 1;
+  const std::size_t wanted = group_size(context_.mesh(), spec_) - 1;
   while (placing(now).standbys.size() < wanted) {
     const std::optional<RelayId> relay = choose_standby(placing(now));
     if (!relay) break;
@@ -93,7 +94,7 @@ void Steward::notice_losses(Instant now) {
   std::optional<SeatId> failed_recruit;
   const auto well_members = std::ranges::count_if(
       leader().standbys(), [&](const Standby& standby) { return standby.member && is_well(standby); });
-  const bool short_handed = static_cast<std::size_t>(well_members) + 1 < group_size(commons_.mesh(), spec_);
+  const bool short_handed = static_cast<std::size_t>(well_members) + 1 < group_size(context_.mesh(), spec_);
   for (const Standby& standby : leader().standbys()) {
     if (!standby.member) {
       if (!is_well(standby) || now - recruited_ > kCatchUpMax) failed_recruit = standby.id;
@@ -103,7 +104,7 @@ void Steward::notice_losses(Instant now) {
       mourned_.push_back(standby.id);
       short_since_ = now;
       if (!short_handed) continue;  // It was a spare, and is simply dropped.
-      commons_.host.report(
+      context_.host.report(
           report::Activity{report::Activity::Kind::kSeatLost, now, match_, group_.epoch(), standby.id.relay});
     }
   }
@@ -134,20 +135,21 @@ void Steward::release_leavers(Instant now) {
         standbys, [&](const Standby& other) { return &other != &leaver && is_counted_on(other); });
     if (static_cast<std::size_t>(others) + 1 < group_.log().seating().majority()) continue;
     if (!released) released_.push_back(leaver.id);
-    commons_.post.send(leaver.id, match_, seat::Dismiss{group_.log().committed()});
+    context_.egress.send(leaver.id, match_, Traffic::kLog, seat::Dismiss{group_.log().committed()});
   }
 }
 
 void Steward::invite(RelayId relay, Instant now) {
   invitations_.push_back(
-      {relay, now + std::max(kInviteMax, leader().lease()) + 2 * round_trip_to(*commons_.view, relay)});
+      {relay, now + std::max(kInviteMax, leader().lease()) + 2 * round_trip_to(*context_.view, relay)});
 }
 
 void Steward::send_invitations(Instant now) {
   for (Invitation& invitation : invitations_) {
     if (now < invitation.resend) continue;
-    invitation.resend = now + kInviteResend + round_trip_to(*commons_.view, invitation.relay);
-    commons_.post.send(invitation.relay, match_, between::Invite{match_, group_.self().token, spec_.game});
+    invitation.resend = now + kInviteResend + round_trip_to(*context_.view, invitation.relay);
+    context_.egress.send(invitation.relay, match_, Traffic::kLog,
+                         between::Invite{match_, group_.self().token, spec_.game});
   }
 }
 
@@ -171,7 +173,7 @@ void Steward::change_seats(Instant now) {
   const std::span<const Standby> standbys = leader().standbys();
   const std::size_t size = group_.log().seating().seats.size();
   // The seat that a successor displaces stays until the handoff, in case that never comes.
-  const std::size_t size_max = group_size(commons_.mesh(), spec_) + (successor_ && mourned_.empty() ? 1 : 0);
+  const std::size_t size_max = group_size(context_.mesh(), spec_) + (successor_ && mourned_.empty() ? 1 : 0);
   if (size > size_max) {
     if (awaits_a_fit_seat(now)) return;
     std::vector<SeatId> seats = ranked_seats(nullptr, now);
@@ -241,8 +243,8 @@ std::optional<SeatId> Steward::ready_successor(std::size_t linked_players) const
 }
 
 bool Steward::is_at_leisure(RelayId id, Instant now) const {
-  const Relay* const relay = commons_.mesh().find(id);
-  return relay != nullptr && now >= commons_.view->of(*relay).pressed_at + kPressedLately;
+  const Relay* const relay = context_.mesh().find(id);
+  return relay != nullptr && now >= context_.view->of(*relay).pressed_at + kPressedLately;
 }
 
 bool Steward::has_links_that(bool (LinkGrade::*are)() const, Instant now) const {

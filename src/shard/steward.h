@@ -6,14 +6,14 @@
 
 #include "group/group.h"
 #include "mesh/placement.h"
-#include "shard/commons.h"
+#include "shard/context.h"
 
 namespace tw {
 
 /// Works for one authority, and only once that is established.
 class Steward {
  public:
-  Steward(Commons& commons, const MatchId& match, const MatchSpec& spec, Group& group, Instant now);
+  Steward(ShardContext& context, const MatchId& match, const MatchSpec& spec, Group& group, Instant now);
 
   /// Takes at most one step toward the right seats. A seat is added before the one that it replaces goes.
   void review(const Moment& moment);
@@ -87,7 +87,7 @@ class Steward {
   /// Ourselves, then the members and `added`, best first. The last is the first to go.
   [[nodiscard]] std::vector<SeatId> ranked_seats(const Standby* added, Instant now);
 
-  Commons& commons_;
+  ShardContext& context_;
   const MatchId& match_;
   const MatchSpec& spec_;
   Group& group_;

@@ -47,6 +47,7 @@ struct Trunks::Outbound {
   Sealer sealer;
   Bytes payload{};
   std::uint32_t split_messages = 0;
+  TrunkFigures figures{};
 };
 
 struct Trunks::Inbound {
@@ -63,7 +64,7 @@ Trunks::~Trunks() = default;
 
 void Trunks::set_mesh(std::shared_ptr<const Mesh> mesh) {
   if (mesh == mesh_) return;
-  flush();
+  flush(now_);
   const bool rekeyed = mesh->secret != mesh_->secret;
   mesh_ = std::move(mesh);
   const auto gone = [&](const auto& entry) {
@@ -85,6 +86,15 @@ Trunks::Outbound* Trunks::outbound(Peer to) {
   return outbound_.emplace(key_of(to), std::move(channel)).first->second.get();
 }
 
+bool Trunks::admits(Peer to, Traffic /*traffic*/) {
+  return outbound(to) != nullptr;
+}
+
+TrunkFigures Trunks::figures(Peer to) const {
+  const auto found = outbound_.find(key_of(to));
+  return found != outbound_.end() ? found->second->figures : TrunkFigures{};
+}
+
 void Trunks::send(Peer to, ByteView message) {
   TW_CHECK(!message.empty() && message.size() <= kMessageBytesMax);
   Outbound* const channel = outbound(to);
@@ -102,7 +112,8 @@ void Trunks::send(Peer to, ByteView message) {
   append_with_length(channel->payload, message);
 }
 
-void Trunks::flush() {
+void Trunks::flush(Instant now) {
+  now_ = now;
   for (Outbound* const channel : waiting_) emit(*channel);
   waiting_.clear();
 }
@@ -122,7 +133,7 @@ void Trunks::emit(Outbound& channel) {
   channel.payload.clear();
 }
 
-std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram) {
+std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant /*arrival*/) {
   Reader reader(datagram);
   const auto header = reader.read<Header>();
   if (!reader.ok() || mesh_->find(header.from.relay) == nullptr) return std::nullopt;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/outlet.h"
+#include "base/traffic.h"
 #include "crypto/cipher.h"
 #include "mesh/mesh.h"
 
@@ -17,6 +18,13 @@ struct Peer {
   PortIndex port = 0;
 
   auto operator<=>(const Peer&) const = default;
+};
+
+/// What a sender has measured of one trunk. All zero until its peer has confirmed something.
+struct TrunkFigures {
+  Duration round_trip{};  ///< With no queue on the way.
+  Duration queueing{};    ///< What queues add to that now, both ways together.
+  double loss = 0;        ///< The share of recent datagrams that never arrived.
 };
 
 /// Messages for one peer share datagrams, and one too large for a datagram spans several. A message
@@ -40,14 +48,18 @@ class Trunks {
   /// Forgets the relays that are no longer in it.
   void set_mesh(std::shared_ptr<const Mesh> mesh);
 
-  /// Queues a message. One for a relay that is not in the mesh is dropped.
+  /// Whether the trunk has room for this class now. Ask only with something to send.
+  [[nodiscard]] bool admits(Peer to, Traffic traffic);
+  /// Queues a message for the next flush, admitted or not. One for a relay that is not in the mesh is
+  /// dropped.
   void send(Peer to, ByteView message);
   /// Hands what is queued to the outlet.
-  void flush();
+  void flush(Instant now);
 
   /// Decrypts in place. Nothing if the datagram is malformed, forged or a duplicate.
-  std::optional<Delivery> receive(ByteSpan datagram);
+  std::optional<Delivery> receive(ByteSpan datagram, Instant arrival);
 
+  [[nodiscard]] TrunkFigures figures(Peer to) const;
   /// UDP payload.
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
 
@@ -70,6 +82,7 @@ class Trunks {
   std::vector<Outbound*> waiting_;
   std::vector<ByteView> delivered_;
   Bytes header_;
+  Instant now_ = kLongAgo;  ///< As of the last flush.
   std::uint64_t bytes_sent_ = 0;
 };
 

@@ -21,7 +21,7 @@ class Versions : public testing::Test {
     Catcher catcher;
     Trunks trunks(world.machine(london).mesh, {paris, kControlPort}, derive({}, "run", ++runs), catcher);
     trunks.send({london, kControlPort}, message);
-    trunks.flush();
+    trunks.flush({});
     return catcher.bytes;
   }
 

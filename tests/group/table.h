@@ -14,12 +14,12 @@ class Table {
   struct Chair final : Courier {
     Chair(Table& at, SeatId id) : table(at), group(id, *this, at.now) { group.condition.fit = true; }
 
-    void send(SeatId to, const seat::Message& message) override {
+    void send(SeatId to, Traffic /*traffic*/, const seat::Message& message) override {
       if (table.cuts.contains({group.self().relay, to.relay})) return;
       table.in_flight_.emplace(table.now + table.one_way,
                                Letter{group.self().relay, to.relay, encode(message)});
     }
-    bool may_send_bulk(std::size_t /*bytes*/) override { return true; }
+    bool admits(RelayId /*to*/, Traffic /*traffic*/, std::size_t /*bytes*/) override { return true; }
     [[nodiscard]] Duration round_trip(RelayId /*relay*/) const override { return 2 * table.one_way; }
 
     Table& table;

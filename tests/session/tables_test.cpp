@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "session/links.h"
-#include "shard/rooms.h"
+#include "shard/match_table.h"
 
 namespace tw {
 namespace {
@@ -59,21 +59,21 @@ TEST_F(LinkTable, EndlessHellosFromOnePlayerReuseAFewSlotsAndSpareTheLinkInUse) 
   EXPECT_EQ(links.find(handle), &in_use);
 }
 
-TEST(RoomTable, RefusesNewMatchesWhenFullAndTakesThemAgainWhenOneGoes) {
+TEST(MatchTable, RefusesNewMatchesWhenFullAndTakesThemAgainWhenOneGoes) {
   const auto match = [](std::size_t number) {
     MatchId id;
     std::memcpy(id.bytes.data(), &number, sizeof number);
     return id;
   };
-  Rooms rooms;
-  for (std::size_t number = 0; number < Rooms::kCountMax; ++number)
-    ASSERT_NE(rooms.find_or_add(match(number)), nullptr);
-  EXPECT_EQ(rooms.find_or_add(match(Rooms::kCountMax)), nullptr);
+  MatchTable matches;
+  for (std::size_t number = 0; number < MatchTable::kCountMax; ++number)
+    ASSERT_NE(matches.find_or_add(match(number)), nullptr);
+  EXPECT_EQ(matches.find_or_add(match(MatchTable::kCountMax)), nullptr);
 
-  const Room* const first = rooms.find_or_add(match(0));
+  const LocalMatch* const first = matches.find_or_add(match(0));
   ASSERT_NE(first, nullptr);
-  rooms.remove_if_empty(*first);
-  EXPECT_NE(rooms.find_or_add(match(Rooms::kCountMax)), nullptr);
+  matches.remove_if_empty(*first);
+  EXPECT_NE(matches.find_or_add(match(MatchTable::kCountMax)), nullptr);
 }
 
 }  // namespace

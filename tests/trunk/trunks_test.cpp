@@ -36,14 +36,14 @@ struct Port : Outlet {
 
   std::vector<Bytes> post(Peer to, const std::vector<Bytes>& messages) {
     for (const Bytes& message : messages) trunks.send(to, message);
-    trunks.flush();
+    trunks.flush({});
     return std::exchange(sent, {});
   }
 
   std::vector<Bytes> take(std::vector<Bytes> datagrams) {
     std::vector<Bytes> messages;
     for (Bytes& bytes : datagrams) {
-      const std::optional<Trunks::Delivery> delivery = trunks.receive(bytes);
+      const std::optional<Trunks::Delivery> delivery = trunks.receive(bytes, {});
       if (!delivery) continue;
       last_sender = delivery->from;
       for (const ByteView message : delivery->messages) messages.push_back(copy_of(message));
@@ -159,11 +159,11 @@ TEST_F(Trunk, ADatagramIsGoodOnlyIntactAndAtItsOwnPort) {
   const std::vector<Bytes> datagrams = alice.post(kBob, greeting);
   for (const Peer other : {kAlice, kCarol, Peer{kBob.relay, 1}})
     EXPECT_TRUE(Port(other).take(datagrams).empty());
-  for_each_damaged(datagrams[0], [&](Bytes& damaged) { EXPECT_FALSE(bob.trunks.receive(damaged)); });
+  for_each_damaged(datagrams[0], [&](Bytes& damaged) { EXPECT_FALSE(bob.trunks.receive(damaged, {})); });
   EXPECT_EQ(bob.take(datagrams), greeting);
 
   // Nor do datagrams that name other runs make it forget this one.
-  for_each_damaged(datagrams[0], [&](Bytes& damaged) { EXPECT_FALSE(bob.trunks.receive(damaged)); });
+  for_each_damaged(datagrams[0], [&](Bytes& damaged) { EXPECT_FALSE(bob.trunks.receive(damaged, {})); });
   EXPECT_TRUE(bob.take(datagrams).empty());
 }
 

@@ -12,7 +12,8 @@
 
 namespace tw {
 
-struct alignas(kCacheLineBytes) Room {
+/// One match, as this shard has it.
+struct alignas(kCacheLineBytes) LocalMatch {
   /// As far as the end of a standby's footprint.
   static constexpr std::size_t kStandbyBytes = 3 * kCacheLineBytes;
   Inbox inbox;
@@ -41,64 +42,64 @@ struct alignas(kCacheLineBytes) Room {
   }
 };
 
-class Rooms {
+class MatchTable {
  public:
   static constexpr std::size_t kCountMax = 1 << 16;
 
-  [[nodiscard]] Room* find(const MatchId& match) {
+  [[nodiscard]] LocalMatch* find(const MatchId& match) {
     const auto found = by_match_.find(match);
     return found != by_match_.end() ? &found->second : nullptr;
   }
   void prefetch(SeatToken token) const { by_token_.prefetch(token); }
-  [[nodiscard]] Room* find(SeatToken token) {
+  [[nodiscard]] LocalMatch* find(SeatToken token) {
     const auto found = by_token_.find(token);
     return found != by_token_.end() ? found->second : nullptr;
   }
 
   /// Null if there are too many.
-  [[nodiscard]] Room* find_or_add(const MatchId& match) {
+  [[nodiscard]] LocalMatch* find_or_add(const MatchId& match) {
     if (by_match_.size() >= kCountMax) return find(match);
-    Room& room = by_match_[match];
-    room.match = match;
-    return &room;
+    LocalMatch& local = by_match_[match];
+    local.match = match;
+    return &local;
   }
 
-  Seat& add_seat(Room& room, Commons& commons, std::shared_ptr<const Game> game, Random& random,
+  Seat& add_seat(LocalMatch& local, ShardContext& context, std::shared_ptr<const Game> game, Random& random,
                  Instant now) {
     SeatToken token{};
     while (token == SeatToken{} || by_token_.contains(token))
       token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
-    by_token_[token] = &room;
-    room.seat = std::make_unique<Seat>(commons, room.match, std::move(game), token, now);
-    return *room.seat;
+    by_token_[token] = &local;
+    local.seat = std::make_unique<Seat>(context, local.match, std::move(game), token, now);
+    return *local.seat;
   }
 
-  /// The room may be gone afterwards.
-  void remove_seat(Room& room) {
-    by_token_.erase(room.seat->group().self().token);
-    room.seat.reset();
-    room.inbox = {};
-    room.scheduled = kNever;
-    room.queued = false;
-    remove_if_empty(room);
+  /// `local` may be gone afterwards.
+  void remove_seat(LocalMatch& local) {
+    by_token_.erase(local.seat->group().self().token);
+    local.seat.reset();
+    local.inbox = {};
+    local.scheduled = kNever;
+    local.queued = false;
+    remove_if_empty(local);
   }
 
-  void remove_if_empty(const Room& room) {
-    if (!room.seat && room.links.empty()) by_match_.erase(MatchId{room.match});
+  void remove_if_empty(const LocalMatch& local) {
+    if (!local.seat && local.links.empty()) by_match_.erase(MatchId{local.match});
   }
 
   /// In the order of their ids, so that a simulation repeats.
   void for_each_seat(const auto& visit) {
-    for (auto& [match, room] : by_match_) {
-      if (room.seat) visit(*room.seat);
+    for (auto& [match, local] : by_match_) {
+      if (local.seat) visit(*local.seat);
     }
   }
 
   [[nodiscard]] bool empty() const { return by_match_.empty(); }
 
  private:
-  std::map<MatchId, Room> by_match_;
-  absl::flat_hash_map<SeatToken, Room*> by_token_;
+  std::map<MatchId, LocalMatch> by_match_;
+  absl::flat_hash_map<SeatToken, LocalMatch*> by_token_;
 };
 
 }  // namespace tw

@@ -1,4 +1,4 @@
-#include "shard/post.h"
+#include "shard/egress.h"
 
 namespace tw {
 namespace {
@@ -8,31 +8,37 @@ constexpr std::size_t kDownOverheadBytes = 32;
 
 }  // namespace
 
-Post::Post(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet)
+Egress::Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet)
     : links(derive(seed, "links"), outlet),
       trunks(mesh, self, derive(seed, "trunks"), outlet),
       mesh_(std::move(mesh)) {}
 
-void Post::set_mesh(std::shared_ptr<const Mesh> mesh) {
+void Egress::set_mesh(std::shared_ptr<const Mesh> mesh) {
   trunks.set_mesh(mesh);
   mesh_ = std::move(mesh);
 }
 
-void Post::send(RelayId to, const MatchId& match, const between::Message& message) {
-  send_encoded(to, match, encoder_(message));
+Peer Egress::peer_for(RelayId relay, const MatchId& match) const {
+  const Relay* const found = mesh_->find(relay);
+  return {relay, found != nullptr ? found->port_for(match) : PortIndex{}};
 }
 
-void Post::send(SeatId to, const MatchId& match, const seat::Message& message) {
+bool Egress::admits(RelayId to, const MatchId& match, Traffic traffic, std::size_t /*bytes*/) {
+  return trunks.admits(peer_for(to, match), traffic);
+}
+
+void Egress::send(Peer to, Traffic /*traffic*/, const between::Message& message) {
+  trunks.send(to, encoder_(message));
+}
+
+void Egress::send(SeatId to, const MatchId& match, Traffic /*traffic*/, const seat::Message& message) {
   // A between::ToSeat, without copying the message into one.
   static_assert(std::is_same_v<std::variant_alternative_t<0, between::Message>, between::ToSeat>);
-  send_encoded(to.relay, match, encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(to.token), message));
+  trunks.send(peer_for(to.relay, match),
+              encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(to.token), message));
 }
 
-void Post::send_encoded(RelayId to, const MatchId& match, ByteView message) {
-  if (const Relay* const relay = mesh_->find(to)) trunks.send({to, relay->port_for(match)}, message);
-}
-
-void Post::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
+void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
   lookahead.sip();
   if (path.direct()) {
     if (Link* const link = links.find(path.handle)) links.send(*link, shared, own, not_after);
@@ -55,15 +61,15 @@ void Post::send(const Path& path, ByteView shared, ByteView own, Instant not_aft
   Writer{bundle.items}(between::DownItem{path.handle, index, repeats ? ByteView{} : shared, own});
 }
 
-void Post::finish(const MatchId& match) {
+void Egress::finish(const MatchId& match) {
   for (Bundle& bundle : std::span(bundles_).first(std::exchange(bundle_count_, 0))) {
-    send(bundle.via, match, between::Down{match, bundle.items});
+    send(bundle.via, match, Traffic::kFrames, between::Down{match, bundle.items});
     bundle.shared.clear();
     bundle.items.clear();
   }
 }
 
-bool Post::deliver(const between::Down& down) {
+bool Egress::deliver(const between::Down& down) {
   delivered_shared_.clear();
   for (Reader reader(down.items); !reader.empty();) {
     const auto item = reader.read<between::DownItem>();

@@ -1,4 +1,4 @@
-#include "shard/doorway.h"
+#include "shard/ingress.h"
 
 #include <bit>
 
@@ -47,15 +47,15 @@ std::optional<Secret> key_proving(const Hello& hello, ByteView datagram, const M
 
 /// A Hello does not say which ticket it is from. Forgeries can use up the search, but the first ticket and,
 /// where the match has a seat, the newest are always tried.
-std::optional<Doorway::Proof> Doorway::prove(const Hello& hello, ByteView datagram, Instant now) {
+std::optional<Ingress::Proof> Ingress::prove(const Hello& hello, ByteView datagram, Instant now) {
   const auto attempt = [&](TicketNumber ticket) {
-    const std::optional<Secret> key = key_proving(hello, datagram, commons_.mesh(), ticket);
+    const std::optional<Secret> key = key_proving(hello, datagram, context_.mesh(), ticket);
     return key ? std::optional(Proof{*key, ticket}) : std::nullopt;
   };
   std::optional<Proof> proof = attempt(0);
   if (proof || hello.player >= TW_PLAYERS_MAX) return proof;
-  if (const Room* const room = rooms_.find(hello.match); room != nullptr && room->seat) {
-    if (const TicketNumber newest = room->seat->newest_ticket(hello.player); newest != 0)
+  if (const LocalMatch* const local = matches_.find(hello.match); local != nullptr && local->seat) {
+    if (const TicketNumber newest = local->seat->newest_ticket(hello.player); newest != 0)
       proof = attempt(newest);
   }
   if (proof || !searches_.take(kSearchRate, now)) return proof;
@@ -63,23 +63,23 @@ std::optional<Doorway::Proof> Doorway::prove(const Hello& hello, ByteView datagr
   return proof;
 }
 
-void Doorway::receive_hello(ByteView datagram, const Address& from, Instant arrival) {
-  ShardCounters& counters = commons_.counters;
+void Ingress::receive_hello(ByteView datagram, const Address& from, Instant arrival) {
+  ShardCounters& counters = context_.counters;
   const std::optional<Hello> hello = peek_hello(datagram);
   const std::optional<Proof> proof = hello ? prove(*hello, datagram, arrival) : std::nullopt;
   if (!proof) return void(++counters.bad_datagrams);
   if (!handshakes_.take(kHandshakeRate, arrival)) return void(++counters.throttled_datagrams);
-  if (hello->player == kPingPlayer) return commons_.post.links.pong(*hello, proof->key, from);
+  if (hello->player == kPingPlayer) return context_.egress.links.pong(*hello, proof->key, from);
   if (hello->player >= TW_PLAYERS_MAX) return void(++counters.bad_datagrams);
 
-  Room* const room = rooms_.find_or_add(hello->match);
-  if (room == nullptr) return void(++counters.throttled_datagrams);
-  commons_.post.links.welcome(*hello, proof->key, proof->ticket, from, room, room->links, arrival);
-  rooms_.remove_if_empty(*room);
+  LocalMatch* const local = matches_.find_or_add(hello->match);
+  if (local == nullptr) return void(++counters.throttled_datagrams);
+  context_.egress.links.welcome(*hello, proof->key, proof->ticket, from, local, local->links, arrival);
+  matches_.remove_if_empty(*local);
 }
 
-void Doorway::expect(std::span<const Received> batch) {
-  const Links& links = commons_.post.links;
+void Ingress::expect(std::span<const Received> batch) {
+  const Links& links = context_.egress.links;
   expected_.clear();
   for (const Received& datagram : batch) {
     if (const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes))
@@ -87,42 +87,43 @@ void Doorway::expect(std::span<const Received> batch) {
   }
   for (const Received& datagram : batch) {
     const Links::Slot* const slot = links.slot_for(datagram.bytes);
-    if (slot != nullptr && slot->room != nullptr) prefetch_object(expected_.emplace_back(slot->room)->inbox);
+    if (slot != nullptr && slot->local != nullptr)
+      prefetch_object(expected_.emplace_back(slot->local)->inbox);
   }
-  for (const Room* const room : expected_) room->inbox.prefetch_end();
+  for (const LocalMatch* const local : expected_) local->inbox.prefetch_end();
 }
 
-void Doorway::receive_up(const Received& datagram) {
-  const Links::Slot* const slot = commons_.post.links.slot_for(datagram.bytes);
-  if (slot == nullptr) return void(++commons_.counters.bad_datagrams);
+void Ingress::receive_up(const Received& datagram) {
+  const Links::Slot* const slot = context_.egress.links.slot_for(datagram.bytes);
+  if (slot == nullptr) return void(++context_.counters.bad_datagrams);
   if (datagram.bytes.size() > UpHeader::datagram_bytes(kUrgentBytesMax) &&
-      slot->room->inbox.put(slot->player, datagram))
+      slot->local->inbox.put(slot->player, datagram))
     return;
-  empty_inbox(*slot->room);
+  empty_inbox(*slot->local);
   open_up(datagram.bytes, datagram.from, datagram.arrival);
 }
 
-bool Doorway::put_aside(Room& room, RelayId from, const seat::Ack& ack, Instant arrival) {
+bool Ingress::put_aside(LocalMatch& local, RelayId from, const seat::Ack& ack, Instant arrival) {
   Answer answer{from, ack};
   const ByteSpan bytes{reinterpret_cast<std::uint8_t*>(&answer), sizeof answer};
-  return !ack.gap && room.inbox.put(Inbox::kFromStandby, {bytes, {}, arrival});
+  return !ack.gap && local.inbox.put(Inbox::kFromStandby, {bytes, {}, arrival});
 }
 
-void Doorway::empty_inbox(Room& room) {
-  if (room.inbox.empty()) return;
-  room.inbox.drain([&](const Inbox::Label& label, ByteSpan letter) {
-    commons_.post.lookahead.sip();
+void Ingress::empty_inbox(LocalMatch& local) {
+  if (local.inbox.empty()) return;
+  local.inbox.drain([&](const Inbox::Label& label, ByteSpan letter) {
+    context_.egress.lookahead.sip();
     if (label.sender != Inbox::kFromStandby) return open_up(letter, label.from, label.arrival);
     Answer answer;
     std::memcpy(&answer, letter.data(), sizeof answer);
-    room.seat->receive(answer.from, answer.ack, label.arrival, moment_);
+    local.seat->receive(answer.from, answer.ack, label.arrival, moment_);
   });
 }
 
-void Doorway::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
-  ShardCounters& counters = commons_.counters;
+void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
+  ShardCounters& counters = context_.counters;
   const std::optional<UpHeader> header = UpHeader::peek(datagram);
-  Link* const link = header ? commons_.post.links.find(header->link) : nullptr;
+  Link* const link = header ? context_.egress.links.find(header->link) : nullptr;
   if (link == nullptr) return void(++counters.bad_datagrams);
   if (link->opener.is_duplicate(header->number)) return void(++counters.duplicate_datagrams);
 
@@ -135,15 +136,15 @@ void Doorway::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   ++counters.player_datagrams_in;
 
   link->heard = arrival;
-  if (!std::exchange(link->proven, true)) link->room->links_counted = kLongAgo;
+  if (!std::exchange(link->proven, true)) link->local->links_counted = kLongAgo;
   if (const auto* const response = std::get_if<up::Response>(&*message))
     return Links::respond(*link, response->token);
   if (from != link->address && lost >= 0)
-    commons_.post.links.challenge(*link, from, datagram.size(), arrival);
+    context_.egress.links.challenge(*link, from, datagram.size(), arrival);
   if (const auto* const where = std::get_if<up::Where>(&*message))
     return answer_where(*link, *where, arrival);
 
-  Seat* const seat = link->room->seat.get();
+  Seat* const seat = link->local->seat.get();
   if (seat != nullptr) {
     seat->receive(
         {link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost, link->ticket},
@@ -153,29 +154,29 @@ void Doorway::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
     pass_on(*link, *payload, arrival);
 }
 
-void Doorway::receive_relayed(RelayId via, const between::Up& up, TicketNumber ticket, Instant arrival) {
+void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arrival) {
   const std::optional<up::Message> message = decode<up::Message>(up.message);
-  if (!message) return void(++commons_.counters.bad_datagrams);
-  Room* const room = rooms_.find(up.match);
-  if (room == nullptr || !room->seat) return;
-  empty_inbox(*room);
-  room->seat->receive({up.player, up.connection, {via, up.handle}, arrival, 0, ticket}, *message);
+  if (!message) return void(++context_.counters.bad_datagrams);
+  LocalMatch* const local = matches_.find(up.match);
+  if (local == nullptr || !local->seat) return;
+  empty_inbox(*local);
+  local->seat->receive({up.player, up.connection, {via, up.handle}, arrival, 0, up.ticket}, *message);
 }
 
-void Doorway::answer_where(Link& link, const up::Where& where, Instant now) {
-  Room& room = *link.room;
-  if (where.epoch >= room.rumoured_epoch && where.authority != kNoRelay) {
-    room.rumoured_epoch = where.epoch;
-    room.rumoured_authority = where.authority;
+void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
+  LocalMatch& local = *link.local;
+  if (where.epoch >= local.rumoured_epoch && where.authority != kNoRelay) {
+    local.rumoured_epoch = where.epoch;
+    local.rumoured_authority = where.authority;
   }
-  if (room.seat && !room.seat->adrift(now)) return tell(link, room.seat->route(now));
-  seek(room, now);
+  if (local.seat && !local.seat->adrift(now)) return tell(link, local.seat->route(now));
+  seek(local, now);
 }
 
 /// Players who are joining, or whose frames are late, send by every way that they have. If lateness is the
 /// trouble, passing all that on would only make it last. Each datagram repeats what the ones before it held.
-bool Doorway::may_pass_on(Link& link, const up::Message& message, Instant arrival) const {
-  const Seat* const seat = link.room->seat.get();
+bool Ingress::may_pass_on(Link& link, const up::Message& message, Instant arrival) const {
+  const Seat* const seat = link.local->seat.get();
   const auto* const inputs = std::get_if<up::Inputs>(&message);
   const bool repeats = inputs != nullptr || std::holds_alternative<up::Join>(message);
   if (!repeats || (moment_.lag == Duration{} && (seat == nullptr || !seat->group().is_strained())))
@@ -187,66 +188,66 @@ bool Doorway::may_pass_on(Link& link, const up::Message& message, Instant arriva
   return true;
 }
 
-void Doorway::pass_on(Link& link, ByteView message, Instant now) {
-  Room& room = *link.room;
-  const bool informed = room.seat && !room.seat->adrift(now);
-  const RelayId authority = informed ? room.seat->group().authority(now) : room.rumoured_authority;
-  if (authority != kNoRelay && authority != commons_.view->self) {
-    const between::Up up{room.match, link.hello.player, link.hello.connection, link.handle, message};
-    if (link.ticket == 0) return commons_.post.send(authority, room.match, up);
-    commons_.post.send(authority, room.match, between::UpOnTicket{link.ticket, up});
+void Ingress::pass_on(Link& link, ByteView message, Instant now) {
+  LocalMatch& local = *link.local;
+  const bool informed = local.seat && !local.seat->adrift(now);
+  const RelayId authority = informed ? local.seat->group().authority(now) : local.rumoured_authority;
+  if (authority != kNoRelay && authority != context_.view->self) {
+    const between::Up up{local.match,           link.hello.player, link.ticket,
+                         link.hello.connection, link.handle,       message};
+    context_.egress.send(authority, local.match, Traffic::kLog, up);
   } else if (!informed) {
-    seek(room, now);
+    seek(local, now);
   }
 }
 
-void Doorway::seek(Room& room, Instant now) {
-  if (now - room.sought < kSeekPeriod) return;
-  room.sought = now;
-  commons_.host.report(report::Seeking{room.match});
+void Ingress::seek(LocalMatch& local, Instant now) {
+  if (now - local.sought < kSeekPeriod) return;
+  local.sought = now;
+  context_.host.report(report::Seeking{local.match});
 }
 
-void Doorway::relay_sighting(const order::Sighting& sighting) {
-  Room* const room = rooms_.find(sighting.match);
-  if (room == nullptr) return;
+void Ingress::relay_sighting(const order::Sighting& sighting) {
+  LocalMatch* const local = matches_.find(sighting.match);
+  if (local == nullptr) return;
   down::Message message;
   if (const auto* const found = std::get_if<Whereabouts>(&sighting.answer)) {
     if (found->seats.empty()) return;
-    if (found->epoch > room->rumoured_epoch || room->rumoured_authority == kNoRelay) {
-      room->rumoured_epoch = found->epoch;
-      room->rumoured_authority = found->seats.front();
+    if (found->epoch > local->rumoured_epoch || local->rumoured_authority == kNoRelay) {
+      local->rumoured_epoch = found->epoch;
+      local->rumoured_authority = found->seats.front();
     }
-    message = commons_.route(room->match, found->epoch, found->revision, found->seats.front(), found->seats);
+    message = context_.route(local->match, found->epoch, found->revision, found->seats.front(), found->seats);
   } else {
     const auto& closed = std::get<down::Closed>(sighting.answer);
     // The homes only presume, and while a seat waits for its majority the match may yet go on.
-    if (room->seat && closed.why != down::Closed::Why::kSaved) return;
+    if (local->seat && closed.why != down::Closed::Why::kSaved) return;
     message = closed;
   }
-  for (Link* const link : room->links) tell(*link, message);
+  for (Link* const link : local->links) tell(*link, message);
 }
 
-void Doorway::tell(Link& link, const down::Message& message) {
-  commons_.post.links.send(link, encode_into(encoded_, message));
+void Ingress::tell(Link& link, const down::Message& message) {
+  context_.egress.links.send(link, encode_into(encoded_, message));
 }
 
-void Doorway::sweep(Instant heard_until) {
-  if (heard_until - commons_.awake_since < kLinkFresh) return;
-  while (Link* const link = commons_.post.links.next_idle(heard_until)) {
-    Room& room = *link->room;
-    commons_.post.links.close(*link, room.links);
-    rooms_.remove_if_empty(room);
+void Ingress::sweep(Instant heard_until) {
+  if (heard_until - context_.awake_since < kLinkFresh) return;
+  while (Link* const link = context_.egress.links.next_idle(heard_until)) {
+    LocalMatch& local = *link->local;
+    context_.egress.links.close(*link, local.links);
+    matches_.remove_if_empty(local);
   }
 }
 
-void Doorway::count_linked_players(Room& room, Instant now) {
-  if (now - room.links_counted < kLinkCountPeriod) return;
-  room.links_counted = now;
+void Ingress::count_linked_players(LocalMatch& local, Instant now) {
+  if (now - local.links_counted < kLinkCountPeriod) return;
+  local.links_counted = now;
   std::uint32_t players = 0;
-  for (const Link* const link : room.links) {
+  for (const Link* const link : local.links) {
     if (link->proven && now - link->heard < kLinkFresh) players |= 1U << link->hello.player;
   }
-  room.seat->set_linked_players(static_cast<std::uint8_t>(std::popcount(players)));
+  local.seat->set_linked_players(static_cast<std::uint8_t>(std::popcount(players)));
 }
 
 }  // namespace tw

@@ -5,8 +5,8 @@
 
 #include "match/clock.h"
 #include "session/frame_bodies.h"
+#include "shard/egress.h"
 #include "shard/exchange.h"
-#include "shard/post.h"
 
 namespace tw {
 
@@ -32,11 +32,11 @@ inline std::size_t beat_in_cycle(Instant when) {
 inline constexpr Rate kBulkRate{12'000'000, 48'000};
 inline constexpr std::int64_t kSnapshotPriceBytes = 6000;
 
-struct Commons {
+struct ShardContext {
   ShardHost& host;
   std::shared_ptr<const MeshView> view;
   GameShelf games;
-  Post post;
+  Egress egress;
   FrameBodies::Scratch scratch{};
   ShardCounters counters{};
   TokenBucket bulk{};  ///< Snapshot bytes.

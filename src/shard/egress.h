@@ -10,16 +10,25 @@
 
 namespace tw {
 
-class Post final : public Downlink {
+class Egress final : public Downlink {
  public:
-  Post(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet);
+  Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet);
 
   void set_mesh(std::shared_ptr<const Mesh> mesh);
 
-  /// To the shard that serves the match at another relay.
-  void send(RelayId to, const MatchId& match, const between::Message& message);
+  /// The shard that serves the match at another relay.
+  [[nodiscard]] Peer peer_for(RelayId relay, const MatchId& match) const;
 
-  void send(SeatId to, const MatchId& match, const seat::Message& message);
+  /// Whether the trunk and the relay's link have room for so many bytes of this class now. Liveness and the
+  /// log always have. A sender of any other class asks first, and skips or postpones what is refused.
+  [[nodiscard]] bool admits(RelayId to, const MatchId& match, Traffic traffic, std::size_t bytes);
+
+  /// These leave with the next flush, admitted or not, and are charged to their class.
+  void send(Peer to, Traffic traffic, const between::Message& message);
+  void send(RelayId to, const MatchId& match, Traffic traffic, const between::Message& message) {
+    send(peer_for(to, match), traffic, message);
+  }
+  void send(SeatId to, const MatchId& match, Traffic traffic, const seat::Message& message);
 
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
@@ -39,8 +48,6 @@ class Post final : public Downlink {
     std::vector<ByteView> shared;
     Bytes items;
   };
-
-  void send_encoded(RelayId to, const MatchId& match, ByteView message);
 
   std::shared_ptr<const Mesh> mesh_;
   std::vector<Bundle> bundles_;  ///< Those past bundle_count_ are spare.

@@ -1,33 +1,33 @@
 // Where players' datagrams come in: handshakes, decryption, and the way on to the authority.
 #pragma once
 
-#include "shard/rooms.h"
+#include "shard/match_table.h"
 
 namespace tw {
 
-class Doorway {
+class Ingress {
  public:
-  Doorway(Commons& commons, Rooms& rooms, const Moment& moment)
-      : commons_(commons), rooms_(rooms), moment_(moment) {}
+  Ingress(ShardContext& context, MatchTable& matches, const Moment& moment)
+      : context_(context), matches_(matches), moment_(moment) {}
 
   void receive_hello(ByteView datagram, const Address& from, Instant arrival);
   /// Asks for the memory that receive_up() will touch, for a whole batch at once.
   void expect(std::span<const Received> batch);
   void receive_up(const Received& datagram);
   /// The same from a link that ends at another relay.
-  void receive_relayed(RelayId via, const between::Up& up, TicketNumber ticket, Instant arrival);
+  void receive_relayed(RelayId via, const between::Up& up, Instant arrival);
 
   /// Whether a standby's answer can wait in the inbox, and now does.
-  [[nodiscard]] static bool put_aside(Room& room, RelayId from, const seat::Ack& ack, Instant arrival);
-  /// Comes before anything else that is done with the room's seat, so that arrivals keep their order.
-  void empty_inbox(Room& room);
+  [[nodiscard]] static bool put_aside(LocalMatch& local, RelayId from, const seat::Ack& ack, Instant arrival);
+  /// Comes before anything else that is done with the match's seat, so that arrivals keep their order.
+  void empty_inbox(LocalMatch& local);
 
   /// Tells the players who asked what the homes answered.
   void relay_sighting(const order::Sighting& sighting);
   /// Closes a few links that have fallen silent.
   void sweep(Instant heard_until);
   /// Tells a standby how many players could follow a handoff to it.
-  static void count_linked_players(Room& room, Instant now);
+  static void count_linked_players(LocalMatch& local, Instant now);
 
  private:
   struct Proof {
@@ -40,16 +40,16 @@ class Doorway {
   void answer_where(Link& link, const up::Where& where, Instant now);
   [[nodiscard]] bool may_pass_on(Link& link, const up::Message& message, Instant arrival) const;
   void pass_on(Link& link, ByteView message, Instant now);
-  void seek(Room& room, Instant now);
+  void seek(LocalMatch& local, Instant now);
   void tell(Link& link, const down::Message& message);
 
-  Commons& commons_;
-  Rooms& rooms_;
+  ShardContext& context_;
+  MatchTable& matches_;
   const Moment& moment_;
   TokenBucket handshakes_;
   TokenBucket searches_;
   Bytes encoded_;
-  std::vector<const Room*> expected_;
+  std::vector<const LocalMatch*> expected_;
 };
 
 }  // namespace tw

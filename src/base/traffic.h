@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tw {
+
+/// What bytes are for. A relay that is short of CPU or of link gives these up from the last to the first.
+enum class Traffic : std::uint8_t {
+  kLiveness,  ///< Never waits, and is always admitted.
+  kLog,       ///< Records and their answers, votes, and a player's inputs and verdicts on its only path.
+  kFrames,
+  kBulk,   ///< Snapshots, repair and spectators: it can wait.
+  kSpare,  ///< Repeats, and copies on second paths: the receiver may have it already.
+};
+
+inline constexpr std::size_t kTrafficClasses = static_cast<std::size_t>(Traffic::kSpare) + 1;
+
+}  // namespace tw
