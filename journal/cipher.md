@@ -23,3 +23,22 @@ keys and a few hash keys.
 secret. So the first datagram to a new peer is useful at once, which matters when a takeover needs a trunk that was idle.
 The price is that a receiver which has restarted will accept a recorded datagram again. Every trunk message is therefore
 harmless when delayed without limit, which Raft requires of most of them anyway.
+
+## One library's structures outgrew their room
+
+**Problem.** A key's memory is the caller's, and ours was 1,024 bytes. ipsec-mb 1.4 grew the structure to 1,264 under the same soname, so a
+relay built against 1.3 and run with 1.4 wrote past every key. The `static_assert` only saw the header of the build. The table of routines
+(`IMB_MGR`) is read through macros at fixed offsets, so it could shift in the same way.
+
+| Option | Why not |
+|---|---|
+| A larger buffer | It cures this version and waits for the next, and does nothing for the table |
+| Checking the version at start | A relay that refuses to start after a routine upgrade is still an outage |
+| Linking the archive everywhere | It is 15 MB, since the dispatcher names every algorithm: too much for a game's client library |
+
+**Chosen.** Programs link ipsec-mb's archive, so header and code always agree, and a structure that outgrows `gcm::Key` does not compile. The
+client library links Nettle, which changes its soname with its structures and runs on any processor. `crypto/gcm.h` is all that either has to
+provide, and the target that is being linked chooses. The cipher's tests run with both, and passed under AddressSanitizer with Debian 13's
+ipsec-mb 2.0 too. No other library's structure lies in our memory but libxdp's rings, which its header's inline functions define.
+
+Nettle's hash table is 4 KiB, so the client rebuilds it for each of its 120 datagrams a second. The lab's bots, which are linked into the lab, use ipsec-mb.

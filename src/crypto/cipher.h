@@ -8,13 +8,13 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "crypto/gcm.h"
 #include "crypto/keys.h"
 
 namespace tw {
 
-inline constexpr std::size_t kTagBytes = 16;
+using gcm::kTagBytes;
 
-/// An expanded key, opaque so that the cipher library's header stays out of ours.
 class CipherKey {
  public:
   /// Uses the first 16 bytes.
@@ -26,13 +26,13 @@ class CipherKey {
   /// What a short message reads: all from `owner` to the end of the round keys, and the lowest powers of
   /// the hash key.
   [[nodiscard]] std::array<ByteView, 2> hot_parts_after(const void* owner) const {
-    return {{{static_cast<const std::uint8_t*>(owner), &schedule_[176]}, {&schedule_[low_powers_at()], 128}}};
+    static const std::size_t low_powers_at = gcm::low_powers_at();
+    return {{{static_cast<const std::uint8_t*>(owner), &key_.bytes[gcm::kRoundKeysBytes]},
+             {&key_.bytes[low_powers_at], gcm::kLowPowersBytes}}};
   }
 
  private:
-  [[nodiscard, gnu::const]] static std::size_t low_powers_at();
-
-  alignas(64) std::array<std::uint8_t, 1024> schedule_;
+  gcm::Key key_;
 };
 
 class Sealer {

@@ -1,7 +1,9 @@
 #include "crypto/cipher.h"
 
 #include <gtest/gtest.h>
+#include <nettle/gcm.h>
 
+#include <cstring>
 #include <set>
 
 #include "tests/base/dice.h"
@@ -40,6 +42,24 @@ TEST(Cipher, CarriesAPayloadOfEverySize) {
     const Bytes payload = dice.bytes(size);
     Bytes datagram = sealed(size, payload);
     ASSERT_EQ(copy_of(opener.open(size, datagram, kHeaderBytes).value()), payload);
+  }
+}
+
+/// Relays and players use different libraries, and this file is run with each.
+TEST(Cipher, GivesTheSameBytesAsNettlesOwnInterface) {
+  Dice dice(2);
+  for (std::size_t size = 0; size <= 1200; ++size) {
+    const Bytes payload = dice.bytes(size);
+    Bytes expected(kHeaderBytes + size + kTagBytes, 0xee);
+    std::array<std::uint8_t, 12> nonce{};
+    std::memcpy(nonce.data(), &size, sizeof size);
+    gcm_aes128_ctx context;
+    gcm_aes128_set_key(&context, kKey.data());
+    gcm_aes128_set_iv(&context, nonce.size(), nonce.data());
+    gcm_aes128_update(&context, kHeaderBytes, expected.data());
+    gcm_aes128_encrypt(&context, size, &expected[kHeaderBytes], payload.data());
+    gcm_aes128_digest(&context, kTagBytes, &expected[kHeaderBytes + size]);
+    ASSERT_EQ(sealed(size, payload), expected);
   }
 }
 
