@@ -153,6 +153,14 @@ void add_bench(CLI::App& app, int& status) {
   command->add_option("--medium", options->media, "veth needs root")->check(CLI::IsMember(options->media));
   command->add_option("--contender", options->contenders, "Those to run")
       ->check(CLI::IsMember(options->contenders));
+  CLI::Option* const game =
+      command->add_option("--game", options->game.module, "A game module, in place of Skyline Brawl")
+          ->check(CLI::ExistingFile)
+          ->transform([](const std::string& path) { return std::filesystem::absolute(path).string(); });
+  command->add_option("--game-options", options->game.options, "The module's options")->needs(game);
+  command->add_option("--enet-game-options", options->enet_game_options, "Other options for the plain server")
+      ->needs(game);
+  command->add_option("--setup", options->game.setup, "Each match's setup");
   command->add_option("--threads", options->threads, "Compare this many threads a relay with one, instead")
       ->check(CLI::Range(1, 64));
   command->add_option("--matches", options->matches, "On each core; 0 lets each contender find its load")

@@ -29,7 +29,13 @@ class Runner {
     thread_ = std::jthread([this, period, making = std::move(making),
                             start = starting.get_future()](const std::stop_token& stop) mutable {
       making();
-      if (Side* const side = start.get()) run(*side, period, stop);
+      try {
+        if (Side* const side = start.get()) run(*side, period, stop);
+      } catch (...) {
+        failure_ = std::current_exception();
+        failed_ = true;
+        while (!stop.stop_requested()) net::sleep_until(net::now() + period);  // Its clock is still read.
+      }
     });
     try {
       side_ = made.get();
@@ -40,7 +46,11 @@ class Runner {
     starting.set_value(side_.get());
   }
 
-  [[nodiscard]] std::uint64_t datagrams_heard() const { return heard_; }
+  /// Throws what stopped the side, if anything has.
+  [[nodiscard]] std::uint64_t datagrams_heard() const {
+    if (failed_) std::rethrow_exception(failure_);
+    return heard_;
+  }
 
   Duration cpu_time() {
     clockid_t clock{};
@@ -70,6 +80,8 @@ class Runner {
 
   std::unique_ptr<Side> side_;
   std::atomic<std::uint64_t> heard_{0};
+  std::exception_ptr failure_;
+  std::atomic<bool> failed_{false};
   std::jthread thread_;
 };
 

@@ -5,12 +5,11 @@
 #include <memory>
 
 #include "lab/bench/measurement.h"
+#include "lab/bench/plain_match.h"
 #include "lab/bench/stage.h"
 
 namespace tw::bench {
 
-inline constexpr std::size_t kPlayersPerMatch = 10;
-inline constexpr std::int64_t kTickRate = 60;
 /// A relay's own period.
 inline constexpr Duration kServersTurn = 2ms;
 
@@ -63,8 +62,8 @@ struct Contender {
 
 /// Only receives and sends, through Tidewater's own ports: by AF_XDP if the host has an interface for it.
 Contender floor_contender();
-/// Steps Skyline Brawl once a tick, with no rollback, replication or encryption.
-Contender enet_contender();
+/// Steps the game once a tick, with no rollback, replication or encryption.
+Contender enet_contender(const PlainGame& game);
 
 Measurement run_baseline(const Contender& contender, const Stage& stage, const Traffic& traffic,
                          Duration duration);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "api/json.h"
+#include "game/module.h"
 #include "lab/bench/baseline.h"
 #include "lab/bench/mesh_contender.h"
 #include "lab/bench/scaling.h"
@@ -38,6 +39,24 @@ std::vector<std::string> lineup(const BenchOptions& options) {
   std::erase_if(names,
                 [&](const std::string& name) { return std::ranges::count(options.contenders, name) == 0; });
   return names;
+}
+
+/// Throws if it cannot be loaded, or does not make the traffic that all contenders are compared on.
+PlainGame plain_game(const BenchOptions& options) {
+  if (options.game.module.empty()) {
+    PlainGame brawl = PlainGame::brawl();
+    return {brawl.game, options.game.setup.value_or(brawl.setup)};
+  }
+  const LoadedGame loaded =
+      load_game(options.game.module, options.enet_game_options.value_or(options.game.options));
+  if (!loaded.game) throw std::runtime_error(loaded.error);
+  const tw_game& table = loaded.game->table();
+  if (table.tick_rate != kTickRate || table.players_max < kPlayersPerMatch) {
+    throw std::runtime_error(
+        fmt::format("the benchmark plays {} players at {} Hz, and this game takes up to {} at {} Hz",
+                    kPlayersPerMatch, kTickRate, table.players_max, table.tick_rate));
+  }
+  return {loaded.game, options.game.setup.value_or("")};
 }
 
 struct Entry {
@@ -97,19 +116,23 @@ class Contest {
 
   void enter(const std::string& name) {
     const std::size_t playable = stage_->cores().players.size() * kMatchesPerPlayersCore / kServers;
-    Entry entry{.name = name,
-                .series = options_.matches != 0
-                              ? Series::at(options_.matches)
-                              : Series(options_.matches_max != 0 ? options_.matches_max : playable)};
+    Entry entry{
+        .name = name,
+        .series = options_.matches != 0
+                      ? Series::at(options_.matches)
+                      : Series(options_.matches_max != 0 ? options_.matches_max : playable,
+                               options_.game.module.empty() ? Series::kFirstMatches : Series::kMatchesMin)};
     if (name == "tidewater") {
       entry.run = [this](std::size_t matches, Duration duration) {
-        const MeshMeasurement mesh = run_tidewater(*stage_, {matches * kServers}, duration, scratch_);
+        const MeshMeasurement mesh =
+            run_tidewater(*stage_, {matches * kServers, false, options_.game}, duration, scratch_);
         sizes_ = mesh.sizes;
         return mesh.measurement;
       };
     } else {
-      entry.run = [this, baseline = name == "enet" ? enet_contender() : floor_contender()](
-                      std::size_t matches, Duration duration) {
+      entry.run = [this, baseline = name == "enet"
+                                        ? enet_contender(plain_game(options_))
+                                        : floor_contender()](std::size_t matches, Duration duration) {
         return run_baseline(baseline, *stage_, {matches, sizes_}, duration);
       };
     }
@@ -119,7 +142,7 @@ class Contest {
   void enter(const std::string& name, Spread spread) {
     entries_.push_back({name,
                         [this, spread](std::size_t matches, Duration duration) {
-                          return run_spread(kind(), spread, matches, duration, scratch_);
+                          return run_spread(kind(), spread, matches, options_.game, duration, scratch_);
                         },
                         Series::at(options_.matches != 0 ? options_.matches : kScalingMatches)});
   }
@@ -174,6 +197,7 @@ bool summarize(const std::string& medium, const api::Json& figures, const BenchO
 }  // namespace
 
 bool run_bench(const BenchOptions& options, std::ostream& log) {
+  const PlainMatch rehearsal(plain_game(options), 1);  // So that a bad module or setup fails at once.
   api::Json results;
   for (const std::string& medium : options.media) {
     for (const std::string& name : lineup(options)) results[medium][name] = nullptr;

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "lab/bench/measurement.h"
+
 namespace tw::bench {
 
 struct BenchOptions {
@@ -13,6 +15,9 @@ struct BenchOptions {
   std::vector<std::string> media{"loopback", "veth"};
   /// Without Tidewater, the others send datagrams of the sizes that it usually does.
   std::vector<std::string> contenders{"tidewater", "enet", "floor"};
+  GameChoice game;
+  /// For a game that has a cheaper way to hold its state when it need not be rewound.
+  std::optional<std::string> enet_game_options;
   std::size_t rounds = 3;
   std::size_t seconds = 8;  ///< Timed, in each run.
   /// On each server. 0 for as many as this machine's other cores can play.

@@ -1,9 +1,6 @@
 #include "lab/bench/cores.h"
 
-#include <fmt/format.h>
 #include <sched.h>
-
-#include <fstream>
 
 #include "net/descriptor.h"
 
@@ -29,18 +26,6 @@ void pin(pid_t thread, std::span<const int> cores) {
   CPU_ZERO(&set);
   for (const int core : cores) CPU_SET(core, &set);
   net::checked(sched_setaffinity(thread, sizeof set, &set), "cannot pin a thread");
-}
-
-Duration cpu_time(std::span<const pid_t> threads) {
-  Duration total{};
-  for (const pid_t thread : threads) {
-    std::int64_t ns = 0;
-    if (!(std::ifstream(fmt::format("/proc/{0}/task/{0}/schedstat", thread)) >> ns)) {
-      throw std::runtime_error(fmt::format("cannot read the CPU time of thread {}", thread));
-    }
-    total += Duration{ns};
-  }
-  return total;
 }
 
 }  // namespace tw::bench

@@ -1,12 +1,10 @@
-// Who runs where, and how much CPU they used.
+// Who runs where.
 #pragma once
 
 #include <sys/types.h>
 
 #include <span>
 #include <vector>
-
-#include "base/time.h"
 
 namespace tw::bench {
 
@@ -21,8 +19,5 @@ struct Cores {
 
 /// Confines a thread, and those that it starts later. 0 is the calling thread.
 void pin(pid_t thread, std::span<const int> cores);
-
-/// The time that these threads have spent on a core, by the scheduler's own count.
-Duration cpu_time(std::span<const pid_t> threads);
 
 }  // namespace tw::bench

@@ -9,7 +9,6 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
-#include "games/skyline_brawl/brawl.h"
 #include "lab/bench/baseline.h"
 #include "net/descriptor.h"
 #include "net/socket_address.h"
@@ -18,7 +17,6 @@ namespace tw::bench {
 namespace {
 
 constexpr enet_uint32 kPingPeriodMs = 10'000;
-constexpr std::size_t kTapeTicks = 30 * kTickRate;
 
 using Host = std::unique_ptr<ENetHost, decltype(&enet_host_destroy)>;
 
@@ -46,76 +44,12 @@ void service(ENetHost& host, auto&& handle) {
   }
 }
 
-/// A match that applies whatever inputs came since its last tick.
-class Match {
- public:
-  explicit Match(std::uint64_t seed) : state_(game_.state_bytes), view_(game_.view_bytes) {
-    std::array<tw_player_setup, kPlayersPerMatch> players{};
-    for (std::uint8_t player = 0; player < kPlayersPerMatch; ++player) {
-      players[player].team = player % 2;
-      joining_.push_back({player, TW_JOINED});
-    }
-    const ByteView blob = bytes_of("time_limit_s=0 score_limit=0");
-    const tw_setup setup{
-        seed, {blob.data(), static_cast<std::uint32_t>(blob.size())}, players.data(), kPlayersPerMatch};
-    TW_CHECK(game_.init(state_.data(), &setup) == nullptr);
-  }
-
-  void take(std::size_t player, const std::uint8_t* controls) {
-    latest_[player] = {
-        .seq = tick_, .player = static_cast<std::uint8_t>(player), .size = brawl::Controls::kBytes};
-    std::copy_n(controls, brawl::Controls::kBytes, latest_[player].bytes);
-  }
-
-  /// Returns the view.
-  ByteView step() {
-    const auto end =
-        std::remove_if(latest_.begin(), latest_.end(), [](const tw_input& input) { return input.size == 0; });
-    const tw_tick tick{++tick_, static_cast<std::uint32_t>(joining_.size()),
-                       static_cast<std::uint32_t>(end - latest_.begin()), joining_.data(), latest_.data()};
-    std::array<tw_game_event, TW_EVENTS_PER_TICK_MAX> events;
-    game_.step(state_.data(), &tick, events.data());
-    joining_.clear();
-    for (tw_input& input : latest_) input.size = 0;
-    std::ranges::fill(view_, 0);
-    game_.view(state_.data(), {TW_SCOPE_EVERYONE, 0}, view_.data());
-    return view_;
-  }
-
- private:
-  const tw_game& game_ = brawl::table();
-  Bytes state_;
-  Bytes view_;
-  std::uint32_t tick_ = 0;
-  std::vector<tw_presence> joining_;
-  std::array<tw_input, kPlayersPerMatch> latest_{};
-};
-
-using Controls = std::array<std::uint8_t, TW_INPUT_BYTES_MAX>;
-using Tape = std::vector<std::array<Controls, kPlayersPerMatch>>;
-
-/// What the game's bots did in one match. Players replay it, since they get too little state to decide.
-Tape record_tape() {
-  Tape tape(kTapeTicks);
-  Match match(1);
-  std::array<std::array<std::uint64_t, TW_BOT_MEMORY_BYTES / 8>, kPlayersPerMatch> memories{};
-  for (std::uint32_t tick = 1; tick <= kTapeTicks; ++tick) {
-    const ByteView view = match.step();
-    for (std::uint8_t player = 0; player < kPlayersPerMatch; ++player) {
-      const tw_bot_turn turn{view.data(), tick, tick + 1, player, player, memories[player].data()};
-      brawl::table().bot(&turn, tape[tick - 1][player].data());
-      match.take(player, tape[tick - 1][player].data());
-    }
-  }
-  return tape;
-}
-
 class EnetServer final : public Server {
  public:
-  EnetServer(const lab::Venue::Host& host, const Traffic& traffic)
+  EnetServer(const lab::Venue::Host& host, const Traffic& traffic, const PlainGame& game)
       : ip_(host.ip), state_bytes_(traffic.sizes.down_bytes) {
     const ENetAddress any_port = enet_address({ip_.ip, 0});
-    while (matches_.size() < traffic.matches) matches_.emplace_back(matches_.size());
+    while (matches_.size() < traffic.matches) matches_.emplace_back(game, matches_.size());
     while (hosts_.size() < traffic.matches / kMatchesPerGroup)
       hosts_.push_back(open_host(&any_port, kPlayersPerGroup));
   }
@@ -128,11 +62,13 @@ class EnetServer final : public Server {
 
   void tick(std::size_t group) override {
     ENetHost& host = *hosts_[group];
-    const std::span<Match> matches = std::span(matches_).subspan(group * kMatchesPerGroup, kMatchesPerGroup);
+    const std::span matches = std::span(matches_).subspan(group * kMatchesPerGroup, kMatchesPerGroup);
     service(host, [&](const ENetEvent& event) {
-      if (event.type != ENET_EVENT_TYPE_RECEIVE || event.packet->dataLength < brawl::Controls::kBytes) return;
+      if (event.type != ENET_EVENT_TYPE_RECEIVE) return;
+      const ByteView packet(event.packet->data, event.packet->dataLength);
+      if (packet.empty() || packet[0] >= packet.size()) return;
       const std::size_t peer = event.peer->incomingPeerID;
-      matches[peer / kPlayersPerMatch].take(peer % kPlayersPerMatch, event.packet->data);
+      matches[peer / kPlayersPerMatch].take(peer % kPlayersPerMatch, packet.subspan(1, packet[0]));
       ++datagrams_heard;
     });
     for (std::size_t match = 0; match < matches.size(); ++match) {
@@ -150,15 +86,15 @@ class EnetServer final : public Server {
  private:
   Address ip_;
   std::size_t state_bytes_;
-  std::vector<Match> matches_;
+  std::vector<PlainMatch> matches_;
   std::vector<Host> hosts_;
 };
 
 /// A group's players share one host, and so one socket, as the lab's bots do.
 class EnetPlayers final : public Side {
  public:
-  EnetPlayers(const Contender::Crowd& crowd, const Traffic& traffic, const Tape& tape)
-      : tape_(tape), input_(std::max<std::size_t>(traffic.sizes.up_bytes, brawl::Controls::kBytes)) {
+  EnetPlayers(const Contender::Crowd& crowd, const Traffic& traffic, const InputTape& tape)
+      : tape_(tape), input_(std::max<std::size_t>(traffic.sizes.up_bytes, 1 + TW_INPUT_BYTES_MAX)) {
     for (const Contender::Group& group : crowd.groups) {
       const ENetAddress address = enet_address(group.server);
       hosts_.push_back(open_host(nullptr, kPlayersPerGroup));
@@ -176,7 +112,9 @@ class EnetPlayers final : public Side {
     });
     const auto& controls = tape_[ticks_++ / hosts_.size() % tape_.size()];
     for (std::size_t peer = 0; peer < kPlayersPerGroup; ++peer) {
-      std::copy_n(controls[peer % kPlayersPerMatch].begin(), brawl::Controls::kBytes, input_.begin());
+      const Bytes& own = controls[peer % kPlayersPerMatch];
+      input_[0] = static_cast<std::uint8_t>(own.size());
+      std::ranges::copy(own, input_.begin() + 1);
       ENetPacket* const input = enet_packet_create(input_.data(), input_.size(), 0);
       if (enet_peer_send(&host.peers[peer], 0, input) < 0) enet_packet_destroy(input);
     }
@@ -184,7 +122,7 @@ class EnetPlayers final : public Side {
   }
 
  private:
-  const Tape& tape_;
+  const InputTape& tape_;
   Bytes input_;
   std::vector<Host> hosts_;
   std::size_t ticks_ = 0;
@@ -192,10 +130,12 @@ class EnetPlayers final : public Side {
 
 }  // namespace
 
-Contender enet_contender() {
+Contender enet_contender(const PlainGame& game) {
   TW_CHECK(enet_initialize() == 0);
-  return {[](const auto& host, const auto& traffic) { return std::make_unique<EnetServer>(host, traffic); },
-          [tape = record_tape()](const auto& crowd, const auto& traffic) {
+  return {[game](const auto& host, const auto& traffic) {
+            return std::make_unique<EnetServer>(host, traffic, game);
+          },
+          [tape = record_inputs(game)](const auto& crowd, const auto& traffic) {
             return std::make_unique<EnetPlayers>(crowd, traffic, tape);
           }};
 }

@@ -1,9 +1,18 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
+#include <optional>
 #include <string>
 
 namespace tw::bench {
+
+/// What the contenders play, as in a scenario.
+struct GameChoice {
+  std::filesystem::path module;  ///< Empty for Skyline Brawl.
+  std::string options;
+  std::optional<std::string> setup;
+};
 
 /// Mean UDP payloads to and from a player. They start as Tidewater's usual ones.
 struct DatagramSizes {

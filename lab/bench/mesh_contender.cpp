@@ -5,6 +5,7 @@
 #include <cmath>
 #include <sstream>
 
+#include "lab/bench/plain_match.h"
 #include "lab/trial/trial.h"
 
 namespace tw::bench {
@@ -54,10 +55,14 @@ std::size_t mean_bytes(const lab::Scenario& scenario, const api::Json& report, c
 
 }  // namespace
 
-MeshMeasurement run_tidewater(const Stage& stage, MeshLoad load, Duration duration,
+MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration duration,
                               const std::filesystem::path& out) {
   lab::Scenario scenario = lab::parse_scenario(kScenario, "the benchmark", lab::Geography::modelled());
   scenario.matches.concurrent = load.matches;
+  scenario.matches.players = kPlayersPerMatch;
+  scenario.matches.game = load.game.module;
+  scenario.matches.game_options = load.game.options;
+  scenario.matches.setup = load.game.setup;
   if (load.one_leader) {
     scenario.matches.pin = lab::SiteNumber{};
     scenario.lobbies = {{.cities = {{scenario.sites.front()}}}};
@@ -70,19 +75,21 @@ MeshMeasurement run_tidewater(const Stage& stage, MeshLoad load, Duration durati
   const auto on_timing = [&](bool starting) {
     receive_cpu = starting ? stage.receive_cpu_time() : stage.receive_cpu_time() - receive_cpu;
   };
-  const api::Json report = lab::run_trial(scenario, {out, stage.venue(), &log, on_timing});
+  const api::Json report = lab::run_trial(scenario, {out, stage.venue(), &log, on_timing, false});
   if (!report.at("violations").empty()) {
     throw std::runtime_error("a promise was broken: see " + (out / "report.json").string());
   }
 
   const double receive_seconds = std::chrono::duration<double>(receive_cpu).count();
-  const double cpu_seconds = report.at("cost").at("cpu_seconds").get<double>() + receive_seconds;
+  const double cpu_seconds = report.at("cost").at("cpu_seconds").get<double>();
+  const api::Json& frames = report.at("frames");
   const auto missed = report.at("missed").get<std::vector<std::string>>();
   return {{.matches_per_core = report.at("cost").at("match_seconds").get<double>() / cpu_seconds,
            .receive_share = receive_seconds / cpu_seconds,
            .held = missed.empty(),
-           .remark = missed.empty() ? fmt::format("{:.3f}% of frames on time",
-                                                  report.at("frames").at("on_time_pct").get<double>())
+           .remark = missed.empty() ? fmt::format("{:.3f}% of frames on time, {:.1f} standby steps a tick",
+                                                  frames.at("on_time_pct").get<double>(),
+                                                  frames.value("standby_steps_per_tick", 2.0))
                                     : fmt::format("{}", fmt::join(missed, "; "))},
           {mean_bytes(scenario, report, "up_bytes_per_s"), mean_bytes(scenario, report, "down_bytes_per_s")}};
 }

@@ -18,11 +18,12 @@ struct MeshMeasurement {
 struct MeshLoad {
   std::size_t matches = 0;  ///< In all.
   bool one_leader = false;  ///< The first server leads every match, and the others only stand by.
+  GameChoice game;
 };
 
 /// Runs a whole trial, checker included, on a stage of kServers.
 /// It leaves the trial's files in `out`. Throws if a promise was broken.
-MeshMeasurement run_tidewater(const Stage& stage, MeshLoad load, Duration duration,
+MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration duration,
                               const std::filesystem::path& out);
 
 }  // namespace tw::bench

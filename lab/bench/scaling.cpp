@@ -7,15 +7,16 @@
 
 namespace tw::bench {
 
-Measurement run_spread(Medium medium, Spread spread, std::size_t matches, Duration duration,
-                       const std::filesystem::path& out) {
+Measurement run_spread(Medium medium, Spread spread, std::size_t matches, const GameChoice& game,
+                       Duration duration, const std::filesystem::path& out) {
   std::vector<std::future<Measurement>> runs;
   for (std::size_t mesh = 0; mesh < spread.meshes; ++mesh) {
     runs.push_back(std::async(std::launch::async, [=] {
       std::vector<std::size_t> cores(spread.threads);
       std::iota(cores.begin(), cores.end(), mesh * spread.threads);
       const Stage stage(medium, {spread.meshes * spread.threads, std::vector(kServers, cores)});
-      return run_tidewater(stage, {matches * spread.threads, true}, duration, out / std::to_string(mesh))
+      return run_tidewater(stage, {matches * spread.threads, true, game}, duration,
+                           out / std::to_string(mesh))
           .measurement;
     }));
   }

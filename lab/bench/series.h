@@ -16,6 +16,8 @@ class Series {
  public:
   static constexpr double kBusy = 0.7;
   static constexpr std::size_t kMatchesMin = 5;
+  /// A light load for a light game.
+  static constexpr std::size_t kFirstMatches = 50;
 
   struct Run {
     std::size_t matches = 0;
@@ -24,7 +26,9 @@ class Series {
   };
 
   /// Loads are matches on each server, in multiples of kMatchesMin, and never over `matches_max`.
-  explicit Series(std::size_t matches_max) : ceiling_(matches_max) { aim(kFirstMatches); }
+  explicit Series(std::size_t matches_max, std::size_t first = kFirstMatches) : ceiling_(matches_max) {
+    aim(static_cast<double>(first));
+  }
   /// Keeps to one load, whatever comes of it.
   static Series at(std::size_t matches);
 
@@ -38,7 +42,6 @@ class Series {
   [[nodiscard]] std::optional<double> median() const;
 
  private:
-  static constexpr double kFirstMatches = 50;
   static constexpr std::size_t kSizingRunsMax = 3;
 
   void aim(double matches);

@@ -15,8 +15,7 @@ Stage::Stage(Medium medium, const Seating& seating) : cores_(Cores::split(seatin
   for (std::size_t server = 0; server < seating.servers.size(); ++server) {
     std::vector<int>& cpus = venue_.hosts[server].cpus;
     for (const std::size_t position : seating.servers[server]) cpus.push_back(cores_.servers[position]);
-    if (!network_) continue;
-    const std::vector<pid_t> threads = network_->receive_threads(server);
+    const std::vector<pid_t>& threads = venue_.hosts[server].receive_threads;
     for (std::size_t queue = 0; queue < threads.size(); ++queue) pin(threads[queue], {&cpus.at(queue), 1});
     receive_threads_.insert(receive_threads_.end(), threads.begin(), threads.end());
   }

@@ -5,6 +5,7 @@
 #include "lab/bench/cores.h"
 #include "lab/mesh/venue.h"
 #include "lab/network/veth_network.h"
+#include "net/core_times.h"
 
 namespace tw::bench {
 
@@ -33,7 +34,7 @@ class Stage {
   void become_server(std::size_t server) const;
 
   /// What the kernel has spent on receiving for the servers, outside their own threads.
-  [[nodiscard]] Duration receive_cpu_time() const { return cpu_time(receive_threads_); }
+  [[nodiscard]] Duration receive_cpu_time() const { return net::cpu_time_of(receive_threads_); }
 
  private:
   Cores cores_;

@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include "lab/scenario/cities.h"
+#include "net/core_times.h"
 
 namespace tw::lab {
 namespace {
@@ -108,7 +109,7 @@ void LocalMesh::start_all() {
 
 void LocalMesh::kill_all() {
   for (Relay& relay : relays_) {
-    if (relay.process) relay.process->signal(SIGKILL);
+    if (relay.process) relay.process->signal_all(SIGKILL);
   }
   for (Relay& relay : relays_) {
     if (relay.process) relay.process->kill();
@@ -125,7 +126,7 @@ void LocalMesh::start(RelayNumber number) {
       std::make_unique<Child>(std::vector<std::string>{venue_.programs_folder() / "tidewater", "relay",
                                                        "--mesh", dir_ / "mesh.toml", "--name", entry.name},
                               log_of(number), venue_.host(number).netns_fd);
-  if (relay.pauses > 0) relay.process->signal(SIGSTOP);
+  if (relay.pauses > 0) relay.process->signal_all(SIGSTOP);
   relay.told_to_end = relay.crashed = false;
   relay.next_disk = Fault::Disk::kKeep;
 }
@@ -135,12 +136,13 @@ void LocalMesh::apply(const Strike& strike) {
     Relay& relay = relays_[number];
     if (strike.fault->kind == Fault::Kind::kPause) {
       ++relay.pauses;
-      relay.process->signal(SIGSTOP);
+      relay.process->signal_all(SIGSTOP);
       continue;
     }
     peak_rss_mib(number);
+    if (strike.fault->kind == Fault::Kind::kKill) relay.process->signal_all(SIGKILL);
+    if (strike.fault->kind == Fault::Kind::kCrash) relay.process->signal(SIGKILL);
     // A second SIGTERM would cut the drain short.
-    if (strike.fault->kind == Fault::Kind::kKill) relay.process->signal(SIGKILL);
     if (strike.fault->kind == Fault::Kind::kDrain && !relay.told_to_end) relay.process->signal(SIGTERM);
     ++relay.stops;
     relay.told_to_end = true;
@@ -154,7 +156,7 @@ void LocalMesh::undo(const Strike& strike) {
     if (strike.fault->kind != Fault::Kind::kPause) {
       --relay.stops;
     } else if (--relay.pauses == 0) {
-      relay.process->signal(SIGCONT);
+      relay.process->signal_all(SIGCONT);
     }
   }
 }
@@ -186,7 +188,8 @@ bool LocalMesh::is_running(RelayNumber relay) const {
 }
 
 Duration LocalMesh::cpu_time(RelayNumber relay) const {
-  return relays_[relay].earlier_cpu_time + relays_[relay].process->cpu_time();
+  return relays_[relay].earlier_cpu_time + relays_[relay].process->cpu_time() +
+         net::cpu_time_of(venue_.host(relay).receive_threads);
 }
 
 double LocalMesh::peak_rss_mib(RelayNumber relay) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -15,6 +17,8 @@ struct Venue {
     int netns_fd = -1;          ///< The network namespace that the relay enters, if any.
     std::string xdp_interface;  ///< Empty for sockets.
     std::vector<int> cpus;      ///< One for each thread, or none.
+    /// The kernel's threads that receive for it, by queue. Their time counts as the relay's.
+    std::vector<pid_t> receive_threads;
   };
 
   /// Holds `tidewater`, with the games in ../lib. Empty for the running program's own folder.

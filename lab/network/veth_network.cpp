@@ -142,8 +142,10 @@ void VethNetwork::add_host(unsigned queues) {
 Venue VethNetwork::venue() const {
   Venue venue{.lab_ip = lab_ipv4(), .bots_prefix = bots_prefix()};
   for (const Host& host : hosts_) {
-    venue.hosts.push_back(
-        {.ip = host.ipv4, .netns_fd = host.space.descriptor(), .xdp_interface = host.interface});
+    venue.hosts.push_back({.ip = host.ipv4,
+                           .netns_fd = host.space.descriptor(),
+                           .xdp_interface = host.interface,
+                           .receive_threads = receive_threads(venue.hosts.size())});
   }
   return venue;
 }

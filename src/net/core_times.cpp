@@ -1,7 +1,9 @@
 #include "net/core_times.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <sstream>
 #include <string>
 
@@ -37,6 +39,18 @@ Duration user_time_of(pthread_t thread) {
   timespec time{};
   clock_gettime((clock & ~kKindBits) | kUserOnly, &time);
   return to_duration(time);
+}
+
+Duration cpu_time_of(std::span<const pid_t> threads) {
+  Duration total{};
+  for (const pid_t thread : threads) {
+    std::int64_t ns = 0;
+    if (!(std::ifstream(fmt::format("/proc/{0}/task/{0}/schedstat", thread)) >> ns)) {
+      throw std::runtime_error(fmt::format("cannot read the CPU time of thread {}", thread));
+    }
+    total += Duration{ns};
+  }
+  return total;
 }
 
 }  // namespace tw::net

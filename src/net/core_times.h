@@ -5,6 +5,7 @@
 
 #include <istream>
 #include <map>
+#include <span>
 
 #include "base/time.h"
 
@@ -21,5 +22,9 @@ std::map<int, CoreTimes> read_core_times(std::istream& stat);
 
 /// A running thread's part of CoreTimes::user, from the same samples.
 Duration user_time_of(pthread_t thread);
+
+/// The time that these threads have spent on a core, by the scheduler's own count. Throws
+/// std::runtime_error if one cannot be seen.
+Duration cpu_time_of(std::span<const pid_t> threads);
 
 }  // namespace tw::net

@@ -38,7 +38,23 @@ TEST(Baseline, TheFloorMovesAMatchsTraffic) {
 }
 
 TEST(Baseline, EnetMovesAMatchsTraffic) {
-  expect_one_datagram_each_way_per_player_and_tick(enet_contender());
+  expect_one_datagram_each_way_per_player_and_tick(enet_contender(PlainGame::brawl()));
+}
+
+TEST(PlainMatch, StepsTheGameWithTheInputsThatItsBotsChose) {
+  const PlainGame game = PlainGame::brawl();
+  PlainMatch played(game, 1);
+  PlainMatch idle(game, 1);
+  for (const auto& inputs : record_inputs(game)) {
+    for (std::size_t player = 0; player < inputs.size(); ++player) played.take(player, inputs[player]);
+    played.step();
+    idle.step();
+  }
+  EXPECT_FALSE(std::ranges::equal(played.step(), idle.step()));
+}
+
+TEST(PlainMatch, SaysWhyTheGameRefusedItsSetup) {
+  EXPECT_THROW(PlainMatch({PlainGame::brawl().game, "nonsense"}, 1), std::runtime_error);
 }
 
 }  // namespace

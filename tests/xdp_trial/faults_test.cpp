@@ -40,5 +40,31 @@ faults = [
   }
 }
 
+TEST(XdpTrial, ChargesRelaysForTheKernelThreadsThatReceiveForThem) {
+  if (!NetworkNamespace::can_make()) GTEST_SKIP() << "it needs root, outside a chroot";
+  const Scenario scenario = parse_scenario(R"(seed = 3
+duration_s = 1
+warmup_s = 1
+mesh.sites = ["london", "amsterdam", "paris"]
+matches.concurrent = 1
+players = [{ name = "wired" }])",
+                                           "s.toml", Geography::modelled());
+  const VethNetwork network(std::vector(scenario.relays.size(), 1U));
+  const ScratchFolder folder;
+  TrialOptions options{.out = folder.path, .venue = network.venue()};
+  options.venue.programs = PROGRAMS;
+  // Naming a thread many times over makes its time far more than the relay's own, on any machine.
+  std::vector<pid_t>& threads = options.venue.hosts[0].receive_threads;
+  ASSERT_EQ(threads.size(), 1U);
+  threads.resize(500, threads[0]);
+
+  const api::Json report = run_trial(scenario, options);
+  const auto seconds = [&](int relay) {
+    return report["relays"][scenario.relays[relay].name]["cpu_seconds"].get<double>();
+  };
+  EXPECT_GT(seconds(0), 5 * seconds(1));
+  EXPECT_GT(report["cost"]["cpu_seconds"], seconds(0));
+}
+
 }  // namespace
 }  // namespace tw::lab
