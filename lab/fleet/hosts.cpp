@@ -13,6 +13,43 @@ Address address_in(const CsvFile& list, const CsvFile::Row& row, std::string_vie
   return *address;
 }
 
+/// Each relay's row. A row that names a relay is that relay's. Others go to the relays of the site that they
+/// name, or else to any, in the scenario's order.
+std::vector<const CsvFile::Row*> rows_by_relay(const Scenario& scenario, const CsvFile& list) {
+  const auto cell = [&](const CsvFile::Row& row, std::string_view column, std::string_view or_column) {
+    const auto found = list.find_column(column) ? list.find_column(column) : list.find_column(or_column);
+    return found ? csv_name(row.cells[*found]) : "";
+  };
+  const auto relay_in = [&](const CsvFile::Row& row) {
+    const std::string name = cell(row, "relay", "name");
+    return scenario.find_relay(name) || list.find_column("relay") ? name : "";  // Or it is the machine's.
+  };
+  std::vector<const CsvFile::Row*> rows;
+  for (const CsvFile::Row& row : list.rows()) rows.push_back(&row);
+  std::ranges::stable_sort(rows, {}, [&](const CsvFile::Row* row) {
+    return std::pair(relay_in(*row).empty(), cell(*row, "site", "city").empty());
+  });
+
+  std::vector<const CsvFile::Row*> by_relay(rows.size());
+  for (const CsvFile::Row* row : rows) {
+    const std::string name = relay_in(*row);
+    const std::string site = cell(*row, "site", "city");
+    const auto fits = [&](RelayNumber relay) {
+      const RelayPlan& plan = scenario.relays[relay];
+      return by_relay[relay] == nullptr && (name.empty() || name == plan.name) &&
+             (site.empty() || site == scenario.site_name(plan.site));
+    };
+    RelayNumber relay = 0;
+    while (relay < by_relay.size() && !fits(relay)) ++relay;
+    if (relay == by_relay.size()) {
+      list.fail(*row, fmt::format("the scenario has no relay left{}{:.40}{}{:.40}",
+                                  name.empty() ? "" : " named ", name, site.empty() ? "" : " at ", site));
+    }
+    by_relay[relay] = row;
+  }
+  return by_relay;
+}
+
 }  // namespace
 
 void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, const Venue& venue,
@@ -27,9 +64,9 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
   file.games = {game_for(scenario, venue, StepCost::kBurned)};
   for (SiteNumber site = 0; site < scenario.sites.size(); ++site)
     file.sites.push_back(scenario.site_name(site));
-  for (const CsvFile::Row& row : list.rows()) {
-    const Address address = address_in(list, row, "address");
-    const Address api = address_in(list, row, "api");
+  for (const CsvFile::Row* row : rows_by_relay(scenario, list)) {
+    const Address address = address_in(list, *row, "address");
+    const Address api = address_in(list, *row, "api");
     const RelayPlan& plan = scenario.relays[file.relays.size()];
     file.relays.push_back({.id = id_of(file.relays.size()),
                            .name = plan.name,

@@ -1,11 +1,11 @@
 #include "lab/scenario/geography.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <set>
 
 #include "lab/scenario/cities.h"
 #include "lab/scenario/csv_file.h"
@@ -32,6 +32,21 @@ Duration modelled_round_trip(double km) {
   return from_ms(0.085 * std::pow(km, 0.84));
 }
 
+/// The first whose top cell names another column.
+std::size_t column_of_names(const CsvFile& file) {
+  const std::vector<std::string>& header = file.header().cells;
+  const std::set<std::string> names(header.begin(), header.end());
+  const std::vector<std::string>& cells = file.rows().front().cells;
+  const auto found = std::ranges::find_if(
+      cells, [&](const std::string& cell) { return !cell.empty() && names.contains(csv_name(cell)); });
+  return found == cells.end() ? 0 : static_cast<std::size_t>(found - cells.begin());
+}
+
+std::optional<double> measurement(const CsvFile& file, const CsvFile::Row& row, std::size_t column) {
+  if (row.cells[column].empty() || row.cells[column] == "-") return std::nullopt;
+  return file.number(row, column, kRoundTripMsMax);
+}
+
 }  // namespace
 
 Geography Geography::modelled() {
@@ -48,35 +63,40 @@ Geography Geography::modelled() {
 
 Geography Geography::read(const std::filesystem::path& table) {
   const CsvFile file(table);
+  const std::vector<CsvFile::Row>& rows = file.rows();
+  if (rows.size() > kCitiesMax) file.fail(file.header(), fmt::format("more than {} cities", kCitiesMax));
   Geography geography;
   geography.source_ = table.string();
-  geography.names_.assign(file.header().cells.begin() + 1, file.header().cells.end());
-  const std::size_t count = geography.names_.size();
-  if (count > kCitiesMax) file.fail(file.header(), fmt::format("more than {} cities", kCitiesMax));
-  geography.round_trips_.resize(count * count);
-
-  std::vector<bool> has_row(count);
-  for (const CsvFile::Row& row : file.rows()) {
-    const std::optional<City> city = geography.find(row.cells[0]);
-    if (!city) file.fail(row, fmt::format("\"{:.40}\" is not a city of the first line", row.cells[0]));
-    if (has_row[index(*city)]) file.fail(row, fmt::format("a second row for {}", row.cells[0]));
-    has_row[index(*city)] = true;
-    // A round trip is the same from either end, so each end's measurement counts for half.
-    for (std::size_t other = 0; other < count; ++other) {
-      const Duration half = from_ms(file.number(row, other + 1, kRoundTripMsMax) / 2);
-      geography.round_trips_[index(*city) * count + other] += half;
-      geography.round_trips_[other * count + index(*city)] += half;
-    }
+  const std::size_t names = column_of_names(file);
+  std::vector<std::size_t> columns;
+  for (const CsvFile::Row& row : rows) {
+    const std::string& name = row.cells[names];
+    const std::optional<std::size_t> column = file.find_column(name);
+    if (!column || name.empty())
+      file.fail(row, fmt::format("\"{:.40}\" is not a city of the header; the table must be square", name));
+    if (geography.find(name)) file.fail(row, fmt::format("a second row for {}", name));
+    geography.names_.push_back(csv_name(name));
+    columns.push_back(*column);
   }
-  for (std::size_t city = 0; city < count; ++city) {
-    if (has_row[city]) continue;
-    file.fail(file.header(), fmt::format("column \"{:.40}\" has no row of its own", geography.names_[city]));
+
+  for (std::size_t from = 0; from < rows.size(); ++from) {
+    for (std::size_t to = 0; to < rows.size(); ++to) {
+      const std::optional<double> there = measurement(file, rows[from], columns[to]);
+      const std::optional<double> back = measurement(file, rows[to], columns[from]);
+      if (!there && !back && from != to) {
+        file.fail(rows[from], fmt::format("no round trip between {} and {}", geography.names_[from],
+                                          geography.names_[to]));
+      }
+      // A round trip is the same from either end. A zero beside a measurement only fills a triangle.
+      const double sum = there.value_or(0) + back.value_or(0);
+      geography.round_trips_.push_back(from_ms(there > 0.0 && back > 0.0 ? sum / 2 : sum));
+    }
   }
   return geography;
 }
 
 std::optional<City> Geography::find(std::string_view name) const {
-  const auto found = std::ranges::find(names_, absl::AsciiStrToLower(std::string(name)));
+  const auto found = std::ranges::find(names_, csv_name(name));
   if (found == names_.end()) return std::nullopt;
   return static_cast<City>(found - names_.begin());
 }

@@ -19,7 +19,8 @@ class Geography {
  public:
   /// The lab's own list of cities, with round trips estimated from distance.
   static Geography modelled();
-  /// A square table in milliseconds, with names in its first row and column. Throws ConfigError.
+  /// A square table in milliseconds, or one triangle of it, with a row and a column for each city. Throws
+  /// ConfigError.
   static Geography read(const std::filesystem::path& table);
 
   [[nodiscard]] std::optional<City> find(std::string_view name) const;

@@ -77,6 +77,22 @@ class FleetTest : public testing::Test {
   int files = 0;
 };
 
+TEST_F(FleetTest, AHostGoesToTheSiteOrRelayThatItsRowNames) {
+  const auto ports_of = [&](const char* last_site) {
+    std::ofstream(dir / "hosts.csv") << "api;Site;name;address\n127.0.0.1:1;Frankfurt;rack-7;127.0.0.1:40\n"
+                                        "127.0.0.1:2;;;127.0.0.1:30\n127.0.0.1:3;;paris-1;127.0.0.1:20\n"
+                                     << "127.0.0.1:4;" << last_site << ";;127.0.0.1:10\n";
+    write_mesh(scenario, dir / "hosts.csv", venue, dir);
+    std::vector<int> first_ports;
+    for (const RelayEntry& relay : read_mesh_file(dir / "mesh.toml").relays)
+      first_ports.push_back(relay.address.port);
+    return first_ports;
+  };
+  EXPECT_THAT(ports_of("london"), testing::ElementsAre(10, 20, 30, 40));
+  EXPECT_THAT([&] { ports_of("paris"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr(":5: the scenario has no relay left at paris")));
+}
+
 TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   std::deque<Child> relays = start_relays();
   auto first = std::async(std::launch::async, [&] { return run_part(scenario, part(0)); });

@@ -118,17 +118,28 @@ TEST(Geography, TheModelGrowsWithDistance) {
   EXPECT_NEAR(from_london("sydney"), 300, 20);
 }
 
-TEST(Geography, ReadsATableAsASpreadsheetSavesIt) {
-  const ScratchFile file("\xef\xbb\xbfname,\"A\",b,\r\n\r\nb, 7.5 ,0,\r\na,0,7.5,\r\n,,,\r\n");
-  const Geography table = Geography::read(file.path);
-  EXPECT_EQ(table.round_trip(table.find("a").value(), table.find("b").value()), 7500us);
+TEST(Geography, ReadsATableHoweverItWasSaved) {
+  for (const char* text : {"\xef\xbb\xbfname,\"A\",New York,\r\n\r\nnew-york, 7.5 ,0,\r\na,0,7.5,\r\n,,,\r\n",
+                           "name,a,new-york\na,0,7.5\nnew-york,0,0", "name,a,new-york\na,-\nnew-york,7.5,",
+                           "name,a,new-york\na,0,7\nnew-york,8,0", "name;a;new-york\na;0;7,5\nnew-york;7,5;0",
+                           "\ta\tnew-york\na\t\t7.5\nnew-york\t7.5\t",
+                           "Round trips, July\n\nnew-york,country,name,a\n7.5,fr,a,0\n0,us,new-york,7.5"}) {
+    const ScratchFile file(text);
+    const Geography table = Geography::read(file.path);
+    EXPECT_EQ(table.round_trip(table.find("a").value(), table.find("new-york").value()), 7500us) << text;
+  }
 }
 
 TEST(Geography, NamesWhatIsWrongWithATable) {
-  const std::vector<std::pair<std::string, std::string>> cases{{"name;a;b\na;0;1\nb;1;0", "commas"},
-                                                               {"name,a,b\na,0,1\nb,1", ":3: b must be"},
-                                                               {"name,a,b\na,0,1", "\"b\" has no row"},
-                                                               {"name,a\na,0\na,0", "second row"}};
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"name a b\na 0 1\nb 1 0", "commas"},
+      {"name,a,b\na,0,1\nb,far,0", ":3: a must be"},
+      {"name,a,b\na,0\nb,,0", "no round trip between a and b"},
+      {"name;a;b\na;0;1,250\nb;1,250;0", "thousands"},
+      {"name;a;b\na;0;1.250\nb;2,5;0", "12,5"},
+      {"from,to,ms\na,b,1", "square"},
+      {"name,a,a\na,0,1", "two columns"},
+      {"name,a\na,0\na,0", "second row"}};
   for (const auto& mistake : cases) {
     const ScratchFile file(mistake.first);
     EXPECT_THAT([&] { Geography::read(file.path); }, ThrowsMessage<ConfigError>(HasSubstr(mistake.second)));
@@ -136,7 +147,7 @@ TEST(Geography, NamesWhatIsWrongWithATable) {
 }
 
 TEST(TraceFile, AnEmptyRoundTripIsALoss) {
-  const ScratchFile file("time_ms,rtt_ms\n0,20\n10,\n20,40\n30,30\n");
+  const ScratchFile file("RTT ms;seq;time_ms\n20;1;0\n;2;10\n40;3;20\n30;4;30\n");
   const Trace trace = read_trace(file.path);
   EXPECT_TRUE(trace.at(15ms).lost);
   EXPECT_EQ(trace.median_round_trip(), 30ms);
