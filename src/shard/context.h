@@ -52,6 +52,8 @@ struct ShardContext {
   };
   std::vector<Departure> departures{};
 
+  void flush_trunks(Instant now) { egress.trunks.flush(now); }
+
   [[nodiscard]] const Mesh& mesh() const { return *view->mesh; }
 
   [[nodiscard]] std::shared_ptr<const Game> game(const GameVersion& version) const {

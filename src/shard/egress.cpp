@@ -23,19 +23,18 @@ Peer Egress::peer_for(RelayId relay, const MatchId& match) const {
   return {relay, found != nullptr ? found->port_for(match) : PortIndex{}};
 }
 
-bool Egress::admits(RelayId to, const MatchId& match, Traffic traffic, std::size_t /*bytes*/) {
-  return trunks.admits(peer_for(to, match), traffic);
+bool Egress::admits(Peer to, Traffic traffic, std::size_t /*bytes*/) {
+  return trunks.admits(to, traffic);
 }
 
 void Egress::send(Peer to, Traffic /*traffic*/, const between::Message& message) {
   trunks.send(to, encoder_(message));
 }
 
-void Egress::send(SeatId to, const MatchId& match, Traffic /*traffic*/, const seat::Message& message) {
+void Egress::send(Peer to, SeatToken seat, Traffic /*traffic*/, const seat::Message& message) {
   // A between::ToSeat, without copying the message into one.
   static_assert(std::is_same_v<std::variant_alternative_t<0, between::Message>, between::ToSeat>);
-  trunks.send(peer_for(to.relay, match),
-              encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(to.token), message));
+  trunks.send(to, encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(seat), message));
 }
 
 void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {

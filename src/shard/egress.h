@@ -21,14 +21,20 @@ class Egress final : public Downlink {
 
   /// Whether the trunk and the relay's link have room for so many bytes of this class now. Liveness and the
   /// log always have. A sender of any other class asks first, and skips or postpones what is refused.
-  [[nodiscard]] bool admits(RelayId to, const MatchId& match, Traffic traffic, std::size_t bytes);
+  [[nodiscard]] bool admits(Peer to, Traffic traffic, std::size_t bytes);
+  [[nodiscard]] bool admits(RelayId to, const MatchId& match, Traffic traffic, std::size_t bytes) {
+    return admits(peer_for(to, match), traffic, bytes);
+  }
 
   /// These leave with the next flush, admitted or not, and are charged to their class.
   void send(Peer to, Traffic traffic, const between::Message& message);
   void send(RelayId to, const MatchId& match, Traffic traffic, const between::Message& message) {
     send(peer_for(to, match), traffic, message);
   }
-  void send(SeatId to, const MatchId& match, Traffic traffic, const seat::Message& message);
+  void send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message);
+  void send(SeatId to, const MatchId& match, Traffic traffic, const seat::Message& message) {
+    send(peer_for(to.relay, match), to.token, traffic, message);
+  }
 
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;

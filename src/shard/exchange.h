@@ -264,6 +264,8 @@ class ShardHost : public Outlet {
   /// The shard cannot read all that comes. From now on this share of the datagrams on players' links should
   /// be lost before they reach its queue, so that the queue stays short and loses nothing from a trunk.
   virtual void thin_inputs(double /*share*/) {}
+  /// Zeroed memory that somebody will read if this thread dies, or none if nobody would.
+  virtual std::span<std::byte> will_memory() { return {}; }
 };
 
 }  // namespace tw

@@ -141,7 +141,7 @@ void Scheduler::wait_for_spare_time(LocalMatch& local) {
 /// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.
 void Scheduler::flush() {
   if (waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod) {
-    context_.egress.trunks.flush(moment_.now);
+    context_.flush_trunks(moment_.now);
     trunks_flushed_ = moment_.now;
   }
   flush_frames();
