@@ -4,7 +4,6 @@
 
 #include <unordered_map>
 
-#include "config/mesh_file.h"
 #include "lab/bots/shared_socket.h"
 #include "net/clock.h"
 
@@ -79,7 +78,7 @@ class OwnSockets final : public BotSockets {
 }  // namespace
 
 std::unique_ptr<BotSockets> open_bot_sockets(const Address& prefix) {
-  if (is_wildcard(prefix)) return std::make_unique<OwnSockets>();
+  if (prefix.is_wildcard()) return std::make_unique<OwnSockets>();
   return std::make_unique<SharedSocket>(prefix);
 }
 

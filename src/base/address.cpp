@@ -37,10 +37,6 @@ Address Address::from_v4(std::array<std::uint8_t, 4> ip, std::uint16_t port) {
   return address;
 }
 
-bool Address::is_v4() const {
-  return std::equal(kMappedPrefix.begin(), kMappedPrefix.end(), ip.begin());
-}
-
 std::string Address::to_string() const {
   std::array<char, INET6_ADDRSTRLEN> host{};
   if (is_v4()) {

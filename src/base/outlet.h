@@ -6,6 +6,12 @@
 
 namespace tw {
 
+/// What has become of datagrams that a flush allowed to wait for a cheaper way out.
+struct Lingering {
+  Instant since = kNever;        ///< Those of every flush that ended before this have left,
+  Instant last_left = kLongAgo;  ///< and none of them later than this.
+};
+
 /// Where logic puts its datagrams. They leave when the shell flushes, and any may be lost.
 class Outlet {
  public:

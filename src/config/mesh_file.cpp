@@ -17,12 +17,8 @@ bool is_loopback(const Address& address) {
   return address.is_v4() ? address.ip[12] == 127 : address.ip == kLoopbackV6;
 }
 
-bool is_wildcard(const Address& address) {
-  return address.ip == Address{}.ip || address.ip == Address::from_v4({}, 0).ip;
-}
-
 std::string RelayEntry::api_url() const {
-  const Address reachable = is_wildcard(api) ? Address::from_v4({127, 0, 0, 1}, api.port) : api;
+  const Address reachable = api.is_wildcard() ? Address::from_v4({127, 0, 0, 1}, api.port) : api;
   return (tls ? "https://" : "http://") + reachable.to_string();
 }
 

@@ -117,7 +117,5 @@ std::optional<std::string_view> key_needing_restart(const MeshFile& running, con
                                                     std::string_view name);
 
 bool is_loopback(const Address& address);
-/// 0.0.0.0 or [::].
-bool is_wildcard(const Address& address);
 
 }  // namespace tw

@@ -153,7 +153,7 @@ Address read_address(const TomlTable& table, std::string_view key, unsigned port
 
 Address read_destination(const TomlTable& table, std::string_view key, unsigned ports) {
   const Address address = read_address(table, key, ports);
-  if (is_wildcard(address))
+  if (address.is_wildcard())
     table.fail(key, "must be an address that others can send to; `bind` takes a wildcard");
   return address;
 }

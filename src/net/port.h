@@ -29,6 +29,8 @@ struct PortCounters {
   std::uint64_t sent_by_kernel = 0;
   /// Of `sent`, those that left in the buffer of a packet that had just arrived.
   std::uint64_t sent_by_exchange = 0;
+  /// Of late, all the datagrams that an AF_XDP port watches for have come through the kernel's stack.
+  bool bypassed = false;
 
   PortCounters& operator+=(const PortCounters& other) {
     received += other.received;
@@ -40,6 +42,7 @@ struct PortCounters {
     received_by_kernel += other.received_by_kernel;
     sent_by_kernel += other.sent_by_kernel;
     sent_by_exchange += other.sent_by_exchange;
+    bypassed |= other.bypassed;
     return *this;
   }
 };
@@ -68,8 +71,7 @@ class Port : public Outlet {
   /// Like flush(), but datagrams that have a deadline may wait until `latest` for a cheaper way out. The
   /// caller must receive() then, and not rely on descriptor() meanwhile.
   virtual void flush_by(Instant /*latest*/) { flush(); }
-  /// When the last datagram left that flush_by() let wait, or kNever while one may be waiting.
-  [[nodiscard]] virtual Instant waited_until() const { return kLongAgo; }
+  [[nodiscard]] virtual Lingering lingering() const { return {}; }
   /// Has the kernel drop this share, at random, of the datagrams whose first byte is `kind`, and count them
   /// as overflowed. A back end that reads a datagram for about the cost of dropping it need not.
   virtual void thin(std::uint8_t /*kind*/, double /*share*/) {}

@@ -26,6 +26,11 @@ Descriptor open_socket(const Address& address, const SocketOptions& options) {
   checked(set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE), what);
   if (!address.is_v4()) checked(set_option(fd, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE), what);
 
+  if (address.is_wildcard()) {
+    checked(address.is_v4() ? set_option(fd, IPPROTO_IP, IP_PKTINFO, 1)
+                            : set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1),
+            what);
+  }
   checked(set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1), what);
   if (options.coalesce) checked(set_option(fd, IPPROTO_UDP, UDP_GRO, 1), what);
   for (const auto& [forced, capped] : {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "net/local_addresses.h"
 #include "net/port.h"
 
 namespace tw::net {
@@ -17,9 +18,12 @@ struct SocketOptions {
   std::size_t batch = 64;
   /// Lets a run of equal datagrams to or from one peer cross the kernel as one (GSO and GRO).
   bool coalesce = true;
+  /// For a port that shares the numbers with another. Only a wildcard address needs them.
+  std::shared_ptr<LocalAddresses> local_addresses = std::make_shared<LocalAddresses>();
 };
 
-/// "[::]" takes both IPv4 and IPv6. Throws std::system_error, naming the address, if it cannot bind.
+/// "[::]" takes both IPv4 and IPv6. At a wildcard, a reply leaves from the address that was asked.
+/// Throws std::system_error, naming the address, if it cannot bind.
 std::unique_ptr<Port> open_socket_port(const Address& bind, const SocketOptions& options = {});
 
 /// The receive buffer that the kernel granted to a port from open_socket_port().

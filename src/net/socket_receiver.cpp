@@ -12,11 +12,19 @@ constexpr std::size_t kRunBytesMax = 64 * 1024;
 /// Keeps the buffers' first bytes, which are all that most datagrams touch, in different cache sets.
 constexpr std::size_t kStaggerBytes = 192;
 
+template <class Value>
+Value value_of(cmsghdr& note) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(&note), sizeof value);
+  return value;
+}
+
 }  // namespace
 
 SocketReceiver::SocketReceiver(int socket, const SocketOptions& options, PortCounters& counters)
     : socket_(socket),
       counters_(counters),
+      locals_(options.local_addresses),
       clock_(ArrivalClock::read()),
       slots_(options.batch),
       messages_(options.batch) {
@@ -66,15 +74,18 @@ void SocketReceiver::unpack(std::size_t index, Instant now) {
   ByteSpan run(static_cast<std::uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
   std::size_t datagram_bytes = run.size();
   Instant arrival = now;
+  Address from = slots_[index].from.address();
   for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
     if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
-      timespec stamp{};
-      std::memcpy(&stamp, CMSG_DATA(note), sizeof stamp);
-      arrival = clock_.arrival(to_duration(stamp));
+      arrival = clock_.arrival(to_duration(value_of<timespec>(*note)));
     } else if (note->cmsg_level == IPPROTO_UDP && note->cmsg_type == UDP_GRO) {
-      int bytes = 0;
-      std::memcpy(&bytes, CMSG_DATA(note), sizeof bytes);
-      datagram_bytes = static_cast<std::size_t>(bytes);
+      datagram_bytes = static_cast<std::size_t>(value_of<int>(*note));
+    } else if (note->cmsg_level == IPPROTO_IP && note->cmsg_type == IP_PKTINFO) {
+      const auto ip = std::bit_cast<std::array<std::uint8_t, 4>>(value_of<in_pktinfo>(*note).ipi_addr);
+      from.local = locals_->number_of(Address::from_v4(ip, 0).ip);
+    } else if (note->cmsg_level == IPPROTO_IPV6 && note->cmsg_type == IPV6_PKTINFO) {
+      from.local =
+          locals_->number_of(std::bit_cast<LocalAddresses::Ip>(value_of<in6_pktinfo>(*note).ipi6_addr));
     }
   }
   if ((header.msg_flags & MSG_TRUNC) != 0 || datagram_bytes == 0 || datagram_bytes > kPayloadBytesMax ||
@@ -82,7 +93,6 @@ void SocketReceiver::unpack(std::size_t index, Instant now) {
     ++counters_.malformed;
     return;
   }
-  const Address from = slots_[index].from.address();
   while (!run.empty()) {
     const std::size_t size = std::min(datagram_bytes, run.size());
     datagrams_.push_back({run.first(size), from, arrival});

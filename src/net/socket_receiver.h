@@ -22,7 +22,8 @@ class SocketReceiver {
   struct Slot {
     SocketAddress from;
     iovec buffer;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) +
+                                          CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
   void arm(std::size_t index);
@@ -30,6 +31,7 @@ class SocketReceiver {
 
   int socket_;
   PortCounters& counters_;
+  std::shared_ptr<LocalAddresses> locals_;
   ArrivalClock clock_;
   /// Left uninitialised, so that only the pages which datagrams reach cost memory.
   std::unique_ptr<std::uint8_t[]> buffers_;

@@ -14,24 +14,39 @@ namespace {
 constexpr std::size_t kRunDatagramsMax = 44;
 static_assert(kRunDatagramsMax * kPayloadBytesMax < 65'000);
 
+void add_note(msghdr& header, int level, int type, const auto& value) {
+  auto* const note =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  note->cmsg_len = CMSG_LEN(sizeof value);
+  note->cmsg_level = level;
+  note->cmsg_type = type;
+  std::memcpy(CMSG_DATA(note), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
 }  // namespace
 
 bool SocketSender::Run::takes(const Address& peer, std::size_t size, Instant deadline) const {
-  return to == peer && not_after == deadline && size > 0 && size <= datagram_bytes &&
-         datagrams < kRunDatagramsMax && bytes.iov_len == std::size_t{datagrams} * datagram_bytes;
+  return to == peer && to.local == peer.local && not_after == deadline && size > 0 &&
+         size <= datagram_bytes && datagrams < kRunDatagramsMax &&
+         bytes.iov_len == std::size_t{datagrams} * datagram_bytes;
 }
 
-msghdr SocketSender::Run::message() {
+msghdr SocketSender::Run::message(const LocalAddresses& locals, bool whole) {
   name = SocketAddress::of(to);
-  msghdr header{.msg_name = &name, .msg_namelen = name.size(), .msg_iov = &bytes, .msg_iovlen = 1};
-  if (datagrams == 1) return header;
-  header.msg_control = control.data();
-  header.msg_controllen = control.size();
-  cmsghdr* const note = CMSG_FIRSTHDR(&header);
-  note->cmsg_len = CMSG_LEN(sizeof datagram_bytes);
-  note->cmsg_level = IPPROTO_UDP;
-  note->cmsg_type = UDP_SEGMENT;
-  std::memcpy(CMSG_DATA(note), &datagram_bytes, sizeof datagram_bytes);
+  msghdr header{.msg_name = &name,
+                .msg_namelen = name.size(),
+                .msg_iov = &bytes,
+                .msg_iovlen = 1,
+                .msg_control = control.data()};
+  if (datagrams > 1 && whole) add_note(header, IPPROTO_UDP, UDP_SEGMENT, datagram_bytes);
+  if (to.local == 0) return header;
+  const SocketAddress source = SocketAddress::of({locals[to.local]});
+  if (to.is_v4()) {
+    add_note(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.v4.sin_addr});
+  } else {
+    add_note(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = source.v6.sin6_addr});
+  }
   return header;
 }
 
@@ -39,6 +54,7 @@ SocketSender::SocketSender(int socket, const SocketOptions& options, PortCounter
     : socket_(socket),
       coalesce_(options.coalesce),
       counters_(counters),
+      locals_(options.local_addresses),
       buffer_(options.batch * kPayloadBytesMax),
       messages_(options.batch) {
   runs_.reserve(options.batch);
@@ -66,7 +82,8 @@ void SocketSender::flush() {
 
 /// Deals with at least the first run, and says with how many.
 std::size_t SocketSender::send_some(std::span<Run> runs) {
-  for (std::size_t index = 0; index < runs.size(); ++index) messages_[index].msg_hdr = runs[index].message();
+  for (std::size_t index = 0; index < runs.size(); ++index)
+    messages_[index].msg_hdr = runs[index].message(*locals_);
 
   const Instant leaving = now();
   const auto expired = std::ranges::find_if(runs, [&](const Run& run) { return run.not_after < leaving; });
@@ -84,19 +101,19 @@ std::size_t SocketSender::send_some(std::span<Run> runs) {
 }
 
 /// Some routes (IPsec, a card without checksum offload) refuse a run but take its datagrams singly.
-void SocketSender::send_apart(const Run& run) {
+void SocketSender::send_apart(Run& run) {
   if (run.datagrams == 1) {
     ++counters_.unsent;
     return;
   }
-  for (ByteView rest(static_cast<const std::uint8_t*>(run.bytes.iov_base), run.bytes.iov_len);
-       !rest.empty();) {
+  const msghdr header = run.message(*locals_, false);
+  for (ByteSpan rest(static_cast<std::uint8_t*>(run.bytes.iov_base), run.bytes.iov_len); !rest.empty();) {
     const std::size_t size = std::min<std::size_t>(run.datagram_bytes, rest.size());
     if (run.not_after < now()) {
       ++counters_.expired;
     } else {
-      const bool sent = sendto(socket_, rest.data(), size, 0, &run.name.any, run.name.size()) >= 0;
-      ++(sent ? counters_.sent : counters_.unsent);
+      run.bytes = {rest.data(), size};
+      ++(sendmsg(socket_, &header, 0) >= 0 ? counters_.sent : counters_.unsent);
     }
     rest = rest.subspan(size);
   }

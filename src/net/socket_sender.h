@@ -27,18 +27,21 @@ class SocketSender {
     std::uint16_t datagram_bytes;
     std::uint16_t datagrams = 1;
     SocketAddress name{};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+    alignas(cmsghdr)
+        std::array<char, CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))> control{};
 
     [[nodiscard]] bool takes(const Address& peer, std::size_t size, Instant deadline) const;
-    msghdr message();
+    /// With `whole` false, for its datagrams one at a time.
+    msghdr message(const LocalAddresses& locals, bool whole = true);
   };
 
   std::size_t send_some(std::span<Run> runs);
-  void send_apart(const Run& run);
+  void send_apart(Run& run);
 
   int socket_;
   bool coalesce_;
   PortCounters& counters_;
+  std::shared_ptr<LocalAddresses> locals_;
   Bytes buffer_;
   std::size_t used_bytes_ = 0;
   std::vector<Run> runs_;

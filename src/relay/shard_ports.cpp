@@ -4,6 +4,7 @@
 
 #include "net/socket_port.h"
 #include "net/xdp/xdp_port.h"
+#include "protocol/link.h"
 
 namespace tw {
 namespace {
@@ -26,8 +27,9 @@ ShardPorts open_sockets(const Address& first, unsigned count) {
 ShardPorts open_shard_ports(const Address& first, unsigned count, const std::string& xdp_interface) {
   if (xdp_interface.empty()) return open_sockets(first, count);
   try {
-    net::XdpPorts xdp = net::open_xdp_ports(xdp_interface, first, count);
-    return {std::move(xdp.ports), xdp.zero_copy ? "xdp-zero-copy" : "xdp-copy"};
+    net::XdpPorts xdp =
+        net::open_xdp_ports(xdp_interface, first, count, static_cast<std::uint8_t>(DatagramType::kUp));
+    return {std::move(xdp.ports), xdp.mode};
   } catch (const std::runtime_error& refusal) {
     ShardPorts opened = open_sockets(first, count);
     opened.refusal = refusal.what();

@@ -106,7 +106,8 @@ void ShardThread::flush_by(Instant latest) {
 }
 
 Instant ShardThread::waited_until() {
-  return port_->waited_until();
+  const Lingering lingering = port_->lingering();
+  return lingering.since == kNever ? lingering.last_left : kNever;
 }
 
 void ShardThread::thin_inputs(double share) {

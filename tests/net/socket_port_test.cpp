@@ -188,5 +188,30 @@ TEST_F(SocketPort, ATakenPortIsAnErrorThatNamesIt) {
   }
 }
 
+TEST(WildcardPort, RepliesLeaveFromTheAddressThatWasAsked) {
+  const auto player = net::open_socket_port(*Address::parse("127.0.0.1:0"));
+  for (const char* wildcard : {"0.0.0.0:0", "[::]:0"}) {
+    if (wildcard[0] == '[' && !has_ipv6_loopback()) continue;
+    const auto server = net::open_socket_port(*Address::parse(wildcard));
+    // More addresses come and go than there are numbers for, while one stays in use.
+    const Address steady = Address::from_v4({127, 1, 0, 1}, server->address().port);
+    send_now(*player, steady, pattern(9));
+    const Address steady_peer = receive(*server, 1)[0].from;
+    for (unsigned host = 0; host < 300; ++host) {
+      const Address asked = Address::from_v4(
+          {127, 2, static_cast<std::uint8_t>(host / 256), static_cast<std::uint8_t>(host)}, steady.port);
+      send_now(*player, asked, pattern(9));
+      send_now(*player, steady, pattern(9));
+      const Address peer = receive(*server, 2)[0].from;
+      for (const Address& to : {peer, peer, steady_peer}) server->send(to, pattern(20));
+      server->flush();
+      const std::vector<Received> answers = receive(*player, 3);
+      ASSERT_EQ(answers[0].from, asked);
+      ASSERT_EQ(answers[1].from, asked);
+      ASSERT_EQ(answers[2].from, steady);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tw::testing

@@ -1,4 +1,3 @@
-// These run in network namespaces of their own, with the kernel's stack as the peer that judges our packets.
 #include "net/xdp/xdp_port.h"
 
 #include <fmt/format.h>
@@ -8,65 +7,13 @@
 
 #include <csignal>
 
-#include "lab/network/veth_network.h"
-#include "net/socket_port.h"
 #include "net/xdp/route_watcher.h"
-#include "tests/net/port_testing.h"
+#include "tests/xdp/fixture.h"
 
 namespace tw::testing {
 namespace {
 
-using lab::VethNetwork;
 using ::testing::HasSubstr;
-
-constexpr unsigned kQueues = 3;
-constexpr Address kEveryAddress{.port = VethNetwork::kPort + 1};
-
-class Xdp : public ::testing::Test {
- protected:
-  void SetUp() override {
-    if (!lab::NetworkNamespace::can_make()) GTEST_SKIP() << "it needs root, outside a chroot";
-    network.emplace(std::vector{kQueues});
-    player = net::open_socket_port(VethNetwork::lab_ipv4());
-  }
-
-  const VethNetwork::Host& host() { return network->hosts()[0]; }
-  Address shard(unsigned index) { return host().ipv4.plus_ports(1 + index); }
-
-  std::vector<std::unique_ptr<net::Port>> open(const Address& first = kEveryAddress,
-                                               unsigned count = kQueues) {
-    return host().space.inside([&] { return net::open_xdp_ports(host().interface, first, count).ports; });
-  }
-
-  std::string refusal(const std::string& interface, const Address& first, unsigned count) {
-    try {
-      host().space.inside([&] { return net::open_xdp_ports(interface, first, count); });
-    } catch (const std::runtime_error& error) {
-      return error.what();
-    }
-    return "";
-  }
-
-  /// Sends until a datagram has gone by AF_XDP, or by the kernel, and arrived.
-  static void send_until(bool fast, net::Port& port, net::Port& peer) {
-    for (const Instant give_up = net::now() + kPatience; net::now() < give_up;) {
-      const std::uint64_t before = port.counters().sent_by_kernel;
-      send_now(port, peer.address(), pattern(3));
-      receive(peer, 1);
-      if ((port.counters().sent_by_kernel == before) == fast) return;
-      net::sleep_until(net::now() + 5ms);
-    }
-    FAIL() << "the path never changed";
-  }
-
-  void expect_nothing_attached() {
-    EXPECT_NO_THROW(
-        host().space.run(fmt::format("test -z \"$(ip link show {} | grep xdp)\"", host().interface)));
-  }
-
-  std::optional<VethNetwork> network;
-  std::unique_ptr<net::Port> player;
-};
 
 TEST_F(Xdp, EachQueueEchoesBothFamiliesWithoutTheKernel) {
   const auto ports = open();
@@ -165,7 +112,7 @@ TEST_F(Exchange, ADatagramLeavesInTheBufferOfOneThatArrivesWhateverTheirSizes) {
     for (const std::size_t out : {1UL, 61UL, 170UL}) {
       for (const std::size_t in : {1UL, 46UL, 150UL}) {
         let_wait(leaving_to->address(), pattern(out, count));
-        EXPECT_EQ(port().waited_until(), kNever);
+        EXPECT_LE(port().lingering().since, net::now());
         const Instant before = net::now();
         send_now(*player, shard(0), pattern(in, count));
         const Received request = receive(port(), 1)[0];
@@ -173,8 +120,10 @@ TEST_F(Exchange, ADatagramLeavesInTheBufferOfOneThatArrivesWhateverTheirSizes) {
         EXPECT_EQ(request.from, player->address());
         EXPECT_GE(request.arrival, before);
         EXPECT_EQ(receive(*leaving_to, 1)[0].bytes, pattern(out, count));
-        EXPECT_GE(port().waited_until(), before);
-        EXPECT_LE(port().waited_until(), request.arrival);
+        port().receive();
+        EXPECT_EQ(port().lingering().since, kNever);
+        EXPECT_GE(port().lingering().last_left, before);
+        EXPECT_LE(port().lingering().last_left, request.arrival);
         EXPECT_EQ(port().counters().sent_by_exchange, ++count);
       }
     }
@@ -188,8 +137,26 @@ TEST_F(Exchange, ADatagramThatNothingCameForLeavesWhenItsTimeIsUp) {
   net::sleep_until(latest);
   port().receive();
   EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50));
-  EXPECT_GE(port().waited_until(), latest);
-  EXPECT_LE(port().waited_until(), net::now());
+  EXPECT_GE(port().lingering().last_left, latest);
+  EXPECT_LE(port().lingering().last_left, net::now());
+}
+
+TEST_F(Exchange, ADatagramWhoseTimeIsUpTakesNoYoungerOneWithIt) {
+  send_by(port(), player->address(), pattern(50, 0), net::now() + 1h);
+  const Instant latest = net::now() + 5ms;
+  port().flush_by(latest);
+  const Instant between = net::now();
+  let_wait(player->address(), pattern(50, 1));
+  net::sleep_until(latest);
+  port().receive();
+  EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50, 0));
+  EXPECT_GE(port().lingering().since, between);
+  EXPECT_NE(port().lingering().since, kNever);
+
+  send_now(*player, shard(0), pattern(20));
+  EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50, 1));
+  port().receive();
+  EXPECT_EQ(port().counters().sent_by_exchange, 1U);
 }
 
 TEST_F(Exchange, ADatagramPastItsDeadlineStaysAndTheArrivalIsKept) {
@@ -205,7 +172,6 @@ TEST_F(Exchange, WhatWasExchangedAndWhatWasNotAreReadInOrderOfArrival) {
   const auto marker = host().space.inside([&] { return net::open_socket_port(shard(kQueues)); });
   constexpr std::size_t kBurst = 200;
   for (std::size_t tag = 0; tag < kBurst / 2; ++tag) let_wait(player->address(), pattern(10));
-  // Every other one is too big to be exchanged.
   const auto request = [&](std::size_t tag) { return pattern(tag % 2 == 0 ? 400 : 40, tag); };
   for (std::size_t tag = 0; tag < kBurst; ++tag) send_now(*player, shard(0), request(tag));
   // The second comes in a later poll than the first, which follows all those through the same queue.
@@ -245,8 +211,8 @@ TEST_F(Exchange, NothingWaitsOnADriverThatWouldDropIt) {
   EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50));
 }
 
-TEST_F(Xdp, OtherPortsOtherQueuesAndLoopbackGoThroughTheKernel) {
-  const auto ports = open(shard(1), 1);  // On queue 0, while its datagrams are steered to queue 1.
+TEST_F(Xdp, AnyQueueWillDoButOtherPortsAndLoopbackGoThroughTheKernel) {
+  const auto ports = open(shard(1), 1);  // The first shard, while its datagrams come by the second queue.
   const auto other = host().space.inside([&] { return net::open_socket_port(shard(0)); });
   send_now(*player, shard(0), pattern(11));
   EXPECT_EQ(receive(*other, 1)[0].bytes, pattern(11));
@@ -255,7 +221,7 @@ TEST_F(Xdp, OtherPortsOtherQueuesAndLoopbackGoThroughTheKernel) {
   EXPECT_EQ(receive(*ports[0], 1)[0].bytes, pattern(12));
   send_now(*other, shard(1), pattern(13));
   EXPECT_EQ(receive(*ports[0], 1)[0].bytes, pattern(13));
-  EXPECT_EQ(ports[0]->counters().received_by_kernel, 2U);
+  EXPECT_EQ(ports[0]->counters().received_by_kernel, 1U);
 
   send_now(*ports[0], shard(0), pattern(14));
   EXPECT_EQ(receive(*other, 1)[0].bytes, pattern(14));
@@ -373,7 +339,6 @@ TEST_F(Xdp, ARefusalSaysWhyAndLeavesNothingAttached) {
   EXPECT_THAT(refusal("absent0", kEveryAddress, 1), HasSubstr("no network interface named absent0"));
   EXPECT_THAT(refusal("lo", kEveryAddress, 1), HasSubstr("not an Ethernet interface"));
   EXPECT_THAT(refusal(host().interface, *Address::parse("127.0.0.1:7001"), 1), HasSubstr("has no address"));
-  EXPECT_THAT(refusal(host().interface, kEveryAddress, kQueues + 1), HasSubstr("a queue for each thread"));
   expect_nothing_attached();
 
   const auto ports = open();

@@ -14,7 +14,8 @@ BpfObject load_bpf(ByteView object, std::span<const std::byte> constants,
           "cannot configure the BPF program");
   if (prepare) prepare(opened.get());
   checked(bpf_object__load(opened.get()),
-          "cannot load the BPF program, which needs CAP_BPF and CAP_NET_ADMIN");
+          "cannot load the BPF program, which needs Linux 5.18, CAP_BPF, CAP_NET_ADMIN and, on some kernels, "
+          "CAP_PERFMON");
   return opened;
 }
 

@@ -1,6 +1,6 @@
-// Runs in the kernel on every packet that the interface receives. It diverts a plain UDP datagram for a
-// shard's port, on that shard's queue, to its AF_XDP socket. All else goes on untouched: fragments, IP
-// options, VLAN tags, and a shard's datagram on another queue, which its ordinary socket then receives.
+// Runs in the kernel on every packet that the interface receives, on any queue. It copies a plain UDP
+// datagram for a shard's port into that shard's ring, and then sends a waiting packet in the buffer or frees
+// it. All else goes on untouched, such as fragments, IP options and VLAN tags.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <linux/in.h>
@@ -15,101 +15,133 @@
 
 #define TW_FRAGMENT_BITS 0x3fff
 
-const volatile struct tw_divert_target target;
+/// That of the first shard. The others follow it.
+const volatile __u16 first_port;
 
 struct {
-  __uint(type, BPF_MAP_TYPE_XSKMAP);
-  __uint(max_entries, TW_DIVERT_QUEUES_MAX);
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(max_entries, 1);
+  __uint(key_size, sizeof(__u32));
+  __uint(value_size, sizeof(struct tw_addresses));
+} addresses SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
+  __uint(max_entries, TW_DIVERT_SHARDS_MAX);
   __type(key, __u32);
-  __type(value, __u32);
-} sockets SEC(".maps");
+  __array(
+      values, struct {
+        __uint(type, BPF_MAP_TYPE_RINGBUF);
+        __uint(max_entries, 1 << 16);  // Only a pattern: each ring has its own size.
+      });
+} rings SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(map_flags, BPF_F_MMAPABLE);
-  __uint(max_entries, 1);  // The loader makes it one for each queue.
+  __uint(max_entries, 1);  // The loader makes it one for each shard.
   __uint(key_size, sizeof(__u32));
   __uint(value_size, sizeof(struct tw_quay));
 } quays SEC(".maps");
 
-static __always_inline const struct udphdr* udp_in_ipv4(const struct iphdr* ip, const void* end) {
-  if ((const void*)(ip + 1) > end || !target.has_ipv4 || ip->daddr != target.ipv4) return 0;
-  if (ip->version != 4 || ip->ihl != 5 || ip->protocol != IPPROTO_UDP) return 0;
+static __always_inline const struct udphdr* udp_in_ipv4(const struct iphdr* ip, const void* end,
+                                                        const struct tw_addresses* ours) {
+  if ((const void*)(ip + 1) > end || ip->version != 4 || ip->ihl != 5 || ip->protocol != IPPROTO_UDP)
+    return 0;
   if (ip->frag_off & bpf_htons(TW_FRAGMENT_BITS)) return 0;
-  return (const struct udphdr*)(ip + 1);
-}
-
-static __always_inline const struct udphdr* udp_in_ipv6(const struct ipv6hdr* ip, const void* end) {
-  if ((const void*)(ip + 1) > end || !target.has_ipv6) return 0;
-  if (ip->version != 6 || ip->nexthdr != IPPROTO_UDP) return 0;
-  for (int word = 0; word < 4; ++word) {
-    if (ip->daddr.in6_u.u6_addr32[word] != target.ipv6[word]) return 0;
+#pragma unroll
+  for (__u32 index = 0; index < TW_DIVERT_ADDRESSES_MAX; ++index) {
+    if (index >= ours->ipv4_count) break;
+    if (ip->daddr == ours->ipv4[index]) return (const struct udphdr*)(ip + 1);
   }
-  return (const struct udphdr*)(ip + 1);
+  return 0;
 }
 
-static __always_inline int is_for_its_queues_shard(const struct xdp_md* packet) {
+static __always_inline const struct udphdr* udp_in_ipv6(const struct ipv6hdr* ip, const void* end,
+                                                        const struct tw_addresses* ours) {
+  if ((const void*)(ip + 1) > end || ip->version != 6 || ip->nexthdr != IPPROTO_UDP) return 0;
+  const __u32* to = ip->daddr.in6_u.u6_addr32;
+#pragma unroll
+  for (__u32 index = 0; index < TW_DIVERT_ADDRESSES_MAX; ++index) {
+    if (index >= ours->ipv6_count) break;
+    const __u32* one = ours->ipv6[index];
+    if (to[0] == one[0] && to[1] == one[1] && to[2] == one[2] && to[3] == one[3])
+      return (const struct udphdr*)(ip + 1);
+  }
+  return 0;
+}
+
+/// The number of the shard that it is for, which may be one that does not exist.
+static __always_inline __u32 shard_of(const struct xdp_md* packet) {
+  const __u32 only = 0;
+  const struct tw_addresses* ours = bpf_map_lookup_elem(&addresses, &only);
   const struct ethhdr* ethernet = (void*)(long)packet->data;
   const void* end = (void*)(long)packet->data_end;
-  if ((const void*)(ethernet + 1) > end) return 0;
+  if (!ours || (const void*)(ethernet + 1) > end) return TW_DIVERT_SHARDS_MAX;
 
   const struct udphdr* udp = 0;
-  if (ethernet->h_proto == bpf_htons(ETH_P_IP)) udp = udp_in_ipv4((const void*)(ethernet + 1), end);
-  if (ethernet->h_proto == bpf_htons(ETH_P_IPV6)) udp = udp_in_ipv6((const void*)(ethernet + 1), end);
-  if (!udp || (const void*)(udp + 1) > end) return 0;
-  return bpf_ntohs(udp->dest) == target.first_port + packet->rx_queue_index;
+  if (ethernet->h_proto == bpf_htons(ETH_P_IP)) udp = udp_in_ipv4((const void*)(ethernet + 1), end, ours);
+  if (ethernet->h_proto == bpf_htons(ETH_P_IPV6)) udp = udp_in_ipv6((const void*)(ethernet + 1), end, ours);
+  if (!udp || (const void*)(udp + 1) > end) return TW_DIVERT_SHARDS_MAX;
+  return bpf_ntohs(udp->dest) - first_port;
 }
 
-// The arrival time replaces the MAC addresses, which nobody needs now. Not every driver has metadata.
-
-static __always_inline int to_socket(struct xdp_md* packet, __s64 arrival_ns) {
-  void* start = (void*)(long)packet->data;
-  if (start + sizeof arrival_ns > (void*)(long)packet->data_end) return XDP_PASS;
-  if (bpf_redirect_map(&sockets, packet->rx_queue_index, XDP_PASS) != XDP_REDIRECT) return XDP_PASS;
-  __builtin_memcpy(start, &arrival_ns, sizeof arrival_ns);
-  return XDP_REDIRECT;
-}
-
-/// Says whether it did. If not, the packet is as it was.
-static __always_inline int exchange(struct xdp_md* packet, struct tw_berth* berth, __s64 now_ns) {
-  __u64 in_bytes = packet->data_end - packet->data;
-  __u64 out_bytes = berth->out_bytes;
-  // The verifier has to see the very registers checked that the helpers are given.
-  asm volatile("" : "+r"(in_bytes), "+r"(out_bytes));
-  if (in_bytes < ETH_HLEN || in_bytes > sizeof berth->in) return 0;
-  if (out_bytes < ETH_HLEN || out_bytes > sizeof berth->out || berth->not_after_ns < now_ns) return 0;
-  if (bpf_xdp_load_bytes(packet, 0, berth->in, in_bytes) != 0) return 0;
-  if (bpf_xdp_adjust_head(packet, (int)in_bytes - (int)out_bytes) != 0) return 0;
-  bpf_xdp_store_bytes(packet, 0, berth->out, out_bytes);
-  *(__s64*)berth->in = now_ns;
-  berth->in_bytes = in_bytes;
-  return 1;
-}
-
-SEC("xdp")
-int tidewater(struct xdp_md* packet) {
-  return is_for_its_queues_shard(packet) ? to_socket(packet, bpf_ktime_get_boot_ns()) : XDP_PASS;
-}
-
-/// The same, but if a packet is waiting at the quay it leaves in this one's buffer. Needs Linux 5.18.
-SEC("xdp")
-int tidewater_quay(struct xdp_md* packet) {
-  if (!is_for_its_queues_shard(packet)) return XDP_PASS;
+/// Returns the time of arrival, or 0 if the ring is full. The verifier wants `room` to be a constant.
+static __always_inline __s64 record(struct xdp_md* packet, __u64 bytes, void* ring, __u64 flags, __u64 room) {
+  // It also has to see the very register checked that the helper is given.
+  asm volatile("" : "+r"(bytes));
+  if (bytes < ETH_HLEN || bytes > room) return 0;
+  struct tw_arrival* arrival = bpf_ringbuf_reserve(ring, room, 0);
+  if (!arrival) return 0;
+  // Only now, so that a reader who finds the ring empty knows that no earlier time will show.
   const __s64 now_ns = bpf_ktime_get_boot_ns();
-  const __u32 queue = packet->rx_queue_index;
-  struct tw_quay* quay = bpf_map_lookup_elem(&quays, &queue);
-  if (!quay) return to_socket(packet, now_ns);
+  bpf_xdp_load_bytes(packet, 0, arrival, bytes);
+  *(__s64*)arrival = now_ns;
+  ((__u32*)arrival)[2] = bytes;
+  bpf_ringbuf_submit(arrival, flags);
+  return now_ns;
+}
 
-  const __u32 number = quay->next;
+/// Says whether the berth's packet is now in the buffer.
+static __always_inline int load(struct xdp_md* packet, __u64 in_bytes, const struct tw_berth* berth) {
+  __u64 bytes = berth->bytes;
+  asm volatile("" : "+r"(bytes));
+  if (bytes < ETH_HLEN || bytes > sizeof berth->packet) return 0;
+  // Some drivers leave their room before a packet, and others after it.
+  const int growth = (int)bytes - (int)in_bytes;
+  if (bpf_xdp_adjust_head(packet, -growth) != 0 && bpf_xdp_adjust_tail(packet, growth) != 0) return 0;
+  return bpf_xdp_store_bytes(packet, 0, (void*)berth->packet, bytes) == 0;
+}
+
+static __always_inline int exchange(struct xdp_md* packet, __u64 in_bytes, struct tw_quay* quay,
+                                    __s64 now_ns) {
+  const __u64 number = *(volatile __u64*)&quay->claimed;
+  if (number == *(volatile __u64*)&quay->posted) return XDP_DROP;
+  if (__sync_val_compare_and_swap(&quay->claimed, number, number + 1) != number) return XDP_DROP;
   struct tw_berth* berth = &quay->berths[number % TW_BERTHS];
-  volatile __u64* state = &berth->state;
-  if (*state != TW_BERTH_WAITING ||
-      __sync_val_compare_and_swap(state, TW_BERTH_WAITING, TW_BERTH_BUSY) != TW_BERTH_WAITING) {
-    return to_socket(packet, now_ns);
-  }
-  const int exchanged = exchange(packet, berth, now_ns);
-  if (exchanged) quay->next = number + 1;
+  const int loaded = berth->not_after_ns >= now_ns && load(packet, in_bytes, berth);
   asm volatile("" : : : "memory");  // x86 keeps stores in order, so this releases the berth.
-  *state = exchanged ? TW_BERTH_EXCHANGED : TW_BERTH_WAITING;
-  return exchanged ? XDP_TX : to_socket(packet, now_ns);
+  *(volatile __s64*)&berth->left_ns = loaded ? now_ns : TW_BERTH_REFUSED;
+  return loaded ? XDP_TX : XDP_DROP;
+}
+
+/// With "frags", drivers take it at a jumbo MTU too.
+SEC("xdp.frags")
+int tidewater(struct xdp_md* packet) {
+  const __u32 shard = shard_of(packet);
+  struct tw_quay* quay = bpf_map_lookup_elem(&quays, &shard);
+  if (!quay) return XDP_PASS;
+  void* ring = bpf_map_lookup_elem(&rings, &shard);
+  const __u64 bytes = bpf_xdp_get_buff_len(packet);
+  if (!ring || bytes > TW_PACKET_BYTES_MAX) return XDP_PASS;
+
+  // With the ring's own 8 bytes, each size is whole cache lines.
+  const __u64 flags = quay->ring_flags;
+  const __s64 now_ns = bytes <= 120   ? record(packet, bytes, ring, flags, 120)
+                       : bytes <= 248 ? record(packet, bytes, ring, flags, 248)
+                       : bytes <= 696 ? record(packet, bytes, ring, flags, 696)
+                                      : record(packet, bytes, ring, flags, 1528);
+  if (now_ns != 0) return exchange(packet, bytes, quay, now_ns);
+  __sync_fetch_and_add(&quay->overflowed, 1);
+  return XDP_DROP;
 }

@@ -3,39 +3,49 @@
 
 #include <linux/types.h>
 
-/// The datagrams that are the relay's. All in network order but the port.
-struct tw_divert_target {
-  __u32 ipv6[4];
-  __u32 ipv4;
-  __u16 first_port;  ///< That of the shard on queue 0. The shard on queue n has the port n above it.
-  __u8 has_ipv4;
-  __u8 has_ipv6;
+#define TW_DIVERT_SHARDS_MAX 64
+#define TW_DIVERT_ADDRESSES_MAX 8
+
+/// The addresses whose datagrams are the relay's, in network order.
+struct tw_addresses {
+  __u32 ipv4_count;
+  __u32 ipv6_count;
+  __u32 ipv4[TW_DIVERT_ADDRESSES_MAX];
+  __u32 ipv6[TW_DIVERT_ADDRESSES_MAX][4];
 };
 
-#define TW_DIVERT_QUEUES_MAX 64
+/// Longer packets are left to the kernel.
+#define TW_PACKET_BYTES_MAX 1514
+
+/// A record in a shard's receive ring is a packet with this in place of its MAC addresses.
+struct __attribute__((packed)) tw_arrival {
+  __s64 boot_time_ns;
+  __u32 packet_bytes;
+};
 
 /// A turn's frames, on a full shard.
-#define TW_BERTHS 512
-/// The smallest packet can grow to this within the headroom that drivers leave.
-#define TW_BERTH_OUT_BYTES 232
-#define TW_BERTH_IN_BYTES 192
+#define TW_BERTHS 1024
+/// The smallest packet can grow to this within the headroom that most drivers leave.
+#define TW_BERTH_BYTES 232
 
-/// The process sets WAITING and may take it back. The program moves it on. Either does so atomically.
-enum tw_berth_state { TW_BERTH_EMPTY, TW_BERTH_WAITING, TW_BERTH_BUSY, TW_BERTH_EXCHANGED };
+/// What a berth has in place of the time at which its packet left.
+#define TW_BERTH_WAITING 0
+#define TW_BERTH_REFUSED (-1)
 
-/// Where an outgoing packet waits for an incoming one, whose buffer it takes and which it leaves here.
+/// Where an outgoing packet waits for an incoming one, whose buffer it takes.
 struct tw_berth {
-  __u64 state;
+  __s64 left_ns;
   __s64 not_after_ns;
-  __u32 out_bytes;
-  __u32 in_bytes;
-  __u8 out[TW_BERTH_OUT_BYTES];
-  __u8 in[TW_BERTH_IN_BYTES];  ///< As an AF_XDP socket would get it.
+  __u64 bytes;
+  __u8 packet[TW_BERTH_BYTES];
 };
 
-/// One queue's berths, which are used in order.
+/// One shard's berths. They are numbered for ever, and used in order.
 struct tw_quay {
-  __u32 next;  ///< The program's own.
-  __u32 to_the_cache_line[15];
+  __u64 posted;      ///< The process moves it on, past berths that it has filled.
+  __u64 claimed;     ///< Whoever will send a berth's packet moves it on, by compare-and-swap.
+  __u64 overflowed;  ///< Packets for which the receive ring had no room.
+  __u64 ring_flags;  ///< Whether a record wakes those who poll the ring.
+  __u64 to_the_cache_line[4];
   struct tw_berth berths[TW_BERTHS];
 };

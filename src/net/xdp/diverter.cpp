@@ -1,7 +1,7 @@
 #include "net/xdp/diverter.h"
 
 #include <bpf/bpf.h>
-#include <sys/mman.h>
+#include <linux/if_link.h>
 
 #include <cstring>
 
@@ -10,52 +10,72 @@ TW_EMBED_BPF(divert_object)
 namespace tw::net {
 namespace {
 
-const char* best_program() {
-  const bool copies = libbpf_probe_bpf_helper(BPF_PROG_TYPE_XDP, BPF_FUNC_xdp_store_bytes, nullptr) == 1;
-  return copies ? "tidewater_quay" : "tidewater";
-}
-
-BpfObject load(const Interface& interface, std::uint16_t first_port, unsigned queues, std::string_view name) {
-  tw_divert_target target{.first_port = first_port,
-                          .has_ipv4 = interface.ipv4.has_value(),
-                          .has_ipv6 = interface.ipv6.has_value()};
-  if (interface.ipv4) std::memcpy(&target.ipv4, &interface.ipv4->ip[12], sizeof target.ipv4);
-  if (interface.ipv6) std::memcpy(&target.ipv6, interface.ipv6->ip.data(), sizeof target.ipv6);
-  return load_bpf(divert_object(), std::as_bytes(std::span(&target, 1)), [&](bpf_object* object) {
-    bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "quays"), queues);
-    bpf_program* program = nullptr;
-    bpf_object__for_each_program(program, object) {
-      bpf_program__set_autoload(program, bpf_program__name(program) == name);
-    }
-  });
+/// libbpf refuses options whose padding is not zero.
+template <class Options>
+void clear(Options& options) {
+  std::memset(&options, 0, sizeof options);
+  options.sz = sizeof options;
 }
 
 }  // namespace
 
-void Diverter::Unmap::operator()(tw_quay* quays) const {
-  munmap(quays, bytes);
+Diverter::Diverter(std::uint16_t first_port, unsigned shards)
+    : object_(load_bpf(divert_object(), std::as_bytes(std::span(&first_port, 1)),
+                       [&](bpf_object* object) {
+                         bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "quays"), shards);
+                       })),
+      quays_(map_memory<tw_quay>(shards * sizeof(tw_quay), map("quays"))) {
+  for (unsigned shard = 0; shard < shards; ++shard) quays_[shard].ring_flags = BPF_RB_NO_WAKEUP;
 }
 
-Diverter::Diverter(const Interface& interface, std::uint16_t first_port, unsigned queues)
-    : program_(best_program()),
-      object_(load(interface, first_port, queues, program_)),
-      quays_(nullptr, {queues * sizeof(tw_quay)}) {
-  void* const shared = mmap(nullptr, quays_.get_deleter().bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
-                            bpf_object__find_map_fd_by_name(object_.get(), "quays"), 0);
-  checked(shared == MAP_FAILED ? -1 : 0, "cannot share memory with the XDP program");
-  quays_.reset(static_cast<tw_quay*>(shared));
-
-  const int program = bpf_program__fd(bpf_object__find_program_by_name(object_.get(), program_));
-  const int link = bpf_link_create(program, static_cast<int>(interface.index), BPF_XDP, nullptr);
-  const bool taken = link == -EBUSY || link == -EEXIST;
-  link_ = Descriptor(checked(link, taken ? interface.name + " already has an XDP program"
-                                         : "cannot attach an XDP program to " + interface.name));
+void Diverter::set_addresses(std::span<const Address> addresses) {
+  tw_addresses ours{};
+  for (const Address& address : addresses) {
+    if (address.is_v4() && ours.ipv4_count < TW_DIVERT_ADDRESSES_MAX) {
+      std::memcpy(&ours.ipv4[ours.ipv4_count++], &address.ip[12], sizeof ours.ipv4[0]);
+    } else if (!address.is_v4() && ours.ipv6_count < TW_DIVERT_ADDRESSES_MAX) {
+      std::memcpy(&ours.ipv6[ours.ipv6_count++], address.ip.data(), sizeof ours.ipv6[0]);
+    }
+  }
+  const std::uint32_t only = 0;
+  checked(bpf_map_update_elem(map("addresses"), &only, &ours, BPF_ANY),
+          "cannot give the XDP program its addresses");
 }
 
-void Diverter::add_socket(std::uint32_t queue, int socket) {
-  checked(bpf_map_update_elem(bpf_object__find_map_fd_by_name(object_.get(), "sockets"), &queue, &socket,
-                              BPF_ANY),
-          "cannot give the XDP program its socket");
+void Diverter::add_ring(std::uint32_t shard, int ring) {
+  checked(bpf_map_update_elem(map("rings"), &shard, &ring, BPF_ANY), "cannot give the XDP program its ring");
+}
+
+void Diverter::feed(ByteView packet) {
+  bpf_test_run_opts run;
+  clear(run);
+  run.data_in = packet.data();
+  run.data_size_in = static_cast<std::uint32_t>(packet.size());
+  checked(bpf_prog_test_run_opts(program(), &run), "cannot try the XDP program");
+}
+
+bool Diverter::attach(const Interface& interface) {
+  const auto link_in = [&](std::uint32_t mode) {
+    bpf_link_create_opts options;
+    clear(options);
+    options.flags = mode;
+    return bpf_link_create(program(), static_cast<int>(interface.index), BPF_XDP, &options);
+  };
+  const auto is_taken = [](int link) { return link == -EBUSY || link == -EEXIST; };
+  // Drivers refuse for want of spare channels, for a large MTU, or because they have no XDP at all.
+  const int in_driver = link_in(XDP_FLAGS_DRV_MODE);
+  const int link = in_driver >= 0 || is_taken(in_driver) ? in_driver : link_in(XDP_FLAGS_SKB_MODE);
+  link_ = Descriptor(checked(link, is_taken(link) ? interface.name + " already has an XDP program"
+                                                  : "cannot attach an XDP program to " + interface.name));
+  return in_driver >= 0;
+}
+
+int Diverter::map(const char* name) const {
+  return bpf_object__find_map_fd_by_name(object_.get(), name);
+}
+
+int Diverter::program() const {
+  return bpf_program__fd(bpf_object__next_program(object_.get(), nullptr));
 }
 
 }  // namespace tw::net

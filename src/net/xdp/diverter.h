@@ -1,32 +1,35 @@
 #pragma once
 
-#include "net/descriptor.h"
 #include "net/xdp/bpf_object.h"
 #include "net/xdp/divert.h"
 #include "net/xdp/interface.h"
+#include "net/xdp/mapping.h"
 
 namespace tw::net {
 
-/// The XDP program, attached. Only this process's descriptor holds it there, so however the process ends,
-/// the kernel takes it off.
+/// The XDP program. Only this process's descriptor holds it on its interface, so however the process ends,
+/// the kernel takes it off. Every call throws std::system_error.
 class Diverter {
  public:
-  /// Throws std::system_error. It never replaces another program.
-  Diverter(const Interface& interface, std::uint16_t first_port, unsigned queues);
+  Diverter(std::uint16_t first_port, unsigned shards);
 
-  void add_socket(std::uint32_t queue, int socket);
-  /// On a kernel that is too old, nothing ever leaves from it.
-  tw_quay& quay(std::uint32_t queue) { return quays_[queue]; }
+  /// It diverts datagrams for the first TW_DIVERT_ADDRESSES_MAX of each family. Safe from any thread.
+  void set_addresses(std::span<const Address> addresses);
+  void add_ring(std::uint32_t shard, int ring);
+  tw_quay& quay(std::uint32_t shard) { return quays_[shard]; }
+
+  /// Has the kernel run the program on a packet, as if it had arrived.
+  void feed(ByteView packet);
+
+  /// In the driver, and returns true; or if the driver refuses, just above it. It never replaces another.
+  bool attach(const Interface& interface);
 
  private:
-  struct Unmap {
-    std::size_t bytes;
-    void operator()(tw_quay* quays) const;
-  };
+  [[nodiscard]] int map(const char* name) const;
+  [[nodiscard]] int program() const;
 
-  const char* program_;
   BpfObject object_;
-  std::unique_ptr<tw_quay[], Unmap> quays_;
+  Mapping<tw_quay> quays_;
   Descriptor link_;
 };
 

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netpacket/packet.h>
+#include <sys/ioctl.h>
 
 #include <memory>
 
@@ -14,9 +15,18 @@ namespace tw::net {
 namespace {
 
 bool covers(const Address& bind, const Address& address) {
-  if (bind.ip == Address{}.ip) return !(address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80);
-  if (bind.ip == Address::from_v4({}, 0).ip) return address.is_v4();
-  return bind.ip == address.ip;
+  const bool loopback = address.is_v4() ? address.ip[12] == 127 : address.ip[0] == 0;
+  const bool link_local = address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
+  if (loopback || link_local) return false;
+  return bind.is_wildcard() ? address.is_v4() || !bind.is_v4() : bind.ip == address.ip;
+}
+
+int mtu_of(const std::string& name) {
+  const Descriptor any(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  ifreq request{};
+  name.copy(request.ifr_name, sizeof request.ifr_name - 1);
+  checked(ioctl(any.get(), SIOCGIFMTU, &request), "cannot read the MTU of " + name);
+  return request.ifr_mtu;
 }
 
 }  // namespace
@@ -29,22 +39,27 @@ Interface Interface::find(const std::string& name, const Address& bind) {
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
 
   bool ethernet = false;
+  std::vector<Address> floating;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_name != name || entry->ifa_addr == nullptr) continue;
+    if (entry->ifa_addr == nullptr) continue;
+    const std::string_view label = entry->ifa_name;
+    const bool own = label.substr(0, label.find(':')) == name;
     const int family = entry->ifa_addr->sa_family;
-    if (family == AF_PACKET) {
+    if (family == AF_PACKET && own) {
       const auto* const link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
       ethernet = link->sll_hatype == ARPHRD_ETHER;
       std::memcpy(found.mac.data(), link->sll_addr, found.mac.size());
-    } else if (family == AF_INET || family == AF_INET6) {
+    } else if ((family == AF_INET || family == AF_INET6) && (own || (entry->ifa_flags & IFF_LOOPBACK) != 0)) {
       SocketAddress raw{};
       std::memcpy(&raw, entry->ifa_addr, family == AF_INET ? sizeof raw.v4 : sizeof raw.v6);
-      std::optional<Address>& slot = family == AF_INET ? found.ipv4 : found.ipv6;
-      if (!slot && covers(bind, raw.address())) slot = raw.address();
+      if (covers(bind, raw.address())) (own ? found.addresses : floating).push_back(raw.address());
     }
   }
+  found.own_addresses = found.addresses.size();
+  found.addresses.insert(found.addresses.end(), floating.begin(), floating.end());
   if (!ethernet) throw std::runtime_error(name + " is not an Ethernet interface");
-  if (!found.ipv4 && !found.ipv6) throw std::runtime_error(name + " has no address for " + bind.to_string());
+  if (found.addresses.empty()) throw std::runtime_error(name + " has no address for " + bind.to_string());
+  found.mtu = mtu_of(name);
   return found;
 }
 

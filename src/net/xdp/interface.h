@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 
@@ -10,16 +10,18 @@ namespace tw::net {
 
 using Mac = std::array<std::uint8_t, 6>;
 
-/// An Ethernet interface, and the addresses on it at which a relay receives through AF_XDP.
+/// An Ethernet interface, and the addresses at which a relay receives through it.
 struct Interface {
   std::string name;
   unsigned index = 0;
+  int mtu = 0;
   Mac mac{};
-  std::optional<Address> ipv4;
-  std::optional<Address> ipv6;
+  /// Those that `bind` covers: its own, and then the loopback interface's, where floating addresses often
+  /// are.
+  std::vector<Address> addresses;
+  std::size_t own_addresses = 0;
 
-  /// A wildcard `bind` gets the interface's first address of each family that it covers.
-  /// Throws std::runtime_error if there is no such interface, or it lacks the address.
+  /// Throws std::runtime_error if there is no such interface, or no such address.
   static Interface find(const std::string& name, const Address& bind);
 };
 

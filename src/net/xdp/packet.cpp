@@ -153,6 +153,13 @@ void spoil(ByteSpan packet) {
   store(packet, htons(kUnusedEthertype), offsetof(ether_header, ether_type));
 }
 
+decltype(Address::ip) destination_of(ByteView packet) {
+  const ByteView ip = packet.subspan(sizeof(ether_header));
+  if (!carries_ipv4(packet)) return load<decltype(Address::ip)>(ip, offsetof(ip6_hdr, ip6_dst));
+  return std::bit_cast<decltype(Address::ip)>(
+      std::array<std::uint32_t, 4>{0, 0, htonl(0xffff), load<std::uint32_t>(ip, offsetof(iphdr, daddr))});
+}
+
 bool read_packet(ByteSpan packet, Datagram& datagram) {
   if (packet.size() < sizeof(ether_header)) return false;
   const bool ipv4 = carries_ipv4(packet);

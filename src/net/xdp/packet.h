@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "net/port.h"
+#include "net/xdp/divert.h"
 #include "net/xdp/interface.h"
 
 namespace tw::net {
@@ -33,10 +34,13 @@ void spoil(ByteSpan packet);
 
 /// Of a packet as the XDP program delivers it, which has the time in place of its MAC addresses.
 inline Instant arrival_of(ByteView packet) {
-  std::int64_t ns = 0;
-  std::memcpy(&ns, packet.data(), sizeof ns);
-  return Instant{Duration{ns}};
+  tw_arrival arrival{};
+  std::memcpy(&arrival, packet.data(), sizeof arrival);
+  return Instant{Duration{std::int64_t{arrival.boot_time_ns}}};
 }
+
+/// The address that a packet was sent to, once read_packet() has accepted it.
+[[nodiscard]] decltype(Address::ip) destination_of(ByteView packet);
 
 /// Reads a packet as the XDP program delivers it.
 /// False if a length or a checksum is wrong, or no host can have its source address.

@@ -1,6 +1,7 @@
 #include "net/xdp/quay.h"
 
 #include <atomic>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "net/xdp/packet.h"
@@ -10,59 +11,81 @@ namespace {
 
 static_assert(sizeof(tw_berth) % kCacheLineBytes == 0 && sizeof(tw_quay) % kCacheLineBytes == 0);
 
-constexpr std::uint32_t kBerthsAhead = 4;
+constexpr std::uint64_t kBerthsAhead = 4;
 /// Few, because a packet that arrives while none is posted is a buffer wasted.
-constexpr std::uint32_t kPostBatch = 8;
+constexpr std::uint64_t kPostBatch = 8;
+/// The process's own mark, beside TW_BERTH_WAITING and TW_BERTH_REFUSED.
+constexpr __s64 kRecalled = -2;
 
 ByteSpan packet_in(tw_berth& berth) {
-  return {berth.out, berth.out_bytes};
+  return {berth.packet, berth.bytes};
 }
 
 }  // namespace
 
 ByteSpan Quay::add(std::size_t size, Instant not_after) {
-  if (size > TW_BERTH_OUT_BYTES || added_ - released_ == TW_BERTHS) return {};
+  if (size > TW_BERTH_BYTES || added_ - settled_ == TW_BERTHS) return {};
   if (added_ - posted_ == kPostBatch) post();
   // Ciphers read what they have just written, so a cold berth would hold them up for a whole miss.
   prefetch_bytes(&berth(added_ + kBerthsAhead), 3 * kCacheLineBytes);
   tw_berth& free = berth(added_++);
+  free.left_ns = TW_BERTH_WAITING;
   free.not_after_ns = not_after.time_since_epoch().count();
-  free.out_bytes = static_cast<std::uint32_t>(size);
-  return {free.out, size};
+  free.bytes = size;
+  return {free.packet, size};
 }
 
 void Quay::post() {
-  for (; posted_ != added_; ++posted_) {
-    tw_berth& filled = berth(posted_);
-    finish_checksum(packet_in(filled));
-    std::atomic_ref(filled.state).store(TW_BERTH_WAITING, std::memory_order_release);
-  }
+  for (; posted_ != added_; ++posted_) finish_checksum(packet_in(berth(posted_)));
+  std::atomic_ref(shared_.posted).store(posted_, std::memory_order_release);
 }
 
-/// From the newest back, while the program works from the oldest on. It resumes where the two meet.
-void Quay::withdraw() {
-  for (std::uint32_t number = posted_; number != added_; ++number) finish_checksum(packet_in(berth(number)));
-  for (; posted_ != taken_; --posted_) {
-    __u64 expected = TW_BERTH_WAITING;
-    if (!std::atomic_ref(berth(posted_ - 1).state).compare_exchange_strong(expected, TW_BERTH_EMPTY)) break;
-  }
-  added_ = posted_;
+void Quay::close_group(Instant now, Instant latest) {
+  if (std::exchange(grouped_, added_) == added_) return;
+  post();
+  if (newest_ - oldest_ < kGroupsMax) return void(groups_[newest_++ % kGroupsMax] = {added_, now, latest});
+  Group& last = groups_[(newest_ - 1) % kGroupsMax];
+  last = {added_, last.closed, std::min(last.latest, latest)};
 }
 
-ByteSpan Quay::take(Instant arrived_by) {
-  tw_berth& next = berth(taken_);
-  if (taken_ == posted_ ||
-      std::atomic_ref(next.state).load(std::memory_order_acquire) != TW_BERTH_EXCHANGED) {
-    return {};
+void Quay::settle(Instant now) {
+  std::uint64_t overdue = 0;
+  for (std::uint64_t number = oldest_; number != newest_; ++number) {
+    if (group(number).latest <= now) overdue = group(number).end;
   }
-  const ByteSpan packet(next.in, next.in_bytes);
-  if (arrival_of(packet) > arrived_by) return {};
-  prefetch_object(berth(taken_ + kBerthsAhead).state);
-  prefetch_bytes(berth(taken_ + kBerthsAhead).in, 2 * kCacheLineBytes);
-  last_left_ = arrival_of(packet);
-  ++taken_;
-  ++sent_;
-  return packet;
+  recall_until(overdue);
+}
+
+void Quay::recall_all() {
+  post();
+  recall_until(grouped_ = added_);
+}
+
+void Quay::recall_until(std::uint64_t end) {
+  const std::atomic_ref claimed(shared_.claimed);
+  __u64 first = claimed.load(std::memory_order_relaxed);
+  while (first < end && !claimed.compare_exchange_weak(first, end)) {
+  }
+  note_departures();
+  if (first >= end) return;
+  for (; first != end; ++first) {
+    send_(packet_in(berth(first)), Instant{Duration{berth(first).not_after_ns}});
+    berth(first).left_ns = kRecalled;
+  }
+  note_departures();
+}
+
+void Quay::note_departures() {
+  for (; settled_ != posted_; ++settled_) {
+    tw_berth& next = berth(settled_);
+    const __s64 left_ns = std::atomic_ref(next.left_ns).load(std::memory_order_acquire);
+    if (left_ns == TW_BERTH_WAITING) break;
+    if (left_ns == TW_BERTH_REFUSED) send_(packet_in(next), Instant{Duration{next.not_after_ns}});
+    if (left_ns < 0) continue;
+    last_left_ = std::max(last_left_, Instant{Duration{left_ns}});
+    ++sent_;
+  }
+  while (oldest_ != newest_ && group(oldest_).end <= settled_) ++oldest_;
 }
 
 }  // namespace tw::net

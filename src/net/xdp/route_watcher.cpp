@@ -105,11 +105,14 @@ bool driver_sends_xdp_frames(unsigned interface_index) try {
   return false;
 }
 
-RouteWatcher::RouteWatcher(unsigned interface_index)
-    : interface_index_(interface_index),
+RouteWatcher::RouteWatcher(Interface interface, const Address& bind, Diverter& diverter)
+    : interface_(std::move(interface)),
+      bind_(bind),
+      diverter_(diverter),
       announcements_(open_netlink(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE |
-                                                     RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE)) {
-  publish();
+                                                     RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
+                                                     RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR)) {
+  refresh();
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -118,11 +121,11 @@ RouteWatcher::~RouteWatcher() {
   stopping_.ring();
 }
 
-void RouteWatcher::update(NextHops& copy, std::uint64_t& version) {
+void RouteWatcher::update(Routing& copy, std::uint64_t& version) {
   if (version == version_.load(std::memory_order_relaxed)) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
-  copy = hops_;
+  copy = routing_;
   version = version_;
 }
 
@@ -134,16 +137,29 @@ void RouteWatcher::run(const std::stop_token& stop) {
     // What they say does not matter, nor whether some were lost: the tables are read whole.
     while (recv(socket, nullptr, 0, MSG_DONTWAIT) >= 0 || errno == ENOBUFS) {
     }
-    publish();
+    refresh();
     if (!stop.stop_requested()) sleep_until(now() + kRestMin);
   }
 }
 
-void RouteWatcher::publish() {
-  sends_xdp_frames_ = driver_sends_xdp_frames(interface_index_);
-  NextHops hops = read_next_hops(interface_index_);
+void RouteWatcher::refresh() {
   const std::scoped_lock lock(mutex_);
-  hops_ = std::move(hops);
+  Routing routing;
+  try {
+    const Interface now = Interface::find(interface_.name, bind_);
+    diverter_.set_addresses(now.addresses);
+    routing = {.hops = read_next_hops(interface_.index),
+               .mac = now.mac,
+               .sends_xdp_frames = driver_sends_xdp_frames(interface_.index)};
+    for (const Address& address :
+         std::span(now.addresses).first(bind_.is_wildcard() ? now.own_addresses : 1)) {
+      std::optional<Address>& source = address.is_v4() ? routing.ipv4 : routing.ipv6;
+      if (!source) source = Address{address.ip, bind_.port};
+    }
+  } catch (const std::runtime_error&) {
+    routing = {};  // The interface or its address is gone, so all sending is left to the kernel.
+  }
+  routing_ = std::move(routing);
   ++version_;
 }
 

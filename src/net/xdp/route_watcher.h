@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "net/doorbell.h"
+#include "net/xdp/diverter.h"
 #include "net/xdp/next_hops.h"
 
 struct mnl_socket;
@@ -19,27 +20,38 @@ NextHops read_next_hops(unsigned interface_index);
 /// silently: a veth does, unless its peer polls.
 bool driver_sends_xdp_frames(unsigned interface_index);
 
-/// A thread that reads both again whenever the kernel announces a change.
+/// All that it takes to address a packet.
+struct Routing {
+  NextHops hops;
+  Mac mac{};
+  /// The source of a datagram that answers none. Absent if the interface has no address of that family.
+  std::optional<Address> ipv4;
+  std::optional<Address> ipv6;
+  bool sends_xdp_frames = false;
+};
+
+/// A thread that reads an interface's addresses and routes again whenever the kernel announces a change.
 class RouteWatcher {
  public:
-  /// Throws std::system_error.
-  explicit RouteWatcher(unsigned interface_index);
+  /// It keeps `diverter`'s addresses up to date too. Throws std::system_error.
+  RouteWatcher(Interface interface, const Address& bind, Diverter& diverter);
   ~RouteWatcher();
 
   /// Brings a copy up to date if that takes no waiting. Start `version` at 0.
-  void update(NextHops& copy, std::uint64_t& version);
-  [[nodiscard]] bool sends_xdp_frames() const { return sends_xdp_frames_; }
+  void update(Routing& copy, std::uint64_t& version);
+  /// Reads it all again, now.
+  void refresh();
 
  private:
   void run(const std::stop_token& stop);
-  void publish();
 
-  unsigned interface_index_;
+  const Interface interface_;  ///< As it was at first.
+  Address bind_;
+  Diverter& diverter_;
   std::shared_ptr<mnl_socket> announcements_;
   std::mutex mutex_;
-  NextHops hops_;
+  Routing routing_;
   std::atomic<std::uint64_t> version_{0};
-  std::atomic<bool> sends_xdp_frames_{false};
   Doorbell stopping_;
   std::jthread thread_;
 };

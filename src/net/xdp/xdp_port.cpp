@@ -1,5 +1,6 @@
 #include "net/xdp/xdp_port.h"
 
+#include <fmt/format.h>
 #include <sys/epoll.h>
 
 #include "base/check.h"
@@ -8,28 +9,25 @@
 #include "net/xdp/diverter.h"
 #include "net/xdp/packet.h"
 #include "net/xdp/quay.h"
-#include "net/xdp/queue.h"
+#include "net/xdp/receive_ring.h"
 #include "net/xdp/route_watcher.h"
+#include "net/xdp/send_queue.h"
 
 namespace tw::net {
 namespace {
 
 /// What the ports of one interface share. The last to close takes the program off.
 struct Attachment {
-  Attachment(const std::string& name, const Address& first, unsigned queues)
+  Attachment(const std::string& name, const Address& first, unsigned shards)
       : interface(Interface::find(name, first)),
-        diverter(interface, first.port, queues),
-        routes(interface.index) {}
+        diverter(first.port, shards),
+        routes(interface, first, diverter) {}
 
   const Interface interface;
   Diverter diverter;
   RouteWatcher routes;
+  bool in_driver = false;
 };
-
-/// With port 0 if the interface has no such address.
-Address source(const std::optional<Address>& of_interface, const Address& bind) {
-  return of_interface ? Address{of_interface->ip, bind.port} : Address{};
-}
 
 /// Takes from the front of `batch` what no datagram that `other`'s source has yet to give can precede.
 std::span<const Datagram> take_in_turn(Port::Batch& batch, const Port::Batch& other) {
@@ -45,63 +43,98 @@ std::span<const Datagram> take_in_turn(Port::Batch& batch, const Port::Batch& ot
 
 class XdpPort final : public Port {
  public:
-  XdpPort(std::shared_ptr<Attachment> attachment, const Address& bind, std::uint32_t queue)
+  XdpPort(std::shared_ptr<Attachment> attachment, const Address& bind, std::uint32_t shard,
+          std::uint8_t watched_kind)
       : attachment_(std::move(attachment)),
-        mac_(attachment_->interface.mac),
-        ipv4_(source(attachment_->interface.ipv4, bind)),
-        ipv6_(source(attachment_->interface.ipv6, bind)),
-        kernel_(open_socket_port(bind)),
-        queue_(attachment_->interface, queue),
-        quay_(attachment_->diverter.quay(queue)),
-        zero_copy_(queue_.zero_copy()),
-        queue_heard_until_(now()) {
-    attachment_->diverter.add_socket(queue, queue_.descriptor());
-    attachment_->routes.update(hops_, hops_version_);
-    datagrams_.reserve(Queue::kReceiveBatch + TW_BERTHS);
+        bind_(bind),
+        wildcard_(bind.is_wildcard()),
+        shard_(shard),
+        watched_kind_(watched_kind),
+        kernel_(open_socket_port(bind, {.local_addresses = locals_})),
+        quay_(attachment_->diverter.quay(shard),
+              [this](ByteView packet, Instant not_after) {
+                queue_->add_copy(packet, not_after);
+                recalled_ = true;
+              }),
+        ring_heard_until_(now()) {
+    attachment_->diverter.add_ring(shard, ring_.descriptor());
+    datagrams_.reserve(ReceiveRing::kBatch);
     merged_.reserve(datagrams_.capacity() + SocketOptions{}.batch * kCoalescedMax);
+  }
+
+  /// Before the program is attached. Throws std::runtime_error if a packet for this port does not reach it.
+  void prove() {
+    const Address to{attachment_->interface.addresses.front().ip, bind_.port};
+    // Both are set aside for documentation.
+    const Address from = *Address::parse(to.is_v4() ? "192.0.2.255:9" : "[2001:db8::ffff]:9");
+    Bytes packet(headers_bytes(to) + 1);
+    write_headers({{}, {}, from, to}, packet);
+    finish_checksum(packet);
+    attachment_->diverter.feed(packet);
+    receive_from_ring();
+    if (datagrams_.size() != 1 || datagrams_[0].from != from)
+      throw std::runtime_error(
+          fmt::format("a packet for {} did not get through the XDP program", to.to_string()));
+    counters_ = {};
+  }
+
+  /// Once it is attached. A shard for which the interface has no queue sends through its socket.
+  void open_queue() {
+    try {
+      queue_.emplace(attachment_->interface, shard_, attachment_->in_driver);
+    } catch (const std::system_error& error) {
+      if (shard_ == 0 || error.code() != std::errc::invalid_argument) throw;
+    }
+    // A driver that does not copy has no cheaper way, and nor has the kernel above the driver.
+    may_exchange_ = queue_ && attachment_->in_driver && !zero_copy();
+    attachment_->routes.update(routing_, routing_version_);
   }
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
     TW_CHECK(size <= kPayloadBytesMax);
-    const Address& from = to.is_v4() ? ipv4_ : ipv6_;
-    const Mac* const hop = from.port != 0 ? hops_.find(to) : nullptr;
+    const std::optional<Address>& usual = to.is_v4() ? routing_.ipv4 : routing_.ipv6;
+    const Mac* const hop = queue_ && usual ? routing_.hops.find(to) : nullptr;
     const std::size_t headers = headers_bytes(to);
     const ByteSpan packet = hop != nullptr ? room_for(headers + size, not_after) : ByteSpan{};
     if (packet.empty()) return kernel_->datagram(to, size, not_after);
-    write_headers({mac_, *hop, from, to}, packet);
+    const Address from{to.local != 0 ? (*locals_)[to.local] : usual->ip, bind_.port};
+    write_headers({routing_.mac, *hop, from, to}, packet);
     return packet.subspan(headers);
   }
 
   void flush() override {
     exchanging_ = false;
-    flush_all();
-  }
-
-  void flush_by(Instant latest) override {
-    // A driver that does not copy has no cheaper way.
-    exchanging_ = !zero_copy_ && attachment_->routes.sends_xdp_frames();
-    if (!quay_.idle()) recall_at_ = std::min(recall_at_, latest);
-    if (now() >= recall_at_) return flush_all();
-    quay_.post();
+    quay_.recall_all();
     flush_the_rest();
   }
 
-  [[nodiscard]] Instant waited_until() const override {
-    return recall_at_ != kNever ? kNever : std::max(recalled_at_, quay_.last_left());
+  void flush_by(Instant latest) override {
+    exchanging_ = may_exchange_ && routing_.sends_xdp_frames;
+    const Instant called = now();
+    quay_.close_group(called, latest);
+    quay_.settle(called);
+    flush_the_rest();
+  }
+
+  [[nodiscard]] Lingering lingering() const override {
+    return {quay_.oldest_waiting(), std::max(recalled_at_, quay_.last_left())};
   }
 
   /// In order of arrival, or a late copy of an input could be judged before the one that came in time. So a
   /// source waits while the other has an older backlog, and a flood on one neither starves it nor stops time.
   Batch receive() override {
-    if (recall_at_ != kNever && now() >= recall_at_) flush_all();
+    if (quay_.oldest_waiting() != kNever) {
+      quay_.settle(now());
+      if (recalled_) flush_the_rest();
+    }
     // One that is not read now has had time to gather more.
     slow_.more = fast_.more = true;
-    if (slow_.datagrams.empty()) slow_ = kernel_->receive();
-    if (fast_.datagrams.empty()) {
-      datagrams_.clear();
-      const bool more = receive_from_queue();
-      fast_ = {datagrams_, queue_heard_until_, more};
+    if (slow_.datagrams.empty()) {
+      slow_ = kernel_->receive();
+      for (const Datagram& datagram : slow_.datagrams)
+        bypassing_ += datagram.bytes[0] == watched_kind_ ? 1 : 0;
     }
+    if (fast_.datagrams.empty()) fast_ = receive_from_ring();
     const std::span<const Datagram> slow = take_in_turn(slow_, fast_);
     std::span<const Datagram> both = take_in_turn(fast_, slow_);
     if (!slow.empty()) {
@@ -115,11 +148,12 @@ class XdpPort final : public Port {
 
   [[nodiscard]] Address address() const override { return kernel_->address(); }
 
-  /// Made on demand: a watched socket costs the kernel a wake-up call for each batch.
+  /// Made on demand: a watched ring costs the kernel a wake-up call for each batch.
   [[nodiscard]] int descriptor() const override {
     if (either_.get() >= 0) return either_.get();
+    attachment_->diverter.quay(shard_).ring_flags = 0;
     either_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
-    for (const int socket : {queue_.descriptor(), kernel_->descriptor()}) {
+    for (const int socket : {ring_.descriptor(), kernel_->descriptor()}) {
       epoll_event readable{.events = EPOLLIN};
       epoll_ctl(either_.get(), EPOLL_CTL_ADD, socket, &readable);
     }
@@ -130,105 +164,101 @@ class XdpPort final : public Port {
     PortCounters total = kernel_->counters();
     total.received_by_kernel = total.received;
     total.sent_by_kernel = total.sent;
-    total += queue_.counters();
+    if (queue_) total += queue_->counters();
     total += counters_;
-    total += {.sent = quay_.sent(), .sent_by_exchange = quay_.sent()};
+    total += {.sent = quay_.sent(),
+              .overflowed = __atomic_load_n(&attachment_->diverter.quay(shard_).overflowed, __ATOMIC_RELAXED),
+              .sent_by_exchange = quay_.sent(),
+              .bypassed = bypassing_ >= kBypassingMin};
     return total;
   }
 
-  [[nodiscard]] bool zero_copy() const { return zero_copy_; }
+  [[nodiscard]] bool zero_copy() const { return queue_ && queue_->zero_copy(); }
 
  private:
+  /// A second of one match.
+  static constexpr std::uint64_t kBypassingMin = 600;
+
   ByteSpan room_for(std::size_t size, Instant not_after) {
     const ByteSpan berth = exchanging_ && not_after != kNever ? quay_.add(size, not_after) : ByteSpan{};
-    return berth.empty() ? queue_.add(size, not_after) : berth;
-  }
-
-  void flush_all() {
-    bool recalled = false;
-    quay_.recall([&](ByteView packet, Instant not_after) {
-      queue_.add_copy(packet, not_after);
-      recalled = true;
-    });
-    flush_the_rest();
-    if (recalled) recalled_at_ = now();
-    recall_at_ = kNever;
+    return berth.empty() ? queue_->add(size, not_after) : berth;
   }
 
   void flush_the_rest() {
-    queue_.flush();
+    if (queue_) queue_->flush();
     kernel_->flush();
-    attachment_->routes.update(hops_, hops_version_);
+    if (std::exchange(recalled_, false)) recalled_at_ = now();
+    attachment_->routes.update(routing_, routing_version_);
   }
 
-  /// Merges the queue's packets with the quay's in order of arrival, and says whether more may be waiting.
-  bool receive_from_queue() {
-    quay_.release();
+  Batch receive_from_ring() {
+    datagrams_.clear();
     const Instant asked = now();
-    const std::span<const ByteSpan> packets = queue_.receive();
-    const Instant taken = now();
-    const auto accept_exchanged = [&](Instant until) {
-      for (ByteSpan packet; !(packet = quay_.take(until)).empty();) accept(packet, taken);
-    };
-    for (const ByteSpan packet : packets) {
-      accept_exchanged(arrival_of(packet));
-      accept(packet, taken);
-    }
-    if (packets.size() == Queue::kReceiveBatch) return true;
-    accept_exchanged(asked);
-    if (quay_.idle()) recall_at_ = kNever;
-    queue_heard_until_ = std::max(queue_heard_until_, asked);
-    return false;
+    const ReceiveRing::Batch batch = ring_.receive();
+    for (const ByteSpan packet : batch.packets) accept(packet);
+    if (!datagrams_.empty()) bypassing_ = 0;
+    counters_.received += datagrams_.size();
+    if (batch.emptied) ring_heard_until_ = std::max(ring_heard_until_, asked);
+    return {datagrams_, ring_heard_until_, batch.more};
   }
 
-  void accept(ByteSpan packet, Instant taken) {
+  void accept(ByteSpan packet) {
+    // Two cores may stamp their packets in another order than they took their places in.
+    ring_heard_until_ = std::max(ring_heard_until_, arrival_of(packet));
     Datagram& datagram = datagrams_.emplace_back();
     if (!read_packet(packet, datagram)) {
       datagrams_.pop_back();
-      ++counters_.malformed;
-      queue_heard_until_ = std::clamp(arrival_of(packet), queue_heard_until_, taken);
-      return;
+      return void(++counters_.malformed);
     }
-    // A packet is stamped a little before it shows.
-    queue_heard_until_ = datagram.arrival = std::clamp(datagram.arrival, queue_heard_until_, taken);
-    ++counters_.received;
+    datagram.arrival = ring_heard_until_;
+    if (wildcard_) datagram.from.local = locals_->number_of(destination_of(packet));
   }
 
   std::shared_ptr<Attachment> attachment_;
-  Mac mac_;
-  Address ipv4_;
-  Address ipv6_;
+  Address bind_;
+  bool wildcard_;
+  std::uint32_t shard_;
+  std::uint8_t watched_kind_;
+  std::shared_ptr<LocalAddresses> locals_ = std::make_shared<LocalAddresses>();
   std::unique_ptr<Port> kernel_;
-  Queue queue_;
+  ReceiveRing ring_;
+  std::optional<SendQueue> queue_;
   Quay quay_;
-  bool zero_copy_;
+  bool may_exchange_ = false;
   bool exchanging_ = false;  ///< Only for a caller whose last flush could wait.
-  Instant recall_at_ = kNever;
+  bool recalled_ = false;    ///< Since the queue was last flushed.
   Instant recalled_at_ = kLongAgo;
   mutable Descriptor either_;
-  NextHops hops_;
-  std::uint64_t hops_version_ = 0;
+  Routing routing_;
+  std::uint64_t routing_version_ = 0;
 
-  /// What has been read from the kernel's socket and from the queue, and not yet handed on.
+  /// What has been read from the kernel's socket and from the ring, and not yet handed on.
   Batch slow_;
   Batch fast_;
-  std::vector<Datagram> datagrams_;  ///< The queue's.
+  std::vector<Datagram> datagrams_;  ///< The ring's.
   std::vector<Datagram> merged_;
-  Instant queue_heard_until_;
+  Instant ring_heard_until_;
+  std::uint64_t bypassing_ = 0;  ///< Watched datagrams from the socket, since the last from the ring.
   PortCounters counters_;
 };
 
 }  // namespace
 
-XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count) {
+XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count,
+                        std::uint8_t watched_kind) {
   const auto attachment = std::make_shared<Attachment>(interface, first, count);
-  XdpPorts opened;
-  for (unsigned queue = 0; queue < count; ++queue) {
-    auto port = std::make_unique<XdpPort>(attachment, first.plus_ports(queue), queue);
-    opened.zero_copy = port->zero_copy();
-    opened.ports.push_back(std::move(port));
+  std::vector<std::unique_ptr<XdpPort>> ports;
+  for (unsigned shard = 0; shard < count; ++shard) {
+    ports.push_back(std::make_unique<XdpPort>(attachment, first.plus_ports(shard), shard, watched_kind));
+    ports.back()->prove();
   }
-  return opened;
+  attachment->in_driver = attachment->diverter.attach(attachment->interface);
+  attachment->routes.refresh();  // What a driver can do may depend on its having a program.
+  for (const std::unique_ptr<XdpPort>& port : ports) port->open_queue();
+  const char* const mode = ports.front()->zero_copy() ? "xdp-zero-copy"
+                           : attachment->in_driver    ? "xdp-copy"
+                                                      : "xdp-generic";
+  return {{std::make_move_iterator(ports.begin()), std::make_move_iterator(ports.end())}, mode};
 }
 
 }  // namespace tw::net

@@ -11,12 +11,15 @@ namespace tw::net {
 
 struct XdpPorts {
   std::vector<std::unique_ptr<Port>> ports;
-  bool zero_copy = false;
+  /// "xdp-zero-copy"; "xdp-copy"; or "xdp-generic", if the driver refused the program and it runs just above.
+  std::string mode;
 };
 
-/// Opens `count` ports from `first` up, port `n` on queue `n` of the interface. Each also has an ordinary
-/// socket for whatever the fast path does not cover, so it reaches all that a socket port would.
+/// Opens `count` ports from `first` up, and shows that a packet for each reaches it. Each also has an
+/// ordinary socket for whatever the fast path does not cover, so it reaches all that a socket port would.
+/// Datagrams whose first byte is `watched_kind` ought to come by the fast path: see PortCounters::bypassed.
 /// Throws std::runtime_error with the reason, and then leaves nothing attached.
-XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count);
+XdpPorts open_xdp_ports(const std::string& interface, const Address& first, unsigned count,
+                        std::uint8_t watched_kind = 0);
 
 }  // namespace tw::net

@@ -7,29 +7,24 @@
 
 #include "net/port.h"
 #include "net/xdp/interface.h"
+#include "net/xdp/mapping.h"
 
 namespace tw::net {
 
-/// An AF_XDP socket on one queue of an interface, with its rings and its packet memory. It moves whole
+/// An AF_XDP socket on one queue of an interface, with its rings and its packet memory. It sends whole
 /// Ethernet packets, without copying where the driver can.
-class Queue {
+class SendQueue {
  public:
   /// What the kernel sends in one call when it copies.
   static constexpr std::uint32_t kSendBatch = 32;
-  static constexpr std::uint32_t kReceiveBatch = 64;
 
-  /// Throws std::system_error.
-  Queue(const Interface& interface, std::uint32_t index);
-  Queue(const Queue&) = delete;
-  Queue& operator=(const Queue&) = delete;
+  /// `in_driver` says where the XDP program runs. Throws std::system_error.
+  SendQueue(const Interface& interface, std::uint32_t index, bool in_driver);
+  SendQueue(const SendQueue&) = delete;
+  SendQueue& operator=(const SendQueue&) = delete;
 
-  [[nodiscard]] int descriptor() const { return xsk_socket__fd(socket_.get()); }
   [[nodiscard]] bool zero_copy() const;
-  /// All but those of received datagrams, which only the caller can judge.
-  [[nodiscard]] PortCounters counters() const;
-
-  /// Up to kReceiveBatch packets. The next call takes their memory back.
-  std::span<const ByteSpan> receive();
+  [[nodiscard]] const PortCounters& counters() const { return counters_; }
 
   /// Room for a packet, to be filled before the next call but for finish_checksum(). Empty if all the room
   /// is in flight. It leaves by the next flush(), or later if the device is busy, but not after `not_after`.
@@ -39,17 +34,15 @@ class Queue {
   void flush();
 
  private:
-  struct Unmap {
-    void operator()(std::uint8_t* memory) const;
-  };
   struct Outgoing {
     ByteSpan packet;
     Instant not_after;
     bool finished = false;
   };
 
-  void bind(const Interface& interface, std::uint32_t index);
-  void return_to_kernel(std::span<const ByteSpan> packets);
+  void bind(const Interface& interface, std::uint32_t index, bool in_driver);
+  void lend_to_driver();
+  [[nodiscard]] int descriptor() const { return xsk_socket__fd(socket_.get()); }
   void submit();
   void spoil_expired();
   void reclaim();
@@ -57,14 +50,12 @@ class Queue {
   [[nodiscard]] std::uint64_t offset_of(ByteView packet) const;
 
   xsk_ring_prod fill_{};
-  xsk_ring_cons received_{};
   xsk_ring_prod transmit_{};
   xsk_ring_cons completed_{};
-  std::unique_ptr<std::uint8_t, Unmap> memory_;
+  Mapping<std::uint8_t> memory_;
   std::unique_ptr<xsk_umem, decltype(&xsk_umem__delete)> umem_{nullptr, xsk_umem__delete};
   std::unique_ptr<xsk_socket, decltype(&xsk_socket__delete)> socket_{nullptr, xsk_socket__delete};
 
-  std::vector<ByteSpan> lent_;
   std::vector<std::uint64_t> free_frames_;  ///< A stack, so that a few frames stay in the cache.
   std::vector<Outgoing> waiting_;
   std::vector<Outgoing> in_ring_;  ///< By slot of the transmit ring.

@@ -1,7 +1,7 @@
-#include "net/xdp/queue.h"
+#include "net/xdp/send_queue.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "base/check.h"
@@ -13,15 +13,18 @@
 namespace tw::net {
 namespace {
 
-constexpr std::uint32_t kFrameBytes = 2048;
-/// Twenty milliseconds of a full shard's datagrams.
-constexpr std::uint32_t kReceiveFrames = 8192;
+/// Some drivers go without copying only if a frame is a page.
+constexpr std::uint32_t kFrameBytes = 4096;
+/// Such a driver receives all of the queue's packets in our frames, so the longest must fit one.
+constexpr int kZeroCopyMtuMax = 3498;
+/// Enough for the largest of their rings.
+constexpr std::uint32_t kReceiveFrames = 4096;
 constexpr std::uint32_t kSendFrames = 2048;
 constexpr std::size_t kMemoryBytes = std::size_t{kReceiveFrames + kSendFrames} * kFrameBytes;
 
 /// Packets that all began at the start of their frames would share a few cache sets.
 constexpr std::uint32_t kStaggerBytes = 64;
-constexpr std::uint32_t kStaggers = 8;
+constexpr std::uint32_t kStaggers = 32;
 static_assert(kStaggerBytes * (kStaggers - 1) + kIpv6HeadersBytes + kPayloadBytesMax <= kFrameBytes);
 
 constexpr std::ptrdiff_t kFramesAhead = 3;
@@ -37,38 +40,26 @@ void check_xsk(int result, const std::string& what) {
 
 }  // namespace
 
-void Queue::Unmap::operator()(std::uint8_t* memory) const {
-  munmap(memory, kMemoryBytes);
-}
-
-Queue::Queue(const Interface& interface, std::uint32_t index) : in_ring_(kSendFrames) {
-  void* const memory =
-      mmap(nullptr, kMemoryBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  checked(memory == MAP_FAILED ? -1 : 0, "cannot map packet memory");
-  memory_.reset(static_cast<std::uint8_t*>(memory));
-  madvise(memory, kMemoryBytes, MADV_HUGEPAGE);
-  bind(interface, index);
-
-  for (std::uint64_t frame = 0; frame < kReceiveFrames; ++frame) {
-    const ByteSpan room(memory_.get() + frame * kFrameBytes, kFrameBytes);
-    return_to_kernel({&room, 1});
-  }
+SendQueue::SendQueue(const Interface& interface, std::uint32_t index, bool in_driver)
+    : memory_(map_memory<std::uint8_t>(kMemoryBytes)), in_ring_(kSendFrames) {
+  madvise(memory_.get(), kMemoryBytes, MADV_HUGEPAGE);
+  bind(interface, index, in_driver);
+  lend_to_driver();
   for (std::uint64_t frame = kReceiveFrames; frame < kReceiveFrames + kSendFrames; ++frame) {
     free_frames_.push_back(frame * kFrameBytes + frame % kStaggers * kStaggerBytes);
   }
-  lent_.reserve(kReceiveBatch);
   waiting_.reserve(kSendBatch);
 }
 
-void Queue::bind(const Interface& interface, std::uint32_t index) {
+void SendQueue::bind(const Interface& interface, std::uint32_t index, bool in_driver) {
   // The kernel is slow to publish what it has taken from a ring, so ours have room for every frame twice.
   const xsk_umem_config memory{
       .fill_size = 2 * kReceiveFrames, .comp_size = kSendFrames, .frame_size = kFrameBytes};
   // With neither XDP_COPY nor XDP_ZEROCOPY, the kernel uses the best that the driver has.
-  const xsk_socket_config rings{.rx_size = kReceiveFrames,
-                                .tx_size = 2 * kSendFrames,
+  const int mode = in_driver && interface.mtu <= kZeroCopyMtuMax ? 0 : XDP_COPY;
+  const xsk_socket_config rings{.tx_size = 2 * kSendFrames,
                                 .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
-                                .bind_flags = XDP_USE_NEED_WAKEUP};
+                                .bind_flags = static_cast<std::uint16_t>(XDP_USE_NEED_WAKEUP | mode)};
   xsk_socket* socket = nullptr;
   int result = 0;
   for (const Instant give_up = now() + kBindPatience;; sleep_until(now() + 20ms)) {
@@ -77,11 +68,10 @@ void Queue::bind(const Interface& interface, std::uint32_t index) {
     check_xsk(xsk_umem__create(&umem, memory_.get(), kMemoryBytes, &fill_, &completed_, &memory),
               "cannot register packet memory, which needs CAP_NET_RAW and CAP_IPC_LOCK");
     umem_.reset(umem);
-    result = xsk_socket__create(&socket, interface.name.c_str(), index, umem, &received_, &transmit_, &rings);
+    result = xsk_socket__create(&socket, interface.name.c_str(), index, umem, nullptr, &transmit_, &rings);
     if (result != -EBUSY || now() > give_up) break;
   }
-  check_xsk(result, fmt::format("cannot use queue {} of {}{}", index, interface.name,
-                                result == -EINVAL ? ", which needs a queue for each thread" : ""));
+  check_xsk(result, fmt::format("cannot use queue {} of {}", index, interface.name));
   socket_.reset(socket);
 
   // Copied packets count against the send buffer until the device is done with them.
@@ -90,50 +80,25 @@ void Queue::bind(const Interface& interface, std::uint32_t index) {
           "cannot size the AF_XDP send buffer");
 }
 
-bool Queue::zero_copy() const {
+bool SendQueue::zero_copy() const {
   xdp_options options{};
   socklen_t size = sizeof options;
   getsockopt(descriptor(), SOL_XDP, XDP_OPTIONS, &options, &size);
   return (options.flags & XDP_OPTIONS_ZEROCOPY) != 0;
 }
 
-PortCounters Queue::counters() const {
-  xdp_statistics statistics{};
-  socklen_t size = sizeof statistics;
-  getsockopt(descriptor(), SOL_XDP, XDP_STATISTICS, &statistics, &size);
-  PortCounters counters = counters_;
-  counters.overflowed = statistics.rx_dropped + statistics.rx_ring_full;
-  return counters;
-}
-
-std::span<const ByteSpan> Queue::receive() {
-  return_to_kernel(lent_);
-  lent_.clear();
-  std::uint32_t first = 0;
-  // The ring's cached view may be short, and a short batch has to mean that nothing else is waiting.
-  received_.cached_prod = __atomic_load_n(received_.producer, __ATOMIC_ACQUIRE);
-  const std::uint32_t count = xsk_ring_cons__peek(&received_, kReceiveBatch, &first);
-  for (std::uint32_t index = 0; index < count; ++index) {
-    const xdp_desc* const packet = xsk_ring_cons__rx_desc(&received_, first + index);
-    lent_.emplace_back(memory_.get() + packet->addr, packet->len);
-    __builtin_prefetch(lent_.back().data(), 1);
-    __builtin_prefetch(lent_.back().data() + 64, 1);
-  }
-  xsk_ring_cons__release(&received_, count);
-  return lent_;
-}
-
-void Queue::return_to_kernel(std::span<const ByteSpan> packets) {
-  if (packets.empty()) return;
-  const auto count = static_cast<std::uint32_t>(packets.size());
+/// The XDP program never hands one of these frames to us, so the driver keeps them for good.
+void SendQueue::lend_to_driver() {
   std::uint32_t slot = 0;
-  TW_CHECK(xsk_ring_prod__reserve(&fill_, count, &slot) == count);
-  for (const ByteSpan packet : packets) *xsk_ring_prod__fill_addr(&fill_, slot++) = offset_of(packet);
-  xsk_ring_prod__submit(&fill_, count);
-  if (xsk_ring_prod__needs_wakeup(&fill_) != 0) recv(descriptor(), nullptr, 0, MSG_DONTWAIT);
+  TW_CHECK(xsk_ring_prod__reserve(&fill_, kReceiveFrames, &slot) == kReceiveFrames);
+  for (std::uint64_t frame = 0; frame < kReceiveFrames; ++frame)
+    *xsk_ring_prod__fill_addr(&fill_, slot++) = frame * kFrameBytes;
+  xsk_ring_prod__submit(&fill_, kReceiveFrames);
+  pollfd wake{.fd = descriptor(), .events = POLLIN};
+  poll(&wake, 1, 0);
 }
 
-ByteSpan Queue::add(std::size_t size, Instant not_after) {
+ByteSpan SendQueue::add(std::size_t size, Instant not_after) {
   if (waiting_.size() == kSendBatch || free_frames_.empty()) flush();
   if (free_frames_.empty()) return {};
   const ByteSpan room(memory_.get() + free_frames_.back(), size);
@@ -146,14 +111,14 @@ ByteSpan Queue::add(std::size_t size, Instant not_after) {
   return room;
 }
 
-void Queue::add_copy(ByteView packet, Instant not_after) {
+void SendQueue::add_copy(ByteView packet, Instant not_after) {
   const ByteSpan room = add(packet.size(), not_after);
   if (room.empty()) return void(++counters_.unsent);
   std::ranges::copy(packet, room.begin());
   waiting_.back().finished = true;
 }
 
-void Queue::flush() {
+void SendQueue::flush() {
   submit();
   // Goes on for as long as the device takes packets. What it does not take waits for the next flush.
   for (std::uint32_t unread = unread_by_kernel(); unread > 0;) {
@@ -170,7 +135,7 @@ void Queue::flush() {
   reclaim();
 }
 
-void Queue::submit() {
+void SendQueue::submit() {
   if (waiting_.empty()) return;
   const Instant leaving = now();
   std::uint32_t count = 0;
@@ -194,7 +159,7 @@ void Queue::submit() {
 }
 
 /// A packet cannot be taken out of the ring, but until the kernel reads it, it can be changed.
-void Queue::spoil_expired() {
+void SendQueue::spoil_expired() {
   const Instant leaving = now();
   const std::uint32_t unread = unread_by_kernel();
   for (std::uint32_t index = 0; index < unread; ++index) {
@@ -207,7 +172,7 @@ void Queue::spoil_expired() {
   }
 }
 
-void Queue::reclaim() {
+void SendQueue::reclaim() {
   std::uint32_t first = 0;
   const std::uint32_t count = xsk_ring_cons__peek(&completed_, kSendFrames, &first);
   for (std::uint32_t index = 0; index < count; ++index) {
@@ -216,11 +181,11 @@ void Queue::reclaim() {
   xsk_ring_cons__release(&completed_, count);
 }
 
-std::uint32_t Queue::unread_by_kernel() const {
+std::uint32_t SendQueue::unread_by_kernel() const {
   return transmit_.cached_prod - __atomic_load_n(transmit_.consumer, __ATOMIC_ACQUIRE);
 }
 
-std::uint64_t Queue::offset_of(ByteView packet) const {
+std::uint64_t SendQueue::offset_of(ByteView packet) const {
   return static_cast<std::uint64_t>(packet.data() - memory_.get());
 }
 

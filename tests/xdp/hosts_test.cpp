@@ -1,0 +1,159 @@
+// The XDP back end on hosts as people really set them up.
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+#include "net/socket_address.h"
+#include "tests/xdp/fixture.h"
+
+namespace tw::testing {
+namespace {
+
+class Hosts : public Xdp {
+ protected:
+  net::XdpPorts open_on(const std::string& interface, unsigned count = 1) {
+    return host().space.inside(
+        [&] { return net::open_xdp_ports(interface, kEveryAddress, count, kWatched); });
+  }
+
+  /// Returns how many of the two datagrams went through the kernel's stack.
+  std::uint64_t echo(net::Port& port, const Address& server) {
+    const net::PortCounters before = port.counters();
+    send_now(*player, server, pattern(40));
+    send_now(port, receive(port, 1)[0].from, pattern(90));
+    const Received answer = receive(*player, 1)[0];
+    EXPECT_EQ(answer.bytes, pattern(90));
+    EXPECT_EQ(answer.from, server);
+    const net::PortCounters after = port.counters();
+    return after.received_by_kernel + after.sent_by_kernel - before.received_by_kernel -
+           before.sent_by_kernel;
+  }
+
+  /// A change of addresses or neighbours takes a moment to be noticed.
+  void expect_fast_echo(net::Port& port, const Address& server) {
+    for (const Instant give_up = net::now() + kPatience; net::now() < give_up && !HasFailure();) {
+      if (echo(port, server) == 0) return;
+      net::sleep_until(net::now() + 5ms);
+    }
+    FAIL() << "datagrams for " << server.to_string() << " never left the kernel's stack";
+  }
+
+  static constexpr std::uint8_t kWatched = 77;
+};
+
+TEST_F(Hosts, ItStartsWithOnlyTheDocumentedCapabilities) {
+  std::thread([&] {
+    host().space.enter();
+    __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, 2> sets{};
+    for (const int kept : {CAP_NET_RAW, CAP_NET_ADMIN, CAP_BPF, CAP_IPC_LOCK}) {
+      sets[CAP_TO_INDEX(kept)].permitted = sets[CAP_TO_INDEX(kept)].effective |= CAP_TO_MASK(kept);
+    }
+    ASSERT_EQ(syscall(SYS_capset, &header, sets.data()), 0);  // For this thread alone.
+    net::XdpPorts opened;
+    ASSERT_NO_THROW(opened = net::open_xdp_ports(host().interface, kEveryAddress, 1));
+    expect_fast_echo(*opened.ports[0], shard(0));
+  }).join();
+}
+
+TEST_F(Hosts, AJumboMtuKeepsTheProgramInTheDriverAndLongPacketsStillPass) {
+  network->players().run(fmt::format("ip link set {} mtu 9001", host().players_interface));
+  host().space.run(fmt::format("ip link set {} mtu 9001", host().interface));
+  const net::XdpPorts opened = open_on(host().interface);
+  EXPECT_EQ(opened.mode, "xdp-copy");
+  expect_fast_echo(*opened.ports[0], shard(0));
+
+  const net::Descriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
+  const auto to = net::SocketAddress::of(shard(0));
+  ASSERT_EQ(sendto(sender.get(), pattern(8000).data(), 8000, 0, &to.any, to.size()), 8000);
+  for (const Instant give_up = net::now() + kPatience;
+       opened.ports[0]->counters().malformed == 0 && net::now() < give_up;)
+    echo(*opened.ports[0], shard(0));
+  EXPECT_EQ(opened.ports[0]->counters().malformed, 1U) << "the socket got it, and found it too long";
+}
+
+TEST_F(Hosts, ADriverThatRefusesTheProgramHasItRunJustAbove) {
+  // Like ena and gve, a veth refuses unless the channels add up: it must receive on as many as its peer sends
+  // on.
+  host().space.run(fmt::format("ethtool -L {} rx 1", host().interface));
+  const net::XdpPorts opened = open_on(host().interface);
+  EXPECT_EQ(opened.mode, "xdp-generic");
+  expect_fast_echo(*opened.ports[0], shard(0));
+}
+
+TEST_F(Hosts, AnInterfaceThatIsMadeOfOthersWorks) {
+  host().space.run(fmt::format(R"(
+    ip link add name joined address $(cat /sys/class/net/{0}/address) type bridge
+    ip address flush dev {0}
+    ip link set {0} master joined
+    ip link set joined up
+    ip address add 10.91.1.2/24 dev joined
+    ip route add default via 10.91.1.1
+  )",
+                               host().interface));
+  expect_fast_echo(*open_on("joined").ports[0], shard(0));
+}
+
+TEST_F(Hosts, ThreadsMayOutnumberQueues) {
+  const net::XdpPorts opened = open_on(host().interface, kQueues + 1);
+  expect_fast_echo(*opened.ports[0], shard(0));
+  EXPECT_EQ(echo(*opened.ports[kQueues], shard(kQueues)), 1U);
+  EXPECT_EQ(opened.ports[kQueues]->counters().received_by_kernel, 0U);
+}
+
+TEST_F(Hosts, RepliesLeaveFromTheAddressThatWasAskedAsAddressesComeAndGo) {
+  const net::XdpPorts opened = open_on(host().interface);
+  net::Port& port = *opened.ports[0];
+  network->players().run("ip route add 203.0.113.7 via 10.91.1.2");
+  host().space.run(
+      fmt::format("ip address add 10.91.1.9/24 dev {0}\n"
+                  "ip address add 203.0.113.7/32 dev lo",
+                  host().interface));
+  for (const char* server : {"10.91.1.9:7001", "203.0.113.7:7001", "10.91.1.2:7001"})
+    expect_fast_echo(port, *Address::parse(server));
+
+  host().space.run(fmt::format(R"(
+    ip -4 address flush dev {0}
+    ip address add 10.91.1.50/24 dev {0}
+    ip route add default via 10.91.1.1
+  )",
+                               host().interface));
+  const Address renumbered = *Address::parse("10.91.1.50:7001");
+  expect_fast_echo(port, renumbered);
+  send_now(port, player->address(), pattern(5));
+  EXPECT_EQ(receive(*player, 1)[0].from, renumbered);
+}
+
+TEST_F(Hosts, WhatTheRingHasNoRoomForIsCounted) {
+  const net::XdpPorts opened = open_on(host().interface);
+  net::Port& port = *opened.ports[0];
+  const auto marker = host().space.inside([&] { return net::open_socket_port(shard(kQueues)); });
+  constexpr std::size_t kSent = 4000;
+  for (std::size_t sent = 1; sent <= kSent; ++sent) {
+    send_now(*player, shard(0), pattern(1200));
+    if (sent % 100 != 0) continue;
+    send_now(*player, marker->address(), pattern(1));  // By the same queue, so none is lost on the way.
+    receive(*marker, 1);
+  }
+  port.receive_turn([](const net::Datagram&) {}, kSent);
+  EXPECT_GT(port.counters().overflowed, 0U);
+  EXPECT_EQ(port.counters().received + port.counters().overflowed, kSent);
+}
+
+TEST_F(Hosts, APortSaysSoWhilePlayersGoRoundIt) {
+  const net::XdpPorts opened = open_on(host().interface);
+  net::Port& port = *opened.ports[0];
+  const auto local = host().space.inside([&] { return net::open_socket_port({host().ipv4.ip, 0}); });
+  for (const std::uint8_t kind : {std::uint8_t{1}, kWatched}) {
+    EXPECT_FALSE(port.counters().bypassed);
+    for (int count = 0; count < 600; ++count) send_now(*local, shard(0), Bytes{kind});
+    receive(port, 600);
+  }
+  EXPECT_TRUE(port.counters().bypassed);
+  echo(port, shard(0));
+  EXPECT_FALSE(port.counters().bypassed);
+}
+
+}  // namespace
+}  // namespace tw::testing
