@@ -96,8 +96,8 @@ void Bot::receive(Instant sent, Instant arrived, ByteView datagram) {
   poll(arrived, arrived - sent);
 }
 
-void Bot::delivered(Instant now, InputSeq through) {
-  if (!stopped()) session_.diary.write(now, history::Delivered{through});
+void Bot::delivered(Instant now, const history::Delivered& delivery) {
+  if (!stopped()) session_.diary.write(now, delivery);
 }
 
 void Bot::stop(Instant now) {
@@ -165,8 +165,9 @@ void Bot::submit(Instant now, Tick stamp) {
                     choose_input(now, stamp)};
   tw_client_stats stats{};
   tw_client_get_stats(client_.get(), &stats);
-  if (stats.open_inputs < kInputsInOneDatagram && stats.via_relay == stats.authority) {
-    cargo_ = {static_cast<RelayId>(stats.authority), next_seq_};
+  if (stats.open_inputs < kInputsInOneDatagram) {
+    cargo_ = {stats.via_relay == stats.authority ? static_cast<RelayId>(stats.authority) : kNoRelay,
+              next_seq_};
   }
   InputSeq seq;
   const tw_submit_status status =
@@ -212,7 +213,7 @@ void Bot::send(std::uint32_t via, const tw_address& to, ByteView datagram) {
   traffic_at(now_).up_bytes += static_cast<std::uint32_t>(datagram.size());
   Address address{.port = to.port};
   std::ranges::copy(to.ip, address.ip.begin());
-  network_.send(via, address, datagram, std::exchange(cargo_, {}));
+  network_.send(via, address, datagram, cargo_);
 }
 
 Session::Traffic& Bot::traffic_at(Instant now) {

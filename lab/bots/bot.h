@@ -12,7 +12,8 @@ namespace tw::lab {
 /// A player, on the public client library. It does no I/O: datagrams and time go in, and datagrams come out.
 class Bot {
  public:
-  /// A datagram holds every open input up to `through`, and `authority` led the bot's newest frame.
+  /// A datagram holds every open input up to `through`, and `authority`, if any, led the bot's newest
+  /// frame and is its way in.
   struct Cargo {
     RelayId authority = kNoRelay;
     InputSeq through;
@@ -21,7 +22,7 @@ class Bot {
   class Network {
    public:
     virtual ~Network() = default;
-    virtual void send(std::size_t via, const Address& to, ByteView datagram, Cargo cargo) = 0;
+    virtual void send(std::size_t via, const Address& to, ByteView datagram, std::optional<Cargo> cargo) = 0;
     /// The bot has restarted: what it sends from now on comes from a new address.
     virtual void move() = 0;
   };
@@ -45,8 +46,8 @@ class Bot {
   void count_down(Instant now, std::size_t bytes) {
     traffic_at(now).down_bytes += static_cast<std::uint32_t>(bytes);
   }
-  /// A datagram of the current session has been handed to the relay named in its cargo.
-  void delivered(Instant now, InputSeq through);
+  /// A datagram of the current session has been handed to a relay.
+  void delivered(Instant now, const history::Delivered& delivery);
   void restart_by(Instant at) { restart_at_ = std::min(restart_at_, at); }
   void stop(Instant now);
   /// As tw_client_prefetch.
@@ -91,7 +92,7 @@ class Bot {
   Instant deaf_at_ = kNever;
   Instant command_at_ = kNever;
   InputSeq next_seq_;
-  Cargo cargo_;
+  std::optional<Cargo> cargo_;
   bool joined_ = false;
   bool silent_ = false;
   bool saw_the_end_ = false;

@@ -70,11 +70,11 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
     for (const Interface& interface : interfaces) thread.hosts_[interface.host] = {};
   }
 
-  void send(std::size_t via, const Address& to, ByteView datagram, Bot::Cargo cargo) override {
+  void send(std::size_t via, const Address& to, ByteView datagram, std::optional<Bot::Cargo> cargo) override {
     const std::optional<RelayNumber> relay = thread.finder_.at(to);
     if (!relay) return;
     Up label{interfaces[via].host, socket, to, static_cast<std::uint16_t>(*relay)};
-    if (cargo.authority == id_of(*relay)) label.through = cargo.through;
+    if (cargo) label.delivery = {cargo->through, id_of(*relay), cargo->authority == id_of(*relay)};
     for (const Instant at : interfaces[via].up.pass(acting_at, datagram.size())) {
       if (!thread.up_.push(at + thread.distance(city, *relay), label, datagram)) ++thread.figures_.dropped;
     }
@@ -98,14 +98,14 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   }
 
   /// It goes in the diary at the bot's next visit.
-  void note_delivery(Instant at, InputSeq through) {
+  void note_delivery(Instant at, const history::Delivered& what) {
     write_delivery();
     delivered_at = at;
-    delivered_through = through;
+    delivery = what;
   }
 
   void write_delivery() {
-    if (delivered_at != kNever) bot.delivered(std::exchange(delivered_at, kNever), delivered_through);
+    if (delivered_at != kNever) bot.delivered(std::exchange(delivered_at, kNever), delivery);
   }
 
   /// A bot whose turn comes late acts as of when it was due, as far as its link's delay hides that: what it
@@ -133,7 +133,7 @@ struct alignas(kCacheLineBytes) BotThread::Player final : Bot::Network {
   Instant alarm = kNever;
   Instant acting_at;  ///< Its last visit, or when the one that it is waiting for was due.
   Instant delivered_at = kNever;
-  InputSeq delivered_through;
+  history::Delivered delivery;
   std::uint32_t streak = 0;
   RelayNumber last_relay = 0;
   Instant last_sent;
@@ -314,14 +314,14 @@ void BotThread::pass_up(Instant until) {
       return;
     sockets_[label.socket]->send(label.from, label.to, bytes);
     Player* player = hosts_[label.from].player;
-    if (!label.through || player == nullptr) return;
+    if (!label.delivery || player == nullptr) return;
     prefetch_object(player->alarm);
-    deliveries_.emplace_back(player, *label.through);
+    deliveries_.emplace_back(player, *label.delivery);
   });
   for (const auto& socket : sockets_) socket->flush();
   // Read after the kernel has them, so that a slow lab never blames a relay.
   const Instant now = net::now();
-  for (const auto& [player, through] : deliveries_) player->note_delivery(now, through);
+  for (const auto& [player, delivery] : deliveries_) player->note_delivery(now, delivery);
   deliveries_.clear();
 }
 

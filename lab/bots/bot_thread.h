@@ -45,7 +45,7 @@ class BotThread {
     std::uint16_t socket;
     Address to;
     std::uint16_t relay;
-    std::optional<InputSeq> through;  ///< If it takes the bot's open inputs straight to the authority.
+    std::optional<history::Delivered> delivery;  ///< If it is known to hold the bot's open inputs.
     bool queued = false;
   };
 
@@ -77,7 +77,7 @@ class BotThread {
   DelayLine<HostNumber> alarms_;
   Inbox::Spares spares_;
   std::vector<Player*> due_;
-  std::vector<std::pair<Player*, InputSeq>> deliveries_;
+  std::vector<std::pair<Player*, history::Delivered>> deliveries_;
   std::size_t parties_joined_ = 0;
   std::unordered_map<MatchId, std::unique_ptr<Party>> parties_;
   Mailbox<std::pair<MatchId, Swarm::Order>> orders_;

@@ -30,6 +30,7 @@ void print(const Findings& findings, std::ostream& out) {
   row("inputs", &Counts::inputs);
   row("commands", &Counts::commands);
   row("deliveries", &Counts::deliveries);
+  row("inherited inputs", &Counts::inherited_inputs);
   row("confirmed ticks", &Counts::confirmed_ticks);
   row("provisional states", &Counts::provisional_states);
   row("trailing frames", &Counts::trailing_frames);
@@ -54,6 +55,7 @@ Findings check_match(const history::MatchHistory& history, const Game& game) {
   check_provisional(facts, verified, notebook);
   check_spectators(facts, verified, notebook);
   check_window(facts, notebook);
+  check_successions(facts, notebook);
   check_saving(facts, notebook);
   check_resuming(facts, notebook);
   return std::move(notebook.findings);

@@ -59,6 +59,9 @@ class DiaryReader {
   }
 
   void take(Instant at, const Delivered& delivered) {
+    if (!facts_.history.successions.empty())
+      facts_.deliveries[player_].push_back({at, delivered.relay, delivered.through, facts_.stays.size()});
+    if (!delivered.leads) return;
     const std::size_t end = std::min<std::size_t>(delivered.through.value + std::size_t{1}, inputs_.size());
     for (std::size_t seq = end; seq-- > first_undelivered_;) {
       if (inputs_[seq].delivered && *inputs_[seq].delivered <= at) break;
@@ -229,6 +232,7 @@ bool Facts::in_doubt(Tick from, Tick to) const {
 Facts gather_facts(const MatchHistory& history, const Game& game, Notebook& notebook) {
   Facts facts{history, game};
   facts.inputs.resize(history.setup.players.size());
+  facts.deliveries.resize(history.setup.players.size());
   facts.commands.resize(history.setup.players.size());
   std::vector<std::pair<Tick, Tick>> events_known;
   for (const Diary& diary : history.diaries) {

@@ -43,6 +43,14 @@ struct InputFact {
   }
 };
 
+/// A relay was handed a client's open inputs.
+struct Delivery {
+  Instant at;
+  RelayId relay{};
+  InputSeq through;
+  std::size_t diary = 0;
+};
+
 struct CommandFact {
   Bytes bytes;
   Instant sent;
@@ -88,6 +96,7 @@ struct Facts {
   std::vector<Stay> stays{};                         ///< One for each diary.
   std::vector<std::vector<InputFact>> inputs{};      ///< By player, then by seq.
   std::vector<std::vector<CommandFact>> commands{};  ///< By player, then by number.
+  std::vector<std::vector<Delivery>> deliveries{};   ///< By player, if the match changed hands.
   std::vector<Sight> confirmed{};                    ///< Distinct, by tick.
   std::vector<Sight> provisional{};                  ///< Distinct, by tick.
   std::map<EventNumber, history::Announced> events{};

@@ -8,7 +8,7 @@ namespace tw::check {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks, results, provisional_states,
                                                 deliveries, resumptions, commands, spectator_states,
-                                                trailing_frames)
+                                                trailing_frames, inherited_inputs, window_losses)
 
 std::string_view name_of(Promise promise) {
   constexpr std::array kNames{"once", "window", "one history", "order", "saved and resumed"};
@@ -25,6 +25,8 @@ Counts& Counts::operator+=(const Counts& other) {
   spectator_states += other.spectator_states;
   commands += other.commands;
   trailing_frames += other.trailing_frames;
+  inherited_inputs += other.inherited_inputs;
+  window_losses += other.window_losses;
   return *this;
 }
 

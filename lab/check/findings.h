@@ -40,6 +40,8 @@ struct Counts {
   /// Only ever unchecked: untimed frames that lack an input, and came long after a later epoch acknowledged
   /// it. Nothing shows whether they were queued or stale.
   std::uint64_t trailing_frames = 0;
+  std::uint64_t inherited_inputs = 0;  ///< Open at a change of authority, and held to the window there.
+  std::uint64_t window_losses = 0;     ///< Those of them that wrongly lost their tick. Each is a violation.
 
   Counts& operator+=(const Counts& other);
 };

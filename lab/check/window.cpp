@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "lab/check/clocks.h"
 #include "lab/check/rules.h"
 
 namespace tw::check {
@@ -7,38 +8,8 @@ namespace {
 
 /// The authority's clock is judged by its frames, which leave a little after their ticks are due.
 constexpr Duration kClockSlack = 50ms;
-constexpr std::size_t kFramesToJudgeClock = 30;
 /// A verdict needs a commit, and a frame that shows its tick. Neither takes this long while frames flow.
 constexpr Duration kVerdictWaitMax = 1s;
-
-/// When each tick was due at each epoch's authority, at the latest, going by its promptest frame.
-class MatchClocks {
- public:
-  explicit MatchClocks(const Facts& facts) : tick_rate_(facts.tick_rate()) {
-    for (const Sight& frame : facts.provisional) {
-      Clock& clock = clocks_[frame.epoch];
-      clock.origin = std::min(clock.origin, frame.at - length_of(frame.tick));
-      ++clock.frames;
-    }
-  }
-
-  [[nodiscard]] std::optional<Instant> due(Epoch epoch, Tick tick) const {
-    const auto found = clocks_.find(epoch);
-    if (found == clocks_.end() || found->second.frames < kFramesToJudgeClock) return std::nullopt;
-    return found->second.origin + length_of(tick);
-  }
-
- private:
-  struct Clock {
-    Instant origin = kNever;
-    std::size_t frames = 0;
-  };
-
-  [[nodiscard]] Duration length_of(Tick ticks) const { return Duration{1s} * ticks.value / tick_rate_; }
-
-  std::uint32_t tick_rate_;
-  std::map<Epoch, Clock> clocks_;
-};
 
 class WindowCheck {
  public:

@@ -35,12 +35,14 @@ struct Submitted {
   }
 };
 
-/// The network handed a datagram with all of this client's open inputs, up to and including `through`,
-/// straight to the relay that leads the epoch of the client's newest frame. Leave it out when in doubt.
+/// The network handed a relay a datagram with this client's open inputs, up to and including `through`.
+/// Leave it out when in doubt.
 struct Delivered {
   InputSeq through;
+  RelayId relay = kNoRelay;
+  bool leads = true;  ///< The relay leads the epoch of the client's newest frame.
 
-  void fields(auto& io) { io(through); }
+  void fields(auto& io) { io(through, relay, leads); }
 };
 
 /// The input may be one that an earlier client of the same player submitted.

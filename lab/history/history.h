@@ -61,6 +61,19 @@ struct Trouble {
   }
 };
 
+/// A change of authority, to a relay that took in all that the lab handed it.
+struct Succession {
+  Epoch previous_epoch;
+  Epoch epoch;
+  RelayId relay{};
+  Instant log_ended_by;  ///< No record that the successor inherited was written later.
+
+  void fields(auto& io) {
+    io(previous_epoch, epoch, relay);
+    instant_field(io, log_ended_by);
+  }
+};
+
 /// One spectator: what its ticket granted, and what it was shown.
 struct Watching {
   std::uint16_t delay_s = 0;
@@ -78,8 +91,9 @@ struct MatchHistory {
   /// While one lasts, a datagram that was Delivered may yet have been lost, in a full socket, say.
   std::vector<Trouble> troubles;
   std::vector<Watching> spectators;
+  std::vector<Succession> successions;
 
-  void fields(auto& io) { io(match, setup, diaries, answers, troubles, spectators); }
+  void fields(auto& io) { io(match, setup, diaries, answers, troubles, spectators, successions); }
 };
 
 /// The game that every match of a trial played.

@@ -181,6 +181,7 @@ Json make_report(const Circumstances& circumstances, const Figures& figures, con
               {"faults", faults_json(circumstances, figures.failover.recovery)},
               {"relays", relays_json(scenario, figures, totals)},
               {"timeline", totals.timeline.to_json(circumstances, figures.failover)}};
+  report["failover"]["window_losses"] = findings.value("/checked/window_losses"_json_pointer, 0);
   std::vector<std::string> missed = missed_by(report, scenario.matches.concurrent);
   missed.insert(missed.end(), totals.mishaps.begin(), totals.mishaps.end());
   report["held"] = missed.empty();

@@ -1,5 +1,7 @@
 #include "lab/report/story.h"
 
+#include "lab/mesh/local_mesh.h"
+
 namespace tw::lab {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr Duration kLeftOutAfterHandoff = 100ms;
 constexpr Duration kAftermath = 2s;
 /// A standby that has been well for this long has caught up, or is known to have lost its seat.
 constexpr Duration kSeatLossNoticed = 1s;
+/// A signal or a change of the weather has taken effect this long after its strike began.
+constexpr Duration kStrikeLands = 5ms;
 
 bool hits_authority(const Strike& strike, RelayNumber authority) {
   return strike.stops(authority) || strike.isolates(authority);
@@ -194,6 +198,18 @@ bool Story::must_resume(const Strike& strike) const {
   return static_cast<std::size_t>(std::ranges::count_if(seating.standbys, is_sound)) >= majority;
 }
 
+bool Story::trunks_queued() const {
+  const auto in_play = [&](const Interval& time) { return record_.live.within(time).length() > 0s; };
+  const auto has_rate = [](const Link& link) { return link.bottleneck(Direction::kAcross).limits(); };
+  return has_rate(around_.scenario.backbone) ||
+         std::ranges::any_of(around_.strikes,
+                             [&](const Strike& strike) {
+                               return has_rate(strike.fault->link) && in_play({strike.from, strike.until});
+                             }) ||
+         std::ranges::any_of(around_.full_lines,
+                             [&](const auto& line) { return std::ranges::any_of(line.second, in_play); });
+}
+
 std::vector<history::Trouble> Story::troubles() const {
   std::vector<history::Trouble> troubles;
   for (const Strike& strike : around_.strikes) {
@@ -218,6 +234,44 @@ std::vector<history::Trouble> Story::troubles() const {
       troubles.push_back({overflow.during.from, overflow.during.until});
   }
   return troubles;
+}
+
+bool Story::may_have_missed_inputs(RelayNumber relay, const Interval& interval) const {
+  const auto struck = [&](const Strike& strike) {
+    return strike.touches(relay) && strike.overlaps(interval.from, interval.until);
+  };
+  const auto overflowed = [&](const Overflow& overflow) {
+    return overflow.relay == relay && overflow.during.within(interval).length() > 0s;
+  };
+  return std::ranges::any_of(around_.strikes, struck) || std::ranges::any_of(around_.overflows, overflowed);
+}
+
+std::vector<history::Succession> Story::successions() const {
+  std::vector<history::Succession> successions;
+  const Activity* previous = nullptr;
+  Instant log_ended_by = kNever;
+  for (const Activity& event : events_) {
+    if (event.kind == Kind::kHandingOff) log_ended_by = event.at;
+    if (event.kind != Kind::kBorn && event.kind != Kind::kTookOver && event.kind != Kind::kInherited)
+      continue;
+    if (previous != nullptr && event.other == previous->relay) {
+      log_ended_by = std::min(log_ended_by, event.at);
+      for (const Strike& strike : around_.strikes) {
+        const bool mute = strike.blocks_trunk(previous->relay, event.relay) &&
+                          std::ranges::all_of(seating_at(strike.from).standbys, [&](RelayNumber standby) {
+                            return strike.blocks_trunk(previous->relay, standby);
+                          });
+        const bool stopped = strike.stops(previous->relay) && strike.fault->kind != Fault::Kind::kDrain;
+        if ((mute || stopped) && strike.until >= event.at)
+          log_ended_by = std::min(log_ended_by, strike.from + kStrikeLands);
+      }
+      if (!may_have_missed_inputs(event.relay, {log_ended_by - kRewindWindow, event.at + kRewindWindow}))
+        successions.push_back({previous->epoch, event.epoch, id_of(event.relay), log_ended_by});
+    }
+    previous = &event;
+    log_ended_by = kNever;
+  }
+  return successions;
 }
 
 }  // namespace tw::lab

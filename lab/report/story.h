@@ -43,6 +43,9 @@ class Story {
 
   /// For the checker.
   [[nodiscard]] std::vector<history::Trouble> troubles() const;
+  [[nodiscard]] std::vector<history::Succession> successions() const;
+  /// Whether a frame that one relay passed to another may have waited in a queue, unseen by its bot.
+  [[nodiscard]] bool trunks_queued() const;
 
   /// The sites that no fault touched at any time in the interval.
   [[nodiscard]] std::vector<SiteNumber> untouched_sites(const Interval& interval) const;
@@ -54,6 +57,7 @@ class Story {
   Seating& reseat(Instant at);
   [[nodiscard]] std::optional<Instant> provocation(const Activity& takeover) const;
   [[nodiscard]] bool concerns(const Strike& strike, const Interval& interval) const;
+  [[nodiscard]] bool may_have_missed_inputs(RelayNumber relay, const Interval& interval) const;
   [[nodiscard]] bool must_resume(const Strike& strike) const;
 
   const MatchRecord& record_;

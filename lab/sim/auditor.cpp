@@ -23,7 +23,8 @@ Auditor::Auditor(const Timeline& timeline, Failures& failures, const Game& game,
       failures_(failures),
       tick_rate_(game.table().tick_rate),
       padded_view_bytes_(padded_view_bytes(game.table().view_bytes)),
-      players_(setup.players.size()) {
+      players_(setup.players.size()),
+      successions_(window_ticks(tick_rate_)) {
   for (std::size_t index = 0; index < players_.size(); ++index) {
     if (game.table().view_scope == TW_SCOPE_TEAM) players_[index].audience = setup.players[index].team;
     if (game.table().view_scope == TW_SCOPE_PLAYER)
@@ -39,6 +40,7 @@ void Auditor::leads(Node relay, Epoch epoch) {
 }
 
 void Auditor::replicated(Instant clock, const seat::Append& append) {
+  successions_.overhear(append);
   for (Reader records(append.records); !records.empty();) {
     const auto record = Reader(records.read<ByteView>()).read<Record>();
     if (record.epoch != append.heading.epoch || record.kind != Record::Kind::kPlay || record.payload.empty())
@@ -58,21 +60,23 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
 }
 
 void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
+  Successions::Run run{inputs.first_open + inputs.skipped, inputs.first_open + inputs.skipped, post.clock,
+                       &link};
+  Input input;
+  for (Reader reader(inputs.run); !reader.empty(); ++run.end) read_input(reader, input);
+  successions_.came_up(post.relay, run);
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
   std::vector<Submission>& submissions = players_[link.player].inputs;
   std::size_t seq = inputs.first_open.value + inputs.skipped;
-  if (reign.authority != post.relay) {
+  if (reign.authority != post.relay || reign.first_frame == kNever) {
     for (; seq < submissions.size(); ++seq)
       submissions[seq].elsewhere_at = std::min(submissions[seq].elsewhere_at, timeline_.now());
     return;
   }
-  if (reign.first_frame == kNever) return;
   if (seq > submissions.size()) return;
   if (inputs.skipped > 0 && submissions[seq - 1].arrival.value_or(Arrival{}).epoch != epoch) return;
-  Input input;
-  for (Reader reader(inputs.run); !reader.empty() && seq < submissions.size(); ++seq) {
-    read_input(reader, input);
+  for (; seq < std::min<std::size_t>(run.end.value, submissions.size()); ++seq) {
     Submission& submission = submissions[seq];
     if (submission.connection != link.connection) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
@@ -111,6 +115,8 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
   for (std::uint8_t i = 0; i < tail.verdict_count; ++i) {
     told(link.player, tail.first_verdict + i, verdicts[i], {body.epoch, body.number}, body.head);
   }
+  std::erase_if(appeals_,
+                [&](const Appeal& appeal) { return appeal.loss.epoch == body.epoch && hear(appeal); });
   if (const Published* head = decode_head(link, body, direct)) {
     check_holds_acknowledged(witness_in(head->view), {body.epoch, body.number}, direct);
   }
@@ -245,23 +251,56 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   Player& player = players_[index];
   const Submission& submission = player.inputs[seq.value];
   const Reign& reign = reigns_[epoch];
-  // An input that is younger than the epoch which tells its verdict was decided in no other.
-  if (!submission.arrival || submission.arrival->epoch != epoch || submission.at <= reign.first_frame) return;
-  if (reign.origin_floor == kLongAgo || link_used_[submission.arrival->link] < submission.arrival->clock)
-    return;
-  // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
-  if (reign.highest_head <= reign.first_head) return;
-  ++arrivals_checked_;
   const Tick stamp = submission.input.stamp;
-  const Duration lateness =
-      submission.arrival->clock - (std::min(reign.origin, reign.origin_floor) + length_of(stamp));
-  if (lateness >= kRewindWindow - kDueSlack) return;
+  // An input that is younger than the epoch which tells its verdict was decided in no other. For the rest,
+  // the log says which it was.
+  if (submission.at <= reign.first_frame) {
+    const std::optional<Successions::Loss> loss = successions_.find_loss(index, seq, stamp, verdict, epoch);
+    if (loss && stamp > loss->closed && !hear({index, seq, *loss})) appeals_.push_back({index, seq, *loss});
+    return;
+  }
+  if (!submission.arrival || submission.arrival->epoch != epoch) return;
+  const std::optional<Duration> late = lateness(reign, stamp, submission.arrival->clock);
+  if (!late || link_used_[submission.arrival->link] < submission.arrival->clock) return;
+  ++arrivals_checked_;
+  if (*late >= kRewindWindow - kDueSlack) return;
 
   if (verdict.fate == Fate::kOutOfOrder && stamp >= player.first_tick) player.awaits_join = stamp;
   if (verdict.fate == Fate::kTooLate || verdict.fate == Fate::kMoved) {
     failures_.add(Promise::kWindow, "player {}'s seq {} arrived {} us after tick {} was due, and was {}",
-                  index, seq, to_us(lateness), stamp, verdict.fate == Fate::kMoved ? "moved" : "refused");
+                  index, seq, to_us(*late), stamp, verdict.fate == Fate::kMoved ? "moved" : "refused");
   }
+}
+
+bool Auditor::hear(const Appeal& appeal) {
+  const Reign& reign = reigns_[appeal.loss.epoch];
+  if (!reign.authority) return false;
+  const auto led_before = [&](const auto& other) {
+    return other.first < appeal.loss.epoch && other.second.authority == reign.authority;
+  };
+  if (std::ranges::any_of(reigns_, led_before)) return true;
+  const Submission& submission = players_[appeal.player].inputs[appeal.seq.value];
+  const Successions::Run* const run = successions_.completing(
+      *reign.authority, appeal.player, submission.connection, appeal.loss.first_decided, appeal.seq);
+  if (run == nullptr) return true;
+  const std::optional<Duration> late = lateness(reign, submission.input.stamp, run->clock);
+  if (!late || link_used_[run->link] < run->clock) return false;
+  ++arrivals_checked_;
+  if (*late < kRewindWindow - kDueSlack) {
+    failures_.add(
+        Promise::kWindow,
+        "player {}'s seq {} reached the authority of epoch {} {} us after tick {} was due, and lost "
+        "its tick, though the inherited log had closed only {}",
+        appeal.player, appeal.seq, appeal.loss.epoch, to_us(*late), submission.input.stamp,
+        appeal.loss.closed);
+  }
+  return true;
+}
+
+std::optional<Duration> Auditor::lateness(const Reign& reign, Tick stamp, Instant arrival) const {
+  // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
+  if (reign.origin_floor == kLongAgo || reign.highest_head <= reign.first_head) return std::nullopt;
+  return arrival - (std::min(reign.origin, reign.origin_floor) + length_of(stamp));
 }
 
 Instant Auditor::published_since(Epoch epoch, FrameNumber number) const {

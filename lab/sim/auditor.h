@@ -6,6 +6,7 @@
 #include "group/messages.h"
 #include "lab/sim/failures.h"
 #include "lab/sim/network.h"
+#include "lab/sim/successions.h"
 #include "lab/sim/witness/witness.h"
 #include "protocol/down.h"
 #include "protocol/up.h"
@@ -77,7 +78,7 @@ class Auditor {
     Instant at;
 
     std::optional<Arrival> arrival{};
-    Instant elsewhere_at = kNever;  ///< When it first reached a relay that did not lead.
+    Instant elsewhere_at = kNever;  ///< When it first reached a relay that was not publishing.
   };
 
   struct Acknowledged {
@@ -99,6 +100,13 @@ class Auditor {
     std::optional<Tick> awaits_join;
   };
 
+  /// An input that a successor found late, until that successor's clock is known.
+  struct Appeal {
+    PlayerIndex player = 0;
+    InputSeq seq;
+    Successions::Loss loss;
+  };
+
   /// What a tick's chain must be in every state from now on.
   struct Settled {
     std::uint32_t chain = 0;
@@ -112,6 +120,10 @@ class Auditor {
   void check_holds_acknowledged(const Witness& head, Position position, bool direct);
   void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);
   void check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch);
+  /// False if it must wait.
+  bool hear(const Appeal& appeal);
+  /// How long after its tick was due an input came, at most, if the authority's clock is known.
+  [[nodiscard]] std::optional<Duration> lateness(const Reign& reign, Tick stamp, Instant arrival) const;
   [[nodiscard]] Duration length_of(Tick ticks) const { return Duration{1s} * ticks.value / tick_rate_; }
 
   const Timeline& timeline_;
@@ -123,6 +135,8 @@ class Auditor {
   std::vector<std::optional<Settled>> settled_;  ///< By tick.
   /// When each link last carried a frame, on its relay's clock. One that has not may have been forgotten.
   std::map<const Hello*, Instant> link_used_;
+  Successions successions_;
+  std::vector<Appeal> appeals_;
   Bytes scratch_;
   bool leases_trusted_ = true;
   bool saw_the_end_ = false;

@@ -19,8 +19,12 @@ void Archive::file(MatchRecord record) {
     const Story story(*match, around);
     Figures figures = measure_match(*match, story, around);
     history::MatchHistory history{match->match, match->setup, {}, match->answers, story.troubles()};
-    for (Session& session : match->sessions) history.diaries.push_back(std::move(session.diary));
+    for (Session& session : match->sessions) {
+      if (story.trunks_queued()) session.diary.write(session.started, history::Untimed{});
+      history.diaries.push_back(std::move(session.diary));
+    }
     history.spectators = std::move(match->spectators);
+    history.successions = story.successions();
     history::save_match(dir_, history);
     return [this, figures = std::move(figures)] { figures_ += figures; };
   });

@@ -306,6 +306,56 @@ TEST_F(Checker, WindowForgivesWhatAFaultMayHaveLost) {
   EXPECT_TRUE(check().violations.empty());
 }
 
+/// Relay 2 takes over at tick 104, and refuses player 0's input for tick 98.
+class TakenOver : public Checker {
+ protected:
+  static constexpr RelayId kSuccessor{2};
+
+  TakenOver() {
+    for (std::vector<Line>& lines : lines_) {
+      std::erase_if(lines, [](const Line& line) {
+        const auto* frame = std::get_if<Provisional>(&line.second);
+        return frame != nullptr && frame->head > Tick{100} && frame->head < Tick{104};
+      });
+      for (auto& [at, written] : lines) {
+        if (auto* frame = std::get_if<Provisional>(&written); frame != nullptr && at >= due(104))
+          frame->epoch = {2};
+      }
+    }
+    const auto verdict = std::ranges::find_if(lines_[0], [](const Line& line) {
+      const auto* judged = std::get_if<Judged>(&line.second);
+      return judged != nullptr && judged->seq == InputSeq{96};
+    });
+    std::get<Judged>(verdict->second).verdict = {Fate::kTooLate, 7};
+    const auto first_frame = std::find_if(verdict, lines_[0].end(), [](const Line& line) {
+      return std::holds_alternative<Provisional>(line.second);
+    });
+    std::rotate(verdict, first_frame, first_frame + 1);
+    match_.successions = {{{1}, {2}, kSuccessor, due(101)}};
+    match_.troubles = {{due(100), due(160)}};
+  }
+
+  std::uint64_t losses_if_handed(RelayId relay, Duration after_due) {
+    lines_[0].emplace_back(due(98) + after_due, Delivered{{100}, relay, false});
+    const std::uint64_t losses = check().checked.window_losses;
+    lines_[0].pop_back();
+    return losses;
+  }
+};
+
+TEST_F(TakenOver, WindowCatchesTheRefusalOfAnInputThatTheSuccessorHadInTime) {
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
+  EXPECT_EQ(losses_if_handed(kSuccessor, 150ms), 0);
+  EXPECT_EQ(losses_if_handed(RelayId{3}, 95ms), 0);
+  lines_[0].emplace_back(due(98) + 95ms, Delivered{{100}, kSuccessor, false});
+  expect_broken(Promise::kWindow, "seq 96 reached the authority of epoch 2 95 ms after tick 98 was due");
+}
+
+TEST_F(TakenOver, WindowForgivesATickThatTheInheritedLogMayHaveClosed) {
+  match_.successions[0].log_ended_by = due(98) + kRewindWindow;
+  EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 0);
+}
+
 TEST_F(Checker, OneHistoryCatchesTwoStatesForOneTick) {
   entry(1, &Confirmed::tick, 100).view ^= 1;
   expect_broken(Promise::kOneHistory, "tick 100 was confirmed as both");

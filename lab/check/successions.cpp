@@ -1,0 +1,64 @@
+// Promise 2 across a change of authority. Players cannot see the log that a successor inherited, but it
+// cannot have closed a tick whose window ended after the predecessor had written its last record.
+#include <algorithm>
+
+#include "lab/check/clocks.h"
+#include "lab/check/rules.h"
+
+namespace tw::check {
+namespace {
+
+/// The promptest of an epoch's frames leaves this soon after its tick is due.
+constexpr Duration kClockSlack = 5ms;
+
+/// When the successor was first handed an input, by the client that submitted it.
+std::optional<Instant> reached(std::span<const Delivery> deliveries, const InputFact& input, InputSeq seq,
+                               RelayId successor) {
+  const auto found = std::ranges::find_if(deliveries, [&](const Delivery& delivery) {
+    return delivery.relay == successor && delivery.diary == input.diary && delivery.through >= seq;
+  });
+  return found == deliveries.end() ? std::nullopt : std::optional(found->at);
+}
+
+void check_player(const Facts& facts, const MatchClocks& clocks, const history::Succession& succession,
+                  std::size_t player, Notebook& notebook) {
+  for (InputSeq seq; seq.value < facts.inputs[player].size(); ++seq) {
+    const InputFact& input = facts.inputs[player][seq.value];
+    if (!input.judged_with || input.judged_with->epoch != succession.epoch ||
+        input.submitted_after.epoch == succession.epoch) {
+      continue;
+    }
+    const Tick stamp = input.input.stamp;
+    const std::optional<Instant> was_due = clocks.due(succession.previous_epoch, stamp);
+    const std::optional<Instant> is_due = clocks.due(succession.epoch, stamp);
+    const std::optional<Instant> arrival = reached(facts.deliveries[player], input, seq, succession.relay);
+    const bool known = was_due && is_due && arrival;
+    ++notebook.counts(known).inherited_inputs;
+    if (!known || (input.verdict->fate != Fate::kTooLate && input.verdict->fate != Fate::kMoved)) continue;
+
+    const bool may_be_closed = *was_due + kRewindWindow - kClockSlack <= succession.log_ended_by ||
+                               stamp + facts.window() <= clocks.newest_head(succession.previous_epoch);
+    // A successor whose clock ran ahead of its predecessor's would have cut the window short.
+    const Duration lateness = *arrival - std::max(*was_due, *is_due);
+    if (may_be_closed || lateness >= kRewindWindow - kClockSlack) continue;
+    ++notebook.counts(true).window_losses;
+    notebook.broken(
+        Promise::kWindow,
+        "player {}'s seq {} reached the authority of epoch {} {} ms after tick {} was due, and lost "
+        "its tick, though the inherited log cannot have closed it",
+        player, seq, succession.epoch, to_ms(lateness), stamp);
+  }
+}
+
+}  // namespace
+
+void check_successions(const Facts& facts, Notebook& notebook) {
+  if (facts.history.successions.empty()) return;
+  const MatchClocks clocks(facts);
+  for (const history::Succession& succession : facts.history.successions) {
+    for (std::size_t player = 0; player < facts.inputs.size(); ++player)
+      check_player(facts, clocks, succession, player, notebook);
+  }
+}
+
+}  // namespace tw::check

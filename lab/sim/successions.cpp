@@ -1,0 +1,76 @@
+#include "lab/sim/successions.h"
+
+#include "match/entries.h"
+
+namespace tw::sim {
+
+void Successions::overhear(const seat::Append& append) {
+  std::pair position{append.previous_epoch, append.previous};
+  for (Reader records(append.records); !records.empty();) {
+    const auto record = Reader(records.read<ByteView>()).read<Record>();
+    const auto before = std::exchange(position, {record.epoch, position.second + 1});
+    if (closed_.contains(position)) continue;
+
+    const auto known = closed_.find(before);
+    std::optional<Tick> closed = known == closed_.end() ? std::nullopt : std::optional(known->second);
+    Office& office = offices_[record.epoch];
+    if (before.first < record.epoch) office = {.inherited_closed = closed, .read_through = before.second};
+    const bool in_turn = office.read_through == before.second;
+    if (in_turn) office.read_through = position.second;
+    if (record.kind == Record::Kind::kPlay && !record.payload.empty()) {
+      Reader payload(record.payload);
+      const auto summary = payload.read<Summary>();
+      closed = std::max(summary.sealed, summary.head - std::int64_t{window_ticks_});
+      if (in_turn) read_entries(payload, office);
+    }
+    if (closed) closed_[position] = *closed;
+  }
+}
+
+void Successions::read_entries(Reader entries, Office& office) {
+  while (!entries.empty()) {
+    const auto opening = entries.read<std::uint8_t>();
+    const auto player = static_cast<PlayerIndex>(opening >> entry::kFormBits);
+    const unsigned form = opening & entry::kFormMask;
+    if (form == entry::kInFull) {
+      const auto entry = entries.read<Entry>();
+      const auto* const judged = std::get_if<entry::Judged>(&entry);
+      if (judged == nullptr) continue;
+      if (judged->verdict.fate == Fate::kTooLate || judged->verdict.fate == Fate::kMoved)
+        office.late.push_back({player, judged->stamp, judged->verdict, office.decided[player]});
+    } else {
+      entries.raw(form == entry::kPlain ? entries.read<std::uint8_t>() & entry::kFormMask : form);
+    }
+    ++office.decided[player];
+  }
+}
+
+std::optional<Successions::Loss> Successions::find_loss(PlayerIndex player, InputSeq seq, Tick stamp,
+                                                        const Verdict& verdict, Epoch told_by) const {
+  const auto is_this = [&](const Lateness& late) {
+    return late.player == player && late.stamp == stamp && late.verdict == verdict;
+  };
+  for (auto each = offices_.rbegin(); each != offices_.rend(); ++each) {
+    const auto& [epoch, office] = *each;
+    const auto found = std::ranges::find_if(office.late, is_this);
+    if (epoch > told_by || found == office.late.end()) continue;
+    // A stray stamp may be used twice, and then its entry does not say which input it is.
+    if (!office.inherited_closed || std::count_if(found, office.late.end(), is_this) > 1) break;
+    return Loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed};
+  }
+  return std::nullopt;
+}
+
+const Successions::Run* Successions::completing(Node relay, PlayerIndex player, ConnectionId connection,
+                                                InputSeq first, InputSeq last) const {
+  const auto runs = runs_.find({relay, player});
+  if (runs == runs_.end()) return nullptr;
+  for (const Run& run : runs->second) {
+    if (run.link->connection != connection || run.from > first) continue;
+    first = std::max(first, run.end);
+    if (first > last) return &run;
+  }
+  return nullptr;
+}
+
+}  // namespace tw::sim
