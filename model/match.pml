@@ -1,16 +1,66 @@
 /* What an authority logs and publishes: ticks, the gate, takeover and handoff. */
 
+#ifndef REACH
+#define REACH (W + 1) /* How far a published head may be past the committed one. */
+#endif
+
+/* The gate: the newest head that may be published while `record` is the last that is committed. Publishing
+ * a head fixes the ticks before its window, and the first term keeps those among the sealed ones. */
+#if defined(NO_GATE)
+#define horizon(record) 31 /* No tick is later. */
+#elif defined(GATE_IGNORES_SEAL)
+#define horizon(record) (record.head + REACH)
+#elif defined(GATE_A_TICK_WIDER)
+#define horizon(record) min(record.sealed + W + 2, record.head + REACH)
+#else
+#define horizon(record) min(record.sealed + W + 1, record.head + REACH)
+#endif
+
+/* An epoch's first record. It seals nothing and skips no tick, so the successor has its log's whole window. */
+inline resume(s) {
+  append(s);
+#ifdef TAKEOVER_SEALS_ITS_LOG
+  last_record(s).sealed = last_record(s).head;
+#endif
+  check(2, promise_2_window, last_record(s).sealed == own_record(s, seats[s].length - 1).sealed)
+}
+
+/* The newest head that an earlier authority is known not to have passed, if anybody said. */
+#ifndef known_head
+#define known_head(s) 31
+#endif
+
+/* Sets `least_head` to the newest head that an earlier authority can have published. */
+hidden byte least_head;
+inline find_least_head(s) {
+  least_head = 0;
+#if !defined(PUBLISH_AT_ONCE) && !defined(NO_GATE)
+  for (i : 1 .. seats[s].length) {
+    if
+    :: own_record(s, i).epoch < seats[s].epoch ->
+      least_head = (own_record(s, i).handoff -> own_record(s, i).head : min(horizon(own_record(s, i)), known_head(s)))
+    :: else
+    fi
+  }
+#endif
+}
+
 /* Fills the new record. The input, if it is still undecided, may go to any tick that is not sealed:
  * that covers one that is early, late, moved, or kept by a standby. Then the window closes behind the
  * head, and ticks may be sealed sooner. */
 inline play(s, choice) {
+  if
+  :: own_record(s, seats[s].length - 1).epoch < seats[s].epoch -> /* The outage may have been long. */
+    d_step { last_record(s).head = last_record(s).head + REACH }
+  :: true
+  fi;
   if
   :: INPUT && last_record(s).input == NONE && last_record(s).sealed < last_record(s).head + AHEAD ->
     choose(choice, last_record(s).sealed + 1, last_record(s).head + AHEAD);
     last_record(s).input = choice
   :: true
   fi;
-  last_record(s).sealed = max(last_record(s).sealed, last_record(s).head - W - 1);
+  last_record(s).sealed = max(last_record(s).sealed, last_record(s).head - W);
   if
   :: EARLY_SEAL && last_record(s).sealed < last_record(s).head ->
     choose(choice, last_record(s).sealed + 1, last_record(s).head);
@@ -19,61 +69,20 @@ inline play(s, choice) {
   fi
 }
 
-#if defined(RESUME_AT_NEXT_TICK)
-#define TAKEOVER_JUMP 1
-#elif defined(RESUME_A_TICK_EARLY)
-#define TAKEOVER_JUMP W
-#else
-#define TAKEOVER_JUMP (W + 1)
-#endif
-
-/* An epoch's first record. After a handoff the window is intact. Otherwise the predecessor may have
- * published as far as the gate let it, so all that the log covers is sealed and the head jumps there. */
-inline resume(s) {
-  set = last_record(s).handoff;
-  append(s);
-  if
-  :: !set ->
-#ifndef TAKEOVER_LEAVES_WINDOW
-    last_record(s).sealed = last_record(s).head;
-#endif
-    last_record(s).head = last_record(s).head + TAKEOVER_JUMP
-  :: else
-  fi
-}
-
+/* A handoff says that nobody has published past its record, which a successor that is still behind its
+ * predecessor cannot say. */
 inline hand_off(s) {
   append(s);
+#ifdef HANDOFF_FORGETS_PREDECESSOR
   last_record(s).handoff = true;
+#else
+  find_least_head(s);
+  last_record(s).handoff = last_record(s).head >= least_head;
+#endif
 #ifdef HANDOFF_RESUMES
   own_office(s).released = true
 #else
   step_down(s)
-#endif
-}
-
-#ifdef TOUCH_OWN_TICK_ONLY
-#define first_new_tick(s, index) own_record(s, index).head
-#else
-#define first_new_tick(s, index) (own_record(s, (index) - 1).head + 1)
-#endif
-
-/* The newest head such that every record that touches a tick before `head - W` is committed. */
-inline apply_gate(s) {
-  frame_head = last_record(s).head;
-#ifndef NO_GATE
-  for (i : own_office(s).committed + 1 .. seats[s].length) {
-    if
-    :: own_record(s, i).head != own_record(s, i - 1).head -> frame_head = min(frame_head, first_new_tick(s, i) + W)
-    :: else
-    fi;
-#ifndef INPUTS_TOUCH_NOTHING
-    if
-    :: own_record(s, i).input != own_record(s, i - 1).input -> frame_head = min(frame_head, own_record(s, i).input + W)
-    :: else
-    fi
-#endif
-  }
 #endif
 }
 
@@ -93,11 +102,15 @@ inline publish() {
   for (publisher : 0 .. SEATS - 1) {
     if
     :: seats[publisher].role == AUTHORITY && is_serving(publisher) && holds_lease(publisher) ->
-      apply_gate(publisher);
+      find_least_head(publisher);
+      frame_head = min(last_record(publisher).head, horizon(last_committed(publisher)));
       frame_input = last_record(publisher).input;
       frame_confirmed = min(frame_head, last_committed(publisher).sealed);
       frame_verdict = state_at(frame_head, decided_input(publisher));
-      show_frame()
+      if
+      :: frame_head >= least_head -> show_frame()
+      :: else
+      fi
     :: else
     fi
   }

@@ -13,6 +13,7 @@ byte agreed_length = 1;
 
 /* Spin quotes a failed assertion, so each is made through a variable that names it. */
 hidden byte promise_1_once;
+hidden byte promise_2_window;
 hidden byte promise_3_one_history;
 hidden byte promise_4_window;
 hidden byte promise_4_order;
