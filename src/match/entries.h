@@ -106,9 +106,16 @@ struct Concluded {
   void fields(auto& io) { io(ending, outcome); }
 };
 
+/// From this record on, no head is published more than so many ticks past a committed one.
+struct Reach {
+  std::uint32_t ticks = 0;
+
+  void fields(auto& io) { io(ticks); }
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
-                           entry::Concluded, entry::Commanded, entry::Ordered>;
+                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach>;
 
 }  // namespace tw

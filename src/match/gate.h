@@ -8,29 +8,30 @@
 
 namespace tw {
 
-/// Any record that is not committed may be lost in a takeover, and the ticks that it touches would then
-/// change. So a head is held back until every such tick is inside its window.
+/// Any record that is not committed may be lost in a takeover. So no head is published past the horizon of
+/// the last that is, which every successor can read from its own log.
 class Gate {
  public:
   /// The match as of one record.
   struct Mark {
     LogIndex index;
-    Tick touches;  ///< The earliest tick that would change if the record were lost.
+    Tick head;
+    Tick horizon;
     Tick sealed;
     EventNumber next_event;
     bool ending = false;
     bool concluded = false;
-    std::uint32_t seated =
-        0;  ///< One bit for each player who joins, leaves, commands or is given an order in it.
+    /// One bit for each player who joins, leaves, commands or is given an order in it.
+    std::uint32_t seated = 0;
     std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};
   };
 
-  explicit Gate(std::uint32_t window_ticks) : window_ticks_(window_ticks) {}
+  explicit Gate(Tick least_head) : least_head_(least_head) {}
 
-  void written(LogIndex index, Tick touches, std::uint32_t seated, const Ledger& ledger) {
-    Mark& mark =
-        pending_.emplace_back(Mark{index, touches, ledger.sealed(), ledger.next_event(),
-                                   ledger.ending().has_value(), ledger.outcome().has_value(), seated});
+  void written(LogIndex index, std::uint32_t seated, const Ledger& ledger) {
+    Mark& mark = pending_.emplace_back(Mark{index, ledger.head(), ledger.horizon(), ledger.sealed(),
+                                            ledger.next_event(), ledger.ending().has_value(),
+                                            ledger.outcome().has_value(), seated});
     std::ranges::transform(ledger.players(), mark.next_seq.begin(), &Ledger::Player::next_seq);
   }
 
@@ -43,18 +44,21 @@ class Gate {
     return true;
   }
 
+  /// The newest head up to `head` that may be published, or tick 0 if none may.
   [[nodiscard]] Tick publishable(Tick head) const {
-    for (const Mark& mark : pending_) head = std::min(head, mark.touches + window_ticks_);
-    return head;
+    head = std::min(head, committed_.horizon);
+    return head < least_head_ ? Tick{} : head;
   }
 
+  /// An earlier authority may have published this head, and no frame goes back behind it.
+  [[nodiscard]] Tick least_head() const { return least_head_; }
   /// Nothing may be said until a record of this authority's own is committed.
   [[nodiscard]] bool open() const { return committed_.index != LogIndex{}; }
   [[nodiscard]] const Mark& committed() const { return committed_; }
   [[nodiscard]] std::span<const Mark> pending() const { return pending_; }
 
  private:
-  std::uint32_t window_ticks_;
+  Tick least_head_;
   Mark committed_;
   std::vector<Mark> pending_;
 };

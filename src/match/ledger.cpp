@@ -47,7 +47,10 @@ tw_command game_command(CommandNumber number, PlayerIndex player, ByteView bytes
 }  // namespace
 
 Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate)
-    : tick_rate_(tick_rate), players_(player_count), rulings_(player_count * kOpenInputsMax) {}
+    : tick_rate_(tick_rate),
+      reach_ticks_(window_ticks(tick_rate) + 1),
+      players_(player_count),
+      rulings_(player_count * kOpenInputsMax) {}
 
 void Ledger::write(PlayerIndex player, const Entry& entry, Bytes& entries) {
   Writer{entries}(opening(player, entry::kInFull), entry);
@@ -118,6 +121,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
                           entrant.figures.rtt_ms = measured.rtt_ms;
                           entrant.figures.loss_permille = measured.loss_permille;
                           return true;
+                        },
+                        [&](const entry::Reach& reach) {
+                          reach_ticks_ = reach.ticks;
+                          return reach.ticks <= window_ticks(tick_rate_) + 1;
                         },
                         [&](const entry::Ending& ending) {
                           ending_ = ending;
@@ -210,6 +217,18 @@ Ledger::OpenTick* Ledger::open_through(Tick number) {
   return &open_[number - sealed_ - 1];
 }
 
+Tick Ledger::closed() const {
+  Tick passed = head_;
+  for (const Player& player : players_) {
+    if (player.presence == Presence::kPresent) passed = std::min(passed, player.last_stamp);
+  }
+  return std::max({passed, head_ - std::int64_t{window_ticks(tick_rate_)}, sealed_});
+}
+
+Tick Ledger::horizon() const {
+  return within_reach_;
+}
+
 tw_tick Ledger::tick(Tick number) const {
   if (number > last_used()) return {.number = number.value};
   const OpenTick& open = open_[number - sealed_ - 1];
@@ -279,8 +298,8 @@ void Ledger::fields(Writer& io) const {
     for (InputSeq seq = next - std::int64_t{kOpenInputsMax}; seq < next; ++seq)
       rulings[seq.value % kOpenInputsMax * players_.size() + player] = ruling(player, seq);
   }
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_, orders_,
-     open_.size());
+  io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
+     events_, outcome_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -296,7 +315,8 @@ void Ledger::fields(Writer& io) const {
 
 void Ledger::fields(Reader& io) {
   std::vector<Ruling> rulings;
-  io(tick_rate_, head_, sealed_, ending_, players_, rulings, next_event_, events_, outcome_, orders_);
+  io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
+     events_, outcome_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());

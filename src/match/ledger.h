@@ -78,10 +78,19 @@ class Ledger {
   [[nodiscard]] tw_tick tick(Tick number) const;
   /// Seals the next tick, in which the game emitted these events.
   void seal_next(std::span<const tw_game_event> emitted);
-  void reach(Tick head) { head_ = head; }
+  void reach(Tick head) {
+    head_ = head;
+    within_reach_ = std::max(within_reach_, head + reach_ticks_);
+  }
 
   [[nodiscard]] Tick head() const { return head_; }
   [[nodiscard]] Tick sealed() const { return sealed_; }
+  /// Ticks up to this one take no more inputs: their windows have ended, or every present player has passed
+  /// them.
+  [[nodiscard]] Tick closed() const;
+  /// The newest head that may be published until a later record commits. It never falls.
+  [[nodiscard]] Tick horizon() const;
+  [[nodiscard]] std::uint32_t reach_ticks() const { return reach_ticks_; }
   /// The newest tick that holds an entry, or the seal.
   [[nodiscard]] Tick last_used() const { return sealed_ + static_cast<std::int64_t>(open_.size()); }
   [[nodiscard]] std::span<const Player> players() const { return players_; }
@@ -132,6 +141,8 @@ class Ledger {
   std::uint32_t tick_rate_ = 0;
   Tick head_;
   Tick sealed_;
+  std::uint32_t reach_ticks_ = 0;
+  Tick within_reach_;  ///< Of any record so far.
   std::optional<entry::Ending> ending_;
   std::vector<Player> players_;
   std::vector<Ruling> rulings_;  ///< A ring for each player, of those before its streak.

@@ -10,7 +10,12 @@ namespace {
 constexpr std::int64_t kOutageTicksMax = 52;
 /// The head waits this far past the confirmed tick, which bounds the states held while commits stall.
 constexpr std::int64_t kUnconfirmedTicksMax = 320;
+constexpr Tick kLastTick{~0U};
 constexpr std::size_t kDraftBytesMax = 48 * 1024;
+/// No silent authority is replaced sooner than this and a round trip, so a reach of as much delays no
+/// successor.
+constexpr Duration kReachMin = 100ms;
+constexpr Duration kReachKept = 1s;
 constexpr Duration kSealPause = 50ms;
 /// By then the players have heard that a pause is over.
 constexpr Duration kSealNews = 100ms;
@@ -30,6 +35,11 @@ std::int64_t unattended_ticks(const Ledger& ledger) {
   return ledger.head() - last_left;
 }
 
+Tick least_head_after(const Ledger& ledger, std::optional<Tick> published_max) {
+  const Tick final_tick = ledger.ending() ? ledger.ending()->final_tick : kLastTick;
+  return std::max(ledger.head(), std::min({ledger.horizon(), published_max.value_or(kLastTick), final_tick}));
+}
+
 }  // namespace
 
 Referee::Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now)
@@ -38,18 +48,23 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       clock_(clock),
       ledger_(std::move(replica.ledger)),
       rollback_(game, ledger_.sealed(), std::move(replica.state)),
-      gate_(window_ticks_),
+      gate_(least_head_after(ledger_, succession.published_max)),
       fit_(replica.fit),
-      floor_(succession == Succession::kTakeover ? ledger_.head() : ledger_.sealed()),
-      sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))),
-      draft_{.touches = ledger_.sealed() + 1} {
-  // After a takeover, this is the furthest that the gate can have let the last authority publish.
-  const Tick earliest = ledger_.head() + (succession == Succession::kTakeover ? window_ticks_ + 1 : 0);
-  due_ = std::clamp(clock.tick_at(now), earliest, ledger_.head() + kOutageTicksMax);
+      closed_(std::max(ledger_.closed(), gate_.least_head() - (window_ticks_ + 1))),
+      due_(std::clamp(clock.tick_at(now), ledger_.head(), ledger_.head() + kOutageTicksMax)),
+      sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))) {
   if (due_ != clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
 
   const std::optional<entry::Ending>& ending = ledger_.ending();
   if (ending && ending->reason >= EndReason::kNondeterministic) fit_ = false;
+
+  for (const Offer& offer : succession.uncommitted) {
+    const Ledger::Player& entrant = ledger_.players()[offer.player];
+    if (entrant.presence == Ledger::Presence::kPresent && entrant.connection == offer.connection &&
+        entrant.next_seq == offer.seq && has_room()) {
+      admit_kept(offer.player, offer.input, offer.arrival);
+    }
+  }
 }
 
 bool Referee::has_room() const {
@@ -57,7 +72,7 @@ bool Referee::has_room() const {
 }
 
 Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) const {
-  const Tick final_tick = ledger_.ending() ? ledger_.ending()->final_tick : Tick{~0U};
+  const Tick final_tick = ledger_.ending() ? ledger_.ending()->final_tick : kLastTick;
   const Tick due = clock_.tick_at(arrival);
   // A relay that has been paused must not open ticks beyond those that it may simulate.
   const Tick newest = std::max(due_, std::min(due, head_limit()));
@@ -68,7 +83,7 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
   const auto late_ticks = [&](Tick by) {
     return static_cast<std::uint32_t>(std::max<std::int64_t>(0, by + 1 - input.stamp));
   };
-  if (input.stamp > std::max(floor_, ledger_.sealed()) && arrival < clock_.due(input.stamp) + kRewindWindow) {
+  if (input.stamp > closed_ && arrival < clock_.due(input.stamp) + kRewindWindow) {
     return {Fate::kApplied, late_ticks(due)};
   }
   if (input.if_late == IfLate::kRefuse) return {Fate::kTooLate, late_ticks(newest)};
@@ -78,9 +93,10 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
 
 void Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
   const InputSeq seq = ledger_.players()[player].next_seq;
+  uncommitted_.push_back({player, ledger_.players()[player].connection, seq, input, arrival});
   const Verdict verdict = judge(player, input, arrival);
   ledger_.write(player, verdict, input, draft_.entries);
-  if (is_accepted(verdict.fate)) touch(ledger_.ruling(player, seq).applied_at);
+  if (is_accepted(verdict.fate)) rollback_.change(ledger_.ruling(player, seq).applied_at);
 }
 
 void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival) {
@@ -88,12 +104,7 @@ void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival
 }
 
 Tick Referee::head_limit() const {
-  return (gate_.open() ? gate_.committed().sealed : floor_) + kUnconfirmedTicksMax;
-}
-
-void Referee::touch(Tick tick) {
-  rollback_.change(tick);
-  draft_.touches = std::min(draft_.touches, tick);
+  return (gate_.open() ? gate_.committed().sealed : closed_) + kUnconfirmedTicksMax;
 }
 
 Tick Referee::next_presence_tick(PlayerIndex player) const {
@@ -125,8 +136,8 @@ void Referee::note(PlayerIndex player, entry::Measured measured) {
 void Referee::end(EndReason reason) {
   if (ledger_.ending()) return;
   // Past the seal, so that the final tick is known to be so when it is first confirmed.
-  ledger_.write(0, entry::Ending{reason, std::max({due_, ledger_.last_used(), ledger_.sealed() + 1})},
-                draft_.entries);
+  const Tick final_tick = std::max({due_, gate_.least_head(), ledger_.last_used(), ledger_.sealed() + 1});
+  ledger_.write(0, entry::Ending{reason, final_tick}, draft_.entries);
 }
 
 void Referee::blame_game(const tw_tick* failed_step) {
@@ -144,6 +155,7 @@ Referee::Progress Referee::advance(Instant heard_until) {
   const Tick old_head = ledger_.head();
   if (fit_) {
     due_ = std::max(due_, std::min(clock_.tick_at(heard_until), head_limit()));
+    fit_reach();
     simulate();
   }
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
@@ -151,25 +163,32 @@ Referee::Progress Referee::advance(Instant heard_until) {
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;
   return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong,
-          draft_.touches + window_ticks_ <= ledger_.head(), old_head + 1 - first_wrong};
+          gate_.committed().horizon <= ledger_.head(), old_head + 1 - first_wrong};
+}
+
+/// A longer reach rides out slower commits, and a shorter one lets a successor publish sooner.
+void Referee::fit_reach() {
+  const std::int64_t lag = std::max<std::int64_t>(0, due_ - gate_.committed().head - 1);
+  const auto wanted = static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(clock_.ticks_in(kReachMin) + lag, 1, window_ticks_ + 1));
+  if (wanted < ledger_.reach_ticks() && due_ - reach_needed_ < clock_.ticks_in(kReachKept)) return;
+  reach_needed_ = due_;
+  if (wanted != ledger_.reach_ticks()) ledger_.write(0, entry::Reach{wanted}, draft_.entries);
 }
 
 void Referee::simulate() {
   const Tick head = ledger_.ending() ? std::min(due_, ledger_.ending()->final_tick) : due_;
   if (!rollback_.replay(ledger_, head)) {
     // After a takeover, players may have seen the ticks that we inherited leave the window.
-    seal_through(std::min(floor_, rollback_.first_wrong() - 1));
+    seal_through(std::min(closed_, rollback_.first_wrong() - 1));
     const tw_tick failed = ledger_.tick(rollback_.first_wrong());
     return blame_game(&failed);
   }
   ledger_.reach(head);
 
-  // A tick is sealed when its window closes, or sooner if no present player can still change it.
-  Tick passed = head;
-  for (const Ledger::Player& player : ledger_.players()) {
-    if (player.presence == Ledger::Presence::kPresent) passed = std::min(passed, player.last_stamp);
-  }
-  const Tick seal = std::min(head, std::max({passed, due_ - std::int64_t{window_ticks_}, floor_}));
+  // Once the head has stopped at the final tick, only the clock shows that windows end.
+  closed_ = std::max({closed_, ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_})});
+  const Tick seal = closed_;
   if (seal <= ledger_.sealed() && !ledger_.ending()) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;
@@ -208,15 +227,16 @@ void Referee::look_for_the_end() {
 }
 
 void Referee::written(LogIndex index) {
-  gate_.written(index, draft_.touches, draft_.seated, ledger_);
+  gate_.written(index, draft_.seated, ledger_);
   draft_.entries.clear();
-  draft_.touches = ledger_.head() + 1;
   draft_.seated = 0;
 }
 
 bool Referee::commit_through(LogIndex index) {
   if (!gate_.commit_through(index)) return false;
   rollback_.forget_before(gate_.committed().sealed);
+  std::erase_if(uncommitted_,
+                [&](const Offer& offer) { return offer.seq < gate_.committed().next_seq[offer.player]; });
   return true;
 }
 

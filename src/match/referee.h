@@ -14,13 +14,28 @@ namespace tw {
 /// record's payload, which the caller must log and report with written() before anything else.
 class Referee {
  public:
-  /// How the last authority left.
-  enum class Succession : std::uint8_t {
-    kOrderly,  ///< It published nothing past its last record. A birth counts.
-    kTakeover,
+  /// An input as it came, before any verdict.
+  struct Offer {
+    PlayerIndex player = 0;
+    ConnectionId connection{};
+    InputSeq seq;
+    Input input;
+    Instant arrival;
   };
 
-  /// `replica` has every record in the log. `clock` is the last authority's, as well as it is known.
+  /// How the last authority left.
+  struct Succession {
+    /// No earlier authority has published a head past both this one and the log's own, if that is known.
+    std::optional<Tick> published_max{};
+    /// What uncommitted() held when this seat last left office. Those inputs have arrived here.
+    std::span<const Offer> uncommitted{};
+
+    static const Succession kOrderly;   ///< After a handoff, or at birth.
+    static const Succession kTakeover;  ///< From one that fell silent.
+  };
+
+  /// `replica` has every record in the log. `clock` is the last authority's, as well as it is known. Frames
+  /// wait until the head has reached any that an earlier authority can have published.
   Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now);
 
   /// Judges the player's next input, by when it arrived.
@@ -65,6 +80,7 @@ class Referee {
     footprint.add_elements(gate_.pending());
     footprint.add(draft_.entries.data(), kCacheLineBytes);
     footprint.add_elements(payload_);
+    footprint.add_elements(uncommitted_);
     ledger_.trace(footprint);
     rollback_.trace(footprint, ledger_.sealed());
   }
@@ -77,8 +93,12 @@ class Referee {
   [[nodiscard]] ByteView state(Tick tick) const { return rollback_.state(tick); }
   /// The player's last join, leave or command is committed.
   [[nodiscard]] bool is_settled(PlayerIndex player) const;
+  /// The inputs whose verdicts would be lost if the seat left office now.
+  [[nodiscard]] std::span<const Offer> uncommitted() const { return uncommitted_; }
   /// The seal has just moved, and has not paused lately.
   [[nodiscard]] bool seal_flows() const;
+  /// No earlier authority has published past our head. Only then may a handoff say the same.
+  [[nodiscard]] bool has_caught_up() const { return ledger_.head() >= gate_.least_head(); }
   [[nodiscard]] bool aborted() const { return !fit_; }
   /// Our state is wrong and the match is not over, so only another seat can carry it on.
   [[nodiscard]] bool needs_heir() const { return !fit_ && !ledger_.outcome(); }
@@ -87,7 +107,7 @@ class Referee {
   [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant arrival) const;
   [[nodiscard]] Tick next_presence_tick(PlayerIndex player) const;
   [[nodiscard]] Tick head_limit() const;
-  void touch(Tick tick);
+  void fit_reach();
   void simulate();
   void seal_through(Tick tick);
   void look_for_the_end();
@@ -99,21 +119,23 @@ class Referee {
   Rollback rollback_;
   Gate gate_;
   bool fit_;
-  /// Ticks up to here take no input, whatever the seal: an earlier authority may have shown them as past
-  /// the window.
-  Tick floor_;
-  Tick due_;          ///< The newest tick that is known to be due.
-  Tick seal_moved_;   ///< The tick that was due when the seal last moved.
-  Tick seal_paused_;  ///< And when it had last stood still for long enough to be noticed.
+  Tick closed_;        ///< As of the last record.
+  Tick due_;           ///< The newest tick that is known to be due.
+  Tick seal_moved_;    ///< The tick that was due when the seal last moved.
+  Tick seal_paused_;   ///< And when it had last stood still for long enough to be noticed.
+  Tick reach_needed_;  ///< And when commits last lagged as far as the reach allows for.
   std::optional<Tick> corrected_from_;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
 
   struct Draft {
     Bytes entries;
-    Tick touches;
     std::uint32_t seated = 0;
   } draft_;
   Bytes payload_;
+  std::vector<Offer> uncommitted_;
 };
+
+inline constexpr Referee::Succession Referee::Succession::kOrderly{Tick{}};
+inline constexpr Referee::Succession Referee::Succession::kTakeover{};
 
 }  // namespace tw

@@ -30,6 +30,13 @@ struct KeptInputs {
   up::Inputs acks;              ///< That message, without its run.
   std::vector<Arrived> inputs;  ///< From `acks.first_open` on, without a gap.
 
+  /// Calls `visit(input, arrival)` for the inputs from `first` on, until one is missing or it returns false.
+  void for_each_from(InputSeq first, const auto& visit) const {
+    for (auto at = static_cast<std::size_t>(first - acks.first_open); at < inputs.size(); ++at) {
+      if (!visit(inputs[at].input, inputs[at].arrival)) return;
+    }
+  }
+
   void keep(const Origin& from, const up::Inputs& message) {
     if (from.ticket < origin.ticket) return;
     if (from.connection != origin.connection || from.ticket != origin.ticket) *this = {};
