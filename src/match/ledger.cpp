@@ -225,8 +225,10 @@ Tick Ledger::closed() const {
   return std::max({passed, head_ - std::int64_t{window_ticks(tick_rate_)}, sealed_});
 }
 
+/// Publishing a head fixes the ticks before its window. If those are closed, a successor may take inputs for
+/// all that are not.
 Tick Ledger::horizon() const {
-  return within_reach_;
+  return std::min(closed() + window_ticks(tick_rate_) + 1, within_reach_);
 }
 
 tw_tick Ledger::tick(Tick number) const {

@@ -50,7 +50,7 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       rollback_(game, ledger_.sealed(), std::move(replica.state)),
       gate_(least_head_after(ledger_, succession.published_max)),
       fit_(replica.fit),
-      closed_(std::max(ledger_.closed(), gate_.least_head() - (window_ticks_ + 1))),
+      closed_(ledger_.closed()),
       due_(std::clamp(clock.tick_at(now), ledger_.head(), ledger_.head() + kOutageTicksMax)),
       sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))) {
   if (due_ != clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
@@ -187,7 +187,7 @@ void Referee::simulate() {
   ledger_.reach(head);
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
-  closed_ = std::max({closed_, ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_})});
+  closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
   const Tick seal = closed_;
   if (seal <= ledger_.sealed() && !ledger_.ending()) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;

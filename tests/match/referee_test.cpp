@@ -103,22 +103,84 @@ TEST_F(RefereeTest, TheGateHoldsAHeadWhileARecordBeforeItsWindowMayBeLost) {
   EXPECT_EQ(referee->gate().publishable(Tick{30}), Tick{30});
 }
 
-TEST_F(RefereeTest, ARecordTouchesEveryTickThatItJumps) {
+TEST_F(RefereeTest, TheGateHoldsAHeadUntilTheTicksBeforeItsWindowAreClosedForGood) {
   frames_through(10);
   frame(25, false);
-  EXPECT_EQ(referee->gate().publishable(Tick{25}), Tick{11} + kWindow);
+  EXPECT_EQ(referee->gate().publishable(Tick{25}), Tick{11});
+  referee->commit_through(index);
+  EXPECT_EQ(referee->gate().publishable(Tick{25}), Tick{25});
 }
 
-TEST_F(RefereeTest, ASuccessorResumesPastAnyHeadThatCouldHaveBeenPublished) {
+TEST_F(RefereeTest, TheReachFollowsTheLagOfCommits) {
+  const auto play = [&](std::uint32_t through, std::int64_t lag) {
+    for (std::uint32_t tick = referee->ledger().head().value + 1; tick <= through; ++tick) {
+      for (PlayerIndex player = 0; player < 2; ++player) send(player, tick, -1ms);
+      frame(tick, false);
+      referee->commit_through(index - lag);
+    }
+    return referee->ledger().horizon() - referee->ledger().head();
+  };
+  EXPECT_EQ(play(100, 0), 6);
+  EXPECT_EQ(play(110, 2), 8);
+  EXPECT_EQ(play(130, 8), kWindow + 1);
+  EXPECT_EQ(referee->gate().publishable(Tick{131}), Tick{131});
+  EXPECT_EQ(play(200, 0), 6);
+  EXPECT_EQ(standby.ledger.horizon(), referee->ledger().horizon());
+}
+
+TEST_F(RefereeTest, ASuccessorTakesInputsForEveryTickThatItsLogLeftOpen) {
   frames_through(30);
-  succeed(Referee::Succession::kTakeover, clock.due(Tick{31}));
   const Instant now = clock.due(Tick{31});
-  referee->admit_kept(0, {Tick{30}}, now);
-  referee->admit_kept(0, {Tick{31}}, now);
-  referee->advance(now);
-  EXPECT_EQ(referee->ledger().head(), Tick{31} + kWindow);
+  succeed(Referee::Succession::kTakeover, now);
+  for (const std::uint32_t stamp : {21, 22}) referee->admit_kept(0, {Tick{stamp}}, now - 10ms);
   EXPECT_EQ(referee->ledger().ruling(0, InputSeq{0}).verdict.fate, Fate::kTooLate);
-  EXPECT_EQ(referee->ledger().ruling(0, InputSeq{1}).applied_at, Tick{31});
+  EXPECT_EQ(referee->ledger().ruling(0, InputSeq{1}).applied_at, Tick{22});
+}
+
+TEST_F(RefereeTest, ASuccessorKeepsTheClockAndWaitsForAnyHeadThatCanHaveBeenPublished) {
+  for (PlayerIndex player = 0; player < 2; ++player) send(player, 15, -240ms);
+  frames_through(15);
+  const Tick horizon = referee->gate().publishable(Tick{1000});
+  ASSERT_GT(horizon, Tick{17});
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{17}));
+  EXPECT_EQ(referee->clock().origin, clock.origin);
+  frames_through(horizon.value - 1);
+  EXPECT_EQ(referee->gate().publishable(horizon - 1), Tick{});
+  EXPECT_FALSE(referee->has_caught_up());
+  frame(horizon.value);
+  EXPECT_EQ(referee->gate().publishable(horizon), horizon);
+  EXPECT_TRUE(referee->has_caught_up());
+}
+
+TEST_F(RefereeTest, ASuccessorThatKnowsTheLastHeadWaitsForNoOther) {
+  for (PlayerIndex player = 0; player < 2; ++player) send(player, 15, -240ms);
+  frames_through(15);
+  succeed({Tick{17}}, clock.due(Tick{16}));
+  frame(16);
+  EXPECT_EQ(referee->gate().publishable(Tick{16}), Tick{});
+  frame(17);
+  EXPECT_EQ(referee->gate().publishable(Tick{17}), Tick{17});
+}
+
+TEST_F(RefereeTest, ASuccessorEndsTheMatchBehindNoHeadThatCanHaveBeenPublished) {
+  for (PlayerIndex player = 0; player < 2; ++player) send(player, 15, -240ms);
+  frames_through(15);
+  const Tick horizon = referee->gate().publishable(Tick{1000});
+  succeed(Referee::Succession::kTakeover, clock.due(Tick{16}));
+  referee->end(EndReason::kEndedByBackend);
+  EXPECT_EQ(referee->ledger().ending().value().final_tick, horizon);
+}
+
+TEST_F(RefereeTest, ASeatThatSucceedsItselfStillHasTheInputsThatItNeverLogged) {
+  send(1, 1, -1ms);
+  frames_through(30);
+  send(0, 31, -1ms);
+  const std::vector<Referee::Offer> uncommitted(referee->uncommitted().begin(), referee->uncommitted().end());
+  EXPECT_EQ(uncommitted.size(), 1U);
+  succeed({.uncommitted = uncommitted}, clock.due(Tick{50}));
+  frame(50);
+  EXPECT_EQ(summing::state_of(standby.state).inputs, 2U);
+  EXPECT_EQ(standby.ledger.ruling(0, InputSeq{0}).applied_at, Tick{31});
 }
 
 TEST_F(RefereeTest, AHandoffKeepsTheWindow) {
@@ -154,9 +216,10 @@ TEST_F(RefereeTest, ASuccessorWhoseGameFailsKeepsTheTicksThatItInherited) {
   send(1, 35, -90ms, IfLate::kRefuse, summing::kPoison);
   frame(30);
   succeed(Referee::Succession::kTakeover, clock.due(Tick{31}));
+  const Tick fixed = standby.ledger.horizon() - (kWindow + 1);
   frame(40);
   EXPECT_EQ(standby.ledger.ending().value().reason, EndReason::kGameFault);
-  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{30});
+  EXPECT_EQ(standby.ledger.ending().value().final_tick, fixed);
   EXPECT_TRUE(standby.fit);
 }
 

@@ -52,6 +52,22 @@ TEST(Window, InputsFromDuringAnOutageKeepTheirTicks) {
   story.conclude();
 }
 
+TEST(Window, InputsThatOnlyAStandbyGotKeepTheirTicksThoughTheAuthorityPlayedPastThem) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(3));
+    fault::isolate(story, match.authority(), kForGood, fault::From::kPlayers, fault::Way::kInOnly);
+    const Player::Experience before = match.players[0]->experience();
+    story.run_for(story.dice.between(20ms, 70ms));
+    fault::pause(story, match.authority(), 2s);
+    story.run_for(1s);
+    const Player::Experience& after = match.players[0]->experience();
+    EXPECT_GE(after.verdicts - before.verdicts, 58);
+    EXPECT_EQ(after.on_tick - before.on_tick, after.verdicts - before.verdicts);
+    story.conclude();
+  }
+}
+
 TEST(OneHistory, AGroupCutApartWaitsAndNeverForks) {
   Story story;
   Fixture& match = story.play(wired(3));
