@@ -41,7 +41,26 @@ void Wiretap::read_trunk(const Datagram& datagram) {
     const std::optional<between::Message> message = decode<between::Message>(bytes);
     if (!message) return listener_.misbehaved("a shard sent another a malformed message");
     listener_.sent_between(node_of(datagram.from), node_of(datagram.to), *message);
+    if (const auto* const down = std::get_if<between::Down>(&*message))
+      read_forwarded(node_of(datagram.from), receiver, to.port, *down);
   }
+}
+
+void Wiretap::read_forwarded(Node from, const Relay& via, PortIndex port, const between::Down& down) {
+  std::vector<ByteView> parts;
+  for_each_item(down, parts, [&](std::uint32_t handle, ByteView shared, ByteView own) {
+    const Bytes whole = encode(Rest{shared}, Rest{own});
+    const std::optional<down::Message> message = decode<down::Message>(whole);
+    if (!message || !std::holds_alternative<down::Frame>(*message)) return;
+    if (down.lease_left == 0) listener_.misbehaved("a frame crossed a trunk without its lease");
+    for (const auto& [node, links] : links_) {
+      for (const Link& link : links) {
+        if (link.welcome.handle == handle && link.relay == via.address.plus_ports(port) &&
+            link.hello.match == down.match)
+          listener_.sent_down(from, link.hello, *message);
+      }
+    }
+  });
 }
 
 bool Wiretap::learn_keys(const Datagram& datagram, TicketNumber tickets_tried, Instant now) {

@@ -20,6 +20,7 @@ class Wiretap : Outlet {
   class Listener {
    public:
     virtual ~Listener() = default;
+    /// A frame for a link at another relay is told twice: as it leaves its authority, and that relay.
     virtual void sent_down(Node relay, const Hello& link, const down::Message& message) = 0;
     /// Once for each datagram, however often the network repeats it.
     virtual void came_up(Node relay, const Hello& link, const up::Message& message) = 0;
@@ -53,6 +54,7 @@ class Wiretap : Outlet {
   }
 
   void read_trunk(const Datagram& datagram);
+  void read_forwarded(Node from, const Relay& via, PortIndex port, const between::Down& down);
   bool learn_keys(const Datagram& datagram, TicketNumber tickets_tried, Instant now);
   void read_down(const Datagram& datagram);
   void pass_down(Link& link, ByteView payload);

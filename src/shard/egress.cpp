@@ -8,10 +8,11 @@ constexpr std::size_t kDownOverheadBytes = 32;
 
 }  // namespace
 
-Egress::Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet)
-    : links(derive(seed, "links"), outlet),
-      trunks(mesh, self, derive(seed, "trunks"), outlet),
-      mesh_(std::move(mesh)) {}
+Egress::Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, ShardHost& host)
+    : links(derive(seed, "links"), host),
+      trunks(mesh, self, derive(seed, "trunks"), host),
+      mesh_(std::move(mesh)),
+      host_(host) {}
 
 void Egress::set_mesh(std::shared_ptr<const Mesh> mesh) {
   trunks.set_mesh(mesh);
@@ -24,17 +25,22 @@ Peer Egress::peer_for(RelayId relay, const MatchId& match) const {
 }
 
 bool Egress::admits(Peer to, Traffic traffic, std::size_t /*bytes*/) {
-  return trunks.admits(to, traffic);
+  return budgets.admits(traffic) && trunks.admits(to, traffic);
 }
 
-void Egress::send(Peer to, Traffic /*traffic*/, const between::Message& message) {
-  trunks.send(to, encoder_(message));
+void Egress::send(Peer to, Traffic traffic, const between::Message& message) {
+  send_encoded(to, traffic, encoder_(message));
 }
 
-void Egress::send(Peer to, SeatToken seat, Traffic /*traffic*/, const seat::Message& message) {
+void Egress::send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message) {
   // A between::ToSeat, without copying the message into one.
   static_assert(std::is_same_v<std::variant_alternative_t<0, between::Message>, between::ToSeat>);
-  trunks.send(to, encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(seat), message));
+  send_encoded(to, traffic, encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(seat), message));
+}
+
+void Egress::send_encoded(Peer to, Traffic traffic, ByteView message) {
+  budgets.charge(traffic, message.size());
+  trunks.send(to, message);
 }
 
 void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
@@ -52,6 +58,7 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
   if (position == bundle_count_ && bundle_count_++ == bundles_.size()) bundles_.emplace_back();
   Bundle& bundle = bundles_[position];
   bundle.via = path.via;
+  bundles_not_after_ = std::min(bundles_not_after_, not_after);
 
   const auto known = std::ranges::find(bundle.shared, shared.data(), &ByteView::data);
   const bool repeats = known != bundle.shared.end();
@@ -61,25 +68,28 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
 }
 
 void Egress::finish(const MatchId& match) {
+  const Instant not_after = std::exchange(bundles_not_after_, kNever);
   for (Bundle& bundle : std::span(bundles_).first(std::exchange(bundle_count_, 0))) {
-    send(bundle.via, match, Traffic::kFrames, between::Down{match, bundle.items});
+    const Peer to = peer_for(bundle.via, match);
+    if (not_after == kNever) {
+      send(to, Traffic::kLog, between::Down{match, 0, bundle.items});
+    } else if (const auto units = (not_after - host_.now()) / between::Down::kLeaseUnit;
+               units > 0 && trunks.admits(to, Traffic::kFrames)) {
+      const auto lease_left = static_cast<std::uint8_t>(std::min<std::int64_t>(units, 0xff));
+      trunks.send(to, encoder_(between::Message{between::Down{match, lease_left, bundle.items}}), not_after);
+    }
     bundle.shared.clear();
     bundle.items.clear();
   }
 }
 
-bool Egress::deliver(const between::Down& down) {
-  delivered_shared_.clear();
-  for (Reader reader(down.items); !reader.empty();) {
-    const auto item = reader.read<between::DownItem>();
-    if (!reader.ok() || item.shared_index > delivered_shared_.size()) return false;
-    if (item.shared_index == delivered_shared_.size()) delivered_shared_.push_back(item.shared);
-    Link* const link = links.find(item.handle);
-    if (link != nullptr && link->hello.match == down.match) {
-      links.send(*link, delivered_shared_[item.shared_index], item.own);
-    }
-  }
-  return true;
+bool Egress::deliver(const between::Down& down, Instant arrival) {
+  const Instant not_after =
+      down.lease_left > 0 ? arrival + down.lease_left * between::Down::kLeaseUnit : kNever;
+  return for_each_item(down, delivered_shared_, [&](std::uint32_t handle, ByteView shared, ByteView own) {
+    Link* const link = links.find(handle);
+    if (link != nullptr && link->hello.match == down.match) links.send(*link, shared, own, not_after);
+  });
 }
 
 }  // namespace tw

@@ -5,14 +5,16 @@
 
 #include "session/links.h"
 #include "session/path.h"
+#include "shard/exchange.h"
 #include "shard/messages.h"
+#include "trunk/budgets.h"
 #include "trunk/trunks.h"
 
 namespace tw {
 
 class Egress final : public Downlink {
  public:
-  Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet);
+  Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, ShardHost& host);
 
   void set_mesh(std::shared_ptr<const Mesh> mesh);
 
@@ -40,10 +42,11 @@ class Egress final : public Downlink {
   void finish(const MatchId& match) override;
 
   /// The other end of finish(). False if it is malformed.
-  [[nodiscard]] bool deliver(const between::Down& down);
+  [[nodiscard]] bool deliver(const between::Down& down, Instant arrival);
 
   Links links;
   Trunks trunks;
+  Budgets budgets;
   /// Each datagram to or from a player is an occasion to fetch a little of the next match.
   Lookahead lookahead;
 
@@ -55,9 +58,13 @@ class Egress final : public Downlink {
     Bytes items;
   };
 
+  void send_encoded(Peer to, Traffic traffic, ByteView message);
+
   std::shared_ptr<const Mesh> mesh_;
+  ShardHost& host_;
   std::vector<Bundle> bundles_;  ///< Those past bundle_count_ are spare.
   std::size_t bundle_count_ = 0;
+  Instant bundles_not_after_ = kNever;
   std::vector<ByteView> delivered_shared_;
   Encoder encoder_;
 };

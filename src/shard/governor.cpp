@@ -69,6 +69,7 @@ void Governor::thin_inputs(Duration period) {
 }
 
 void Governor::account(const Turn& turn, Instant now) {
+  context_.egress.budgets.refill(now);
   slept_ += turn.slept;
   reading_ += turn.reading;
   least_behind_ = std::min(least_behind_, turn.behind);

@@ -9,6 +9,8 @@ namespace {
 
 /// About a tenth of the thread's time.
 constexpr Rate kHandshakeRate{10'000, 400};
+/// Of one ticket's handshakes, and of the searches that one address causes.
+constexpr Rate kOwnShare{20, 40};
 /// A stalled line releases several seconds' datagrams at once.
 constexpr Rate kLinkRate{600, 400};
 /// Only up::Inputs is longer than this, and the rest want an answer at once.
@@ -18,6 +20,8 @@ constexpr Duration kStrainedGap = 45ms;
 constexpr Duration kStrainedCopyGap = 400ms;
 /// The datagrams of one long run of inputs come together, and are of no use apart.
 constexpr Duration kOneBurst = 3ms;
+/// In bytes: what one link's copies may take of the budget that all share.
+constexpr Rate kCopyRate{12'000, 8'000};
 constexpr Duration kSeekPeriod = 200ms;
 /// A little over the period of a client's keepalives.
 constexpr Duration kLinkFresh = 6500ms;
@@ -43,11 +47,24 @@ std::optional<Secret> key_proving(const Hello& hello, ByteView datagram, const M
   return std::nullopt;
 }
 
+bool is_copy(const up::Message& message) {
+  const auto* const inputs = std::get_if<up::Inputs>(&message);
+  return inputs != nullptr && !inputs->primary;
+}
+
 }  // namespace
+
+Ingress::Ingress(ShardContext& context, MatchTable& matches, const Moment& moment, std::uint64_t salt)
+    : context_(context),
+      matches_(matches),
+      moment_(moment),
+      handshakes_(kHandshakeRate, kOwnShare, salt),
+      searches_(kSearchRate, kOwnShare, salt) {}
 
 /// A Hello does not say which ticket it is from. Forgeries can use up the search, but the first ticket and,
 /// where the match has a seat, the newest are always tried.
-std::optional<Ingress::Proof> Ingress::prove(const Hello& hello, ByteView datagram, Instant now) {
+std::optional<Ingress::Proof> Ingress::prove(const Hello& hello, ByteView datagram, const Address& from,
+                                             Instant now) {
   const auto attempt = [&](TicketNumber ticket) {
     const std::optional<Secret> key = key_proving(hello, datagram, context_.mesh(), ticket);
     return key ? std::optional(Proof{*key, ticket}) : std::nullopt;
@@ -55,10 +72,10 @@ std::optional<Ingress::Proof> Ingress::prove(const Hello& hello, ByteView datagr
   std::optional<Proof> proof = attempt(0);
   if (proof || hello.player >= TW_PLAYERS_MAX) return proof;
   if (const LocalMatch* const local = matches_.find(hello.match); local != nullptr && local->seat) {
-    if (const TicketNumber newest = local->seat->newest_ticket(hello.player); newest != 0)
+    if (const TicketNumber newest = local->seat->pass(hello.player).ticket; newest != 0)
       proof = attempt(newest);
   }
-  if (proof || !searches_.take(kSearchRate, now)) return proof;
+  if (proof || !searches_.take(from.ip, now)) return proof;
   for (TicketNumber ticket = 1; !proof && ticket < kTicketsPerPlayerMax; ++ticket) proof = attempt(ticket);
   return proof;
 }
@@ -66,9 +83,9 @@ std::optional<Ingress::Proof> Ingress::prove(const Hello& hello, ByteView datagr
 void Ingress::receive_hello(ByteView datagram, const Address& from, Instant arrival) {
   ShardCounters& counters = context_.counters;
   const std::optional<Hello> hello = peek_hello(datagram);
-  const std::optional<Proof> proof = hello ? prove(*hello, datagram, arrival) : std::nullopt;
+  const std::optional<Proof> proof = hello ? prove(*hello, datagram, from, arrival) : std::nullopt;
   if (!proof) return void(++counters.bad_datagrams);
-  if (!handshakes_.take(kHandshakeRate, arrival)) return void(++counters.throttled_datagrams);
+  if (!handshakes_.take(proof->key, arrival)) return void(++counters.throttled_datagrams);
   if (hello->player == kPingPlayer) return context_.egress.links.pong(*hello, proof->key, from);
   if (hello->player >= TW_PLAYERS_MAX) return void(++counters.bad_datagrams);
 
@@ -150,8 +167,7 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
         {link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost, link->ticket},
         *message);
   }
-  if ((seat == nullptr || seat->authority() == nullptr) && may_pass_on(*link, *message, arrival))
-    pass_on(*link, *payload, arrival);
+  if (seat == nullptr || seat->authority() == nullptr) pass_on(*link, *message, *payload, arrival);
 }
 
 void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arrival) {
@@ -165,9 +181,9 @@ void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arriva
 
 void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
   LocalMatch& local = *link.local;
-  if (where.epoch >= local.rumoured_epoch && where.authority != kNoRelay) {
-    local.rumoured_epoch = where.epoch;
-    local.rumoured_authority = where.authority;
+  if (where.epoch >= link.claimed_epoch && where.authority != kNoRelay) {
+    link.claimed_epoch = where.epoch;
+    link.claimed_authority = where.authority;
   }
   if (local.seat && !local.seat->adrift(now)) return tell(link, local.seat->route(now));
   seek(local, now);
@@ -175,12 +191,19 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
 
 /// Players who are joining, or whose frames are late, send by every way that they have. If lateness is the
 /// trouble, passing all that on would only make it last. Each datagram repeats what the ones before it held.
-bool Ingress::may_pass_on(Link& link, const up::Message& message, Instant arrival) const {
-  const Seat* const seat = link.local->seat.get();
+bool Ingress::may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
+                          Instant arrival) {
+  const LocalMatch& local = *link.local;
+  const auto admits = [&](Traffic traffic) {
+    return context_.egress.admits(authority, local.match, traffic, bytes);
+  };
+  if (is_copy(message) && (!admits(Traffic::kSpare) ||
+                           !link.copied_bytes.take(kCopyRate, arrival, static_cast<std::int64_t>(bytes))))
+    return false;
   const auto* const inputs = std::get_if<up::Inputs>(&message);
-  const bool repeats = inputs != nullptr || std::holds_alternative<up::Join>(message);
-  if (!repeats || (moment_.lag == Duration{} && (seat == nullptr || !seat->group().is_strained())))
-    return true;
+  if (inputs == nullptr && !std::holds_alternative<up::Join>(message)) return true;
+  const bool strained = moment_.lag > Duration{} || (local.seat && local.seat->group().is_strained());
+  if (!strained && admits(Traffic::kFrames)) return true;
   const Duration since = arrival - link.passed_on;
   if (since < kOneBurst) return true;
   if (since < (inputs != nullptr && inputs->primary ? kStrainedGap : kStrainedCopyGap)) return false;
@@ -188,17 +211,21 @@ bool Ingress::may_pass_on(Link& link, const up::Message& message, Instant arriva
   return true;
 }
 
-void Ingress::pass_on(Link& link, ByteView message, Instant now) {
+void Ingress::pass_on(Link& link, const up::Message& message, ByteView bytes, Instant now) {
   LocalMatch& local = *link.local;
   const bool informed = local.seat && !local.seat->adrift(now);
-  const RelayId authority = informed ? local.seat->group().authority(now) : local.rumoured_authority;
-  if (authority != kNoRelay && authority != context_.view->self) {
-    const between::Up up{local.match,           link.hello.player, link.ticket,
-                         link.hello.connection, link.handle,       message};
-    context_.egress.send(authority, local.match, Traffic::kLog, up);
-  } else if (!informed) {
-    seek(local, now);
+  const bool claimed = link.claimed_authority != kNoRelay && link.claimed_epoch >= local.sighted_epoch;
+  const RelayId authority = informed  ? local.seat->group().authority(now)
+                            : claimed ? link.claimed_authority
+                                      : local.sighted_authority;
+  if (authority == kNoRelay || authority == context_.view->self) {
+    if (!informed) seek(local, now);
+    return;
   }
+  if (!may_pass_on(link, authority, message, bytes.size(), now)) return;
+  context_.egress.send(
+      authority, local.match, is_copy(message) ? Traffic::kSpare : Traffic::kLog,
+      between::Up{local.match, link.hello.player, link.ticket, link.hello.connection, link.handle, bytes});
 }
 
 void Ingress::seek(LocalMatch& local, Instant now) {
@@ -213,9 +240,9 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
   down::Message message;
   if (const auto* const found = std::get_if<Whereabouts>(&sighting.answer)) {
     if (found->seats.empty()) return;
-    if (found->epoch > local->rumoured_epoch || local->rumoured_authority == kNoRelay) {
-      local->rumoured_epoch = found->epoch;
-      local->rumoured_authority = found->seats.front();
+    if (found->epoch > local->sighted_epoch || local->sighted_authority == kNoRelay) {
+      local->sighted_epoch = found->epoch;
+      local->sighted_authority = found->seats.front();
     }
     message = context_.route(local->match, found->epoch, found->revision, found->seats.front(), found->seats);
   } else {
@@ -245,7 +272,9 @@ void Ingress::count_linked_players(LocalMatch& local, Instant now) {
   local.links_counted = now;
   std::uint32_t players = 0;
   for (const Link* const link : local.links) {
-    if (link->proven && now - link->heard < kLinkFresh) players |= 1U << link->hello.player;
+    if (link->proven && now - link->heard < kLinkFresh &&
+        local.seat->pass(link->hello.player).admits(link->ticket))
+      players |= 1U << link->hello.player;
   }
   local.seat->set_linked_players(static_cast<std::uint8_t>(std::popcount(players)));
 }

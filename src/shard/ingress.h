@@ -1,14 +1,14 @@
 // Where players' datagrams come in: handshakes, decryption, and the way on to the authority.
 #pragma once
 
+#include "base/fair_share.h"
 #include "shard/match_table.h"
 
 namespace tw {
 
 class Ingress {
  public:
-  Ingress(ShardContext& context, MatchTable& matches, const Moment& moment)
-      : context_(context), matches_(matches), moment_(moment) {}
+  Ingress(ShardContext& context, MatchTable& matches, const Moment& moment, std::uint64_t salt);
 
   void receive_hello(ByteView datagram, const Address& from, Instant arrival);
   /// Asks for the memory that receive_up() will touch, for a whole batch at once.
@@ -35,19 +35,21 @@ class Ingress {
     TicketNumber ticket = 0;
   };
 
-  [[nodiscard]] std::optional<Proof> prove(const Hello& hello, ByteView datagram, Instant now);
+  [[nodiscard]] std::optional<Proof> prove(const Hello& hello, ByteView datagram, const Address& from,
+                                           Instant now);
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
   void answer_where(Link& link, const up::Where& where, Instant now);
-  [[nodiscard]] bool may_pass_on(Link& link, const up::Message& message, Instant arrival) const;
-  void pass_on(Link& link, ByteView message, Instant now);
+  [[nodiscard]] bool may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
+                                 Instant arrival);
+  void pass_on(Link& link, const up::Message& message, ByteView bytes, Instant now);
   void seek(LocalMatch& local, Instant now);
   void tell(Link& link, const down::Message& message);
 
   ShardContext& context_;
   MatchTable& matches_;
   const Moment& moment_;
-  TokenBucket handshakes_;
-  TokenBucket searches_;
+  FairLimit handshakes_;
+  FairLimit searches_;
   Bytes encoded_;
   std::vector<const LocalMatch*> expected_;
 };

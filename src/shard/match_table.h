@@ -25,9 +25,9 @@ struct alignas(kCacheLineBytes) LocalMatch {
   MatchId match;
   std::vector<Link*> links;
 
-  /// Where the players who come in here think that the authority is, or the homes said it was.
-  Epoch rumoured_epoch;
-  RelayId rumoured_authority = kNoRelay;
+  /// Where the homes last said that the authority was.
+  Epoch sighted_epoch;
+  RelayId sighted_authority = kNoRelay;
   Instant sought = kLongAgo;
 
   /// What the seat's next turn will touch, as of its last.

@@ -57,11 +57,28 @@ struct DownItem {
 
 /// Messages for players whose links end at the receiver.
 struct Down {
+  static constexpr Duration kLeaseUnit = 4ms;
+
   MatchId match;
+  /// For frames, what was left of their lease, in units and rounded down; 0 for anything else. Clocks differ,
+  /// so the receiver counts it from their arrival.
+  std::uint8_t lease_left = 0;
   ByteView items;
 
-  void fields(auto& io) { io(match, Rest{items}); }
+  void fields(auto& io) { io(match, lease_left, Rest{items}); }
 };
+
+/// Calls `visit(handle, shared, own)` for each item. False if one is malformed. `parts` is scratch space.
+bool for_each_item(const Down& down, std::vector<ByteView>& parts, const auto& visit) {
+  parts.clear();
+  for (Reader reader(down.items); !reader.empty();) {
+    const auto item = reader.read<DownItem>();
+    if (!reader.ok() || item.shared_index > parts.size()) return false;
+    if (item.shared_index == parts.size()) parts.push_back(item.shared);
+    visit(item.handle, parts[item.shared_index], item.own);
+  }
+  return true;
+}
 
 /// A spectate::Letter. It waits for spare time to be read.
 struct Spectating {

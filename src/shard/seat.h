@@ -47,9 +47,9 @@ class Seat final : private Courier {
     return spectate::SeatView{charter_.spec, state_.replica(), state_.index(), group_.log()};
   }
   /// As far as this seat knows.
-  [[nodiscard]] TicketNumber newest_ticket(PlayerIndex player) const {
+  [[nodiscard]] Pass pass(PlayerIndex player) const {
     const auto players = ledger().players();
-    return player < players.size() ? players[player].pass.ticket : TicketNumber{0};
+    return player < players.size() ? players[player].pass : Pass{};
   }
   /// The share of the roster that has never joined, as far as this seat knows.
   [[nodiscard]] double unjoined_share();

@@ -16,7 +16,7 @@ class Shard::Parts {
                  Egress(view->mesh, {view->self, settings.port}, settings.seed, host)},
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
-        ingress_(context_, matches_, moment_),
+        ingress_(context_, matches_, moment_, Random(derive(settings.seed, "ingress"))()),
         scheduler_(context_, matches_, ingress_, moment_),
         governor_(context_, matches_, settings.egress_bytes_per_s, moment_.now),
         grandstand_(context_, matches_, settings.seed, settings.egress_bytes_per_s) {}
@@ -195,7 +195,7 @@ void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
                    grandstand_.gallery.receive(from, spectating.letter);
                  },
                  [&](const between::Down& down) {
-                   context_.counters.bad_datagrams += context_.egress.deliver(down) ? 0 : 1;
+                   context_.counters.bad_datagrams += context_.egress.deliver(down, arrival) ? 0 : 1;
                  },
              },
              letter.message);

@@ -18,7 +18,8 @@ struct Spectator {
   Instant heard;
   Instant progressed;  ///< When `held` last rose.
   Instant sent_at = kLongAgo;
-  Instant told_at = kLongAgo;  ///< Of its last Programme.
+  Instant told_at = kLongAgo;   ///< Of its last Programme.
+  Instant named_at = kLongAgo;  ///< When the sources that it names were last heeded.
 };
 
 /// The spectators of one audience.

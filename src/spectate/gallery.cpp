@@ -15,6 +15,8 @@ constexpr int kCallsPerStep = 4;
 constexpr Duration kClockStepMax = 100ms;
 
 constexpr Duration kSilenceMax = 2s;
+/// Each relay that a spectator names is asked for a while, so it may name some only this often.
+constexpr Duration kNamingPeriod = 500ms;
 constexpr Duration kProgrammePeriod = 2s;
 /// A spectator who has taken no scene for this long gets one only each kWatchPeriod.
 constexpr Duration kSlowAfter = 1s;
@@ -125,7 +127,10 @@ void Gallery::answer(Link& link, const watch::Watch& watch, Instant now) {
   spectator.heard = now;
 
   Feed& feed = feeds_.at(showing);
-  feed.intake.learn(watch.sources, true, now);
+  if (!watch.sources.empty() && now - spectator.named_at >= kNamingPeriod) {
+    spectator.named_at = now;
+    feed.intake.learn(watch.sources, true, now);
+  }
   if (const down::Closed* const end = feed.end_for(*stand, spectator, now)) return tell(link, *end);
   const bool flowing = watch.sources.empty() && spectator.progressed == now;
   if (flowing && now - spectator.told_at < kProgrammePeriod) return;

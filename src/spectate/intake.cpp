@@ -23,11 +23,8 @@ void Intake::learn(std::span<const RelayId> relays, bool from_spectator, Instant
     if (venue_.view().mesh->find(relay) == nullptr) continue;
     if (const auto known = std::ranges::find(sources_, relay, &Source::relay); known != sources_.end()) {
       known->named = std::max(known->named, named);
-    } else if (sources_.size() < watch::kSourcesMax) {
+    } else {
       sources_.push_back({relay, named});
-    } else if (Source& stalest = *std::ranges::min_element(sources_, {}, &Source::named);
-               stalest.named < named) {
-      stalest = {relay, named};
     }
   }
 }
@@ -152,7 +149,7 @@ Intake::Outlook Intake::outlook(Instant now) const {
     const bool has_a_start = started_ || source.offer.wait_ms > 0 || has_usable_key(source.offer);
     outlook.pending = outlook.pending || (has_a_start && source.offer.newest > received_);
     outlook.barred = outlook.barred || source.offer.barred;
-    outlook.sources.push_back(source.relay);
+    if (outlook.sources.size() < watch::kSourcesMax) outlook.sources.push_back(source.relay);
   }
   return outlook;
 }

@@ -17,7 +17,8 @@ class Intake {
 
   Intake(Venue& venue, Mail& mail, const Showing& showing) : venue_(venue), mail_(mail), showing_(showing) {}
 
-  /// Relays that may have a spool. Those that a spectator names cannot displace one that answers.
+  /// Relays that may have a spool. None displaces another, so a spectator that names the wrong ones keeps
+  /// nobody from the right ones. One that does not answer is soon forgotten.
   void learn(std::span<const RelayId> relays, bool from_spectator, Instant now);
   void hear(RelayId from, const Offer& offer, Instant now);
   void hear(RelayId from, const Reel& reel, Instant now);

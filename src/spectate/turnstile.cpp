@@ -7,12 +7,26 @@ namespace {
 
 /// Four times what a client sends.
 constexpr Rate kLinkRate{20, 20};
+/// Beyond this, a sender and the few that share its bucket get only a corner of a queue.
+constexpr Rate kSenderRate{200, 50};
+constexpr std::size_t kUpNameBytes = 1 + sizeof(Welcome::handle);
+constexpr std::size_t kHelloNameBytes = 1 + sizeof(MatchId) + sizeof(PlayerIndex) + sizeof(ConnectionId);
 
 }  // namespace
 
+Turnstile::Turnstile(const Secret& seed, Outlet& outlet, Venue& venue, Figures& figures)
+    : links(seed, outlet, Links::kSpectatorBit),
+      venue_(venue),
+      figures_(figures),
+      senders_(kSenderRate, Random(derive(seed, "senders"))()) {}
+
 void Turnstile::put(ByteView datagram, const Address& from, Instant arrival) {
-  std::deque<Waiting>& queue = UpHeader::peek(datagram) ? ups_ : hellos_;
-  if (datagram.size() > kDatagramBytes || queue.size() == kWaitingMax) return void(++figures_.dropped);
+  const bool is_up = UpHeader::peek(datagram).has_value();
+  std::deque<Waiting>& queue = is_up ? ups_ : hellos_;
+  // A link is named by its handle, and a ticket by its match and its grant.
+  const ByteView sender = datagram.first(std::min(datagram.size(), is_up ? kUpNameBytes : kHelloNameBytes));
+  const std::size_t room = senders_.take(sender, arrival) ? kWaitingMax : kWaitingMax / 8;
+  if (datagram.size() > kDatagramBytes || queue.size() >= room) return void(++figures_.dropped);
   std::ranges::copy(datagram, queue.emplace_back(Waiting{from, arrival, datagram.size()}).bytes.begin());
 }
 

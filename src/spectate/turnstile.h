@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/fair_share.h"
 #include "session/links.h"
 #include "spectate/figures.h"
 #include "spectate/venue.h"
@@ -17,8 +18,7 @@ class Turnstile {
   /// Of Hellos, and of other datagrams, so that a flood of one cannot crowd out the other.
   static constexpr std::size_t kWaitingMax = 4096;
 
-  Turnstile(const Secret& seed, Outlet& outlet, Venue& venue, Figures& figures)
-      : links(seed, outlet, Links::kSpectatorBit), venue_(venue), figures_(figures) {}
+  Turnstile(const Secret& seed, Outlet& outlet, Venue& venue, Figures& figures);
 
   void put(ByteView datagram, const Address& from, Instant arrival);
 
@@ -56,6 +56,7 @@ class Turnstile {
 
   Venue& venue_;
   Figures& figures_;
+  FairShare senders_;
   std::deque<Waiting> hellos_;
   std::deque<Waiting> ups_;
   /// Each ticket has at most kLinksPerPlayerMax links, so that no holder can fill the table.

@@ -1,1 +1,1 @@
-tidewater_component(trunk tw_mesh)
+tidewater_component(trunk tw_congestion tw_mesh)

@@ -9,26 +9,19 @@ namespace {
 
 constexpr std::size_t kRunsRemembered = 3;
 
-/// In the clear. The payload is a row of messages, each after its length, or else an empty message
-/// and then one Piece.
-struct Header {
-  static constexpr std::size_t kBytes = 17;
+/// A receipt waits this long for a datagram to ride on.
+constexpr Duration kReceiptWaitMax = 20ms;
+/// Padding keeps off a trunk with a longer queue, which may be a narrow one or lead to a full relay.
+constexpr Duration kQueueToPadMax = 5ms;
 
-  DatagramType type = DatagramType::kTrunk;
-  Peer from;
-  std::uint64_t run = 0;
-  std::uint64_t number = 0;
-
-  void fields(auto& io) {
-    io(type, Fixed<2>(from.relay), from.port, Fixed<8>(run), Fixed<5>(number));
-    io.require(type == DatagramType::kTrunk);
-  }
-};
-
-constexpr std::uint64_t kDatagramsPerRunMax = std::uint64_t{1} << 40;
-constexpr std::size_t kPayloadBytesMax = kDatagramBytesMax - Header::kBytes - kTagBytes;
+constexpr std::size_t kHeaderBytes = 17;
+constexpr int kFlagBits = 3;
+constexpr std::uint64_t kDatagramsPerRunMax = std::uint64_t{1} << (40 - kFlagBits);
+constexpr std::size_t kPayloadBytesMax =
+    kDatagramBytesMax - kHeaderBytes - TrunkReceipt::kBytesMax - kTagBytes;
 constexpr std::size_t kLengthBytesMax = 2;
-static_assert(Piece::kBytesMax + 10 <= kPayloadBytesMax);
+static_assert(Piece::kBytesMax + 10 <= kPayloadBytesMax + TrunkReceipt::kBytesMax,
+              "A piece carries no receipt");
 static_assert(Trunks::kMessageBytesMax <= Piece::kBytesMax * Piece::kCountMax);
 
 std::uint32_t key_of(Peer peer) {
@@ -41,19 +34,46 @@ Secret channel_key(const Secret& secret, Peer from, Peer to, std::uint64_t run) 
 
 }  // namespace
 
+/// In the clear. After any receipt, the payload is a row of messages, each after its length, or else an empty
+/// message and then one Piece.
+struct Trunks::Header {
+  DatagramType type = DatagramType::kTrunk;
+  Peer from;
+  std::uint64_t run = 0;
+  std::uint64_t number = 0;
+  Flags flags;
+
+  void fields(auto& io) {
+    const auto bit = [](bool flag, int place) { return flag ? kDatagramsPerRunMax << place : 0; };
+    std::uint64_t packed = number | bit(flags.asks, 0) | bit(flags.answers, 1) | bit(flags.padding, 2);
+    io(type, Fixed<2>(from.relay), from.port, Fixed<8>(run), Fixed<5>(packed));
+    io.require(type == DatagramType::kTrunk);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      number = packed % kDatagramsPerRunMax;
+      flags = {(packed & bit(true, 0)) != 0, (packed & bit(true, 1)) != 0, (packed & bit(true, 2)) != 0};
+    }
+  }
+};
+
 struct Trunks::Outbound {
   Peer to;
   std::uint64_t run;
   Sealer sealer;
-  Bytes payload{};
+  Batch lasting{};
+  Batch perishable{};  ///< Kept apart, so that nothing else is dropped with it.
   std::uint32_t split_messages = 0;
-  TrunkFigures figures{};
+  bool listed = false;
+  std::optional<TrunkReceipt> owed{};
+  Instant asked_at{};    ///< When the datagram arrived that `owed` confirms.
+  Instant owed_since{};  ///< And the first that it stands for.
+  Flow flow{};
 };
 
 struct Trunks::Inbound {
   std::uint64_t run;
   TrunkOpener opener;
   Secret secret;  ///< Of the mesh, when the run was first heard.
+  std::uint16_t arrived = 0;
   Assembler assembler{};
 };
 
@@ -65,6 +85,9 @@ Trunks::~Trunks() = default;
 void Trunks::set_mesh(std::shared_ptr<const Mesh> mesh) {
   if (mesh == mesh_) return;
   flush(now_);
+  for (Outbound* const channel : waiting_) channel->listed = false;
+  waiting_.clear();
+  witnesses_.clear();
   const bool rekeyed = mesh->secret != mesh_->secret;
   mesh_ = std::move(mesh);
   const auto gone = [&](const auto& entry) {
@@ -86,62 +109,134 @@ Trunks::Outbound* Trunks::outbound(Peer to) {
   return outbound_.emplace(key_of(to), std::move(channel)).first->second.get();
 }
 
-bool Trunks::admits(Peer to, Traffic /*traffic*/) {
-  return outbound(to) != nullptr;
+bool Trunks::admits(Peer to, Traffic traffic) {
+  Outbound* const channel = outbound(to);
+  return channel != nullptr && channel->flow.admits(traffic, now_);
 }
 
 TrunkFigures Trunks::figures(Peer to) const {
   const auto found = outbound_.find(key_of(to));
-  return found != outbound_.end() ? found->second->figures : TrunkFigures{};
+  return found != outbound_.end() ? found->second->flow.figures() : TrunkFigures{};
 }
 
-void Trunks::send(Peer to, ByteView message) {
+void Trunks::send(Peer to, ByteView message, Instant not_after) {
   TW_CHECK(!message.empty() && message.size() <= kMessageBytesMax);
   Outbound* const channel = outbound(to);
   if (channel == nullptr) return;
-  if (channel->payload.size() + kLengthBytesMax + message.size() > kPayloadBytesMax) emit(*channel);
+  list(*channel);
+  Batch& batch = not_after == kNever ? channel->lasting : channel->perishable;
+  const std::size_t room = kPayloadBytesMax - kLengthBytesMax;
+  if (!batch.payload.empty() && batch.payload.size() + message.size() > room) emit(*channel, batch, {});
 
-  if (kLengthBytesMax + message.size() > kPayloadBytesMax) {
+  if (message.size() > room) {
     for_each_piece(channel->split_messages++, message, [&](const Piece& piece) {
-      encode_into(channel->payload, ByteView{}, piece);
-      emit(*channel);
+      encode_into(batch.payload, ByteView{}, piece);
+      batch.not_after = not_after;
+      emit(*channel, batch, {});
     });
     return;
   }
-  if (channel->payload.empty()) waiting_.push_back(channel);
-  append_with_length(channel->payload, message);
+  append_with_length(batch.payload, message);
+  batch.not_after = std::min(batch.not_after, not_after);
+}
+
+void Trunks::list(Outbound& channel) {
+  if (!std::exchange(channel.listed, true)) waiting_.push_back(&channel);
 }
 
 void Trunks::flush(Instant now) {
   now_ = now;
-  for (Outbound* const channel : waiting_) emit(*channel);
-  waiting_.clear();
+  std::erase_if(waiting_, [&](Outbound* channel) {
+    emit_last(*channel);
+    return !(channel->listed = channel->owed.has_value());
+  });
 }
 
-void Trunks::emit(Outbound& channel) {
-  if (channel.payload.empty()) return;
+/// Only these datagrams ask for receipts and carry them, since only now is the time known.
+void Trunks::emit_last(Outbound& channel) {
+  if (!channel.perishable.payload.empty() && !channel.lasting.payload.empty())
+    emit(channel, channel.perishable, {});
+  Batch& batch = channel.perishable.payload.empty() ? channel.lasting : channel.perishable;
+  const bool clocked = self_.port != kControlPort;
+  const bool has_news = !batch.payload.empty() || (clocked && channel.flow.needs_receipt());
+  if (!has_news && (!channel.owed || now_ < channel.owed_since + kReceiptWaitMax)) return;
+  emit(
+      channel, batch,
+      {.asks = has_news && clocked && channel.flow.wants_receipt(now_), .answers = channel.owed.has_value()});
+}
+
+void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
   if (channel.sealer.next_number() == kDatagramsPerRunMax) {
     channel.run = random_();
     channel.sealer = Sealer(channel_key(mesh_->secret, self_, channel.to, channel.run));
   }
+  const Header header{
+      .from = self_, .run = channel.run, .number = channel.sealer.next_number(), .flags = flags};
+  encode_into(header_, header);
+  if (flags.answers) {
+    const Duration held = std::clamp<Duration>(now_ - channel.asked_at, {}, 1h);
+    channel.owed->held = std::chrono::duration_cast<TrunkReceipt::Held>(held).count();
+    Writer{header_}(*std::exchange(channel.owed, std::nullopt));
+  }
   const Address to = mesh_->find(channel.to.relay)->trunk_address.plus_ports(channel.to.port);
-  const ByteSpan datagram = outlet_.datagram(to, Header::kBytes + channel.payload.size() + kTagBytes, kNever);
-  const Header header{.from = self_, .run = channel.run, .number = channel.sealer.next_number()};
-  copy_bytes(channel.payload, copy_bytes(encode_into(header_, header), datagram.data()));
-  channel.sealer.seal(datagram, Header::kBytes);
+  const ByteSpan datagram = outlet_.datagram(to, header_.size() + batch.payload.size() + kTagBytes,
+                                             std::exchange(batch.not_after, kNever));
+  copy_bytes(batch.payload, copy_bytes(header_, datagram.data()));
+  channel.sealer.seal(datagram, kHeaderBytes);
+  batch.payload.clear();
   bytes_sent_ += datagram.size();
-  channel.payload.clear();
+  ++datagrams_sent_;
+  channel.flow.charge(datagram.size() + kIpAndUdpBytes, now_);
+  if (flags.asks) channel.flow.request(header.number, now_);
 }
 
-std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant /*arrival*/) {
+std::optional<Trunks::Testimony> Trunks::testify(Instant now) {
+  witnesses_.clear();
+  testimonies_.clear();
+  Testimony common;
+  for (const auto& [key, channel] : outbound_) {
+    const std::optional<Evidence> evidence = channel->flow.testify(now);
+    if (!evidence) continue;
+    witnesses_.push_back(channel.get());
+    testimonies_.push_back(*evidence);
+    common.of_several_relays |= channel->to.relay != witnesses_.front()->to.relay;
+  }
+  if (witnesses_.empty()) return std::nullopt;
+  // Not the least of many: a trunk that opened while the link was full takes that queue for its route.
+  const auto lower_quartile = testimonies_.begin() + (std::ssize(testimonies_) - 1) / 4;
+  std::ranges::nth_element(testimonies_, lower_quartile, {}, &Evidence::queueing);
+  common.evidence.queueing = lower_quartile->queueing;
+  std::ranges::nth_element(testimonies_, lower_quartile, {}, &Evidence::loss);
+  common.evidence.loss = lower_quartile->loss;
+  return common;
+}
+
+void Trunks::pad(std::size_t bytes) {
+  for (std::size_t refusals = 0; bytes >= kPayloadBytesMax && refusals < witnesses_.size();) {
+    Outbound& channel = *witnesses_[padded_++ % witnesses_.size()];
+    if (channel.flow.figures().queueing > kQueueToPadMax) {
+      ++refusals;
+      continue;
+    }
+    refusals = 0;
+    padding_.payload.resize(kPayloadBytesMax);
+    emit(channel, padding_, {.padding = true});
+    list(channel);
+    bytes -= kPayloadBytesMax;
+  }
+}
+
+std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arrival) {
   Reader reader(datagram);
   const auto header = reader.read<Header>();
   if (!reader.ok() || mesh_->find(header.from.relay) == nullptr) return std::nullopt;
 
   std::optional<ByteView> payload;
   Inbound* channel = known_run(header.from, header.run);
+  std::int64_t missing = 0;
   if (channel != nullptr) {
-    payload = channel->opener.open(header.number, datagram, Header::kBytes);
+    missing = std::max<std::int64_t>(static_cast<std::int64_t>(header.number - channel->opener.end()), -1);
+    payload = channel->opener.open(header.number, datagram, kHeaderBytes);
   } else {
     // Nothing is remembered of a run until one of its datagrams is authenticated.
     const auto opener_from = [&](const Secret& secret) {
@@ -152,19 +247,36 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant /*arr
       // On a copy, since a wrong key ruins what it decrypts.
       std::array<std::uint8_t, kDatagramBytesMax> copy{};
       std::ranges::copy(datagram, copy.begin());
-      if (!opener_from(secret).open(header.number, {copy.data(), datagram.size()}, Header::kBytes)) {
+      if (!opener_from(secret).open(header.number, {copy.data(), datagram.size()}, kHeaderBytes)) {
         secret = *mesh_->other_secret;
       }
     }
     TrunkOpener opener = opener_from(secret);
-    payload = opener.open(header.number, datagram, Header::kBytes);
+    payload = opener.open(header.number, datagram, kHeaderBytes);
     if (!payload) return std::nullopt;
     auto& runs = inbound_[key_of(header.from)];
     if (runs.size() == kRunsRemembered) runs.pop_back();
     channel =
         runs.insert(runs.begin(), std::make_unique<Inbound>(Inbound{header.run, opener, secret}))->get();
   }
-  if (!payload || !unpack(*channel, *payload)) return std::nullopt;
+  if (!payload) return std::nullopt;
+  Reader contents(*payload);
+  const auto receipt = header.flags.answers ? std::optional(contents.read<TrunkReceipt>()) : std::nullopt;
+  if (!contents.ok() || !unpack(*channel, header.flags.padding ? ByteView{} : contents.rest()))
+    return std::nullopt;
+  ++channel->arrived;
+  if (self_.port == kControlPort) return Delivery{header.from, delivered_};
+
+  Outbound& back = *outbound(header.from);
+  back.flow.hear(missing, arrival);
+  if (receipt && receipt->run == static_cast<std::uint8_t>(back.run))
+    back.flow.confirm(*receipt, header.run, arrival);
+  if (header.flags.asks && missing >= 0) {
+    if (!back.owed) back.owed_since = arrival;
+    back.owed = TrunkReceipt::of(header.run, header.number, channel->arrived);
+    back.asked_at = arrival;
+    list(back);
+  }
   return Delivery{header.from, delivered_};
 }
 

@@ -1,67 +1,13 @@
 // What a ticket holder cannot do with a client of its own making, and what the checker would catch.
 #include "lab/sim/onlooker.h"
 #include "protocol/input_coding.h"
-#include "tests/stories/story.h"
+#include "tests/stories/handmade.h"
 
 namespace tw::sim {
 namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
-
-/// Speaks the link protocol by hand, to a match's authority.
-class Handmade : public Host {
- public:
-  Handmade(Story& story, Fixture& match, const Ticket& ticket)
-      : story_(story),
-        node_(story.network.attach(*this, story.links_from({}, {}))),
-        key_(ticket.key),
-        hello_{ticket.match, kSpectatorPlayer, ticket.pass},
-        relay_(std::ranges::find(ticket.relays, story.machines[match.authority()]->relay().id,
-                                 &TicketRelay::relay)
-                   ->address) {}
-
-  /// Each port makes a link of its own.
-  void greet(std::uint16_t port) {
-    hello_.nonce = {static_cast<std::uint8_t>(port)};
-    port_ = port;
-    send(write_hello(hello_, key_));
-    story_.run_for(50ms);
-  }
-
-  void say(ByteView message, std::uint16_t link = 1) {
-    auto& [handle, sealer] = links_.at(link);
-    Bytes datagram(UpHeader::datagram_bytes(message.size()));
-    std::ranges::copy(message, &datagram[UpHeader::kBytes]);
-    UpHeader::seal(handle, sealer, datagram);
-    send(std::move(datagram));
-  }
-  void watch(std::uint16_t link = 1) { say(encode(watch::Message{watch::Watch{{200}}}), link); }
-  void speak_from(std::uint16_t port) { port_ = port; }
-
-  void arrive(Datagram datagram) override {
-    received[datagram.to.port] += datagram.bytes.size();
-    if (const std::optional<Welcome> welcome = read_welcome(datagram.bytes, hello_, key_))
-      links_.emplace(port_, std::pair{welcome->handle, Sealer(up_key(key_, hello_, *welcome))});
-  }
-
-  std::map<std::uint16_t, std::size_t> sent;  ///< Bytes, by port.
-  std::map<std::uint16_t, std::size_t> received;
-
- private:
-  void send(Bytes datagram) {
-    sent[port_] += datagram.size();
-    story_.network.send({address_of(node_, 0, port_), relay_, std::move(datagram)});
-  }
-
-  Story& story_;
-  Node node_;
-  Secret key_;
-  Hello hello_;
-  Address relay_;
-  std::uint16_t port_ = 0;
-  std::map<std::uint16_t, std::pair<std::uint32_t, Sealer>> links_;
-};
 
 class Guards : public testing::Test {
  protected:

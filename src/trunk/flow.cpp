@@ -1,0 +1,117 @@
+#include "trunk/flow.h"
+
+#include <utility>
+
+namespace tw {
+namespace {
+
+constexpr congestion::Tuning kTuning{.queue_target = 30ms,
+                                     .stall_allowance = 80ms,
+                                     .loss_tolerance = 0.1F,
+                                     .window_min_bytes = 32'000,
+                                     .rate_min = 16'000};
+
+/// Requests thin out while they go unanswered, so that those remembered span any round trip.
+constexpr Duration kRequestGapMin = 10ms;
+constexpr Duration kRequestGapMax = 100ms;
+constexpr int kWaitPerRequestGap = 32;
+constexpr std::uint32_t kUnrequestedBytesMax = kTuning.window_min_bytes / 2;
+constexpr std::uint32_t kNumberMask = TrunkReceipt::kNumberMask;
+
+/// Under a rate, frames may run this far ahead of it, which leaves nothing for the classes after them.
+constexpr Duration kFramesAhead = 40ms;
+constexpr Duration kBasePeriod = 30s;
+/// What was lost in a longer silence was lost to an outage, and says nothing of a full link.
+constexpr Duration kSilenceMax = 100ms;
+constexpr std::int32_t kDatagramsToJudgeLoss = 16;
+
+}  // namespace
+
+Flow::Flow() : controller_(kTuning) {}
+
+bool Flow::admits(Traffic traffic, Instant now) {
+  if (traffic <= Traffic::kLog || controller_.may_send(now))
+    return traffic != Traffic::kSpare || controller_.rate_limit() == 0;
+  return traffic == Traffic::kFrames && !controller_.is_stalled() &&
+         controller_.ready_at() < now + kFramesAhead;
+}
+
+bool Flow::needs_receipt() const {
+  return last_mark_.bytes - requested_bytes_ > kUnrequestedBytesMax;
+}
+
+void Flow::request(std::uint64_t number, Instant now) {
+  if (requests_made_ - first_open_ == requests_.size()) ++first_open_;
+  requests_[requests_made_++ % requests_.size()] = {last_mark_,
+                                                    static_cast<std::uint32_t>(number & kNumberMask)};
+  requested_bytes_ = last_mark_.bytes;
+  const Duration waited = now - requests_[first_open_ % requests_.size()].mark.sent;
+  next_request_ = now + std::clamp(waited / kWaitPerRequestGap, kRequestGapMin, kRequestGapMax);
+}
+
+void Flow::confirm(const TrunkReceipt& receipt, std::uint64_t peer_run, Instant arrival) {
+  std::uint32_t at = first_open_;
+  while (at != requests_made_ && requests_[at % requests_.size()].number != receipt.number) ++at;
+  if (at == requests_made_) return;
+  first_open_ = at + 1;
+  const congestion::Mark mark = requests_[at % requests_.size()].mark;
+  const auto held = std::chrono::duration_cast<Duration>(TrunkReceipt::Held{receipt.held});
+  controller_.confirmed(mark, held, arrival);
+
+  const TrunkReceipt last = std::exchange(last_receipt_, receipt);
+  if (std::exchange(peer_run_, peer_run) == peer_run) {
+    const auto all = static_cast<std::int32_t>((receipt.number - last.number) & kNumberMask);
+    const std::int32_t arrived = static_cast<std::uint16_t>(receipt.arrived - last.arrived);
+    if (arrival - outward_.counted < kSilenceMax) {
+      const std::int32_t lost = all - arrived - overcounted_;
+      overcounted_ = std::max(-lost, 0);
+      controller_.count(arrived, std::max(lost, 0));
+    }
+    outward_.add(all, all - arrived, arrival);
+  }
+  // A clock that jumped must not pass for a shorter route.
+  if (const Duration trip = arrival - mark.sent - held; trip > Duration{}) time(trip, arrival);
+}
+
+void Flow::time(Duration round_trip, Instant now) {
+  if (now - least_since_ > kBasePeriod) {
+    least_ = {kUnknown, least_[0]};
+    least_since_ = now;
+  }
+  least_[0] = std::min(least_[0], round_trip);
+  latest_ = std::exchange(latest_is_told_, false) ? round_trip : std::min(latest_, round_trip);
+  timed_at_ = now;
+}
+
+void Flow::hear(std::int64_t missing, Instant arrival) {
+  const auto lost = static_cast<std::int32_t>(std::min<std::int64_t>(missing, kNumberMask));
+  inward_.add(lost + 1, lost, arrival);
+}
+
+void Flow::Losses::add(std::int32_t all, std::int32_t lost, Instant now) {
+  if (now - std::exchange(counted, now) >= kSilenceMax) return;
+  counts[0].all += all;
+  counts[0].lost += lost;
+}
+
+double Flow::Losses::turn_over() {
+  Count sum;
+  for (const Count& count : counts) sum = {sum.all + count.all, sum.lost + count.lost};
+  std::shift_right(counts.begin(), counts.end(), 1);
+  counts[0] = {};
+  return sum.all < kDatagramsToJudgeLoss ? 0 : std::max(sum.lost, 0) / static_cast<double>(sum.all);
+}
+
+TrunkFigures Flow::figures() const {
+  if (latest_ == kUnknown) return {};
+  return {base(), std::max(latest_ - base(), Duration{}), controller_.loss()};
+}
+
+std::optional<Evidence> Flow::testify(Instant now) {
+  const double loss = std::max(outward_.turn_over(), inward_.turn_over());
+  latest_is_told_ = true;
+  if (now - timed_at_ > kSilenceMax) return std::nullopt;
+  return Evidence{figures().queueing, loss};
+}
+
+}  // namespace tw
