@@ -109,6 +109,7 @@ struct ShardCounters {
   std::uint64_t takeovers = 0;
   std::uint64_t handoffs = 0;
   std::uint64_t snapshots_sent = 0;
+  std::uint64_t checkpoints_sent = 0;
   spectate::Figures spectating;
 };
 
