@@ -16,7 +16,9 @@ MeshView::MeshView(std::shared_ptr<const Mesh> described, RelayId viewer)
       site_relays(mesh->sites.size()),
       site_rtt_ms(mesh->sites.size() * mesh->sites.size(), kGuessedRttMs),
       influx_millicores(mesh->sites.size()) {
-  for (const Relay& relay : mesh->relays) site_relays[relay.site].push_back(&relay);
+  for (const Relay& relay : mesh->relays) {
+    if (!relay.entry) site_relays[relay.site].push_back(&relay);
+  }
   for (std::size_t site = 0; site < site_relays.size(); ++site)
     site_rtt_ms[site * (site_relays.size() + 1)] = 0;
 }

@@ -26,6 +26,7 @@ inline constexpr PortIndex kControlPort = 0;
 
 struct Site {
   std::string name;
+  bool holds_seats = true;  ///< False if it has only entry relays.
 };
 
 struct Relay {
@@ -33,8 +34,10 @@ struct Relay {
   std::string name;
   SiteIndex site = 0;
   std::uint8_t threads = 1;
-  Address address;        ///< Where players reach it.
-  Address trunk_address;  ///< Where other relays do.
+  Address address;          ///< Where players reach it.
+  Address trunk_address;    ///< Where other relays do.
+  bool entry = false;       ///< It is only a way in for players: it holds no seat and is no home.
+  bool is_private = false;  ///< Players cannot reach it, and are never told its address.
 
   /// The port of the shard that serves a match.
   [[nodiscard]] PortIndex port_for(const MatchId& match) const {
@@ -65,7 +68,9 @@ struct Mesh {
     const auto found = std::ranges::find(sites, name, &Site::name);
     return found != sites.end() ? std::optional(static_cast<SiteIndex>(found - sites.begin())) : std::nullopt;
   }
-  [[nodiscard]] std::size_t group_size() const { return std::min<std::size_t>(seats, sites.size()); }
+  [[nodiscard]] std::size_t group_size() const {
+    return std::min<std::size_t>(seats, std::ranges::count(sites, true, &Site::holds_seats));
+  }
 };
 
 /// What a relay last said of its load.
@@ -115,7 +120,7 @@ struct MeshView {
   std::shared_ptr<const Mesh> mesh;
   RelayId self{};
   std::vector<RelayCondition> relays;                  ///< In the order of Mesh::relays.
-  std::vector<std::vector<const Relay*>> site_relays;  ///< In the order of Mesh::sites.
+  std::vector<std::vector<const Relay*>> site_relays;  ///< In the order of Mesh::sites. No entry relays.
   std::vector<std::uint16_t> site_rtt_ms;              ///< A row for each site.
   /// By site: what each of its relays would take on, if every seat just lost near it were replaced there.
   std::vector<double> influx_millicores;

@@ -16,8 +16,8 @@ std::optional<RelayId> id_of(const Relay* relay) {
 
 std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
   if (spec.allowed_sites.empty()) return mesh.group_size();
-  const auto allowed =
-      std::ranges::count_if(mesh.sites, [&](const Site& site) { return spec.allows(site.name); });
+  const auto allowed = std::ranges::count_if(
+      mesh.sites, [&](const Site& site) { return site.holds_seats && spec.allows(site.name); });
   return std::clamp<std::size_t>(allowed, 1, mesh.group_size());
 }
 

@@ -1,5 +1,7 @@
 #include "shard/governor.h"
 
+#include "shard/census.h"
+
 namespace tw {
 namespace {
 
@@ -88,6 +90,7 @@ void Governor::account(const Turn& turn, Instant now) {
   bytes_before_ = counters.player_bytes_out;
 
   report::Load load{.counters = counters};
+  take_census(matches_, period, now, load);
   take_stock(load);
   const auto time_share = [](const Authority& match, std::uint8_t stride) {
     return seconds(match.pace.time_per_tick(stride) * match.clock().tick_rate) / kBusyMax;
@@ -134,26 +137,12 @@ void Governor::take_stock(report::Load& load) {
   matches_.for_each_seat([&](Seat& seat) {
     if (Authority* const match = seat.authority()) {
       led_.push_back(match);
-      load.leading_unjoined += seat.unjoined_share();
       load.slowed += match->pace.stride > 1 ? 1 : 0;
       const Duration cost = match->pace.time_per_tick(1);
       total += cost;
       beat_costs_[beat_in_cycle(match->next_tick())] += cost;
-      return;
     }
-    if (seat.group().log().closed()) return;
-    if (seat.adrift(period_start_) && !seat.holds_up_drain(period_start_)) return;
-    ++load.standing_by;
-    load.standing_by_unjoined += seat.unjoined_share();
-    const SeatId authority = seat.group().last_authority().id;
-    const std::vector<SeatId>& seats = seat.group().log().seating().seats;
-    const auto heir = std::ranges::find_if(seats, [&](SeatId id) { return id != authority; });
-    if (heir == seats.end() || *heir != seat.group().self()) return;
-    const auto known =
-        std::ranges::find(load.heir_to, authority.relay, &std::pair<RelayId, std::uint32_t>::first);
-    ++(known != load.heir_to.end() ? *known : load.heir_to.emplace_back(authority.relay, 0)).second;
   });
-  load.leading = static_cast<std::uint32_t>(led_.size());
   if (!led_.empty()) typical_cost_ = total / std::ssize(led_);
 }
 

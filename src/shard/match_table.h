@@ -9,6 +9,7 @@
 
 #include "shard/inbox.h"
 #include "shard/seat.h"
+#include "shard/seat_meter.h"
 
 namespace tw {
 
@@ -24,6 +25,7 @@ struct alignas(kCacheLineBytes) LocalMatch {
   Instant links_counted = kLongAgo;
   MatchId match;
   std::vector<Link*> links;
+  SeatMeter meter;
 
   /// Where the homes last said that the authority was.
   Epoch sighted_epoch;
@@ -70,6 +72,7 @@ class MatchTable {
     while (token == SeatToken{} || by_token_.contains(token))
       token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
     by_token_[token] = &local;
+    local.meter = {.game = game.get()};
     local.seat = std::make_unique<Seat>(context, local.match, std::move(game), token, now);
     return *local.seat;
   }
@@ -89,10 +92,13 @@ class MatchTable {
   }
 
   /// In the order of their ids, so that a simulation repeats.
-  void for_each_seat(const auto& visit) {
+  void for_each_seated(const auto& visit) {
     for (auto& [match, local] : by_match_) {
-      if (local.seat) visit(*local.seat);
+      if (local.seat) visit(local);
     }
+  }
+  void for_each_seat(const auto& visit) {
+    for_each_seated([&](LocalMatch& local) { visit(*local.seat); });
   }
 
   [[nodiscard]] bool empty() const { return by_match_.empty(); }

@@ -84,12 +84,16 @@ void Scheduler::run_waiting(Duration fair_share) {
     LocalMatch* const local = matches_.find(waiter.seat);
     if (local == nullptr) continue;
     local->queued = false;
-    if (local->seat->authority() != nullptr) note_lag(waiter.when);
+    const bool leads = local->seat->authority() != nullptr;
+    if (leads) note_lag(waiter.when);
+    const Instant start = moment_.now;
     for (std::int64_t records = 0; records < kRecordsPerSlice && local->seat->catch_up(kRecordsPerLook);
          records += kRecordsPerLook) {
       read_clock();
       if (moment_.now >= slice_end) break;
     }
+    if (!leads) read_clock();
+    local->meter.replay += moment_.now - start;
     run_seat(*local);
   } while (!waiting_.empty() && moment_.now < slice_end);
   flush();
@@ -108,6 +112,7 @@ void Scheduler::run_seat(LocalMatch& local) {
   ingress_.empty_inbox(local);
   local.seat->run(moment_);
   read_clock();
+  local.meter.turns += moment_.now - start;
   if (Authority* const authority = local.seat->authority()) {
     authority->pace.charge(moment_.now - start);
     local.stormy = authority->pace.stormy();

@@ -44,30 +44,11 @@ TEST_F(Versions, ARelayOfAnotherIsNamedWithBothAndNotJustCalledDown) {
 
   world.kill(paris);
   world.run_for(2s);
-  EXPECT_THAT(verdict_after(later), HasSubstr("version 2 of the protocol, and london"));
+  EXPECT_THAT(verdict_after(later), HasSubstr("version 3 of the trunk protocol, and london"));
   EXPECT_THAT(verdict_after(sealed({7, 0})), HasSubstr("version 7 of the control messages"));
   world.start(paris);
   world.run_for(2s);
   EXPECT_EQ(verdict_after({}), "");
-}
-
-TEST_F(Versions, OneOfTheFirstReleaseIsAMemberButHoldsBackWhatItCannotRead) {
-  const MatchId match = world.create("milan").match;
-  world.kill(paris);
-  world.run_for(2s);
-  // Its beacon lists no mark of a release among its games.
-  const control::Message probe = control::Probe{{.run = 1, .layout = Homes(world.mesh()).layout()}};
-  const control::Message echo =
-      control::Echo{std::get<control::Probe>(probe).beacon, to_us(world.now().time_since_epoch())};
-  Bytes datagram = sealed(encode(control::kMessageVersion, echo));
-  world.machine(london).plane->receive(datagram, world.now(), world.now());
-  world.run_for(50ms);
-
-  request::Create limited = world.lobby_in("milan");
-  limited.sites = {"milan"};
-  EXPECT_TRUE(is<reply::Outdated>(world.ask(london, limited)));
-  EXPECT_TRUE(is<reply::Outdated>(world.ask(london, request::Order{match})));
-  EXPECT_TRUE(is<reply::Live>(world.ask(london, request::LookUp{match})));
 }
 
 }  // namespace

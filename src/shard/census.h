@@ -1,0 +1,11 @@
+// Counts a shard's seats by game and role, with the time that they took, for admission.
+#pragma once
+
+#include "shard/match_table.h"
+
+namespace tw {
+
+/// Fills in the seats and games of `load`, for the `period` that ends `now`, and starts their meters afresh.
+void take_census(MatchTable& matches, Duration period, Instant now, report::Load& load);
+
+}  // namespace tw
