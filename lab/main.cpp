@@ -61,8 +61,9 @@ void add_trial(CLI::App& app, int& status) {
   command->callback([&status, io, arguments = add_mesh_arguments(*command)] {
     const Scenario scenario = arguments->read();
     std::optional<VethNetwork> network;
-    if (*io == "xdp")
-      network.emplace(std::vector(scenario.relays.size(), static_cast<unsigned>(scenario.threads_per_relay)));
+    std::vector<unsigned> threads;
+    for (const RelayPlan& relay : scenario.relays) threads.push_back(relay.threads);
+    if (*io == "xdp") network.emplace(threads);
     const api::Json report =
         run_trial(scenario, {.out = arguments->out, .venue = network ? network->venue() : Venue{}});
     status = report.at("violations").empty() ? 0 : kPromiseBroken;
@@ -93,6 +94,12 @@ void add_fleet(CLI::App& app, int& status) {
   part->add_option("--part", options->share.index, "Its number, from 0")->required();
   part->add_option("--of", options->share.count, "How many parts there are")->required();
   part->add_option("--beside", options->beside, "A relay on this machine, whose city's matches it plays");
+  part->add_option("--entry", options->entry, "The entry relay by which all its players come in");
+  part->add_option("--away-share", options->away_share, "Of its matches, those to be led elsewhere")
+      ->check(CLI::Range(0.0, 1.0))
+      ->needs("--beside");
+  part->add_option("--start-at", options->start_unix_s, "The Unix time at which the warm-up begins")
+      ->check(CLI::Range(0.0, 8e9));
   part->add_option("--keep-every", options->keep_every,
                    "Keep one history in this many, and all with violations")
       ->capture_default_str();
@@ -104,8 +111,10 @@ void add_fleet(CLI::App& app, int& status) {
   CLI::App* merge = fleet->add_subcommand("merge", "Make one report of the parts");
   const auto parts = std::make_shared<std::vector<std::filesystem::path>>();
   merge->add_option("--parts", *parts, "Each part's part.json")->required();
-  merge->callback([&status, parts, arguments = add_mesh_arguments(*merge)] {
-    const api::Json report = fleet::merge(arguments->read(), *parts, arguments->out, std::cout);
+  const auto faults = std::make_shared<std::string>();
+  merge->add_option("--faults", *faults, "A CSV file with the kind, target, unix_s and for_s of each fault");
+  merge->callback([&status, parts, faults, arguments = add_mesh_arguments(*merge)] {
+    const api::Json report = fleet::merge(arguments->read(), *parts, *faults, arguments->out, std::cout);
     status = report.at("violations").empty() ? 0 : kPromiseBroken;
   });
   for (CLI::App* command : {mesh, part, merge}) command->get_option("scenario")->required();

@@ -2,6 +2,7 @@
 
 #include "crypto/keys.h"
 #include "lab/check/check.h"
+#include "lab/fleet/feeds.h"
 #include "lab/history/files.h"
 #include "lab/report/experience.h"
 #include "net/clock.h"
@@ -23,15 +24,11 @@ const ResultAnswer* first_saved(const std::vector<ResultAnswer>& answers) {
 
 }  // namespace
 
-Examiner::Examiner(const Circumstances& circumstances, const Game& game, const PartOptions& options,
-                   Tally& tally)
-    : around_(circumstances),
-      game_(game),
-      options_(options),
-      tally_(tally),
-      unix_origin_s_(
-          in_seconds(std::chrono::system_clock::now().time_since_epoch() - net::now().time_since_epoch())),
-      pool_(core_count(), kNiceness) {}
+Examiner::Examiner(const Circumstances& circumstances, const Game& game, const MeshFile& mesh,
+                   const PartOptions& options, Tally& tally)
+    : around_(circumstances), game_(game), options_(options), tally_(tally), pool_(core_count(), kNiceness) {
+  for (const RelayEntry& relay : mesh.relays) local_.push_back(is_local(relay.address));
+}
 
 void Examiner::remember(const MatchId& match, const std::vector<ResultAnswer>& answers) {
   if (const ResultAnswer* saved = first_saved(answers)) saved_[match] = *saved;
@@ -47,7 +44,15 @@ void Examiner::file(MatchRecord record) {
 
 Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
   Tally tally{.figures = measure_match(record, Story(record, around_), around_)};
-  find_stalls(record, tally);
+  std::vector<Experience> wired;
+  for (const Session& session : record.sessions) {
+    if (record.lineup.players[session.diary.player()].kind->name == kWired)
+      wired.emplace_back(session, std::nullopt);
+  }
+  find_stalls(record, wired, tally);
+  tally.course.add(record, wired, around_.timed, unix_offset_);
+  const std::uint64_t player_ms = to_ms(tally.figures.match_time) * record.lineup.players.size();
+  tally.course.remote = {local_.at(record.readings.at(0).seats.at(0)) ? 0 : player_ms, player_ms};
   if (first_saved(record.answers) == nullptr) tally.unsaved.push_back(describe(record));
   // On a real network a datagram that has left may not arrive, which to the checker is one long trouble.
   const Instant now = net::now();
@@ -84,12 +89,7 @@ Unsaved Examiner::describe(const MatchRecord& record) const {
   return unsaved;
 }
 
-void Examiner::find_stalls(const MatchRecord& record, Tally& tally) const {
-  std::vector<Experience> wired;
-  for (const Session& session : record.sessions) {
-    if (record.lineup.players[session.diary.player()].kind->name == kWired)
-      wired.emplace_back(session, std::nullopt);
-  }
+void Examiner::find_stalls(const MatchRecord& record, std::span<const Experience> wired, Tally& tally) const {
   Stall stall{.match = to_string(record.match), .first_seats = first_seats(record)};
 
   for (Instant from = record.live.from; from < record.live.until;) {

@@ -11,7 +11,8 @@ namespace tw::lab::fleet {
 class Examiner final : public Filing {
  public:
   /// All must outlive it.
-  Examiner(const Circumstances& circumstances, const Game& game, const PartOptions& options, Tally& tally);
+  Examiner(const Circumstances& circumstances, const Game& game, const MeshFile& mesh,
+           const PartOptions& options, Tally& tally);
 
   void file(MatchRecord record) override;
   /// What file() keeps of a match, for amend().
@@ -24,16 +25,17 @@ class Examiner final : public Filing {
 
  private:
   [[nodiscard]] Tally examine(MatchRecord& record, bool is_sample) const;
-  void find_stalls(const MatchRecord& record, Tally& tally) const;
+  void find_stalls(const MatchRecord& record, std::span<const Experience> wired, Tally& tally) const;
   [[nodiscard]] Unsaved describe(const MatchRecord& record) const;
   [[nodiscard]] std::vector<std::string> first_seats(const MatchRecord& record) const;
-  [[nodiscard]] double unix_s(Instant at) const { return unix_origin_s_ + in_seconds(at.time_since_epoch()); }
+  [[nodiscard]] double unix_s(Instant at) const { return in_seconds(at.time_since_epoch() + unix_offset_); }
 
   const Circumstances& around_;
   const Game& game_;
   const PartOptions& options_;
   Tally& tally_;
-  double unix_origin_s_;  ///< The calendar's time at our clock's zero.
+  std::vector<bool> local_;  ///< By relay: whether it is on this machine.
+  Duration unix_offset_ = unix_offset();
   std::size_t filed_ = 0;
   std::unordered_map<MatchId, history::ResultAnswer> saved_;
   WorkPool pool_;

@@ -24,7 +24,10 @@ struct PartOptions {
   std::filesystem::path mesh;
   std::filesystem::path out;
   PartShare share;
-  std::string beside;  ///< If not empty, a relay on this machine, which is to lead the part's matches.
+  std::string beside;       ///< If not empty, a relay on this machine, which is to lead the part's matches.
+  std::string entry;        ///< If not empty, the entry relay by which all its players come in.
+  double away_share = 0;    ///< Of its matches, those to be led by some relay other than `beside`.
+  double start_unix_s = 0;  ///< When the warm-up begins; 0 for as soon as a relay is ready.
   std::size_t keep_every = 100;  ///< 0 keeps only the histories with violations.
   Venue venue;
   std::ostream* log = &std::cout;
@@ -37,8 +40,9 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
 /// Returns what it wrote to part.json. Throws if it could not run.
 Tally run_part(const Scenario& scenario, const PartOptions& options);
 
-/// Returns what it wrote to `out`/report.json, beside report.html.
+/// Returns what it wrote to `out`/report.json, beside report.html. `faults` is as LauncherFaults reads it, or
+/// empty.
 api::Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& parts,
-                const std::filesystem::path& out, std::ostream& log);
+                const std::filesystem::path& faults, const std::filesystem::path& out, std::ostream& log);
 
 }  // namespace tw::lab::fleet

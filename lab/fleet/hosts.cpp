@@ -71,7 +71,7 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
     file.relays.push_back({.id = id_of(file.relays.size()),
                            .name = plan.name,
                            .site = scenario.site_name(plan.site),
-                           .threads = static_cast<std::uint8_t>(scenario.threads_per_relay),
+                           .threads = plan.threads,
                            .address = address,
                            .trunk_address = address,
                            .bind = address,

@@ -1,4 +1,5 @@
 #include "lab/fleet/fleet.h"
+#include "lab/fleet/launcher_faults.h"
 #include "lab/mesh/rig.h"
 #include "lab/report/page.h"
 
@@ -28,20 +29,16 @@ Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>&
   return all;
 }
 
-/// On one machine these come from the activity feeds and the trunk proxy.
-void read_counters(Tally& all) {
-  FailoverFigures& failover = all.figures.failover;
-  for (RelayNumber relay = 0; relay < all.totals.relays.size(); ++relay) {
-    auto counters = all.totals.relays[relay].counters;
-    const std::uint64_t ticks = counters["ticks"];
-    const std::uint64_t free = ticks - std::min(counters["gated_ticks"], ticks);
-    const Share on_time{free - std::min(counters["late_ticks"], free), free};
-    all.figures.frames[relay] = {on_time, on_time, {ticks - free, ticks}};
-    all.totals.trunk_bytes += counters["trunk_bytes_out"];
-    failover.takeovers += counters["takeovers"];
-    failover.handoffs += counters["handoffs"];
+/// A fault with a wrong time would excuse nothing, and its recovery would read as instant.
+void check_times(const Circumstances& around, const std::filesystem::path& faults) {
+  for (const Strike& strike : around.strikes) {
+    if (strike.overlaps(around.timed.from - around.scenario.warmup, around.timed.until + 1min)) continue;
+    const auto unix_s = [](Instant at) { return in_seconds(at.time_since_epoch()); };
+    throw std::runtime_error(
+        fmt::format("{} has a {} at {:.1f}, but the parts were timed from {:.1f} to {:.1f}", faults.string(),
+                    name_of(strike.fault->kind), unix_s(strike.from), unix_s(around.timed.from),
+                    unix_s(around.timed.until)));
   }
-  failover.unprovoked = failover.takeovers;
 }
 
 Json counts_json(const Tally& all) {
@@ -69,8 +66,11 @@ Json seconds_json(const Tally& all) {
 }
 
 void print(const Json& report, const Tally& all, std::ostream& log) {
-  for (const char* key : {"matches", "frames", "failover", "cost", "lab", "checked", "unchecked"}) {
-    log << fmt::format("{:<10}{}\n", key, api::to_text(report.at(key)));
+  for (const char* key :
+       {"matches", "players", "frames", "failover", "placement", "cost", "lab", "checked"}) {
+    Json figures = report.at(key);
+    figures.erase("worst");
+    log << fmt::format("{:<10}{}\n", key, api::to_text(figures));
   }
   log << fmt::format("{} parts. The longest stall was {:.0f} ms. {} violations.\n", all.parts.size(),
                      all.worst_stalls.empty() ? 0 : all.worst_stalls.front().ms, all.violations.size());
@@ -81,20 +81,27 @@ void print(const Json& report, const Tally& all, std::ostream& log) {
 }  // namespace
 
 Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& parts,
-           const std::filesystem::path& out, std::ostream& log) {
+           const std::filesystem::path& faults, const std::filesystem::path& out, std::ostream& log) {
   Tally all = add_up(scenario, parts);
-  read_counters(all);
-  const Circumstances around{scenario, {Instant{}, Instant{} + scenario.duration}};
+  for (const RelayFigures& relay : all.totals.relays)
+    all.totals.trunk_bytes += static_cast<std::uint64_t>(relay.count("trunk_bytes_out"));
+  const LauncherFaults caused = faults.empty() ? LauncherFaults() : LauncherFaults(scenario, faults);
+  const Circumstances around{.scenario = scenario,
+                             .timed = all.course.timed,
+                             .strikes = caused.strikes(),
+                             .tick_rate = all.totals.tick_rate};
+  check_times(around, faults);
+  all.course.judge(around, all.figures);
   Json report = make_report(around, all.figures, all.totals, counts_json(all));
+  report["placement"]["remote_players_pct"] = all.course.remote.pct(0);
 
   // What no part measured is left out, so that it cannot be read as zero.
-  report["failover"] = {{"takeovers", all.figures.failover.takeovers},
-                        {"handoffs", all.figures.failover.handoffs}};
+  for (const char* key : {"handoffs_per_match", "outage_on_tick_pct", "regroup_ms", "entry_gap_ms",
+                          "returned_pct", "due_to_return", "window_losses"})
+    report["failover"].erase(key);
   report["frames"].erase("calm_on_time_pct");
-  for (const char* key : {"steps_per_tick", "mean_steps_per_tick", "own_late_pct"})
-    report["frames"].erase(key);
+  for (const char* key : {"steps_per_tick", "mean_steps_per_tick"}) report["frames"].erase(key);
   report["placement"].erase("regret_with_room_ms");
-  report.erase("faults");
   report["stalls"] = stalls_json(all);
   report["unsaved"] = Json::array();
   for (const Unsaved& unsaved : all.unsaved) report["unsaved"].push_back(to_json(unsaved));

@@ -2,6 +2,7 @@
 
 #include "lab/fleet/doors.h"
 #include "lab/fleet/examiner.h"
+#include "lab/fleet/feeds.h"
 #include "lab/fleet/inquest.h"
 #include "lab/history/files.h"
 #include "lab/trial/lab_game.h"
@@ -32,7 +33,7 @@ MeshFile read_mesh_of(const Scenario& scenario, const std::filesystem::path& pat
 
 RelayNumber relay_named(const Scenario& scenario, const std::string& name) {
   const std::optional<RelayNumber> relay = scenario.find_relay(name);
-  if (!relay) throw std::runtime_error("--beside: the scenario has no relay named " + name);
+  if (!relay) throw std::runtime_error("the scenario has no relay named " + name);
   return *relay;
 }
 
@@ -43,7 +44,12 @@ Scenario share_of(Scenario scenario, const PartOptions& options) {
   if (!options.beside.empty()) {
     scenario.lobbies = {{.cities = {{scenario.city_of(relay_named(scenario, options.beside))}}}};
     scenario.matches.preferred_relay = options.beside;
+    scenario.matches.away_share = options.away_share;
   }
+  if (!options.entry.empty() && !scenario.relays[relay_named(scenario, options.entry)].entry)
+    throw std::runtime_error("--entry: " + options.entry + " is not an entry relay");
+  scenario.matches.entry_relay = options.entry;
+  for (Fault& surge : scenario.faults) surge.matches = share.of(surge.matches);
   scenario.matches.concurrent = share.of(scenario.matches.concurrent);
   scenario.line = {};  // No part sees all that crosses a relay's line.
   scenario.seed = Dice(scenario.seed).next() ^ Dice(share.index).next();
@@ -65,16 +71,22 @@ class Part {
         backend_(mesh_, kCallMax),
         doors_(scenario_, mesh_, backend_, options.share),
         weather_(scenario_),
+        feeds_(scenario_, mesh_, options.share),
         swarm_(bots_setting(), scenario_.matches.concurrent * game_.players),
         around_{scenario_, await_mesh()},
-        examiner_(around_, *game_.game, options, tally_),
+        examiner_(around_, *game_.game, mesh_, options, tally_),
         inquest_(mesh_, backend_, doors_),
         matchmaker_({around_, backend_, doors_, swarm_, examiner_, tally_.totals}, game_.players) {}
 
   Tally run() {
     history::begin_history(options_.out, {game_.entry.path, game_.entry.options, game_.game->version()});
+    tally_.course.timed = {around_.timed.from + unix_offset(), around_.timed.until + unix_offset()};
     turn_until([&] { return net::now() >= around_.timed.from; });
     weather_.set({}, true);
+    for (const Fault& surge : scenario_.faults) {
+      turn_until([&] { return net::now() >= around_.timed.from + surge.at; });
+      matchmaker_.surge({.fault = &surge, .from = net::now()});
+    }
     turn_until([&] { return net::now() >= around_.timed.until; });
     weather_.set({}, false);
     wind_down();
@@ -108,7 +120,12 @@ class Part {
       net::sleep_until(net::now() + kTurn);
       doors_.poll({}, tally_);
     }
-    const Instant start = net::now() + scenario_.warmup;
+    const Instant asked = Instant{from_ms(1000 * options_.start_unix_s)} - unix_offset();
+    if (options_.start_unix_s > 0 && asked > net::now() + 1h)
+      throw std::runtime_error("--start-at is over an hour away");
+    if (options_.start_unix_s > 0 && asked + scenario_.warmup < net::now())
+      throw std::runtime_error("--start-at has passed, and the warm-up with it");
+    const Instant start = (options_.start_unix_s > 0 ? asked : net::now()) + scenario_.warmup;
     return {start, start + scenario_.duration};
   }
 
@@ -128,6 +145,7 @@ class Part {
     while (!done()) {
       const Instant now = net::now();
       doors_.poll(around_.timed, tally_);
+      feeds_.poll(around_.timed, tally_);
       backend_.poll();
       matchmaker_.poll(net::now());
       inquest_.follow(matchmaker_.created(), now);
@@ -154,6 +172,7 @@ class Part {
   Backend backend_;
   Doors doors_;
   Weather weather_;
+  Feeds feeds_;
   Swarm swarm_;
   Circumstances around_;
   Examiner examiner_;
@@ -166,8 +185,12 @@ class Part {
 
 Tally run_part(const Scenario& scenario, const PartOptions& options) {
   if (options.share.index >= options.share.count) throw std::runtime_error("--part must be less than --of");
-  if (!scenario.faults.empty()) {
-    throw std::runtime_error("a part cannot cause the scenario's [[faults]]: leave them to your launcher");
+  for (const Fault& fault : scenario.faults) {
+    if (fault.kind == Fault::Kind::kSurge && fault.target.kind == Target::Kind::kEveryRelay && !fault.length)
+      continue;
+    throw std::runtime_error(
+        "of [[faults]], a part can cause only a surge with no target or for_s: leave the others to your "
+        "launcher");
   }
   std::signal(SIGPIPE, SIG_IGN);
   allow_many_files();

@@ -13,6 +13,12 @@ struct nlohmann::adl_serializer<tw::Duration> {
 };
 
 template <>
+struct nlohmann::adl_serializer<tw::Instant> {
+  static void to_json(json& out, tw::Instant at) { out = at.time_since_epoch(); }
+  static void from_json(const json& in, tw::Instant& at) { at = tw::Instant{in.get<tw::Duration>()}; }
+};
+
+template <>
 struct nlohmann::adl_serializer<tw::lab::Distribution> {
   static void to_json(json& out, const tw::lab::Distribution& distribution) { out = distribution.counts(); }
   static void from_json(const json& in, tw::lab::Distribution& distribution) {
@@ -26,9 +32,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks,
                                                 trailing_frames)
 }  // namespace tw::check
 
-// Only what a part measures. The rest needs the relays' activity feeds and knowledge of the faults.
+// Only what a part measures. The rest needs knowledge of the faults.
 namespace tw::lab {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Share, part, whole)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, from, until)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery::Service, frames, player_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindFigures, sessions, on_tick, frames, in_match, up_bytes, down_bytes,
                                    metered, lead_ms, ack_extra_ms, confirm_extra_ms, rejoin_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, players, start_ms, regret_ms, regret_with_room_ms, match_time)
@@ -44,13 +52,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, results_saved, takeov
                                    worst_late_pct)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_unix_s, last_epoch, first_seats,
                                    last_seats, homes, answers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Changeover, match, epoch, at, first_authority, gap, verdict_gap, frame_gap)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TickCounts, due, late, own_late, gated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, dealings, ticks, service, remote)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
-                                   stalls_by_second, worst_stalls)
+                                   course, stalls_by_second, worst_stalls)
 
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);
@@ -93,6 +105,7 @@ void Tally::operator+=(const Tally& other) {
   figures += other.figures;
   totals += other.totals;
   bots += other.bots;
+  course += other.course;
   violations.insert(violations.end(), other.violations.begin(), other.violations.end());
   unsaved.insert(unsaved.end(), other.unsaved.begin(), other.unsaved.end());
   checked += other.checked;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lab/check/findings.h"
+#include "lab/fleet/course.h"
 #include "lab/fleet/pulse.h"
 #include "lab/mesh/carrier.h"
 #include "lab/report/report.h"
@@ -46,6 +47,7 @@ struct Tally {
   Figures figures;
   TrialTotals totals;
   CarrierFigures bots;
+  Course course;
   std::vector<api::Json> violations;
   check::Counts checked;
   check::Counts unchecked;

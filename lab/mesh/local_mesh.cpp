@@ -80,12 +80,12 @@ LocalMesh::LocalMesh(const Scenario& scenario, Venue venue, const fs::path& dir)
 
 void LocalMesh::add_relay(const Scenario& scenario, RelayNumber number) {
   const Venue::Host host = venue_.host(number);
-  const std::size_t ports = scenario.threads_per_relay + 1;
+  const std::size_t ports = scenario.relays[number].threads + 1U;
   RelayEntry& entry = file_.relays.emplace_back();
   entry.id = id_of(number);
   entry.name = scenario.relays[number].name;
   entry.site = scenario.site_name(scenario.relays[number].site);
-  entry.threads = static_cast<std::uint8_t>(scenario.threads_per_relay);
+  entry.threads = scenario.relays[number].threads;
   entry.cpus = host.cpus;
   entry.address = entry.bind = {host.ip.ip, host.ip.port != 0 ? host.ip.port : ports_.udp(ports)};
   entry.trunk_address = {venue_.lab_ip.ip, ports_.udp(ports)};

@@ -10,6 +10,7 @@
 #include "lab/shaping/shaper.h"
 #include "net/clock.h"
 #include "net/socket_port.h"
+#include "protocol/link.h"
 
 namespace tw::lab {
 
@@ -116,8 +117,20 @@ class TrunkProxy::Lane {
     }
   }
 
+  /// The process that announces a relay's death has no port of the relay's, and goes by its datagram's
+  /// header.
+  [[nodiscard]] std::optional<RelayNumber> sender_of(const net::Datagram& datagram) const {
+    if (const std::optional<RelayNumber> relay = finder_.at(datagram.from)) return relay;
+    Reader reader(datagram.bytes);
+    std::uint16_t id = 0;
+    reader.require(reader.read<DatagramType>() == DatagramType::kTrunk);
+    reader(Fixed<2>(id));
+    if (!reader.ok() || id == 0 || id > file_.relays.size()) return std::nullopt;
+    return id - 1U;
+  }
+
   void admit(std::size_t door, const net::Datagram& datagram) {
-    const std::optional<RelayNumber> sender = finder_.at(datagram.from);
+    const std::optional<RelayNumber> sender = sender_of(datagram);
     if (!sender) return;
     if (outlook_.timed) figures_.bytes += datagram.bytes.size();
     Trunk& trunk = trunks_[doors_[door].first_trunk + *sender];

@@ -18,10 +18,11 @@ constexpr std::size_t kFullReplyEvents = 1000;
 
 }  // namespace
 
-Watcher::Watcher(const Scenario& scenario, const MeshFile& file, RelayNumber relay, Mail& mail)
+Watcher::Watcher(const Scenario& scenario, const MeshFile& file, RelayNumber relay, Mail& mail, Reads reads)
     : scenario_(scenario),
       relay_(relay),
       mail_(mail),
+      reads_(reads),
       client_({.url = file.relays[relay].api_url(), .token = file.token}),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -36,7 +37,10 @@ void Watcher::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     try {
       read_activity();
-      read_status();
+      if (reads_ == Reads::kFeedAndStatus) read_status();
+      if (reads_ == Reads::kFeedOnly && missed_ > 0)
+        mail_.statuses.post(
+            {.relay = relay_, .at = net::now(), .activity_missed = std::exchange(missed_, 0)});
     } catch (const api::Json::exception& error) {
       return mail_.errors.post(std::string("a relay's reply is not as this lab expects: ") + error.what());
     }

@@ -28,7 +28,12 @@ class Watcher {
     }
   };
 
-  Watcher(const Scenario& scenario, const MeshFile& file, RelayNumber relay, Mail& mail);
+  /// A status lists every peer, which is costly in a large mesh. Without it, one is posted only to say that
+  /// lines of the feed were missed.
+  enum class Reads : std::uint8_t { kFeedAndStatus, kFeedOnly };
+
+  Watcher(const Scenario& scenario, const MeshFile& file, RelayNumber relay, Mail& mail,
+          Reads reads = Reads::kFeedAndStatus);
 
   /// Reads now, and not at the next period: for a relay that is about to end.
   void hurry();
@@ -44,6 +49,7 @@ class Watcher {
   const Scenario& scenario_;
   RelayNumber relay_;
   Mail& mail_;
+  Reads reads_;
   api::Client client_;
   std::string run_;
   std::uint64_t cursor_ = 0;

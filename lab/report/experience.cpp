@@ -9,6 +9,7 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
   InputSeq first_seq;
   std::size_t unconfirmed = 0;
   Tick head;
+  Epoch epoch;
   session.diary.read([&](Instant at, const history::Entry& entry) {
     const auto on_submit = [&](const history::Submitted& submitted) {
       if (inputs.empty()) first_seq = submitted.seq;
@@ -28,6 +29,8 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
       }
     };
     const auto on_frame = [&](const history::Provisional& frame) {
+      if (frame.epoch > epoch && !frames.empty()) new_epochs.emplace_back(frame.epoch, at);
+      epoch = std::max(epoch, frame.epoch);
       frames.push_back(at);
       if (frame.head > head) heads.push_back(at);
       head = std::max(head, frame.head);

@@ -65,6 +65,7 @@ void FailoverFigures::operator+=(const FailoverFigures& other) {
   frame_gaps += other.frame_gaps;
   handoff_frame_gaps += other.handoff_frame_gaps;
   recovery += other.recovery;
+  entry_gaps += other.entry_gaps;
   regroupings += other.regroupings;
   returned += other.returned;
   handoffs_per_match += other.handoffs_per_match;

@@ -85,6 +85,7 @@ struct FailoverFigures {
   Waits handoff_gaps;
   Waits handoff_verdict_gaps;
   Waits handoff_frame_gaps;
+  Waits entry_gaps;
   Waits regroupings;
   Distribution handoffs_per_match;
   Share outage_on_tick;

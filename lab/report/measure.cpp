@@ -49,7 +49,7 @@ class MatchMeter {
   void measure_placement() {
     const auto lag = [&](SiteNumber site) { return worst_round_trip(scenario_, record_.lineup, site); };
     const auto sites = story_.untouched_sites({record_.requested - kUntouchedFor, record_.live.from});
-    if (sites.empty()) return;
+    if (sites.empty() || record_.lineup.away) return;
     const SiteNumber best = std::ranges::min(sites, {}, lag);
     const double regret_ms = std::max(0.0, in_ms(lag(site_of(record_.readings[0].seats[0])) - lag(best)));
     figures_.regret_ms.add(regret_ms);
@@ -163,6 +163,10 @@ class MatchMeter {
       add_longest(failover.handoff_gaps, &Experience::gap, as_heard(handoff));
       add_longest(failover.handoff_verdict_gaps, &Experience::verdict_wait, as_heard(handoff));
       add_longest(failover.handoff_frame_gaps, &Experience::frame_wait, as_heard(handoff));
+    }
+    for (const Strike& strike : around_.strikes) {
+      if (story_.hits_entry(strike) && record_.live.contains(strike.from))
+        add_longest(failover.entry_gaps, &Experience::gap, as_heard({strike.from, strike.from}));
     }
     for (const auto& [from, until] : outages()) {
       const Interval around = as_heard({from, until});

@@ -7,8 +7,15 @@ constexpr double kFramesShareMin = 57.0 / 60;
 /// Over less than this, one frame more or less would decide.
 constexpr Duration kPlayerTimeMin = 1s;
 
-/// Empty while a fault that is to be undone still lasts.
-Interval aftermath(const Strike& strike, const Circumstances& around) {
+}  // namespace
+
+Recovery::Service Recovery::Service::of(const Experience& player, const Interval& interval) {
+  const auto frames_before = [&](Instant at) { return std::ranges::lower_bound(player.frames, at); };
+  return {static_cast<std::uint64_t>(frames_before(interval.until) - frames_before(interval.from)),
+          interval.length()};
+}
+
+Interval Recovery::aftermath(const Strike& strike, const Circumstances& around) {
   Interval after{strike.fault->length ? strike.until : strike.from, around.timed.until};
   for (const Strike& other : around.strikes) {
     if (other.from > after.from) after.until = std::min(after.until, other.from);
@@ -16,29 +23,21 @@ Interval aftermath(const Strike& strike, const Circumstances& around) {
   return after;
 }
 
-}  // namespace
-
 void Recovery::add(const Experience& player, const Story& story, const Circumstances& circumstances) {
-  const auto frames_before = [&](Instant at) { return std::ranges::lower_bound(player.frames, at); };
   for (std::size_t strike = 0; strike < circumstances.strikes.size(); ++strike) {
     const Interval after = aftermath(circumstances.strikes[strike], circumstances);
     const Interval played = after.within(player.in_match);
     if (played.length() == 0s) continue;
     for (std::int64_t nth = (played.from - after.from) / 1s; after.from + nth * 1s < played.until; ++nth) {
       const Interval second = played.within({after.from + nth * 1s, after.from + (nth + 1) * 1s});
-      Service& service =
-          seconds[{strike, nth, story.seating_at(second.from + second.length() / 2).authority}];
-      service.frames += static_cast<std::uint64_t>(frames_before(second.until) - frames_before(second.from));
-      service.player_time += second.length();
+      const RelayNumber authority = story.seating_at(second.from + second.length() / 2).authority;
+      seconds[{strike, nth, authority}] += Service::of(player, second);
     }
   }
 }
 
 void Recovery::operator+=(const Recovery& other) {
-  for (const auto& [key, service] : other.seconds) {
-    seconds[key].frames += service.frames;
-    seconds[key].player_time += service.player_time;
-  }
+  for (const auto& [key, service] : other.seconds) seconds[key] += service;
 }
 
 Duration Recovery::time_after(std::size_t strike, const Circumstances& circumstances) const {

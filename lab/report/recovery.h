@@ -16,9 +16,17 @@ struct Recovery {
   struct Service {
     std::uint64_t frames = 0;
     Duration player_time{};
+
+    static Service of(const Experience& player, const Interval& interval);
+    void operator+=(const Service& other) {
+      *this = {frames + other.frames, player_time + other.player_time};
+    }
   };
 
   std::map<Key, Service> seconds;
+
+  /// The time that counts after a fault. It is empty while one that is to be undone still lasts.
+  static Interval aftermath(const Strike& strike, const Circumstances& around);
 
   void add(const Experience& player, const Story& story, const Circumstances& circumstances);
   void operator+=(const Recovery& other);

@@ -86,6 +86,7 @@ Json failover_json(const Circumstances& circumstances, const FailoverFigures& fa
           {"handoff_gap_ms", to_json(failover.handoff_gaps.ms)},
           {"handoff_verdict_gap_ms", to_json(failover.handoff_verdict_gaps.ms)},
           {"handoff_frame_gap_ms", to_json(failover.handoff_frame_gaps.ms)},
+          {"entry_gap_ms", to_json(failover.entry_gaps.ms)},
           {"recovery_ms", to_json(recovery_ms)},
           {"handoffs_per_match", to_json(failover.handoffs_per_match)},
           {"outage_on_tick_pct", failover.outage_on_tick.pct(100)},

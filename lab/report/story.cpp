@@ -131,7 +131,8 @@ std::vector<SiteNumber> Story::untouched_sites(const Interval& interval) const {
   for (const Strike& strike : around_.strikes) {
     if (!strike.overlaps(interval.from, interval.until)) continue;
     for (RelayNumber relay = 0; relay < around_.scenario.relays.size(); ++relay) {
-      if (strike.touches(relay)) touched[around_.scenario.relays[relay].site] = true;
+      if (strike.touches(relay) && !around_.scenario.relays[relay].entry)
+        touched[around_.scenario.relays[relay].site] = true;
     }
   }
   std::vector<SiteNumber> sites;
@@ -141,9 +142,20 @@ std::vector<SiteNumber> Story::untouched_sites(const Interval& interval) const {
   return sites;
 }
 
+bool Story::hits_entry(const Strike& strike) const {
+  const Scenario& scenario = around_.scenario;
+  return std::ranges::any_of(strike.targets, [&](RelayNumber relay) {
+    const auto enters_there = [&](const Entrant& player) {
+      return entry_site(scenario, player) == scenario.relays[relay].site;
+    };
+    return scenario.relays[relay].entry && strike.touches(relay) &&
+           std::ranges::any_of(record_.lineup.players, enters_there);
+  });
+}
+
 /// A fault of the trunks between two places concerns a match only if it has a seat at each.
 bool Story::concerns(const Strike& strike, const Interval& interval) const {
-  if (std::ranges::count(record_.own_faults, strike.fault) > 0) return true;
+  if (std::ranges::count(record_.own_faults, strike.fault) > 0 || hits_entry(strike)) return true;
   return std::ranges::any_of(seatings_, [&](const Seating& seating) {
     if (seating.during.within(interval).length() == 0s) return false;
     const auto is_target = [&](RelayNumber relay) { return strike.touches(relay) && strike.aims_at(relay); };
@@ -201,7 +213,7 @@ bool Story::must_resume(const Strike& strike) const {
 bool Story::trunks_queued() const {
   const auto in_play = [&](const Interval& time) { return record_.live.within(time).length() > 0s; };
   const auto has_rate = [](const Link& link) { return link.bottleneck(Direction::kAcross).limits(); };
-  return has_rate(around_.scenario.backbone) ||
+  return around_.scenario.has_entries() || has_rate(around_.scenario.backbone) ||
          std::ranges::any_of(around_.strikes,
                              [&](const Strike& strike) {
                                return has_rate(strike.fault->link) && in_play({strike.from, strike.until});

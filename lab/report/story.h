@@ -34,6 +34,8 @@ class Story {
   [[nodiscard]] const std::vector<Interval>& handoffs() const { return handoffs_; }
   /// When the authority was killed, paused or isolated.
   [[nodiscard]] std::vector<Instant> blows() const;
+  /// Whether it touches an entry relay at a site where one of the players comes in.
+  [[nodiscard]] bool hits_entry(const Strike& strike) const;
   /// From the loss of a seat until the group was whole, where a site was free.
   [[nodiscard]] std::vector<Interval> regroupings() const;
 

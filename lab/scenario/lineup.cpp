@@ -41,12 +41,22 @@ Lineup draw_lineup(const Scenario& scenario, std::size_t player_count, std::uint
     player.city = dice.pick(lobby.cities, &Lobby::Home::weight).city;
     player.seed = dice.next();
   }
+  lineup.away = dice.chance(scenario.matches.away_share);
   return lineup;
 }
 
 Duration base_round_trip(const Scenario& scenario, const Entrant& player, SiteNumber site) {
   return scenario.geography.round_trip(player.city, scenario.sites[site]) +
          player.kind->links.front().base_round_trip();
+}
+
+SiteNumber entry_site(const Scenario& scenario, const Entrant& player) {
+  return std::ranges::min_element(scenario.relays, {},
+                                  [&](const RelayPlan& relay) {
+                                    return std::pair(!relay.entry,
+                                                     base_round_trip(scenario, player, relay.site));
+                                  })
+      ->site;
 }
 
 Duration worst_round_trip(const Scenario& scenario, const Lineup& lineup, SiteNumber site) {

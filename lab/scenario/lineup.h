@@ -15,6 +15,7 @@ struct Lineup {
   std::uint64_t seed = 0;  ///< The game's.
   Duration length{};
   std::vector<Entrant> players;
+  bool away = false;  ///< See MatchPlan::away_share.
 };
 
 /// How many players each match has. Throws ConfigError if the game cannot take those that are asked for.
@@ -25,6 +26,8 @@ Lineup draw_lineup(const Scenario& scenario, std::size_t player_count, std::uint
 
 /// The table's round trip, plus what the player's first link adds.
 Duration base_round_trip(const Scenario& scenario, const Entrant& player, SiteNumber site);
+/// The nearest site with an entry relay. The scenario must have one.
+SiteNumber entry_site(const Scenario& scenario, const Entrant& player);
 Duration worst_round_trip(const Scenario& scenario, const Lineup& lineup, SiteNumber site);
 
 }  // namespace tw::lab

@@ -25,6 +25,8 @@ struct DurationRange {
 struct RelayPlan {
   std::string name;
   SiteNumber site = 0;
+  bool entry = false;
+  std::uint8_t threads = 1;
 };
 
 struct MatchPlan {
@@ -32,8 +34,10 @@ struct MatchPlan {
   DurationRange length{30s, 60s};
   std::optional<SiteNumber> pin;
   bool record = false;
-  std::string preferred_relay;  ///< Set by a part that runs beside one.
-  std::filesystem::path game;   ///< Empty for Skyline Brawl.
+  std::string preferred_relay;  ///< This and the next two are set by a part: see fleet::PartOptions.
+  std::string entry_relay;
+  double away_share = 0;
+  std::filesystem::path game;  ///< Empty for Skyline Brawl.
   std::string game_options;
   std::optional<std::string> setup;
   std::size_t players = 0;  ///< 0 for as many as the game takes.
@@ -123,7 +127,7 @@ struct Scenario {
   Duration warmup{};
 
   std::vector<City> sites;
-  std::vector<RelayPlan> relays;
+  std::vector<RelayPlan> relays;  ///< Site by site, and then likewise the entry relays.
   std::size_t threads_per_relay = 1;
   std::size_t seats = 3;
   Link backbone;
@@ -138,6 +142,7 @@ struct Scenario {
   [[nodiscard]] const std::string& site_name(SiteNumber site) const { return geography.name(sites[site]); }
   [[nodiscard]] City city_of(RelayNumber relay) const { return sites[relays[relay].site]; }
   [[nodiscard]] std::optional<RelayNumber> find_relay(std::string_view name) const;
+  [[nodiscard]] bool has_entries() const { return relays.back().entry; }
   [[nodiscard]] std::vector<RelayNumber> relays_at(SiteNumber site) const;
 };
 

@@ -129,8 +129,8 @@ class ScenarioReader {
   }
 
   void read_mesh(const TomlTable& mesh) {
-    mesh.allow_only(
-        {"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "line", "seats"});
+    mesh.allow_only({"sites", "relays_per_site", "threads_per_relay", "extra_relays", "backbone", "line",
+                     "seats", "entry_relays_per_site", "extra_entry_relays", "threads_per_entry_relay"});
     for (const std::string& name : mesh.texts("sites")) {
       const City place = city(mesh, "sites", name);
       if (std::ranges::count(scenario_.sites, place) > 0) mesh.fail("sites", "names " + name + " twice");
@@ -138,19 +138,17 @@ class ScenarioReader {
     }
     if (scenario_.sites.empty()) mesh.fail("sites", "must name at least one city");
 
-    std::vector counts(scenario_.sites.size(), mesh.integer("relays_per_site", 1, kRelaysMax, 1));
-    const TomlTable extra = mesh.table("extra_relays");
-    for (const std::string& name : extra.keys())
-      counts[site(extra, name, name)] += extra.integer(name, 0, kRelaysMax);
-    for (SiteNumber number = 0; number < counts.size(); ++number) {
-      for (std::int64_t nth = 1; nth <= counts[number]; ++nth) {
-        scenario_.relays.push_back({fmt::format("{}-{}", scenario_.site_name(number), nth), number});
-      }
-    }
+    scenario_.threads_per_relay = mesh.integer("threads_per_relay", 1, kRelayThreadsMax, 1);
+    const auto threads = static_cast<std::int64_t>(scenario_.threads_per_relay);
+    add_relays(mesh.integer("relays_per_site", 1, kRelaysMax, 1), mesh.table("extra_relays"),
+               {.threads = static_cast<std::uint8_t>(threads)});
+    add_relays(mesh.integer("entry_relays_per_site", 0, kRelaysMax, 0), mesh.table("extra_entry_relays"),
+               {.entry = true,
+                .threads = static_cast<std::uint8_t>(
+                    mesh.integer("threads_per_entry_relay", 1, kRelayThreadsMax, threads))});
     if (scenario_.relays.size() > kRelaysMax)
       mesh.fail("sites", fmt::format("have over {} relays", kRelaysMax));
 
-    scenario_.threads_per_relay = mesh.integer("threads_per_relay", 1, kRelayThreadsMax, 1);
     scenario_.seats = mesh.integer("seats", 3, 5, 3);
     if (scenario_.seats == 4) mesh.fail("seats", "must be 3 or 5");
     scenario_.backbone = read_link(mesh.table("backbone"));
@@ -159,6 +157,18 @@ class ScenarioReader {
       line.allow_only({"mbit_s", "buffer_ms"});
       scenario_.line.bit_s = 1e6 * read_mbit_s(line);
       if (line.has("buffer_ms")) scenario_.line.buffer = milliseconds(line, "buffer_ms");
+    }
+  }
+
+  void add_relays(std::int64_t per_site, const TomlTable& extra, RelayPlan plan) {
+    std::vector counts(scenario_.sites.size(), per_site);
+    for (const std::string& name : extra.keys())
+      counts[site(extra, name, name)] += extra.integer(name, 0, kRelaysMax);
+    for (plan.site = 0; plan.site < counts.size(); ++plan.site) {
+      for (std::int64_t nth = 1; nth <= counts[plan.site]; ++nth) {
+        plan.name = fmt::format("{}-{}{}", scenario_.site_name(plan.site), plan.entry ? "entry-" : "", nth);
+        scenario_.relays.push_back(plan);
+      }
     }
   }
 

@@ -16,6 +16,22 @@ EndReason parse_reason(const std::string& name) {
   throw std::runtime_error("a result has the unknown reason " + name);
 }
 
+/// A match that is to be away from a relay goes to the next of its site, or if it is alone there to another
+/// site.
+void steer(const Scenario& scenario, RelayNumber beside, bool away, api::Json& request) {
+  const SiteNumber home = scenario.relays[beside].site;
+  std::vector<RelayNumber> mates = scenario.relays_at(home);
+  std::erase_if(mates, [&](RelayNumber relay) { return scenario.relays[relay].entry; });
+  if (!away || mates.size() > 1) {
+    const auto place = static_cast<std::size_t>(std::ranges::find(mates, beside) - mates.begin());
+    request["prefer"] = scenario.relays[mates[(place + (away ? 1 : 0)) % mates.size()]].name;
+    return;
+  }
+  for (SiteNumber site = 0; site < scenario.sites.size(); ++site) {
+    if (site != home) request["sites"].push_back(scenario.site_name(site));
+  }
+}
+
 }  // namespace
 
 bool ends_by_itself(const Scenario& scenario) {
@@ -42,7 +58,8 @@ api::Json creation_request(const Scenario& scenario, const MatchRecord& record) 
                     {"seed", record.setup.seed},
                     {"setup", text_of(record.setup.blob)}};
   if (scenario.matches.pin) request["pin"] = scenario.site_name(*scenario.matches.pin);
-  if (!scenario.matches.preferred_relay.empty()) request["prefer"] = scenario.matches.preferred_relay;
+  if (const auto beside = scenario.find_relay(scenario.matches.preferred_relay))
+    steer(scenario, *beside, record.lineup.away, request);
   if (scenario.matches.record) request["record"] = true;
   api::Json& players = request["players"];
   for (const Entrant& player : record.lineup.players) {
@@ -54,6 +71,9 @@ api::Json creation_request(const Scenario& scenario, const MatchRecord& record) 
     players.push_back({{"name", fmt::format("{}-{}", player.kind->name, players.size())},
                        {"team", record.setup.players[players.size()].team},
                        {"rtt_ms", std::move(round_trips)}});
+    if (!scenario.has_entries()) continue;
+    const std::string& named = scenario.matches.entry_relay;
+    players.back()["entries"] = {named.empty() ? scenario.site_name(entry_site(scenario, player)) : named};
   }
   return request;
 }

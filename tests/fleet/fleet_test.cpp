@@ -98,10 +98,13 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   auto first = std::async(std::launch::async, [&] { return run_part(scenario, part(0)); });
   auto second = std::async(std::launch::async, [&] { return run_part(scenario, part(1)); });
   net::sleep_until(net::now() + 4s);
+  std::ofstream(dir / "faults.csv") << fmt::format("kind,target,unix_s\nkill,london,{:.3f}\n",
+                                                   in_seconds(net::now().time_since_epoch() + unix_offset()));
   relays.front().kill();
   const std::uint64_t created = first.get().totals.created + second.get().totals.created;
 
-  const api::Json report = merge(scenario, {dir / "0/part.json", dir / "1/part.json"}, dir, std::cout);
+  const api::Json report =
+      merge(scenario, {dir / "0/part.json", dir / "1/part.json"}, dir / "faults.csv", dir, std::cout);
   EXPECT_THAT(report.at("violations"), IsEmpty());
   EXPECT_THAT(report.at("unsaved"), IsEmpty());
   EXPECT_GE(created, 5);
@@ -111,6 +114,9 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   EXPECT_GT(report.at("cost").at("cpu_seconds"), 0);
   EXPECT_GE(report.at("relays").at("paris-1").at("most_led"), 2);
   EXPECT_GT(report.at("seconds").at(0).at("ticks"), 0);
+  EXPECT_GT(report.at("frames").at("ticks"), 0);
+  EXPECT_EQ(report.at("faults").at(0).at("relays").at(0), "london-1");
+  EXPECT_EQ(report.at("placement").at("remote_players_pct"), 0);
   EXPECT_GT(fs::file_size(dir / "report.html"), 0);
   const auto kept = [&](const char* history) {
     return std::distance(fs::directory_iterator(dir / history), {}) - 1;
@@ -137,7 +143,7 @@ TEST_F(FleetTest, AMatchThatIsNeverSavedIsDescribed) {
   for (std::size_t relay = 1; relay < relays.size(); ++relay) relays[relay].kill();
   const Tally tally = only.get();
 
-  const api::Json unsaved = merge(scenario, {dir / "0/part.json"}, dir, std::cout).at("unsaved");
+  const api::Json unsaved = merge(scenario, {dir / "0/part.json"}, {}, dir, std::cout).at("unsaved");
   ASSERT_GE(unsaved.size(), 1);
   EXPECT_EQ(unsaved.size(), tally.totals.created - tally.totals.saved);
   const api::Json& first = unsaved.at(0);
@@ -193,11 +199,40 @@ TEST_F(FleetTest, MergingKeepsViolationsAndStallsAndNamesAMissingPart) {
   tally.add(Stall{.ms = 1500, .unix_s = 10.9});
   tally.add(check::Findings{.violations = {{.evidence = "twice"}}});
 
-  const api::Json report = merge(scenario, {first, save(tally)}, dir, std::cout);
+  const api::Json report = merge(scenario, {first, save(tally)}, {}, dir, std::cout);
   EXPECT_EQ(report.at("violations").at(0).at("evidence"), "twice");
   EXPECT_EQ(report.at("stalls").at("worst").at(0).at("ms"), 1500);
   EXPECT_EQ(report.at("stalls").at("by_second").at(0).at("matches"), 3);
   EXPECT_THAT(report.at("missed"), Contains("1 of 3 parts are missing"));
+}
+
+TEST_F(FleetTest, TheLaunchersFaultsTellWhatWasProvoked) {
+  constexpr Instant kStart{1'800'000'000s};
+  const std::string first = to_string(MatchId{{1}});
+  const std::string second = to_string(MatchId{{2}});
+  Tally tally{.seed = 3, .part_count = 1, .parts = {0}, .totals = {.tick_rate = 60}};
+  Course& course = tally.course;
+  course.timed = {kStart, kStart + 20s};
+  course.successions = {
+      {first, 2, kStart + 5200ms, 0}, {second, 2, kStart + 5200ms, 1}, {first, 3, kStart + 9s, 2, true}};
+  course.changeovers = {{first, 2, kStart + 5220ms, 0, 230ms}, {first, 3, kStart + 9s, 0, 40ms}};
+  course.ticks = {{{0, period_of(kStart + 5500ms)}, {100, 50, 50}},
+                  {{1, period_of(kStart + 5500ms)}, {100, 2, 1}}};
+  course.service = {{{0, period_of(kStart + 10s)}, {100, 2s}}, {{0, period_of(kStart + 12s)}, {120, 2s}}};
+  course.remote = {1, 4};
+  const auto merged = [&](const char* unix_s) {
+    std::ofstream(dir / "faults.csv") << "kind,target,unix_s,for_s\npause,london-1," << unix_s << ",2\n";
+    return merge(scenario, {save(tally)}, dir / "faults.csv", dir, std::cout).flatten();
+  };
+  api::Json report = merged("1800000005");
+  EXPECT_EQ(report["/failover/takeovers"], 2);
+  EXPECT_EQ(report["/failover/unprovoked"], 1);
+  EXPECT_EQ(report["/failover/gap_ms/max"], 230);
+  EXPECT_EQ(report["/failover/handoff_gap_ms/max"], 40);
+  EXPECT_EQ(report["/failover/recovery_ms/max"], 3000);
+  EXPECT_EQ(report["/frames/own_late_pct"], 1);
+  EXPECT_EQ(report["/placement/remote_players_pct"], 25);
+  EXPECT_THAT([&] { merged("5"); }, ThrowsMessage<std::runtime_error>(HasSubstr("were timed from")));
 }
 
 TEST_F(FleetTest, MergingRefusesWhatDoesNotBelong) {
@@ -205,7 +240,7 @@ TEST_F(FleetTest, MergingRefusesWhatDoesNotBelong) {
   const auto refuses = [&](const fs::path& other, const char* cause) {
     EXPECT_THAT(
         [&] {
-          merge(scenario, {part, other}, dir, std::cout);
+          merge(scenario, {part, other}, {}, dir, std::cout);
         },
         ThrowsMessage<std::runtime_error>(HasSubstr(cause)));
   };
@@ -221,7 +256,7 @@ TEST_F(FleetTest, AResultThatChangesOrVanishesIsAViolation) {
   const Circumstances around{scenario};
   const PartOptions options = part(0);
   Tally tally;
-  Examiner examiner(around, *game.game, options, tally);
+  Examiner examiner(around, *game.game, {}, options, tally);
   const Answer saved{.final_tick = {9}, .outcome = "1"};
   examiner.remember({}, {saved});
 

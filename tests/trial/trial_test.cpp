@@ -126,6 +126,22 @@ faults = [
   EXPECT_LT(report["players"]["late"]["lead_ms"]["p50"], 0);
 }
 
+TEST_F(TrialTest, NarrowLinesAndACrashKeepThePromises) {
+  const api::Json report = trial(R"(seed = 4
+duration_s = 5
+warmup_s = 1
+mesh = { sites = ["london", "amsterdam", "paris", "frankfurt"], line = { mbit_s = 10, buffer_ms = 30 } }
+matches = { concurrent = 2, length_s = [30, 30], players = 4, pin = "london" }
+players = [{ name = "wired", link = { up_kbit_s = 256, down_kbit_s = 1000, buffer_kb = 16, mtu = 1280 } }]
+faults = [
+  { at_s = 0.5, kind = "throttle", target = "london", mbit_s = 0.05, for_s = 1 },
+  { at_s = 3, kind = "crash", target = "busiest", for_s = 0.5, disk = "empty" },
+])");
+  EXPECT_GT(report["relays"]["london-1"]["line"]["out"]["dropped"], 0);
+  EXPECT_GT(report["relays"]["london-1"]["line"]["in"]["dropped"], 0);
+  EXPECT_GE(report["failover"]["takeovers"], 1);
+}
+
 TEST_F(TrialTest, CommandsReachTheGameOnceAndInOrderThroughRestartsAndATakeover) {
   const api::Json report = trial(R"(seed = 3
 duration_s = 4

@@ -1,0 +1,140 @@
+#include "lab/fleet/course.h"
+
+#include "crypto/keys.h"
+#include "net/clock.h"
+
+namespace tw::lab::fleet {
+namespace {
+
+constexpr Duration kAftermath = 2s;
+constexpr Duration kLeftOut = 1s;
+constexpr Duration kClocksDiffer = 100ms;
+
+Instant start_of(std::int64_t period) {
+  return Instant{period * kPeriodLength};
+}
+
+void operator+=(TickCounts& sum, const TickCounts& other) {
+  sum = {sum.due + other.due, sum.late + other.late, sum.own_late + other.own_late, sum.gated + other.gated};
+}
+
+bool follows(const Strike& strike, Instant at) {
+  return strike.overlaps(at - kAftermath, at + kClocksDiffer);
+}
+
+}  // namespace
+
+Duration unix_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - net::now().time_since_epoch();
+}
+
+void Course::add(const Activity& event, Instant unix_time, std::uint32_t own_late) {
+  using enum Activity::Kind;
+  const Period period{event.relay, period_of(unix_time)};
+  if (event.kind == kTally) ticks[period] += {event.ticks, event.late_ticks, own_late, event.gated_ticks};
+  if (event.other && (event.kind == kTookOver || event.kind == kSeatLost))
+    dealings.emplace(period, *event.other);
+  if (event.kind != kTookOver && event.kind != kInherited) return;
+  successions.push_back({to_string(event.match), event.epoch.value, unix_time,
+                         event.other.value_or(event.relay), event.kind == kInherited});
+}
+
+void Course::add(const MatchRecord& record, std::span<const Experience> wired, const Interval& own_timed,
+                 Duration offset) {
+  const RelayNumber first_authority = record.readings.at(0).seats.at(0);
+  std::map<Epoch, Changeover> changes;
+  for (const Experience& player : wired) {
+    for (const auto& [epoch, at] : player.new_epochs) {
+      if (!own_timed.contains(at)) continue;
+      const Changeover first{to_string(record.match), epoch.value, at + offset, first_authority};
+      Changeover& change = changes.try_emplace(epoch, first).first->second;
+      const Interval around{at - 1ns, at};
+      change.gap = std::max(change.gap, player.gap(around).length());
+      change.verdict_gap = std::max(change.verdict_gap, player.verdict_wait(around).length());
+      change.frame_gap = std::max(change.frame_gap, player.frame_wait(around).length());
+    }
+    const Interval played = player.in_match.within(own_timed);
+    if (played.length() == 0s) continue;
+    for (std::int64_t period = period_of(played.from + offset); start_of(period) - offset < played.until;
+         ++period)
+      service[{first_authority, period}] += Recovery::Service::of(
+          player, played.within({start_of(period) - offset, start_of(period + 1) - offset}));
+  }
+  for (auto& [epoch, change] : changes) changeovers.push_back(std::move(change));
+}
+
+void Course::operator+=(const Course& other) {
+  timed = {std::min(timed.from, other.timed.from), std::max(timed.until, other.timed.until)};
+  std::ranges::copy(other.successions, std::back_inserter(successions));
+  std::ranges::copy(other.changeovers, std::back_inserter(changeovers));
+  dealings.insert(other.dealings.begin(), other.dealings.end());
+  for (const auto& [period, counts] : other.ticks) ticks[period] += counts;
+  for (const auto& [period, served] : other.service) service[period] += served;
+  remote += other.remote;
+}
+
+void Course::judge(const Circumstances& around, Figures& figures) const {
+  judge_frames(around, figures);
+  judge_successions(around, figures.failover);
+  judge_recovery(around, figures.failover.recovery);
+}
+
+/// The second after a fault begins or ends is left out for the relays that it struck, and for those that lost
+/// a seat or took a match by it.
+void Course::judge_frames(const Circumstances& around, Figures& figures) const {
+  std::set<Period> left_out;
+  for (const Strike& strike : around.strikes) {
+    std::set<RelayNumber> concerned(strike.targets.begin(), strike.targets.end());
+    for (const auto& [period, other] : dealings) {
+      if (strike.touches(other) && follows(strike, start_of(period.second + 1)))
+        concerned.insert(period.first);
+    }
+    for (const Instant at : {strike.from, strike.until}) {
+      if (at == kNever) continue;
+      for (std::int64_t period = period_of(at); start_of(period) < at + kLeftOut; ++period) {
+        for (const RelayNumber relay : concerned) left_out.emplace(relay, period);
+      }
+    }
+  }
+  for (const auto& [period, counts] : ticks) {
+    if (left_out.contains(period)) continue;
+    const std::uint64_t free = counts.due - std::min(counts.gated, counts.due);
+    const Share on_time{free - std::min(counts.late, free), free};
+    figures.frames[period.first] += {on_time, on_time, {counts.gated, counts.due}, {counts.own_late, free}};
+  }
+}
+
+void Course::judge_successions(const Circumstances& around, FailoverFigures& failover) const {
+  std::set<std::pair<std::string_view, std::uint32_t>> handoffs;
+  for (const Succession& succession : successions) {
+    if (succession.handoff) handoffs.emplace(succession.match, succession.epoch);
+    ++(succession.handoff ? failover.handoffs : failover.takeovers);
+    const auto provoked = [&](const Strike& strike) {
+      return strike.touches(succession.predecessor) && strike.fault->kind != Fault::Kind::kThrottle &&
+             follows(strike, succession.at);
+    };
+    if (!succession.handoff && std::ranges::none_of(around.strikes, provoked)) ++failover.unprovoked;
+  }
+  for (const Changeover& change : changeovers) {
+    const bool handoff = handoffs.contains({change.match, change.epoch});
+    const auto note = [&](Waits& waits, Duration wait) {
+      waits.add(
+          {in_ms(wait), parse_match_id(change.match).value_or(MatchId{}), change.at, change.first_authority});
+    };
+    note(handoff ? failover.handoff_gaps : failover.gaps, change.gap);
+    note(handoff ? failover.handoff_verdict_gaps : failover.verdict_gaps, change.verdict_gap);
+    note(handoff ? failover.handoff_frame_gaps : failover.frame_gaps, change.frame_gap);
+  }
+}
+
+void Course::judge_recovery(const Circumstances& around, Recovery& recovery) const {
+  for (std::size_t strike = 0; strike < around.strikes.size(); ++strike) {
+    const Interval after = Recovery::aftermath(around.strikes[strike], around);
+    for (const auto& [period, served] : service) {
+      const Instant at = start_of(period.second);
+      if (after.contains(at)) recovery.seconds[{strike, (at - after.from) / 1s, period.first}] += served;
+    }
+  }
+}
+
+}  // namespace tw::lab::fleet

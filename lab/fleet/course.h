@@ -1,0 +1,76 @@
+// How a trial across machines went over time. A part knows nothing of the launcher's faults, so it keeps what
+// lets the merge judge by them. Times are Unix times, and the machines' clocks must agree to a tenth of a
+// second.
+#pragma once
+
+#include <set>
+
+#include "lab/report/figures.h"
+
+namespace tw::lab::fleet {
+
+/// A quarter of a second of Unix time, at one relay.
+using Period = std::pair<RelayNumber, std::int64_t>;
+inline constexpr Duration kPeriodLength = 250ms;
+
+constexpr std::int64_t period_of(Instant unix_time) {
+  return unix_time.time_since_epoch() / kPeriodLength;
+}
+
+/// What to add to this machine's Instants to make them Unix times.
+Duration unix_offset();
+
+/// A relay's word that it has begun to lead a match.
+struct Succession {
+  std::string match;
+  std::uint32_t epoch = 0;
+  Instant at;
+  RelayNumber predecessor = 0;
+  bool handoff = false;
+};
+
+/// The longest waits of a match's wired players when its frames came with a new epoch.
+struct Changeover {
+  std::string match;
+  std::uint32_t epoch = 0;
+  Instant at;
+  RelayNumber first_authority = 0;
+  Duration gap{};
+  Duration verdict_gap{};
+  Duration frame_gap{};
+};
+
+struct TickCounts {
+  std::uint64_t due = 0;
+  std::uint64_t late = 0;
+  std::uint64_t own_late = 0;
+  std::uint64_t gated = 0;
+};
+
+struct Course {
+  Interval timed{kNever, kLongAgo};  ///< From the first part's start to the last one's end.
+  std::vector<Succession> successions;
+  std::vector<Changeover> changeovers;
+  /// A relay, and another whose seat or match it lost or took then.
+  std::set<std::pair<Period, RelayNumber>> dealings;
+  std::map<Period, TickCounts> ticks;
+  /// By the relay that led the match first, so that a failed relay's matches are still counted together.
+  std::map<Period, Recovery::Service> service;
+  Share remote;  ///< Of players' time in milliseconds, that in matches first led from another machine.
+
+  /// A line of a relay's feed, and when it happened.
+  void add(const Activity& event, Instant unix_time, std::uint32_t own_late);
+  void add(const MatchRecord& record, std::span<const Experience> wired, const Interval& own_timed,
+           Duration offset);
+  void operator+=(const Course& other);
+
+  /// Sets the figures for frames and failover. `around` has the launcher's faults, in Unix time.
+  void judge(const Circumstances& around, Figures& figures) const;
+
+ private:
+  void judge_frames(const Circumstances& around, Figures& figures) const;
+  void judge_successions(const Circumstances& around, FailoverFigures& failover) const;
+  void judge_recovery(const Circumstances& around, Recovery& recovery) const;
+};
+
+}  // namespace tw::lab::fleet

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/fleet/fleet.h"
+#include "lab/mesh/stall_meter.h"
+#include "lab/mesh/watcher.h"
+
+namespace tw::lab::fleet {
+
+/// Reads the activity feeds of the relays that a part meters.
+class Feeds {
+ public:
+  Feeds(const Scenario& scenario, const MeshFile& mesh, PartShare share);
+
+  /// Adds what happened within `timed` to the tally.
+  void poll(const Interval& timed, Tally& tally);
+
+ private:
+  const MeshFile& mesh_;
+  Duration unix_offset_ = unix_offset();
+  std::set<RelayNumber> local_;
+  /// By relay on another machine: how far our clock is ahead of its, at the most.
+  std::map<RelayNumber, Duration> lags_;
+  std::optional<StallMeter> stall_meter_;
+  Watcher::Mail mail_;
+  std::deque<Watcher> watchers_;
+};
+
+/// Whether the address is one of this machine's.
+bool is_local(const Address& address);
+
+}  // namespace tw::lab::fleet
