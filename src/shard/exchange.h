@@ -73,6 +73,11 @@ struct Sighting {
 /// Hand off every match, give up every seat, and take no more.
 struct Drain {};
 
+/// Try for a moment whether the relay's link carries so much more from this shard. Its Load tells.
+struct ProbeLink {
+  double extra_bytes_per_s = 0;
+};
+
 /// Answered by report::Details.
 struct Describe {
   std::uint64_t request = 0;
@@ -207,6 +212,11 @@ struct Load {
   double link_share = 0;
   std::uint64_t link_limit_bytes_per_s = 0;  ///< That part, with IP and UDP headers. 0 while none is known.
   Duration link_queueing{};                  ///< The delay that all its paths have in common just now.
+  /// For probes: its demand or all that it sends, whichever is more; the most that its part of the link is
+  /// known to carry; and whether that is known to be all.
+  std::uint64_t link_use_bytes_per_s = 0;
+  std::uint64_t link_proven_bytes_per_s = 0;
+  bool link_limit_found = false;
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.

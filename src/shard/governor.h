@@ -28,6 +28,8 @@ class Governor {
   /// Reviews the load and reports it, once each report::kLoadPeriod.
   void account(const Turn& turn, Instant now);
 
+  void probe_link(const order::ProbeLink& /*order*/) {}
+
   /// A clock for a new match. Light loads share few beats, which makes for fuller trunk datagrams, and
   /// heavy ones spread over all.
   [[nodiscard]] MatchClock clock_for_new_match(std::int64_t tick_rate, Instant now);
