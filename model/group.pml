@@ -1,6 +1,7 @@
-/* Replication, the fence, the lease and elections. */
+/* Replication, the fence, support, succession and changes of seats. */
 
-/* An authority that steps down releases its lease, and never publishes in that epoch again. */
+/* An authority that steps down releases its lease, and never publishes in that epoch again. A notice of its
+ * death says the same. Either stays on the network for good, so it may be late, repeated or lost. */
 inline step_down(s) {
   if
   :: seats[s].role == AUTHORITY ->
@@ -8,7 +9,6 @@ inline step_down(s) {
     own_office(s).over = true;
     own_office(s).committed = 0;
     own_office(s).granted = 0;
-    own_office(s).waived = 0;
     for (i : 0 .. SEATS - 1) { own_office(s).acked[i] = 0 }
   :: else
   fi;
@@ -16,45 +16,45 @@ inline step_down(s) {
   seats[s].votes = 0
 }
 
+/* A seat that enters an epoch ends the term of support that it had pledged, so no pulse renews it. */
+#ifdef EPOCH_KEEPS_TERM
+#define withdraw(s, e) skip
+#else
+#define withdraw(s, e) seats[s].pledged = (seats[s].epoch == (e) -> seats[s].pledged : 0)
+#endif
+
 #define enter_epoch(s, e) \
   step_down(s); \
+  withdraw(s, e); \
   seats[s].voted = seats[s].voted && seats[s].epoch == (e); \
   seats[s].epoch = (e)
 
-/* An authority in doubt gives up the leases of all its records so far, and stays in office. */
-inline waive(s) {
-  own_office(s).waived = seats[s].length;
-#ifndef WAIVER_KEEPS_LEASE
-  own_office(s).granted = 0
-#endif
+/* A pulse on the trunk. The seat's own epoch has no say in it: only the term does. */
+inline renew_support(s) {
+  office(seats[s].pledged).granted = office(seats[s].pledged).granted | bit_of(s)
 }
 
-#ifdef WAIVER_FREES_ALL
-#define is_waived(s, e) (office(e).waived > 0)
-#else
-#define is_waived(s, e) (office(e).waived > 0 && seats[s].length <= office(e).waived)
-#endif
-
-#ifdef WAIVED_RECORDS_GRANT
-#define earns_lease(e, count) true
-#else
-#define earns_lease(e, count) ((count) > office(e).waived)
-#endif
-
-/* The lease. A standby counts it from when it accepts an append, and the authority from when it made
- * the record, which is earlier. The worst case is that the two end together, at the last moment:
- * just as the standby wants to vote. A release or a waiver frees the standby without ending the
- * authority's count. */
+/* A standby counts its support from when it heard the authority, and the authority from a time stamp of its
+ * own that is no later. The worst case is that the two end together, just as the standby wants to vote.
+ * It does not wait for an epoch that was released or has been succeeded, and that ends nobody's count. */
+hidden byte is_free;
 inline wait_out_lease(s) {
-  for (i : 1 .. EPOCHS) {
-    office(i).granted = office(i).granted & ~((office(i).released || is_waived(s, i)) -> 0 : bit_of(s))
+  is_free = false;
+#ifdef NOTICE_NAMES_NO_EPOCH
+  for (i : 1 .. EPOCHS) { is_free = is_free || office(i).released }
+#endif
+#ifndef VOTE_AT_ONCE
+  for (i : 0 .. EPOCHS - 1) {
+    is_free = is_free || office(EPOCHS - i).released || seats[s].last_epoch > EPOCHS - i;
+    office(EPOCHS - i).granted = office(EPOCHS - i).granted & ~(is_free -> 0 : bit_of(s))
   }
+#endif
 }
 
 #ifdef NO_LEASE
 #define holds_lease(s) true
 #else
-#define holds_lease(s) is_majority(own_office(s).granted | bit_of(s), last_record(s).members)
+#define holds_lease(s) is_quorum(own_office(s).granted | bit_of(s), last_record(s))
 #endif
 
 #ifdef NO_FENCE
@@ -65,18 +65,27 @@ inline wait_out_lease(s) {
 
 #define is_in_office(e) (office(e).length > 0 && !office(e).over)
 
-/* Seat `s` takes an append that ends at record `count` of epoch `e`'s log. */
-inline accept_append(s, e, count) {
-  enter_epoch(s, max(e, seats[s].epoch));
+/* Seat `s` takes the records up to `count` of epoch `e`'s log. */
+inline take_records(s, e, count) {
   if
   :: count <= seats[s].length && record(seats[s].last_epoch, count).epoch == record(e, count).epoch
   :: else -> seats[s].last_epoch = record(e, count).epoch; seats[s].length = count
-  fi;
+  fi
+}
+
+/* Its answer pledges its support. */
+inline accept_append(s, e, count) {
+  enter_epoch(s, max(e, seats[s].epoch));
+  take_records(s, e, count);
   if
   :: office(e).acked[s] < count && is_in_office(e) -> office(e).acked[s] = count
   :: else
   fi;
-  office(e).granted = office(e).granted | ((is_in_office(e) && earns_lease(e, count)) -> bit_of(s) : 0)
+  if
+  :: PULSES -> seats[s].pledged = e
+  :: !PULSES && is_in_office(e) -> office(e).granted = office(e).granted | bit_of(s)
+  :: else
+  fi
 }
 
 #ifdef COMMIT_OLD_EPOCHS
@@ -90,7 +99,7 @@ inline try_commit(s, count) {
   set = bit_of(s);
   for (i : 0 .. SEATS - 1) { set = set | (own_office(s).acked[i] >= count -> bit_of(i) : 0) }
   if
-  :: is_majority(set, last_record(s).members) && may_count(s, count) ->
+  :: is_quorum(set, last_record(s)) && may_count(s, count) ->
     own_office(s).committed = count;
     note_commit(s, count);
     for (i : 0 .. SEATS - 1) { own_office(s).acked[i] = max(own_office(s).acked[i], count) } /* Fewer states. */
@@ -102,7 +111,6 @@ inline try_commit(s, count) {
 #define is_serving(s) (own_office(s).committed > 0)
 
 inline stand(s) {
-  wait_out_lease(s);
   enter_epoch(s, seats[s].epoch + 1);
   seats[s].role = CANDIDATE;
   seats[s].voted = true;
@@ -115,7 +123,7 @@ inline stand(s) {
 #define has_vote(s, e) ((e) > seats[s].epoch || ((e) == seats[s].epoch && !seats[s].voted))
 #endif
 
-#ifdef ANY_LOG_WINS
+#ifdef NO_FETCH
 #define is_as_complete(a, b) true
 #else
 #define is_as_complete(a, b) \
@@ -123,18 +131,24 @@ inline stand(s) {
    (seats[a].last_epoch == seats[b].last_epoch && seats[a].length >= seats[b].length))
 #endif
 
+/* A vote is never refused for the candidate's log. It counts once the candidate has fetched a better one. */
 inline vote(s, candidate) {
-  wait_out_lease(s);
   enter_epoch(s, seats[candidate].epoch);
+  wait_out_lease(s);
   seats[s].voted = true;
+  if
+  :: !is_as_complete(candidate, s) -> take_records(candidate, seats[s].last_epoch, seats[s].length)
+  :: else
+  fi;
   seats[candidate].votes = seats[candidate].votes | bit_of(s)
 }
 
 #define copy_record(to, from) \
-  to.epoch = from.epoch; to.members = from.members; to.head = from.head; \
+  to.epoch = from.epoch; to.members = from.members; to.former = from.former; to.head = from.head; \
   to.sealed = from.sealed; to.input = from.input; to.handoff = from.handoff
 
 inline take_office(s) {
+  wait_out_lease(s);
   one_authority_per_epoch = own_office(s).length == 0;
   assert(one_authority_per_epoch);
   for (i : 1 .. seats[s].length) { copy_record(own_record(s, i), record(seats[s].last_epoch, i)) }
@@ -152,24 +166,45 @@ inline append(s) {
   last_record(s).handoff = false
 }
 
-/* Seats take effect as soon as they are logged, so a change waits for the one before it. */
+#define has_seats_of(a, b) (a.members == b.members && a.former == b.former)
+
+/* Seats take effect as soon as they are logged, so each step of a change waits for the one before it. */
 #if defined(CHANGE_BEFORE_SERVING)
-#define may_change_seats(s) (own_record(s, max(own_office(s).committed, 1)).members == last_record(s).members)
+#define may_change_seats(s) has_seats_of(own_record(s, max(own_office(s).committed, 1)), last_record(s))
 #elif defined(CHANGES_OVERLAP)
 #define may_change_seats(s) is_serving(s)
 #else
-#define may_change_seats(s) (is_serving(s) && own_record(s, own_office(s).committed).members == last_record(s).members)
+#define may_change_seats(s) (is_serving(s) && has_seats_of(own_record(s, own_office(s).committed), last_record(s)))
 #endif
 
-/* Adds `other` if it has never been in the group, or removes it if that leaves at least three. */
-inline try_change_seat(s, other) {
-  set = 0;
-  for (i : 1 .. seats[s].length) { set = set | own_record(s, i).members }
+hidden byte newcomers;
+hidden byte change_needs_no_more;
+
+/* The next step of a change. The first brings in every seat that has never been in the group, in place of
+ * `other` if the group is whole. The second keeps the half that the authority is in. */
+inline change_seats(s, other) {
+  newcomers = bit_of(SEATS) - 1;
+  for (i : 1 .. seats[s].length) { newcomers = newcomers & ~own_record(s, i).members }
+  set = last_record(s).members;
   if
-  :: other != s && (!has(set, other) || (has(last_record(s).members, other) && size(last_record(s).members) > 3)) ->
+  :: last_record(s).former != 0 ->
     changes_left--;
     append(s);
-    last_record(s).members = last_record(s).members ^ bit_of(other)
+    last_record(s).members = (has(set, s) -> set : last_record(s).former);
+    last_record(s).former = 0
+  :: last_record(s).former == 0 && newcomers != 0 && has(set, other) ->
+    changes_left--;
+    append(s);
+#ifdef ADD_THEN_REMOVE
+    last_record(s).members = set | newcomers;
+#else
+    last_record(s).members = (size(set) < 3 -> set : set & ~bit_of(other)) | newcomers;
+#ifndef SWAP_AT_ONCE
+    last_record(s).former = set;
+#endif
+#endif
+    /* The seats that stay are enough, though the one that goes and the one that comes are both dead. */
+    check(5, change_needs_no_more, size(set) < 3 || is_quorum(set & ~bit_of(other), last_record(s)))
   :: else
   fi
 }

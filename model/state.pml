@@ -13,7 +13,7 @@
 #define RECORDS 2 /* Ordinary records and handoffs, over all epochs. Each epoch's first is extra. */
 #endif
 #ifndef CHANGES
-#define CHANGES 0 /* Seat changes, over all epochs. */
+#define CHANGES 0 /* Records that change the seats, over all epochs. A whole change takes two. */
 #endif
 #ifndef W
 #define W 1
@@ -30,8 +30,11 @@
 #ifndef EARLY_SEAL
 #define EARLY_SEAL 0 /* 1 lets a tick be sealed before its window closes. */
 #endif
-#ifndef WAIVERS
-#define WAIVERS 0 /* 1 lets an authority in doubt waive its leases, and carry on. */
+#ifndef PULSES
+#define PULSES 0 /* 1 makes support a step of its own. With 0 it comes with each pledge, as early as it can. */
+#endif
+#ifndef NOTICES
+#define NOTICES 0 /* 1 has a release, or a notice of death, name the last head that was published. */
 #endif
 #ifndef CANDIDATES
 #define CANDIDATES 31 /* One bit for each seat that may stand. */
@@ -47,11 +50,14 @@
 #define has(set, s) (((set) >> (s)) & 1)
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 #define is_majority(set, members) (2 * size((set) & (members)) > size(members))
+#define is_quorum(set, record) \
+  (is_majority(set, record.members) && (record.former == 0 || is_majority(set, record.former)))
 
 /* A record holds the match as it stands after it, so what it did is its difference from the last. */
 typedef Record {
   unsigned epoch : 3;
   unsigned members : 5;
+  unsigned former : 5; /* During a change of seats, those before it. */
   unsigned head : 5;
   unsigned sealed : 5;
   unsigned input : 5; /* The tick at which the input is applied. */
@@ -65,9 +71,9 @@ typedef Office {
   byte length;
   byte committed;
   byte acked[SEATS]; /* The longest prefix that each seat has accepted; the authority hears later. */
-  byte granted;      /* The seats whose grant of the lease has not yet run out. */
-  bool released;     /* The authority has told the standbys that they need not wait for that. */
-  byte waived;       /* It counts on no lease that came with a record up to this one. */
+  byte granted;      /* The seats whose support has not yet run out. */
+  bool released;     /* The authority, or the watcher of its dead process, has said that nobody need wait. */
+  byte published;    /* The head that a release names. */
   bool over
 }
 
@@ -77,6 +83,7 @@ typedef Seat {
   mtype role = STANDBY;
   byte epoch;
   bool voted;
+  byte pledged;    /* The epoch whose lease its trunk's pulses renew, or 0. */
   byte votes;      /* A candidate's supporters. */
   byte last_epoch; /* Its log is the first `length` records of this epoch's. */
   byte length

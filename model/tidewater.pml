@@ -6,12 +6,12 @@
 #include "match.pml"
 
 #define leads(s) (seats[s].role == AUTHORITY)
-#define is_member(s) (seats[s].length > 0 && has(last_record(s).members, s))
+#define is_member(s) (seats[s].length > 0 && has(last_record(s).members | last_record(s).former, s))
 
 /* With -DGOAL=one of these, the search fails if it can get there. */
 #define THIRD_AUTHORITY_ACKNOWLEDGES (agreed_epoch == 3 && office(2).length > 0 && acknowledged != NONE)
 #define HEIR_REWINDS (agreed_epoch == 2 && record(2, 3).handoff && record(2, 3).input == NONE && acknowledged == 1)
-#define NEW_SEAT_LEADS (leads(3) && is_serving(3) && !has(last_committed(3).members, 0))
+#define NEW_SEAT_LEADS (leads(3) && is_serving(3) && !has(last_committed(3).members | last_committed(3).former, 0))
 
 /* Each option is one indivisible step. A seat that is dead, paused or cut off is one that is not chosen. */
 proctype seat(byte me) {
@@ -32,15 +32,27 @@ end:
       :: !leads(me) && is_member(me) && has(CANDIDATES, me) && seats[me].epoch < EPOCHS ->
         d_step { stand(me) }
 
-      :: /* A request for a vote arrives. An authority that grants it steps down. */
+      :: /* It votes, asked or not. An authority that does so steps down. */
         choose(a, 0, SEATS - 1);
         if
-        :: a != me && seats[a].role == CANDIDATE && has_vote(me, seats[a].epoch) && is_as_complete(a, me) ->
+        :: a != me && seats[a].role == CANDIDATE && has_vote(me, seats[a].epoch) ->
           d_step { vote(me, a) }
         :: else
         fi
 
-      :: seats[me].role == CANDIDATE && is_majority(seats[me].votes, last_record(me).members) ->
+      :: seats[me].role == CANDIDATE -> /* Only part of a voter's longer log arrives. */
+        choose(a, 0, SEATS - 1);
+        if
+        :: seats[a].epoch == seats[me].epoch && seats[a].role == STANDBY && !is_as_complete(me, a) ->
+          choose(b, 1, seats[a].length);
+          d_step { take_records(me, seats[a].last_epoch, b) }
+        :: else
+        fi
+
+      :: PULSES && seats[me].pledged != 0 && is_in_office(seats[me].pledged) ->
+        d_step { renew_support(me) }
+
+      :: seats[me].role == CANDIDATE && is_member(me) && is_quorum(seats[me].votes, last_record(me)) ->
         d_step { take_office(me); resume(me) };
         play(me, a)
 
@@ -55,16 +67,18 @@ end:
 
       :: leads(me) && changes_left > 0 && may_change_seats(me) ->
         choose(a, 0, SEATS - 1);
-        d_step { try_change_seat(me, a) }
+        d_step { change_seats(me, a) }
 
       :: leads(me) && records_left > 0 && is_serving(me) ->
         d_step { records_left--; hand_off(me) }
 
-      :: WAIVERS && leads(me) -> /* It has heard from no majority for a lease. */
-        d_step { waive(me) }
-
-      :: leads(me) -> /* It has gone on like that for seconds. */
+      :: leads(me) -> /* It gives up, or its process dies and the watcher says so. */
         d_step { step_down(me) }
+
+#ifdef NOTICE_OF_A_PAUSE
+      :: leads(me) -> /* The watcher takes a paused process for a dead one. */
+        own_office(me).released = true
+#endif
 
 #ifdef SEAT_REOCCUPIED
       :: !leads(me) -> /* Its relay restarts, and comes back to the same seat with nothing. */
