@@ -41,7 +41,7 @@ void Auditor::leads(Node relay, Epoch epoch) {
 
 void Auditor::replicated(Instant clock, const seat::Append& append) {
   successions_.overhear(append);
-  for (Reader records(append.records); !records.empty();) {
+  for (Reader records(append.run.records); !records.empty();) {
     const auto record = Reader(records.read<ByteView>()).read<Record>();
     if (record.epoch != append.heading.epoch || record.kind != Record::Kind::kPlay || record.payload.empty())
       continue;
@@ -275,10 +275,6 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
 bool Auditor::hear(const Appeal& appeal) {
   const Reign& reign = reigns_[appeal.loss.epoch];
   if (!reign.authority) return false;
-  const auto led_before = [&](const auto& other) {
-    return other.first < appeal.loss.epoch && other.second.authority == reign.authority;
-  };
-  if (std::ranges::any_of(reigns_, led_before)) return true;
   const Submission& submission = players_[appeal.player].inputs[appeal.seq.value];
   const Successions::Run* const run = successions_.completing(
       *reign.authority, appeal.player, submission.connection, appeal.loss.first_decided, appeal.seq);

@@ -56,6 +56,12 @@ void crash(World& world, Node relay, Duration span, Disk disk) {
   note(world, relay, "crashes", span, [&machine] { machine.start(); });
 }
 
+void crash_aloud(World& world, Node relay, Duration span, Disk disk) {
+  // Now and then the watcher is itself held up, until well after a restart.
+  world.machines[relay]->crash_aloud(world.dice.between(100us, world.dice.chance(0.05) ? 2s : 1ms));
+  crash(world, relay, span, disk);
+}
+
 void crash_to(World& world, Node relay, Duration span, MemoryStore old) {
   crash(world, relay, span);
   MemoryStore& disk = world.machines[relay]->disk;

@@ -12,7 +12,9 @@ enum class From : std::uint8_t { kAll, kRelays, kPlayers };
 
 /// The relay starts again after `span`.
 void crash(World& world, Node relay, Duration span, Disk disk = Disk::kKept);
-/// Likewise, with the disk as it was when `old` was copied.
+/// Likewise, but only the process dies, and its watcher says so.
+void crash_aloud(World& world, Node relay, Duration span, Disk disk = Disk::kKept);
+/// Like crash, with the disk as it was when `old` was copied.
 void crash_to(World& world, Node relay, Duration span, MemoryStore old);
 void drain(World& world, Node relay, Duration span);
 

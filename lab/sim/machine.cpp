@@ -1,7 +1,9 @@
 #include "lab/sim/machine.h"
 
 #include "base/check.h"
+#include "group/timing.h"
 #include "shard/shard.h"
+#include "shard/wills.h"
 
 namespace tw::sim {
 namespace {
@@ -11,6 +13,8 @@ constexpr std::size_t kSocketDatagramsMax = 512;
 constexpr std::int64_t kBytesPerDatagramOfWork = 200;
 /// As in the real threads.
 constexpr Duration kSleepMax = 50ms;
+constexpr std::size_t kWillsMax = 32;
+constexpr int kNoticeRounds = 4;
 constexpr Duration kWakeLatencyMin = 20us;
 constexpr Duration kWakeLatencyMax = 120us;
 
@@ -223,6 +227,21 @@ class Machine::ShardThread : public Thread, public ShardHost {
   void post(Order order) { orders_.push_back(std::move(order)); }
   void set_trap(const Trap& trap) { trap_ = trap; }
 
+  /// As the watcher does, once the process has ended.
+  void announce_death() {
+    struct Wire : Outlet {
+      ByteSpan datagram(const Address& to, std::size_t size, Instant /*not_after*/) override {
+        return datagrams.emplace_back(Datagram{.to = to, .bytes = Bytes(size)}).bytes;
+      }
+      std::vector<Datagram> datagrams;
+    } wire;
+    Wills::announce(will_memory_, draw_secret(machine_.dice_), wire, machine_.now());
+    for (Datagram& datagram : wire.datagrams) {
+      datagram.from = machine_.relay().address.plus_ports(port_);
+      machine_.around_.network.send(std::move(datagram));
+    }
+  }
+
  private:
   void turn() override {
     const Duration slept = std::min(machine_.now() - finished_, meant_to_sleep_);
@@ -270,6 +289,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
     return hold(to, size, not_after);
   }
   void flush() override { send_held(); }
+  std::span<std::byte> will_memory() override { return will_memory_; }
   void thin_inputs(double share) override { inputs_thinned_ = share; }
   void report(Report report) override {
     if (process_.ended) return;
@@ -284,6 +304,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   std::vector<Order> orders_;
   Instant finished_ = kLongAgo;
   Duration meant_to_sleep_{};
+  std::vector<std::byte> will_memory_ = std::vector<std::byte>(Wills::bytes_for(kWillsMax));
   Shard shard_;
 };
 
@@ -316,6 +337,17 @@ void Machine::crash() {
   process_->control->cut_writes_short();
   process_->crashed_at = around_.timeline.now();
   std::exchange(process_, nullptr)->ended = true;
+}
+
+void Machine::crash_aloud(Duration delay) {
+  if (!is_running()) return;
+  const Process& dying = *process_;
+  crash();
+  for (int round = 0; round < kNoticeRounds; ++round) {
+    around_.timeline.after(delay + round * timing::kRepeatMin, [&dying] {
+      for (const auto& shard : dying.shards) shard->announce_death();
+    });
+  }
 }
 
 void Machine::drain() {

@@ -60,6 +60,8 @@ class Machine : public Host {
   void start();
   /// Writes that were not yet reported durable may or may not be.
   void crash();
+  /// The same, but the machine lives, and its watcher tells the standbys after `delay`.
+  void crash_aloud(Duration delay);
   /// The process exits when it has drained.
   void drain();
   void pause(Duration span);

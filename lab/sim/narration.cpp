@@ -69,26 +69,41 @@ std::string describe(const up::Inputs& inputs) {
 
 std::string describe(const seat::Append& append) {
   return fmt::format("append in epoch {} after {}.{}, committed {} ({} bytes)", append.heading.epoch,
-                     append.previous_epoch, append.previous, append.previous + append.committed_from_previous,
-                     append.records.size());
+                     append.run.previous.epoch, append.run.previous.index, append.committed(),
+                     append.run.records.size());
 }
 
 std::string describe(const seat::Ack& ack) {
   return fmt::format("{} in epoch {} at {}", ack.gap ? "gap" : "ack", ack.epoch, ack.index);
 }
 
+std::string describe(const seat::Standing& standing) {
+  return fmt::format("in epoch {}, with {}.{}, released {}", standing.epoch, standing.end.epoch,
+                     standing.end.index, standing.release.epoch);
+}
+
+std::string describe(const seat::Doubt& doubt) {
+  return fmt::format("{} {}, handicap {}", doubt.sure ? "doubts" : "suspects", describe(doubt.standing),
+                     doubt.handicap);
+}
+
 std::string describe(const seat::VoteRequest& request) {
-  return fmt::format("asks for a {} in epoch {}, with {}.{}{}", request.trial ? "pre-vote" : "vote",
-                     request.epoch, request.last_epoch, request.last, request.insists ? ", and insists" : "");
+  return "stands " + describe(request.standing);
 }
 
 std::string describe(const seat::Vote& vote) {
-  return fmt::format("{} a {} in epoch {}", vote.granted ? "grants" : "refuses",
-                     vote.trial ? "pre-vote" : "vote", vote.epoch);
+  return "votes " + describe(vote.standing);
 }
 
-std::string describe(const seat::Call& call) {
-  return fmt::format("calls in epoch {}, and waives its leases up to {}", call.heading.epoch, call.waived);
+std::string describe(const seat::Resign& resign) {
+  return fmt::format("releases epoch {} at head {}, for relay {}", resign.release.epoch, resign.release.head,
+                     static_cast<int>(resign.heir.relay));
+}
+
+std::string describe(const Pulse& pulse) {
+  return fmt::format("pulse: term {}, support {} ms{}", pulse.term.count,
+                     pulse.echo ? to_ms((pulse.echo->support - pulse.echo->held) * Pulse::kUnit) : 0,
+                     pulse.deaf ? ", deaf" : "");
 }
 
 /// A message with nothing worth telling goes by its name alone.
@@ -119,9 +134,9 @@ void narrate(const Timeline& timeline, std::string_view relay, const Hello& link
 void narrate(const Timeline& timeline, std::string_view relay, const Hello& link,
              const up::Message& message) {
   if (!timeline.tracing()) return;
-  timeline.note(
-      "| {} < {:02x}/{} {}", relay, link.match.bytes[0], link.player,
-      describe_any(message, std::array{"where", "join", "", "leave", "probe", "response", "command"}));
+  timeline.note("| {} < {:02x}/{} {}", relay, link.match.bytes[0], link.player,
+                describe_any(message, std::array{"where", "join", "", "leave", "probe", "response", "command",
+                                                 "report", "shrink"}));
 }
 
 void narrate(const Timeline& timeline, std::string_view from, std::string_view to,
@@ -131,8 +146,7 @@ void narrate(const Timeline& timeline, std::string_view from, std::string_view t
   timeline.note(
       "= {} > {} {}", from, to,
       to_seat != nullptr
-          ? describe_any(to_seat->message,
-                         std::array{"", "", "snapshot", "has snapshot", "", "", "resigns", "dismisses"})
+          ? describe_any(to_seat->message, std::array{"", "", "snapshot", "has snapshot", "dismisses"})
           : describe_any(message, std::array{"", "invites", "replies", "passes up", "passes down"}));
 }
 

@@ -4,7 +4,9 @@ namespace tw::sim {
 
 bool Roll::is_majority(const auto& counts) const {
   return !seatings_.empty() && std::ranges::all_of(seatings_, [&](const auto& seating) {
-    return 2 * std::ranges::count_if(seating.second, counts) > std::ssize(seating.second);
+    return std::ranges::all_of(seating.second, [&](const std::vector<Seat>& half) {
+      return 2 * std::ranges::count_if(half, counts) > std::ssize(half);
+    });
   });
 }
 
@@ -33,8 +35,10 @@ Instant Roll::in_touch_at(Node relay) const {
 
 NodeSet Roll::nodes() const {
   NodeSet nodes = 0;
-  for (const auto& [written, seats] : seatings_) {
-    for (const Seat& seat : seats) nodes |= 1U << seat.node;
+  for (const auto& [written, halves] : seatings_) {
+    for (const std::vector<Seat>& half : halves) {
+      for (const Seat& seat : half) nodes |= 1U << seat.node;
+    }
   }
   return nodes;
 }
@@ -45,7 +49,7 @@ void Rolls::hear(const Machine& authority, const Whereabouts& whereabouts) {
   if (whereabouts.epoch < roll.newest_.epoch) return;
   roll.newest_ = whereabouts;
   if (whereabouts.revision == 0)
-    roll.seatings_[{Epoch{1}, {}}] = {{authority.node(), authority.started_at()}};
+    roll.seatings_[{Epoch{1}, {}}] = {{Roll::Seat{authority.node(), authority.started_at()}}};
 
   // An authority that serves has settled the fate of every earlier epoch's proposals.
   std::optional<std::pair<Epoch, LogIndex>> committed;
@@ -78,17 +82,20 @@ void Rolls::overhear(const Machine& sender, const between::Message& message, Ins
 }
 
 void Rolls::overhear(const MatchId& match, const seat::Append& append) {
-  LogIndex index = append.previous;
-  for (Reader records(append.records); !records.empty();) {
+  LogIndex index = append.run.previous.index;
+  for (Reader records(append.run.records); !records.empty();) {
     const auto record = Reader(records.read<ByteView>()).read<Record>();
     ++index;
     if (record.kind != Record::Kind::kSeats) continue;
     Roll& roll = rolls_[match];
     if (std::pair(record.epoch, index.value) <= std::pair(roll.newest_.epoch, roll.newest_.revision))
       continue;
-    std::vector<Roll::Seat>& seats = roll.seatings_[{record.epoch, index}] = {};
-    for (const SeatId id : Reader(record.payload).read<std::vector<SeatId>>())
-      seats.push_back(holders_.at(id.token).seat);
+    auto& halves = roll.seatings_[{record.epoch, index}] = {};
+    const auto seating = Reader(record.payload).read<Seating>();
+    for (const std::vector<SeatId>& half : {seating.seats, seating.former}) {
+      if (!half.empty()) halves.emplace_back();
+      for (const SeatId id : half) halves.back().push_back(holders_.at(id.token).seat);
+    }
   }
 }
 

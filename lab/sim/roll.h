@@ -46,8 +46,9 @@ class Roll {
   [[nodiscard]] bool is_majority(const auto& counts) const;
 
   Whereabouts newest_;
-  /// By epoch and record: the one that is committed, and then those proposed since.
-  std::map<std::pair<Epoch, LogIndex>, std::vector<Seat>> seatings_;
+  /// By epoch and record: the one that is committed, and then those proposed since. A joint one has two
+  /// halves.
+  std::map<std::pair<Epoch, LogIndex>, std::vector<std::vector<Seat>>> seatings_;
   std::map<Epoch, Node> authorities_;
   /// A seat on a draining relay may be let go and yet stay in the seating, if nobody can replace it.
   std::vector<Seat> dismissed_;

@@ -90,7 +90,8 @@ Duration Storm::draw_span(bool may_last) {
 
 void Storm::crash(Node relay) {
   const Duration span = draw_span(true);
-  fault::crash(world_, relay, span, dice_.chance(0.3) ? fault::Disk::kEmpty : fault::Disk::kKept);
+  const auto kind = dice_.chance(0.5) ? fault::crash : fault::crash_aloud;
+  kind(world_, relay, span, dice_.chance(0.3) ? fault::Disk::kEmpty : fault::Disk::kKept);
 }
 
 void Storm::isolate(Node relay) {

@@ -5,8 +5,8 @@
 namespace tw::sim {
 
 void Successions::overhear(const seat::Append& append) {
-  std::pair position{append.previous_epoch, append.previous};
-  for (Reader records(append.records); !records.empty();) {
+  std::pair position{append.run.previous.epoch, append.run.previous.index};
+  for (Reader records(append.run.records); !records.empty();) {
     const auto record = Reader(records.read<ByteView>()).read<Record>();
     const auto before = std::exchange(position, {record.epoch, position.second + 1});
     if (closed_.contains(position)) continue;

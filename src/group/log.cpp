@@ -12,16 +12,33 @@ void Log::restart_after(LogIndex index, Epoch epoch, Seating seating) {
   seatings_ = {std::move(seating)};
 }
 
-bool Log::append(const Record& record, ByteView encoded, Instant lease_end) {
+bool Log::append(const Record& record, ByteView encoded, Instant written) {
   if (record.kind == Record::Kind::kSeats) {
-    std::optional<std::vector<SeatId>> seats = decode<std::vector<SeatId>>(record.payload);
-    if (!seats || seats->empty() || seats->size() > kSeatsMax) return false;
-    seatings_.push_back({last() + 1, *std::move(seats)});
+    std::optional<Seating> seating = decode<Seating>(record.payload);
+    if (!seating || seating->revision != last() + 1) return false;
+    seatings_.push_back(*std::move(seating));
   }
   closed_ = closed_ || record.kind == Record::Kind::kClosed;
   append_with_length(bytes_, encoded);
-  slots_.push_back({static_cast<std::uint32_t>(bytes_.size()), record.epoch, lease_end});
+  slots_.push_back({static_cast<std::uint32_t>(bytes_.size()), record.epoch, written});
   return true;
+}
+
+std::optional<LogIndex> Log::merge(const RecordRun& run) {
+  // What is committed is the same in every log.
+  const auto agrees = [&](Position position) { return position.index <= committed_ || contains(position); };
+  if (seating().seats.empty() || !agrees(run.previous)) return std::nullopt;
+
+  LogIndex index = run.previous.index;
+  for (Reader reader(run.records); !reader.empty(); ++index) {
+    const auto encoded = reader.read<ByteView>();
+    const std::optional<Record> record = decode<Record>(encoded);
+    if (!record) break;
+    if (agrees({record->epoch, index + 1})) continue;
+    if (index < last()) truncate_from(index + 1);
+    if (!append(*record, encoded)) break;
+  }
+  return index;
 }
 
 void Log::truncate_from(LogIndex index) {

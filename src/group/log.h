@@ -13,10 +13,11 @@ class Log {
   /// Empties the log, so that it continues from a snapshot of everything up to `index`.
   void restart_after(LogIndex index, Epoch epoch, Seating seating);
 
-  /// `lease_end` is for the authority that wrote the record. False if the record is malformed.
-  [[nodiscard]] bool append(const Record& record, ByteView encoded, Instant lease_end = kLongAgo);
-  /// Drops `index` and all after it, none of them committed.
-  void truncate_from(LogIndex index);
+  /// `written` is for the authority that wrote the record. False if the record is malformed.
+  [[nodiscard]] bool append(const Record& record, ByteView encoded, Instant written = kLongAgo);
+  /// Takes another seat's records, in place of any of ours that differ. Returns how far the two logs are now
+  /// known to agree, or nothing if the run does not follow from this log.
+  [[nodiscard]] std::optional<LogIndex> merge(const RecordRun& run);
   void commit_through(LogIndex index);
   /// May forget `index` and all before it, all of them committed.
   void cut_through(LogIndex index);
@@ -25,11 +26,16 @@ class Log {
   [[nodiscard]] LogIndex base() const { return base_; }
   [[nodiscard]] LogIndex last() const { return base_ + static_cast<std::int64_t>(slots_.size()); }
   [[nodiscard]] LogIndex committed() const { return committed_; }
+  [[nodiscard]] Position end() const { return {epoch_at(last()), last()}; }
   [[nodiscard]] Epoch epoch_at(LogIndex index) const {
     return index == base_ ? base_epoch_ : slot(index).epoch;
   }
-  [[nodiscard]] Instant lease_end(LogIndex index) const { return slot(index).lease_end; }
+  [[nodiscard]] Instant written_at(LogIndex index) const { return slot(index).written; }
   [[nodiscard]] Record record(LogIndex index) const;
+  /// Whether a log that ends there is a prefix of this one.
+  [[nodiscard]] bool contains(Position position) const {
+    return position.index >= base_ && position.index <= last() && epoch_at(position.index) == position.epoch;
+  }
 
   struct Run {
     ByteView bytes;
@@ -38,6 +44,7 @@ class Log {
   /// Records from `first` on: at least one, and no more than fit.
   [[nodiscard]] Run run_from(LogIndex first, std::size_t bytes_max) const;
 
+  /// It has no seats until the first snapshot.
   [[nodiscard]] const Seating& seating() const { return seatings_.back(); }
   [[nodiscard]] const Seating& seating_at(LogIndex index) const;
   /// Whether it has ever held a kClosed record. That needs no commit: it is written only once true.
@@ -48,16 +55,17 @@ class Log {
     footprint.add_end(slots_);
     footprint.add_end(bytes_);
     footprint.add_object(seating());
-    footprint.add_elements(seating().seats);
   }
 
  private:
   struct Slot {
     std::uint32_t end;  ///< In bytes_.
     Epoch epoch;
-    Instant lease_end;
+    Instant written;
   };
 
+  /// Drops `index` and all after it, none of them committed.
+  void truncate_from(LogIndex index);
   [[nodiscard]] const Slot& slot(LogIndex index) const;
   [[nodiscard]] std::uint32_t end_of(LogIndex index) const { return index == base_ ? 0 : slot(index).end; }
 

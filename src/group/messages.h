@@ -4,7 +4,7 @@
 #include <optional>
 #include <variant>
 
-#include "base/traffic.h"
+#include "group/peer_health.h"
 #include "group/record.h"
 
 namespace tw::seat {
@@ -19,11 +19,13 @@ void with_flag(auto& io, std::uint8_t& number, bool& flag) {
   }
 }
 
+// Replication.
+
 /// Opens all that an authority sends to a standby.
 struct Heading {
   Epoch epoch;
   std::uint8_t tag = 0;     ///< The authority's short name for this standby, echoed in answers.
-  bool introduces = false;  ///< `from` is sent only until the standby has answered in this epoch.
+  bool introduces = false;  ///< `from` is sent, and a pledge asked for, only until the standby has given one.
   SeatToken from{};
 
   void fields(auto& io) {
@@ -35,12 +37,11 @@ struct Heading {
 
 struct Append {
   Heading heading;
-  LogIndex previous;
-  Epoch previous_epoch;
   std::int32_t committed_from_previous = 0;
-  ByteView records;
+  RecordRun run;
 
-  void fields(auto& io) { io(heading, previous, previous_epoch, committed_from_previous, Rest{records}); }
+  [[nodiscard]] LogIndex committed() const { return run.previous.index + committed_from_previous; }
+  void fields(auto& io) { io(heading, committed_from_previous, run); }
 };
 
 /// How a standby is, beyond what its log holds.
@@ -48,9 +49,6 @@ struct Condition {
   bool fit = false;      ///< Its state agrees with the log, so it may serve.
   bool leaving = false;  ///< It wants to be replaced.
   std::uint8_t linked_players = 0;
-
-  /// Of two seats with equal logs, one that is goes first, whatever their ranks.
-  [[nodiscard]] bool is_willing() const { return fit && !leaving; }
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(linked_players << 1 | (fit ? 1 : 0));
@@ -64,15 +62,25 @@ struct Condition {
 
 struct Ack {
   Epoch epoch;
-  std::uint8_t tag = 0;
-  bool gap = false;  ///< The append did not fit: try again after `index`.
-  LogIndex index;    ///< Without a gap, the two logs agree up to here.
+  std::uint8_t tag = 0;  ///< Below 64.
+  bool gap = false;      ///< The append did not fit: try again after `index`.
+  LogIndex index;        ///< Without a gap, the two logs agree up to here.
   Condition condition;
+  /// The standby will vote for nobody else while its shard's support lasts in this term.
+  std::optional<Term> pledge;
 
   void fields(auto& io) {
+    bool pledges = pledge.has_value();
+    auto packed = static_cast<std::uint8_t>(tag << 1 | (gap ? 1 : 0));
     io(epoch);
-    with_flag(io, tag, gap);
+    with_flag(io, packed, pledges);
     io(index, condition);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      tag = packed >> 1;
+      gap = (packed & 1) != 0;
+      if (pledges) pledge.emplace();
+    }
+    if (pledge) io(*pledge);
   }
 };
 
@@ -102,41 +110,6 @@ struct PartAck {
   void fields(auto& io) { io(epoch, tag, index, part); }
 };
 
-struct VoteRequest {
-  SeatToken from{};
-  Epoch epoch;           ///< That the candidate wants.
-  bool trial = false;    ///< A pre-vote: it changes nothing at the voter.
-  bool insists = false;  ///< It has deferred to its betters for a round, or it is the named heir.
-  bool willing = false;  ///< See Condition.
-  Epoch released;        ///< The candidate knows that this epoch's authority has given up its lease.
-  Epoch last_epoch;
-  LogIndex last;
-  LogIndex revision;  ///< Of its seating.
-
-  void fields(auto& io) {
-    io(Fixed<kSeatTokenBytes>(from), epoch, trial, insists, willing, released, last_epoch, last, revision);
-  }
-};
-
-struct Vote {
-  SeatToken from{};
-  Epoch epoch;  ///< The one asked for if granted, and otherwise the voter's.
-  bool trial = false;
-  bool granted = false;
-
-  void fields(auto& io) { io(Fixed<kSeatTokenBytes>(from), epoch, trial, granted); }
-};
-
-/// The authority of `epoch` will never publish again, so its lease binds nobody.
-struct Resign {
-  Epoch epoch;
-  std::optional<SeatId> heir;
-  LogIndex last;
-  bool lost_players = false;  ///< Its own line is bad or its players cannot reach it: be slow to hand back.
-
-  void fields(auto& io) { io(epoch, heir, last, lost_players); }
-};
-
 /// As of this committed record the seat was no member, or it wanted to leave and the group could spare it.
 struct Dismiss {
   LogIndex as_of;
@@ -144,32 +117,72 @@ struct Dismiss {
   void fields(auto& io) { io(as_of); }
 };
 
-/// The authority hears no majority, and asks for an answer. It will never count on a lease that came with a
-/// record up to `waived`, so a standby that holds no later one is free to vote.
-struct Call {
-  Heading heading;
-  LogIndex waived;
+// Succession.
 
-  void fields(auto& io) { io(heading, waived); }
+/// The authority of `epoch` will never publish again, so no pledge to it binds anybody. That stays true, so
+/// it does no harm late or repeated.
+struct Release {
+  enum class Cause : std::uint8_t {
+    kHandoff,
+    kTrouble,  ///< A handoff from a bad line or a thread that is behind: be slow to hand back.
+    kDeposed,
+    kDeath,
+    kLast = kDeath,
+  };
+
+  Epoch epoch;
+  Tick head;  ///< Neither it nor any earlier authority has published a later one.
+  Cause cause = Cause::kDeposed;
+
+  [[nodiscard]] bool is_handoff() const { return cause <= Cause::kTrouble; }
+  void fields(auto& io) { io(epoch, head, cause); }
 };
 
-using Message = std::variant<Append, Ack, SnapshotPart, PartAck, VoteRequest, Vote, Resign, Dismiss, Call>;
+/// From an authority that hands off, or from the watcher of one that has died. Everybody votes for the heir.
+struct Resign {
+  Release release;
+  SeatId heir;
+
+  void fields(auto& io) { io(release, heir); }
+};
+
+/// Opens all that a seat says while there is no authority.
+struct Standing {
+  SeatToken from{};
+  Epoch epoch;
+  Release release;  ///< The newest that it knows.
+  Position end;     ///< Of its log.
+  LogIndex committed;
+  LogIndex revision;  ///< Of its seating.
+
+  void fields(auto& io) { io(Fixed<kSeatTokenBytes>(from), epoch, release, end, committed, revision); }
+};
+
+/// The sender wants another authority. It binds nobody: it only shows who is there, and who should lead.
+struct Doubt {
+  Standing standing;
+  bool sure = false;          ///< Otherwise it only suspects, and expects to be sure soon.
+  std::uint8_t handicap = 0;  ///< The least leads, and then the best rank.
+  std::uint8_t rank = 0;
+
+  void fields(auto& io) { io(standing, sure, handicap, rank); }
+};
+
+/// The sender stands in its epoch, and wants votes, or more of a voter's log.
+struct VoteRequest {
+  Standing standing;
+
+  void fields(auto& io) { io(standing); }
+};
+
+/// For the receiver to lead the sender's epoch. It counts once the receiver's log is as good as the sender's.
+struct Vote {
+  Standing standing;
+  RecordRun run;  ///< What the receiver may lack.
+
+  void fields(auto& io) { io(standing, run); }
+};
+
+using Message = std::variant<Append, Ack, SnapshotPart, PartAck, Dismiss, Resign, Doubt, VoteRequest, Vote>;
 
 }  // namespace tw::seat
-
-namespace tw {
-
-/// How a group reaches its other seats.
-class Courier {
- public:
-  virtual ~Courier() = default;
-
-  virtual void send(SeatId to, Traffic traffic, const seat::Message& message) = 0;
-  /// Whether the trunk has room for so many bytes now. Snapshots and repeats ask, so that they cannot starve
-  /// the appends.
-  [[nodiscard]] virtual bool admits(RelayId to, Traffic traffic, std::size_t bytes) = 0;
-  /// An estimate, for use until the group has its own.
-  [[nodiscard]] virtual Duration round_trip(RelayId relay) const = 0;
-};
-
-}  // namespace tw

@@ -17,20 +17,24 @@ SnapshotSender::SnapshotSender(const Snapshot& snapshot)
   TW_CHECK(missing_ <= seat::SnapshotPart::kCountMax);
 }
 
-void SnapshotSender::pump(Courier& courier, SeatId to, const seat::Heading& heading, Duration patience,
-                          Instant now) {
-  if (now < resume_at_) return;
+bool SnapshotSender::pump(Group& group, const Correspondent& to, const seat::Heading& heading,
+                          Duration patience, Instant now) {
+  if (now < resume_at_) return false;
+  bool sent = false;
   for (; cursor_ < acknowledged_.size(); ++cursor_) {
     if (acknowledged_[cursor_]) continue;
     const ByteView rest = ByteView{bytes_}.subspan(cursor_ * kPartBytes);
     const ByteView part = rest.first(std::min(rest.size(), kPartBytes));
-    if (!courier.admits(to.relay, Traffic::kBulk, part.size())) return;
-    courier.send(to, Traffic::kBulk,
-                 seat::SnapshotPart{heading, index_, static_cast<std::uint16_t>(cursor_),
-                                    static_cast<std::uint16_t>(acknowledged_.size()), part});
+    if (!group.admits(to, Traffic::kBulk, part.size())) return sent;
+    group.send(to,
+               seat::SnapshotPart{heading, index_, static_cast<std::uint16_t>(cursor_),
+                                  static_cast<std::uint16_t>(acknowledged_.size()), part},
+               now, Traffic::kBulk);
+    sent = true;
   }
   cursor_ = 0;
   resume_at_ = now + patience;
+  return sent;
 }
 
 void SnapshotSender::acknowledge(const seat::PartAck& ack) {

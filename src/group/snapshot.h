@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "group/messages.h"
+#include "group/group.h"
 
 namespace tw {
 
@@ -16,7 +16,7 @@ struct Snapshot {
 
   void fields(auto& io) {
     io(index, epoch, seating, content);
-    io.require(seating.seats.size() <= kSeatsMax && seating.revision <= index);
+    io.require(seating.revision <= index);
   }
 };
 
@@ -24,9 +24,10 @@ class SnapshotSender {
  public:
   explicit SnapshotSender(const Snapshot& snapshot);
 
-  /// Sends as much as the courier's budget allows. After the last part it waits for `patience`, then
-  /// goes over those that were not acknowledged.
-  void pump(Courier& courier, SeatId to, const seat::Heading& heading, Duration patience, Instant now);
+  /// Sends as much as the trunk admits, and says if that was any. After the last part it waits for
+  /// `patience`, then goes over those that were not acknowledged.
+  bool pump(Group& group, const Correspondent& to, const seat::Heading& heading, Duration patience,
+            Instant now);
   void acknowledge(const seat::PartAck& ack);
 
   [[nodiscard]] LogIndex index() const { return index_; }

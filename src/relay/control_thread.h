@@ -27,6 +27,7 @@ class ControlThread final : private ControlHost {
     std::unique_ptr<Shelf> shelf;
     std::unique_ptr<net::Port> control_port;
     std::vector<std::unique_ptr<net::Port>> shard_ports;
+    Watcher* watcher = nullptr;
   };
 
   explicit ControlThread(Setup setup);

@@ -19,14 +19,17 @@ constexpr std::uint64_t kThrongedPerPeriod = 24'000;
 }  // namespace
 
 ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view,
-                         GameShelf games, std::unique_ptr<net::Port> port, net::Doorbell& control)
+                         GameShelf games, std::unique_ptr<net::Port> port, net::Doorbell& control,
+                         Watcher* watcher)
     : port_(std::move(port)), control_(control) {
-  thread_ = std::jthread([this, settings, view = std::move(view),
+  thread_ = std::jthread([this, settings, watcher, view = std::move(view),
                           games = std::move(games)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
     net::use_precise_timers();
     net::raise_priority();
     heap_.adopt();
+    const Watcher::Hold hold(watcher, settings.port);
+    will_memory_ = hold.will_memory();
     // Built here, so that its memory comes from this thread's arena and NUMA node.
     Shard shard(settings, view, std::move(games), *this);
     run(shard, stop);

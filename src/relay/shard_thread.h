@@ -9,6 +9,7 @@
 #include "relay/channel.h"
 #include "relay/shard_heap.h"
 #include "relay/sleep_meter.h"
+#include "relay/watcher.h"
 #include "shard/shard.h"
 
 namespace tw {
@@ -20,7 +21,7 @@ class ShardThread final : private ShardHost {
 
   /// Rings `control` when it has news that should not wait for the control plane's next turn.
   ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games,
-              std::unique_ptr<net::Port> port, net::Doorbell& control);
+              std::unique_ptr<net::Port> port, net::Doorbell& control, Watcher* watcher);
 
   /// Throws std::system_error if the process may not use that core.
   void pin(int cpu);
@@ -38,6 +39,7 @@ class ShardThread final : private ShardHost {
   void flush_by(Instant latest) override;
   Instant waited_until() override;
   void thin_inputs(double share) override;
+  std::span<std::byte> will_memory() override { return will_memory_; }
   void report(Report report) override;
 
   void run(Shard& shard, const std::stop_token& stop);
@@ -47,6 +49,7 @@ class ShardThread final : private ShardHost {
   net::Doorbell& control_;
   Channel<Order> orders_;
   Channel<News> news_;
+  std::span<std::byte> will_memory_;
   bool urgent_news_ = false;
   bool thronged_ = false;  ///< Frames may wait for a cheaper way out.
   std::uint64_t received_ = 0;

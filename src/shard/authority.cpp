@@ -5,13 +5,23 @@ namespace {
 
 using Kind = report::Activity::Kind;
 
-/// A match that makes fewer records than this renews its lease with empty ones.
-constexpr Duration kHeartbeatPeriod = 30ms;
+/// Making a snapshot is charged to the budget for sending them, as this many bytes.
+constexpr std::size_t kSnapshotPriceBytes = 6000;
 
-Kind accession_of(const Log& log) {
-  if (log.last() == LogIndex{}) return Kind::kBorn;
-  const bool handed_off = log.last() > log.base() && log.record(log.last()).kind == Record::Kind::kHandoff;
-  return handed_off ? Kind::kInherited : Kind::kTookOver;
+/// The release that covers every authority whose records are in the log, if that is known.
+const seat::Release* release_of_predecessor(const Group& group) {
+  return group.release().epoch >= group.log().end().epoch ? &group.release() : nullptr;
+}
+
+Kind accession_of(const Group& group) {
+  if (group.log().last() == LogIndex{}) return Kind::kBorn;
+  const seat::Release* const release = release_of_predecessor(group);
+  return release != nullptr && release->is_handoff() ? Kind::kInherited : Kind::kTookOver;
+}
+
+Referee::Succession succession_of(const Group& group, std::span<const Referee::Offer> uncommitted) {
+  const seat::Release* const release = release_of_predecessor(group);
+  return {release != nullptr ? std::optional(release->head) : std::nullopt, uncommitted};
 }
 
 }  // namespace
@@ -22,46 +32,51 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       charter_(charter),
       group_(group),
       epoch_(group.epoch()),
-      accession_(accession_of(group.log())),
-      predecessor_(group.log().epoch_at(group.log().last()) > group.last_authority().epoch
-                       ? group.self().relay
-                       : group.last_authority().id.relay),
-      referee_(*charter.game, std::move(inheritance.replica),
-               accession_ == Kind::kTookOver ? Referee::Succession::kTakeover : Referee::Succession::kOrderly,
+      accession_(accession_of(group)),
+      predecessor_(group.last_authority().id.relay),
+      referee_(*charter.game, std::move(inheritance.replica), succession_of(group, inheritance.uncommitted),
                inheritance.clock, moment.heard_until),
+      leader_(group, inheritance.shortest_log, moment.now),
       sessions_(referee_, charter.id, charter.spec.setup, epoch_, context.egress, context.scratch,
                 moment.now),
       tally_(context.counters, charter.id, epoch_, moment.now),
+      will_(context.wills, charter.id, epoch_, published_max()),
       last_due_(referee_.clock().tick_at(moment.heard_until)),
       last_frame_(last_due_),
       state_(state),
-      steward_(context, charter.id, charter.spec, group, moment.now),
+      membership_(context, charter, group, leader_, moment.now),
+      handoff_(context, leader_, membership_, referee_, sessions_),
       next_measurements_(moment.now) {
   for (const KeptInputs& kept : inheritance.kept) sessions_.adopt(kept);
   write_record(moment);
   take_commits(moment.now);
+  revise_will();
 }
 
-void Authority::leave_office(Instant now) {
+seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
+  if (decision.heir) {
+    announce(Kind::kHandingOff, decision.heir->relay, now);
+    sessions_.tell_all(context_.route(charter_.id, epoch_ + 1, 0, decision.heir->relay, reported_.seats),
+                       now);
+  } else if (!done_) {
+    announce(Kind::kSteppedDown, kNoRelay, now);
+  }
+  if (!done_) context_.host.flush();  // A frame that waited could follow the release.
   state_.leave_office();
   tally_.report(context_.host, now);
   context_.host.report(report::NotLeading{charter_.id});
-  if (!done_ && !group_.resignation().heir) announce(Kind::kSteppedDown, kNoRelay, now);
+  return {epoch_, published_max(), decision.cause};
 }
 
-void Authority::tick(const Moment& moment) {
+std::optional<StepDown> Authority::tick(const Moment& moment) {
   const Tick due = referee_.clock().tick_at(moment.heard_until);
-  if (due <= last_due_) return;
+  if (due <= last_due_) return std::nullopt;
+  if (!leader_.review(moment)) return StepDown{};
   last_due_ = due;
-  if (due - last_frame_ >= pace.stride) {
-    make_frame(moment);
-  } else if (moment.now - leader().last_append() >= kHeartbeatPeriod) {
-    leader().append(Record::Kind::kPlay, {}, moment.now);
-  }
+  if (due - last_frame_ >= pace.stride) make_frame(moment);
   tally_.report_if_due(context_.host, moment.now);
   supply_snapshot(moment.now);
-  if (serving_since_ && (moment.now >= next_duties_ || steward_.stumbles(moment.now)))
-    attend_to_duties(moment);
+  return serving_since_ && moment.now >= next_duties_ ? attend_to_duties(moment) : std::nullopt;
 }
 
 void Authority::make_frame(const Moment& moment) {
@@ -78,8 +93,8 @@ void Authority::make_frame(const Moment& moment) {
   pace.made_frame(progress.steps, progress.replayed);
   if (!counts) return;
   // Its ticks are a successor's to serve, unless it keeps office after all. Then they were late.
-  if (leader().in_doubt()) return void(doubted_ticks_ += ticks);
-  const std::int64_t doubted = std::exchange(doubted_ticks_, 0);
+  if (!leader_.has_lease()) return void(leaseless_ticks_ += ticks);
+  const std::int64_t doubted = std::exchange(leaseless_ticks_, 0);
 
   const MatchClock& clock = referee_.clock();
   tally_.came_due(doubted + ticks);
@@ -98,19 +113,20 @@ Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
   const Referee::Progress progress = referee_.advance(moment.heard_until);
   const LogIndex index =
-      leader().append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
+      leader_.append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
   referee_.written(index);
   state_.written(referee_, index);
   return progress;
 }
 
-void Authority::hear_standby(const Moment& moment) {
+void Authority::receive(RelayId from, const seat::Message& message, const Moment& moment) {
+  leader_.receive(from, message, moment.now);
   if (group_.log().committed() > referee_.gate().committed().index) {
     take_commits(moment.now);
     publish(false);
   }
-  if (serving_since_ && !saved_at_ && steward_.busy()) {
-    steward_.review(moment);
+  if (serving_since_ && !saved_at_ && membership_.busy()) {
+    membership_.review(moment);
     report_whereabouts(moment.now);
   }
   supply_snapshot(moment.now);
@@ -118,7 +134,7 @@ void Authority::hear_standby(const Moment& moment) {
 
 bool Authority::at_ease() const {
   return serving_since_ && sessions_.published() == referee_.ledger().head() && !sessions_.awaits_commit() &&
-         !steward_.busy();
+         !membership_.busy();
 }
 
 void Authority::take_commits(Instant now) {
@@ -138,16 +154,17 @@ void Authority::publish(bool again) {
 
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
   const Instant now = context_.host.now();
-  const Instant lease_end = leader().lease_end();
+  const Instant lease_end = leader_.lease_end();
   if (now >= lease_end) return;
-  pace.sent(sessions_.publish({head, pace.stride, context_.one_path, lease_end, leader().is_losing_much(now)},
-                              now));
+  will_.note_head(head);
+  pace.sent(sessions_.publish({head, pace.stride, context_.one_path, lease_end, line_is_poor_}, now));
 }
 
 void Authority::supply_snapshot(Instant now) {
-  if (!leader().wants_snapshot() || !context_.bulk.take(kBulkRate, now, kSnapshotPriceBytes)) return;
+  if (!leader_.wants_snapshot() || !context_.egress.budgets.admits(Traffic::kBulk)) return;
+  context_.egress.budgets.charge(Traffic::kBulk, kSnapshotPriceBytes);
   ++context_.counters.snapshots_sent;
-  leader().send_snapshot(state_.snapshot(), now);
+  leader_.send_snapshot(state_.snapshot(), now);
 }
 
 }  // namespace tw

@@ -1,7 +1,7 @@
 // A seat's copy of its match as of a committed record, and every way in which that copy moves on.
 #pragma once
 
-#include "group/group.h"
+#include "group/snapshot.h"
 #include "match/referee.h"
 #include "shard/charter.h"
 #include "shard/context.h"

@@ -7,6 +7,8 @@
 #include "session/frame_bodies.h"
 #include "shard/egress.h"
 #include "shard/exchange.h"
+#include "shard/transport.h"
+#include "shard/wills.h"
 
 namespace tw {
 
@@ -28,18 +30,15 @@ inline std::size_t beat_in_cycle(Instant when) {
   return kBeats.tick_at(Instant{when.time_since_epoch() % 1s} + 1ms).value % kBeatsPerCycle;
 }
 
-/// What snapshots may use of a shard's trunks. Making one is charged too, as this many bytes.
-inline constexpr Rate kBulkRate{12'000'000, 48'000};
-inline constexpr std::int64_t kSnapshotPriceBytes = 6000;
-
 struct ShardContext {
   ShardHost& host;
   std::shared_ptr<const MeshView> view;
   GameShelf games;
   Egress egress;
+  ShardTransport transport;
+  Wills wills;
   FrameBodies::Scratch scratch{};
   ShardCounters counters{};
-  TokenBucket bulk{};  ///< Snapshot bytes.
   bool draining = false;
   bool one_path = false;
   /// When a stall of this thread last ended. Nothing expires for time that it slept through.
@@ -52,7 +51,10 @@ struct ShardContext {
   };
   std::vector<Departure> departures{};
 
-  void flush_trunks(Instant now) { egress.trunks.flush(now); }
+  void flush_trunks(Instant now) {
+    transport.send_pulses(now);
+    egress.trunks.flush(now);
+  }
 
   [[nodiscard]] const Mesh& mesh() const { return *view->mesh; }
 

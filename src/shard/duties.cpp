@@ -1,5 +1,6 @@
 // What an authority sees to between frames: its seats, its homes and its end.
 
+#include "group/timing.h"
 #include "shard/authority.h"
 
 namespace tw {
@@ -13,9 +14,6 @@ constexpr Duration kMeasurementPeriod = 10s;
 constexpr Duration kFinishedPeriod = 1s;
 constexpr int kRouteRepeats = 3;
 
-/// Longer than a link is counted after it falls silent, so that the match does not go straight back.
-constexpr Duration kAvoidUnreachable = 7s;
-
 constexpr Duration kLingerMin = 300ms;
 constexpr Duration kLingerMax = 3s;
 
@@ -23,20 +21,19 @@ constexpr Duration kLingerMax = 3s;
 
 void Authority::begin_serving(Instant now) {
   serving_since_ = now;
-  if (referee_.needs_heir()) steward_.await_a_fit_seat(now);
+  if (referee_.needs_heir()) membership_.await_a_fit_seat(now);
   context_.counters.takeovers += accession_ == Kind::kTookOver ? 1 : 0;
   context_.counters.handoffs += accession_ == Kind::kInherited ? 1 : 0;
   announce(accession_, accession_ == Kind::kBorn ? kNoRelay : predecessor_, now);
-  if (accession_ == Kind::kInherited && group_.resignation().lost_players) {
-    steward_.avoid(predecessor_, now + kAvoidUnreachable);
-  }
+  if (accession_ == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble)
+    membership_.avoid(predecessor_, now + timing::kAvoidTroubled);
   report_whereabouts(now);
 }
 
-void Authority::attend_to_duties(const Moment& moment) {
+std::optional<StepDown> Authority::attend_to_duties(const Moment& moment) {
   const Instant now = moment.now;
   if (!saved_at_) {
-    steward_.review(moment);
+    membership_.review(moment);
     report_whereabouts(now);
   }
   if (routes_owed_ > 0) {
@@ -50,10 +47,29 @@ void Authority::attend_to_duties(const Moment& moment) {
   }
   if (referee_.gate().committed().concluded) see_to_the_end(now);
 
-  const bool urgent = !steward_.whole() || routes_owed_ > 0 || referee_.ledger().ending() ||
-                      context_.draining || all_indirect_.is_on() || referee_.aborted();
-  next_duties_ = now + (urgent ? kUrgentDutiesPeriod : kDutiesPeriod);
-  if (!saved_at_) consider_leaving(moment);
+  const std::optional<StepDown> decision =
+      saved_at_ ? std::nullopt : handoff_.review(moment, now - *serving_since_, now - clock().due(last_due_));
+  line_is_poor_ = handoff_.is_line_poor();
+  revise_will();
+  const bool urgent = !membership_.whole() || routes_owed_ > 0 || referee_.ledger().ending() ||
+                      context_.draining || referee_.aborted();
+  next_duties_ = handoff_.is_restless() ? now : now + (urgent ? kUrgentDutiesPeriod : kDutiesPeriod);
+  return decision;
+}
+
+void Authority::revise_will() {
+  const std::span<const Leader::Standby> standbys = leader_.standbys();
+  const Leader::Standby* const heir = handoff_.heir();
+  std::array<SeatId, 2 * kSeatsMax> names;
+  std::size_t count = 0;
+  if (heir != nullptr) names[count++] = heir->id;
+  for (const Leader::Standby& standby : standbys) {
+    if (standby.is_member() && &standby != heir) names[count++] = standby.id;
+  }
+  const std::span<const SeatId> named = std::span(names).first(count);
+  if (std::ranges::equal(named, willed_)) return;
+  willed_.assign(named.begin(), named.end());
+  will_.name(named, context_.mesh());
 }
 
 Whereabouts Authority::whereabouts() const {
@@ -62,10 +78,10 @@ Whereabouts Authority::whereabouts() const {
                    .epoch = epoch_,
                    .revision = seating.revision.value,
                    .seats = {group_.self().relay},
-                   .whole = steward_.whole(),
+                   .whole = membership_.whole(),
                    .ending = referee_.ledger().ending().has_value(),
                    .head = referee_.ledger().head()};
-  for (const SeatId seat : seating.seats) {
+  for (const SeatId seat : seating.members()) {
     if (std::ranges::count(here.seats, seat.relay) == 0) here.seats.push_back(seat.relay);
   }
   return here;
@@ -75,10 +91,10 @@ void Authority::report_whereabouts(Instant now) {
   const bool reseated =
       reported_.epoch != epoch_ ||
       reported_.revision != group_.log().seating_at(group_.log().committed()).revision.value;
-  const bool changed = reseated || reported_.whole != steward_.whole() ||
+  const bool changed = reseated || reported_.whole != membership_.whole() ||
                        reported_.ending != referee_.ledger().ending().has_value();
   if (!changed && now < next_refresh_) return;
-  if (steward_.whole() && !reported_.whole) announce(Kind::kWhole, kNoRelay, now);
+  if (membership_.whole() && !reported_.whole) announce(Kind::kWhole, kNoRelay, now);
   if (reseated) {
     routes_owed_ = kRouteRepeats;
     next_duties_ = kLongAgo;
@@ -107,7 +123,7 @@ void Authority::see_to_the_end(Instant now) {
 void Authority::saved(Instant now) {
   if (saved_at_ || !referee_.gate().committed().concluded) return;
   saved_at_ = now;
-  leader().append(Record::Kind::kClosed, {}, now);
+  leader_.append(Record::Kind::kClosed, {}, now);
   next_duties_ = kLongAgo;
 }
 

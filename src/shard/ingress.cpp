@@ -185,7 +185,7 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
     link.claimed_epoch = where.epoch;
     link.claimed_authority = where.authority;
   }
-  if (local.seat && !local.seat->adrift(now)) return tell(link, local.seat->route(now));
+  if (local.seat && !local.seat->adrift(now)) return tell(link, local.seat->route());
   seek(local, now);
 }
 
@@ -202,7 +202,7 @@ bool Ingress::may_pass_on(Link& link, RelayId authority, const up::Message& mess
     return false;
   const auto* const inputs = std::get_if<up::Inputs>(&message);
   if (inputs == nullptr && !std::holds_alternative<up::Join>(message)) return true;
-  const bool strained = moment_.lag > Duration{} || (local.seat && local.seat->group().is_strained());
+  const bool strained = moment_.lag > Duration{} || (local.seat && local.seat->is_strained());
   if (!strained && admits(Traffic::kFrames)) return true;
   const Duration since = arrival - link.passed_on;
   if (since < kOneBurst) return true;
@@ -215,7 +215,7 @@ void Ingress::pass_on(Link& link, const up::Message& message, ByteView bytes, In
   LocalMatch& local = *link.local;
   const bool informed = local.seat && !local.seat->adrift(now);
   const bool claimed = link.claimed_authority != kNoRelay && link.claimed_epoch >= local.sighted_epoch;
-  const RelayId authority = informed  ? local.seat->group().authority(now)
+  const RelayId authority = informed  ? local.seat->leading_relay()
                             : claimed ? link.claimed_authority
                                       : local.sighted_authority;
   if (authority == kNoRelay || authority == context_.view->self) {

@@ -73,7 +73,7 @@ class MatchTable {
       token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
     by_token_[token] = &local;
     local.meter = {.game = game.get()};
-    local.seat = std::make_unique<Seat>(context, local.match, std::move(game), token, now);
+    local.seat = std::make_unique<Seat>(context, local.match, local.links, std::move(game), token, now);
     return *local.seat;
   }
 

@@ -87,6 +87,6 @@ struct Spectating {
   void fields(auto& io) { io(Rest{letter}); }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating>;
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse>;
 
 }  // namespace tw::between

@@ -16,14 +16,11 @@ constexpr std::int64_t kRecordsPerSlice = 24;
 /// Frames do not wait in the outlet for longer than this while others are made.
 constexpr Duration kFlushPeriod = 250us;
 constexpr Duration kTrunkFlushPeriod = 1ms;
-constexpr Duration kStall = 40ms;
-constexpr Duration kPatienceAfterStall = 60ms;
 
 }  // namespace
 
 void Scheduler::read_clock() {
   const Instant before = std::exchange(moment_.now, context_.host.now());
-  if (moment_.now - before > kStall) moment_.patient_until = moment_.now + kPatienceAfterStall;
   if (moment_.now - before > 1s) context_.awake_since = moment_.now;
 }
 

@@ -1,20 +1,22 @@
-// One replica of one match: its part in the group, its committed state, and its office if it has one.
+// One replica of one match: its log, its committed state, and its role.
 #pragma once
 
 #include <memory>
+#include <variant>
 #include <vector>
 
+#include "group/follower.h"
 #include "recording/tape.h"
 #include "shard/authority.h"
 #include "spectate/venue.h"
 
 namespace tw {
 
-class Seat final : private Courier {
+class Seat {
  public:
-  /// A seat that waits for its first snapshot.
-  Seat(ShardContext& context, const MatchId& match, std::shared_ptr<const Game> game, SeatToken token,
-       Instant now);
+  /// A seat that waits for its first snapshot. `links` are the match's at this shard, and outlive it.
+  Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>& links,
+       std::shared_ptr<const Game> game, SeatToken token, Instant now);
 
   /// Makes this the first authority of a new match.
   void found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment);
@@ -26,22 +28,32 @@ class Seat final : private Courier {
   /// Does what is due.
   void run(const Moment& moment);
   /// When run() is next needed.
-  [[nodiscard]] Instant next_run() const { return authority_ ? authority_->next_tick() : next_poll_; }
+  [[nodiscard]] Instant next_run() const;
+  /// Its shard has changed its mind about some other shard. Says whether that brought next_run() forward.
+  bool reconsider();
 
   /// A standby replays in batches, when its shard has nothing more urgent.
-  [[nodiscard]] bool is_behind() const;
+  [[nodiscard]] bool is_behind() const { return standby() != nullptr && state_.is_behind(); }
   /// Says whether there is more to replay.
   bool catch_up(std::int64_t records_max);
 
   /// The last call.
   void leave(Instant now);
 
-  void wanted_again(Instant now) { group_.wanted_again(now); }
+  void wanted_again(Instant now);
 
   /// Null unless it leads.
-  [[nodiscard]] Authority* authority() { return authority_.get(); }
+  [[nodiscard]] Authority* authority() const {
+    const auto* const office = std::get_if<std::unique_ptr<Authority>>(&role_);
+    return office != nullptr ? office->get() : nullptr;
+  }
+  [[nodiscard]] CommittedState& state() { return state_; }
   [[nodiscard]] const Group& group() const { return group_; }
-  [[nodiscard]] down::Route route(Instant now) const;
+  /// Where players' inputs should go: to the authority, or to the seat that is about to be. Else kNoRelay.
+  [[nodiscard]] RelayId leading_relay() const;
+  /// What its authority sends has lately been held up.
+  [[nodiscard]] bool is_strained() const { return standby() != nullptr && standby()->follower.is_strained(); }
+  [[nodiscard]] down::Route route() const;
   [[nodiscard]] std::optional<spectate::SeatView> committed() const {
     if (!state_.seeded() || state_.broken()) return std::nullopt;
     return spectate::SeatView{charter_.spec, state_.replica(), state_.index(), group_.log()};
@@ -71,45 +83,54 @@ class Seat final : private Courier {
   void set_linked_players(std::uint8_t count) { group_.condition.linked_players = count; }
 
  private:
-  void send(SeatId to, Traffic traffic, const seat::Message& message) override;
-  bool admits(RelayId to, Traffic traffic, std::size_t bytes) override;
-  [[nodiscard]] Duration round_trip(RelayId relay) const override;
+  struct Standby {
+    Standby(Group& group, MatchClock known, Epoch known_in, Instant now)
+        : clock(known), clock_epoch(known_in), follower(group, now) {}
 
+    /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.
+    MatchClock clock;
+    Epoch clock_epoch;
+    Epoch announced;  ///< The last that it has told its players it stands in.
+    Follower follower;
+    std::vector<KeptInputs> kept;
+    std::vector<Referee::Offer> uncommitted;  ///< From when it last led.
+  };
+
+  [[nodiscard]] Standby* standby() { return std::get_if<Standby>(&role_); }
+  [[nodiscard]] const Standby* standby() const { return std::get_if<Standby>(&role_); }
   [[nodiscard]] const Ledger& ledger() const {
-    return authority_ ? authority_->ledger() : state_.replica().ledger;
+    return authority() != nullptr ? authority()->ledger() : state_.replica().ledger;
+  }
+  [[nodiscard]] Instant in_touch_at(Instant now) const {
+    return standby() != nullptr ? standby()->follower.in_touch_at() : now;
   }
   /// How long it has gone without an authority, while its thread was running.
   [[nodiscard]] Duration silence(Instant now) const;
   /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
   void review_stay();
   [[nodiscard]] std::vector<RelayId> relays() const;
-  void adopt(const Snapshot& snapshot);
+  void note_condition();
   void start_tape();
   void trim_log();
   void follow_clock(Instant arrival);
   void poll(const Moment& moment);
+  void announce_candidacy();
   void take_office(const Moment& moment);
-  void leave_office_if_deposed();
+  void step_down(const StepDown& decision);
 
   ShardContext& context_;
-  MatchId match_;
   Group group_;
-  std::unique_ptr<Authority> authority_;   ///< While group_ has a leader.
   std::unique_ptr<recording::Tape> tape_;  ///< If the match is recorded.
   Instant now_;                            ///< As of the call in progress.
-  Instant next_poll_;
   Instant next_review_ = kLongAgo;
-
-  /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.
-  MatchClock clock_;
-  Epoch clock_epoch_;
-
+  bool reconsidering_ = false;
   bool all_joined_ = false;  ///< Spares each report of load a trip to the ledger.
   bool orphaned_ = false;
   bool lodged_ = false;
+  std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
   Instant concluded_at_ = kNever;  ///< When state_ was first seen to have an outcome.
-  std::vector<KeptInputs> kept_;
+  const std::vector<Link*>& links_;
   Charter charter_;
 };
 

@@ -22,11 +22,11 @@ constexpr Duration kUnsavedAfter = 5s;
 }  // namespace
 
 bool Seat::adrift(Instant now) const {
-  return !state_.seeded() || now - group_.in_touch_at() > kAdriftAfter;
+  return !state_.seeded() || now - in_touch_at(now) > kAdriftAfter;
 }
 
 Duration Seat::silence(Instant now) const {
-  return now - std::max(group_.in_touch_at(), context_.awake_since);
+  return now - std::max(in_touch_at(now), context_.awake_since);
 }
 
 bool Seat::holds_up_drain(Instant now) const {
@@ -34,8 +34,9 @@ bool Seat::holds_up_drain(Instant now) const {
 }
 
 bool Seat::finished(Instant now) const {
-  if (state_.broken() || group_.dismissed() || (lodged_ && context_.draining)) return true;
-  if (authority_) return authority_->done();
+  if (state_.broken() || (lodged_ && context_.draining)) return true;
+  if (authority() != nullptr) return authority()->done();
+  if (standby()->follower.dismissed()) return true;
   if (silence(now) <= kClosedWait) return false;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
   return group_.log().closed() || silence(now) > (state_.seeded() ? kOrphanWait : kSnapshotWait);
@@ -48,15 +49,15 @@ void Seat::review_stay() {
   if (adrift(now_)) catch_up(group_.log().committed() - state_.index());  // No batch will fill now.
   const bool orphaned = silence(now_) > kOrphanedAfter;
   if (!std::exchange(orphaned_, orphaned) && orphaned)
-    context_.host.report(report::Orphaned{match_, now_ - silence(now_)});
+    context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
 
   if (state_.broken() || !state_.replica().ledger.outcome()) return;
   concluded_at_ = std::min(concluded_at_, now_);
   const bool overdue = now_ - concluded_at_ >= kUnsavedAfter;
   if (tape_ && (overdue || adrift(now_))) tape_->conclude(group_.log());
   if (!overdue) return;
-  context_.host.report(
-      report::Unsaved{result_of(match_, charter_.spec, *charter_.game, state_.replica().ledger), relays()});
+  context_.host.report(report::Unsaved{
+      result_of(charter_.id, charter_.spec, *charter_.game, state_.replica().ledger), relays()});
 }
 
 }  // namespace tw

@@ -12,14 +12,21 @@ class Shard::Parts {
  public:
   Parts(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
         ShardHost& host)
-      : context_{host, view, std::move(games),
-                 Egress(view->mesh, {view->self, settings.port}, settings.seed, host)},
+      : context_{host,
+                 view,
+                 std::move(games),
+                 Egress(view->mesh, {view->self, settings.port}, settings.seed, host),
+                 ShardTransport(context_.egress, context_.view,
+                                static_cast<std::uint32_t>(Random(derive(settings.seed, "run"))())),
+                 Wills(host.will_memory(), {view->self, settings.port})},
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
         ingress_(context_, matches_, moment_, Random(derive(settings.seed, "ingress"))()),
         scheduler_(context_, matches_, ingress_, moment_),
         governor_(context_, matches_, settings.egress_bytes_per_s, moment_.now),
-        grandstand_(context_, matches_, settings.seed, settings.egress_bytes_per_s) {}
+        grandstand_(context_, matches_, settings.seed, settings.egress_bytes_per_s) {
+    context_.wills.set_secret(context_.mesh().secret);
+  }
 
   void obey(Order order);
   void receive(std::span<const Received> batch);
@@ -34,7 +41,8 @@ class Shard::Parts {
 
   void found(order::Found order);
   void receive_trunk(ByteSpan datagram, Instant arrival);
-  void handle(RelayId from, const Letter& letter, Instant arrival);
+  void handle(PeerHealth& sender, const Letter& letter, Instant arrival);
+  void review_peers(Instant heard_until);
   void answer_invite(RelayId from, const between::Invite& invite);
   Seat* seat_of(const MatchId& match);
   Authority* authority_of(const MatchId& match);
@@ -58,6 +66,7 @@ void Shard::Parts::obey(Order order) {
                  [&](order::UseView& use) {
                    context_.view = std::move(use.view);
                    context_.egress.set_mesh(context_.view->mesh);
+                   context_.wills.set_secret(context_.mesh().secret);
                  },
                  [&](order::UseGames& use) { context_.games = std::move(use.games); },
                  [&](order::Found& birth) { found(std::move(birth)); },
@@ -97,7 +106,8 @@ Authority* Shard::Parts::authority_of(const MatchId& match) {
 void Shard::Parts::describe(const order::Describe& question) {
   report::Details details{question.request};
   Seat* const seat = seat_of(question.match);
-  if (seat != nullptr && seat->authority() != nullptr && context_.host.now() < seat->authority()->lease_end())
+  if (seat != nullptr && seat->authority() != nullptr &&
+      context_.host.now() < seat->authority()->leader().lease_end())
     details.live = seat->authority()->details();
   context_.host.report(std::move(details));
 }
@@ -168,10 +178,13 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
     if (letter.local == nullptr) continue;
     letter.local->inbox.open ? letter.local->inbox.prefetch_end() : letter.local->footprint.fetch();
   }
-  for (const Letter& letter : letters_) handle(delivery->from.relay, letter, arrival);
+  PeerHealth& sender = context_.transport.peer(delivery->from);
+  sender.hear(arrival);
+  for (const Letter& letter : letters_) handle(sender, letter, arrival);
 }
 
-void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
+void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arrival) {
+  const RelayId from = sender.peer().relay;
   std::visit(Overloaded{
                  [&](const between::ToSeat& envelope) {
                    LocalMatch* const local =
@@ -183,6 +196,7 @@ void Shard::Parts::handle(RelayId from, const Letter& letter, Instant arrival) {
                    local->seat->receive(from, envelope.message, arrival, moment_);
                    scheduler_.tend(*local);
                  },
+                 [&](const Pulse& pulse) { sender.hear(pulse, arrival); },
                  [&](const between::Invite& invite) { answer_invite(from, invite); },
                  [&](const between::Reply& reply) {
                    LocalMatch* const local = matches_.find(reply.to);
@@ -215,9 +229,20 @@ void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   context_.egress.send(from, invite.match, Traffic::kLog, reply);
 }
 
+/// One verdict on a pair rouses all the seats that depend on it.
+void Shard::Parts::review_peers(Instant heard_until) {
+  if (!context_.transport.liveness.review({moment_.now, std::min(heard_until, moment_.now)})) return;
+  std::vector<SeatToken> roused;
+  matches_.for_each_seat([&](Seat& seat) {
+    if (seat.reconsider()) roused.push_back(seat.group().self().token);
+  });
+  for (const SeatToken token : roused) scheduler_.tend(*matches_.find(token));
+}
+
 Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.read_clock();
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
+  review_peers(heard_until);
   scheduler_.run(heard_until, reading);
   ingress_.sweep(moment_.heard_until);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());

@@ -42,7 +42,7 @@ void Supplier::hear(RelayId from, const Showing& showing, const Want& want, Inst
   Offer offer = deck.spool.offer(want.after, now - showing.delay());
   offer.seated = seat.has_value();
   if (seat) {
-    for (const SeatId id : seat->log.seating().seats) offer.seats.push_back(id.relay);
+    for (const SeatId id : seat->log.seating().members()) offer.seats.push_back(id.relay);
   }
   mail_.send(from, {showing, std::move(offer)});
 }

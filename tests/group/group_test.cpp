@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "group/timing.h"
 #include "tests/group/table.h"
 
 namespace tw {
@@ -8,31 +9,77 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+/// How long support lasts on steady machines that are 10 ms apart.
+constexpr Duration kSupport = 10ms + timing::kMarginMin;
+
+template <class Kind>
+int count_sent(const Table& table) {
+  return table.sent[seat::Message{Kind{}}.index()];
+}
+
 TEST(Birth, StandbysGetTheSnapshotAndThenTheLog) {
   Table table(3);
   EXPECT_THAT(table.serving(), ElementsAre(1));
   for (const int seat : {2, 3}) {
-    EXPECT_EQ(table.chair(seat).snapshot_content, table.state);
+    EXPECT_EQ(table[seat].snapshot_content, table.state);
     EXPECT_EQ(table[seat].log().seating().seats.size(), 3U);
     EXPECT_LE(table[1].log().last() - table[seat].log().committed(), 4);
   }
 }
 
-TEST(Takeover, FollowsADeathByLittleMoreThanTheLease) {
+TEST(Takeover, FollowsADeathByTheSupportAndTwoRoundTrips) {
   Table table(3);
-  table.chair(1).running = false;
+  table[1].running = false;
   const Duration outage = table.run_until_replaced(1);
-  EXPECT_GE(outage, kLeaseMin - 16ms);
-  EXPECT_LE(outage, kLeaseMin + 40ms);
-  EXPECT_EQ(table[table.serving().at(0)].epoch(), Epoch{2});
+  EXPECT_GE(outage, kSupport - 16ms);
+  EXPECT_LE(outage, kSupport + 4 * table.one_way + 2ms);
+  EXPECT_THAT(table.serving(), ElementsAre(2));
+  EXPECT_EQ(table[2].group.epoch(), Epoch{2});
+  EXPECT_LE(
+      count_sent<seat::Doubt>(table) + count_sent<seat::VoteRequest>(table) + count_sent<seat::Vote>(table),
+      12);
+}
+
+TEST(Takeover, FollowsANoticeOfDeathAtOnce) {
+  for (const int seats : {3, 5}) {
+    Table table(seats);
+    table[1].running = false;
+    const seat::Resign notice{{Epoch{1}, Tick{77}, seat::Release::Cause::kDeath}, Table::id(2)};
+    for (int seat = 2; seat <= seats; ++seat) table[seat].receive(RelayId{1}, notice, table.now);
+    EXPECT_LE(table.run_until_replaced(1), 3 * table.one_way + 2ms);
+    EXPECT_EQ(table[2].group.release().head, Tick{77});
+
+    for (int seat = 2; seat <= seats; ++seat) table[seat].receive(RelayId{1}, notice, table.now);
+    table.run(1s);
+    EXPECT_THAT(table.serving(), ElementsAre(2)) << "A notice that is repeated does nothing";
+    EXPECT_EQ(table[2].group.epoch(), Epoch{2});
+  }
+}
+
+TEST(Takeover, NeedsTheNoticeToReachOnlyOneStandby) {
+  for (const int told : {2, 3}) {
+    Table table(3);
+    table[1].running = false;
+    table[told].receive(RelayId{1}, seat::Resign{{.epoch = Epoch{1}}, Table::id(2)}, table.now);
+    EXPECT_LE(table.run_until_replaced(1), 5 * table.one_way);
+  }
+}
+
+TEST(Takeover, OfAMatchThatHangsOnALiveShardWaitsOutItsSupport) {
+  Table table(3);
+  table[1].ticking = false;
+  table.run(timing::kProgressMax - 20ms);
+  EXPECT_THAT(table.serving(), ElementsAre(1));
+  EXPECT_LE(table.run_until_replaced(1), 200ms);
+  EXPECT_EQ(table.most_serving, 1U);
 }
 
 TEST(Takeover, NeedsOneElectionWithFarStandbysOrFiveSeats) {
   for (const auto& [seats, one_way] : {std::pair{3, 75ms}, {5, 5ms}, {5, 75ms}}) {
     Table table(seats, one_way);
-    table.chair(1).running = false;
+    table[1].running = false;
     EXPECT_LT(table.run_until_replaced(1), 900ms);
-    EXPECT_EQ(table[table.serving().at(0)].epoch(), Epoch{2});
+    EXPECT_EQ(table[table.serving().at(0)].group.epoch(), Epoch{2});
   }
 }
 
@@ -41,29 +88,41 @@ TEST(Takeover, DoesNotWaitForADeafAuthorityThatStandsAgain) {
   table.cut(2, 1);
   table.cut(3, 1);
   EXPECT_LT(table.run_until_replaced(1), 700ms);
-  EXPECT_EQ(table[table.serving().at(0)].epoch(), Epoch{2});
+  EXPECT_EQ(table[table.serving().at(0)].group.epoch(), Epoch{2});
 }
 
 TEST(Takeover, PassesOverAFirstHeirThatIsLeavingAndIsNoSlower) {
   Table table(3);
-  table[2].condition.leaving = true;
+  table[2].group.condition.leaving = true;
   while (table[2].log().last() != table[3].log().last()) table.run(1ms);
-  table.chair(1).running = false;
+  table[1].running = false;
   table.isolate(1);
-  EXPECT_LE(table.run_until_replaced(1), kLeaseMin + 40ms);
+  EXPECT_LE(table.run_until_replaced(1), kSupport + 40ms);
   EXPECT_THAT(table.serving(), ElementsAre(3));
 }
 
-TEST(Takeover, GoesToTheMostCompleteLogWhateverItsRank) {
+TEST(Takeover, GoesToTheFirstHeirWhichFetchesTheLongestLog) {
   Table table(3);
   table.cut(1, 2);
   table.run(60ms);
   const LogIndex committed = table[1].log().committed();
-  table.chair(1).running = false;
+  ASSERT_LT(table[2].log().last(), committed);
+  table[1].running = false;
   table.run_until_replaced(1);
-  table.run(100ms);
-  EXPECT_THAT(table.serving(), ElementsAre(3));
+  EXPECT_THAT(table.serving(), ElementsAre(2));
   EXPECT_EQ(table[2].log().epoch_at(committed), Epoch{1});
+}
+
+TEST(Takeover, PassesOverAFirstHeirThatIsFarBehind) {
+  Table table(3);
+  table.cut(1, 2);
+  table.run(3s);
+  const LogIndex committed = table[1].log().committed();
+  table[3].log().cut_through(table[3].log().committed() - 10);
+  table[1].running = false;
+  EXPECT_LE(table.run_until_replaced(1), kSupport + 40ms);
+  EXPECT_THAT(table.serving(), ElementsAre(3));
+  EXPECT_EQ(table[3].log().epoch_at(committed), Epoch{1});
 }
 
 TEST(Lease, EndsBeforeAnyoneElseServes) {
@@ -78,7 +137,7 @@ TEST(Lease, IsReleasedByAnAuthorityThatCanSendButNotHear) {
   Table table(3);
   table.cut(2, 1);
   table.cut(3, 1);
-  EXPECT_LE(table.run_until_replaced(1), kLeaseMin + 60ms);
+  EXPECT_LE(table.run_until_replaced(1), 2 * kSupport + 20ms);
   EXPECT_EQ(table.most_serving, 1U);
 }
 
@@ -89,7 +148,7 @@ TEST(Fence, AStandbyThatIsCutOffDisturbsNobody) {
   table.cuts.clear();
   table.run(500ms);
   EXPECT_THAT(table.serving(), ElementsAre(1));
-  EXPECT_EQ(table[2].epoch(), Epoch{1});
+  EXPECT_EQ(table[2].group.epoch(), Epoch{1});
   EXPECT_LE(table[1].log().last() - table[2].log().last(), 1);
 }
 
@@ -117,8 +176,7 @@ TEST(Majority, AGroupCutApartWaitsAndThenResumes) {
 
 TEST(Handoff, DoesNotWaitForTheLease) {
   Table table(3);
-  table[1].leader()->append(Record::Kind::kHandoff, {}, table.now);
-  table[1].resign(table[3].self(), false, table.now);
+  table[1].resign(Table::id(3));
   EXPECT_LE(table.run_until_replaced(1), 6 * table.one_way);
   EXPECT_THAT(table.serving(), ElementsAre(3));
 }
@@ -128,11 +186,11 @@ TEST(Handoff, ToADeadHeirBecomesOneElection) {
     for (const bool leaving : {false, true}) {
       SCOPED_TRACE(testing::Message() << seats << " seats, leaving " << leaving);
       Table table(seats);
-      table[1].condition.leaving = leaving;
-      table.chair(3).running = false;
-      table[1].resign(table[3].self(), false, table.now);
-      EXPECT_LT(table.run_until_replaced(0), kLeaseMin + 60ms);
-      EXPECT_EQ(table[table.serving().at(0)].epoch(), Epoch{2});
+      table[1].group.condition.leaving = leaving;
+      table[3].running = false;
+      table[1].resign(Table::id(3));
+      EXPECT_LT(table.run_until_replaced(0), kSupport + 60ms);
+      EXPECT_EQ(table[table.serving().at(0)].group.epoch(), Epoch{3}) << "The heir's, and one more";
     }
   }
 }
@@ -140,37 +198,63 @@ TEST(Handoff, ToADeadHeirBecomesOneElection) {
 TEST(Seats, ADismissalThatCrossesANewInvitationIsIgnored) {
   Table table(3);
   const seat::Dismiss dismiss{table[1].log().committed()};
-  table[3].wanted_again(table.now);
-  for (const int seat : {2, 3}) table[seat].receive(RelayId{1}, dismiss, table.now, table.now);
-  EXPECT_TRUE(table[2].dismissed());
-  EXPECT_FALSE(table[3].dismissed());
+  table[3].follower().wanted_again(table.now);
+  for (const int seat : {2, 3}) table[seat].receive(RelayId{1}, dismiss, table.now);
+  EXPECT_TRUE(table[2].follower().dismissed());
+  EXPECT_FALSE(table[3].follower().dismissed());
 }
 
 TEST(Seats, AMemberIgnoresADismissalFromAnEarlierEpochOrLongUnread) {
   Table table(3);
   const seat::Dismiss stale{table[1].log().committed()};
-  table[1].resign(table[2].self(), false, table.now);
+  table[1].resign(Table::id(2));
   table.run(100ms);
-  table[3].condition.leaving = true;
-  table[3].receive(RelayId{1}, stale, table.now, table.now);
-  EXPECT_FALSE(table[3].dismissed());
+  table[3].group.condition.leaving = true;
+  table[3].receive(RelayId{1}, stale, table.now);
+  EXPECT_FALSE(table[3].follower().dismissed());
   const seat::Dismiss current{table[2].log().committed()};
-  table[3].receive(RelayId{2}, current, table.now - 1s, table.now);
-  EXPECT_FALSE(table[3].dismissed());
-  table[3].receive(RelayId{2}, current, table.now, table.now);
-  EXPECT_TRUE(table[3].dismissed());
+  table[3].receive(RelayId{2}, current, table.now - 1s);
+  EXPECT_FALSE(table[3].follower().dismissed());
+  table[3].receive(RelayId{2}, current, table.now);
+  EXPECT_TRUE(table[3].follower().dismissed());
 }
 
 TEST(Seats, ARemovedSeatIsDismissedEvenIfItMissesTheNews) {
   Table table(4);
   table.isolate(4);
-  table[1].leader()->change_seats({table[1].self(), table[2].self(), table[3].self()}, table.now);
-  table.run(1s);
-  EXPECT_FALSE(table[4].dismissed());
+  for (int step = 0; step < 2; ++step) {
+    table[1].leader()->change_seats({Table::id(1), Table::id(2), Table::id(3)}, table.now);
+    table.run(500ms);
+  }
+  EXPECT_FALSE(table[4].follower().dismissed());
   table.cuts.clear();
   table.run(500ms);
-  EXPECT_TRUE(table[4].dismissed());
+  EXPECT_TRUE(table[4].follower().dismissed());
   EXPECT_THAT(table.serving(), ElementsAre(1));
+}
+
+TEST(Seats, AChangeNeedsNeitherTheSeatThatGoesNorTheOneThatComes) {
+  Table table(3);
+  table[3].running = false;
+  const std::vector<SeatId> seats{Table::id(1), Table::id(2), table.recruit(1, 4)};
+  table[4].running = false;
+  for (int step = 0; step < 2; ++step) {
+    table[1].leader()->change_seats(seats, table.now);
+    table.run(100ms);
+    EXPECT_TRUE(table[1].leader()->may_change_seats());
+    EXPECT_THAT(table.serving(), ElementsAre(1));
+  }
+  EXPECT_FALSE(table[2].log().seating().has(Table::id(3)));
+}
+
+TEST(Seats, ARecruitThatMissedItsSeatingStillVotes) {
+  Table table(3);
+  const std::vector<SeatId> seats{Table::id(1), Table::id(2), table.recruit(1, 4)};
+  table.cut(1, 4);
+  table[1].leader()->change_seats(seats, table.now);
+  table.run(30ms);
+  table[1].running = false;
+  EXPECT_LE(table.run_until_replaced(1), 2 * kSupport);
 }
 
 TEST(Log, AStandbyBehindTheCutCatchesUpBySnapshot) {
@@ -181,7 +265,7 @@ TEST(Log, AStandbyBehindTheCutCatchesUpBySnapshot) {
   table.state.assign(3000, 9);
   table.cuts.clear();
   table.run(300ms);
-  EXPECT_EQ(table.chair(3).snapshot_content, table.state);
+  EXPECT_EQ(table[3].snapshot_content, table.state);
   EXPECT_LE(table[1].log().last() - table[3].log().last(), 1);
 }
 

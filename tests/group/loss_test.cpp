@@ -9,6 +9,8 @@ namespace {
 using testing::ElementsAre;
 
 constexpr Duration kOneWay = 20ms;
+/// The rewind window.
+constexpr Duration kWaitMax = 150ms;
 
 /// Runs until seat 1 has written a record, which does not reach `seats`.
 void lose_a_record(Table& table, std::initializer_list<int> seats) {
@@ -35,7 +37,7 @@ TEST(Loss, AppendsThatDoNotFitHoldBackNoElection) {
   table.cut(3, 1);
   // Two, because one standby gets its records in pairs.
   for (int record = 0; record < 2; ++record) lose_a_record(table, {2, 3});
-  EXPECT_LE(table.run_until_replaced(1), kLeaseMin + 5 * kOneWay + 5ms);
+  EXPECT_LE(table.run_until_replaced(1), kWaitMax + 5 * kOneWay + 5ms);
   EXPECT_EQ(table.most_serving, 1);
 }
 
@@ -44,7 +46,7 @@ TEST(Loss, AVoterWithAShorterLogCostsASuccessorNoRoundTrip) {
     Table table(3, kOneWay);
     for (int record = 0; record < behind; ++record) lose_a_record(table, {3});
     table.run(kOneWay + 1ms);
-    table.chair(1).running = false;
+    table[1].running = false;
     table.isolate(1);
     while (table[2].leader() == nullptr) table.run(1ms);
     EXPECT_LE(table.run_until_replaced(1), 2 * kOneWay + 2ms) << behind << " records behind";
@@ -55,7 +57,7 @@ TEST(Loss, ACandidateThatCannotWinKeepsAVoterFromItsAuthorityForOneRound) {
   Duration longest{};
   for (Duration cut = 100ms; cut <= 300ms; cut += 4ms) {
     Table table(4, 2ms);
-    table.chair(3).running = false;
+    table[3].running = false;
     table.cut(1, 2);
     table.run(cut);
     table.cuts.clear();
@@ -64,40 +66,38 @@ TEST(Loss, ACandidateThatCannotWinKeepsAVoterFromItsAuthorityForOneRound) {
     while (table[2].log().committed() <= written && table.now < healed + 5s) table.run(1ms);
     longest = std::max(longest, table.now - healed);
   }
-  EXPECT_LE(longest, 2 * kLeaseMin);
+  EXPECT_LE(longest, 2 * kWaitMax);
 }
 
 TEST(Loss, AnAuthorityThatLeavesABadLineLetsItsOnlyStandbyWin) {
   Table table(3, 5ms);
-  table.chair(3).running = false;
+  table[3].running = false;
   lose_a_record(table, {2});
-  table[1].resign(std::nullopt, true, table.now);
-  EXPECT_LE(table.run_until_replaced(1), kLeaseMin);
+  table[1].resign();
+  EXPECT_LE(table.run_until_replaced(1), kWaitMax);
 }
 
 TEST(Loss, AHandoffOutlastsABurst) {
   Table table(3, 5ms);
   table.isolate(1);
-  table[1].resign(table[2].self(), true, table.now);
+  table[1].resign(Table::id(2));
   table.run(60ms);
   table.cuts.clear();
   EXPECT_LE(table.run_until_replaced(1), 40ms);
   EXPECT_THAT(table.serving(), ElementsAre(2));
 }
 
-TEST(Loss, ACandidateThatAllRefuseMakesWayAtOnce) {
+TEST(Loss, AVoterWhoseLogGrowsAfterItsDoubtCostsNoSecondElection) {
   Table table(3, 5ms);
-  table[1].leader()->append(Record::Kind::kPlay, {}, table.now, true);
   table.isolate(1);
-  // Seat 3 backs seat 2's pre-vote, and then gets records that make its own log the longer.
-  table.run(kLeaseMin - 20ms);
-  const Shipment late = append_after(table[3].log().last(), {.epoch = Epoch{1}}, table[1].log());
-  table[3].receive(RelayId{1}, late.message, table.now, table.now);
-  table.run(30ms);
-  ASSERT_EQ(table[2].epoch(), Epoch{2});
-  table.cuts.clear();
-  EXPECT_LE(table.run_until_replaced(1), kLeaseMin);
-  EXPECT_THAT(table.serving(), ElementsAre(3));
+  table[1].leader()->append(Record::Kind::kPlay, {}, table.now, true);
+  table.run(60ms);
+  const Position held = table[3].log().end();
+  const Log::Run late = table[1].log().run_from(held.index + 1, Group::kRunBytesMax);
+  table[3].receive(RelayId{1}, seat::Append{{.epoch = Epoch{1}}, 0, {held, late.bytes}}, table.now);
+  ASSERT_GT(table[3].log().last(), table[2].log().last());
+  EXPECT_LE(table.run_until_replaced(1), kWaitMax);
+  EXPECT_EQ(table[table.serving().at(0)].group.epoch(), Epoch{2});
 }
 
 }  // namespace

@@ -1,56 +1,94 @@
-// A few seats round a table, on a network whose links a test can cut.
+// A few seats round a table, each on a shard of its own, on a network whose links a test can cut.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <set>
 
-#include "group/group.h"
+#include "group/follower.h"
+#include "group/leader.h"
+#include "group/liveness.h"
 
 namespace tw {
 
 class Table {
- public:
-  struct Chair final : Courier {
-    Chair(Table& at, SeatId id) : table(at), group(id, *this, at.now) { group.condition.fit = true; }
+  using Letter = std::variant<Pulse, seat::Message>;
 
-    void send(SeatId to, Traffic /*traffic*/, const seat::Message& message) override {
+ public:
+  struct Chair final : Transport {
+    Chair(Table& at, SeatId id) : table(at), group(id, {}, *this), role(Follower(group, at.now)) {
+      group.condition.fit = true;
+    }
+
+    PeerHealth& peer(RelayId relay, const MatchId& /*match*/) override {
+      PeerHealth* const known = liveness.find({relay, 1});
+      return known != nullptr ? *known : liveness.add({relay, 1}, 2 * table.one_way);
+    }
+    bool admits(Peer /*to*/, Traffic /*traffic*/, std::size_t /*bytes*/) override { return true; }
+    void send(Peer to, SeatToken /*seat*/, Traffic /*traffic*/, const seat::Message& message) override {
+      ++table.sent[message.index()];
+      post(to, message);
+    }
+    void post(Peer to, const Letter& letter) {
       if (table.cuts.contains({group.self().relay, to.relay})) return;
       table.in_flight_.emplace(table.now + table.one_way,
-                               Letter{group.self().relay, to.relay, encode(message)});
+                               Envelope{group.self().relay, to.relay, encode(letter)});
     }
-    bool admits(RelayId /*to*/, Traffic /*traffic*/, std::size_t /*bytes*/) override { return true; }
-    [[nodiscard]] Duration round_trip(RelayId /*relay*/) const override { return 2 * table.one_way; }
+
+    Leader* leader() { return std::get_if<Leader>(&role); }
+    Follower& follower() { return std::get<Follower>(role); }
+    Log& log() { return group.log(); }
+
+    void resign(std::optional<SeatId> heir = {}) {
+      const LogIndex held = heir ? leader()->find(*heir)->held : LogIndex{};
+      group.note({.epoch = group.epoch()});
+      role.emplace<Follower>(group, table.now);
+      if (heir) follower().hand_over(*heir, held, table.now);
+    }
+
+    void receive(RelayId from, const seat::Message& message, Instant arrival) {
+      if (group.turns_away(from, message, table.now)) return;
+      if (leader() != nullptr && !leader()->is_deposed_by(message))
+        return leader()->receive(from, message, table.now);
+      if (leader() != nullptr) resign();
+      const Follower::Received received = follower().receive(from, message, arrival, table.now);
+      if (received.snapshot) snapshot_content = received.snapshot->content;
+      wants_poll = wants_poll || received.wants_poll;
+    }
 
     Table& table;
+    Liveness liveness{static_cast<std::uint32_t>(2 * table.chairs_.size())};
     Group group;
+    std::variant<Follower, Leader> role;
     bool running = true;
+    bool ticking = true;
+    bool wants_poll = false;
+    Instant next_record = kLongAgo;
     Bytes snapshot_content;
   };
 
   /// Seat 1 leads the others, and that is committed.
   explicit Table(int seats, Duration delay = 5ms) : one_way(delay) {
-    add(1).found(now);
-    (*this)[1].leader()->append(Record::Kind::kPlay, {}, now);
-    for (int seat = 2; seat <= seats; ++seat) admit(1, seat);
+    Chair& founder = add(1);
+    founder.group.found();
+    founder.role.emplace<Leader>(founder.group, LogIndex{}, now).append(Record::Kind::kPlay, {}, now);
+    std::vector<SeatId> all{id(1)};
+    for (int seat = 2; seat <= seats; ++seat) all.push_back(recruit(1, seat));
+    for (int step = 0; step < 2; ++step) {
+      founder.leader()->change_seats(all, now);
+      run(4 * one_way + 50ms);
+    }
   }
 
-  Group& operator[](int seat) { return chair(seat).group; }
-  Chair& chair(int seat) { return *chairs_.at(static_cast<RelayId>(seat)); }
+  Chair& operator[](int seat) { return *chairs_.at(static_cast<RelayId>(seat)); }
+  static SeatId id(int seat) { return {static_cast<RelayId>(seat), static_cast<SeatToken>(1000 + seat)}; }
 
-  Group& add(int seat) {
-    const SeatId id{static_cast<RelayId>(seat), static_cast<SeatToken>(1000 + seat)};
-    return (chairs_[id.relay] = std::make_unique<Chair>(*this, id))->group;
-  }
-
-  void admit(int authority, int seat) {
-    const SeatId id = add(seat).self();
-    (*this)[authority].leader()->recruit(id, now);
+  /// A new seat, which has caught up but does not vote.
+  SeatId recruit(int authority, int seat) {
+    add(seat);
+    (*this)[authority].leader()->recruit(id(seat), now);
     run(8 * one_way + 50ms);
-    std::vector<SeatId> seats = (*this)[authority].log().seating().seats;
-    seats.push_back(id);
-    (*this)[authority].leader()->change_seats(seats, now);
-    run(4 * one_way + 50ms);
+    return id(seat);
   }
 
   void cut(int from, int to) { cuts.insert({static_cast<RelayId>(from), static_cast<RelayId>(to)}); }
@@ -64,11 +102,10 @@ class Table {
   /// The running seats that could publish now.
   std::vector<int> serving() {
     std::vector<int> seats;
-    for (auto& [relay, held] : chairs_) {
-      const Leader* const leader = held->group.leader();
-      if (held->running && leader != nullptr && leader->established() && now < leader->lease_end()) {
+    for (auto& [relay, chair] : chairs_) {
+      const Leader* const leader = chair->leader();
+      if (chair->running && leader != nullptr && leader->established() && now < leader->lease_end())
         seats.push_back(static_cast<int>(relay));
-      }
     }
     return seats;
   }
@@ -76,8 +113,8 @@ class Table {
   void run(Duration duration) {
     for (const Instant end = now + duration; now < end; now += 1ms) {
       deliver();
-      for (auto& [relay, held] : chairs_) {
-        if (held->running) turn(held->group);
+      for (auto& [relay, chair] : chairs_) {
+        if (chair->running) turn(*chair);
       }
       most_serving = std::max(most_serving, serving().size());
     }
@@ -94,39 +131,66 @@ class Table {
   Duration one_way;
   std::set<std::pair<RelayId, RelayId>> cuts;
   std::size_t most_serving = 0;
+  std::array<int, std::variant_size_v<seat::Message>> sent{};  ///< By kind.
   Bytes state = Bytes(5000, 7);
 
  private:
-  struct Letter {
+  struct Envelope {
     RelayId from;
     RelayId to;
     Bytes bytes;
   };
 
+  Chair& add(int seat) {
+    auto chair = std::make_unique<Chair>(*this, id(seat));
+    return *(chairs_[id(seat).relay] = std::move(chair));
+  }
+
   void deliver() {
     while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
-      const Letter letter = std::move(in_flight_.extract(in_flight_.begin()).mapped());
-      Chair& to = *chairs_.at(letter.to);
+      const Envelope envelope = std::move(in_flight_.extract(in_flight_.begin()).mapped());
+      Chair& to = *chairs_.at(envelope.to);
       if (!to.running) continue;
-      const auto snapshot =
-          to.group.receive(letter.from, decode<seat::Message>(letter.bytes).value(), now, now);
-      if (snapshot) to.snapshot_content = snapshot->content;
+      PeerHealth& sender = to.peer(envelope.from, {});
+      sender.hear(now);
+      std::visit(Overloaded{[&](const Pulse& pulse) { sender.hear(pulse, now); },
+                            [&](const seat::Message& message) { to.receive(envelope.from, message, now); }},
+                 decode<Letter>(envelope.bytes).value());
     }
   }
 
-  void turn(Group& group) const {
-    group.poll({now, now});
-    Leader* const leader = group.leader();
-    if (leader == nullptr) return;
-    if (now - leader->last_append() >= 16ms) leader->append(Record::Kind::kPlay, encode(group.epoch()), now);
-    if (!leader->wants_snapshot()) return;
-    const Log& log = group.log();
-    leader->send_snapshot(
+  void turn(Chair& chair) const {
+    const Moment moment{now, now};
+    const bool news = chair.liveness.review(moment);
+    if (chair.leader() != nullptr && !chair.leader()->review(moment)) chair.resign();
+    if (chair.leader() == nullptr) {
+      Follower& follower = chair.follower();
+      if (std::exchange(chair.wants_poll, false) || (news && follower.wants_poll()) ||
+          now >= follower.next_poll())
+        follower.poll(moment);
+      if (follower.is_elected()) {
+        chair.role.emplace<Leader>(chair.group, LogIndex{follower.shortest_log()}, now);
+        chair.next_record = now;
+      }
+    }
+    if (chair.leader() != nullptr && chair.ticking) lead(chair);
+    chair.liveness.send_pulses(now, [&](Peer to, const Pulse& pulse) { chair.post(to, pulse); });
+  }
+
+  void lead(Chair& chair) const {
+    Leader& leader = *chair.leader();
+    if (now >= chair.next_record) {
+      leader.append(Record::Kind::kPlay, encode(chair.group.epoch()), now);
+      chair.next_record = now + 16ms;
+    }
+    if (!leader.wants_snapshot()) return;
+    const Log& log = chair.log();
+    leader.send_snapshot(
         {log.committed(), log.epoch_at(log.committed()), log.seating_at(log.committed()), state}, now);
   }
 
   std::map<RelayId, std::unique_ptr<Chair>> chairs_;
-  std::multimap<Instant, Letter> in_flight_;
+  std::multimap<Instant, Envelope> in_flight_;
 };
 
 }  // namespace tw

@@ -15,7 +15,7 @@ inline MatchId recorded_id(std::uint8_t number) {
 }
 
 inline void append(Log& log, Record::Kind kind, ByteView payload) {
-  const Record record{Epoch{1}, kind, kLeaseMin, payload};
+  const Record record{Epoch{1}, kind, payload};
   TW_CHECK(log.append(record, encode(record)));
   log.commit_through(log.last());
 }

@@ -45,7 +45,7 @@ TEST_F(Taping, CutsAtBlocksAndEndsWhenTheLogCloses) {
 
 TEST_F(Taping, NeverTakesARecordThatMayYetBeUndone) {
   play(20);
-  const Record doubtful{Epoch{1}, Record::Kind::kPlay, kLeaseMin};
+  const Record doubtful{Epoch{1}, Record::Kind::kPlay};
   ASSERT_TRUE(log.append(doubtful, encode(doubtful)));
   tape.finish(log);
   EXPECT_EQ(spans().back(), (Span{1, 21}));
@@ -54,7 +54,7 @@ TEST_F(Taping, NeverTakesARecordThatMayYetBeUndone) {
 
 TEST_F(Taping, CutsWhenTheSeatsChangeAndKeepsTheirTokensOut) {
   play(3, 0);
-  append(log, Record::Kind::kSeats, encode(std::vector<SeatId>{{RelayId{1}, SeatToken{0xabcdef}}}));
+  append(log, Record::Kind::kSeats, encode(Seating{log.last() + 1, {{RelayId{1}, SeatToken{0xabcdef}}}}));
   tape.follow(log, true);
   EXPECT_EQ(spans().back(), (Span{1, 5}));
   EXPECT_EQ(cuts.back().items, Bytes(4));

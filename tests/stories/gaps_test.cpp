@@ -23,6 +23,24 @@ TEST(BadLine, ThatLosesAFifthInBurstsCostsNobodyASecond) {
   }
 }
 
+TEST(BadLine, ThatAlsoStallsCostsNobodyASecond) {
+  for (std::uint64_t seed = 1; seed <= 120; ++seed) {
+    Story story(wide(), seed);
+    Fixture& match = story.play(wired(3));
+    const lab::Link line{.delay = 8ms,
+                         .jitter = 16ms,
+                         .loss_pct = 19.9,
+                         .loss_burst = 5,
+                         .reorder_pct = 10,
+                         .stall_every = 1s,
+                         .stall = story.dice.between(50ms, 600ms)};
+    fault::degrade(story, match.authority(), line, 3s);
+    story.run_for(3s);
+    for (const auto& player : match.players)
+      EXPECT_LT(player->experience().longest_gap, 1s) << "seed " << seed;
+  }
+}
+
 TEST(Handoff, AddsNothingToTheWaitForAStalledPlayer) {
   const auto longest_wait = [](Duration stall_after, bool drains) {
     Story story;

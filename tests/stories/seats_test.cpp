@@ -127,30 +127,49 @@ TEST(Drain, OfEveryRelayAtOnceBecomesARollingRestart) {
   }
 }
 
-/// One standby dies, and its replacement is cut off just as the record that seats it is sent. The authority
-/// and the other standby are then two seats of four. Returns the replacement.
-Node cut_off_the_recruit(Story& story, const Fixture& match, Duration cut) {
+/// One standby dies, and `strike` is called with its replacement just as the record that seats it is sent.
+void upon_seating_a_recruit(Story& story, const Fixture& match, const std::function<void(Node)>& strike) {
   const NodeSet before = match.roll().nodes();
   fault::crash(story, node_of(match.roll().newest().seats[2]), kForGood);
-  std::optional<Node> recruit;
+  bool struck = false;
   const auto tap = story.network.on_send;
   story.network.on_send = [&](const Datagram& datagram) {
     tap(datagram);
-    if (recruit || match.roll().nodes() == before) return;
-    recruit = static_cast<Node>(std::countr_zero(match.roll().nodes() & ~before));
-    fault::isolate(story, *recruit, cut);
+    if (match.roll().nodes() == before || std::exchange(struck, true)) return;
+    strike(static_cast<Node>(std::countr_zero(match.roll().nodes() & ~before)));
   };
-  story.run_until([&] { return recruit.has_value(); }, 2s);
+  EXPECT_TRUE(story.run_until([&] { return struck; }, 2s));
   story.network.on_send = tap;
-  return recruit.value();
+}
+
+TEST(Recruit, ThatDiesAsItJoinsCostsTheTwoOldSeatsNothing) {
+  for (Duration after = 0ms; after < 60ms; after += 4ms) {
+    SCOPED_TRACE(to_ms(after));
+    Story story;
+    Fixture& match = story.play(wired(2));
+    upon_seating_a_recruit(story, match, [&](Node recruit) {
+      story.timeline.after(after, [&story, recruit] { fault::crash(story, recruit, kForGood); });
+    });
+    story.expect_smooth_play(*match.players[0]);
+    story.run_for(1s);
+    EXPECT_TRUE(match.roll().newest().whole);
+    story.conclude();
+    EXPECT_TRUE(match.result());
+  }
 }
 
 TEST(Recruit, ThatMissesItsSeatingStillWaitsForItsGroup) {
   for (const auto& [cut, drains] : {std::pair{12s, false}, {5s, true}}) {
     Story story;
     Fixture& match = story.play(wired(2));
-    const Node recruit = cut_off_the_recruit(story, match, cut);
-    if (drains) fault::drain(story, recruit, kForGood);
+    const Node standby = node_of(match.roll().newest().seats[1]);
+    upon_seating_a_recruit(story, match, [&, span = cut, leaves = drains](Node recruit) {
+      fault::isolate(story, recruit, span);
+      if (leaves) fault::drain(story, recruit, kForGood);
+    });
+    // The authority and the recruit are then the only majority.
+    story.run_for(100ms);
+    fault::crash(story, standby, kForGood);
     story.run_for(1s);
     EXPECT_EQ(story.during(1s, *match.players[0]).frames, 0);
     story.run_for(cut + 3s);
@@ -187,12 +206,14 @@ TEST(Unfit, AStandbyIsReseededAndMayLeadAgain) {
   story.conclude();
 }
 
-TEST(Unfit, ASeatThatWinsPassesTheMatchOnEvenToADrainingRelay) {
+TEST(Unfit, ASeatWithTheLongestLogPassesItOnEvenToADrainingRelay) {
   for (const bool drains : {false, true}) {
     Story story(sites_for(3));
     Fixture& match = story.play(wired(2));
     const Node authority = match.authority();
+    Node wrong = 0;
     upon_glitch(story, 1, [&](Node unfit) {
+      wrong = unfit;
       // The unfit seat gets no snapshot, and the longest log.
       const auto fit = static_cast<Node>(3 - unfit - authority);
       fault::cut(story, unfit, authority, kForGood, fault::Way::kOutOnly);
@@ -203,7 +224,8 @@ TEST(Unfit, ASeatThatWinsPassesTheMatchOnEvenToADrainingRelay) {
       });
     });
     story.run_for(3s);
-    EXPECT_GE(match.roll().newest().epoch, Epoch{3});
+    EXPECT_NE(match.authority(), authority);
+    EXPECT_NE(match.roll().authorities().at(Epoch{2}), wrong);
     story.expect_smooth_play(*match.players[0]);
     story.conclude();
     EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);

@@ -18,19 +18,6 @@ TEST(Seeds, KeepEveryPromise) {
   EXPECT_GT(sum.arrivals, 1000);
 }
 
-TEST(Seeds, ASlowedMatchConfirmsTicksThoughFramesAreLost) {
-  for (const std::uint64_t seed : {20054479, 20074689, 20166111})
-    EXPECT_THAT(run_seed(seed).failures, testing::IsEmpty()) << "seed " << seed;
-}
-
-TEST(Seeds, APlayerJoinsAStarvedAuthority) {
-  EXPECT_THAT(run_seed(30073724).failures, testing::IsEmpty());
-}
-
-TEST(Seeds, AnAuthorityDeposedForItsBadLinkDoesNotWinAgain) {
-  EXPECT_THAT(run_seed(30275186).failures, testing::IsEmpty());
-}
-
 TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     std::ostringstream trace;

@@ -1,0 +1,51 @@
+// One shard's pairs with other shards.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <vector>
+
+#include "group/peer_health.h"
+
+namespace tw {
+
+class Liveness {
+ public:
+  /// `run` is random, and new for each run of the process.
+  explicit Liveness(std::uint32_t run) : run_(run | 1) {}
+
+  /// A pair stays at its address for good, since a term that was forgotten could be pledged twice.
+  [[nodiscard]] PeerHealth* find(Peer peer) {
+    const auto found = by_peer_.find(key_of(peer));
+    return found != by_peer_.end() ? &found->second : nullptr;
+  }
+  /// `distance` is a guess, for use until the round trip has been measured.
+  PeerHealth& add(Peer peer, Duration distance) {
+    return *pairs_.emplace_back(&by_peer_.try_emplace(key_of(peer), peer, run_, distance).first->second);
+  }
+
+  /// At the start of each turn, once its datagrams are read. Says whether any pair's seats should look again.
+  [[nodiscard]] bool review(const Moment& moment);
+
+  /// Just before the trunks are flushed: calls `send(peer, pulse)` for each that is due.
+  void send_pulses(Instant now, const auto& send) {
+    for (PeerHealth* const pair : pairs_) {
+      if (pair->is_idle()) continue;
+      if (const std::optional<Pulse> pulse = pair->pulse(now, stall_)) send(pair->peer(), *pulse);
+    }
+  }
+
+  /// The longest that this thread has lately gone between two turns.
+  [[nodiscard]] Duration stall() const { return stall_; }
+
+ private:
+  static std::uint32_t key_of(Peer peer) { return static_cast<std::uint32_t>(peer.relay) << 8 | peer.port; }
+
+  std::uint32_t run_;
+  absl::node_hash_map<std::uint32_t, PeerHealth> by_peer_;
+  std::vector<PeerHealth*> pairs_;  ///< In the order that they were added, so that a simulation repeats.
+  Instant reviewed_at_ = kNever;
+  Duration stall_{};
+};
+
+}  // namespace tw

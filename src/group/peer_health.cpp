@@ -1,0 +1,181 @@
+#include "group/peer_health.h"
+
+#include "group/timing.h"
+
+namespace tw {
+namespace {
+
+using namespace timing;
+
+/// Stalls have a long tail, so the margin is this many times the longest that was seen.
+constexpr int kMarginPerStall = 4;
+/// An echo is this old, beyond the distance, if each end waited for its next pulse and one pulse was lost.
+constexpr Duration kEchoAgeOrdinary = 3 * kPulsePeriod;
+constexpr float kLossWeight = 1.0F / 64;
+/// A longer run of lost pulses is an outage, and says nothing more about the line.
+constexpr int kLossRunMax = 8;
+
+std::uint32_t stamp_of(Instant time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / Pulse::kUnit) & Pulse::kStampMask;
+}
+
+/// The last instant up to `arrival` that had this stamp, rounded down.
+Instant instant_of(std::uint32_t stamp, Instant arrival) {
+  const std::int64_t units = arrival.time_since_epoch() / Pulse::kUnit;
+  return Instant{(units - ((stamp_of(arrival) - stamp) & Pulse::kStampMask)) * Pulse::kUnit};
+}
+
+/// Rounded down, so that nobody counts on more than was promised.
+std::uint16_t in_units(Duration duration) {
+  return static_cast<std::uint16_t>(std::clamp<std::int64_t>(duration / Pulse::kUnit, 0, 0xffff));
+}
+
+/// Allows for the other's clock running up to 3% faster than ours.
+constexpr Duration as_we_count_it(Duration support) {
+  return support - support / 32;
+}
+
+}  // namespace
+
+void PeerHealth::wake(Instant now) {
+  idle_ = silent_ = peer_deaf_ = false;
+  has_news_ = recovering_ = true;
+  state_ = State::kSound;
+  support_length_ = std::max(support_length_, distance_ + kMarginMin);
+  heard_at_ = contact_at_ = now + distance_;  // No answer can come sooner.
+  echoed_ = now;
+}
+
+Instant PeerHealth::withdraw(Term term) {
+  if (term == term_) {
+    ++term_.count;
+    retired_until_ = promised_until_;
+    has_news_ = true;
+  }
+  return retired_until_;
+}
+
+Duration PeerHealth::margin_max() const {
+  return std::max({kMarginMax - 3 * distance_, distance_, kMarginMin});
+}
+
+void PeerHealth::hear(Instant arrival) {
+  if (idle_) return;
+  heard_at_ = std::max(heard_at_, arrival);
+  // Without a recent echo it may be deaf, or this datagram may be an old one.
+  if (peer_deaf_ || arrival - echoed_ > distance_ + margin_max() + kEchoAgeOrdinary) return;
+  contact_at_ = std::max(contact_at_, arrival);
+}
+
+void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
+  if (pulse.wanted) {
+    if (idle_) wake(arrival);
+    peer_wanted_at_ = arrival;
+  }
+  if (pulse.term != granted_[0].term && pulse.term != granted_[1].term) {
+    if (granted_[0].term.run != 0 && granted_[0].term.run != pulse.term.run) {
+      restarted_at_ = arrival;
+      has_restarted_ = true;
+      static_cast<void>(withdraw(term_));  // So that its seats' standbys have less to wait out.
+    }
+    granted_ = {{{pulse.term}, granted_[0]}};
+  }
+  count(pulse.number);
+  stamp_ = pulse.stamp;
+  stamp_arrived_ = arrival;
+  peer_stall_ = pulse.stall_ms * 1ms;
+  reported_loss_ = static_cast<float>(pulse.loss_pct) / 100;
+  has_news_ = has_news_ || !pulse.echo || pulse.deaf != peer_deaf_;
+  peer_deaf_ = pulse.deaf;
+  take_echo(pulse, arrival);
+  hear(arrival);
+}
+
+void PeerHealth::count(std::uint8_t number) {
+  const int lost = static_cast<std::uint8_t>(number - last_number_ - 1);
+  if (lost > 0xff - kLossRunMax) {  // It was overtaken, and has been counted as lost.
+    loss_ = std::max(loss_ - kLossWeight, 0.0F);
+    return;
+  }
+  last_number_ = number;
+  for (int run = recovering_ ? 0 : std::min(lost, kLossRunMax); run > 0; --run)
+    loss_ += (1 - loss_) * kLossWeight;
+  loss_ -= loss_ * kLossWeight;
+}
+
+void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
+  if (!pulse.echo) return;
+  const Instant sent = instant_of(pulse.echo->stamp, arrival);
+  if (arrival - sent > 2 * kPairIdleAfter) return;  // A stamp from the future looks like this too.
+
+  // Our pulse arrived no sooner than it was sent, so this ends no later than the promise does.
+  Instant& until = granted_[pulse.term == granted_[0].term ? 0 : 1].until;
+  until = std::max(until, sent + as_we_count_it(pulse.echo->support * Pulse::kUnit));
+
+  const Duration trip = std::max(arrival - sent - pulse.echo->held * Pulse::kUnit, Duration{});
+  // A longer trip is a queue, or else a longer route, which it takes a few seconds to believe.
+  const bool believed = !std::exchange(measured_, true) || trip < distance_;
+  distance_ = believed ? trip : distance_ + (std::min(trip, distance_ + kMarginMax) - distance_) / 256;
+
+  // Support had to last from the previous echo until this one.
+  if (sent <= echoed_) return;
+  const Duration delay = arrival - std::exchange(echoed_, sent) - distance_;
+  recovering_ = delay > kMarginMax || (recovering_ && arrival - sent - distance_ > kEchoAgeOrdinary);
+  if (!recovering_ && delay <= kMarginMax) delay_.note(delay, arrival);
+}
+
+void PeerHealth::excuse(Instant now) {
+  // Once for each silence, or a thread that kept stalling would never give up on anybody.
+  if (state_ != State::kLost && excused_until_ <= contact_at_ + distance_ + kMarginMin)
+    excused_until_ = now + distance_ + kMarginMin;
+}
+
+bool PeerHealth::review(const Moment& moment, Duration own_stall) {
+  idle_ = moment.now - std::max(wanted_at_, peer_wanted_at_) > kPairIdleAfter;
+  const Duration stall = std::max(own_stall, peer_stall_);
+  const Duration delay = delay_.at(moment.now) - kEchoAgeOrdinary;
+  delayed_ = delay > kEchoAgeOrdinary;
+  line_delayed_ = delay > kEchoAgeOrdinary + 2 * stall;
+  const Duration margin = std::max(kMarginPerStall * stall, kMarginMin + 2 * delay);
+  const Duration length = distance_ + std::clamp(margin, kMarginMin, margin_max());
+  // A verdict stands until it is heard again, though the work that it brings may stall our own thread.
+  if (state_ != State::kLost || contact_at_ > moment.heard_until - support_length_) support_length_ = length;
+
+  const Duration warning = support_length_ * 3 / 8;
+  const bool silent = moment.heard_until >= heard_at_ + support_length_ - warning;
+  has_news_ = std::exchange(silent_, silent) != silent || has_news_;
+
+  const Instant lost_at = std::max(contact_at_ + support_length_, excused_until_);
+  const State before = state_;
+  state_ = moment.heard_until >= lost_at             ? State::kLost
+           : moment.heard_until >= lost_at - warning ? State::kSuspected
+                                                     : State::kSound;
+  has_news_ = has_news_ || state_ < before;
+  return std::exchange(has_restarted_, false) || state_ > before;
+}
+
+std::optional<Pulse> PeerHealth::pulse(Instant now, Duration own_stall) {
+  // While the verdict is open, a few more pulses tell a burst of loss from a failure.
+  const bool probing = (peer_deaf_ || silent_) && state_ != State::kLost;
+  const Duration period = probing                          ? kPulsePeriod / 4
+                          : std::exchange(sending_, false) ? kPulsePeriod * 2 / 3
+                                                           : kPulsePeriod;
+  if (!std::exchange(has_news_, false) && now - pulsed_at_ < period) return std::nullopt;
+  pulsed_at_ = now;
+
+  Pulse pulse{.number = next_number_++,
+              .stamp = stamp_of(now),
+              .term = term_,
+              .stall_ms = static_cast<std::uint8_t>(std::min<std::int64_t>(to_ms(own_stall), 0xff)),
+              .loss_pct = static_cast<std::uint8_t>(std::min(loss_ * 100, 63.0F)),
+              .wanted = now - wanted_at_ < kPairIdleAfter,
+              .deaf = silent_};
+  if (now - stamp_arrived_ < kPairIdleAfter) {
+    const Instant until = contact_at_ + support_length_;
+    promised_until_ = std::max(promised_until_, until);
+    pulse.echo = {stamp_, in_units(now - stamp_arrived_), in_units(until - stamp_arrived_)};
+  }
+  return pulse;
+}
+
+}  // namespace tw

@@ -1,0 +1,176 @@
+// What one shard knows of another's health, and the support that each gives the other.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/recent_peak.h"
+#include "base/wire.h"
+#include "group/moment.h"
+#include "trunk/trunks.h"
+
+namespace tw {
+
+/// Names one unbroken stretch of a shard's support for another. A seat pledges itself to a term, and so
+/// ending the term is how it takes its support back.
+struct Term {
+  std::uint32_t run = 0;  ///< Drawn when the shard starts. Never 0.
+  std::uint32_t count = 0;
+
+  bool operator==(const Term&) const = default;
+  void fields(auto& io) { io(Fixed<4>(run), count); }
+};
+
+/// What two shards that share a match say to each other about sixty times a second, however many they share.
+struct Pulse {
+  /// The unit of its times.
+  static constexpr Duration kUnit = 128us;
+  static constexpr std::uint32_t kStampMask = 0xffffff;
+
+  struct Echo {
+    std::uint32_t stamp = 0;    ///< From the last pulse that the sender got.
+    std::uint16_t held = 0;     ///< Since that arrived.
+    std::uint16_t support = 0;  ///< How long after that arrival the sender's support ends.
+
+    void fields(auto& io) { io(Fixed<3>(stamp), held, support); }
+  };
+
+  std::uint8_t number = 0;
+  std::uint32_t stamp = 0;  ///< The sender's clock.
+  Term term;
+  std::optional<Echo> echo;
+  std::uint8_t stall_ms = 0;  ///< The longest that the sender's thread has lately stalled for.
+  std::uint8_t loss_pct = 0;  ///< Of the pulses that were sent to it, up to 63.
+  bool wanted = false;        ///< A seat of the sender's has a use for pulses.
+  bool deaf = false;          ///< The sender is not hearing the receiver.
+
+  void fields(auto& io) {
+    auto packed = static_cast<std::uint8_t>(loss_pct << 2 | (wanted ? 2 : 0) | (deaf ? 1 : 0));
+    io(number, Fixed<3>(stamp), term, echo, stall_ms, packed);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      loss_pct = packed >> 2;
+      wanted = (packed & 2) != 0;
+      deaf = (packed & 1) != 0;
+    }
+  }
+};
+
+/// The one judge of health for all the matches that two shards share. Both ends have one.
+class PeerHealth {
+ public:
+  enum class State : std::uint8_t {
+    kSound,
+    kSuspected,  ///< Early enough for seats to agree on a successor before it is lost.
+    kLost,       ///< It is silent, or does not hear us, and our support for it has run out.
+  };
+
+  PeerHealth(Peer peer, std::uint32_t own_run, Duration distance) : peer_(peer), distance_(distance) {
+    term_.run = own_run;
+  }
+
+  [[nodiscard]] Peer peer() const { return peer_; }
+  /// A seat depends on it, so pulses should flow. A pair that was idle starts out sound.
+  void want(Instant now) {
+    if (idle_) wake(now);
+    wanted_at_ = now;
+  }
+  /// The same, and a datagram is about to go that a pulse could ride on.
+  void note_sending(Instant now) {
+    want(now);
+    sending_ = true;
+  }
+
+  [[nodiscard]] State state() const { return state_; }
+  /// Nothing has come from it for a while, whether or not it hears us.
+  [[nodiscard]] bool is_silent() const { return silent_; }
+  [[nodiscard]] Instant heard_at() const { return heard_at_; }
+  /// When another run of its process was first heard. Seats that were last heard before then are gone.
+  [[nodiscard]] Instant restarted_at() const { return restarted_at_; }
+  /// The round trip when nothing is queued.
+  [[nodiscard]] Duration distance() const { return distance_; }
+  /// How long support lasts: the round trip and a margin, which grows with stalls and delays.
+  [[nodiscard]] Duration support_length() const { return support_length_; }
+  /// The share of pulses that were lost lately, both ways together.
+  [[nodiscard]] double loss() const { return (loss_ + reported_loss_) / 2; }
+  /// Pulses have lately been held up for longer than one that was lost explains.
+  [[nodiscard]] bool is_delayed() const { return delayed_; }
+  /// And neither thread's stalls explain that either.
+  [[nodiscard]] bool is_line_delayed() const { return line_delayed_; }
+
+  // Our support for it.
+  [[nodiscard]] Term term() const { return term_; }
+  /// Ends a term, unless it is over already. Returns when the last promise that was made in it runs out.
+  [[nodiscard]] Instant withdraw(Term term);
+
+  // Its support for us.
+  [[nodiscard]] Term granted_term() const { return granted_[0].term; }
+  /// Until then, on our clock, no seat that pledged this term will vote for another authority.
+  [[nodiscard]] Instant granted_until(Term term) const {
+    return term == granted_[0].term   ? granted_[0].until
+           : term == granted_[1].term ? granted_[1].until
+                                      : kLongAgo;
+  }
+
+  // For the shard's table.
+  /// Any authentic datagram.
+  void hear(Instant arrival);
+  void hear(const Pulse& pulse, Instant arrival);
+  /// Our own thread has just stalled. So, perhaps, did the peer's, and it has not heard from us meanwhile.
+  void excuse(Instant now);
+  /// Whether its seats should look again: it has got worse, or has restarted.
+  bool review(const Moment& moment, Duration own_stall);
+  /// The pulse to send now, if one is due.
+  [[nodiscard]] std::optional<Pulse> pulse(Instant now, Duration own_stall);
+  [[nodiscard]] bool is_idle() const { return idle_; }
+
+ private:
+  struct Grant {
+    Term term;
+    Instant until = kLongAgo;
+  };
+
+  void wake(Instant now);
+  void count(std::uint8_t number);
+  void take_echo(const Pulse& pulse, Instant arrival);
+  [[nodiscard]] Duration margin_max() const;
+
+  // Each tick of each match reads these.
+  Peer peer_;
+  State state_ = State::kSound;
+  bool silent_ = false;
+  bool idle_ = true;
+  bool sending_ = false;
+  Term term_;
+  Instant wanted_at_ = kLongAgo;
+  std::array<Grant, 2> granted_;  ///< The newest term first.
+  Duration distance_;
+  Duration support_length_ = distance_;
+
+  Instant heard_at_ = kLongAgo;
+  Instant contact_at_ = kLongAgo;  ///< When it was last heard while it was also hearing us.
+  Instant echoed_ = kLongAgo;      ///< Our newest stamp that it has echoed.
+  Instant excused_until_ = kLongAgo;
+  Instant restarted_at_ = kLongAgo;
+  Instant peer_wanted_at_ = kLongAgo;
+  Instant promised_until_ = kLongAgo;  ///< The furthest that any pulse of ours has said.
+  Instant retired_until_ = kLongAgo;   ///< The same, for the terms that are over.
+
+  Instant pulsed_at_ = kLongAgo;
+  Instant stamp_arrived_ = kLongAgo;
+  std::uint32_t stamp_ = 0;  ///< Theirs, to echo.
+  std::uint8_t next_number_ = 0;
+  std::uint8_t last_number_ = 0;
+  bool has_news_ = false;  ///< The next pulse should not wait.
+  bool has_restarted_ = false;
+  bool peer_deaf_ = false;
+  bool measured_ = false;
+  bool recovering_ = false;  ///< From an outage, which says nothing of how late pulses usually are.
+  bool delayed_ = false;
+  bool line_delayed_ = false;
+  RecentPeak delay_;
+  Duration peer_stall_{};
+  float loss_ = 0;
+  float reported_loss_ = 0;
+};
+
+}  // namespace tw

@@ -1,0 +1,279 @@
+// How seats that have lost their authority get the next.
+//
+// Safety rests on three rules, all in back(), cast_vote() and campaign(): a seat votes once in an epoch, not
+// before its pledge has run out, and a vote counts only for a log as good as the voter's. The doubts only
+// decide when to vote, and for whom.
+
+#include "group/follower.h"
+#include "group/timing.h"
+
+namespace tw {
+namespace {
+
+/// A seat that cannot lead at all.
+constexpr std::uint8_t kIneligible = 0xff;
+/// In turns that have failed. A leaving seat's is one.
+constexpr int kUnfitHandicap = 3;
+constexpr int kLaggingHandicap = 2;
+constexpr std::uint8_t kTurnsMax = 200;
+/// A log that is further behind takes more than one round trip to complete.
+constexpr std::int64_t kLaggingRecords = 32;
+
+}  // namespace
+
+bool Follower::Repeater::is_due(const Moment& moment) {
+  if (moment.now < next_) return false;
+  first_ = std::min(first_, moment.now);
+  const Duration period = std::max(moment.now - first_, moment.lag) / 2;
+  next_ = moment.now + std::clamp(period, timing::kRepeatMin, timing::kRepeatMax);
+  return true;
+}
+
+Follower::Trust Follower::trust(Instant heard_until) const {
+  if (heard_until >= deadline_ || group_.release().epoch >= group_.epoch()) return Trust::kNone;
+  if (backed_.peer == nullptr) return is_candidate() ? Trust::kFull : Trust::kNone;
+  const Following* const following = std::get_if<Following>(&role_);
+  if (following != nullptr && following->heard < backed_.peer->restarted_at()) return Trust::kNone;
+  const PeerHealth::State state = backed_.peer->state();
+  return state == PeerHealth::State::kSound       ? Trust::kFull
+         : state == PeerHealth::State::kSuspected ? Trust::kShaken
+                                                  : Trust::kNone;
+}
+
+bool Follower::wants_poll() const {
+  const Trust before = !doubts_ ? Trust::kFull : doubts_->sure ? Trust::kNone : Trust::kShaken;
+  return trust(kLongAgo) > before;
+}
+
+RelayId Follower::authority() const {
+  if (is_candidate()) return group_.self().relay;
+  return doubts_ && doubts_->sure ? kNoRelay : backed_.id.relay;
+}
+
+void Follower::poll(const Moment& moment) {
+  next_poll_ = moment.now + timing::kProgressMax;
+  if (group_.log().seating().seats.empty() || group_.log().closed()) return;
+
+  review_doubts(moment);
+  if (Voter* const voter = std::get_if<Voter>(&role_)) cast_vote(*voter, moment);
+  if (Candidate* const candidate = std::get_if<Candidate>(&role_)) campaign(*candidate, moment);
+  if (deadline_ > moment.heard_until) next_poll_ = std::min(next_poll_, deadline_);
+}
+
+seat::Standing Follower::standing() const {
+  const Log& log = group_.log();
+  return {group_.self().token, group_.epoch(),  group_.release(),
+          log.end(),           log.committed(), log.seating().revision};
+}
+
+// Doubts.
+
+seat::Doubt Follower::doubt() const {
+  const Seating& seating = group_.log().seating();
+  const int handicap =
+      turns_ + (group_.condition.fit ? 0 : kUnfitHandicap) + (group_.condition.leaving ? 1 : 0);
+  return {standing(), doubts_ && doubts_->sure,
+          seating.has(group_.self()) ? static_cast<std::uint8_t>(handicap) : kIneligible,
+          static_cast<std::uint8_t>(seating.rank(group_.self()))};
+}
+
+void Follower::review_doubts(const Moment& moment) {
+  const Trust trusted = trust(moment.heard_until);
+  if (trusted == Trust::kFull) return doubts_.reset();
+  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace();
+  if (trusted == Trust::kNone && !doubts.sure) {
+    doubts.repeater.hurry();
+    if (is_candidate() && turns_ < kTurnsMax) ++turns_;
+  }
+  doubts.sure = trusted == Trust::kNone;
+  // A recruit only answers. It may be in a seating that has not reached it, or it may have been forgotten.
+  if (!group_.log().seating().has(group_.self())) return;
+
+  if (doubts.sure) choose_successor(moment);
+  if (!doubts_) return;
+  if (doubts_->repeater.is_due(moment)) {
+    for (const SeatId seat : group_.log().seating().members()) {
+      if (seat == group_.self()) continue;
+      const Correspondent other = group_.reach(seat);
+      other.peer->want(moment.now);
+      if (!other.peer->is_silent()) group_.send(other, doubt(), moment.now);
+    }
+  }
+  next_poll_ = std::min(next_poll_, doubts_->repeater.next());
+}
+
+void Follower::hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now) {
+  if (trust(arrival) == Trust::kFull || group_.log().seating().seats.empty()) return;
+  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace();
+  // A mere suspicion counts if it met our own, since the same silence is then behind both. If we have been
+  // sure for long, it may be one lost datagram.
+  Elector elector{group_.reach(from),         doubt.standing, arrival,
+                  doubt.sure || !doubts.sure, doubt.handicap, doubt.rank};
+  const auto known =
+      std::ranges::find(doubts.others, from, [](const Elector& other) { return other.seat.id; });
+  const bool is_news = known == doubts.others.end();
+  if (is_news) {
+    doubts.others.push_back(elector);
+  } else {
+    elector.counts = elector.counts || known->counts;
+    *known = elector;
+  }
+  elector.seat.peer->want(now);
+  // It may have had no use for ours when that came.
+  if (is_news || (!group_.log().seating().has(group_.self()) && doubt.handicap != kIneligible))
+    group_.send(elector.seat, this->doubt(), now);
+}
+
+/// Once a quorum wants another authority, each of them votes for the first among them in the succession.
+void Follower::choose_successor(const Moment& moment) {
+  std::vector<Elector> present = std::move(doubts_->others);
+  std::erase_if(
+      present, [&](const Elector& other) { return moment.heard_until - other.heard > timing::kProgressMax; });
+  doubts_->others = present;
+  // One that cannot hear us could neither vote nor lead.
+  std::erase_if(present, [](const Elector& other) {
+    return !other.counts || other.seat.peer->state() == PeerHealth::State::kLost;
+  });
+  const seat::Doubt own = doubt();
+  present.push_back({{group_.self()}, own.standing, moment.now, true, own.handicap, own.rank});
+  const auto is_present = [&](SeatId seat) {
+    return std::ranges::any_of(present, [&](const Elector& elector) { return elector.seat.id == seat; });
+  };
+  if (!group_.log().seating().is_quorum(is_present)) return;
+
+  Epoch newest;
+  Position longest;
+  for (const Elector& elector : present) {
+    newest = std::max({newest, elector.standing.epoch, elector.standing.release.epoch});
+    longest = std::max(longest, elector.standing.end);
+  }
+  const Elector& first = *std::ranges::min_element(present, {}, [&](const Elector& elector) {
+    const bool lags = longest.index - elector.standing.end.index > kLaggingRecords;
+    return std::tuple{elector.handicap + (lags ? kLaggingHandicap : 0), elector.rank, elector.seat.id.token};
+  });
+  back(first.seat.id, newest + 1, shared_with(first.standing), moment.now);
+}
+
+// Votes.
+
+void Follower::hand_over(SeatId heir, LogIndex held, Instant now) {
+  for (const SeatId seat : group_.log().seating().members()) {
+    if (seat != group_.self() && seat != heir)
+      group_.send(group_.reach(seat), seat::Resign{group_.release(), heir}, now);
+  }
+  back(heir, group_.epoch() + 1, held, now);
+}
+
+void Follower::hear(const seat::Resign& resign, Instant now) {
+  group_.note(resign.release);
+  if (resign.release.epoch >= group_.epoch() && !group_.log().seating().seats.empty())
+    back(resign.heir, resign.release.epoch + 1, group_.log().last(), now);
+}
+
+void Follower::hear(SeatId from, const seat::VoteRequest& request, Instant now) {
+  if (group_.log().seating().seats.empty()) return;
+  if (request.standing.epoch > group_.epoch()) back(from, request.standing.epoch, {}, now);
+  Voter* const voter = std::get_if<Voter>(&role_);
+  if (voter == nullptr || request.standing.epoch != group_.epoch() || from != backed_.id) return;
+  const LogIndex shared = shared_with(request.standing);
+  if (std::exchange(voter->send_after, shared) != shared) voter->repeater.hurry();
+}
+
+void Follower::hear(SeatId from, const seat::Vote& vote, Instant now) {
+  Log& log = group_.log();
+  if (log.seating().seats.empty()) return;
+  if (vote.standing.epoch > group_.epoch()) back(group_.self(), vote.standing.epoch, {}, now);
+  Candidate* const candidate = std::get_if<Candidate>(&role_);
+  if (candidate == nullptr || vote.standing.epoch != group_.epoch()) return;
+
+  const Position before = log.end();
+  if (before < vote.standing.end) static_cast<void>(log.merge(vote.run));
+  const bool is_news =
+      std::erase_if(candidate->voters, [&](const Elector& voter) { return voter.seat.id == from; }) == 0;
+  candidate->voters.push_back({group_.reach(from), vote.standing, now});
+  if (log.end() < vote.standing.end && (is_news || log.end() != before)) candidate->repeater.hurry();
+}
+
+/// The last record that another seat is known to share with us, as far as we still hold them.
+LogIndex Follower::shared_with(const seat::Standing& other) const {
+  const Log& log = group_.log();
+  return log.contains(other.end) ? other.end.index : other.end > log.end() ? log.last() : other.committed;
+}
+
+/// Gives this epoch's vote to `candidate`, who may be ourselves.
+void Follower::back(SeatId candidate, Epoch epoch, LogIndex send_after, Instant now) {
+  enter(epoch);
+  doubts_.reset();
+  Duration farthest{};
+  for (const SeatId seat : group_.log().seating().members()) {
+    if (seat == group_.self()) continue;
+    PeerHealth& peer = *group_.reach(seat).peer;
+    peer.want(now);
+    if (peer.state() != PeerHealth::State::kLost) farthest = std::max(farthest, peer.support_length());
+  }
+  // Time for the others' pledges to run out, for their votes to come, and for a first record to go back.
+  deadline_ = std::max(now, free_at()) + 2 * std::max(farthest, timing::kMarginMin);
+  if (candidate == group_.self()) {
+    backed_ = {};
+    role_ = Candidate{};
+  } else {
+    backed_ = group_.reach(candidate);
+    role_ = Voter{send_after};
+  }
+}
+
+void Follower::enter(Epoch epoch) {
+  group_.enter(epoch);
+  // Ending a term costs the pair's other matches a few bytes, so a release spares them that.
+  if (pledge_.peer != nullptr && group_.release().epoch < pledge_.epoch)
+    pledge_.ends = std::exchange(pledge_.peer, nullptr)->withdraw(pledge_.term);
+}
+
+Instant Follower::free_at() const {
+  return group_.release().epoch >= pledge_.epoch ? kLongAgo : pledge_.ends;
+}
+
+void Follower::cast_vote(Voter& voter, const Moment& moment) {
+  if (moment.now >= free_at() && voter.repeater.is_due(moment)) {
+    const Log& log = group_.log();
+    const LogIndex after = std::clamp(voter.send_after, log.base(), log.last());
+    const ByteView records =
+        after < log.last() ? log.run_from(after + 1, Group::kRunBytesMax).bytes : ByteView{};
+    backed_.peer->want(moment.now);
+    if (!backed_.peer->is_silent() || !doubts_ || !doubts_->sure)
+      group_.send(backed_, seat::Vote{standing(), {{log.epoch_at(after), after}, records}}, moment.now);
+  }
+  next_poll_ = std::min(next_poll_, std::max(free_at(), voter.repeater.next()));
+}
+
+void Follower::campaign(Candidate& candidate, const Moment& moment) {
+  const Log& log = group_.log();
+  const auto has_voted = [&](SeatId seat) {
+    return seat == group_.self() || std::ranges::any_of(candidate.voters, [&](const Elector& voter) {
+             return voter.seat.id == seat && voter.standing.end <= log.end();
+           });
+  };
+  if (log.seating().has(group_.self()) && log.seating().is_quorum(has_voted)) {
+    elected_ = moment.now >= free_at();
+    next_poll_ = std::min(next_poll_, free_at());
+    return;
+  }
+  if (candidate.repeater.is_due(moment)) {
+    for (const SeatId seat : log.seating().members()) {
+      if (has_voted(seat)) continue;
+      const Correspondent other = group_.reach(seat);
+      other.peer->want(moment.now);
+      if (!other.peer->is_silent()) group_.send(other, seat::VoteRequest{standing()}, moment.now);
+    }
+  }
+  next_poll_ = std::min(next_poll_, candidate.repeater.next());
+}
+
+LogIndex Follower::shortest_log() const {
+  LogIndex shortest = group_.log().last();
+  for (const Elector& voter : std::get<Candidate>(role_).voters)
+    shortest = std::min(shortest, shared_with(voter.standing));
+  return shortest;
+}
+
+}  // namespace tw

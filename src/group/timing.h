@@ -1,0 +1,60 @@
+// Every duration that failover depends on. docs/failover.md gives the reason for each.
+#pragma once
+
+#include "base/time.h"
+
+namespace tw::timing {
+
+// Between two shards.
+
+/// A little over a tick at 60 Hz, so that pulses ride on datagrams that would go anyway.
+inline constexpr Duration kPulsePeriod = 18ms;
+/// Support lasts a round trip and a margin. The least margin outlasts one lost pulse in each direction.
+inline constexpr Duration kMarginMin = 60ms;
+/// The most is this less three round trips, which leaves time to resume within a second.
+inline constexpr Duration kMarginMax = 600ms;
+/// A machine that has stalled will do so again, so the margin that it earned wears off slowly.
+inline constexpr Duration kStallHalfLife = 10s;
+/// Pulses stop this long after the last seat has had a use for them.
+inline constexpr Duration kPairIdleAfter = 1s;
+
+// Within one match.
+
+/// A standby gives up on an authority that is heard but commits nothing for this long.
+inline constexpr Duration kProgressMax = 600ms;
+/// Doubts, votes and requests for votes are repeated at half the time that they have taken, within these.
+inline constexpr Duration kRepeatMin = 10ms;
+inline constexpr Duration kRepeatMax = 200ms;
+/// An authority with no lease is replaced without its help, so it resigns only when hope is gone.
+inline constexpr Duration kLeaselessMax = 3s;
+/// After a gap in a standby's log, appends repeat what is unacknowledged for this long.
+inline constexpr Duration kLossMemory = 2s;
+/// A snapshot's state counts as right once it has agreed with the log for this long.
+inline constexpr Duration kProbation = 1s;
+
+// Changing seats.
+
+/// A standby that owes an answer for this long is replaced, and an invitation or dismissal this old is void.
+inline constexpr Duration kAnswerMax = 400ms;
+/// A relay that refused or failed a seat is not asked again sooner, and a seat that wants to leave waits this
+/// long for a replacement.
+inline constexpr Duration kRetryAfter = 1200ms;
+/// A recruit has this long to catch up.
+inline constexpr Duration kCatchUpMax = 20s;
+/// How long an authority waits for one particular seat: a better site's, or the only one with a right state.
+inline constexpr Duration kSeatWaitMax = 3s;
+
+// Handing off.
+
+/// Trouble that players feel: frames, a line or a thread that is out for this long.
+inline constexpr Duration kHarmAfter = 250ms;
+/// An authority serves this long before it moves a match by choice, or blames its own thread.
+inline constexpr Duration kTenureMin = 1s;
+/// How long a handoff waits for a moment at which no player is holding back the seal.
+inline constexpr Duration kGoodMomentWait = 400ms;
+/// A relay that gave a match up in trouble is not offered it back sooner.
+inline constexpr Duration kAvoidTroubled = 7s;
+/// A drain waits this long for an heir to a diverging game, and then ends the match.
+inline constexpr Duration kHeirlessDrainMax = 10s;
+
+}  // namespace tw::timing

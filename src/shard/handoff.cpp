@@ -1,0 +1,131 @@
+#include "shard/handoff.h"
+
+#include "group/timing.h"
+
+namespace tw {
+namespace {
+
+using Cause = seat::Release::Cause;
+using Standby = Leader::Standby;
+
+/// Shares of a trunk's pulses. A backbone that loses 5% in bursts stays below the second.
+constexpr double kPoorLoss = 0.06;
+constexpr double kBadLoss = 0.16;
+
+bool is_poor(const PeerHealth& peer) {
+  return peer.loss() > kPoorLoss || peer.is_line_delayed();
+}
+
+}  // namespace
+
+std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration tenure, Duration behind) {
+  now_ = moment.now;
+  line_ = grade_line();
+  restless_ = line_ != Line::kGood || referee_.needs_heir();
+  end_if_heirless(now_);
+  const bool troubled = is_in_trouble(moment, behind);
+  // An heir must be able to win with the seats that it knows.
+  if (!leader_.may_change_seats()) return std::nullopt;
+
+  if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
+    if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};
+    if (!is_pressed(*best, now_) && !best->condition.leaving) return StepDown{Cause::kTrouble, best->id};
+  }
+  const std::optional<StepDown> wish = referee_.needs_heir() ? std::nullopt : wish_to_move(moment, tenure);
+  restless_ = restless_ || wish || all_indirect_.is_on();
+  // While a stalled player is holding back the seal, and until the others have heard that it moves again, a
+  // handoff would lengthen their wait for it.
+  const bool overdue = ready_to_go_.note(wish.has_value(), now_) > timing::kGoodMomentWait;
+  return overdue || referee_.seal_flows() ? wish : std::nullopt;
+}
+
+const Standby* HandoffPolicy::heir(RelayId preferred) const {
+  const auto drawbacks = [&](const Standby& standby) {
+    return std::tuple{standby.peer->state() == PeerHealth::State::kLost, standby.condition.leaving,
+                      !leader_.is_caught_up(standby), standby.id.relay != preferred};
+  };
+  const Standby* best = nullptr;
+  for (const Standby& standby : leader_.standbys()) {
+    if (!membership_.is_counted_on(standby) || !leader_.is_proven_fit(standby) || standby.snapshot) continue;
+    if (best == nullptr || drawbacks(standby) < drawbacks(*best)) best = &standby;
+  }
+  return best;
+}
+
+bool HandoffPolicy::is_ready(const Standby* heir) const {
+  return heir != nullptr && !heir->condition.leaving && leader_.is_caught_up(*heir) &&
+         heir->peer->state() == PeerHealth::State::kSound;
+}
+
+/// A relay that is short of CPU or of link is no better off than we are.
+bool HandoffPolicy::is_pressed(const Standby& standby, Instant now) const {
+  const Relay* const relay = context_.mesh().find(standby.id.relay);
+  return relay == nullptr || now < context_.view->of(*relay).pressed_at + timing::kSeatWaitMax;
+}
+
+/// Our own line is what all our trunks have in common, and our players' datagrams most likely cross it too.
+/// But unless the others are a majority, a successor would depend on that line as well.
+HandoffPolicy::Line HandoffPolicy::grade_line() const {
+  Line best = Line::kBad;
+  std::size_t members = 1;
+  std::size_t heard = 0;
+  for (const Standby& standby : leader_.standbys()) {
+    members += standby.is_member() ? 1 : 0;
+    if (!membership_.is_counted_on(standby)) continue;
+    ++heard;
+    const PeerHealth& peer = *standby.peer;
+    best = std::min(best, peer.loss() > kBadLoss ? Line::kBad : is_poor(peer) ? Line::kPoor : Line::kGood);
+  }
+  return 2 * heard > members ? best : Line::kGood;
+}
+
+bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
+  if (far_behind_.note(behind > timing::kHarmAfter, now_) > timing::kTenureMin) return true;
+  if (moment.lag != Duration{} || line_ == Line::kGood) return false;
+  // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting.
+  return line_ == Line::kBad ||
+         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter);
+}
+
+void HandoffPolicy::end_if_heirless(Instant now) {
+  const auto is_fit = [&](const Standby& standby) {
+    return standby.condition.fit && membership_.is_heard(standby);
+  };
+  const auto is_proven = [&](const Standby& standby) { return leader_.is_proven_fit(standby); };
+  const bool all_wrong = referee_.needs_heir() && !membership_.awaits_a_fit_seat(now) &&
+                         std::ranges::none_of(leader_.standbys(), is_fit);
+  // A drain that waited for good would be killed, and end the match no better.
+  const bool stuck =
+      context_.draining && leader_.saw_divergence() && std::ranges::none_of(leader_.standbys(), is_proven);
+  if (heirless_.note(stuck, now) > timing::kHeirlessDrainMax || all_wrong)
+    referee_.abort(EndReason::kNondeterministic);
+}
+
+std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Duration tenure) {
+  const auto to = [&](const Standby* standby, Cause cause) {
+    return is_ready(standby) ? std::optional(StepDown{cause, standby->id}) : std::nullopt;
+  };
+  if (context_.draining) return to(heir(), Cause::kHandoff);
+  if (referee_.ledger().outcome()) return std::nullopt;
+
+  // Players also try other ways in when frames are late, which says nothing about their paths.
+  const Sessions::Attendance attendance = sessions_.attendance(now_ - timing::kHarmAfter);
+  const std::size_t enough = std::min<std::size_t>(2, referee_.ledger().players().size());
+  const Duration indirect = all_indirect_.note(attendance.count >= enough && attendance.direct == 0, now_);
+  if (indirect >= timing::kHarmAfter && moment.lag == Duration{})
+    return to(heir(attendance.commonest), Cause::kTrouble);
+
+  if (tenure < timing::kTenureMin || referee_.ledger().ending()) return std::nullopt;
+  if (now_ >= next_placement_) {
+    next_placement_ = now_ + timing::kGoodMomentWait;
+    membership_.look_for_better(now_);
+  }
+  const Standby* const better = heir(membership_.destination());
+  // Placement goes by distance. A relay whose line is losing or delaying pulses would lead badly.
+  if (better == nullptr || better->id.relay != membership_.destination() || is_poor(*better->peer) ||
+      better->condition.linked_players < attendance.count)
+    return std::nullopt;
+  return to(better, Cause::kHandoff);
+}
+
+}  // namespace tw

@@ -1,0 +1,62 @@
+// Whether an authority should give up a match that it could keep, and to whom.
+#pragma once
+
+#include "session/sessions.h"
+#include "shard/membership.h"
+#include "shard/spell.h"
+
+namespace tw {
+
+/// An authority's decision to leave office. Its seat carries it out.
+struct StepDown {
+  seat::Release::Cause cause = seat::Release::Cause::kDeposed;
+  std::optional<SeatId> heir;
+};
+
+/// An authority that cannot serve goes at once, to the best heir that there is: its state is wrong, its line
+/// is bad, or its thread is far behind. One that merely should move waits for a good heir and a good moment:
+/// it is draining, its players cannot reach it, or a better site has room.
+class HandoffPolicy {
+ public:
+  HandoffPolicy(const ShardContext& context, const Leader& leader, Membership& membership, Referee& referee,
+                const Sessions& sessions)
+      : context_(context), leader_(leader), membership_(membership), referee_(referee), sessions_(sessions) {}
+
+  /// `behind` is how long ago the tick that was just made came due. It ends a match that has no fit seat
+  /// left.
+  [[nodiscard]] std::optional<StepDown> review(const Moment& moment, Duration tenure, Duration behind);
+
+  /// The standby that is best able to lead, or the one at `preferred` if it is as able. Null if none is fit.
+  [[nodiscard]] const Leader::Standby* heir(RelayId preferred = kNoRelay) const;
+
+  /// As of the last review, it may decide to go soon, so it wants the next on the next tick.
+  [[nodiscard]] bool is_restless() const { return restless_; }
+  /// As of the last review, its trunks lose much, and so probably do its players' paths.
+  [[nodiscard]] bool is_line_poor() const { return line_ != Line::kGood; }
+
+ private:
+  enum class Line : std::uint8_t { kGood, kPoor, kBad };
+
+  [[nodiscard]] Line grade_line() const;
+  [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
+  [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
+  [[nodiscard]] bool is_in_trouble(const Moment& moment, Duration behind);
+  void end_if_heirless(Instant now);
+  [[nodiscard]] std::optional<StepDown> wish_to_move(const Moment& moment, Duration tenure);
+
+  const ShardContext& context_;
+  const Leader& leader_;
+  Membership& membership_;
+  Referee& referee_;
+  const Sessions& sessions_;
+  Line line_ = Line::kGood;
+  bool restless_ = false;
+  Instant now_;
+  Instant next_placement_ = kLongAgo;
+  Spell far_behind_;
+  Spell all_indirect_;
+  Spell heirless_;
+  Spell ready_to_go_;
+};
+
+}  // namespace tw

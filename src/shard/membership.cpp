@@ -1,0 +1,231 @@
+#include "shard/membership.h"
+
+#include "group/timing.h"
+
+namespace tw {
+
+bool Membership::is_heard(const Standby& standby) const {
+  return heard_until_ - standby.asked <
+         timing::kAnswerMax + standby.peer->support_length() - timing::kMarginMin;
+}
+
+bool Membership::is_well(const Standby& standby) const {
+  return is_heard(standby) && !standby.condition.leaving && context_.mesh().find(standby.id.relay) != nullptr;
+}
+
+bool Membership::is_counted_on(const Standby& standby) const {
+  return standby.is_member() && is_heard(standby) && !Seating::is_in(released_, standby.id);
+}
+
+bool Membership::is_ready(const Standby& recruit, Instant now) const {
+  return is_well(recruit) && leader_.is_caught_up(recruit) &&
+         (recruit.condition.fit || !awaits_a_fit_seat(now));
+}
+
+bool Membership::shares_site(RelayId a, RelayId b) const {
+  const Relay* const first = context_.mesh().find(a);
+  const Relay* const second = context_.mesh().find(b);
+  return first != nullptr && second != nullptr && first->site == second->site;
+}
+
+Placing Membership::placing(Instant now) {
+  staying_.clear();
+  for (const Standby& standby : leader_.standbys()) {
+    if (is_well(standby)) staying_.push_back(standby.id.relay);
+  }
+  for (const Invitation& invitation : invitations_) staying_.push_back(invitation.relay);
+  std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
+  avoiding_.clear();
+  for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
+  return {*context_.view, charter_.id, charter_.spec, staying_, avoiding_, now};
+}
+
+void Membership::review(const Moment& moment) {
+  const Instant now = moment.now;
+  heard_until_ = moment.heard_until;
+  if (!leader_.has_lease()) return;  // The fault may be ours.
+  if (now >= destination_.until) destination_ = {};
+  notice_losses(now);
+
+  const std::size_t wanted = full_size() - 1;
+  while (placing(now).standbys.size() < wanted) {
+    const std::optional<RelayId> relay = choose_standby(placing(now));
+    if (!relay) break;
+    invite(*relay, now);
+  }
+  send_invitations(now);
+  if (leader_.may_change_seats()) seating().is_joint() ? finish_change(now) : begin_change(now);
+
+  const std::span<const Standby> standbys = leader_.standbys();
+  const auto sound = static_cast<std::size_t>(std::ranges::count_if(standbys, [&](const Standby& standby) {
+    return standby.is_member() && standby.answered && is_well(standby);
+  }));
+  const bool settled = leader_.may_change_seats() && !seating().is_joint();
+  if (settled && staying_.size() == sound) release_leavers(now);
+  whole_ = sound >= wanted && (whole_ || settled);
+  busy_ = !settled || !std::ranges::all_of(standbys, &Standby::is_member);
+}
+
+void Membership::notice_losses(Instant now) {
+  std::optional<SeatId> failed_recruit;
+  const auto well_members = std::ranges::count_if(
+      leader_.standbys(), [&](const Standby& standby) { return standby.is_member() && is_well(standby); });
+  const bool short_handed = static_cast<std::size_t>(well_members) + 1 < full_size();
+  for (const Standby& standby : leader_.standbys()) {
+    if (!standby.is_member()) {
+      if (!is_well(standby) || now - recruited_ > timing::kCatchUpMax) failed_recruit = standby.id;
+    } else if (is_well(standby)) {
+      std::erase(lost_, standby.id);
+    } else if (!Seating::is_in(lost_, standby.id)) {
+      lost_.push_back(standby.id);
+      short_since_ = now;
+      if (!short_handed) continue;  // It was a spare, and is simply dropped.
+      context_.host.report(report::Activity{report::Activity::Kind::kSeatLost, now, charter_.id,
+                                            group_.epoch(), standby.id.relay});
+    }
+  }
+  if (failed_recruit) {
+    avoid(failed_recruit->relay, now + timing::kRetryAfter);
+    leader_.drop_recruit(*failed_recruit, now);
+  }
+  const auto is_removed = [&](SeatId id) { return !seating().has(id); };
+  std::erase_if(lost_, is_removed);
+  std::erase_if(released_, is_removed);
+  std::erase_if(invitations_, [&](const Invitation& invitation) {
+    if (heard_until_ < invitation.expires) return false;
+    avoid(invitation.relay, now + timing::kRetryAfter);
+    return true;
+  });
+}
+
+/// No relay can replace the seats that want to leave. As many may go as leave a majority behind, and they
+/// stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
+void Membership::release_leavers(Instant now) {
+  if (now - short_since_ <= timing::kRetryAfter) return;
+  for (const Standby& leaver : leader_.standbys()) {
+    const bool released = Seating::is_in(released_, leaver.id);
+    if (!leaver.is_member() || !(leaver.condition.leaving || released) || !is_heard(leaver)) continue;
+    const auto stays = [&](SeatId seat) {
+      const Standby* const other = leader_.find(seat);
+      return other == nullptr || (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other));
+    };
+    if (!seating().is_quorum(stays)) continue;
+    if (!released) released_.push_back(leaver.id);
+    context_.egress.send(leaver.id, charter_.id, Traffic::kLog, seat::Dismiss{group_.log().committed()});
+  }
+}
+
+void Membership::invite(RelayId relay, Instant now) {
+  invitations_.push_back({relay, now + timing::kAnswerMax + round_trip_to(*context_.view, relay)});
+}
+
+void Membership::send_invitations(Instant now) {
+  for (Invitation& invitation : invitations_) {
+    if (now < invitation.resend) continue;
+    invitation.resend = now + timing::kMarginMin + round_trip_to(*context_.view, invitation.relay);
+    context_.egress.send(invitation.relay, charter_.id, Traffic::kLog,
+                         between::Invite{charter_.id, group_.self().token, charter_.spec.game});
+  }
+}
+
+void Membership::hear_reply(RelayId from, const between::Reply& reply, Instant now) {
+  if (std::erase_if(invitations_, [&](const Invitation& invitation) { return invitation.relay == from; }) ==
+      0)
+    return;
+  const SeatId seat{from, reply.seat};
+  if (!reply.accepted || seating().has(seat)) return avoid(from, now + timing::kRetryAfter);
+  leader_.recruit(seat, now);
+  recruited_ = now;
+  busy_ = true;
+}
+
+void Membership::avoid(RelayId relay, Instant until) {
+  avoided_.push_back({relay, until});
+  if (destination_.relay == relay) destination_ = {};
+}
+
+void Membership::begin_change(Instant now) {
+  const std::span<const Standby> standbys = leader_.standbys();
+  const auto recruits = std::ranges::count_if(standbys, [](const Standby& one) { return !one.is_member(); });
+  const auto ready = std::ranges::count_if(
+      standbys, [&](const Standby& one) { return !one.is_member() && is_ready(one, now); });
+  const std::size_t size = seating().seats.size();
+  if (ready == 0 && (size <= full_size() || awaits_a_fit_seat(now))) return;
+  // A group that grows takes its new seats together: half way, it might need more of them than at either end.
+  if (size < full_size() && lost_.empty() && (ready < recruits || !invitations_.empty())) return;
+
+  const std::vector<SeatId> seats = best_seats(now);
+  // While it is unknown who is alive, letting the wrong seat go could cost the majority.
+  const auto is_doubtful = [&](const Standby& standby) {
+    return Seating::is_in(seats, standby.id) && is_well(standby) && !leader_.is_caught_up(standby);
+  };
+  if (std::ranges::any_of(standbys, is_doubtful)) return;
+  if (!std::ranges::is_permutation(seats, seating().seats)) return leader_.change_seats(seats, now);
+
+  // The members are better after all.
+  const auto spare = std::ranges::find(standbys, false, &Standby::is_member);
+  if (spare == standbys.end()) return;
+  avoid(spare->id.relay, now + timing::kRetryAfter);
+  leader_.drop_recruit(spare->id, now);
+}
+
+void Membership::finish_change(Instant now) {
+  if (Seating::is_in(seating().seats, group_.self()))
+    return leader_.change_seats(std::vector(seating().seats), now);
+  // Our own seat is the one to go, which only the heir can see to. If the handoff does not come, we stay.
+  if (destination_.relay != kNoRelay && lost_.empty()) return;
+  destination_ = {};
+  leader_.change_seats(std::vector(seating().former), now);
+}
+
+std::vector<SeatId> Membership::best_seats(Instant now) {
+  const std::vector<RelayId> ranking = rank_standbys(placing(now));
+  std::vector<const Standby*> standbys;
+  for (const Standby& standby : leader_.standbys()) {
+    if (standby.is_member() || is_ready(standby, now)) standbys.push_back(&standby);
+  }
+  std::ranges::stable_sort(standbys, {}, [&](const Standby* standby) {
+    return std::tuple{!is_heard(*standby) || Seating::is_in(released_, standby->id), !is_well(*standby),
+                      standby->id.relay != destination_.relay,
+                      std::ranges::find(ranking, standby->id.relay) - ranking.begin()};
+  });
+
+  // Two seats on one site would fail together. So a destination on our own site takes our own place.
+  const bool displaced = !standbys.empty() && standbys[0]->id.relay == destination_.relay && lost_.empty() &&
+                         shares_site(destination_.relay, group_.self().relay);
+  std::vector<SeatId> seats;
+  if (!displaced) seats.push_back(group_.self());
+  std::vector<SeatId> spare;
+  for (const Standby* const standby : standbys) {
+    const bool doubled =
+        std::ranges::any_of(seats, [&](SeatId seat) { return shares_site(seat.relay, standby->id.relay); });
+    (doubled || !is_well(*standby) ? spare : seats).push_back(standby->id);
+  }
+  seats.insert(seats.end(), spare.begin(), spare.end());
+  seats.resize(std::min(seats.size(), full_size()));
+  return seats;
+}
+
+void Membership::look_for_better(Instant now) {
+  if (destination_.relay != kNoRelay || busy_ || !invitations_.empty() || !leader_.may_change_seats()) return;
+  const Placing where = placing(now);
+  std::optional<RelayId> newcomer = better_authority(where);
+  if (newcomer) {
+    destination_ = {*newcomer, now + timing::kSeatWaitMax};
+  } else if (whole_) {
+    newcomer = better_standby(where);
+  }
+  if (newcomer && std::ranges::count(staying_, *newcomer) == 0) {
+    invite(*newcomer, now);
+    send_invitations(now);
+  } else if (!newcomer && whole_ && seating().seats.front() != group_.self()) {
+    // The succession was drawn up for an earlier authority.
+    leader_.change_seats(best_seats(now), now);
+  }
+}
+
+void Membership::await_a_fit_seat(Instant now) {
+  awaiting_until_ = now + timing::kSeatWaitMax;
+}
+
+}  // namespace tw

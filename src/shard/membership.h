@@ -1,0 +1,94 @@
+// Keeps a group whole and well placed: replaces lost seats, and seats the relay that a match should move to.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "group/leader.h"
+#include "mesh/placement.h"
+#include "shard/charter.h"
+#include "shard/context.h"
+
+namespace tw {
+
+/// Works for one authority, and only once that is established.
+class Membership {
+ public:
+  using Standby = Leader::Standby;
+
+  Membership(ShardContext& context, const Charter& charter, const Group& group, Leader& leader, Instant now)
+      : context_(context), charter_(charter), group_(group), leader_(leader), heard_until_(now) {}
+
+  /// Takes at most one step toward the right seats.
+  void review(const Moment& moment);
+  void hear_reply(RelayId from, const between::Reply& reply, Instant now);
+  void avoid(RelayId relay, Instant until);
+
+  /// Asks placement whether the match or a standby should move, and starts on it.
+  void look_for_better(Instant now);
+  /// The relay that the match is to move to, or kNoRelay.
+  [[nodiscard]] RelayId destination() const { return destination_.relay; }
+
+  /// For an authority whose state is wrong. A silent member may have the only right one, so for a while none
+  /// gives way to any but a fit recruit.
+  void await_a_fit_seat(Instant now);
+  [[nodiscard]] bool awaits_a_fit_seat(Instant now) const { return now <= awaiting_until_; }
+
+  /// It answers what it is asked.
+  [[nodiscard]] bool is_heard(const Standby& standby) const;
+  /// It is a member that is heard, and that has not been let go.
+  [[nodiscard]] bool is_counted_on(const Standby& standby) const;
+
+  /// The group is at full strength, every seat has answered, and that is committed.
+  [[nodiscard]] bool whole() const { return whole_; }
+  /// Something is under way, so every answer from a standby is worth a review.
+  [[nodiscard]] bool busy() const { return busy_; }
+
+ private:
+  struct Invitation {
+    RelayId relay{};
+    Instant expires;
+    Instant resend = kLongAgo;
+  };
+  struct Timed {
+    RelayId relay{};
+    Instant until;
+  };
+
+  [[nodiscard]] const Seating& seating() const { return group_.log().seating(); }
+  [[nodiscard]] std::size_t full_size() const { return group_size(context_.mesh(), charter_.spec); }
+  /// It is heard, and means to stay.
+  [[nodiscard]] bool is_well(const Standby& standby) const;
+  [[nodiscard]] bool is_ready(const Standby& recruit, Instant now) const;
+  [[nodiscard]] bool shares_site(RelayId a, RelayId b) const;
+  /// Also lists the well standbys, recruits and invitations included, in `staying_`.
+  [[nodiscard]] Placing placing(Instant now);
+  void notice_losses(Instant now);
+  void release_leavers(Instant now);
+  void invite(RelayId relay, Instant now);
+  void send_invitations(Instant now);
+  void begin_change(Instant now);
+  void finish_change(Instant now);
+  /// The best of ourselves, the members and the recruits that are ready, in order of succession.
+  [[nodiscard]] std::vector<SeatId> best_seats(Instant now);
+
+  ShardContext& context_;
+  const Charter& charter_;
+  const Group& group_;
+  Leader& leader_;
+  Instant heard_until_;
+  bool whole_ = false;
+  bool busy_ = true;
+  std::vector<SeatId> lost_;      ///< Members that are silent or leaving.
+  Instant short_since_;           ///< When the last of those was noticed.
+  std::vector<SeatId> released_;  ///< Members that were sent a dismissal, which may reach them at any time.
+  std::vector<Invitation> invitations_;
+  std::vector<Timed> avoided_;
+  Timed destination_;
+  Instant recruited_;
+  Instant awaiting_until_ = kLongAgo;
+  std::vector<RelayId> staying_;
+  std::vector<RelayId> avoiding_;
+};
+
+}  // namespace tw

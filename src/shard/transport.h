@@ -1,0 +1,44 @@
+// Joins a shard's groups to its trunks, and to its one judge of other shards' health.
+#pragma once
+
+#include "group/group.h"
+#include "group/liveness.h"
+#include "mesh/placement.h"
+#include "shard/egress.h"
+
+namespace tw {
+
+class ShardTransport final : public Transport {
+ public:
+  ShardTransport(Egress& egress, const std::shared_ptr<const MeshView>& view, std::uint32_t run)
+      : liveness(run), egress_(egress), view_(view) {}
+
+  PeerHealth& peer(Peer peer) {
+    PeerHealth* const known = liveness.find(peer);
+    return known != nullptr ? *known : liveness.add(peer, round_trip_to(*view_, peer.relay));
+  }
+  PeerHealth& peer(RelayId relay, const MatchId& match) override {
+    return peer(egress_.peer_for(relay, match));
+  }
+
+  bool admits(Peer to, Traffic traffic, std::size_t bytes) override {
+    return egress_.admits(to, traffic, bytes);
+  }
+  void send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message) override {
+    egress_.send(to, seat, traffic, message);
+  }
+
+  /// Pulses come last, so that they ride on whatever else is going.
+  void send_pulses(Instant now) {
+    liveness.send_pulses(now,
+                         [&](Peer to, const Pulse& pulse) { egress_.send(to, Traffic::kLiveness, pulse); });
+  }
+
+  Liveness liveness;
+
+ private:
+  Egress& egress_;
+  const std::shared_ptr<const MeshView>& view_;
+};
+
+}  // namespace tw

@@ -1,0 +1,144 @@
+// Deaths that are announced, support that adapts, and authorities that should let go.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+MatchPlan pinned(std::size_t players) {
+  MatchPlan plan = wired(players);
+  plan.pin = "a";
+  return plan;
+}
+
+TEST(Notice, OfACrashCostsPlayersUnderEightyMillisecondsAndNoInputItsTick) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(3));
+    story.run_for(story.dice.between({}, 17ms));
+    story.machines[match.authority()]->crash_aloud(1ms);
+    const Player::Experience outage = story.during(1s, *match.players[0]);
+    EXPECT_LE(outage.longest_gap, 80ms) << "seed " << seed;
+    EXPECT_EQ(outage.on_tick, outage.verdicts);
+    EXPECT_EQ(story.tally.takeovers, 1);
+    story.conclude();
+  }
+}
+
+TEST(Notice, ThatComesAfterItsRelayHasTheMatchAgainDoesNothing) {
+  Story story;
+  Fixture& match = story.play(pinned(2));
+  story.machines[0]->crash_aloud(40s);
+  story.run_for(100ms);
+  story.machines[0]->start();
+  ASSERT_TRUE(story.run_until([&] { return story.tally.handoffs == 1 && match.authority() == 0; }, 38s));
+  const Epoch epoch = match.roll().newest().epoch;
+  story.run_for(40s);
+  EXPECT_EQ(match.roll().newest().epoch, epoch);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
+TEST(Notice, ThatNamesADeadHeirCostsNoMoreThanASilence) {
+  Layout layout = region();
+  layout.seats = 5;
+  Story story(layout);
+  Fixture& match = story.play(wired(2));
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  fault::crash(story, node_of(seats[1]), kForGood);
+  story.machines[node_of(seats[0])]->crash_aloud(1ms);
+  story.run_for(1s);
+  EXPECT_LE(match.players[0]->experience().longest_gap, 200ms);
+  story.conclude();
+}
+
+TEST(Silence, CostsPlayersLessThanTheWindow) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(3));
+    story.run_for(story.dice.between({}, 17ms));
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(1s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 150ms) << "seed " << seed;
+    story.conclude();
+  }
+}
+
+TEST(Silence, IsNotEndedByARelayThatRestartsWithoutItsSeats) {
+  for (Duration down = 5ms; down < 200ms; down += 15ms) {
+    Story story(far_flung());
+    Fixture& match = story.play(wired(2));
+    fault::crash(story, match.authority(), down);
+    story.run_for(2s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 600ms) << to_ms(down);
+    story.conclude();
+  }
+}
+
+TEST(Support, LengthensOnAMachineThatStallsAndShortensWhenItStops) {
+  Story story;
+  Fixture& match = story.play(pinned(2));
+  for (const Duration stall : {25ms, 70ms, 200ms, 200ms}) {
+    fault::pause(story, 0, stall);
+    story.run_for(3s);
+  }
+  EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
+  story.run_for(50s);
+  fault::crash(story, 0, kForGood);
+  EXPECT_TRUE(story.run_until([&] { return match.authority() != 0; }, 120ms));
+  story.conclude();
+}
+
+TEST(Support, OutlastsAStallOfEveryMachineAtOnce) {
+  for (const Duration stall : {100ms, 300ms, 900ms}) {
+    Story story;
+    story.play(pinned(2));
+    for (const auto& machine : story.machines)
+      fault::pause(story, machine->node(), stall + story.dice.between({}, 20ms));
+    story.run_for(2s);
+    EXPECT_EQ(story.tally.takeovers, 0) << to_ms(stall);
+    story.conclude();
+  }
+}
+
+TEST(Support, IsNotCutShortByAStandbyThatHasLongBeenCutOff) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  Story story(layout);
+  story.play(pinned(2));
+  fault::cut(story, 0, 1, kForGood);
+  story.run_for(1s);
+  fault::cut(story, 0, 2, 35ms);
+  story.run_for(1s);
+  EXPECT_EQ(story.tally.takeovers, 0);
+  story.conclude();
+}
+
+TEST(Trouble, AStarvedAuthorityHandsItsMatchToAnIdleStandby) {
+  Story story;
+  Fixture& match = story.play(pinned(4));
+  fault::starve(story, 0, {.per_datagram = 600us}, 1s);
+  story.run_for(1s);
+  fault::starve(story, 0, {.per_datagram = 5ms}, kForGood);
+  match.players[0]->restart();
+  EXPECT_TRUE(story.run_until([&] { return match.authority() != 0; }, 2500ms));
+  story.run_for(1s);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+}
+
+TEST(Trouble, AnAuthorityDeposedForItsBadLinkDoesNotWinAgain) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(2));
+    const Node limping = match.authority();
+    fault::degrade(story, limping, {.delay = 150ms, .jitter = 150ms, .loss_pct = 40}, kForGood);
+    story.run_for(4s);
+    const std::map<Epoch, Node>& authorities = match.roll().authorities();
+    EXPECT_EQ(std::ranges::count(authorities, limping, [](const auto& reign) { return reign.second; }), 1);
+    story.expect_smooth_play(*match.players[0]);
+    story.conclude();
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
