@@ -27,11 +27,20 @@ std::uint32_t hash_state(ByteView state) {
 
 std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload,
                                             const std::function<void()>& stepped) {
+  const Tick first = ledger.sealed();
+  std::optional<std::uint32_t> hash;
+  if (!apply(game, payload, hash, stepped)) return std::nullopt;
+  compare(hash);
+  return ledger.sealed() - first;
+}
+
+bool Replica::apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& hash,
+                    const std::function<void()>& stepped) {
   Reader reader(payload);
   const auto summary = reader.read<Summary>();
   const std::int64_t steps = summary.sealed - ledger.sealed();
   if (!ledger.read(reader) || steps < 0 || summary.head - ledger.sealed() > Ledger::kOpenTicksMax) {
-    return std::nullopt;
+    return false;
   }
   ledger.reach(summary.head);
 
@@ -42,8 +51,8 @@ std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload,
     ledger.seal_next(emitted);
     if (stepped && fit) stepped();
   }
-  fit = fit && (steps == 0 || hash_state(state) == summary.state_hash);
-  return steps;
+  if (steps > 0) hash = summary.state_hash;
+  return true;
 }
 
 MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& game, const Ledger& ledger) {

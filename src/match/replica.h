@@ -21,6 +21,11 @@ struct Replica {
   /// `stepped` is called after each, before the record's hash has been compared.
   [[nodiscard]] std::optional<std::int64_t> replay(const Game& game, ByteView payload,
                                                    const std::function<void()>& stepped = {});
+  /// The same without the comparison, so that a run of records can share one. If it takes any step, it sets
+  /// `hash` to what the state should now have. False if the record is malformed.
+  [[nodiscard]] bool apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& hash,
+                           const std::function<void()>& stepped = {});
+  void compare(std::optional<std::uint32_t> hash) { fit = fit && (!hash || hash_state(state) == *hash); }
 
   void fields(auto& io) { io(ledger, state, fit); }
 };

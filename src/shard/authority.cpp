@@ -5,9 +5,6 @@ namespace {
 
 using Kind = report::Activity::Kind;
 
-/// Making a snapshot is charged to the budget for sending them, as this many bytes.
-constexpr std::size_t kSnapshotPriceBytes = 6000;
-
 /// The release that covers every authority whose records are in the log, if that is known.
 const seat::Release* release_of_predecessor(const Group& group) {
   return group.release().epoch >= group.log().end().epoch ? &group.release() : nullptr;
@@ -161,10 +158,11 @@ void Authority::publish(bool again) {
 }
 
 void Authority::supply_snapshot(Instant now) {
-  if (!leader_.wants_snapshot() || !context_.egress.budgets.admits(Traffic::kBulk)) return;
-  context_.egress.budgets.charge(Traffic::kBulk, kSnapshotPriceBytes);
+  if (!leader_.wants_snapshot() || !context_.packer.is_free(now) ||
+      !context_.egress.budgets.admits(Traffic::kBulk))
+    return;
   ++context_.counters.snapshots_sent;
-  leader_.send_snapshot(state_.snapshot(), now);
+  leader_.send_snapshot(state_.snapshot(leader_.saw_divergence()), now);
 }
 
 }  // namespace tw

@@ -1,14 +1,26 @@
 #include "shard/committed_state.h"
 
+#include "mesh/placement.h"
+
 namespace tw {
 namespace {
 
 /// Replaying several records at once pays for one trip to memory instead of several.
 constexpr std::int64_t kRecordsPerBatch = 16;
+/// A warm standby looks this often whether it should ask for a checkpoint.
+constexpr std::int64_t kRecordsPerLook = 3;
 constexpr std::int64_t kBacklogMax = 1024;
 /// Behind the replica, for standbys that lag. One that is further back gets a snapshot.
 constexpr std::int64_t kRecordsKept = 96;
-constexpr std::int64_t kRecordsPerCheckpoint = 64;
+constexpr std::int64_t kRecordsPerCopy = 64;
+/// After a checkpoint has failed to come, or to fit.
+constexpr Duration kHotAfterFailure = 2s;
+
+/// Spreads seats evenly from 0 up to 1.
+double lot_of(SeatToken token) {
+  constexpr std::uint64_t kLots = 1024;
+  return static_cast<double>(static_cast<std::uint64_t>(token) % kLots) / kLots;
+}
 
 }  // namespace
 
@@ -19,14 +31,30 @@ void CommittedState::found(Bytes state) {
 
 void CommittedState::adopt(const Snapshot& snapshot) {
   if (fit() && snapshot.index <= index_) return;
-  Reader reader(snapshot.content);
+  const tw_game& table = charter_.game->table();
+  const auto contents = context_.packer.codec.unpack(snapshot.content, table.state_bytes);
+  Reader reader(contents ? contents->header : ByteView{});
   charter_.spec = reader.read<MatchSpec>();
-  replica_ = reader.read<Replica>();
-  broken_ = !reader.ok() || replica_.state.size() != charter_.game->table().state_bytes ||
-            replica_.ledger.players().size() != charter_.spec.setup.players.size() ||
-            charter_.spec.setup.players.size() > charter_.game->table().players_max;
+  replica_ = {.ledger = reader.read<Ledger>(), .state = Bytes(table.state_bytes), .fit = reader.read<bool>()};
+  if (contents) contents->delta.apply(replica_.state);
+  if (reader.read<bool>()) hot_until_ = kNever;
+  const std::size_t players = charter_.spec.setup.players.size();
+  broken_ = !reader.ok() || replica_.ledger.players().size() != players || players > table.players_max;
   index_ = snapshot.index;
+  next_turn_ = index_ + kRecordsPerBatch;
   seeded_ = true;
+  fetch_.reset();
+}
+
+void CommittedState::receive(RelayId from, const checkpoint::Message& message, Instant now) {
+  if (const auto* const part = std::get_if<checkpoint::Part>(&message.body)) {
+    if (!fetch_) return;
+    fetch_->receive(*part, index_, now);
+    if (fetch_->is_whole()) next_turn_ = std::min(next_turn_, fetch_->name().index);
+  } else if (group_.leads()) {
+    if (!source_) source_ = std::make_unique<CheckpointSource>(context_, charter_.id, group_.self().token);
+    source_->receive({from, message.from}, std::get<checkpoint::Ask>(message.body), now);
+  }
 }
 
 LogIndex CommittedState::spent() const {
@@ -34,7 +62,7 @@ LogIndex CommittedState::spent() const {
 }
 
 bool CommittedState::is_behind() const {
-  return !broken_ && log().committed() - index_ >= kRecordsPerBatch;
+  return seeded_ && !broken_ && log().committed() >= next_turn_;
 }
 
 bool CommittedState::is_overwhelmed() const {
@@ -43,19 +71,78 @@ bool CommittedState::is_overwhelmed() const {
 
 bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
   if (broken_) return false;
-  const LogIndex through = std::min(log().committed(), index_ + records_max);
-  const bool was_fit = replica_.fit;
-  if (!replay(replica_, index_, through)) return false;
-  index_ = through;
-  if (was_fit && !replica_.fit) {
-    context_.host.report(
-        report::Activity{report::Activity::Kind::kNondeterminism, now, charter_.id, group_.epoch()});
+  if (keep_warm(now)) {
+    next_turn_ = log().committed() + kRecordsPerLook;
+    return false;
   }
-  return index_ < log().committed();
+  advance_to(std::min(log().committed(), index_ + records_max), now);
+  return !broken_ && index_ < log().committed();
 }
 
 void CommittedState::catch_up_fully(Instant now) {
-  catch_up(log().committed() - index_, now);
+  fetch_.reset();
+  advance_to(log().committed(), now);
+}
+
+bool CommittedState::keep_warm(Instant now) {
+  const bool first_heir = group_.is_first_heir();
+  // It goes back to replaying just after a checkpoint, when it has least to make up.
+  if (fetch_ && take_checkpoint()) fetch_.reset();
+  if (fetch_ && fetch_->is_overdue(first_heir, now)) {
+    fetch_.reset();
+    hot_until_ = now + kHotAfterFailure;
+  }
+  const SeatId self = group_.self();
+  if (!fetch_) {
+    if (!fit() || now < hot_until_ ||
+        context_.replay_budget.allows(*charter_.game, {first_heir, lot_of(self.token)}))
+      return false;
+    const Duration age = Duration{1s} * (log().committed() - index_) / charter_.game->table().tick_rate;
+    fetch_ = std::make_unique<CheckpointFetch>(now - age);
+  }
+  const SeatId authority = group_.last_authority().id;
+  if (const auto ask = fetch_->ask(index_, first_heir, round_trip_to(*context_.view, authority.relay), now)) {
+    context_.egress.send(authority.relay, charter_.id, Traffic::kLog,
+                         checkpoint::Message{authority.token, self.token, *ask});
+  }
+  return true;
+}
+
+/// Only if it is the state that the committed log says it is.
+bool CommittedState::take_checkpoint() {
+  if (!fetch_->is_whole() || fetch_->name().index > log().committed()) return false;
+  fetch_->discard();
+  const checkpoint::Name name = fetch_->name();
+  const Record record = log().record(name.index);
+  if (record.epoch != name.epoch) return false;
+  const auto contents = context_.packer.codec.unpack(fetch_->frame(), replica_.state.size());
+  std::optional<Ledger> ledger = contents ? decode<Ledger>(contents->header) : std::nullopt;
+  const auto summary = Reader(record.payload).read<Summary>();
+  if (!ledger || ledger->sealed() != summary.sealed ||
+      ledger->players().size() != replica_.ledger.players().size())
+    return false;
+
+  Bytes state = name.base == LogIndex{} ? Bytes(replica_.state.size()) : std::move(replica_.state);
+  contents->delta.apply(state);
+  if (hash_state(state) != summary.state_hash) {
+    if (name.base == LogIndex{}) return false;
+    contents->delta.apply(state);
+    replica_.state = std::move(state);
+    return false;
+  }
+  replica_ = {*std::move(ledger), std::move(state)};
+  index_ = name.index;
+  return true;
+}
+
+void CommittedState::advance_to(LogIndex index, Instant now) {
+  const bool was_fit = replica_.fit;
+  if (!replay(replica_, index_, index)) return;
+  index_ = index;
+  next_turn_ = index_ + kRecordsPerBatch;
+  if (!was_fit || replica_.fit) return;
+  context_.host.report(
+      report::Activity{report::Activity::Kind::kNondeterminism, now, charter_.id, group_.epoch()});
 }
 
 std::optional<Replica> CommittedState::inherit(Instant now) {
@@ -66,20 +153,30 @@ std::optional<Replica> CommittedState::inherit(Instant now) {
 }
 
 bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) {
+  if (after >= through) return !broken_;
+  const Instant start = context_.host.now();
+  const Tick first = replica.ledger.sealed();
+  std::optional<std::uint32_t> hash;
   for (LogIndex index = after + 1; index <= through && !broken_; ++index) {
     const Record record = log().record(index);
     if (record.kind != Record::Kind::kPlay || record.payload.empty()) continue;
     context_.egress.lookahead.sip();
-    const std::optional<std::int64_t> steps = replica.replay(*charter_.game, record.payload);
-    context_.counters.standby_steps += steps.value_or(0);
-    broken_ = !steps;
+    broken_ = !replica.apply(*charter_.game, record.payload, hash);
   }
+  replica.compare(hash);
+  const std::int64_t steps = replica.ledger.sealed() - first;
+  context_.counters.standby_steps += steps;
+  context_.replay_budget.charge(*charter_.game, steps, context_.host.now() - start);
   return !broken_;
 }
 
 void CommittedState::written(const Referee& referee, LogIndex index) {
+  if (source_) {
+    source_->written(referee, group_.epoch(), index);
+    if (source_->is_unused()) source_.reset();
+  }
   // While our state is wrong the log is not cut, or a fit seat that returns would be reseeded from us.
-  if (draft_index_ != LogIndex{} || index - index_ < kRecordsPerCheckpoint || referee.needs_heir()) return;
+  if (draft_index_ != LogIndex{} || index - index_ < kRecordsPerCopy || referee.needs_heir()) return;
   referee.copy_to(draft_);
   draft_index_ = index;
 }
@@ -90,11 +187,20 @@ void CommittedState::take_commits() {
   index_ = std::exchange(draft_index_, LogIndex{});
 }
 
-Snapshot CommittedState::snapshot() const {
-  return {index_, log().epoch_at(index_), log().seating_at(index_), encode(charter_.spec, replica_)};
+Snapshot CommittedState::snapshot(bool diverged) {
+  Bytes zeros;
+  const ByteView content = context_.packer.pack(context_.host, zeros, replica_.state, charter_.spec,
+                                                replica_.ledger, replica_.fit, diverged);
+  return {index_, log().epoch_at(index_), log().seating_at(index_), {content.begin(), content.end()}};
+}
+
+void CommittedState::leave_office() {
+  draft_index_ = {};
+  source_.reset();
 }
 
 void CommittedState::trace(Footprint& footprint) const {
+  if (fetch_) return footprint.add_object(*fetch_);
   footprint.add_object(replica_);
   footprint.add_elements(log().run_from(index_ + 1, Footprint::kStretchBytesMax).bytes);
   replica_.ledger.trace(footprint);

@@ -4,12 +4,14 @@
 #include "group/snapshot.h"
 #include "match/referee.h"
 #include "shard/charter.h"
+#include "shard/checkpoint_fetch.h"
+#include "shard/checkpoint_source.h"
 #include "shard/context.h"
 
 namespace tw {
 
-/// A standby moves it on by replaying the log, and an authority by copying from its referee. So a seat can
-/// send a snapshot, take office or be a standby again at any moment.
+/// A hot standby moves it on by replaying the log, a warm one by fetching checkpoints, and an authority by
+/// copying from its referee. So a seat can send a snapshot, take office or be a standby again at any moment.
 class CommittedState {
  public:
   /// Empty until found() or adopt(). The latter fills in the charter's spec.
@@ -32,14 +34,17 @@ class CommittedState {
   /// The log may be cut through this record: neither this seat nor its standbys should need it.
   [[nodiscard]] LogIndex spent() const;
 
+  void receive(RelayId from, const checkpoint::Message& message, Instant now);
+
   // As a standby.
-  /// It has a batch to replay, when its shard has nothing more urgent.
+  [[nodiscard]] bool is_warm() const { return fetch_ != nullptr; }
+  /// It has something to do, when its shard has nothing more urgent.
   [[nodiscard]] bool is_behind() const;
   /// It cannot keep up with its game, and should ask to be replaced.
   [[nodiscard]] bool is_overwhelmed() const;
-  /// Says whether there is more to replay.
+  /// Replays, or sees to its next checkpoint. Says whether there is more to replay.
   bool catch_up(std::int64_t records_max, Instant now);
-  /// Replays all that is committed.
+  /// Replays all that is committed, however short of time the shard is.
   void catch_up_fully(Instant now);
   /// What a successor starts from: a replica with every record in the log. Nothing if broken().
   [[nodiscard]] std::optional<Replica> inherit(Instant now);
@@ -49,8 +54,9 @@ class CommittedState {
   void written(const Referee& referee, LogIndex index);
   /// The log's commit has moved.
   void take_commits();
-  [[nodiscard]] Snapshot snapshot() const;
-  void leave_office() { draft_index_ = {}; }
+  /// Once any seat has `diverged`, the receiver always replays: nothing else can show that it agrees.
+  [[nodiscard]] Snapshot snapshot(bool diverged);
+  void leave_office();
 
   /// What the next batch will touch.
   void trace(Footprint& footprint) const;
@@ -59,6 +65,10 @@ class CommittedState {
 
  private:
   [[nodiscard]] const Log& log() const { return group_.log(); }
+  /// Whether it does without replay for now.
+  bool keep_warm(Instant now);
+  [[nodiscard]] bool take_checkpoint();
+  void advance_to(LogIndex index, Instant now);
   /// False if a record is malformed.
   [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
 
@@ -66,10 +76,14 @@ class CommittedState {
   Charter& charter_;
   const Group& group_;
   LogIndex index_;
+  LogIndex next_turn_;  ///< A standby has something to do once this is committed.
   LogIndex draft_index_;
+  std::unique_ptr<CheckpointFetch> fetch_;    ///< While it is warm.
+  std::unique_ptr<CheckpointSource> source_;  ///< While it leads, and a standby is warm.
   bool seeded_ = false;
   bool broken_ = false;
   Replica replica_;
+  Instant hot_until_ = kLongAgo;
   Replica draft_;  ///< The authority's next replica_, once draft_index_ commits.
 };
 

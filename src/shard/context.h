@@ -7,6 +7,8 @@
 #include "session/frame_bodies.h"
 #include "shard/egress.h"
 #include "shard/exchange.h"
+#include "shard/packer.h"
+#include "shard/replay_budget.h"
 #include "shard/transport.h"
 #include "shard/wills.h"
 
@@ -50,6 +52,9 @@ struct ShardContext {
     Instant due;
   };
   std::vector<Departure> departures{};
+
+  ReplayBudget replay_budget{};
+  Packer packer{};
 
   void flush_trunks(Instant now) {
     transport.send_pulses(now);

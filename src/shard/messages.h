@@ -6,6 +6,7 @@
 #include "game/game.h"
 #include "group/messages.h"
 #include "protocol/link.h"
+#include "shard/checkpoint_messages.h"
 
 namespace tw::between {
 
@@ -87,6 +88,6 @@ struct Spectating {
   void fields(auto& io) { io(Rest{letter}); }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse>;
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message>;
 
 }  // namespace tw::between

@@ -46,7 +46,11 @@ void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
   if (!state_.seeded() || lodged_ || group_.log().closed()) return;
 
-  if (adrift(now_)) catch_up(group_.log().committed() - state_.index());  // No batch will fill now.
+  if (adrift(now_) && standby() != nullptr) {  // No batch will fill now, and no checkpoint will come.
+    state_.catch_up_fully(now_);
+    note_condition();
+    trim_log();
+  }
   const bool orphaned = silence(now_) > kOrphanedAfter;
   if (!std::exchange(orphaned_, orphaned) && orphaned)
     context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});

@@ -208,6 +208,12 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
                  [&](const between::Spectating& spectating) {
                    grandstand_.gallery.receive(from, spectating.letter);
                  },
+                 [&](const checkpoint::Message& message) {
+                   LocalMatch* const local = matches_.find(message.to);
+                   if (local == nullptr) return;
+                   local->seat->state().receive(from, message, moment_.now);
+                   if (local->seat->is_behind()) scheduler_.tend(*local);
+                 },
                  [&](const between::Down& down) {
                    context_.counters.bad_datagrams += context_.egress.deliver(down, arrival) ? 0 : 1;
                  },
@@ -250,6 +256,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
       grandstand_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);
   if (spare.time > Duration{}) scheduler_.read_clock();
   governor_.account({slept + spare.time, reading, behind}, moment_.now);
+  context_.replay_budget.account(slept + spare.time, moment_.now);
   turn_ended_ = moment_.now;
 
   if (scheduler_.has_backlog() || spare.more) return moment_.now;

@@ -1,0 +1,79 @@
+#include "shard/checkpoint_source.h"
+
+namespace tw {
+namespace {
+
+using checkpoint::Part;
+
+/// Longer than any standby waits between two checkpoints.
+constexpr Duration kForgottenAfter = 5s;
+constexpr int kPartsPerTickMax = 32;
+
+std::uint16_t part_count(const Bytes& frame) {
+  return static_cast<std::uint16_t>((frame.size() + Part::kBytesMax - 1) / Part::kBytesMax);
+}
+
+}  // namespace
+
+void CheckpointSource::receive(SeatId from, const checkpoint::Ask& ask, Instant now) {
+  auto standby = std::ranges::find(standbys_, from, &Standby::id);
+  if (standby == standbys_.end()) {
+    if (standbys_.size() == kSeatsMax) return;
+    standby = standbys_.insert(standby, {from, now});
+  }
+  standby->asked_at = now;
+  const checkpoint::Name& last = standby->name;
+  if (standby->wants_new) return;
+  if (ask.held < last.index && (last.base == LogIndex{} || ask.held <= last.base)) {
+    if (standby->owed.empty()) owe(*standby, ask.receiving == last.index ? ask.parts : ByteView{});
+    return;
+  }
+  if (ask.held != last.index) standby->state.clear();
+  standby->wants_new = true;
+  standby->owed.clear();
+}
+
+void CheckpointSource::written(const Referee& referee, Epoch epoch, LogIndex index) {
+  const Instant now = context_.host.now();
+  std::erase_if(standbys_, [&](const Standby& standby) { return now - standby.asked_at > kForgottenAfter; });
+  for (Standby& standby : standbys_) {
+    if (standby.wants_new && !referee.aborted() && context_.packer.is_free(now) && trunk_admits(standby))
+      make(standby, referee, epoch, index);
+    send(standby);
+  }
+}
+
+void CheckpointSource::make(Standby& standby, const Referee& referee, Epoch epoch, LogIndex index) {
+  standby.name = {epoch, index, standby.state.empty() ? LogIndex{} : standby.name.index};
+  const ByteView frame = context_.packer.pack(context_.host, standby.state,
+                                              referee.state(referee.ledger().sealed()), referee.ledger());
+  standby.frame.assign(frame.begin(), frame.end());
+  standby.wants_new = false;
+  owe(standby, {});
+  ++context_.counters.checkpoints_sent;
+}
+
+void CheckpointSource::owe(Standby& standby, ByteView parts_held) {
+  for (std::uint16_t part = part_count(standby.frame); part-- > 0;) {
+    if (part / 8U >= parts_held.size() || (parts_held[part / 8] >> part % 8 & 1) == 0)
+      standby.owed.push_back(part);
+  }
+}
+
+void CheckpointSource::send(Standby& standby) {
+  for (int sent = 0; sent < kPartsPerTickMax && !standby.owed.empty() && trunk_admits(standby); ++sent) {
+    const std::uint16_t number = standby.owed.back();
+    standby.owed.pop_back();
+    const ByteView rest = ByteView{standby.frame}.subspan(number * Part::kBytesMax);
+    const Part part{standby.name, number, part_count(standby.frame),
+                    rest.first(std::min(rest.size(), Part::kBytesMax))};
+    context_.egress.send(standby.id.relay, match_, Traffic::kBulk,
+                         checkpoint::Message{standby.id.token, self_, part});
+  }
+}
+
+bool CheckpointSource::trunk_admits(const Standby& standby) const {
+  return context_.egress.admits(standby.id.relay, match_, Traffic::kBulk, Part::kBytesMax);
+}
+
+}  // namespace tw

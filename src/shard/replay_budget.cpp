@@ -1,0 +1,59 @@
+#include "shard/replay_budget.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tw {
+namespace {
+
+constexpr Duration kPeriod = 100ms;
+/// A longer one was a pause, which says nothing of the load.
+constexpr Duration kPeriodMax = 500ms;
+/// Below the share of its time at which a shard slows any match.
+constexpr double kBusyMax = 0.85;
+constexpr double kBusyAim = 0.75;
+/// For each period, times the room that there is. A standby resumes only after its next checkpoint, so the
+/// load follows late.
+constexpr double kRegainRate = 0.15;
+
+/// What a checkpoint costs its two ends together. It stands in for about half a second of steps.
+constexpr Duration kCheckpointCost = 150us;
+constexpr Duration kCheckpointCostPerKib = 1500ns;
+
+}  // namespace
+
+void ReplayBudget::account(Duration spare, Instant now) {
+  spare_ += spare;
+  if (now < period_start_ + kPeriod) return;
+  const bool paused = now > period_start_ + kPeriodMax;
+  const std::chrono::duration<double> period = now - std::exchange(period_start_, now);
+  const double busy = 1 - std::min(std::exchange(spare_, {}) / period, 1.0);
+  const double replaying = std::exchange(replaying_, {}) / period;
+  if (paused) return;
+  if (busy > kBusyMax) {
+    hot_ *= replaying > busy - kBusyAim ? 1 - (busy - kBusyAim) / replaying : 0;
+  } else if (busy < kBusyAim) {
+    hot_ = std::min(kEveryone, hot_ + kRegainRate * (kBusyAim - busy));
+  }
+}
+
+void ReplayBudget::charge(const Game& game, std::int64_t steps, Duration taken) {
+  replaying_ += taken;
+  if (steps == 0) return;
+  Duration& cost = step_costs_[game.version()];
+  // One slow batch may only have been preempted.
+  cost += (std::min<Duration>(taken / steps, 2 * cost + 5us) - cost) / 8;
+}
+
+bool ReplayBudget::is_sheddable(const Game& game) const {
+  const auto cost = step_costs_.find(game.version());
+  return cost != step_costs_.end() &&
+         cost->second * (game.table().tick_rate / 2) >
+             kCheckpointCost + kCheckpointCostPerKib * (game.table().state_bytes / 1024);
+}
+
+bool ReplayBudget::allows(const Game& game, Rank rank) const {
+  return (rank.first_heir ? 0 : 1) + rank.lot < hot_ || !is_sheddable(game);
+}
+
+}  // namespace tw

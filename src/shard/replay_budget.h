@@ -1,0 +1,42 @@
+// How many of a shard's standbys replay their matches. The others fetch checkpoints instead.
+#pragma once
+
+#include <map>
+
+#include "base/time.h"
+#include "game/game.h"
+
+namespace tw {
+
+/// Replay is the shard's reserve of time: it is given up as soon as the shard runs short, by first heirs
+/// last, and taken up again little by little while there is room.
+class ReplayBudget {
+ public:
+  /// A standby's place in line.
+  struct Rank {
+    bool first_heir = false;
+    double lot = 0;  ///< From 0 up to 1, and fixed for the seat.
+  };
+
+  /// One turn of the shard has ended, after it had had this much time to spare.
+  void account(Duration spare, Instant now);
+  /// A standby took this long over so many steps of its game.
+  void charge(const Game& game, std::int64_t steps, Duration taken);
+
+  /// Checkpoints of the game are known to cost less than its replay.
+  [[nodiscard]] bool is_sheddable(const Game& game) const;
+  /// False if the standby should do with checkpoints.
+  [[nodiscard]] bool allows(const Game& game, Rank rank) const;
+
+ private:
+  /// One for the first heirs, and one for the rest.
+  static constexpr double kEveryone = 2;
+
+  double hot_ = kEveryone;
+  Instant period_start_ = kLongAgo;
+  Duration spare_{};
+  Duration replaying_{};
+  std::map<GameVersion, Duration> step_costs_;
+};
+
+}  // namespace tw
