@@ -82,7 +82,8 @@ class Follower {
     Instant heard;
   };
   struct Voter {
-    LogIndex send_after;  ///< The candidate probably has our records up to here.
+    LogIndex send_after;      ///< The candidate probably has our records up to here.
+    bool hands_over = false;  ///< It was the authority, and tells the others whom it has chosen.
     Repeater repeater{};
   };
   struct Candidate {
@@ -93,6 +94,7 @@ class Follower {
   /// Beside any of those, while it wants another authority.
   struct Doubts {
     bool sure = false;
+    Epoch newest;  ///< That any doubter has entered. Our own doubts then speak of it too.
     std::vector<Elector> others{};
     Repeater repeater{};
   };

@@ -11,7 +11,8 @@ using namespace timing;
 constexpr int kMarginPerStall = 4;
 /// An echo is this old, beyond the distance, if each end waited for its next pulse and one pulse was lost.
 constexpr Duration kEchoAgeOrdinary = 3 * kPulsePeriod;
-constexpr float kLossWeight = 1.0F / 64;
+constexpr float kLossWeight = 1.0F / 32;
+constexpr std::uint16_t kUsualSamplesMax = 2048;
 /// A longer run of lost pulses is an outage, and says nothing more about the line.
 constexpr int kLossRunMax = 8;
 
@@ -101,6 +102,8 @@ void PeerHealth::count(std::uint8_t number) {
   for (int run = recovering_ ? 0 : std::min(lost, kLossRunMax); run > 0; --run)
     loss_ += (1 - loss_) * kLossWeight;
   loss_ -= loss_ * kLossWeight;
+  if (usual_samples_ < kUsualSamplesMax) ++usual_samples_;
+  usual_loss_ += (static_cast<float>(loss()) - usual_loss_) / usual_samples_;
 }
 
 void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
@@ -116,6 +119,8 @@ void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
   // A longer trip is a queue, or else a longer route, which it takes a few seconds to believe.
   const bool believed = !std::exchange(measured_, true) || trip < distance_;
   distance_ = believed ? trip : distance_ + (std::min(trip, distance_ + kMarginMax) - distance_) / 256;
+
+  queue_ = trip - distance_;
 
   // Support had to last from the previous echo until this one.
   if (sent <= echoed_) return;
@@ -136,7 +141,9 @@ bool PeerHealth::review(const Moment& moment, Duration own_stall) {
   const Duration delay = delay_.at(moment.now) - kEchoAgeOrdinary;
   delayed_ = delay > kEchoAgeOrdinary;
   line_delayed_ = delay > kEchoAgeOrdinary + 2 * stall;
-  const Duration margin = std::max(kMarginPerStall * stall, kMarginMin + 2 * delay);
+  // A line that falls silent for longer is better left than waited for. One that only queues is waited for.
+  const Duration margin =
+      std::max({kMarginPerStall * stall, std::min(kMarginMin + 2 * delay, kHarmAfter), kMarginMin + queue_});
   const Duration length = distance_ + std::clamp(margin, kMarginMin, margin_max());
   // A verdict stands until it is heard again, though the work that it brings may stall our own thread.
   if (state_ != State::kLost || contact_at_ > moment.heard_until - support_length_) support_length_ = length;

@@ -92,6 +92,11 @@ class PeerHealth {
   [[nodiscard]] Duration support_length() const { return support_length_; }
   /// The share of pulses that were lost lately, both ways together.
   [[nodiscard]] double loss() const { return (loss_ + reported_loss_) / 2; }
+  /// Clearly more than over the last half minute, or too many to play by.
+  [[nodiscard]] bool is_losing() const {
+    return loss() > kLossNoticed + 2 * usual_loss_ || is_losing_badly();
+  }
+  [[nodiscard]] bool is_losing_badly() const { return loss() > kLossBad; }
   /// Pulses have lately been held up for longer than one that was lost explains.
   [[nodiscard]] bool is_delayed() const { return delayed_; }
   /// And neither thread's stalls explain that either.
@@ -128,6 +133,12 @@ class PeerHealth {
     Term term;
     Instant until = kLongAgo;
   };
+
+  /// Two pulses in a row.
+  static constexpr double kLossNoticed = 0.02;
+  /// A backbone that loses 5% in bursts stays below it.
+  static constexpr double kLossBad = 0.2;
+  static constexpr std::uint16_t kUsualSamplesMin = 64;
 
   void wake(Instant now);
   void count(std::uint8_t number);
@@ -168,9 +179,12 @@ class PeerHealth {
   bool delayed_ = false;
   bool line_delayed_ = false;
   RecentPeak delay_;
+  Duration queue_{};  ///< What the last round trip took beyond the distance.
   Duration peer_stall_{};
   float loss_ = 0;
   float reported_loss_ = 0;
+  float usual_loss_ = 0;
+  std::uint16_t usual_samples_ = kUsualSamplesMin;
 };
 
 }  // namespace tw

@@ -12,9 +12,9 @@ namespace {
 
 /// A seat that cannot lead at all.
 constexpr std::uint8_t kIneligible = 0xff;
-/// In turns that have failed. A leaving seat's is one.
+/// In turns that have failed. A leaving seat's is one. A slow one has a bad line, or a log that lags.
 constexpr int kUnfitHandicap = 3;
-constexpr int kLaggingHandicap = 2;
+constexpr int kSlowHandicap = 2;
 constexpr std::uint8_t kTurnsMax = 200;
 /// A log that is further behind takes more than one round trip to complete.
 constexpr std::int64_t kLaggingRecords = 32;
@@ -70,11 +70,17 @@ seat::Standing Follower::standing() const {
 
 seat::Doubt Follower::doubt() const {
   const Seating& seating = group_.log().seating();
-  const int handicap =
-      turns_ + (group_.condition.fit ? 0 : kUnfitHandicap) + (group_.condition.leaving ? 1 : 0);
-  return {standing(), doubts_ && doubts_->sure,
-          seating.has(group_.self()) ? static_cast<std::uint8_t>(handicap) : kIneligible,
-          static_cast<std::uint8_t>(seating.rank(group_.self()))};
+  // Our own line is what all our trunks have in common.
+  const bool line_is_bad = std::ranges::all_of(seating.members(), [&](SeatId seat) {
+    return seat == group_.self() || group_.reach(seat).peer->is_losing();
+  });
+  const int handicap = turns_ + (group_.condition.fit ? 0 : kUnfitHandicap) +
+                       (line_is_bad ? kSlowHandicap : 0) + (group_.condition.leaving ? 1 : 0);
+  seat::Doubt doubt{standing(), doubts_->sure,
+                    seating.has(group_.self()) ? static_cast<std::uint8_t>(handicap) : kIneligible,
+                    static_cast<std::uint8_t>(seating.rank(group_.self()))};
+  doubt.standing.epoch = std::max(group_.epoch(), doubts_->newest);
+  return doubt;
 }
 
 void Follower::review_doubts(const Moment& moment) {
@@ -111,8 +117,9 @@ void Follower::hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Inst
                   doubt.sure || !doubts.sure, doubt.handicap, doubt.rank};
   const auto known =
       std::ranges::find(doubts.others, from, [](const Elector& other) { return other.seat.id; });
-  const bool is_news = known == doubts.others.end();
-  if (is_news) {
+  const bool is_news = known == doubts.others.end() || doubt.standing.epoch > doubts.newest;
+  doubts.newest = std::max({doubts.newest, doubt.standing.epoch, group_.epoch()});
+  if (known == doubts.others.end()) {
     doubts.others.push_back(elector);
   } else {
     elector.counts = elector.counts || known->counts;
@@ -130,9 +137,10 @@ void Follower::choose_successor(const Moment& moment) {
   std::erase_if(
       present, [&](const Elector& other) { return moment.heard_until - other.heard > timing::kProgressMax; });
   doubts_->others = present;
-  // One that cannot hear us could neither vote nor lead.
-  std::erase_if(present, [](const Elector& other) {
-    return !other.counts || other.seat.peer->state() == PeerHealth::State::kLost;
+  // One that cannot hear us could neither vote nor lead. A doubt from before our epoch may have been settled.
+  std::erase_if(present, [&](const Elector& other) {
+    return !other.counts || other.seat.peer->state() == PeerHealth::State::kLost ||
+           other.standing.epoch < group_.epoch();
   });
   const seat::Doubt own = doubt();
   present.push_back({{group_.self()}, own.standing, moment.now, true, own.handicap, own.rank});
@@ -149,7 +157,7 @@ void Follower::choose_successor(const Moment& moment) {
   }
   const Elector& first = *std::ranges::min_element(present, {}, [&](const Elector& elector) {
     const bool lags = longest.index - elector.standing.end.index > kLaggingRecords;
-    return std::tuple{elector.handicap + (lags ? kLaggingHandicap : 0), elector.rank, elector.seat.id.token};
+    return std::tuple{elector.handicap + (lags ? kSlowHandicap : 0), elector.rank, elector.seat.id.token};
   });
   back(first.seat.id, newest + 1, shared_with(first.standing), moment.now);
 }
@@ -157,11 +165,8 @@ void Follower::choose_successor(const Moment& moment) {
 // Votes.
 
 void Follower::hand_over(SeatId heir, LogIndex held, Instant now) {
-  for (const SeatId seat : group_.log().seating().members()) {
-    if (seat != group_.self() && seat != heir)
-      group_.send(group_.reach(seat), seat::Resign{group_.release(), heir}, now);
-  }
   back(heir, group_.epoch() + 1, held, now);
+  std::get<Voter>(role_).hands_over = true;
 }
 
 void Follower::hear(const seat::Resign& resign, Instant now) {
@@ -183,6 +188,9 @@ void Follower::hear(SeatId from, const seat::Vote& vote, Instant now) {
   Log& log = group_.log();
   if (log.seating().seats.empty()) return;
   if (vote.standing.epoch > group_.epoch()) back(group_.self(), vote.standing.epoch, {}, now);
+  // If we have voted for each other, neither stands.
+  if (vote.standing.epoch == group_.epoch() && from == backed_.id && std::holds_alternative<Voter>(role_))
+    deadline_ = kLongAgo;
   Candidate* const candidate = std::get_if<Candidate>(&role_);
   if (candidate == nullptr || vote.standing.epoch != group_.epoch()) return;
 
@@ -242,6 +250,10 @@ void Follower::cast_vote(Voter& voter, const Moment& moment) {
     backed_.peer->want(moment.now);
     if (!backed_.peer->is_silent() || !doubts_ || !doubts_->sure)
       group_.send(backed_, seat::Vote{standing(), {{log.epoch_at(after), after}, records}}, moment.now);
+    for (const SeatId seat : voter.hands_over ? log.seating().members() : std::vector<SeatId>{}) {
+      if (seat != group_.self() && seat != backed_.id)
+        group_.send(group_.reach(seat), seat::Resign{group_.release(), backed_.id}, moment.now);
+    }
   }
   next_poll_ = std::min(next_poll_, std::max(free_at(), voter.repeater.next()));
 }

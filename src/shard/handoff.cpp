@@ -8,12 +8,8 @@ namespace {
 using Cause = seat::Release::Cause;
 using Standby = Leader::Standby;
 
-/// Shares of a trunk's pulses. A backbone that loses 5% in bursts stays below the second.
-constexpr double kPoorLoss = 0.06;
-constexpr double kBadLoss = 0.16;
-
 bool is_poor(const PeerHealth& peer) {
-  return peer.loss() > kPoorLoss || peer.is_line_delayed();
+  return peer.is_losing() || peer.is_line_delayed() || peer.state() != PeerHealth::State::kSound;
 }
 
 }  // namespace
@@ -69,14 +65,16 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
   Line best = Line::kBad;
   std::size_t members = 1;
   std::size_t heard = 0;
+  bool losing = false;
   for (const Standby& standby : leader_.standbys()) {
     members += standby.is_member() ? 1 : 0;
-    if (!membership_.is_counted_on(standby)) continue;
-    ++heard;
     const PeerHealth& peer = *standby.peer;
-    best = std::min(best, peer.loss() > kBadLoss ? Line::kBad : is_poor(peer) ? Line::kPoor : Line::kGood);
+    if (!standby.is_member() || now_ - standby.asked > timing::kTenureMin) continue;
+    ++heard;
+    losing = losing || peer.is_losing();
+    best = std::min(best, peer.is_losing_badly() ? Line::kBad : is_poor(peer) ? Line::kPoor : Line::kGood);
   }
-  return 2 * heard > members ? best : Line::kGood;
+  return losing && 2 * heard > members ? best : Line::kGood;
 }
 
 bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
