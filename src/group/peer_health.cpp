@@ -86,6 +86,7 @@ void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
   stamp_arrived_ = arrival;
   peer_stall_ = pulse.stall_ms * 1ms;
   reported_loss_ = static_cast<float>(pulse.loss_pct) / 100;
+  if (is_losing_badly()) lost_badly_at_ = arrival;
   has_news_ = has_news_ || !pulse.echo || pulse.deaf != peer_deaf_;
   peer_deaf_ = pulse.deaf;
   take_echo(pulse, arrival);

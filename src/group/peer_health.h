@@ -97,6 +97,7 @@ class PeerHealth {
     return loss() > kLossNoticed + 2 * usual_loss_ || is_losing_badly();
   }
   [[nodiscard]] bool is_losing_badly() const { return loss() > kLossBad; }
+  [[nodiscard]] Instant lost_badly_at() const { return lost_badly_at_; }
   /// Pulses have lately been held up for longer than one that was lost explains.
   [[nodiscard]] bool is_delayed() const { return delayed_; }
   /// And neither thread's stalls explain that either.
@@ -162,6 +163,7 @@ class PeerHealth {
   Instant echoed_ = kLongAgo;      ///< Our newest stamp that it has echoed.
   Instant excused_until_ = kLongAgo;
   Instant restarted_at_ = kLongAgo;
+  Instant lost_badly_at_ = kLongAgo;
   Instant peer_wanted_at_ = kLongAgo;
   Instant promised_until_ = kLongAgo;  ///< The furthest that any pulse of ours has said.
   Instant retired_until_ = kLongAgo;   ///< The same, for the terms that are over.

@@ -109,7 +109,10 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
   // Players also try other ways in when frames are late, which says nothing about their paths.
   const Sessions::Attendance attendance = sessions_.attendance(now_ - timing::kHarmAfter);
   const std::size_t enough = std::min<std::size_t>(2, referee_.ledger().players().size());
-  const Duration indirect = all_indirect_.note(attendance.count >= enough && attendance.direct == 0, now_);
+  const Relay* const way_in = context_.mesh().find(attendance.commonest);
+  const bool shunned =
+      attendance.count >= enough && attendance.direct == 0 && (way_in == nullptr || !way_in->entry);
+  const Duration indirect = all_indirect_.note(shunned, now_);
   if (indirect >= timing::kHarmAfter && moment.lag == Duration{})
     return to(heir(attendance.commonest), Cause::kTrouble);
 
@@ -119,10 +122,10 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
     membership_.look_for_better(now_);
   }
   const Standby* const better = heir(membership_.destination());
+  if (better == nullptr || better->id.relay != membership_.destination()) return std::nullopt;
   // Placement goes by distance. A relay whose line is losing or delaying pulses would lead badly.
-  if (better == nullptr || better->id.relay != membership_.destination() || is_poor(*better->peer) ||
-      better->condition.linked_players < attendance.count)
-    return std::nullopt;
+  const bool steady = !is_poor(*better->peer) && now_ > better->peer->lost_badly_at() + timing::kSeatWaitMax;
+  if (!steady || better->condition.linked_players < attendance.direct) return std::nullopt;
   return to(better, Cause::kHandoff);
 }
 
