@@ -57,10 +57,28 @@ groups:
         annotations: {summary: "{{ $labels.instance }} cannot get {{ $value }} results onto two sites"}
 
       - alert: TidewaterStoreFailing
-        expr: tidewater_store_failing == 1 or increase(tidewater_store_damages_total[30m]) > 0
+        expr: tidewater_store_failing == 1 or tidewater_recordings_failing == 1 or increase(tidewater_store_damages_total[30m]) > 0
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: "The disk of {{ $labels.instance }} is full, failing or corrupt"}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, failing, hung or corrupt"}
+
+      - alert: TidewaterDiskFilling
+        expr: tidewater_disk_full_in_seconds < 7 * 86400
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Results will fill the disk of {{ $labels.instance }} in {{ $value | humanizeDuration }}"}
+
+      - alert: TidewaterDiskLow
+        expr: tidewater_disk_low == 1 or tidewater_disk_full_in_seconds < 6 * 3600
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, so matches may be refused"}
+
+      - alert: TidewaterCalendarWrong
+        expr: abs(tidewater_calendar_error_seconds) > 60
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The calendar of {{ $labels.instance }} differs from the other sites'"}
 
       - alert: TidewaterRecordingsAtRisk
         expr: increase(tidewater_recording_pieces_short_total[10m]) > 0

@@ -544,7 +544,7 @@ components:
         slowed: *count
         results:
           type: object
-          required: [stored, unsaved, caught_up, awaited, feed_keepers, trouble]
+          required: [stored, unsaved, caught_up, awaited, feed_keepers, trouble, disk_free_bytes, disk_days_left, disk_low, calendar_error_s]
           properties:
             stored: *count
             unsaved: *count
@@ -552,6 +552,10 @@ components:
             awaited: {type: array, items: {type: string}}
             feed_keepers: {type: array, items: {type: string}}
             trouble: {type: string}
+            disk_free_bytes: *count
+            disk_days_left: {type: [number, "null"]}
+            disk_low: {type: boolean}
+            calendar_error_s: {type: integer}
         threads:
           type: array
           items:

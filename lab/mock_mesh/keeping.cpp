@@ -2,6 +2,7 @@
 
 #include "control/context.h"
 #include "lab/mock_mesh/mock_mesh.h"
+#include "store/results_file.h"
 #include "store/sqlite_store.h"
 
 namespace tw::lab {
@@ -92,6 +93,22 @@ StoreFigures measure_store(std::size_t results, const std::filesystem::path& dir
   store.reset();
   std::filesystem::remove_all(directory);
   return figures;
+}
+
+void plant_results(std::size_t results, const std::filesystem::path& directory) {
+  if (!std::filesystem::create_directories(directory))
+    throw std::runtime_error(directory.string() + " exists already");
+  constexpr std::size_t kPerCommit = 1'000'000;
+  constexpr std::size_t kDayS = 24 * 3600;
+  const std::int64_t now_s = std::time(nullptr);
+  ResultsFile file(directory / "results.db");
+  file.enlarge_cache();
+  for (std::size_t first = 0; first < results; first += kPerCommit) {
+    std::vector<store::Job> jobs = puts(first, std::min(kPerCommit, results - first));
+    for (store::Job& job : jobs)
+      job.now_s = now_s - static_cast<std::int64_t>((results - job.number) * kDayS / results);
+    file.execute(jobs, std::nullopt);
+  }
 }
 
 }  // namespace tw::lab

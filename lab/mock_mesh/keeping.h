@@ -32,4 +32,7 @@ struct StoreFigures {
 /// `directory` must not exist, and is removed afterwards. Throws std::runtime_error.
 StoreFigures measure_store(std::size_t results, const std::filesystem::path& directory);
 
+/// Makes a relay's data directory, with results in the order of their arrival over the last day.
+void plant_results(std::size_t results, const std::filesystem::path& directory);
+
 }  // namespace tw::lab

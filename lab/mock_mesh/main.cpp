@@ -86,6 +86,11 @@ int run(int argc, char** argv) {
   store.add_option("--results", results)->check(CLI::Range(1, 1'000'000'000));
   store.callback([&] { print(measure_store(results, directory)); });
 
+  CLI::App& plant = *app.add_subcommand("plant", "Make a relay's data directory, full of results");
+  plant.add_option("directory", directory)->required();
+  plant.add_option("--results", results)->check(CLI::Range(1, 1'000'000'000));
+  plant.callback([&] { plant_results(results, directory); });
+
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 
@@ -72,7 +73,14 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("results_unsaved", "Its finished matches whose results are not yet on two sites.",
             status.results_unsaved);
   out.gauge("results_caught_up", "1 if it has every result that other relays held for it.", status.caught_up);
-  out.gauge("store_failing", "1 if the last write to its disk failed.", !status.store_trouble.empty());
+  out.gauge("store_failing", "1 if its disk hangs, or the last write failed.", !status.store_trouble.empty());
+  out.gauge("disk_free_bytes", "Room for results, counting what recordings would give up.",
+            status.disk_free_bytes);
+  out.gauge("disk_low", "1 if it keeps its last room for the matches that are running.", status.disk_low);
+  out.gauge("disk_full_in_seconds", "Until results fill its disk, at the last day's rate.",
+            status.disk_days_left.value_or(std::numeric_limits<double>::infinity()) * to_seconds(24h));
+  out.gauge("calendar_error_seconds", "How far its calendar is ahead of the mesh's.",
+            to_seconds(status.calendar_error));
   out.family("thread_busy_ratio", "gauge", "The share of recent time that a match thread worked.");
   for (std::size_t thread = 0; thread < status.shards.size(); ++thread) {
     out.sample(fmt::format(R"({{thread="{}"}})", thread + 1), status.shards[thread].busy);
@@ -101,6 +109,18 @@ void put_process(Exposition& out) {
   out.family("cpu_seconds_total", "counter", "User and system time of the whole process.");
   out.sample("", seconds(usage.ru_utime) + seconds(usage.ru_stime));
   out.gauge("memory_peak_bytes", "The most that the process has had resident.", usage.ru_maxrss * 1024);
+}
+
+/// Prometheus wants times in seconds.
+void put_counter(Exposition& out, const Counter& counter) {
+  constexpr std::string_view kMicroseconds = "_microseconds";
+  if (std::string_view name = counter.name; name.ends_with(kMicroseconds)) {
+    name.remove_suffix(kMicroseconds.size());
+    out.family(fmt::format("{}_seconds_total", name), "counter", counter.meaning);
+    return out.sample("", to_seconds(std::chrono::microseconds(counter.value)));
+  }
+  out.family(fmt::format("{}_total", counter.name), "counter", counter.meaning);
+  out.sample("", counter.value);
 }
 
 void put_steps(Exposition& out, const reply::Status& status) {
@@ -158,8 +178,7 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",
             !context.reload_refusal.empty());
   for (const Counter& counter : counters_of(status, context.network().counters)) {
-    out.family(fmt::format("{}_total", counter.name), "counter", counter.meaning);
-    out.sample("", counter.value);
+    put_counter(out, counter);
   }
   put_steps(out, status);
   put_sites(out, status);

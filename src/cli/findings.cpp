@@ -11,6 +11,9 @@ namespace {
 
 using api::Json;
 
+constexpr double kDaysLeftMin = 7;
+constexpr std::int64_t kCalendarErrorMaxS = 60;
+
 /// Each finding once, however many relays saw it, in the order of the alphabet.
 using Findings = std::set<std::string>;
 
@@ -90,6 +93,19 @@ void check_complaints(const Json& status, Findings& findings) {
     findings.insert(fmt::format("{} refused its mesh file: {}", name_of(status), refusal));
   const auto trouble = status.at("results").at("trouble").get<std::string>();
   if (!trouble.empty()) findings.insert(fmt::format("{} cannot write results: {}", name_of(status), trouble));
+  const Json& results = status.at("results");
+  const Json days_left = results.value("disk_days_left", Json());
+  if (results.value("disk_low", false)) {
+    findings.insert(fmt::format("{} has a nearly full disk", name_of(status)));
+  } else if (days_left.is_number() && days_left < kDaysLeftMin) {
+    findings.insert(
+        fmt::format("{} will fill its disk in {:.1f} days", name_of(status), days_left.get<double>()));
+  }
+  if (const std::int64_t error_s = results.value("calendar_error_s", std::int64_t{0});
+      std::abs(error_s) > kCalendarErrorMaxS) {
+    findings.insert(fmt::format("{} has a calendar that is {} s {} the others'", name_of(status),
+                                std::abs(error_s), error_s > 0 ? "ahead of" : "behind"));
+  }
 }
 
 void check_games(const std::vector<Json>& statuses, Findings& findings) {

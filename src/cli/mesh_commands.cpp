@@ -6,6 +6,7 @@
 
 #include "api/errors.h"
 #include "cli/commands.h"
+#include "cli/exposure.h"
 #include "cli/findings.h"
 #include "cli/games.h"
 
@@ -86,8 +87,9 @@ bool check_mesh(const Target& target, bool offline) {
     for (const auto& game : load_games(file))
       fmt::print("game {} {}\n", game->table().name, to_hex(game->version()));
   }
-  const std::vector<std::string> weaknesses =
+  std::vector<std::string> weaknesses =
       offline ? find_weaknesses(file, {}) : find_live_weaknesses(file, target);
+  if (const auto exposure = exposure_of(target.mesh)) weaknesses.push_back(*exposure);
   for (const std::string& weakness : weaknesses) fmt::print("problem: {}\n", weakness);
   if (weaknesses.empty()) fmt::print("no problem found\n");
   return weaknesses.empty();

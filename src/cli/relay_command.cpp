@@ -9,6 +9,7 @@
 
 #include "api/server.h"
 #include "cli/commands.h"
+#include "cli/exposure.h"
 #include "cli/games.h"
 #include "net/clock.h"
 #include "relay/relay.h"
@@ -112,6 +113,8 @@ class RunningRelay {
  private:
   /// Loads all that the file names, so that nothing can fail once the relay has taken it.
   [[nodiscard]] api::Context context_of(const MeshFile& file) const {
+    if (const auto exposure = exposure_of(path_))
+      spdlog::warn("mesh_file_exposed cause={}", api::to_text(*exposure));
     const std::optional<TlsFiles>& tls = relay_named(file, name_, path_).tls;
     return {.keyring = api::Keyring(file),
             .mesh = file.mesh(),

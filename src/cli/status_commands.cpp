@@ -28,6 +28,14 @@ std::string catching_up(const api::Json& results) {
                      awaited.size() > 1 ? fmt::format(" and {} more", awaited.size() - 1) : "");
 }
 
+void print_room(const api::Json& results) {
+  if (!results.contains("disk_free_bytes")) return;
+  const api::Json& days = results.at("disk_days_left");
+  fmt::print("  disk     {:.1f} GB free{}{}\n", results.at("disk_free_bytes").get<double>() / 1e9,
+             days.is_null() ? "" : fmt::format(", full in {:.1f} days", days.get<double>()),
+             results.at("disk_low") == true ? "; NEARLY FULL" : "");
+}
+
 void print_summary(const api::Json& status) {
   const api::Json& counters = status.at("counters");
   const api::Json& results = status.at("results");
@@ -43,6 +51,7 @@ void print_summary(const api::Json& status) {
              count(counters, "late_ticks"), count(counters, "gated_ticks"));
   fmt::print("  results  {} stored, {} waiting to be saved{}\n", count(results, "stored"),
              count(results, "unsaved"), catching_up(results));
+  print_room(results);
   if (!text(results, "trouble").empty()) fmt::print("  disk     FAILING: {}\n", text(results, "trouble"));
   if (!text(status, "reload_refusal").empty())
     fmt::print("  reload   REFUSED: {}\n", text(status, "reload_refusal"));

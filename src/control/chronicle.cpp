@@ -24,6 +24,11 @@ std::uint16_t page_size(const Context& context, RelayId source) {
       std::clamp(kEndingsUnderWay / context.mesh->relays.size(), kPageMin, kPageMax));
 }
 
+bool lags(const Context& context, RelayId keeper) {
+  const Disks::State state = context.disks.of(keeper);
+  return state == Disks::State::kRefilling || state == Disks::State::kFailing;
+}
+
 }  // namespace
 
 std::span<const RelayId> keepers_of(const Homes& homes) {
@@ -34,9 +39,10 @@ std::span<const RelayId> keepers_of(const Homes& homes) {
 void Chronicle::on(RelayId from, const ReadLog& read) {
   store::ReadEndings task{.after = read.after, .limit = read.limit};
   if (read.for_backend) {
-    // A keeper that cannot write falls behind for good, and its readers with it.
-    if (!context_.store_trouble().empty()) return;
+    // A keeper that cannot write falls behind, and its readers with it. So it leaves them to one that can.
     const std::span<const RelayId> keepers = keepers_of(context_.homes);
+    const auto is_better = [&](RelayId keeper) { return !lags(context_, keeper) && !watch_.is_lost(keeper); };
+    if (lags(context_, context_.self) && std::ranges::any_of(keepers, is_better)) return;
     task.others.assign(keepers.begin(), keepers.end());
   }
   context_.on_disk(std::move(task), [this, from, question = read.question](store::Answer answer) {
@@ -69,13 +75,13 @@ void Chronicle::on(RelayId from, LogRead read) {
                      const auto* const mark = std::get_if<LogMark>(&answer);
                      if (mark == nullptr) return;
                      marks_[from] = *mark;
-                     if (again || *mark != end) pull(from);
+                     if ((again || *mark != end) && !is_refilling()) pull(from);
                    });
 }
 
 void Chronicle::beat() {
   std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
-  if (std::ranges::count(keepers_of(context_.homes), context_.self) == 0) return;
+  if (std::ranges::count(keepers_of(context_.homes), context_.self) == 0 || is_refilling()) return;
 
   const std::vector<Relay>& relays = context_.mesh->relays;
   if (turn_ >= relays.size()) {

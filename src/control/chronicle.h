@@ -32,6 +32,11 @@ class Chronicle {
   };
 
   void pull(RelayId source);
+  /// Repair is then logging endings in the order of their ids, at a small part of what pulling them would
+  /// write.
+  [[nodiscard]] bool is_refilling() const {
+    return context_.disks.of(context_.self) == Disks::State::kRefilling;
+  }
 
   Context& context_;
   const Watch& watch_;

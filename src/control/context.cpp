@@ -42,20 +42,26 @@ void Context::on_disk(store::Task task, Then then) {
     then(std::move(failed));
     return;
   }
-  jobs_.push_back(
-      {next_job_, std::holds_alternative<store::Put>(task) || std::holds_alternative<store::LogEndings>(task),
-       std::move(then)});
-  host.store({next_job_++, std::move(task)});
+  const auto* const tidy = std::get_if<store::Tidy>(&task);
+  jobs_.push_back({next_job_, store::grows(task) || (tidy != nullptr && tidy->probe), std::move(then)});
+  host.store({next_job_++, std::move(task), calendar.date_s(now)});
 }
 
 void Context::finish(store::Outcome outcome) {
   TW_CHECK(!jobs_.empty() && jobs_.front().number == outcome.number);
   const Waiting job = std::move(jobs_.front());
   jobs_.pop_front();
+  disk_silent_for_ = {};
+  calendar.set_own({outcome.calendar_ms, mesh->retention_s}, now);
   const bool failed = std::holds_alternative<store::Failed>(outcome.answer);
   if (failed) ++counters.store_failures;
   if (failed || job.writes) note_write(outcome.answer);
   job.then(std::move(outcome.answer));
+}
+
+void Context::time_disk() {
+  if (jobs_.empty() || (disk_silent_for_ += kBeat) < store::kHungAfter) return;
+  note_write(store::Failed{fmt::format("the disk has not answered for {} s", disk_silent_for_ / 1s)});
 }
 
 void Context::note_write(const store::Answer& answer) {

@@ -29,6 +29,8 @@ class Context {
   /// `then` gets the answer later, or at once if the disk is too far behind.
   void on_disk(store::Task task, Then then);
   void finish(store::Outcome outcome);
+  /// Once a beat. A disk that hangs fails no job, so its silence is timed.
+  void time_disk();
 
   [[nodiscard]] Question new_question() { return next_question_++; }
   [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
@@ -41,6 +43,8 @@ class Context {
   std::shared_ptr<const Mesh> mesh;
   GameShelf games;
   Homes homes;
+  Calendar calendar;
+  Disks disks;
   Random random;
   Trunks trunks;
   Instant now;
@@ -61,6 +65,7 @@ class Context {
   Bytes scratch_;
   std::deque<Waiting> jobs_;  ///< Outcomes come in this order.
   std::uint64_t next_job_ = 1;
+  Duration disk_silent_for_{};  ///< In beats, so that a pause of our own does not count.
   std::string store_trouble_;
   Instant trouble_logged_at_ = kLongAgo;
 };

@@ -28,6 +28,13 @@ void Creations::start(RequestId id, request::Create request) {
     held_.push_back({id, std::move(request)});
     return;
   }
+  if (const RelayId home = context_.disks.blocking(context_.homes); home != kNoRelay) {
+    ++context_.counters.matches_refused;
+    const std::string why = fmt::format(
+        "its result could not be saved: too many disks are nearly full or failing, among them that of {}",
+        context_.name_of(home));
+    return context_.host.reply(id, reply::Unavailable{why, kRetryAfter});
+  }
   auto lobby = read_lobby(request, context_.games, *watch_.view(), context_.random);
   if (auto* const fault = std::get_if<std::string>(&lobby)) {
     context_.host.reply(id, reply::Invalid{std::move(*fault)});

@@ -121,7 +121,10 @@ void Home::on(RelayId from, const Ask& ask) {
     if (found != nullptr && !found->copies.empty()) {
       tell.disk = Tell::Disk::kHeld;
       tell.copy = std::move(found->copies.front());
-      if (tell.copy.is_due(context_.mesh->retention_s)) return expire_and_tell(from, std::move(tell));
+      if (context_.calendar.has_expired(tell.copy, context_.now))
+        return expire_and_tell(from, std::move(tell));
+      // Others may have called it expired while we were away. It will be asked for again.
+      if (context_.calendar.may_have_expired(tell.copy, context_.now)) return;
     } else if (found == nullptr) {
       tell.disk = Tell::Disk::kFailed;
     } else {

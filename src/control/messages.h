@@ -6,6 +6,8 @@
 #include <variant>
 #include <vector>
 
+#include "control/calendar.h"
+#include "control/disks.h"
 #include "control/inspection.h"
 #include "control/store.h"
 #include "recording/messages.h"
@@ -49,8 +51,12 @@ struct Beacon {
   std::vector<GameVersion> games;
   std::vector<News> news;      ///< Only hints: whether a relay is up, each finds out for itself.
   std::vector<Hearsay> mates;  ///< A few relays of its own site.
+  Calendar::Reading calendar;
+  Disks::State disk = Disks::State::kWell;
 
-  void fields(auto& io) { io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, news, mates); }
+  void fields(auto& io) {
+    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, news, mates, calendar, disk);
+  }
 };
 
 /// The round trip to a site, which is named by one of its relays.
@@ -245,8 +251,9 @@ struct Surveyed {
   Question question = 0;
   std::uint16_t covered = 0;  ///< How much of the span this answers.
   std::vector<store::SlotDigest> slots;
+  std::uint32_t held_us = 0;  ///< Since the question arrived, as in the other answers.
 
-  void fields(auto& io) { io(question, covered, slots); }
+  void fields(auto& io) { io(question, covered, slots, held_us); }
 };
 
 using PartDigests = std::array<Digest, IdRange::kParts>;
@@ -267,8 +274,9 @@ struct Compared {
   Question question = 0;
   std::vector<MatchId> ids;
   std::vector<std::uint8_t> crowded_parts;
+  std::uint32_t held_us = 0;
 
-  void fields(auto& io) { io(question, ids, crowded_parts); }
+  void fields(auto& io) { io(question, ids, crowded_parts, held_us); }
 };
 
 struct Fetch {
@@ -286,10 +294,10 @@ struct Fetch {
 struct Fetched {
   Question question = 0;
   std::vector<store::Copy> copies;
-  std::vector<MatchId> left_out;      ///< Held, but they did not fit.
-  std::vector<std::uint32_t> ages_s;  ///< Of the copies.
+  std::vector<MatchId> left_out;  ///< Held, but they did not fit.
+  std::uint32_t held_us = 0;
 
-  void fields(auto& io) { io(question, copies, left_out, ages_s); }
+  void fields(auto& io) { io(question, copies, left_out, held_us); }
 };
 
 /// Everything that you held in these slots, of which you are not a home, is durable here.

@@ -38,7 +38,7 @@ void Parts::beat() {
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();
-  archive_.beat();
+  upkeep_.beat();
   home_.beat();
   vigil_.beat();
   chronicle_.beat();
@@ -65,6 +65,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
   context.homes = Homes(*context.mesh);
   context.trunks.set_mesh(context.mesh);
   watch.mesh_changed();
+  upkeep_.mesh_changed();
   order_all(order::UseGames{context.games});
   publish();
   if (context.homes.layout() == old_layout) return;
@@ -98,13 +99,13 @@ reply::Status Parts::status() const {
                        .draining = context.draining,
                        .drained = drained,
                        .caught_up = repair_.is_caught_up(),
-                       .results_stored = archive_.count(),
                        .results_unsaved = saver_.unsaved(),
                        .store_trouble = context.store_trouble(),
                        .shards = capacity_.reports(),
                        .counters = context.counters};
   for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
   status.recordings = recorder.figures;
+  upkeep_.describe(status);
   for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();
   for (const auto& game : context.games) status.games.emplace_back(game->table().name);

@@ -13,6 +13,7 @@
 #include "control/lodge.h"
 #include "control/misfits.h"
 #include "control/recorder.h"
+#include "control/upkeep.h"
 #include "control/vigil.h"
 
 namespace tw::control {
@@ -59,7 +60,8 @@ class Parts {
   Lodge lodge_{context, detours_};
   Inquiries inquiries_{context, watch, detours_, saver_};
   Repair repair_{context, watch};
-  Archive archive_{context, watch};
+  Archive archive_{context};
+  Upkeep upkeep_{context, watch, repair_};
   Home home_{context, detours_, repair_};
   Vigil vigil_{context, home_, inquiries_};
   Chronicle chronicle_{context, watch};

@@ -4,9 +4,21 @@ namespace tw::control {
 namespace {
 
 constexpr std::size_t kPassesMax = 32;
-/// These two keep a trunk's bursts, and the disk's queue, short enough that saving is not held up.
-constexpr std::size_t kErrandsPerPassMax = 6;
-constexpr std::size_t kErrandsMax = 48;
+/// Their answers fit a socket's buffer.
+constexpr std::size_t kErrandsMax = 256;
+/// A pass works this far ahead, since our disk lists a slot only between two batches.
+constexpr std::uint64_t kClaimedResultsMax = 24'000;
+constexpr std::size_t kClaimsMin = 3;
+constexpr std::size_t kChoresAheadMax = 1024;
+constexpr std::size_t kListingMax = 128;
+
+/// Large enough to make light of a commit's own pages, and a few hundredths of a second for the disk.
+constexpr std::size_t kBatchBytes = 2U << 20;
+constexpr std::size_t kBytesPerCopy = 100;
+constexpr Duration kBatchWait = 200ms;
+constexpr std::size_t kBulkCopies = 1000;
+constexpr Duration kBulkRemembered = 2s;
+
 constexpr int kTriesMax = 8;
 
 constexpr Duration kSchedulingPeriod = 100ms;
@@ -18,6 +30,10 @@ constexpr Duration kRoutineGap = 200ms;
 /// Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere, and then on five
 /// sites. So a few such relays, or those of one site, need not be heard from.
 constexpr std::size_t kStragglersPerHundred = 5;
+
+std::vector<MatchId> ids_within(const IdRange& range, const std::vector<MatchId>& ids) {
+  return {std::ranges::lower_bound(ids, range.first()), std::ranges::upper_bound(ids, range.last())};
+}
 
 }  // namespace
 
@@ -34,6 +50,7 @@ Repair::Repair(Context& context, const Watch& watch) : context_(context), watch_
 void Repair::start_over() {
   passes_.clear();
   errands_.clear();
+  claimed_.clear();
   due_at_.clear();
   behind_.clear();
   for (const Relay& relay : context_.mesh->relays) {
@@ -93,11 +110,12 @@ void Repair::beat() {
     if (errand.tries == kTriesMax || watch_.is_lost(errand.peer)) {
       failed.insert(errand.peer);
     } else {
+      passes_.at(errand.peer).window.lost();
       send(errand, *errand.request);
     }
   }
   for (const RelayId peer : failed) end_pass(peer, false);
-  for (auto pass = passes_.begin(); pass != passes_.end();) advance((pass++)->first);
+  advance_all();
 
   if (now < scheduled_at_ + kSchedulingPeriod) return;
   scheduled_at_ = now;
@@ -111,54 +129,96 @@ void Repair::beat() {
     if (due == due_at_.end()) due = due_at_.begin();
     const RelayId peer = due->first;
     if (now < due->second || watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
-    if (passes_.try_emplace(peer, Pass{.first = static_cast<Slot>(context_.random() % kSlotCount)}).second)
-      advance(peer);
+    if (passes_.contains(peer)) continue;
+    const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
+    passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount)});
+    advance(peer);
   }
+}
+
+void Repair::advance_all() {
+  for (auto pass = passes_.begin(); pass != passes_.end();) advance((pass++)->first);
+  write_batch();
 }
 
 void Repair::advance(RelayId peer) {
+  // A disk that is too far behind fails a job at once, and that ends the pass.
   for (auto found = passes_.find(peer); found != passes_.end(); found = passes_.find(peer)) {
     Pass& pass = found->second;
-    if (pass.errands > 0 &&
-        (pass.chores.empty() || pass.errands >= kErrandsPerPassMax || errands_.size() >= kErrandsMax)) {
+    const bool may_ask = pass.window.admits(pass.errands, context_.now) &&
+                         (pass.errands == 0 || errands_.size() < kErrandsMax);
+    if (may_ask && !pass.surveying && pass.span > 0 && pass.differing.size() < kPageSlotsMax) {
+      pass.surveying = true;
+      const Question question = open_errand(peer, {});
+      send(errands_.at(question), Survey{question, context_.homes.layout(), pass.first, pass.span});
+    } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
+      Chore chore = std::move(pass.chores.front());
+      pass.chores.pop_front();
+      begin(peer, std::move(chore));
+    } else if (!open_slot(peer, pass)) {
+      if (pass.span == 0 && pass.errands == 0 && pass.differing.empty() && pass.claims.empty())
+        end_pass(peer, true);
       return;
     }
-    if (!pass.chores.empty()) {
-      Chore chore = std::move(pass.chores.back());
-      pass.chores.pop_back();
-      begin(peer, std::move(chore));
-      continue;
-    }
-    // The page is done.
-    if (!pass.strays.empty())
-      context_.send(peer, Absorbed{context_.homes.layout(), std::exchange(pass.strays, {})});
-    if (pass.span == 0) return end_pass(peer, true);
-    const Question question = open_errand(peer);
-    send(errands_.at(question), Survey{question, context_.homes.layout(), pass.first, pass.span});
   }
+}
+
+void Repair::release_claims(Pass& pass) {
+  std::erase_if(pass.claims, [&](const Claim& claim) {
+    return claim.use_count() == 1 && claimed_.erase(claim->slot) != 0;
+  });
+}
+
+/// Begins on the next slot that differs, unless there is enough to do. Returns whether it did.
+bool Repair::open_slot(RelayId peer, Pass& pass) {
+  release_claims(pass);
+  std::uint64_t results = 0;
+  for (const Claim& claim : pass.claims) results += claim->count;
+  if (listing_ >= kListingMax || pass.chores.size() >= kChoresAheadMax ||
+      (results >= kClaimedResultsMax && pass.claims.size() >= kClaimsMin)) {
+    return false;
+  }
+  const auto next = std::ranges::find_if(
+      pass.differing, [&](const store::SlotDigest& theirs) { return !claimed_.contains(theirs.slot); });
+  if (next == pass.differing.end()) return false;
+  const Claim claim = pass.claims.emplace_back(std::make_shared<const store::SlotDigest>(*next));
+  pass.differing.erase(next);
+  claimed_.insert(claim->slot);
+
+  ++listing_;
+  context_.on_disk(store::List{{claim->slot}}, [this, peer, claim](store::Answer answer) {
+    --listing_;
+    const auto same = passes_.find(peer);
+    if (same == passes_.end() || std::ranges::count(same->second.claims, claim) == 0) return;
+    auto* const held = std::get_if<store::Ids>(&answer);
+    if (held == nullptr) return end_pass(peer, false);
+    // Another pass may have brought it all since the survey.
+    Digest ours = 0;
+    for (const MatchId& id : held->ids) ours ^= digest_of(id);
+    if (ours != claim->digest)
+      same->second.chores.push_back({claim, IdRange{claim->slot}, std::move(held->ids)});
+    advance(peer);
+  });
+  return true;
 }
 
 void Repair::begin(RelayId peer, Chore chore) {
-  const Question question = open_errand(peer);
-  if (auto* const ids = std::get_if<std::vector<MatchId>>(&chore)) {
-    return send(errands_.at(question), Fetch{question, std::move(*ids)});
-  }
-  const IdRange range = std::get<IdRange>(chore);
-  consult<store::Ids>(question, store::List{range},
-                      [this, question, range](Errand& errand, store::Ids& held) {
-                        errand.held = std::move(held.ids);
-                        send(errand, Compare{question, range, digests_of_parts(range, errand.held)});
-                      });
+  const Question question = open_errand(peer, std::move(chore));
+  Errand& errand = errands_.at(question);
+  if (const std::optional<IdRange>& range = errand.chore.range)
+    return send(errand, Compare{question, *range, digests_of_parts(*range, errand.chore.ids)});
+  send(errand, Fetch{question, std::move(errand.chore.ids)});
 }
 
-void Repair::on(RelayId from, Surveyed surveyed) {
-  const std::optional<Survey> survey = claim<Survey>(from, surveyed.question);
+void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
+  const std::optional<Survey> survey = answered<Survey>(from, surveyed, arrival);
   if (!survey) return;
   if (surveyed.covered == 0 || surveyed.covered > survey->span) return end_pass(from, false);
   Pass& pass = passes_.at(from);
   pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
   pass.span -= surveyed.covered;
   const Question question = surveyed.question;
+  pass.surveying = false;
   if (surveyed.slots.empty()) return close_errand(question);
 
   consult<store::Summary>(
@@ -168,7 +228,7 @@ void Repair::on(RelayId from, Surveyed surveyed) {
         for (const store::SlotDigest& theirs : slots) {
           const auto held = std::ranges::lower_bound(ours.slots, theirs.slot, {}, &store::SlotDigest::slot);
           if (held == ours.slots.end() || held->slot != theirs.slot || held->digest != theirs.digest) {
-            same.chores.emplace_back(IdRange{theirs.slot});
+            same.differing.push_back(theirs);
           }
           if (!context_.homes.includes(theirs.slot, errand.peer)) same.strays.push_back(theirs);
         }
@@ -176,44 +236,65 @@ void Repair::on(RelayId from, Surveyed surveyed) {
       });
 }
 
-void Repair::on(RelayId from, const Compared& compared) {
-  const std::optional<Compare> compare = claim<Compare>(from, compared.question);
+void Repair::on(RelayId from, const Compared& compared, Instant arrival) {
+  const std::optional<Compare> compare = answered<Compare>(from, compared, arrival);
   if (!compare) return;
-  std::vector<Chore>& chores = passes_.at(from).chores;
+  const Chore& done = errands_.at(compared.question).chore;
+  std::vector<Chore> next;
+  for (const MatchId& id : compared.ids) {
+    if (std::ranges::binary_search(done.ids, id)) continue;
+    if (next.empty() || next.back().ids.size() == Fetch::kIdsMax) next.push_back({done.claim});
+    next.back().ids.push_back(id);
+  }
   for (const std::uint8_t part : compared.crowded_parts) {
     const IdRange range = compare->range.part(part % IdRange::kParts);
-    if (range.splits()) chores.emplace_back(range);
+    if (range.splits()) next.push_back({done.claim, range, ids_within(range, done.ids)});
   }
-  const std::vector<MatchId>& held = errands_.at(compared.question).held;
-  std::vector<MatchId> lacking;
-  for (const MatchId& id : compared.ids) {
-    if (!std::ranges::binary_search(held, id)) lacking.push_back(id);
-    if (lacking.size() == Fetch::kIdsMax) chores.emplace_back(std::exchange(lacking, {}));
-  }
-  if (!lacking.empty()) chores.emplace_back(std::move(lacking));
+  // Before all else, so that one range is finished before the next is begun.
+  std::deque<Chore>& chores = passes_.at(from).chores;
+  chores.insert(chores.begin(), std::make_move_iterator(next.begin()), std::make_move_iterator(next.end()));
   close_errand(compared.question);
 }
 
-void Repair::on(RelayId from, Fetched fetched) {
-  const Question question = fetched.question;
-  if (!claim<Fetch>(from, question)) return;
-  if (fetched.copies.empty()) return close_errand(question);
-  if (!fetched.left_out.empty()) passes_.at(from).chores.emplace_back(std::move(fetched.left_out));
-
-  for (std::size_t at = 0; at < std::min(fetched.copies.size(), fetched.ages_s.size()); ++at)
-    fetched.copies[at].age_s = fetched.ages_s[at];
+void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
+  if (!answered<Fetch>(from, fetched, arrival)) return;
+  Claim claim = errands_.at(fetched.question).chore.claim;
+  if (!fetched.copies.empty() && !fetched.left_out.empty())
+    passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out)});
   const bool other_site = context_.mesh->find(from)->site != context_.me().site;
   for (store::Copy& copy : fetched.copies) {
     // A copy that a seat lodged does not count: an inquiry asks only homes, and must not miss both.
     copy.settled |= other_site && context_.homes.includes(slot_of(copy.match), from);
-    // Outcomes come in order, and a failure ends the pass: so the last one speaks for all.
-    const bool last = &copy == &fetched.copies.back();
-    consult<store::Done>(question, store::Put{std::move(copy)},
-                         [this, question, last](Errand&, store::Done&) {
-                           ++context_.counters.results_repaired;
-                           if (last) close_errand(question);
-                         });
+    batch_.bytes += copy.result.size() + kBytesPerCopy;
+    batch_.copies.push_back(std::move(copy));
   }
+  batch_.claims.push_back(std::move(claim));
+  batch_.due_at = std::min(batch_.due_at, context_.now + kBatchWait);
+  close_errand(fetched.question);
+}
+
+void Repair::write_batch() {
+  const bool more_is_coming = !errands_.empty() || listing_ > 0;
+  if (writing_ || batch_.claims.empty() ||
+      (more_is_coming && batch_.bytes < kBatchBytes && context_.now < batch_.due_at)) {
+    return;
+  }
+  Batch batch = std::exchange(batch_, {});
+  std::ranges::sort(batch.copies, {}, &store::Copy::match);
+  const std::size_t count = batch.copies.size();
+  if (count >= kBulkCopies) refilling_until_ = context_.now + kBulkRemembered;
+  writing_ = true;
+  context_.on_disk(store::PutAll{std::move(batch.copies)},
+                   [this, count, claims = std::move(batch.claims)](const store::Answer& answer) mutable {
+                     writing_ = false;
+                     claims.clear();
+                     if (std::holds_alternative<store::Done>(answer)) {
+                       context_.counters.results_repaired += count;
+                     } else {
+                       while (!passes_.empty()) end_pass(passes_.begin()->first, false);
+                     }
+                     advance_all();
+                   });
 }
 
 template <class Expected>
@@ -228,23 +309,26 @@ void Repair::consult(Question question, store::Task&& task, std::function<void(E
 
 /// The request that an answer belongs to, the first time that it is answered.
 template <class Sent>
-std::optional<Sent> Repair::claim(RelayId from, Question question) {
-  const auto found = errands_.find(question);
+std::optional<Sent> Repair::answered(RelayId from, const auto& answer, Instant arrival) {
+  const auto found = errands_.find(answer.question);
   if (found == errands_.end()) return std::nullopt;
   Errand& errand = found->second;
   if (errand.peer != from || !errand.request || !std::holds_alternative<Sent>(*errand.request))
     return std::nullopt;
+  if (errand.tries == 1)
+    passes_.at(from).window.answered(errand.sent_at, std::chrono::microseconds(answer.held_us), arrival);
   return std::get<Sent>(*std::exchange(errand.request, std::nullopt));
 }
 
-Question Repair::open_errand(RelayId peer) {
+Question Repair::open_errand(RelayId peer, Chore chore) {
   ++passes_.at(peer).errands;
-  return errands_.emplace(context_.new_question(), Errand{peer}).first->first;
+  return errands_.emplace(context_.new_question(), Errand{peer, std::move(chore)}).first->first;
 }
 
 void Repair::send(Errand& errand, Message request) {
   context_.send(errand.peer, request);
   errand.request = std::move(request);
+  errand.sent_at = context_.now;
   errand.retry_at = context_.now + watch_.patience_with(errand.peer) * ++errand.tries;
 }
 
@@ -252,11 +336,18 @@ void Repair::close_errand(Question question) {
   const RelayId peer = errands_.extract(question).mapped().peer;
   --passes_.at(peer).errands;
   advance(peer);
+  write_batch();
 }
 
 void Repair::end_pass(RelayId peer, bool complete) {
   std::erase_if(errands_, [&](const auto& entry) { return entry.second.peer == peer; });
-  passes_.erase(peer);
+  const Pass pass = std::move(passes_.extract(peer).mapped());
+  for (const Claim& claim : pass.claims) claimed_.erase(claim->slot);
+  for (std::span left(pass.strays); complete && !left.empty();) {
+    const std::span page = left.first(std::min(left.size(), kPageSlotsMax));
+    context_.send(peer, Absorbed{context_.homes.layout(), {page.begin(), page.end()}});
+    left = left.subspan(page.size());
+  }
   const Duration routine = std::max(kRoutinePeriodMin, kRoutineGap * static_cast<int>(due_at_.size()));
   const Duration wait = complete ? routine : kRetryPeriod;
   due_at_.at(peer) = context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000;

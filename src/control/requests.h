@@ -233,8 +233,12 @@ struct Status {
   std::vector<std::string> awaited;  ///< Relays that are down, if they are all that it has to catch up with.
   std::vector<std::string> keepers;  ///< Of the feed of endings.
   std::uint64_t results_stored = 0;
-  std::uint64_t results_unsaved = 0;  ///< Of finished matches that it leads.
-  std::string store_trouble;          ///< Why the last write failed. Empty if it did not.
+  std::uint64_t results_unsaved = 0;     ///< Of finished matches that it leads.
+  std::string store_trouble;             ///< Why the last write failed. Empty if it did not.
+  std::uint64_t disk_free_bytes = 0;     ///< For results, counting what recordings would give up.
+  std::optional<double> disk_days_left;  ///< At the last day's rate. None unless results are growing.
+  bool disk_low = false;                 ///< It keeps what is left for the matches that are running.
+  Duration calendar_error{};             ///< How far its calendar is ahead of the mesh's.
   std::vector<std::string> games;
   std::vector<report::Load> shards;
   Counters counters;

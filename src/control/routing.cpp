@@ -5,8 +5,14 @@ namespace tw::control {
 
 void Parts::deliver(RelayId from, Message& message, Instant arrival) {
   std::visit(Overloaded{
-                 [&](Probe& probe) { watch.on(from, probe, arrival); },
-                 [&](Echo& echo) { watch.on(from, echo, arrival); },
+                 [&](Probe& probe) {
+                   upkeep_.on(from, probe.beacon, arrival);
+                   watch.on(from, probe, arrival);
+                 },
+                 [&](Echo& echo) {
+                   upkeep_.on(from, echo.beacon, arrival);
+                   watch.on(from, echo, arrival);
+                 },
                  [&](Found& found) { births_.on(from, std::move(found), arrival); },
                  [&](Founding& founding) { creations_.on(from, founding); },
                  [&](Announce& announce) { home_.on(from, announce); },
@@ -30,12 +36,12 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](LogRead& read) {
                    if (!feed_readers_.take(read)) chronicle_.on(from, std::move(read));
                  },
-                 [&](Survey& survey) { archive_.on(from, survey); },
-                 [&](Surveyed& surveyed) { repair_.on(from, std::move(surveyed)); },
-                 [&](Compare& compare) { archive_.on(from, compare); },
-                 [&](Compared& compared) { repair_.on(from, compared); },
-                 [&](Fetch& fetch) { archive_.on(from, fetch); },
-                 [&](Fetched& fetched) { repair_.on(from, std::move(fetched)); },
+                 [&](Survey& survey) { archive_.on(from, survey, arrival); },
+                 [&](Surveyed& surveyed) { repair_.on(from, std::move(surveyed), arrival); },
+                 [&](Compare& compare) { archive_.on(from, compare, arrival); },
+                 [&](Compared& compared) { repair_.on(from, compared, arrival); },
+                 [&](Fetch& fetch) { archive_.on(from, fetch, arrival); },
+                 [&](Fetched& fetched) { repair_.on(from, std::move(fetched), arrival); },
                  [&](Absorbed& absorbed) { archive_.on(from, absorbed); },
                  [&](Inspect& inspect) {
                    if (inspections_.orders_drain(inspect)) drain();

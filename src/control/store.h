@@ -7,31 +7,51 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "control/endings.h"
 #include "control/id_range.h"
 
 namespace tw::store {
 
+/// Dates are in seconds since 1970, by the calendar that the mesh agrees on (see control/calendar.h).
+inline constexpr std::int64_t kUndated = 0;
+
+/// The latest date that has outlived the retention, where 0 is for ever.
+constexpr std::int64_t horizon_of(std::int64_t now_s, std::uint32_t retention_s) {
+  return retention_s == 0 ? kUndated : std::max(kUndated, now_s - retention_s);
+}
+
 /// One copy of a result. Once it has expired it stays, empty, so that repair does not fetch it again.
 struct Copy {
   MatchId match;
   Bytes result;
-  bool settled = false;     ///< It is known to have been durable on two sites.
-  std::uint32_t age_s = 0;  ///< Since a home first stored it. Only repair sends this.
+  bool settled = false;                 ///< It is known to have been durable on two sites.
+  std::int64_t stored_at_s = kUndated;  ///< When a home first stored it.
 
   [[nodiscard]] bool expired() const { return result.empty(); }
-  /// It has outlived the retention, where 0 is for ever, and the store has yet to empty it.
-  [[nodiscard]] bool is_due(std::uint32_t retention_s) const {
-    return !expired() && retention_s != 0 && age_s >= retention_s;
+  /// It has outlived the retention, and the store has yet to empty it.
+  [[nodiscard]] bool is_due(std::int64_t horizon_s) const {
+    return !expired() && stored_at_s != kUndated && stored_at_s <= horizon_s;
   }
 
-  void fields(auto& io) { io(match, result, settled); }
+  void fields(auto& io) { io(match, result, settled, stored_at_s); }
 };
+
+/// The date that a store gives a new copy.
+inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
+  if (copy.expired()) return kUndated;
+  return copy.stored_at_s != kUndated ? copy.stored_at_s : now_s;
+}
 
 /// Done. A result never changes: if there is a copy already, it can only become settled. Its ending is
 /// logged with it, and the match is no longer unfinished.
 struct Put {
   Copy copy;
+};
+
+/// Done. As a Put of each. In rising order of id, they rewrite the fewest pages.
+struct PutAll {
+  std::vector<Copy> copies;
 };
 
 /// Done, whether or not there is a copy.
@@ -97,10 +117,11 @@ struct Expire {
   MatchId match;
 };
 
-/// Tidied. Does a little of the work that can wait: empties the copies that are older than the period, trims
-/// the log, and logs the endings of results from before there was one.
+/// Tidied. Does a little of the work that can wait: dates the copies that have no date, empties those that
+/// are older than the period, trims the log, and logs the endings of results from before there was one.
 struct Tidy {
   std::uint32_t retention_s = 0;  ///< 0 is for ever.
+  bool probe = false;             ///< Write something in any case, to show whether the disk can.
 };
 
 struct Tidied {
@@ -116,16 +137,24 @@ struct Copies {
 struct SlotDigest {
   Slot slot = 0;
   Digest digest = 0;
+  std::uint64_t count = 0;
 
   void fields(auto& io) {
-    io(slot, Fixed<8>(digest));
+    io(slot, Fixed<8>(digest), count);
     io.require(slot < kSlotCount);
   }
+};
+
+struct Space {
+  std::uint64_t used_bytes = 0;
+  std::uint64_t free_bytes = 0;  ///< On the disk, and inside the store's own file.
+  bool low = false;              ///< What is left is for the matches that are running.
 };
 
 struct Summary {
   std::uint64_t count = 0;
   std::vector<SlotDigest> slots;  ///< Those that are not empty, in rising order.
+  Space space;
 };
 
 struct Ids {
@@ -137,13 +166,24 @@ struct Failed {
   std::string why;
 };
 
-using Task = std::variant<Put, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished, ListUnfinished,
-                          LogEndings, ReadEndings, Expire, Tidy>;
+using Task = std::variant<Put, PutAll, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished,
+                          ListUnfinished, LogEndings, ReadEndings, Expire, Tidy>;
 using Answer = std::variant<Failed, Done, Copies, Summary, Ids, LogMark, EndingsPage, Tidied>;
+
+/// Whether it may need more room than it frees. A full disk refuses these, and does the rest.
+inline bool grows(const Task& task) {
+  const auto* const mark = std::get_if<MarkUnfinished>(&task);
+  return std::holds_alternative<Put>(task) || std::holds_alternative<PutAll>(task) ||
+         std::holds_alternative<LogEndings>(task) || (mark != nullptr && mark->unfinished);
+}
+
+/// A disk that has answered nothing for this long counts as failing.
+inline constexpr Duration kHungAfter = 10s;
 
 struct Job {
   std::uint64_t number = 0;
   Task task;
+  std::int64_t now_s = kUndated;  ///< A store goes by no other date. Without one, nothing expires.
 };
 
 struct Outcome {
@@ -151,6 +191,7 @@ struct Outcome {
   Answer answer;
   /// Copies were found corrupt, and are gone. Set no later than on the first answer that lacks them.
   bool damaged = false;
+  std::int64_t calendar_ms = 0;  ///< The machine's own, since 1970, when the job was done.
 };
 
 }  // namespace tw::store

@@ -89,7 +89,9 @@ Beacon Watch::beacon() {
                 .clock_us = clock_us(context_.now),
                 .draining = context_.draining,
                 .load = own_.load,
-                .games = *own_.games};
+                .games = *own_.games,
+                .calendar = context_.calendar.own(context_.now),
+                .disk = context_.disks.of(context_.self)};
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
 

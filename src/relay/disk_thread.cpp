@@ -6,33 +6,29 @@
 
 namespace tw {
 
-DiskThread::DiskThread(std::unique_ptr<Store> store, net::Doorbell& control)
-    : store_(std::move(store)),
-      control_(control),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
-
 void DiskThread::submit(store::Job job) {
-  const std::scoped_lock lock(mutex_);
-  jobs_.push_back(std::move(job));
-  submitted_.notify_one();
+  const std::scoped_lock lock(worker_->mutex);
+  worker_->jobs.push_back(std::move(job));
+  worker_->submitted.notify_one();
 }
 
 std::vector<store::Outcome> DiskThread::take_outcomes() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(outcomes_, {});
+  const std::scoped_lock lock(worker_->mutex);
+  return std::exchange(worker_->outcomes, {});
 }
 
-void DiskThread::run(const std::stop_token& stop) {
+void DiskThread::run(DiskWorker<State>::Shared& state, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-disk");
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(state.mutex);
   // Jobs that were submitted before the stop are still done.
-  while (submitted_.wait(lock, stop, [&] { return !jobs_.empty(); })) {
-    const std::vector<store::Job> jobs = std::exchange(jobs_, {});
+  while (state.submitted.wait(lock, stop, [&] { return !state.jobs.empty(); })) {
+    std::vector<store::Job> jobs = std::exchange(state.jobs, {});
     lock.unlock();
-    std::vector<store::Outcome> outcomes = store_->execute(jobs);
+    std::vector<store::Outcome> outcomes = state.store->execute(jobs);
+    jobs.clear();
     lock.lock();
-    std::ranges::move(outcomes, std::back_inserter(outcomes_));
-    control_.ring();
+    std::ranges::move(outcomes, std::back_inserter(state.outcomes));
+    if (!state.abandoned) state.control.ring();
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "net/socket_port.h"
 #include "relay/control_thread.h"
+#include "relay/layout_record.h"
 #include "relay/shard_ports.h"
 #include "store/sqlite_store.h"
 
@@ -19,9 +20,12 @@ std::unique_ptr<Store> open_store(const std::filesystem::path& directory) {
 }  // namespace
 
 struct RelayProcess::Parts {
-  Parts(Io chosen, ControlThread::Setup setup) : io(std::move(chosen)), control(std::move(setup)) {}
+  Parts(Io chosen, LayoutRecord record, ControlThread::Setup setup)
+      : io(std::move(chosen)), layout(std::move(record)), control(std::move(setup)) {}
 
   const Io io;
+  std::mutex reloading;
+  LayoutRecord layout;
   ControlThread control;
 };
 
@@ -38,10 +42,13 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
   setup.shard_ports = std::move(shards.ports);
   setup.store = open_store(settings.data);
+  LayoutRecord layout(settings.data);
+  if (const auto refusal = layout.refusal_of(*setup.mesh, false)) throw std::runtime_error(*refusal);
+  layout.record(*setup.mesh);
   setup.shelf = std::make_unique<Shelf>(settings.data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
-  parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(setup));
+  parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(layout), std::move(setup));
 }
 
 RelayProcess::~RelayProcess() = default;
@@ -58,7 +65,14 @@ Reply RelayProcess::ask(Request request) {
 }
 
 std::optional<std::string> RelayProcess::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
-  return parts_->control.reload(std::move(mesh), std::move(games));
+  const std::scoped_lock lock(parts_->reloading);
+  const Reply reply = ask(request::Status{});
+  const auto* const status = std::get_if<reply::Status>(&reply);
+  const bool caught_up = status != nullptr && (status->caught_up || !status->awaited.empty());
+  std::optional<std::string> refusal = parts_->layout.refusal_of(*mesh, caught_up);
+  if (!refusal) refusal = parts_->control.reload(mesh, std::move(games));
+  if (!refusal) parts_->layout.record(*mesh);
+  return refusal;
 }
 
 void RelayProcess::drain() {

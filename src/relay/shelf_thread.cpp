@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "control/store.h"
 #include "net/clock.h"
 
 namespace tw {
@@ -19,52 +20,60 @@ constexpr Duration kTroubleLogPeriod = 10s;
 
 }  // namespace
 
-ShelfThread::ShelfThread(std::unique_ptr<Shelf> shelf, net::Doorbell& control)
-    : shelf_(std::move(shelf)),
-      control_(control),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
-
 void ShelfThread::submit(recording::Task task) {
-  const std::scoped_lock lock(mutex_);
-  has_reads_ |= !std::holds_alternative<recording::Offer>(task);
-  if (tasks_.empty() || has_reads_) submitted_.notify_one();
-  tasks_.push_back(std::move(task));
+  const std::scoped_lock lock(worker_->mutex);
+  worker_->has_reads |= !std::holds_alternative<recording::Offer>(task);
+  if (worker_->tasks.empty() || worker_->has_reads) worker_->submitted.notify_one();
+  worker_->tasks.push_back(std::move(task));
 }
 
 std::optional<recording::Shelved> ShelfThread::take_shelved() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(shelved_, std::nullopt);
+  const std::scoped_lock lock(worker_->mutex);
+  recording::Shelved& shelved = worker_->shelved;
+  if (net::now() >= worker_->hung_at) {
+    worker_->hung_at = kNever;
+    shelved.usage.trouble = "the disk does not answer";
+    spdlog::warn("recordings_failed why=\"{}\"", shelved.usage.trouble);
+  } else if (!std::exchange(worker_->has_news, false)) {
+    return std::nullopt;
+  }
+  return recording::Shelved{std::exchange(shelved.answers, {}), shelved.usage};
 }
 
-void ShelfThread::run(const std::stop_token& stop) {
+void ShelfThread::run(DiskWorker<State>::Shared& state, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-shelf");
   Instant quiet_until = kLongAgo;
   std::uint64_t last_bytes = std::numeric_limits<std::uint64_t>::max();
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(state.mutex);
   while (!stop.stop_requested()) {
-    const std::vector<recording::Task> tasks = std::exchange(tasks_, {});
-    has_reads_ = false;
-    lock.unlock();
+    const std::vector<recording::Task> tasks = std::exchange(state.tasks, {});
     const Instant start = net::now();
-    recording::Shelved done = shelf_->execute(tasks);
+    state.has_reads = false;
+    state.hung_at = start + store::kHungAfter;
+    lock.unlock();
+    recording::Shelved done = state.shelf->execute(tasks);
     const Duration took = net::now() - start;
-    if (!done.usage.trouble.empty() && !tasks.empty() && start >= quiet_until) {
-      spdlog::warn("recordings_failed why=\"{}\"", done.usage.trouble);
-      quiet_until = start + kTroubleLogPeriod;
-    }
     const bool shrinking = done.usage.bytes < std::exchange(last_bytes, done.usage.bytes) &&
                            done.usage.bytes > done.usage.allowed_bytes;
 
     lock.lock();
-    if (!shelved_) shelved_.emplace();
-    std::ranges::move(done.answers, std::back_inserter(shelved_->answers));
-    shelved_->usage = std::move(done.usage);
-    if (!tasks.empty()) control_.ring();
+    if (state.abandoned) break;
+    if (!done.usage.trouble.empty() && !tasks.empty() && start >= quiet_until) {
+      spdlog::warn("recordings_failed why=\"{}\"", done.usage.trouble);
+      quiet_until = start + kTroubleLogPeriod;
+    }
+    std::ranges::move(done.answers, std::back_inserter(state.shelved.answers));
+    state.shelved.usage = std::move(done.usage);
+    state.has_news = true;
+    state.hung_at = kNever;
+    if (!tasks.empty()) state.control.ring();
     // Recordings take at most half of a slow disk's time. What they cannot write in that is refused.
-    if (took > kSlowTurn) submitted_.wait_for(lock, stop, std::min(took, kRestMax), [] { return false; });
-    if (!shrinking && submitted_.wait_for(lock, stop, kTendPeriod, [&] { return !tasks_.empty(); }))
-      submitted_.wait_for(lock, stop, kGatherTime, [&] { return has_reads_; });
+    std::condition_variable_any& submitted = state.submitted;
+    if (took > kSlowTurn) submitted.wait_for(lock, stop, std::min(took, kRestMax), [] { return false; });
+    if (!shrinking && submitted.wait_for(lock, stop, kTendPeriod, [&] { return !state.tasks.empty(); }))
+      submitted.wait_for(lock, stop, kGatherTime, [&] { return state.has_reads; });
   }
+  state.submitted.wait(lock, stop, [] { return false; });
 }
 
 }  // namespace tw

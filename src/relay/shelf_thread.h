@@ -1,10 +1,7 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
-#include <thread>
-
 #include "net/doorbell.h"
+#include "relay/disk_worker.h"
 #include "store/shelf.h"
 
 namespace tw {
@@ -13,24 +10,31 @@ namespace tw {
 class ShelfThread {
  public:
   /// Rings `control` when there are answers.
-  ShelfThread(std::unique_ptr<Shelf> shelf, net::Doorbell& control);
+  ShelfThread(std::unique_ptr<Shelf> shelf, net::Doorbell& control)
+      : worker_(run, std::move(shelf), control) {}
 
   /// The control plane bounds how many wait.
   void submit(recording::Task task);
-  /// Nothing if there is no news since the last call.
+  /// Nothing if there is no news since the last call. A disk that hangs is news.
   std::optional<recording::Shelved> take_shelved();
 
  private:
-  void run(const std::stop_token& stop);
+  struct State {
+    State(std::unique_ptr<Shelf> its_shelf, net::Doorbell& bell)
+        : shelf(std::move(its_shelf)), control(bell) {}
 
-  std::unique_ptr<Shelf> shelf_;
-  net::Doorbell& control_;
-  std::mutex mutex_;  ///< Never held during a task.
-  std::condition_variable_any submitted_;
-  std::vector<recording::Task> tasks_;
-  bool has_reads_ = false;
-  std::optional<recording::Shelved> shelved_;
-  std::jthread thread_;
+    std::unique_ptr<Shelf> shelf;
+    net::Doorbell& control;
+    std::vector<recording::Task> tasks;
+    bool has_reads = false;
+    recording::Shelved shelved;
+    bool has_news = false;
+    Instant hung_at = kNever;  ///< If the disk has not answered by then.
+  };
+
+  static void run(DiskWorker<State>::Shared& state, const std::stop_token& stop);
+
+  DiskWorker<State> worker_;
 };
 
 }  // namespace tw

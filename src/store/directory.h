@@ -26,4 +26,11 @@ class Directory {
   int descriptor_;
 };
 
+/// Makes it, for its owner alone, unless it exists. May throw std::filesystem::filesystem_error.
+inline void create_private_directory(const std::filesystem::path& path) {
+  if (!std::filesystem::create_directories(path)) return;
+  std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  Directory(std::filesystem::absolute(path) / "..").sync();
+}
+
 }  // namespace tw

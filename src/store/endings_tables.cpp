@@ -1,10 +1,26 @@
 #include "store/endings_tables.h"
 
+#include "store/results_format.h"
+
 namespace tw {
 namespace {
 
 std::int64_t stored(std::uint64_t word) {
   return static_cast<std::int64_t>(word);
+}
+
+constexpr std::uint64_t kDateMask = 0xffff'ffff;
+
+/// The chain does not cover a row's date, so its upper half is a check on its lower.
+std::int64_t checked_date(std::int64_t date_s) {
+  const std::uint64_t date = static_cast<std::uint64_t>(date_s) & kDateMask;
+  return stored((scatter(date, kDateMask) & ~kDateMask) | date);
+}
+
+/// An earlier format had no check.
+std::int64_t date_in(std::int64_t column) {
+  if (column == checked_date(column)) return stored(static_cast<std::uint64_t>(column) & kDateMask);
+  return results_format::is_plausible(column) ? column : store::kUndated;
 }
 
 }  // namespace
@@ -45,7 +61,7 @@ void EndingsTables::add(const MatchEnding& ending, std::int64_t now_s) {
   const LogMark last = newest();
   const Bytes bytes = encode(ending);
   database_.run("INSERT INTO endings VALUES(?, ?, ?, ?, ?, ?)", stored(last.position + 1),
-                stored(chain_after(last.chain, bytes)), now_s, id, lost, ByteView(bytes));
+                stored(chain_after(last.chain, bytes)), checked_date(now_s), id, lost, ByteView(bytes));
 }
 
 LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
@@ -94,14 +110,16 @@ EndingsPage EndingsTables::read(const store::ReadEndings& task) {
 bool EndingsTables::trim(std::int64_t horizon_s, std::int64_t limit) {
   const std::int64_t first = stored(oldest().position);
   std::int64_t last_due = first;
+  // A row without a sound date goes with the next that has one.
   for (sqlite::Rows rows = database_.query(
-           "SELECT position, logged_at FROM endings WHERE position > ? ORDER BY position LIMIT ?", first,
-           limit);
-       rows.next() && rows.integer(1) <= horizon_s;) {
-    last_due = rows.integer(0);
+           "SELECT position, logged_at FROM endings WHERE position > ? ORDER BY position", first);
+       last_due - first < limit && rows.next();) {
+    const std::int64_t date_s = date_in(rows.integer(1));
+    if (date_s > horizon_s) break;
+    if (date_s != store::kUndated) last_due = rows.integer(0);
   }
   if (last_due > first) database_.run("DELETE FROM endings WHERE position < ?", last_due);
-  return last_due - first == limit;
+  return last_due - first >= limit;
 }
 
 }  // namespace tw

@@ -44,7 +44,11 @@ EndingsPage MemoryEndings::read(const store::ReadEndings& task) const {
 }
 
 void MemoryEndings::trim(std::int64_t horizon_s) {
-  for (; rows_.size() > 1 && rows_[1].logged_at_s <= horizon_s; rows_.pop_front())
+  std::size_t due = 0;
+  for (std::size_t at = 1; at < rows_.size() && rows_[at].logged_at_s <= horizon_s; ++at) {
+    if (rows_[at].logged_at_s != store::kUndated) due = at;
+  }
+  for (; due > 0; --due, rows_.pop_front())
     known_.erase({rows_.front().ending.match, rows_.front().ending.presumed_lost});
 }
 

@@ -6,10 +6,11 @@ std::vector<store::Outcome> MemoryStore::execute(const std::vector<store::Job>& 
   std::vector<store::Outcome> outcomes;
   outcomes.reserve(jobs.size());
   for (const store::Job& job : jobs) {
+    now_s_ = job.now_s;
     store::Answer answer = unreadable_
                                ? store::Failed{"the disk cannot be read"}
                                : std::visit([this](const auto& task) { return perform(task); }, job.task);
-    outcomes.push_back({job.number, std::move(answer), std::exchange(damaged_, false)});
+    outcomes.push_back({job.number, std::move(answer), std::exchange(damaged_, false), 1000 * calendar_s_});
   }
   return outcomes;
 }
@@ -26,11 +27,20 @@ store::Answer MemoryStore::perform(const store::Put& put) {
     return store::Done{};
   }
   if (full_) return store::Failed{"the disk is full"};
-  copies_.emplace(put.copy.match, put.copy).first->second.age_s = 0;
-  if (!put.copy.expired()) stored_at_s_[put.copy.match] = now_s_ - put.copy.age_s;
+  store::Copy& kept = copies_.emplace(put.copy.match, put.copy).first->second;
+  kept.stored_at_s = store::date_for(kept, now_s_);
+  if (!kept.expired()) by_age_.emplace(kept.stored_at_s, kept.match);
   if (const std::optional<MatchEnding> ending = ending_of(put.copy.result)) endings_.add(*ending, now_s_);
   unfinished_.erase(put.copy.match);
-  toggle(put.copy.match);
+  tally(put.copy.match);
+  return store::Done{};
+}
+
+store::Answer MemoryStore::perform(const store::PutAll& put) {
+  for (const store::Copy& copy : put.copies) {
+    if (store::Answer answer = perform(store::Put{copy}); !std::holds_alternative<store::Done>(answer))
+      return answer;
+  }
   return store::Done{};
 }
 
@@ -42,18 +52,14 @@ store::Answer MemoryStore::perform(const store::Settle& settle) {
 store::Answer MemoryStore::perform(const store::Get& get) {
   store::Copies found;
   for (const MatchId& match : get.matches) {
-    const auto held = copies_.find(match);
-    if (held == copies_.end()) continue;
-    store::Copy& copy = found.copies.emplace_back(held->second);
-    if (!copy.expired())
-      copy.age_s = static_cast<std::uint32_t>(std::max<std::int64_t>(0, now_s_ - stored_at_s_.at(match)));
+    if (const auto held = copies_.find(match); held != copies_.end()) found.copies.push_back(held->second);
   }
   return found;
 }
 
 store::Answer MemoryStore::perform(const store::Summarize& /*summarize*/) {
-  store::Summary summary{.count = copies_.size()};
-  for (const auto& [slot, digest] : digests_) summary.slots.push_back({slot, digest});
+  store::Summary summary{.count = copies_.size(), .space = space_};
+  for (const auto& [slot, digest] : digests_) summary.slots.push_back(digest);
   return summary;
 }
 
@@ -66,7 +72,8 @@ store::Answer MemoryStore::perform(const store::Scrub& /*scrub*/) {
 }
 
 store::Answer MemoryStore::perform(const store::Drop& drop) {
-  if (const auto held = digests_.find(drop.slot); held != digests_.end() && held->second == drop.digest) {
+  if (const auto held = digests_.find(drop.slot);
+      held != digests_.end() && held->second.digest == drop.digest) {
     for (const MatchId& match : ids_in({drop.slot})) erase(match);
   }
   return store::Done{};
@@ -89,16 +96,25 @@ store::Answer MemoryStore::perform(const store::LogEndings& log) {
 }
 
 store::Answer MemoryStore::perform(const store::Expire& expire) {
-  if (stored_at_s_.erase(expire.match) != 0) copies_.at(expire.match) = {expire.match, {}, true};
+  const auto held = copies_.find(expire.match);
+  if (held != copies_.end() && by_age_.erase({held->second.stored_at_s, expire.match}) != 0)
+    held->second = {expire.match, {}, true};
   return store::Done{};
 }
 
 store::Answer MemoryStore::perform(const store::Tidy& tidy) {
-  if (tidy.retention_s == 0) return store::Tidied{};
-  for (auto next = stored_at_s_.begin(); next != stored_at_s_.end();) {
-    const auto [match, stored_at_s] = *next++;
-    if (stored_at_s <= now_s_ - tidy.retention_s) perform(store::Expire{match});
+  if (full_ && tidy.probe) return store::Failed{"the disk is full"};
+  if (now_s_ == store::kUndated) return store::Tidied{};
+  while (!by_age_.empty() && by_age_.begin()->first <= store::horizon_of(now_s_, tidy.retention_s)) {
+    const auto [stored_at_s, match] = *by_age_.begin();
+    if (stored_at_s != store::kUndated) {
+      perform(store::Expire{match});
+      continue;
+    }
+    by_age_.erase(by_age_.begin());
+    by_age_.emplace(copies_.at(match).stored_at_s = now_s_, match);
   }
+  if (tidy.retention_s == 0) return store::Tidied{};
   endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS));
   return store::Tidied{};
 }
@@ -111,13 +127,17 @@ std::vector<MatchId> MemoryStore::ids_in(const IdRange& range) const {
 }
 
 void MemoryStore::erase(const MatchId& match) {
-  toggle(match);
+  by_age_.erase({copies_.at(match).stored_at_s, match});
   copies_.erase(match);
-  stored_at_s_.erase(match);
+  tally(match);
 }
 
-void MemoryStore::toggle(const MatchId& match) {
-  if ((digests_[slot_of(match)] ^= digest_of(match)) == 0) digests_.erase(slot_of(match));
+/// Call it once the copy has come or gone.
+void MemoryStore::tally(const MatchId& match) {
+  const Slot slot = slot_of(match);
+  store::SlotDigest& held = digests_[slot];
+  held = {slot, held.digest ^ digest_of(match), copies_.contains(match) ? held.count + 1 : held.count - 1};
+  if (held.count == 0) digests_.erase(slot);
 }
 
 }  // namespace tw

@@ -15,10 +15,12 @@ class MemoryStore : public Store {
 
   /// While it is full, every Put of a new result fails.
   void set_full(bool full) { full_ = full; }
+  /// What it says of its room.
+  void set_space(const store::Space& space) { space_ = space; }
   /// While it is unreadable, every job fails.
   void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
   /// By the machine's calendar.
-  void set_time(std::int64_t now_s) { now_s_ = now_s; }
+  void set_time(std::int64_t now_s) { calendar_s_ = now_s; }
   /// Loses one copy, as a failed checksum would. The next outcome says so.
   void corrupt(const MatchId& match);
 
@@ -27,6 +29,7 @@ class MemoryStore : public Store {
 
  private:
   store::Answer perform(const store::Put& put);
+  store::Answer perform(const store::PutAll& put);
   store::Answer perform(const store::Settle& settle);
   store::Answer perform(const store::Get& get);
   store::Answer perform(const store::Summarize& summarize);
@@ -41,14 +44,16 @@ class MemoryStore : public Store {
   store::Answer perform(const store::Tidy& tidy);
   [[nodiscard]] std::vector<MatchId> ids_in(const IdRange& range) const;
   void erase(const MatchId& match);
-  void toggle(const MatchId& match);
+  void tally(const MatchId& match);
 
   std::map<MatchId, store::Copy> copies_;
-  std::map<Slot, Digest> digests_;               ///< Of the slots that are not empty.
-  std::map<MatchId, std::int64_t> stored_at_s_;  ///< Of the copies that have not expired.
+  std::map<Slot, store::SlotDigest> digests_;          ///< Of the slots that are not empty.
+  std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< The copies that have not expired.
   std::set<MatchId> unfinished_;
   MemoryEndings endings_;
-  std::int64_t now_s_ = 0;
+  std::int64_t calendar_s_ = 0;
+  std::int64_t now_s_ = store::kUndated;  ///< Of the job in hand.
+  store::Space space_;
   bool full_ = false;
   bool unreadable_ = false;
   bool damaged_ = false;

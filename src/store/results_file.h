@@ -2,23 +2,37 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <set>
 
 #include "control/store.h"
 #include "store/endings_tables.h"
 #include "store/sqlite.h"
-#include "store/sqlite_store.h"
 
 namespace tw {
 
 class ResultsFile {
  public:
   /// Makes the file if there is none, and brings one of an earlier format up to date. May throw TooNew.
-  ResultsFile(const std::filesystem::path& file, Calendar calendar);
+  explicit ResultsFile(const std::filesystem::path& file);
 
-  /// One transaction. If it throws, the object is of no further use. Given a `refusal`, the jobs that
-  /// would write get that instead.
+  /// For filling it in bulk, out of order.
+  void enlarge_cache() { database_.run("PRAGMA cache_size = -3000000"); }
+
+  /// Why jobs are to fail without being tried.
+  struct Refusal {
+    store::Failed failed;
+    bool all_writes = false;  ///< And not only those that grow the file.
+  };
+
+  /// One transaction. If it throws, only roll_back() may follow.
   std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs,
-                                      const std::optional<store::Failed>& refusal);
+                                      const std::optional<Refusal>& refusal);
+  void roll_back();
+  /// Moves the log into the file, so that its room is used again.
+  void checkpoint() { database_.run("PRAGMA wal_checkpoint(PASSIVE)"); }
+  /// Inside the file.
+  store::Space space();
 
   /// Takes every result that can still be read from a corrupt file. Returns how many.
   std::size_t salvage(const std::filesystem::path& wreck);
@@ -34,6 +48,7 @@ class ResultsFile {
   };
 
   store::Answer perform(const store::Put& put);
+  store::Answer perform(const store::PutAll& put);
   store::Answer perform(const store::Settle& settle);
   store::Answer perform(const store::Get& get);
   store::Answer perform(const store::Summarize& summarize);
@@ -47,19 +62,26 @@ class ResultsFile {
   store::Answer perform(const store::Expire& expire);
   store::Answer perform(const store::Tidy& tidy);
 
-  bool expire(std::int64_t horizon_s);
   bool log_older_results();
-  [[nodiscard]] std::uint32_t age_of(std::int64_t stored_at_s) const;
+  std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s);
   std::optional<store::Copy> read(const MatchId& match);
+  void keep(const store::Copy& copy);
+  void insert(store::Copy copy, std::int64_t stored_at_s);
+  void rewrite(const store::Copy& copy);
   void cleanse(Slot slot);
+  void read_tallies();
   void set_tally(Slot slot, Tally tally);
+  void note_tallies();
+  void note_blocks();
 
-  Calendar calendar_;
-  std::int64_t now_s_;  ///< As of the transaction in hand.
+  std::int64_t now_s_ = store::kUndated;  ///< Of the job in hand.
   sqlite::Database database_;
   EndingsTables endings_{database_};
   std::vector<Tally> tallies_;  ///< The table `slots`, by slot.
-  bool damaged_ = false;        ///< By the job in hand.
+  /// These two are written once, at the end of the transaction. The second holds each block's oldest new row.
+  std::set<Slot> tallies_changed_;
+  std::map<std::int64_t, std::int64_t> blocks_written_;
+  bool damaged_ = false;  ///< By the job in hand.
 };
 
 }  // namespace tw

@@ -9,7 +9,7 @@ namespace tw::results_format {
 namespace {
 
 constexpr std::int64_t kApplicationId = 0x54575253;  // "TWRS"
-constexpr std::int64_t kFormatVersion = 2;
+constexpr std::int64_t kFormatVersion = 3;
 
 /// Rows are appended in the order that they come, and only the small index is in the random order of ids.
 /// `slots` holds what repair compares, so that a start reads no results.
@@ -19,19 +19,38 @@ constexpr const char* kSchemaOf1 = R"(
   CREATE TABLE slots(slot INTEGER PRIMARY KEY, count INTEGER NOT NULL, digest INTEGER NOT NULL);
 )";
 
-/// No row is rewritten. Those of version 1 have no date, so they count as stored now. `unlogged` holds the
-/// range of them whose endings have yet to be logged.
+/// No row is rewritten. Those of version 1 have no date, until tidying gives them one. `unlogged` holds
+/// the range of them whose endings have yet to be logged.
 constexpr const char* kFrom1To2 = R"(
-  ALTER TABLE results ADD COLUMN stored_at INTEGER NOT NULL DEFAULT {};
-  CREATE INDEX unexpired ON results(stored_at) WHERE length(result) > 0;
+  ALTER TABLE results ADD COLUMN stored_at INTEGER NOT NULL DEFAULT 0;
   CREATE TABLE unfinished(id BLOB PRIMARY KEY) WITHOUT ROWID;
   CREATE TABLE unlogged(after INTEGER NOT NULL, last INTEGER NOT NULL);
   INSERT INTO unlogged SELECT 0, rowid FROM results ORDER BY rowid DESC LIMIT 1;
 )";
 
+/// Version 2's index of dates took a random write for each repaired row. `blocks` says instead when each
+/// block is next worth a look. Those of an earlier version are due at once, and get checksums that cover the
+/// dates.
+constexpr const char* kFrom2To3 = R"(
+  DROP INDEX IF EXISTS unexpired;
+  CREATE TABLE blocks(number INTEGER PRIMARY KEY, oldest INTEGER NOT NULL);
+  CREATE INDEX by_age ON blocks(oldest);
+  WITH RECURSIVE next(row) AS (
+    SELECT min(rowid) FROM results UNION ALL
+    SELECT (SELECT min(rowid) FROM results WHERE rowid >= (row / {0} + 1) * {0}) FROM next WHERE row NOT NULL)
+  INSERT INTO blocks SELECT row / {0}, 0 FROM next WHERE row NOT NULL;
+  CREATE TABLE probe(number INTEGER PRIMARY KEY, noise BLOB NOT NULL);
+)";
+
+/// All that versions 1 and 2 had.
+std::uint64_t checksum_without_date(const store::Copy& copy) {
+  const std::uint64_t seed = scatter(digest_of(copy.match), copy.settled ? 1 : 0);
+  return XXH3_64bits_withSeed(copy.result.data(), copy.result.size(), seed);
+}
+
 }  // namespace
 
-void bring_up_to_date(sqlite::Database& database, std::int64_t now_s) {
+void bring_up_to_date(sqlite::Database& database) {
   const bool ours = database.integer("PRAGMA application_id") == kApplicationId;
   const std::int64_t version = database.integer("PRAGMA user_version");
   if (ours && version > kFormatVersion) {
@@ -44,17 +63,28 @@ void bring_up_to_date(sqlite::Database& database, std::int64_t now_s) {
   // The kernel caches the file too, in memory that it can take back. Ours needs to hold only one batch.
   database.run_script(
       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;"
+      "PRAGMA secure_delete = ON;"
       "PRAGMA cache_size = -2048; PRAGMA journal_size_limit = 16777216");
   if (!empty && version == kFormatVersion) return;
   // One transaction: a crash leaves the file as it was. A new file takes the same steps as an old one.
-  database.run_script(fmt::format(
-      "BEGIN; {} {} {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT", empty ? kSchemaOf1 : "",
-      fmt::format(kFrom1To2, now_s), EndingsTables::kSchema, kApplicationId, kFormatVersion));
+  std::string steps = empty ? kSchemaOf1 : "";
+  if (empty || version < 2) steps += std::string(kFrom1To2) + EndingsTables::kSchema;
+  steps += fmt::format(kFrom2To3, kRowsPerBlock);
+  // Expiry overwrites what it deletes. A dropped index is not worth the room that this takes in the log.
+  database.run_script(
+      fmt::format("PRAGMA secure_delete = OFF; BEGIN; {} PRAGMA application_id = {}; "
+                  "PRAGMA user_version = {}; COMMIT; PRAGMA secure_delete = ON",
+                  steps, kApplicationId, kFormatVersion));
 }
 
 std::int64_t checksum_of(const store::Copy& copy) {
-  const std::uint64_t seed = scatter(digest_of(copy.match), copy.settled ? 1 : 0);
-  return static_cast<std::int64_t>(XXH3_64bits_withSeed(copy.result.data(), copy.result.size(), seed));
+  return static_cast<std::int64_t>(
+      scatter(checksum_without_date(copy), static_cast<std::uint64_t>(copy.stored_at_s)));
+}
+
+bool is_plausible(std::int64_t date_s) {
+  constexpr std::int64_t k2020 = 1'577'836'800;
+  return date_s >= k2020 && date_s <= std::numeric_limits<std::int32_t>::max();
 }
 
 std::optional<MatchId> id_in(const sqlite::Rows& rows, int column) {
@@ -65,8 +95,12 @@ std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
   const std::optional<MatchId> match = id_in(rows, 0);
   if (!match) return std::nullopt;
   const ByteView result = rows.blob(3);
-  store::Copy copy{*match, Bytes(result.begin(), result.end()), rows.integer(1) != 0};
-  return checksum_of(copy) == rows.integer(2) ? std::optional(std::move(copy)) : std::nullopt;
+  store::Copy copy{*match, Bytes(result.begin(), result.end()), rows.integer(1) != 0, rows.integer(4)};
+  const std::int64_t checksum = rows.integer(kChecksumColumn);
+  if (checksum == checksum_of(copy)) return copy;
+  if (checksum != static_cast<std::int64_t>(checksum_without_date(copy))) return std::nullopt;
+  if (!is_plausible(copy.stored_at_s)) copy.stored_at_s = store::kUndated;
+  return copy;
 }
 
 }  // namespace tw::results_format

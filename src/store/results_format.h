@@ -11,13 +11,21 @@ struct TooNew : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Expiry looks at rows in blocks of this many, by their rowids.
+inline constexpr std::int64_t kRowsPerBlock = 256;
+/// Among the columns that copy_in() reads, and after them.
+inline constexpr int kChecksumColumn = 2;
+inline constexpr int kRowidColumn = 5;
+
 /// Makes the tables in an empty file, and migrates those of an earlier version.
-void bring_up_to_date(sqlite::Database& database, std::int64_t now_s);
+void bring_up_to_date(sqlite::Database& database);
 
 /// SQLite checks its own structure, but not the bytes in a row.
 std::int64_t checksum_of(const store::Copy& copy);
+/// Of a date that an earlier format kept with no checksum: whether Tidewater existed then.
+bool is_plausible(std::int64_t date_s);
 std::optional<MatchId> id_in(const sqlite::Rows& rows, int column);
-/// From the columns id, settled, checksum and result. Nothing if the row is damaged.
+/// From the columns id, settled, checksum, result and stored_at. Nothing if the row is damaged.
 std::optional<store::Copy> copy_in(const sqlite::Rows& rows);
 
 }  // namespace tw::results_format

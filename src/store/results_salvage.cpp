@@ -10,7 +10,6 @@ constexpr std::size_t kSalvagedPerCommit = 10'000;
 }  // namespace
 
 std::size_t ResultsFile::salvage(const std::filesystem::path& wreck) {
-  now_s_ = calendar_();
   std::size_t count = 0;
   std::vector<store::Job> jobs;
   const auto commit = [&] { count += execute(std::exchange(jobs, {}), std::nullopt).size(); };
@@ -25,14 +24,14 @@ std::size_t ResultsFile::salvage(const std::filesystem::path& wreck) {
       database.run("PRAGMA writable_schema = ON");
       const bool dated = database.integer("PRAGMA user_version") > 1;
       sqlite::Rows rows = database.query(
-          dated ? "SELECT id, settled, checksum, result, rowid, stored_at FROM results WHERE rowid > ?"
-                : "SELECT id, settled, checksum, result, rowid FROM results WHERE rowid > ?",
+          dated ? "SELECT id, settled, checksum, result, stored_at, rowid FROM results WHERE rowid > ?"
+                : "SELECT id, settled, checksum, result, 0, rowid FROM results WHERE rowid > ?",
           after);
       while (jobs.size() < kSalvagedPerCommit && !(ended = !rows.next())) {
         if (std::optional<store::Copy> copy = results_format::copy_in(rows)) {
-          copy->age_s = dated ? age_of(rows.integer(5)) : 0;
           jobs.push_back({0, store::Put{std::move(*copy)}});
-          after = std::max(after + 1, std::min(rows.integer(4), after + (std::int64_t{1} << 32)));
+          after = std::max(after + 1, std::min(rows.integer(results_format::kRowidColumn),
+                                               after + (std::int64_t{1} << 32)));
           stride = 1;
         }
       }

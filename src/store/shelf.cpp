@@ -33,12 +33,8 @@ bool brings_a_piece(const Task& task) {
 
 }  // namespace
 
-Shelf::Shelf(const fs::path& directory, std::uint64_t budget_bytes, Measure measure)
+Shelf::Shelf(const fs::path& directory, std::uint64_t budget_bytes, MeasureDisk measure)
     : path_(directory / "recordings.db"), budget_bytes_(budget_bytes), measure_(std::move(measure)) {}
-
-fs::space_info Shelf::measure_disk(const fs::path& directory) {
-  return fs::space(directory);
-}
 
 Shelved Shelf::execute(std::span<const Task> tasks) {
   try {

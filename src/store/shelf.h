@@ -1,9 +1,8 @@
 // Where a relay keeps recordings: a file of their own beside the results, which gives way to them.
 #pragma once
 
-#include <functional>
-
 #include "store/recordings_file.h"
+#include "store/reserve.h"
 
 namespace tw {
 
@@ -14,23 +13,20 @@ class Shelf {
   /// Recordings shrink to keep this much of the disk free, or a quarter of a small one.
   static constexpr std::uint64_t kReserveBytes = 2ULL << 30;
 
-  using Measure = std::function<std::filesystem::space_info(const std::filesystem::path&)>;
-
-  Shelf(const std::filesystem::path& directory, std::uint64_t budget_bytes, Measure measure = measure_disk);
+  Shelf(const std::filesystem::path& directory, std::uint64_t budget_bytes,
+        MeasureDisk measure = measure_disk);
 
   /// With no tasks, it still gives back room that the disk has come to need.
   recording::Shelved execute(std::span<const recording::Task> tasks);
 
  private:
-  static std::filesystem::space_info measure_disk(const std::filesystem::path& directory);
-
   std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks);
   void recover_from(const sqlite::Error& error);
   void count_as_lost();
 
   std::filesystem::path path_;
   std::uint64_t budget_bytes_;
-  Measure measure_;
+  MeasureDisk measure_;
   recording::Usage usage_;
   std::optional<RecordingsFile> file_;
 };

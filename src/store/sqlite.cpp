@@ -1,5 +1,7 @@
 #include "store/sqlite.h"
 
+#include <sys/stat.h>
+
 namespace tw::sqlite {
 namespace {
 
@@ -22,6 +24,18 @@ bool fails_integrity_check(sqlite3* handle) {
   };
   const int code = sqlite3_exec(handle, "PRAGMA integrity_check(1)", abort_unless_ok, nullptr, nullptr);
   return code == SQLITE_ABORT || code == SQLITE_CORRUPT;
+}
+
+/// SQLite would let everyone read a new file, and gives the log whatever mode the file has. Neither step
+/// opens the file: closing it again would drop this process's locks on it. If one fails, opening says why.
+void make_private(const std::string& file) {
+  if (file == ":memory:") return;
+  ::mknod(file.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+  for (const char* const suffix : {"", "-wal", "-shm"}) {
+    std::error_code absent;
+    std::filesystem::permissions(file + suffix, std::filesystem::perms::others_all,
+                                 std::filesystem::perm_options::remove, absent);
+  }
 }
 
 }  // namespace
@@ -52,6 +66,7 @@ void Rows::bind(int index, ByteView value) {
 }
 
 Database::Database(const std::filesystem::path& file, int open_flags) {
+  if ((open_flags & SQLITE_OPEN_CREATE) != 0) make_private(file);
   sqlite3* handle = nullptr;
   const int code = sqlite3_open_v2(file.c_str(), &handle, open_flags | SQLITE_OPEN_NOMUTEX, nullptr);
   handle_.reset(handle);

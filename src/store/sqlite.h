@@ -58,6 +58,7 @@ class Rows {
 
 class Database {
  public:
+  /// A file that it may create is for its owner alone, and so is the file's log.
   Database(const std::filesystem::path& file, int open_flags);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
@@ -77,6 +78,9 @@ class Database {
   void run_script(const std::string& sql);
   /// The first column of the first row, or 0.
   std::int64_t integer(std::string_view sql);
+
+  [[nodiscard]] std::int64_t last_rowid() const { return sqlite3_last_insert_rowid(handle_.get()); }
+  [[nodiscard]] bool in_transaction() const { return sqlite3_get_autocommit(handle_.get()) == 0; }
 
   /// The file was deleted or replaced, so what we write to it will never be read.
   [[nodiscard]] bool has_moved() const;

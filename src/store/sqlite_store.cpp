@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <cstring>
 
 #include "store/directory.h"
@@ -15,11 +16,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// Several times what the running matches of a launch will need, and half of what recordings leave free.
+constexpr std::uint64_t kLowBytesMax = 1U << 30;
+constexpr std::uint64_t kLowShareOfSmallDisk = 8;
+
+std::int64_t calendar_ms() {
+  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch())
+      .count();
+}
+
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
  public:
-  SqliteStore(const fs::path& directory, Calendar calendar)
-      : directory_(directory), path_(directory / "results.db"), calendar_(std::move(calendar)) {}
+  SqliteStore(const fs::path& directory, MeasureDisk measure)
+      : directory_(directory),
+        path_(directory / "results.db"),
+        reserve_(directory / "results.reserve"),
+        measure_(std::move(measure)) {}
 
   /// Returns why the relay cannot start, if it cannot.
   std::optional<std::string> start();
@@ -27,10 +40,15 @@ class SqliteStore : public Store {
 
  private:
   void open();
+  store::Space space();
+  std::vector<store::Outcome> attempt(const std::vector<store::Job>& jobs,
+                                      std::optional<ResultsFile::Refusal> refusal);
+  void roll_back();
 
   Directory directory_;
   fs::path path_;
-  Calendar calendar_;
+  Reserve reserve_;
+  MeasureDisk measure_;
   std::optional<ResultsFile> file_;
   bool corrupt_ = false;           ///< The file is to be set aside.
   std::optional<fs::path> wreck_;  ///< It has been, and is to be salvaged.
@@ -44,7 +62,7 @@ std::optional<std::string> SqliteStore::start() {
         errno == EWOULDBLOCK ? "another relay is using this data directory" : "cannot open and lock it");
   }
   try {
-    file_.emplace(path_, calendar_);
+    file_.emplace(path_);
   } catch (const results_format::TooNew& error) {
     return fmt::format("{}: {}", path_.string(), error.what());
   } catch (const sqlite::Error&) {
@@ -62,53 +80,92 @@ void SqliteStore::open() {
     damaged_ = true;
   }
   if (!file_) {
-    fs::create_directories(path_.parent_path());
+    create_private_directory(path_.parent_path());
     if (corrupt_) wreck_ = set_aside(path_);
     corrupt_ = false;
-    file_.emplace(path_, calendar_);
+    file_.emplace(path_);
   }
   // Only one try: if the disk is too full for it, repair from the other homes must not be held up for good.
   if (const std::optional<fs::path> wreck = std::exchange(wreck_, std::nullopt)) file_->salvage(*wreck);
 }
 
+store::Space SqliteStore::space() {
+  const fs::space_info disk = measure_(path_.parent_path());
+  store::Space space = file_->space();
+  const std::int64_t free = static_cast<std::int64_t>(space.free_bytes) + reserve_.replenish(disk);
+  space.free_bytes = static_cast<std::uint64_t>(std::max<std::int64_t>(free, 0));
+  space.low = space.free_bytes < std::min<std::uint64_t>(kLowBytesMax, disk.capacity / kLowShareOfSmallDisk);
+  return space;
+}
+
+std::vector<store::Outcome> SqliteStore::attempt(const std::vector<store::Job>& jobs,
+                                                 std::optional<ResultsFile::Refusal> refusal) {
+  open();
+  const store::Space room = space();
+  if (room.free_bytes == 0 && !refusal) refusal = {store::Failed{"the disk is full"}};
+  // The log must not grow into the last of the room, which the file will need to take the log in.
+  if (room.low && !(refusal && refusal->all_writes)) file_->checkpoint();
+  std::vector<store::Outcome> outcomes = file_->execute(jobs, refusal);
+  for (store::Outcome& outcome : outcomes) {
+    if (auto* const summary = std::get_if<store::Summary>(&outcome.answer)) summary->space = room;
+  }
+  return outcomes;
+}
+
+/// The file stays open if it can: opening it again needs room on the disk.
+void SqliteStore::roll_back() {
+  try {
+    if (file_) file_->roll_back();
+  } catch (const sqlite::Error&) {
+    file_.reset();
+  }
+}
+
 std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& jobs) {
-  constexpr int kTriesMax = 3;
+  constexpr int kTriesMax = 4;
   std::vector<store::Outcome> outcomes;
   store::Failed failure;
-  std::optional<store::Failed> refusal;
+  std::optional<ResultsFile::Refusal> refusal;
   for (int tries = 0; tries < kTriesMax && outcomes.size() < jobs.size(); ++tries) {
     try {
-      open();
-      outcomes = file_->execute(jobs, refusal);
+      outcomes = attempt(jobs, refusal);
     } catch (const std::runtime_error& error) {
-      // Closing rolls the transaction back, and opening reads the tallies afresh.
-      file_.reset();
       failure.why = error.what();
       const auto* const from_sqlite = dynamic_cast<const sqlite::Error*>(&error);
       if (from_sqlite != nullptr && from_sqlite->is_corruption()) {
+        file_.reset();
         corrupt_ = damaged_ = true;
       } else {
-        refusal = failure;  // A disk that takes no writes can still be read.
+        // A disk that takes nothing new may yet let go of something, and one that cannot may yet be read.
+        refusal = {failure, refusal.has_value()};
+        reserve_.release();
+        roll_back();
       }
     }
   }
   for (std::size_t index = outcomes.size(); index < jobs.size(); ++index)
     outcomes.push_back({jobs[index].number, failure});
   if (!outcomes.empty()) outcomes.front().damaged |= std::exchange(damaged_, false);
+  const std::int64_t now_ms = calendar_ms();
+  for (store::Outcome& outcome : outcomes) outcome.calendar_ms = now_ms;
   return outcomes;
 }
 
 }  // namespace
 
 std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const fs::path& directory,
-                                                                    Calendar calendar) {
+                                                                    MeasureDisk measure) {
   std::error_code error;
-  if (fs::create_directories(directory, error)) Directory(fs::absolute(directory) / "..").sync();
+  try {
+    create_private_directory(directory);
+  } catch (const fs::filesystem_error& failure) {
+    error = failure.code();
+  }
   if (!error && ::access(directory.c_str(), R_OK | W_OK | X_OK) != 0)
     error = {errno, std::generic_category()};
   if (error) return fmt::format("{}: cannot keep results there: {}", directory.string(), error.message());
 
-  auto store = std::make_unique<SqliteStore>(directory, std::move(calendar));
+  auto store = std::make_unique<SqliteStore>(directory, std::move(measure));
   if (std::optional<std::string> why = store->start()) return std::move(*why);
   return store;
 }

@@ -1,7 +1,6 @@
 // A relay's results, in one SQLite file.
 #pragma once
 
-#include <ctime>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -9,16 +8,14 @@
 #include <variant>
 
 #include "control/store.h"
+#include "store/reserve.h"
 
 namespace tw {
-
-/// Seconds since 1970, by which results age.
-using Calendar = std::function<std::int64_t()>;
 
 /// Opens `directory`/results.db, and makes both if need be. A corrupt file is set aside and a full disk
 /// is tried again with each job, so neither stops a relay. Returns why not if only an operator can help:
 /// the directory is not writable or is in use, or the file's format is newer than this release.
-std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(
-    const std::filesystem::path& directory, Calendar calendar = [] { return std::time(nullptr); });
+std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const std::filesystem::path& directory,
+                                                                    MeasureDisk measure = measure_disk);
 
 }  // namespace tw

@@ -235,7 +235,7 @@ TEST(Retention, ARepairedCopyKeepsItsAge) {
   EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
 }
 
-TEST(Retention, OneWrongCalendarCostsOnlyItsOwnCopy) {
+TEST(Retention, OneWrongCalendarCostsNotEvenItsOwnCopy) {
   World world(europe(3));
   set_retention(world, 24h * 30);
   const MatchId match = world.play();
@@ -245,7 +245,9 @@ TEST(Retention, OneWrongCalendarCostsOnlyItsOwnCopy) {
   EXPECT_TRUE(is<reply::Saved>(world.ask(homes[0], request::ReadResult{match})));
   world.kill(homes[1]);
   world.kill(homes[2]);
+  world.run_for(5s);
   EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[0], request::ReadResult{match})));
+  EXPECT_FALSE(world.machine(homes[0]).disk.copies().at(match).expired());
 }
 
 TEST(Retention, TheFeedOutlivesShortPeriodsAndSaysWhenAReaderCameTooLate) {

@@ -49,5 +49,28 @@ TEST(DiskThread, AStalledDiskBlocksNobodyAndTheJobsThatWaitedShareOneSync) {
   EXPECT_EQ(batch_sizes, (std::vector<std::size_t>{1, 9}));
 }
 
+TEST(DiskThread, ADiskThatHangsDoesNotKeepItFromStopping) {
+  struct HungStore : SlowStore {
+    using SlowStore::SlowStore;
+    ~HungStore() override { closed.set_value(); }
+    std::promise<void> closed;
+  };
+  std::vector<std::size_t> batch_sizes;
+  auto owned = std::make_unique<HungStore>(batch_sizes);
+  HungStore& store = *owned;
+  const std::future<void> entered = store.entered.get_future();
+  const std::future<void> closed = store.closed.get_future();
+  {
+    net::Doorbell doorbell;
+    DiskThread disk(std::move(owned), doorbell);
+    disk.submit({0, store::Summarize{}});
+    entered.wait();
+  }
+  // Should the disk wake after all, the thread ends without touching what is gone.
+  store.released.set_value();
+  closed.wait();
+  EXPECT_EQ(batch_sizes.size(), 1U);
+}
+
 }  // namespace
 }  // namespace tw

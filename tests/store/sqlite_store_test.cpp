@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <random>
@@ -35,7 +36,7 @@ Bytes flatten(const store::Answer& answer) {
                  [](const store::Done&) { return encode(1); },
                  [](const store::Copies& found) {
                    Bytes bytes = encode(2);
-                   for (const store::Copy& copy : found.copies) Writer{bytes}(copy, copy.age_s);
+                   for (const store::Copy& copy : found.copies) Writer{bytes}(copy);
                    return bytes;
                  },
                  [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
@@ -52,11 +53,51 @@ class SqliteStore : public testing::Test {
 
   void reopen() {
     store.reset();
-    store = std::get<std::unique_ptr<Store>>(open_sqlite_store(directory, [this] { return now_s; }));
+    store = std::get<std::unique_ptr<Store>>(open_sqlite_store(directory, [this](const fs::path& path) {
+      return disk_bytes == 0 ? measure_disk(path) : small_disk();
+    }));
+  }
+
+  /// As if the directory were all that is on a disk of `disk_bytes`, but for `others_bytes`.
+  [[nodiscard]] fs::space_info small_disk() const {
+    std::uintmax_t used = others_bytes;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) used += entry.file_size();
+    const std::uintmax_t free = disk_bytes - std::min(used, disk_bytes);
+    return {disk_bytes, free, free};
+  }
+
+  void tidy(std::uint32_t retention_s) {
+    while (std::get<store::Tidied>(run(store::Tidy{retention_s})).more) {
+    }
+  }
+
+  store::Copy held(const MatchId& match) {
+    return std::get<store::Copies>(run(store::Get{{match}})).copies.at(0);
+  }
+
+  /// In the place of the store's file, from the dump of one that a released relay wrote. Returns its results.
+  std::vector<store::Copy> restore(const char* dump, const char* then = "") {
+    store.reset();
+    fs::remove(file);
+    std::vector<store::Copy> copies;
+    {
+      sqlite::Database old(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
+      old.run_script(contents(fs::path(RELEASED_STORES) / dump) + then);
+      for (sqlite::Rows rows = old.query("SELECT id, result FROM results ORDER BY rowid"); rows.next();)
+        copies.push_back({decode<MatchId>(rows.blob(0)).value(), {rows.blob(1).begin(), rows.blob(1).end()}});
+    }
+    reopen();
+    return copies;
+  }
+
+  void alter(const char* sql) {
+    store.reset();
+    sqlite::Database(file, SQLITE_OPEN_READWRITE).run_script(sql);
+    reopen();
   }
 
   store::Answer run(store::Task task) {
-    const store::Outcome outcome = store->execute({{7, std::move(task)}}).at(0);
+    const store::Outcome outcome = store->execute({{7, std::move(task), now_s}}).at(0);
     damaged |= outcome.damaged;
     return outcome.answer;
   }
@@ -64,7 +105,7 @@ class SqliteStore : public testing::Test {
   void fill(std::uint64_t count) {
     std::vector<store::Job> jobs;
     for (std::uint64_t number = 0; number < count; ++number)
-      jobs.push_back({number, store::Put{copy_number(number)}});
+      jobs.push_back({number, store::Put{copy_number(number)}, now_s});
     for (const store::Outcome& outcome : store->execute(jobs)) {
       damaged |= outcome.damaged;
       ASSERT_TRUE(std::holds_alternative<store::Done>(outcome.answer));
@@ -101,6 +142,8 @@ class SqliteStore : public testing::Test {
   }
 
   std::int64_t now_s = 1'800'000'000;
+  std::uintmax_t disk_bytes = 0;
+  std::uintmax_t others_bytes = 0;
   ScratchFolder scratch;
   fs::path directory = scratch.path;
   fs::path file = directory / "results.db";
@@ -167,8 +210,10 @@ TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
   LogMark pulled{RelayId{1}};
   const auto some_task = [&]() -> store::Task {
     store::Copy copy = real_copy(random() % 400);
-    copy.age_s = static_cast<std::uint32_t>(random() % 100'000);
-    switch (random() % 9) {
+    if (random() % 4 != 0) copy.stored_at_s = now_s - static_cast<std::int64_t>(random() % 100'000);
+    switch (random() % 10) {
+      case 7:
+        return store::PutAll{{copy, real_copy(random() % 400)}};
       case 6:
         return store::Expire{copy.match};
       case 0:
@@ -192,9 +237,9 @@ TEST_F(SqliteStore, AgreesWithTheReferenceOnEndingsAndExpiry) {
     }
   };
   for (int batch = 0; batch < 100; ++batch) {
-    reference.set_time(now_s += 20'000);
+    now_s += 20'000;
     std::vector<store::Job> jobs(20);
-    for (store::Job& job : jobs) job.task = some_task();
+    for (store::Job& job : jobs) job = {0, some_task(), batch % 7 == 3 ? store::kUndated : now_s};
     const std::vector<store::Outcome> expected = reference.execute(jobs);
     const std::vector<store::Outcome> got = store->execute(jobs);
     for (std::size_t index = 0; index < jobs.size(); ++index) {
@@ -211,11 +256,10 @@ TEST_F(SqliteStore, ExpiryFreesTheRoomForNewResults) {
   const auto size_after_round = [&](std::uint64_t round) {
     std::vector<store::Job> jobs;
     for (std::uint64_t number = 0; number < 2000; ++number)
-      jobs.push_back({0, store::Put{real_copy(round * 2000 + number)}});
+      jobs.push_back({0, store::Put{real_copy(round * 2000 + number)}, now_s});
     store->execute(jobs);
     now_s += kEndingsKeptMinS;
-    while (std::get<store::Tidied>(run(store::Tidy{60})).more) {
-    }
+    tidy(60);
     reopen();
     return fs::file_size(file);
   };
@@ -240,23 +284,15 @@ TEST_F(SqliteStore, ARottenEndingIsNeverReadAndItsLogIsMadeAgain) {
 
 /// The file is the dump of one that a relay of the first release wrote.
 TEST_F(SqliteStore, OpensTheFirstReleasesFileWholeAndLogsItsEndings) {
-  store.reset();
-  fs::remove(file);
-  std::vector<store::Copy> before;
-  {
-    sqlite::Database old(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
-    old.run_script(contents(RELEASED_RESULTS));
-    for (sqlite::Rows rows = old.query("SELECT id, result FROM results ORDER BY rowid"); rows.next();)
-      before.push_back({decode<MatchId>(rows.blob(0)).value(), {rows.blob(1).begin(), rows.blob(1).end()}});
-  }
+  const std::vector<store::Copy> before = restore("released_results.sql");
   ASSERT_EQ(before.size(), 3U);
-  reopen();
+  tidy(1);
   now_s += 100;
-  run(store::Tidy{101});
+  tidy(101);
   for (const store::Copy& copy : before) {
     const store::Copy now = std::get<store::Copies>(run(store::Get{{copy.match}})).copies.at(0);
     EXPECT_EQ(now.result, copy.result);
-    EXPECT_EQ(now.age_s, 100U);
+    EXPECT_EQ(now.stored_at_s, now_s - 100);
     EXPECT_EQ(control::pack_result(control::unpack_result(now.result).value()), copy.result);
     run(store::Scrub{slot_of(copy.match)});
   }
@@ -267,6 +303,120 @@ TEST_F(SqliteStore, OpensTheFirstReleasesFileWholeAndLogsItsEndings) {
   run(store::Tidy{100});
   EXPECT_TRUE(std::get<store::Copies>(run(store::Get{{before[0].match}})).copies.at(0).expired());
   EXPECT_EQ(std::get<store::Summary>(run(store::Summarize{})).count, 3U);
+  EXPECT_FALSE(damaged);
+}
+
+/// The file is the dump of one that a relay of 0.2.1 wrote: one expired result, two others and a live match.
+TEST_F(SqliteStore, OpensTheSecondReleasesFileWholeAndGuardsItsDates) {
+  const std::vector<store::Copy> before = restore("released_results_2.sql");
+  ASSERT_EQ(before.size(), 3U);
+  const std::int64_t saved_s = held(before[1].match).stored_at_s;
+  now_s = saved_s + 100;
+  tidy(200);
+  EXPECT_TRUE(held(before[0].match).expired());
+  for (const store::Copy& copy : before) EXPECT_EQ(held(copy.match).result, copy.result);
+  EXPECT_EQ(held(before[1].match).stored_at_s, saved_s);
+  EXPECT_EQ(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings.size(), 3U);
+  EXPECT_EQ(std::get<store::Ids>(run(store::ListUnfinished{})).ids.size(), 1U);
+  EXPECT_FALSE(damaged);
+
+  alter("UPDATE results SET stored_at = stored_at - 1024 WHERE rowid = (SELECT max(rowid) FROM results)");
+  EXPECT_THAT(std::get<store::Copies>(run(store::Get{{before[2].match}})).copies, testing::IsEmpty());
+  EXPECT_TRUE(damaged);
+  tidy(100);
+  EXPECT_TRUE(held(before[1].match).expired());
+}
+
+TEST_F(SqliteStore, ADateThatWasAbsurdBeforeTheUpgradeStartsAfresh) {
+  const auto before =
+      restore("released_results_2.sql", "UPDATE results SET stored_at = stored_at & ~(1 << 30)");
+  tidy(60);
+  EXPECT_EQ(held(before[1].match).result, before[1].result);
+  EXPECT_EQ(held(before[1].match).stored_at_s, now_s);
+}
+
+TEST_F(SqliteStore, NoFlippedBitOfADateExpiresOrProlongsAnything) {
+  for (std::uint64_t number = 0; number < 63; ++number) run(store::Put{real_copy(number)});
+  alter(R"(UPDATE results SET stored_at = (stored_at | 1 << rowid - 1) - (stored_at & 1 << rowid - 1);
+           UPDATE endings SET logged_at = logged_at & ~(1 << 30);
+           UPDATE blocks SET oldest = 1)");
+  tidy(60);
+  EXPECT_EQ(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings.size(), 63U);
+  scrub();
+  EXPECT_TRUE(damaged);
+  // Neither a copy nor the mark of an expired one is left, so repair fetches each with its true date.
+  EXPECT_EQ(std::get<store::Summary>(run(store::Summarize{})).count, 0U);
+}
+
+TEST_F(SqliteStore, WarnsWellBeforeItIsFullAndThenStillReadsAndExpires) {
+  disk_bytes = 16U << 20;
+  fs::remove(directory / "results.reserve");
+  std::uint64_t count = 0;
+  const auto put_some = [&] {
+    store::PutAll put;
+    while (put.copies.size() < 200) put.copies.push_back(real_copy(count++));
+    return std::holds_alternative<store::Done>(run(put));
+  };
+  const auto is_low = [&] { return std::get<store::Summary>(run(store::Summarize{})).space.low; };
+  while (!is_low()) ASSERT_TRUE(put_some());
+  const std::uint64_t warned_at = count;
+  while (put_some()) ASSERT_LT(count, 2 * warned_at);
+  EXPECT_GT(count, warned_at + 1000);
+
+  reopen();
+  others_bytes = disk_bytes;
+  EXPECT_FALSE(put_some());
+  EXPECT_EQ(held(real_copy(0).match).result, real_copy(0).result);
+  EXPECT_EQ(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 10})).endings.size(), 10U);
+  now_s += 100;
+  tidy(60);
+  EXPECT_TRUE(held(real_copy(0).match).expired());
+  EXPECT_FALSE(is_low());
+  EXPECT_TRUE(put_some());
+  EXPECT_FALSE(damaged);
+}
+
+TEST_F(SqliteStore, ItsFilesAreForItsOwnerAlone) {
+  directory /= "new";
+  const mode_t usual = umask(0);
+  reopen();
+  fill(1);
+  umask(usual);
+  const auto is_open_to = [](const fs::path& path, fs::perms whom) {
+    return (fs::status(path).permissions() & whom) != fs::perms::none;
+  };
+  EXPECT_FALSE(is_open_to(directory, fs::perms::group_all | fs::perms::others_all));
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory))
+    EXPECT_FALSE(is_open_to(entry, fs::perms::group_all | fs::perms::others_all)) << entry;
+
+  fs::permissions(directory / "results.db", fs::perms::others_read, fs::perm_options::add);
+  reopen();
+  EXPECT_FALSE(is_open_to(directory / "results.db", fs::perms::others_all));
+}
+
+TEST_F(SqliteStore, TheDocumentedBackupEndsWhileResultsArriveAndRestores) {
+  const std::string docs = contents(OPERATIONS_DOC);
+  const std::size_t first = docs.find("VACUUM INTO '");
+  ASSERT_NE(first, std::string::npos);
+  fill(3000);
+  // Leaves a gap in the rowids, by which expiry finds its rows.
+  for (std::uint64_t number = 0; number < 2000; ++number) run(store::Expire{copy_number(number).match});
+  {
+    const std::jthread writer([this](const std::stop_token& stop) {
+      for (std::uint64_t number = 3000; !stop.stop_requested(); ++number)
+        run(store::Put{copy_number(number)});
+    });
+    sqlite::Database(file, SQLITE_OPEN_READONLY)
+        .run_script(fmt::format("VACUUM INTO '{}'", (directory / "backup").string()));
+  }
+  store.reset();
+  fs::rename(directory / "backup", file);
+  reopen();
+  EXPECT_EQ(held(copy_number(2999).match).result, copy_number(2999).result);
+  now_s += 100;
+  tidy(60);
+  for (std::uint64_t number = 0; number < 3000; ++number)
+    ASSERT_TRUE(held(copy_number(number).match).expired());
   EXPECT_FALSE(damaged);
 }
 
@@ -329,7 +479,8 @@ TEST_F(SqliteStore, OnlySoManyWrecksAreKeptAndTheNewestAlways) {
   fs::resize_file(file, too_large);
   EXPECT_EQ(set_aside(file), wreck(kWrecksMax + 3));
   EXPECT_THAT(std::vector<fs::path>(fs::directory_iterator(directory), {}),
-              testing::UnorderedElementsAre(wreck(kWrecksMax + 3), directory / "results-corrupt-1.db.mine"));
+              testing::UnorderedElementsAre(wreck(kWrecksMax + 3), directory / "results-corrupt-1.db.mine",
+                                            directory / "results.reserve"));
 }
 
 TEST_F(SqliteStore, AStatementThatFailsInASoundFileLeavesItInPlace) {
@@ -433,8 +584,8 @@ TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
   EXPECT_THAT(std::get<std::string>(open_sqlite_store(file / "inside")),
               HasSubstr("cannot keep results there"));
   store.reset();
-  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 3");
-  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 3"));
+  sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 4");
+  EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 4"));
 }
 
 }  // namespace

@@ -1,0 +1,42 @@
+#include "store/reserve.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+namespace tw {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// For a checkpoint of a full write-ahead log, and the transaction after it.
+constexpr std::uintmax_t kBytesMax = 16U << 20;
+constexpr std::uintmax_t kShareOfSmallDisk = 8;
+
+bool allocate(const fs::path& file, std::int64_t bytes) {
+  const int descriptor = ::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) return false;
+  const bool allocated = ::posix_fallocate(descriptor, 0, bytes) == 0;
+  ::close(descriptor);
+  return allocated;
+}
+
+}  // namespace
+
+fs::space_info measure_disk(const fs::path& directory) {
+  return fs::space(directory);
+}
+
+std::int64_t Reserve::replenish(const fs::space_info& disk) {
+  const auto bytes = static_cast<std::int64_t>(std::min(kBytesMax, disk.capacity / kShareOfSmallDisk));
+  const auto available = static_cast<std::int64_t>(disk.available);
+  if (fs::exists(file_)) return available;
+  if (available >= 2 * bytes && !allocate(file_, bytes)) release();
+  return available - bytes;
+}
+
+void Reserve::release() {
+  std::error_code gone_already;
+  fs::remove(file_, gone_already);
+}
+
+}  // namespace tw

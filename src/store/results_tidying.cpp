@@ -1,0 +1,110 @@
+// The work on results.db that can wait: expiry, and bringing an earlier format's rows up to date.
+#include "store/results_file.h"
+#include "store/results_format.h"
+
+namespace tw {
+
+using namespace results_format;
+
+namespace {
+
+/// A few milliseconds' work, so that saving is not held up.
+constexpr std::int64_t kTidiedPerJob = 256;
+constexpr std::size_t kBlocksPerJob = 4;
+/// Repair puts results of every age into one block. This bounds how often such a block is read.
+constexpr std::int64_t kVisitsPerRetention = 100;
+
+}  // namespace
+
+store::Answer ResultsFile::perform(const store::Tidy& tidy) {
+  if (tidy.probe) database_.run("REPLACE INTO probe VALUES(0, randomblob(8))");
+  // Nothing is emptied before its ending is logged.
+  if (log_older_results()) return store::Tidied{true};
+  if (now_s_ == store::kUndated) return store::Tidied{};
+
+  const std::int64_t horizon_s = store::horizon_of(now_s_, tidy.retention_s);
+  note_blocks();
+  std::vector<std::int64_t> blocks;
+  for (sqlite::Rows rows =
+           database_.query("SELECT number FROM blocks WHERE oldest <= ? ORDER BY oldest LIMIT ?", horizon_s,
+                           std::int64_t{kBlocksPerJob});
+       rows.next();) {
+    blocks.push_back(rows.integer(0));
+  }
+  bool more = blocks.size() == kBlocksPerJob;
+  std::int64_t changed = 0;
+  for (const std::int64_t block : blocks) {
+    more |= changed >= kTidiedPerJob;
+    if (changed < kTidiedPerJob) changed += tidy_block(block, tidy.retention_s);
+  }
+  if (tidy.retention_s != 0)
+    more |= endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS), kTidiedPerJob);
+  return store::Tidied{more};
+}
+
+/// Returns whether there may be more to do.
+bool ResultsFile::log_older_results() {
+  std::int64_t count = 0;
+  std::int64_t last = 0;
+  for (sqlite::Rows rows = database_.query(
+           "SELECT id, settled, checksum, result, stored_at, results.rowid FROM unlogged CROSS JOIN results "
+           "WHERE results.rowid > after AND results.rowid <= last LIMIT ?",
+           kTidiedPerJob);
+       rows.next(); ++count) {
+    last = rows.integer(kRowidColumn);
+    const std::optional<store::Copy> copy = copy_in(rows);
+    if (const auto ending = copy ? ending_of(copy->result) : std::nullopt) endings_.add(*ending, now_s_);
+  }
+  if (count > 0) database_.run("UPDATE unlogged SET after = ?", last);
+  if (count > 0 && count < kTidiedPerJob) database_.run("DELETE FROM unlogged");
+  return count == kTidiedPerJob;
+}
+
+/// Dates the rows that have no date, and empties those that are due. Returns how many it changed.
+std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention_s) {
+  const std::int64_t horizon_s = store::horizon_of(now_s_, retention_s);
+  std::vector<MatchId> due;
+  std::vector<store::Copy> to_rewrite;
+  std::optional<std::int64_t> oldest;
+  for (sqlite::Rows rows = database_.query("SELECT id, settled, checksum, result, stored_at FROM results "
+                                           "WHERE rowid BETWEEN ? AND ? AND length(result) > 0",
+                                           block * kRowsPerBlock, (block + 1) * kRowsPerBlock - 1);
+       rows.next();) {
+    std::optional<store::Copy> copy = copy_in(rows);
+    if (!copy) continue;  // The scrub will find it.
+    if (copy->is_due(horizon_s)) {
+      due.push_back(copy->match);
+      continue;
+    }
+    if (copy->stored_at_s == store::kUndated) copy->stored_at_s = now_s_;
+    oldest = std::min(copy->stored_at_s, oldest.value_or(copy->stored_at_s));
+    if (checksum_of(*copy) != rows.integer(kChecksumColumn)) to_rewrite.push_back(*std::move(copy));
+  }
+  for (const MatchId& match : due) perform(store::Expire{match});
+  for (const store::Copy& copy : to_rewrite) rewrite(copy);
+  if (oldest) {
+    database_.run("UPDATE blocks SET oldest = ? WHERE number = ?",
+                  std::max(*oldest, horizon_s + 1 + retention_s / kVisitsPerRetention), block);
+  } else {
+    database_.run("DELETE FROM blocks WHERE number = ?", block);
+  }
+  return std::ssize(due) + std::ssize(to_rewrite);
+}
+
+store::Answer ResultsFile::perform(const store::Expire& expire) {
+  if (const std::optional<store::Copy> copy = read(expire.match); !copy || copy->expired())
+    return store::Done{};
+  // An UPDATE would leave the pages in place, nearly empty. A DELETE gives them back.
+  database_.run("DELETE FROM results WHERE id = ?", ByteView(expire.match.bytes));
+  insert({expire.match, {}, true}, store::kUndated);
+  return store::Done{};
+}
+
+void ResultsFile::note_blocks() {
+  for (const auto& [block, oldest] : std::exchange(blocks_written_, {})) {
+    database_.run("INSERT INTO blocks VALUES(?1, ?2) ON CONFLICT DO UPDATE SET oldest = ?2 WHERE oldest > ?2",
+                  block, oldest);
+  }
+}
+
+}  // namespace tw

@@ -1,0 +1,37 @@
+#include "tests/cli/program.h"
+
+namespace tw::cli {
+namespace {
+
+TEST_F(Program, AMeshFileThatLeavesOutEveryHomeOfSomeResultsIsRefused) {
+  for (RelayEntry& relay : file_.relays) relay.site = "paris";
+  file_.sites = {"paris"};
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  start_relays();
+  MeshFile smaller = file_;
+  smaller.relays.pop_back();
+  write_mesh_file(smaller, path_, IfExists::kReplace);
+  EXPECT_THAT(reload("paris-1"), HasSubstr("every relay that holds some results (frankfurt-1)"));
+
+  relays_.erase("london-1");
+  const Outcome restarted = run({"relay", "--name", "london-1"});
+  EXPECT_EQ(restarted.ending, kFailure);
+  EXPECT_THAT(restarted.output, HasSubstr("frankfurt-1"));
+
+  fs::remove(file_.find("paris-1")->data / "layout");
+  EXPECT_EQ(reload("paris-1"), "");
+}
+
+TEST_F(Program, AMeshFileThatEveryoneCanReadIsNamed) {
+  EXPECT_EQ(run({"mesh", "check", "--offline"}).ending, kSuccess);
+  fs::permissions(path_, fs::perms::others_read, fs::perm_options::add);
+  const Outcome checked = run({"mesh", "check", "--offline"});
+  EXPECT_EQ(checked.ending, kFailure);
+  EXPECT_THAT(checked.output, HasSubstr("chmod o-rw"));
+  start_relays();
+  EXPECT_TRUE(eventually(
+      [&] { return contents(folder_ / "paris-1").find("mesh_file_exposed") != std::string::npos; }));
+}
+
+}  // namespace
+}  // namespace tw::cli
