@@ -7,36 +7,62 @@ namespace tw::sim {
 Node Network::attach(Host& host, const std::vector<lab::Link>& links) {
   const auto node = static_cast<Node>(hosts_.size());
   hosts_.push_back(&host);
+  lines_.emplace_back();
   for (std::size_t relay = 0; relay < links.size(); ++relay) {
-    paths_.emplace(std::pair<Node, Node>(node, relay), Path{shaper_for(links[relay])});
-    paths_.emplace(std::pair<Node, Node>(relay, node), Path{shaper_for(links[relay])});
+    paths_.emplace(std::pair<Node, Node>(node, relay), Path{shaper_for(links[relay], lab::Direction::kUp)});
+    paths_.emplace(std::pair<Node, Node>(relay, node), Path{shaper_for(links[relay], lab::Direction::kDown)});
   }
   paths_.emplace(std::pair(node, node), Path{shaper_for({})});
   return node;
 }
 
-lab::Shaper Network::shaper_for(const lab::Link& link) {
-  return {links_.emplace_back(link), dice_.next(), timeline_.now()};
+lab::Shaper Network::shaper_for(const lab::Link& link, lab::Direction direction) {
+  return {links_.emplace_back(link), dice_.next(), timeline_.now(), {}, direction};
 }
 
 void Network::send(Datagram datagram) {
   const auto now = static_cast<std::uint64_t>(timeline_.now().time_since_epoch().count());
   fingerprint_ = XXH3_64bits_withSeed(datagram.bytes.data(), datagram.bytes.size(), fingerprint_ ^ now);
   on_send(datagram);
+  const std::size_t size = datagram.bytes.size();
+  Line& line = lines_[node_of(datagram.from)];
+  line.bytes_sent += size + lab::kPacketHeaderBytes;
+  const std::optional<Instant> left = line.pass(line.outward_empty_at, timeline_.now(), size);
   Path& way = path(node_of(datagram.from), node_of(datagram.to));
-  if (way.cuts > 0) return;
-  const lab::Passage passage = way.usual.pass(timeline_.now());
+  if (!left || way.cuts > 0) return;
+  const lab::Passage passage = way.usual.pass(*left, size);
   if (passage.copies == 1 && !way.degraded) return deliver(passage.times[0], std::move(datagram));
   for (const Instant when : passage) {
-    for (const Instant later : way.degraded ? way.degraded->pass(when) : lab::Passage{{when}, 1}) {
+    for (const Instant later : way.degraded ? way.degraded->pass(when, size) : lab::Passage{{when}, 1}) {
       deliver(later, datagram);
     }
   }
 }
 
 void Network::deliver(Instant when, Datagram datagram) {
-  Host* host = hosts_[node_of(datagram.to)];
-  timeline_.at(when, [host, carried = std::move(datagram)]() mutable { host->arrive(std::move(carried)); });
+  timeline_.at(when, [this, carried = std::move(datagram)]() mutable {
+    Host* const host = hosts_[node_of(carried.to)];
+    Line& line = lines_[node_of(carried.to)];
+    const std::optional<Instant> through =
+        line.pass(line.inward_empty_at, timeline_.now(), carried.bytes.size());
+    if (through == timeline_.now()) return host->arrive(std::move(carried));
+    if (through)
+      timeline_.at(*through,
+                   [host, queued = std::move(carried)]() mutable { host->arrive(std::move(queued)); });
+  });
+}
+
+std::optional<Instant> Network::Line::pass(Instant& empty_at, Instant now, std::size_t bytes) const {
+  const lab::Bottleneck& bottleneck = throttles > 0 ? narrowed : usual;
+  if (!bottleneck.limits()) return now;
+  const std::optional<Instant> through = bottleneck.pass(empty_at, now, bytes);
+  empty_at = through.value_or(empty_at);
+  return through;
+}
+
+void Network::throttle(Node relay, const lab::Bottleneck& line, bool on) {
+  lines_[relay].throttles += on ? 1 : -1;
+  if (on) lines_[relay].narrowed = line;
 }
 
 void Network::degrade(Node from, Node to, const lab::Link& link, bool on) {
@@ -48,7 +74,8 @@ void Network::degrade(Node from, Node to, const lab::Link& link, bool on) {
 
 bool Network::is_clear(Node a, Node b) const {
   const auto untouched = [](const Path& way) { return way.cuts == 0 && !way.degraded; };
-  return untouched(paths_.at({a, b})) && untouched(paths_.at({b, a}));
+  return lines_[a].throttles + lines_[b].throttles == 0 && untouched(paths_.at({a, b})) &&
+         untouched(paths_.at({b, a}));
 }
 
 }  // namespace tw::sim

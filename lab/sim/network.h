@@ -48,6 +48,14 @@ class Network {
   void cut(Node from, Node to, bool on) { path(from, to).cuts += on ? 1 : -1; }
   void degrade(Node from, Node to, const lab::Link& link, bool on);
 
+  /// A relay's own line, which all its paths share. It has the same rate each way.
+  void set_line(Node relay, const lab::Bottleneck& line) { lines_[relay].usual = line; }
+  /// For a while it has this one instead. Throttles nest too.
+  void throttle(Node relay, const lab::Bottleneck& line, bool on);
+
+  /// Bytes that a node has offered to its line, with IP and UDP headers.
+  [[nodiscard]] std::uint64_t bytes_sent(Node node) const { return lines_[node].bytes_sent; }
+
   /// No fault affects either direction.
   [[nodiscard]] bool is_clear(Node a, Node b) const;
   [[nodiscard]] std::size_t node_count() const { return hosts_.size(); }
@@ -67,13 +75,26 @@ class Network {
     int cuts = 0;
   };
 
+  struct Line {
+    lab::Bottleneck usual;
+    lab::Bottleneck narrowed;
+    int throttles = 0;
+    Instant outward_empty_at = kLongAgo;
+    Instant inward_empty_at = kLongAgo;
+    std::uint64_t bytes_sent = 0;
+
+    /// When the datagram is through, unless it is dropped.
+    std::optional<Instant> pass(Instant& empty_at, Instant now, std::size_t bytes) const;
+  };
+
   Path& path(Node from, Node to) { return paths_.at({from, to}); }
-  lab::Shaper shaper_for(const lab::Link& link);
+  lab::Shaper shaper_for(const lab::Link& link, lab::Direction direction = lab::Direction::kAcross);
   void deliver(Instant when, Datagram datagram);
 
   Timeline& timeline_;
   lab::Dice dice_;
   std::vector<Host*> hosts_;
+  std::deque<Line> lines_;
   std::deque<lab::Link> links_;
   std::map<std::pair<Node, Node>, Path> paths_;
   std::uint64_t fingerprint_ = 0;

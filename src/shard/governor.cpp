@@ -1,5 +1,7 @@
 #include "shard/governor.h"
 
+#include <cmath>
+
 #include "shard/census.h"
 
 namespace tw {
@@ -9,11 +11,13 @@ namespace {
 constexpr double kBusyMax = 0.9;
 /// The same while no frame is late. Slowing a match makes most of its frames so.
 constexpr double kBusyMaxIfPunctual = 0.98;
-/// As shares of that, or of the egress budget.
-constexpr double kOnePathFrom = 0.9;
-constexpr double kRelievedAt = 0.9;
-/// As a share of what the mean match would save.
-constexpr double kSavingWorthHaving = 0.25;
+/// Above this it withdraws second paths, and once it slows matches it slows them down to this.
+constexpr double kBusyRelieved = 0.81;
+
+/// Beyond this a stride saves little time, since every tick is still stepped. It goes on saving bytes.
+constexpr double kStrideMaxForTime = 3;
+constexpr double kFramesPerSecondMin = 10;
+constexpr double kStrideMax = 7;  ///< That a frame can state.
 
 /// A shard that is never less behind than this is not saved by slowing its matches.
 constexpr Duration kBehindMax = 20ms;
@@ -32,33 +36,6 @@ double seconds(Duration duration) {
 
 }  // namespace
 
-double Governor::unslowed(double pressure, const auto& share) const {
-  for (const Authority* const match : led_) pressure += share(*match, 1) - share(*match, match->pace.stride);
-  return pressure;
-}
-
-void Governor::set_strides(double pressure, double tolerated, const auto& share) {
-  // Chosen afresh each time, so that no match stays slow because of who was costliest earlier.
-  for (Authority* const match : led_) match->pace.stride = 1;
-  if (pressure <= tolerated) return;
-
-  // Those with the most to give give it all, before any other gives anything.
-  const auto saving = [&](const Authority* match) {
-    return share(*match, 1) - share(*match, Pace::kStrideMax);
-  };
-  std::ranges::stable_sort(led_, std::ranges::greater{}, saving);
-  double total = 0;
-  for (const Authority* const match : led_) total += saving(match);
-  for (Authority* const match : led_) {
-    // A calm match among storms would pay for their rewinds and relieve next to nothing.
-    if (saving(match) * static_cast<double>(led_.size()) < total * kSavingWorthHaving) return;
-    for (std::uint8_t& stride = match->pace.stride; pressure > kRelievedAt && stride < Pace::kStrideMax;
-         ++stride) {
-      pressure -= share(*match, stride) - share(*match, static_cast<std::uint8_t>(stride + 1));
-    }
-  }
-}
-
 void Governor::thin_inputs(Duration period) {
   const bool swamped = least_behind_ > kBehindMax && seconds(reading_) > kReadingHeavy * seconds(period);
   const double change = swamped                          ? inputs_kept_ * (kThinningFactor - 1)
@@ -71,33 +48,39 @@ void Governor::thin_inputs(Duration period) {
 }
 
 void Governor::account(const Turn& turn, Instant now) {
-  context_.egress.budgets.refill(now);
   slept_ += turn.slept;
   reading_ += turn.reading;
   least_behind_ = std::min(least_behind_, turn.behind);
-  const Duration period = now - period_start_;
-  if (period < report::kLoadPeriod) return;
-  thin_inputs(period);
+  const bool link_reviewed = link_.run(frames_, now);
+  if (now - period_start_ >= report::kLoadPeriod) return review(now);
+  if (link_reviewed && (frames_.now < frames_.unthinned || link_.excess(frames_) > 0)) {
+    take_stock();
+    give_up_what_does_not_fit();
+  }
+}
 
+void Governor::review(Instant now) {
+  const Duration period = now - std::exchange(period_start_, now);
+  thin_inputs(period);
   ShardCounters& counters = context_.counters;
   counters.player_datagrams_out = context_.egress.links.datagrams_sent();
   counters.player_bytes_out = context_.egress.links.bytes_sent();
   counters.trunk_bytes_out = context_.egress.trunks.bytes_sent();
-  const double egress = static_cast<double>(counters.player_bytes_out - bytes_before_) / seconds(period);
-  const double busy = std::clamp(1 - seconds(slept_) / seconds(period), 0.0, 1.0);
-  period_start_ = now;
-  slept_ = {};
-  bytes_before_ = counters.player_bytes_out;
 
-  report::Load load{.counters = counters};
+  report::Load load{.slowed = thinning_.count(), .counters = counters};
   take_census(matches_, period, now, load);
-  take_stock(load);
-  const auto time_share = [](const Authority& match, std::uint8_t stride) {
-    return seconds(match.pace.time_per_tick(stride) * match.clock().tick_rate) / kBusyMax;
-  };
-  const auto egress_share = [&](const Authority& match, std::uint8_t stride) {
-    return match.pace.bytes_per_tick(stride) * static_cast<double>(match.clock().tick_rate) / egress_budget_;
-  };
+  take_stock();
+  weigh_time(std::clamp(1 - seconds(std::exchange(slept_, {})) / seconds(period), 0.0, 1.0), period);
+  ++round_;
+  give_up_what_does_not_fit();
+
+  load.busy = busy_;
+  link_.describe(frames_, load);
+  load.busy = std::clamp(load.link_share * kBusyMax, busy_, 1.0);  // So that admission heeds the link too.
+  context_.host.report(std::move(load));
+}
+
+void Governor::weigh_time(double busy, Duration period) {
   // A period in which the thread was stopped says nothing about its load. Two long ones in a row are its
   // load.
   const bool is_long = period >= 3 * report::kLoadPeriod;
@@ -105,43 +88,50 @@ void Governor::account(const Turn& turn, Instant now) {
     busy_ += (busy - busy_) / 2;
     // It is the demand that is smoothed. The load falls when strides lengthen, and a figure that lagged
     // behind that would have them lengthened again.
-    time_demand_ += (unslowed(busy / kBusyMax, time_share) - time_demand_) / 2;
+    for (std::size_t match = 0; match < led_.size(); ++match)
+      busy += time_claims_[match].cost * (1 - 1.0 / led_[match]->pace.stride);
+    time_demand_ += (busy - time_demand_) / 2;
   }
-  const double egress_pressure = egress_budget_ > 0 ? egress / egress_budget_ : 0;
-  double egress_demand = 0;
-  if (egress_budget_ > 0) {
-    for (const Authority* const match : led_) egress_demand += egress_share(*match, 1);
-    // Now and then a period holds one frame more of a slowed match, which is no reason to slow another.
-    egress_beyond_ += (unslowed(egress_pressure, egress_share) - egress_demand - egress_beyond_) / 8;
-    egress_demand += egress_beyond_;
-  }
-  context_.one_path = std::max(busy_ / kBusyMax, egress_pressure) > kOnePathFrom;
-  load.busy = std::clamp(egress_pressure * kBusyMax, busy_, 1.0);  // So that admission heeds the budget too.
-  load.link_share = egress_demand;
-  load.link_limit_bytes_per_s = static_cast<std::uint64_t>(egress_budget_);
-  const bool punctual = std::exchange(late_before_, counters.late_ticks) == counters.late_ticks;
-  const double time_tolerated = punctual && load.slowed == 0 ? kBusyMaxIfPunctual / kBusyMax : 1;
-  const double egress_tolerated = load.slowed > 0 ? kRelievedAt : 1;
-  if (egress_demand / egress_tolerated > time_demand_ / time_tolerated) {
-    set_strides(egress_demand, egress_tolerated, egress_share);
-  } else {
-    set_strides(time_demand_, time_tolerated, time_share);
-  }
-  context_.host.report(std::move(load));
+  const std::uint64_t late = context_.counters.late_ticks;
+  const bool punctual = std::exchange(late_before_, late) == late;
+  const double tolerated = punctual && time_excess_ == 0 ? kBusyMaxIfPunctual : kBusyMax;
+  time_excess_ = time_demand_ > tolerated ? time_demand_ - kBusyRelieved : 0;
 }
 
-void Governor::take_stock(report::Load& load) {
+void Governor::give_up_what_does_not_fit() {
+  context_.one_path = busy_ > kBusyRelieved || link_.is_full();
+  // Chosen afresh each time, so that no match stays slow because of who was costliest earlier.
+  thinning_.reset(led_.size());
+  thinning_.shed(time_claims_, time_excess_);
+  frames_.exhausted = !thinning_.shed(link_claims_, link_.excess(frames_));
+  thinning_.assign(round_, strides_);
+  frames_.now = 0;
+  for (std::size_t match = 0; match < led_.size(); ++match) {
+    led_[match]->pace.stride = strides_[match];
+    frames_.now += link_claims_[match].cost / strides_[match];
+  }
+}
+
+void Governor::take_stock() {
   led_.clear();
+  time_claims_.clear();
+  link_claims_.clear();
   beat_costs_ = {};
+  frames_.unthinned = 0;
   Duration total{};
   matches_.for_each_seat([&](Seat& seat) {
-    if (Authority* const match = seat.authority()) {
-      led_.push_back(match);
-      load.slowed += match->pace.stride > 1 ? 1 : 0;
-      const Duration cost = match->pace.time_per_tick(1);
-      total += cost;
-      beat_costs_[beat_in_cycle(match->next_tick())] += cost;
-    }
+    Authority* const match = seat.authority();
+    if (match == nullptr) return;
+    led_.push_back(match);
+    const Pace& pace = match->pace;
+    const auto tick_rate = static_cast<double>(match->clock().tick_rate);
+    time_claims_.push_back({seconds(pace.time_per_frame()) * tick_rate, kStrideMaxForTime});
+    link_claims_.push_back(
+        {pace.bytes_per_frame() * tick_rate,
+         std::clamp(std::floor(tick_rate / kFramesPerSecondMin), kStrideMaxForTime, kStrideMax)});
+    frames_.unthinned += link_claims_.back().cost;
+    total += pace.time_per_tick();
+    beat_costs_[beat_in_cycle(match->next_tick())] += pace.time_per_tick();
   });
   if (!led_.empty()) typical_cost_ = total / std::ssize(led_);
 }

@@ -4,20 +4,20 @@
 #include <array>
 #include <vector>
 
+#include "shard/link_governor.h"
 #include "shard/match_table.h"
+#include "shard/thinning.h"
 
 namespace tw {
 
-/// Second paths go first, then the frame rate of the costliest matches. The control plane, told the
+/// One order of sacrifice serves time and the link alike (base/traffic.h). Second paths go first, and
+/// spectators and snapshots get what is left. Then frames are thinned evenly. The control plane, told the
 /// load, refuses new matches and moves running ones. If reading alone is too much, players' datagrams are
 /// thinned: each repeats the inputs of those before it.
 class Governor {
  public:
   Governor(ShardContext& context, MatchTable& matches, std::uint64_t egress_bytes_per_s, Instant now)
-      : context_(context),
-        matches_(matches),
-        egress_budget_(static_cast<double>(egress_bytes_per_s)),
-        period_start_(now) {}
+      : context_(context), matches_(matches), link_(context, egress_bytes_per_s, now), period_start_(now) {}
 
   /// How one turn of the shard went.
   struct Turn {
@@ -28,7 +28,7 @@ class Governor {
   /// Reviews the load and reports it, once each report::kLoadPeriod.
   void account(const Turn& turn, Instant now);
 
-  void probe_link(const order::ProbeLink& /*order*/) {}
+  void probe_link(const order::ProbeLink& order) { link_.probe(order.extra_bytes_per_s); }
 
   /// A clock for a new match. Light loads share few beats, which makes for fuller trunk datagrams, and
   /// heavy ones spread over all.
@@ -36,30 +36,33 @@ class Governor {
 
  private:
   void thin_inputs(Duration period);
-  void take_stock(report::Load& load);
-  /// `pressure` is the load as a share of what the shard may carry; `share` gives one match's part of it at a
-  /// stride. Nothing is slowed at a pressure that is `tolerated`.
-  void set_strides(double pressure, double tolerated, const auto& share);
-  /// What the pressure would be if no match were slowed.
-  [[nodiscard]] double unslowed(double pressure, const auto& share) const;
+  void review(Instant now);
+  void take_stock();
+  void weigh_time(double busy, Duration period);
+  void give_up_what_does_not_fit();
 
   ShardContext& context_;
   MatchTable& matches_;
-  double egress_budget_;
+  LinkGovernor link_;
+  LinkGovernor::Frames frames_;
   bool last_period_was_long_ = false;
   Instant period_start_;
   Duration slept_{};
   Duration reading_{};
   Duration least_behind_{};
   double inputs_kept_ = 1;
-  std::uint64_t bytes_before_ = 0;
   std::uint64_t late_before_ = 0;
   double busy_ = 0;
-  double egress_beyond_ = 0;  ///< The share of the budget that its matches' paces do not account for.
-  double time_demand_ = 0;
-  std::vector<Authority*> led_;
+  double time_demand_ = 0;  ///< How busy it would be if no match were slowed.
+  double time_excess_ = 0;
+  std::uint32_t round_ = 0;
+  Thinning thinning_;
+  std::vector<Authority*> led_;  ///< Good until the turn ends. The next three are in the same order.
+  std::vector<Thinning::Claim> time_claims_;
+  std::vector<Thinning::Claim> link_claims_;
+  std::vector<std::uint8_t> strides_;
   std::array<Duration, kBeatsPerCycle> beat_costs_{};
-  Duration typical_cost_ = Pace{}.time_per_tick(1);
+  Duration typical_cost_ = Pace{}.time_per_tick();
 };
 
 }  // namespace tw

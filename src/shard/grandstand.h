@@ -34,12 +34,16 @@ class Grandstand final : spectate::Venue {
   /// Works until `deadline` at the latest. Its time is not load: the shard can have it back at any moment.
   spectate::Gallery::Worked run(Instant deadline, Duration slept) {
     if (gallery.idle()) return {};
-    return gallery.run({deadline, slept, context_.egress.links.bytes_sent()});
+    return gallery.run({deadline, slept, context_.egress.links.bytes_sent(),
+                        context_.egress.budgets.for_spectators() * kPayloadShare});
   }
 
   spectate::Gallery gallery;
 
  private:
+  /// Of a typical scene's packet.
+  static constexpr double kPayloadShare = 0.8;
+
   Instant now() override { return context_.host.now(); }
   void flush() override { context_.host.flush(); }
   void send(RelayId to, const MatchId& match, ByteView letter) override {

@@ -11,8 +11,6 @@ namespace tw {
 
 class Pace {
  public:
-  static constexpr std::uint8_t kStrideMax = 3;
-
   std::uint8_t stride = 1;  ///< A frame is made every so many ticks.
 
   void made_frame(std::int64_t steps, std::int64_t replayed) {
@@ -35,11 +33,12 @@ class Pace {
   [[nodiscard]] bool stormy() const { return replayed_ticks_ > 2; }
 
   /// A longer stride spreads the frame and the replay over more ticks. Each tick is still stepped once.
-  [[nodiscard]] Duration time_per_tick(std::uint8_t at_stride) const {
-    const auto replay = std::chrono::duration_cast<Duration>(step_cost_ * replayed_ticks_);
-    return step_cost_ + (kOwnFrameCost + kKernelFrameCost + replay) / at_stride;
+  [[nodiscard]] Duration time_per_frame() const {
+    return kOwnFrameCost + kKernelFrameCost +
+           std::chrono::duration_cast<Duration>(step_cost_ * replayed_ticks_);
   }
-  [[nodiscard]] double bytes_per_tick(std::uint8_t at_stride) const { return frame_bytes_ / at_stride; }
+  [[nodiscard]] Duration time_per_tick() const { return step_cost_ + time_per_frame(); }
+  [[nodiscard]] double bytes_per_frame() const { return frame_bytes_; }
 
  private:
   /// Typical for ten players. They only have to rank matches: the shard's load is measured.

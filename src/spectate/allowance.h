@@ -1,4 +1,4 @@
-// What a shard's players leave for spectators, of its time and of its egress budget.
+// What a shard's players leave for spectators, of its time and of its link.
 #pragma once
 
 #include <algorithm>
@@ -19,8 +19,9 @@ class Allowance {
   /// A budget of 0 is none.
   explicit Allowance(std::uint64_t egress_bytes_per_s) : budget_(static_cast<double>(egress_bytes_per_s)) {}
 
-  /// Once a turn. After a long break nothing is known of the time between, and the shares stay as they were.
-  void refill(Duration slept, std::uint64_t player_bytes, Instant now) {
+  /// Once a turn. `link_room` is the bytes a second that the relay's link has left.
+  /// After a long break nothing is known of the time between, and the shares stay as they were.
+  void refill(Duration slept, std::uint64_t player_bytes, double link_room, Instant now) {
     const Duration elapsed = now - refilled_;
     const bool unbroken = elapsed < kBreak;
     refilled_ = now;
@@ -36,7 +37,8 @@ class Allowance {
       free_ = {};
     }
     seconds_left_ = std::min(seconds_left_ + time_share_ * seconds(elapsed), time_share_ * seconds(kBurst));
-    bytes_left_ = std::min(bytes_left_ + byte_rate_ * seconds(elapsed), byte_rate_ * seconds(kBurst));
+    const double byte_rate = budget_ > 0 ? std::min(byte_rate_, link_room) : link_room;
+    bytes_left_ = std::min(bytes_left_ + byte_rate * seconds(elapsed), byte_rate * seconds(kBurst));
   }
 
   void spend(Duration time) {
@@ -46,7 +48,7 @@ class Allowance {
   void spend(std::size_t bytes) { bytes_left_ -= static_cast<double>(bytes); }
 
   [[nodiscard]] bool has_time() const { return seconds_left_ > 0; }
-  [[nodiscard]] bool has_bytes() const { return budget_ == 0 || bytes_left_ > 0; }
+  [[nodiscard]] bool has_bytes() const { return bytes_left_ > 0; }
 
  private:
   static constexpr Duration kPeriod = 100ms;

@@ -55,7 +55,7 @@ Instant Gallery::steady(Instant reading) {
 
 Gallery::Worked Gallery::run(const Turn& turn) {
   const Instant start = venue_.now();
-  allowance_.refill(turn.slept, turn.player_bytes, start);
+  allowance_.refill(turn.slept, turn.player_bytes, turn.link_room, start);
   if (steady(start) - reviewed_ >= kReviewPeriod) review(steady_);
 
   const Instant deadline = std::min(turn.deadline, start + kSliceMax);

@@ -37,6 +37,7 @@ class Gallery {
     Instant deadline;                ///< When players next need the thread.
     Duration slept;                  ///< Since the last turn.
     std::uint64_t player_bytes = 0;  ///< Sent since the shard started.
+    double link_room = 0;            ///< Bytes a second that the relay's link has left for spectators.
   };
   struct Worked {
     Duration time{};

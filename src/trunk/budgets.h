@@ -18,10 +18,19 @@ class Budgets {
   static constexpr double kSpareShare = 0.2;
   static constexpr double kSpareMin = 64'000;
 
-  void set_rates(double bulk, double spare) {
-    bulk_.rate = bulk;
-    spare_.rate = spare;
+  static constexpr double kUnlimited = 1e12;
+
+  struct Rates {
+    double bulk = 0;
+    double spectators = 0;  ///< Their scenes cross no trunk, so they keep their own account.
+    double spare = 0;
+  };
+  void set_rates(const Rates& rates) {
+    bulk_.rate = rates.bulk;
+    spectators_ = rates.spectators;
+    spare_.rate = rates.spare;
   }
+  [[nodiscard]] double for_spectators() const { return spectators_; }
 
   void refill(Instant now) {
     const Duration elapsed = std::min<Duration>(now - refilled_, 1s);
@@ -65,6 +74,7 @@ class Budgets {
 
   Account bulk_{kBulkMax, kSavedBytesMin};
   Account spare_{kSpareMin, kSavedBytesMin};
+  double spectators_ = kUnlimited;
   Instant refilled_ = kLongAgo;
   std::uint64_t spent_ = 0;
 };

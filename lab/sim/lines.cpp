@@ -1,0 +1,120 @@
+#include "lab/sim/lines.h"
+
+#include <numeric>
+
+#include "lab/sim/fixture.h"
+
+namespace tw::sim {
+namespace {
+
+/// A slower line takes so long over one full datagram that no relay has one.
+constexpr double kRelayBitsPerSecondMin = 2e6;
+
+constexpr Duration kRecoveryMax = 8s;
+constexpr Duration kWindow = 500ms;
+/// Both allow for chance in so short a window.
+constexpr double kFramesRegained = 0.75;
+constexpr double kTrafficRegained = 1.5;
+
+double between(lab::Dice& dice, double least, double most) {
+  return least * std::pow(most / least, dice.unit());
+}
+
+std::vector<const Player*> players_of(const World& world) {
+  std::vector<const Player*> players;
+  for (const auto& fixture : world.fixtures) {
+    for (const auto& player : fixture->players) players.push_back(player.get());
+  }
+  return players;
+}
+
+/// What is not back to how it was, if anything.
+std::optional<std::string> shortfall(const World& world, const Service& before, const Service& now) {
+  std::size_t index = 0;
+  for (const auto& fixture : world.fixtures) {
+    // A match that is over or lost has its players and its homes asking after it.
+    if (!fixture->watchdog().expects_play()) return std::nullopt;
+    for (const auto& player : fixture->players) {
+      const double had = before.frames_per_s[index];
+      const double has = now.frames_per_s[index++];
+      if (player->is_playing() && has < kFramesRegained * had)
+        return fmt::format("player node {} gets {:.0f} frames a second, and had {:.0f}", player->node(), has,
+                           had);
+    }
+  }
+  if (now.all_bytes_per_s() <= kTrafficRegained * before.all_bytes_per_s()) return std::nullopt;
+  return fmt::format("{:.0f} bytes a second are sent, where {:.0f} were", now.all_bytes_per_s(),
+                     before.all_bytes_per_s());
+}
+
+}  // namespace
+
+void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan) {
+  // Whole views and a window of the longest inputs, on every tick.
+  const double kbit_s_each_byte = 8e-3 * layout.rules.tick_rate;
+  for (Entrant& entrant : plan.entrants) {
+    if (!dice.chance(0.3)) continue;
+    entrant.access.down_kbit_s = between(dice, 1, 8) * kbit_s_each_byte * (sizeof(Witness) + 200);
+    entrant.access.up_kbit_s =
+        between(dice, 1, 8) * kbit_s_each_byte * (12.0 * entrant.habits.input_bytes_max + 300);
+    entrant.access.buffer_kb = between(dice, 8, 128);
+    entrant.access.mtu = dice.chance(0.5) ? 1280 : 0;
+  }
+}
+
+Service Service::during(World& world, Duration span) {
+  const auto totals = [&] {
+    Service all;
+    for (std::size_t node = 0; node < world.network.node_count(); ++node)
+      all.bytes_per_s.push_back(static_cast<double>(world.network.bytes_sent(static_cast<Node>(node))));
+    for (const Player* player : players_of(world)) all.frames_per_s.push_back(player->experience().frames);
+    return all;
+  };
+  const Service first = totals();
+  world.run_for(span);
+  Service service = totals();
+  const auto rate = [&](double last, double before) {
+    return (last - before) / std::chrono::duration<double>(span).count();
+  };
+  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s})
+    std::ranges::transform(service.*field, first.*field, (service.*field).begin(), rate);
+  return service;
+}
+
+double Service::busiest_relay(const World& world) const {
+  return std::ranges::max(std::span(bytes_per_s).first(world.machines.size()));
+}
+
+double Service::all_bytes_per_s() const {
+  return std::reduce(bytes_per_s.begin(), bytes_per_s.end());
+}
+
+void draw_relay_lines(World& world, const Service& usual) {
+  const double needed = 8 * usual.busiest_relay(world) * static_cast<double>(world.fixtures.size());
+  for (const auto& machine : world.machines) {
+    const lab::Bottleneck line{std::max(needed * between(world.dice, 1.5, 20), kRelayBitsPerSecondMin),
+                               world.dice.between(20ms, 300ms)};
+    world.network.set_line(machine->node(), line);
+    world.timeline.note("{} has a line of {:.0f} kbit/s", machine->relay().name, line.bit_s / 1000);
+  }
+}
+
+void check_recovery(World& world, const Service& before) {
+  world.heal();
+  std::optional<std::string> lack;
+  for (Duration waited{}; waited < kRecoveryMax; waited += kWindow) {
+    lack = shortfall(world, before, Service::during(world, kWindow));
+    if (!lack) return;
+  }
+  world.failures.add("recovery", "{} ms after the last fault, {}", to_ms(kRecoveryMax), lack.value_or(""));
+}
+
+void fault::throttle(World& world, Node relay, const lab::Bottleneck& line, Duration span) {
+  world.network.throttle(relay, line, true);
+  world.begin_fault(fmt::format("{} has its line cut to {:.0f} kbit/s, with {} ms of buffer",
+                                world.mesh->relays[relay].name, line.bit_s / 1000, to_ms(line.buffer)),
+                    span, [&world, relay] { world.network.throttle(relay, {}, false); });
+  world.excuse_fault();
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,34 @@
+// Lines with a rate: what a run draws, the fault that narrows one, and the check that no fault leaves one
+// full.
+#pragma once
+
+#include "lab/sim/world.h"
+
+namespace tw::sim {
+
+/// Gives some players' lines a rate, a buffer and an MTU. Each can still carry the game.
+void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan);
+
+/// What each relay sent and each player got in some span.
+struct Service {
+  std::vector<double> bytes_per_s;   ///< By node.
+  std::vector<double> frames_per_s;  ///< By player, in the order of the matches.
+
+  /// Runs the world for that long.
+  static Service during(World& world, Duration span);
+  [[nodiscard]] double busiest_relay(const World& world) const;
+  [[nodiscard]] double all_bytes_per_s() const;
+};
+
+/// Gives every relay's own line a rate that leaves room over what the busiest would send with every match.
+void draw_relay_lines(World& world, const Service& usual);
+
+/// Heals the world, and fails it unless players soon get as many frames as before, for no more traffic.
+void check_recovery(World& world, const Service& before);
+
+namespace fault {
+
+void throttle(World& world, Node relay, const lab::Bottleneck& line, Duration span);
+
+}  // namespace fault
+}  // namespace tw::sim

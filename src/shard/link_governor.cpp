@@ -1,0 +1,102 @@
+#include "shard/link_governor.h"
+
+namespace tw {
+namespace {
+
+/// As shares of the link. Spare traffic stops at the first, and snapshots and spectators fill up to it. But
+/// snapshots always get the second, or a full link would leave its matches short of seats for good.
+constexpr double kFullFrom = 0.9;
+constexpr double kBulkShareMin = 0.08;
+constexpr double kBulkMin = 16'000;
+/// Leaves room for the frames' sizes to waver.
+constexpr double kBudgetUsed = 0.95;
+
+constexpr double kSmoothing = 8;
+
+}  // namespace
+
+LinkGovernor::Totals LinkGovernor::totals() const {
+  const Egress& egress = context_.egress;
+  const auto on_the_wire = [](std::uint64_t bytes, std::uint64_t datagrams) {
+    return bytes + kIpAndUdpBytes * datagrams;
+  };
+  const std::uint64_t players = on_the_wire(egress.links.bytes_sent(), egress.links.datagrams_sent());
+  const std::uint64_t trunks = on_the_wire(egress.trunks.bytes_sent(), egress.trunks.datagrams_sent());
+  const spectate::Figures& spectating = context_.counters.spectating;
+  return {.all = players + trunks + on_the_wire(spectating.bytes_out, spectating.datagrams_out),
+          .useful = players + trunks - padding_ - egress.budgets.bytes_spent(),
+          .can_wait = egress.budgets.bytes_spent(),
+          .to_players = players,
+          .to_players_payload = egress.links.bytes_sent()};
+}
+
+bool LinkGovernor::run(const Frames& frames, Instant now) {
+  context_.egress.budgets.refill(now);
+  if (const std::size_t due = limit_.padding_due(totals().all, now); due > 0) {
+    const std::uint64_t before = totals().all;
+    context_.egress.trunks.pad(due);
+    padding_ += totals().all - before;
+  }
+  if (now - reviewed_ < LinkLimit::kReviewPeriod) return false;
+
+  const double period = std::chrono::duration<double>(now - std::exchange(reviewed_, now)).count();
+  const Totals before = std::exchange(totals_, totals());
+  const auto rate_of = [&](std::uint64_t Totals::*total) {
+    return static_cast<double>(static_cast<std::int64_t>(totals_.*total - before.*total)) / period;
+  };
+  if (const double payload = rate_of(&Totals::to_players_payload); payload > 0)
+    overhead_ += (rate_of(&Totals::to_players) / payload - overhead_) / kSmoothing;
+  beside_frames_ += (rate_of(&Totals::useful) - frames.now * overhead_ - beside_frames_) / kSmoothing;
+  to_players_beside_frames_ +=
+      (rate_of(&Totals::to_players_payload) - frames.now - to_players_beside_frames_) / (4 * kSmoothing);
+  can_wait_ += (rate_of(&Totals::can_wait) - can_wait_) / kSmoothing;
+
+  limit_.review({totals_.all, demand(frames), frames.exhausted, gather_evidence(now)}, now);
+  full_ = share(frames) > kFullFrom;
+  set_budgets(std::max(frames.unthinned * overhead_ + beside_frames_, 0.0));
+  return true;
+}
+
+double LinkGovernor::demand(const Frames& frames) const {
+  const double reserved = std::min(can_wait_, kBulkShareMin * limit_.allowed());
+  return std::max(frames.unthinned * overhead_ + beside_frames_ + reserved, 0.0);
+}
+
+double LinkGovernor::share(const Frames& frames) const {
+  return std::max(limit_.limit() > 0 ? demand(frames) / limit_.limit() : 0,
+                  budget_ > 0 ? (frames.unthinned + to_players_beside_frames_) / budget_ : 0);
+}
+
+double LinkGovernor::excess(const Frames& frames) const {
+  return std::max(limit_.limit() > 0 ? (demand(frames) - limit_.allowed()) / overhead_ : 0,
+                  budget_ > 0 ? frames.unthinned + to_players_beside_frames_ - kBudgetUsed * budget_ : 0);
+}
+
+std::optional<Evidence> LinkGovernor::gather_evidence(Instant now) {
+  const std::optional<Trunks::Testimony> trunks = context_.egress.trunks.testify(now);
+  return trunks && trunks->of_several_relays ? std::optional(trunks->evidence) : std::nullopt;
+}
+
+void LinkGovernor::set_budgets(double useful) {
+  const bool known = limit_.limit() > 0;
+  const double link = known ? limit_.limit() : useful;
+  const double room = limit_.is_tight() ? 0
+                      : known           ? std::max(kFullFrom * link - useful, 0.0)
+                                        : Budgets::kUnlimited;
+  context_.egress.budgets.set_rates(
+      {.bulk = std::min(std::max({room, kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
+       .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, 0.0) : Budgets::kUnlimited,
+       .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room)});
+}
+
+void LinkGovernor::describe(const Frames& frames, report::Load& load) const {
+  load.link_share = share(frames);
+  load.link_limit_bytes_per_s =
+      load.link_share > 0 ? static_cast<std::uint64_t>(demand(frames) / load.link_share) : 0;
+  load.link_limit_found = limit_.limit() > 0;
+  load.link_queueing = limit_.queueing();
+  load.link_use_bytes_per_s = static_cast<std::uint64_t>(limit_.use());
+  load.link_proven_bytes_per_s = static_cast<std::uint64_t>(limit_.proven());
+}
+
+}  // namespace tw

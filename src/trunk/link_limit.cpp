@@ -1,0 +1,212 @@
+#include "trunk/link_limit.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "protocol/terms.h"
+
+namespace tw {
+namespace {
+
+/// The link is full when such a queue has stood for a few reviews. Players' own controllers bear more, so
+/// frames are thinned evenly before any player's are singled out.
+constexpr Duration kQueueFull = 12ms;
+constexpr Duration kQueueBegun = 5ms;
+constexpr std::size_t kReviewsToStand = 3;
+/// With a shallow buffer only loss shows. One burst stays in the evidence for four reviews.
+constexpr double kLossTolerance = 0.04;
+constexpr int kLossyReviewsToStand = 6;
+
+constexpr std::size_t kReviewsPerRate = 4;
+/// About how old a round trip is when it is reviewed, apart from its time in the queue.
+constexpr Duration kEvidenceAge = 20ms;
+constexpr Duration kDrainTime = 250ms;
+constexpr double kGainMin = 0.6;
+constexpr double kGainInLoss = 0.9;
+/// Shards' parts of a link shift, so no frame is given up for a little more than a limit that is not fresh.
+constexpr Duration kLimitFresh = 2s;
+constexpr double kGainWhenStale = 1.15;
+/// As a share of the demand: what each clear review in a row adds to the growth of the next. From two fifths
+/// of the demand it takes 0.6 s to carry all of it, and shards that share a link come to thin alike.
+constexpr double kGrowth = 0.002;
+/// The demand wavers, and frames are not thinned for that.
+constexpr double kOvershoot = 0.05;
+
+/// A full link delivers as much when it is sent less. Paths that deliver less have a delay or a loss of their
+/// own.
+constexpr Duration kSettling = 125ms;
+constexpr Duration kJitter = 10ms;
+constexpr double kFutileBelow = 0.7;
+constexpr Duration kExhaustedMax = 300ms;
+
+/// A probe rises smoothly, so that it has made only a short queue by the time that it learns of one.
+constexpr double kProbeFrom = 0.7;
+constexpr double kProbeRangeMax = 8;
+constexpr Duration kProbeDoubling = 175ms;
+constexpr Duration kProbeHeld = 100ms;
+constexpr Duration kProbeSlack = 4ms;
+constexpr std::size_t kReviewsPerProbe = 12;
+constexpr Duration kProbeAnswered = 100ms;
+/// A limit this many times the use is forgotten if a probe reaches it.
+constexpr double kAmple = 2.5;
+
+/// After a pause, what was sent and heard says nothing of the link for a while.
+constexpr Duration kPause = 100ms;
+
+double seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+}  // namespace
+
+void LinkLimit::review(const Reading& reading, Instant now) {
+  if (now - at(0).at > kPause) blind_until_ = now + 2 * kPause;
+  const bool seen = reading.evidence && now >= blind_until_;
+  const Evidence evidence = seen ? *reading.evidence : Evidence{own_delay_, own_loss_};
+  own_delay_ -= std::max(own_delay_ - evidence.queueing, Duration{}) / 8;
+  samples_[++newest_ % samples_.size()] = {now, static_cast<double>(reading.bytes_sent),
+                                           std::max(evidence.queueing - own_delay_, Duration{})};
+
+  const bool lossy = evidence.loss > own_loss_ + std::max(kLossTolerance, own_loss_ / 3);
+  lossy_reviews_ = lossy ? lossy_reviews_ + 1 : 0;
+  if (!lossy && !spell_) own_loss_ += (evidence.loss - own_loss_) / 32;
+  const double loss = lossy ? (evidence.loss - own_loss_) / (1 - own_loss_) : 0;
+  tight_ = standing_queue() > kQueueBegun || lossy_reviews_ >= kLossyReviewsToStand;
+
+  if (!probe_)
+    use_ = std::max(reading.demand, (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) /
+                                        seconds(now - at(kReviewsPerRate).at));
+
+  if (probe_ && !seen) probe_.reset();
+  if (probe_) return follow_probe(loss, now);
+  if (standing_queue() > kQueueFull || lossy_reviews_ >= kLossyReviewsToStand)
+    return back_off(reading, loss, now);
+  spell_.reset();
+  gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;
+  advance(reading.demand, loss);
+}
+
+Duration LinkLimit::standing_queue() const {
+  Duration least = at(0).queueing;
+  for (std::size_t age = 1; age < kReviewsToStand; ++age) least = std::min(least, at(age).queueing);
+  return least;
+}
+
+double LinkLimit::bytes_sent_by(Instant when) const {
+  std::size_t age = 1;
+  while (age + 1 < samples_.size() && at(age).at > when) ++age;
+  const Sample& before = at(age);
+  const Sample& after = at(age - 1);
+  const double share = std::clamp(seconds(when - before.at) / seconds(after.at - before.at), 0.0, 1.0);
+  return before.bytes_sent + share * (after.bytes_sent - before.bytes_sent);
+}
+
+/// The queue is first in, first out: all that was sent before its newest arrival has left it too.
+double LinkLimit::delivery_rate(double loss) const {
+  const auto delivered_by = [&](const Sample& sample) {
+    return bytes_sent_by(sample.at - kEvidenceAge - sample.queueing);
+  };
+  const Sample& first = at(kReviewsPerRate);
+  return std::max(delivered_by(at(0)) - delivered_by(first), 0.0) / seconds(at(0).at - first.at) * (1 - loss);
+}
+
+void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
+  const double delivered = delivery_rate(loss);
+  if (!spell_) spell_ = {limit_, queueing(), now};
+  // A link that fills at once hides its rate behind the leap in delay, so the limit falls by steps.
+  const double before = limit_ > 0 ? limit_ : reading.demand;
+  limit_ = std::max(before + (delivered - before) / 3, 1.0);
+  gain_ = std::clamp(1 - seconds(queueing() - kQueueBegun) / seconds(kDrainTime), kGainMin,
+                     loss > 0 ? kGainInLoss : 1);
+  clear_reviews_ = 0;
+  full_at_ = now;
+
+  if (!is_futile(reading, loss, now)) return;
+  own_delay_ += queueing();
+  own_loss_ += loss * (1 - own_loss_);
+  limit_ = spell_->limit_before;
+  gain_ = 1;
+  lossy_reviews_ = 0;
+  samples_[newest_ % samples_.size()].queueing = {};
+  spell_.reset();
+}
+
+bool LinkLimit::is_futile(const Reading& reading, double loss, Instant now) {
+  Spell& spell = *spell_;
+  // A delay that moves is a queue.
+  if (std::chrono::abs(queueing() - spell.queueing) > kJitter) spell = {spell.limit_before, queueing(), now};
+  if (now - spell.steady_since < kSettling) return false;
+  if (spell.delivered == 0) spell.delivered = delivery_rate(loss);
+  // Beyond what can be given up, a link that is really full both delays and loses.
+  const bool half_full = reading.exhausted && (loss == 0 || queueing() < kQueueBegun);
+  spell.exhausted_since = half_full ? std::min(spell.exhausted_since, now) : kNever;
+  return limit_ < kFutileBelow * spell.delivered || now - spell.exhausted_since >= kExhaustedMax;
+}
+
+/// Frames that are being thinned try a higher limit by themselves.
+void LinkLimit::advance(double demand, double loss) {
+  if (limit_ == 0) {
+    proven_ = std::max(proven_, demand);
+  } else if (limit_ >= demand * (gain_ > 1 ? 1 : 1 + kOvershoot)) {
+    clear_reviews_ = 0;
+  } else if (!tight_ && loss == 0) {
+    limit_ = std::min(limit_ + demand * kGrowth * ++clear_reviews_, demand * (1 + kOvershoot));
+  }
+}
+
+void LinkLimit::probe(double extra, Instant now) {
+  if (probe_ || tight_ || now < blind_until_) return;
+  const double first = std::max({use_, kProbeFrom * proven(), extra / kProbeRangeMax});
+  probe_ = {.rate = std::min(first, use_ + extra), .top = use_ + extra, .paced_at = now};
+}
+
+std::size_t LinkLimit::padding_due(std::uint64_t bytes_sent, Instant now) {
+  if (!probe_ || probe_->ended != kNever) return 0;
+  Probe& probe = *probe_;
+  const double elapsed = seconds(now - std::exchange(probe.paced_at, now));
+  probe.rate = std::min(probe.rate * std::exp2(elapsed / seconds(kProbeDoubling)), probe.top);
+  if (probe.rate == probe.top) probe.topped = std::min(probe.topped, now);
+  // What could not go in its time is not made up, since a burst would be a queue of its own.
+  const auto sent = static_cast<double>(bytes_sent);
+  const double slack = std::max(probe.rate * seconds(kProbeSlack), 2.0 * kDatagramBytesMax);
+  probe.bytes_due =
+      std::min((probe.bytes_due > 0 ? probe.bytes_due : sent) + probe.rate * elapsed, sent + slack);
+  return static_cast<std::size_t>(std::max(probe.bytes_due - sent, 0.0));
+}
+
+/// The rate at which the recent traffic would have made such a queue, and no longer one.
+double LinkLimit::rate_that_queues(Duration queue, std::size_t reviews) const {
+  double rate = 0;
+  for (std::size_t last = 0; last < reviews; ++last) {
+    for (std::size_t first = last + kReviewsToStand; first <= reviews; ++first) {
+      rate = std::max(
+          rate, (at(last).bytes_sent - at(first).bytes_sent) / seconds(at(last).at - at(first).at + queue));
+    }
+  }
+  return rate;
+}
+
+void LinkLimit::follow_probe(double loss, Instant now) {
+  Probe& probe = *probe_;
+  // Two reviews in a row, which jitter seldom spoils.
+  if (std::min(at(0).queueing, at(1).queueing) > kQueueBegun)
+    probe.worst_queueing = std::max({probe.worst_queueing, at(0).queueing, at(1).queueing});
+  probe.worst_loss = std::max(probe.worst_loss, loss);
+  if (now - probe.topped >= kProbeHeld || queueing() > kQueueBegun || loss > 0)
+    probe.ended = std::min(probe.ended, now);
+  if (now - probe.ended < kProbeAnswered) return;
+
+  const bool filled = probe.worst_queueing > Duration{} || probe.worst_loss > 0;
+  const double carried =
+      rate_that_queues(probe.worst_queueing + kQueueBegun, kReviewsPerProbe) * (1 - probe.worst_loss);
+  if (filled) {
+    limit_ = std::max(carried, use_);
+  } else {
+    proven_ = std::max(proven(), carried);
+    limit_ = limit_ == 0 || carried > kAmple * use_ ? 0 : proven_;
+  }
+  probe_.reset();
+}
+
+}  // namespace tw

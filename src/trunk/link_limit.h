@@ -1,0 +1,102 @@
+// Finds how much one shard may send before the relay's own link fills.
+//
+// A queue or a loss that all of a shard's paths have in common is on the link that they share. While there is
+// one, what gets through is the shard's part of that link's limit. A round trip crosses the link both ways,
+// so it does not matter which is full: players send less when they are sent fewer frames.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "trunk/flow.h"
+
+namespace tw {
+
+/// All rates are in bytes a second, with IP and UDP headers.
+class LinkLimit {
+ public:
+  static constexpr Duration kReviewPeriod = 25ms;
+
+  struct Reading {
+    std::uint64_t bytes_sent = 0;  ///< Of every class, since the shard started.
+    double demand = 0;             ///< What frames and the classes before them would take, unthinned.
+    bool exhausted = false;        ///< Nothing more can be given up.
+    std::optional<Evidence> evidence;
+  };
+  void review(const Reading& reading, Instant now);
+
+  /// Tries for a moment whether the link carries so much more than it does now, by filling it up with
+  /// padding.
+  void probe(double extra, Instant now);
+  /// How many bytes of padding the probe lacks just now.
+  [[nodiscard]] std::size_t padding_due(std::uint64_t bytes_sent, Instant now);
+
+  /// 0 while the link is not known to fill at any rate that matters.
+  [[nodiscard]] double limit() const { return limit_; }
+  /// The limit, less what a queue needs to drain. 0 with the limit.
+  [[nodiscard]] double allowed() const { return limit_ * gain_; }
+  /// The most that the link is known to carry.
+  [[nodiscard]] double proven() const { return limit_ > 0 ? limit_ : proven_; }
+  /// The demand, or all that is sent if that is more. Padding does not count.
+  [[nodiscard]] double use() const { return use_; }
+  [[nodiscard]] Duration queueing() const { return at(0).queueing; }
+  /// A queue has begun, so whatever can wait should.
+  [[nodiscard]] bool is_tight() const { return tight_; }
+
+ private:
+  struct Sample {
+    Instant at = kLongAgo;
+    double bytes_sent = 0;
+    Duration queueing{};
+  };
+  /// A time in which the link is full without a break.
+  struct Spell {
+    double limit_before = 0;
+    Duration queueing{};
+    Instant steady_since;  ///< The delay has stayed near `queueing`.
+    double delivered = 0;  ///< When it had done so for a while.
+    Instant exhausted_since = kNever;
+  };
+  struct Probe {
+    double rate = 0;
+    double top = 0;
+    Instant paced_at;
+    double bytes_due = 0;
+    Instant topped = kNever;
+    Instant ended = kNever;
+    Duration worst_queueing{};
+    double worst_loss = 0;
+  };
+
+  [[nodiscard]] const Sample& at(std::size_t age) const {
+    return samples_[(newest_ - age) % samples_.size()];
+  }
+  [[nodiscard]] double bytes_sent_by(Instant when) const;
+  [[nodiscard]] double delivery_rate(double loss) const;
+  [[nodiscard]] Duration standing_queue() const;
+  void back_off(const Reading& reading, double loss, Instant now);
+  [[nodiscard]] bool is_futile(const Reading& reading, double loss, Instant now);
+  void advance(double demand, double loss);
+  [[nodiscard]] double rate_that_queues(Duration queue, std::size_t reviews) const;
+  void follow_probe(double loss, Instant now);
+
+  std::array<Sample, 32> samples_{};
+  std::size_t newest_ = 0;
+  Instant blind_until_ = kLongAgo;
+  double limit_ = 0;
+  double gain_ = 1;
+  double proven_ = 0;
+  double use_ = 0;
+  Instant full_at_ = kLongAgo;
+  bool tight_ = false;
+  int lossy_reviews_ = 0;  ///< In a row, and likewise the next.
+  int clear_reviews_ = 0;
+  /// What the paths have in common however little is sent.
+  Duration own_delay_{};
+  double own_loss_ = 0;
+  std::optional<Spell> spell_;
+  std::optional<Probe> probe_;
+};
+
+}  // namespace tw

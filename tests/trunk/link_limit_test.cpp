@@ -1,0 +1,145 @@
+#include "trunk/link_limit.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace tw {
+namespace {
+
+/// A sender that keeps to what LinkLimit allows, behind a queue that drops at its tail.
+class Line {
+ public:
+  static constexpr double kDemand = 1e6;
+  static constexpr double kThinnedMax = 0.25;
+
+  void run_for(Duration span) {
+    sent_share = 0;
+    longest_queue = {};
+    const std::uint64_t before = useful_;
+    for (const Instant end = now_ + span; now_ < end; now_ += kStep) step();
+    sent_share = static_cast<double>(useful_ - before) / seconds(span) / kDemand;
+  }
+  void probe(double extra) { limit.probe(extra * kDemand, now_); }
+
+  double capacity = 100;  ///< As a share of the demand.
+  Duration buffer = 100ms;
+  Duration own_delay{};
+  double own_loss = 0;
+  LinkLimit limit;
+  /// In the last run. Padding does not count.
+  double sent_share = 0;
+  Duration longest_queue{};
+
+ private:
+  static constexpr Duration kStep = 1ms;
+  static double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+  void step() {
+    const double allowed = limit.limit() > 0 ? limit.allowed() : kDemand;
+    const auto useful =
+        static_cast<std::uint64_t>(std::clamp(allowed, kThinnedMax * kDemand, kDemand) * seconds(kStep));
+    useful_ += useful;
+    const std::uint64_t bytes = useful + limit.padding_due(sent_ + useful, now_);
+    sent_ += bytes;
+    const double load = static_cast<double>(bytes) / (capacity * kDemand);
+    const double uncut = std::max(queue_ + load - seconds(kStep), 0.0);
+    queue_ = std::min(uncut, seconds(buffer));
+    const Duration queue{static_cast<std::int64_t>(queue_ * 1e9)};
+    longest_queue = std::max(longest_queue, queue);
+    in_flight_.push_back(
+        {now_ + queue + 10ms, {queue + own_delay, 1 - (1 - (uncut - queue_) / load) * (1 - own_loss)}});
+    for (; in_flight_.front().first <= now_; in_flight_.pop_front()) {
+      heard_.push_front(in_flight_.front().second);
+      heard_.resize(100);
+    }
+    if (now_.time_since_epoch() % LinkLimit::kReviewPeriod != Duration{} || heard_.empty()) return;
+    Evidence evidence{std::min(heard_[0].queueing, heard_[20].queueing)};
+    for (const Evidence& one : heard_) evidence.loss += one.loss / 100;
+    limit.review({sent_, kDemand, allowed <= kThinnedMax * kDemand, evidence}, now_);
+  }
+
+  Instant now_{};
+  std::uint64_t sent_ = 0;
+  std::uint64_t useful_ = 0;
+  double queue_ = 0;
+  std::deque<std::pair<Instant, Evidence>> in_flight_;
+  std::deque<Evidence> heard_;
+};
+
+TEST(LinkLimit, FillsANarrowedLinkWithoutQueueingAndTakesAllOfItBack) {
+  for (const Duration buffer : {3ms, 20ms, 100ms, 1000ms}) {
+    for (const double capacity : {0.3, 0.5, 0.8, 0.95}) {
+      SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms at " << capacity);
+      Line line;
+      line.run_for(1s);
+      line.buffer = buffer;
+      line.capacity = capacity;
+      line.run_for(3s);
+      line.run_for(10s);
+      EXPECT_NEAR(line.sent_share, capacity, 0.12 * capacity);
+      EXPECT_LT(line.longest_queue, 50ms);
+      line.capacity = 1.25;
+      line.run_for(1s);
+      line.run_for(1s);
+      EXPECT_GT(line.sent_share, 0.999);
+    }
+  }
+}
+
+TEST(LinkLimit, StaysThinnedOnALinkThatEvenTheLeastOverfills) {
+  Line line;
+  line.run_for(1s);
+  line.capacity = 0.15;
+  line.run_for(1s);
+  line.run_for(10s);
+  EXPECT_LT(line.sent_share, 1.05 * Line::kThinnedMax);
+}
+
+TEST(LinkLimit, TakesDelayOrLossThatSendingLessDoesNotCureForThePathsOwn) {
+  for (const auto& [delay, loss] :
+       {std::pair{20ms, 0.0}, {200ms, 0.0}, {0ms, 0.08}, {0ms, 0.4}, {50ms, 0.2}}) {
+    SCOPED_TRACE(testing::Message() << to_ms(delay) << " ms and " << loss);
+    Line line;
+    line.run_for(1s);
+    line.own_delay = delay;
+    line.own_loss = loss;
+    line.run_for(1500ms);
+    line.run_for(10s);
+    EXPECT_GT(line.sent_share, 0.999);
+    EXPECT_EQ(line.limit.limit(), 0);
+  }
+}
+
+TEST(LinkLimit, AProbeFindsTheLimitAtTheCostOfABriefQueueAndNoFrame) {
+  for (const Duration buffer : {3ms, 100ms}) {
+    for (const double capacity : {1.2, 2.0, 3.0}) {
+      SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms at " << capacity);
+      Line line;
+      line.buffer = buffer;
+      line.capacity = capacity;
+      line.run_for(1s);
+      line.probe(3);
+      line.run_for(2s);
+      EXPECT_NEAR(line.limit.limit() / Line::kDemand, capacity, 0.12 * capacity);
+      EXPECT_LT(line.longest_queue, 30ms);
+      EXPECT_GT(line.sent_share, 0.999);
+    }
+  }
+}
+
+TEST(LinkLimit, AProbeFindsThatALimitHasBeenLifted) {
+  Line line;
+  line.capacity = 0.9;
+  line.run_for(3s);
+  line.capacity = 100;
+  line.run_for(3s);
+  ASSERT_GT(line.limit.limit(), 0);
+  line.probe(3);
+  line.run_for(1s);
+  EXPECT_EQ(line.limit.limit(), 0);
+  EXPECT_GT(line.limit.proven(), 3.5 * Line::kDemand);
+}
+
+}  // namespace
+}  // namespace tw
