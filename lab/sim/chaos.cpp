@@ -1,5 +1,6 @@
 #include "lab/sim/chaos.h"
 
+#include "lab/sim/faults.h"
 #include "lab/sim/fixture.h"
 #include "lab/sim/storm.h"
 
@@ -109,6 +110,13 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
   const Duration length = dice.between(2s, 5s);
   for (int count = dice.chance(0.1) ? 2 : 1; count > 0; --count) world.host(draw_match(dice, layout, length));
   Storm storm(world);
+  if (dice.chance(0.2)) {
+    await_play(world);
+    for (const auto& machine : world.machines) {
+      if (dice.chance(0.8)) fault::crowd(world, machine->node(), dice.between(1s, 2 * length));
+    }
+    world.run_for(dice.between({}, 1s));
+  }
   if (dice.chance(0.2)) {
     await_play(world);
     world.run_for(dice.between(500ms, 1s));

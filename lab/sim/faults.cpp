@@ -116,6 +116,14 @@ void strain(World& world, Node relay, Duration work_per_reading, Duration span) 
   world.excuse_fault();
 }
 
+void crowd(World& world, Node relay, Duration span) {
+  Machine& machine = *world.machines[relay];
+  machine.step_cost = 40us;
+  machine.crowding = 0.87;
+  world.timeline.note("{} is crowded for {} ms", machine.relay().name, to_ms(span));
+  world.timeline.after(span, [&machine] { machine.crowding = 0; });
+}
+
 void starve(World& world, Node relay, Starvation starvation, Duration span) {
   Machine& machine = *world.machines[relay];
   machine.starvation = starvation;

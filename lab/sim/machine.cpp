@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "group/timing.h"
+#include "lab/sim/witness/witness.h"
 #include "shard/shard.h"
 #include "shard/wills.h"
 
@@ -244,7 +245,9 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
  private:
   void turn() override {
-    const Duration slept = std::min(machine_.now() - finished_, meant_to_sleep_);
+    const auto slept = std::chrono::duration_cast<Duration>(
+        std::min(machine_.now() - finished_, meant_to_sleep_) * (1 - machine_.crowding));
+    take_step_count();
     for (Order& order : std::exchange(orders_, {})) shard_.obey(std::move(order));
     const Instant heard_until = machine_.now();
     read_inbox([&](Datagram& datagram, Instant at) {
@@ -269,6 +272,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
   /// The thread stops after it has read the clock, so what it gets is stale.
   Instant now() override {
+    worked_ += machine_.step_cost * take_step_count();
     const bool constructed = process_.shards.size() == machine_.relay().threads;
     if (machine_.work_per_reading > 0ns && constructed && timeline_.may_suspend()) {
       timeline_.suspend_action_until(timeline_.now() + machine_.dice_.exponential(machine_.work_per_reading));

@@ -20,6 +20,7 @@ struct Glitch {
 thread_local Glitch glitch;
 /// If it is not 0, every step adds it to the state and raises it.
 thread_local std::uint32_t noise = 0;
+thread_local std::int64_t step_count = 0;
 
 std::uint32_t mix(std::uint32_t hash, std::uint32_t word) {
   return static_cast<std::uint32_t>(((std::uint64_t{hash} << 32 | word) + 1) * 0x9e3779b97f4a7c15 >> 29) ^
@@ -42,6 +43,7 @@ const char* init(void* state, const tw_setup* setup) {
 
 std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   auto& witness = *static_cast<Witness*>(state);
+  ++step_count;
   if (tick->number == witness.fails_at) return TW_EVENTS_PER_TICK_MAX + 1;
   if (tick->number == glitch.tick && glitch.right_steps-- == 0) {
     glitch = {};
@@ -138,6 +140,10 @@ void plant_glitch(std::uint32_t tick, unsigned right_steps) {
 
 void make_noisy(bool noisy) {
   noise = noisy ? 1 : 0;
+}
+
+std::int64_t take_step_count() {
+  return std::exchange(step_count, 0);
 }
 
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at, std::uint32_t fails_at) {

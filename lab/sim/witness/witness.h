@@ -59,6 +59,9 @@ void plant_glitch(std::uint32_t tick, unsigned right_steps);
 /// Makes every step come out differently at every seat, in the same way.
 void make_noisy(bool noisy);
 
+/// The steps made on this thread since the last call.
+std::int64_t take_step_count();
+
 /// The match's blob of setup.
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at = 0xffffffff,
                     std::uint32_t fails_at = 0);
