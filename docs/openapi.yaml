@@ -523,7 +523,7 @@ components:
     Status:
       type: object
       required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, mesh_file, reloads, reload_refusal,
-                 leading, standing_by, slowed, results, threads, games, sites, peers, counters]
+                 leading, standing_by, slowed, link, results, threads, games, sites, peers, counters]
       properties:
         relay: {type: string}
         id: *count
@@ -542,6 +542,15 @@ components:
         leading: *count
         standing_by: *count
         slowed: *count
+        link:
+          type: object
+          description: The relay's own link. See congestion.md.
+          required: [use_bytes_per_s, limit_bytes_per_s, share, queueing_ms]
+          properties:
+            use_bytes_per_s: *count
+            limit_bytes_per_s: *count
+            share: {type: number}
+            queueing_ms: *count
         results:
           type: object
           required: [stored, unsaved, caught_up, awaited, feed_keepers, trouble, disk_free_bytes, disk_days_left, disk_low, calendar_error_s]

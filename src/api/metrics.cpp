@@ -9,6 +9,7 @@
 #include <set>
 
 #include "api/counters.h"
+#include "api/link_figures.h"
 
 namespace tw::api {
 namespace {
@@ -64,6 +65,13 @@ void put_state(Exposition& out, const reply::Status& status) {
   out.gauge("matches_standing_by", "Matches that it stands by for.",
             total(status, &report::Load::standing_by));
   out.gauge("matches_slowed", "Matches sent fewer frames than ticks.", total(status, &report::Load::slowed));
+  const LinkFigures link(status);
+  out.gauge("link_use_bytes_per_second", "What it would send if it thinned no frames.", link.use);
+  out.gauge("link_limit_bytes_per_second", "What its link was found or set to carry; 0 if no limit is near.",
+            link.limit);
+  out.gauge("link_use_ratio", "Its use of that limit. Above 1 it thins frames.", link.share);
+  out.gauge("link_queueing_seconds", "The delay that all its paths have in common.",
+            to_seconds(link.queueing));
   out.gauge("spectators", "Spectators who watch through it.", total(status, &spectate::Figures::spectators));
   out.gauge("spectator_showings", "Matches that it replays for spectators, once for each delay.",
             total(status, &spectate::Figures::showings));

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "api/counters.h"
+#include "api/link_figures.h"
 
 namespace tw::api {
 namespace {
@@ -27,6 +28,13 @@ Json threads_json(const std::vector<report::Load>& shards) {
         {{"busy", to_thousandths(load.busy)}, {"leading", load.leading}, {"standing_by", load.standing_by}});
   }
   return list;
+}
+
+Json link_json(const LinkFigures& link) {
+  return {{"use_bytes_per_s", link.use},
+          {"limit_bytes_per_s", link.limit},
+          {"share", to_thousandths(link.share)},
+          {"queueing_ms", to_ms(link.queueing)}};
 }
 
 Json games_json(const GameShelf& games) {
@@ -153,6 +161,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"leading", total(status, &report::Load::leading)},
           {"standing_by", total(status, &report::Load::standing_by)},
           {"slowed", total(status, &report::Load::slowed)},
+          {"link", link_json(LinkFigures(status))},
           {"results",
            {{"stored", status.results_stored},
             {"unsaved", status.results_unsaved},
