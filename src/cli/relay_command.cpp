@@ -13,6 +13,7 @@
 #include "cli/games.h"
 #include "net/clock.h"
 #include "relay/relay.h"
+#include "relay/watcher.h"
 
 namespace tw::cli {
 namespace {
@@ -63,7 +64,7 @@ void tell_systemd_ready() {
     spdlog::warn("systemd_not_told cause=\"{}\"", std::generic_category().message(-result));
 }
 
-RelayProcess::Settings settings_of(const RelayEntry& relay) {
+RelayProcess::Settings settings_of(const RelayEntry& relay, Watcher& watcher) {
   constexpr double kBytesPerMbit = 125'000;
   return {.self = relay.id,
           .bind = relay.bind,
@@ -71,7 +72,8 @@ RelayProcess::Settings settings_of(const RelayEntry& relay) {
           .egress_bytes_per_s = static_cast<std::uint64_t>(relay.egress_mbit_s * kBytesPerMbit),
           .xdp_interface = relay.xdp_interface,
           .cpus = relay.cpus,
-          .recordings_bytes = std::uint64_t{relay.recordings_mib} << 20};
+          .recordings_bytes = std::uint64_t{relay.recordings_mib} << 20,
+          .watcher = &watcher};
 }
 
 api::Network network_of(const RelayProcess::Io& io) {
@@ -82,13 +84,14 @@ api::Network network_of(const RelayProcess::Io& io) {
 
 class RunningRelay {
  public:
-  RunningRelay(std::filesystem::path path, std::string name)
+  RunningRelay(std::filesystem::path path, std::string name, MeshFile file, Watcher& watcher)
       : path_(std::move(path)),
         name_(std::move(name)),
-        file_(read_mesh_file(path_)),
+        file_(std::move(file)),
         context_(context_of(file_)),
         hosted_(context_.games),
-        relay_(settings_of(*file_.find(name_)), std::make_shared<const Mesh>(context_.mesh), hosted_),
+        relay_(settings_of(*file_.find(name_), watcher), std::make_shared<const Mesh>(context_.mesh),
+               hosted_),
         server_(file_.find(name_)->api, std::make_shared<const api::Context>(context_),
                 [this](Request request, auto done) { relay_.ask(std::move(request), std::move(done)); }) {
     spdlog::info("serving api={} version={} run={}", file_.find(name_)->api_url(), TIDEWATER_VERSION, run_);
@@ -170,8 +173,11 @@ class RunningRelay {
 void run_relay(const std::filesystem::path& mesh, const std::string& name) {
   const sigset_t signals = take_over_signals();
   allow_many_connections();
+  MeshFile file = read_mesh_file(mesh);
+  const RelayEntry& self = relay_named(file, name, mesh);
+  Watcher watcher(self.bind, self.threads);
   const Log log(name);
-  RunningRelay relay(mesh, name);
+  RunningRelay relay(mesh, name, std::move(file), watcher);
   tell_systemd_ready();
   relay.run_until_stopped(signals);
 }

@@ -41,6 +41,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
                              .control_port = net::open_socket_port(settings.bind)};
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
   setup.shard_ports = std::move(shards.ports);
+  setup.watcher = settings.watcher;
   setup.store = open_store(settings.data);
   LayoutRecord layout(settings.data);
   if (const auto refusal = layout.refusal_of(*setup.mesh, false)) throw std::runtime_error(*refusal);

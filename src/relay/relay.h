@@ -12,6 +12,8 @@
 
 namespace tw {
 
+class Watcher;
+
 /// Every call is safe from any thread, but for a reply's callback, which may only ask() with a callback.
 /// It logs through spdlog's default logger, never from a shard's thread, and handles no signal.
 class RelayProcess {
@@ -24,6 +26,7 @@ class RelayProcess {
     std::string xdp_interface;             ///< Empty for sockets.
     std::vector<int> cpus;                 ///< A core for each shard, or none to leave that to the kernel.
     std::uint64_t recordings_bytes = 0;    ///< Its budget for them, in `data`.
+    Watcher* watcher = nullptr;            ///< Announces its death. It outlives the relay.
   };
 
   struct Io {
