@@ -9,10 +9,6 @@ namespace {
 /// Far beyond any match, so that a wild tick in a history is a finding and not a hang.
 constexpr std::int64_t kMatchSecondsMax = 24 * 3600;
 
-bool game_was_at_fault(const SavedClaim& result) {
-  return result.reason == EndReason::kGameFault || result.reason == EndReason::kNondeterministic;
-}
-
 class Comparison {
  public:
   Comparison(const Facts& facts, Notebook& notebook)
@@ -22,7 +18,7 @@ class Comparison {
     const SavedClaim* result = facts_.saved.empty() ? nullptr : &facts_.saved.front();
     Tick last = facts_.confirmed.empty() ? Tick{} : facts_.confirmed.back().tick;
     if (result) check_nothing_follows(result->final_tick, last);
-    if (result && !game_was_at_fault(*result)) last = result->final_tick;
+    if (result && !game_broke(result->reason)) last = result->final_tick;
     last = std::min(last, Tick{} + kMatchSecondsMax * facts_.tick_rate());
 
     bool outcome_agrees = false;
@@ -30,7 +26,7 @@ class Comparison {
       Replay replay(facts_, 1);
       bool agrees = views_agree(replay);
       while (agrees && replay.tick() < last) agrees = events_agree(replay) && views_agree(replay);
-      if (agrees && result && !game_was_at_fault(*result)) outcome_agrees = check_outcome(replay, *result);
+      if (agrees && result && !game_broke(result->reason)) outcome_agrees = check_outcome(replay, *result);
     } catch (const ReplayError& error) {
       if (!facts_.in_doubt(verified_, verified_ + 1)) notebook_.broken(Promise::kOnce, "{}", error.what());
     }
@@ -45,7 +41,7 @@ class Comparison {
       notebook_.broken(Promise::kOneHistory, "tick {} was confirmed, yet the result ends at {}",
                        last_confirmed, final_tick);
     }
-    if (game_was_at_fault(facts_.saved.front())) return;
+    if (game_broke(facts_.saved.front().reason)) return;
     for (std::size_t player = 0; player < facts_.inputs.size(); ++player) {
       for (const InputFact& input : facts_.inputs[player]) {
         if (!input.accepted() || input.landing() <= final_tick) continue;

@@ -103,6 +103,7 @@ class Ledger {
   [[nodiscard]] std::span<const Event> events() const { return events_; }
   [[nodiscard]] EventNumber next_event() const { return next_event_; }
   [[nodiscard]] const std::optional<entry::Ending>& ending() const { return ending_; }
+  [[nodiscard]] bool cut_short() const { return ending_ && game_broke(ending_->reason); }
   [[nodiscard]] const OrderBook& orders() const { return orders_; }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }

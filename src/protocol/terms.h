@@ -94,6 +94,12 @@ enum class EndReason : std::uint8_t {
   kLast = kGameFault
 };
 
+/// The match was cut short at its last sealed tick. The outcome is not the game's, and no seat's state can be
+/// trusted from then on.
+constexpr bool game_broke(EndReason reason) {
+  return reason == EndReason::kNondeterministic || reason == EndReason::kGameFault;
+}
+
 /// A join, a leave or a game event, once its tick is sealed.
 struct MatchEvent {
   enum class Kind : std::uint8_t { kJoined, kLeft, kTimedOut, kGame, kLast = kGame };

@@ -56,7 +56,7 @@ void check_result(const MatchResult& result, const MatchResult& saved, const Rep
           fmt::format("the match ends at tick {}, and the saved result says {}",
                       replica.ledger.sealed().value, saved.final_tick.value));
   // If the game failed, the outcome is the relay's report of that.
-  if (result.reason < EndReason::kNondeterministic) {
+  if (!game_broke(result.reason)) {
     require(game.outcome(replica.state) == saved.outcome, "the game's outcome is not the saved result's");
   }
   require(encode(result) == encode(saved), "the log does not add up to the saved result");

@@ -27,9 +27,8 @@ void Spool::follow(const SeatView& seat, Duration span, Instant now) {
 }
 
 bool Spool::add_key(const SeatView& seat, Instant now) {
-  // A seat that ends a match for want of a right state counts as fit, since it needs no state any more.
-  const std::optional<entry::Ending>& ending = seat.replica.ledger.ending();
-  if (!seat.replica.fit || (ending && ending->reason == EndReason::kNondeterministic)) return false;
+  // Once the game has broken, a seat counts as fit whatever its state, since it needs none any more.
+  if (!seat.replica.fit || seat.replica.ledger.cut_short()) return false;
   Bytes teams(seat.spec.setup.players.size());
   std::ranges::transform(seat.spec.setup.players, teams.begin(), &GameSetup::Player::team);
   Bytes key = encode(seat.spec.game, teams, seat.replica);  // A Key, without copying the replica into one.
