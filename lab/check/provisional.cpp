@@ -1,13 +1,15 @@
 // A provisional view is known only by its hash, so the inputs in it are found by trial: leave some out,
 // replay, and compare. The verdicts say in which tick each input came, which makes the first guess
 // nearly always right. A view that no guess explains is counted, and is no violation: a deposed
-// authority may have shown inputs that were never committed.
+// authority may have shown inputs that were never committed. For the same reason a view is convicted
+// only if no such inputs can give it.
 #include <algorithm>
 #include <bit>
 
 #include "lab/check/replay.h"
 #include "lab/check/rules.h"
 #include "lab/check/timetable.h"
+#include "match/deferral.h"
 
 namespace tw::check {
 namespace {
@@ -22,9 +24,17 @@ constexpr int kBorderlinePlayersMax = 7;
 constexpr std::uint64_t kStepsPerTick = 64;
 constexpr std::uint64_t kStepsAtFirst = 100'000;
 
-Tick arrival(const Landed& input) {
-  return input.fact->arrival();
-}
+/// Which inputs a frame holds, going by when they came.
+struct Cutoff {
+  Tick arrived_by;
+  std::int64_t deferred_for = 0;  ///< Ticks since the last long replay.
+
+  /// How many ticks too late an input was for the frame.
+  [[nodiscard]] std::int64_t missed_by(const Landed& input) const {
+    const bool deferrable = input.fact->arrival() - input.tick > Deferral::kCheapSteps;
+    return input.fact->arrival() + (deferrable ? deferred_for : 0) - arrived_by;
+  }
+};
 
 class Inquiry {
  public:
@@ -34,31 +44,41 @@ class Inquiry {
         replay_(replay),
         frame_(frame),
         published_(published),
-        recent_(replay.inputs(frame.tick - (2 * facts.window() - 1), frame.tick)) {}
+        recent_(replay.inputs(frame.tick - (2 * facts.window() - 1), frame.tick)),
+        deferrals_(possible_deferrals()) {}
 
   /// Whether the view can be had by leaving out only what it was free to lack.
   bool is_innocent() {
+    const auto plainly = [&](std::int64_t deferred) {
+      return explains(without_duties(missed({frame_.tick, deferred})));
+    };
+    if (deferrals_.size() > 1 && std::ranges::any_of(deferrals_, plainly)) return true;
     for (const int offset : {0, 1, -1, 2, 3}) {
-      if (borderline_explains(frame_.tick + offset)) return true;
+      for (const std::int64_t deferred : deferrals_) {
+        if (borderline_explains({frame_.tick + offset, deferred})) return true;
+      }
     }
-    for (const Landed& first : recent_) {
-      if (!duty(first) && explains(without_duties(from_input_on(first)))) return true;
+    for (const std::int64_t deferred : deferrals_) {
+      for (const Landed& first : recent_) {
+        if (!duty(first) && explains(without_duties(from_input_on(first, deferred)))) return true;
+      }
     }
     return false;
   }
 
   /// An input that the view had to hold, and demonstrably lacks.
   const Landed* find_missing() {
-    for (const Landed& input : recent_) {
-      if (!duty(input)) continue;
-      Omitted alone = arrived_after(frame_.tick);
-      alone.push_back(&input);
-      if (convicts(alone) || convicts(from_input_on(input))) return &input;
+    for (const std::int64_t deferred : deferrals_) {
+      for (const Landed& input : recent_) {
+        if (!duty(input)) continue;
+        Omitted alone = missed({frame_.tick, deferred});
+        alone.push_back(&input);
+        if (const Landed* missing = convicts({alone})) return missing;
+        if (const Landed* missing = convicts({from_input_on(input, deferred)})) return missing;
+      }
     }
     for (std::uint32_t stale = 0; stale < 2 * facts_.window(); ++stale) {
-      const Omitted omitted = arrived_after(frame_.tick - stale);
-      if (!convicts(omitted)) continue;
-      return *std::ranges::find_if(omitted, [&](const Landed* input) { return duty(*input).has_value(); });
+      if (const Landed* missing = convicts({missed({frame_.tick - stale})})) return missing;
     }
     return nullptr;
   }
@@ -109,14 +129,27 @@ class Inquiry {
     return chosen;
   }
 
-  [[nodiscard]] Omitted arrived_after(Tick tick) const {
-    return select([&](const Landed& input) { return arrival(input) > tick; });
+  /// How long ago the last long replay may have been, as far as that makes any difference.
+  [[nodiscard]] std::vector<std::int64_t> possible_deferrals() const {
+    std::vector<std::int64_t> spans{0};
+    for (std::int64_t span = 1; span < Deferral::period_ticks(facts_.tick_rate()); ++span) {
+      const auto only_then_missed = [&](const Landed& input) {
+        const std::int64_t missed_by = Cutoff{frame_.tick, span}.missed_by(input);
+        return (missed_by == 1 || missed_by == 2) && missed_by != Cutoff{frame_.tick}.missed_by(input);
+      };
+      if (std::ranges::any_of(recent_, only_then_missed)) spans.push_back(span);
+    }
+    return spans;
+  }
+
+  [[nodiscard]] Omitted missed(const Cutoff& cutoff) const {
+    return select([&](const Landed& input) { return cutoff.missed_by(input) > 0; });
   }
 
   /// What came late, and one player's inputs from `first` on: the authority takes them in order.
-  [[nodiscard]] Omitted from_input_on(const Landed& first) const {
+  [[nodiscard]] Omitted from_input_on(const Landed& first, std::int64_t deferred) const {
     return select([&](const Landed& input) {
-      return arrival(input) > frame_.tick ||
+      return Cutoff{frame_.tick, deferred}.missed_by(input) > 0 ||
              (input.input.player == first.input.player && input.input.seq >= first.input.seq);
     });
   }
@@ -126,42 +159,72 @@ class Inquiry {
     return omitted;
   }
 
+  bool gives_view(const Guess& guess) { return replay_.view_by(guess, frame_.audience) == frame_.view; }
+
   bool explains(const Omitted& omitted) {
-    if (replay_.view_without(omitted, frame_.audience) != frame_.view) return false;
+    if (!gives_view({omitted})) return false;
     explanation_ = omitted;
     return true;
   }
 
-  /// Not if the same view also comes of holding the inputs in question, with any number of that player's
-  /// later ones. A view may show only where a player aims now, say, and not how it got there.
-  bool convicts(const Omitted& omitted) {
-    if (!explains(omitted)) return false;
-    const Omitted lawful = without_duties(omitted);
-    if (explains(lawful)) return false;
-    std::uint32_t accused = 0;
-    for (const Landed* input : omitted) accused |= duty(*input) ? 1U << input->input.player : 0;
-    return std::ranges::none_of(lawful, [&](const Landed* last) {
-      if (((accused >> last->input.player) & 1) == 0) return false;
-      Omitted fewer = lawful;
-      std::erase_if(fewer, [&](const Landed* input) {
-        return input->input.player == last->input.player && input->input.seq <= last->input.seq;
-      });
-      return explains(fewer);
-    });
+  /// An input that the view had to hold, if the guess omits one, gives the view, and cannot be mended.
+  const Landed* convicts(Guess guess) {
+    if (!gives_view(guess) || explains(without_duties(guess.omitted))) return nullptr;
+    while (true) {
+      const auto accused =
+          std::ranges::find_if(guess.omitted, [&](const Landed* input) { return duty(*input).has_value(); });
+      if (accused == guess.omitted.end()) return nullptr;
+      std::optional<Guess> mended = mend(guess, (*accused)->input.player);
+      if (!mended) return *accused;
+      guess = *std::move(mended);
+    }
+  }
+
+  /// The same guess with all that the view had to hold of one player's inputs, and any number of its later
+  /// ones, if that gives the view too. A view may show only where a player aims now, say, and not how it got
+  /// there. The later ones include those that a successor then refused or moved.
+  std::optional<Guess> mend(Guess guess, PlayerIndex player) {
+    std::erase_if(guess.omitted, [&](const Landed* input) { return input->input.player == player; });
+    for (const Landed& input : recent_) {
+      if (input.input.player == player && !duty(input)) guess.omitted.push_back(&input);
+    }
+    if (gives_view(guess)) return guess;
+
+    const std::vector<InputFact>& inputs = facts_.inputs[player];
+    for (std::size_t seq = 0; seq < inputs.size(); ++seq) {
+      const InputFact& input = inputs[seq];
+      if (may_have_been_shown(input)) {
+        guess.added.push_back(at_its_stamp(input, player, seq));
+      } else if (std::erase_if(guess.omitted, [&](const Landed* held) { return held->fact == &input; }) ==
+                 0) {
+        continue;
+      }
+      if (gives_view(guess)) return guess;
+    }
+    return std::nullopt;
+  }
+
+  /// Whether the frame's authority may have applied at its tick an input that was not applied there in the
+  /// end.
+  [[nodiscard]] bool may_have_been_shown(const InputFact& input) const {
+    if (input.input.stamp < frame_.tick - facts_.window() || input.input.stamp > frame_.tick) return false;
+    if (!input.verdict) return true;
+    return input.verdict->fate != Fate::kApplied &&
+           (!input.judged_with || input.judged_with->epoch > frame_.epoch);
   }
 
   /// A frame is made a moment after its tick is due, so it may hold some inputs that came in the next.
   /// Those of one player came together, as a rule.
-  bool borderline_explains(Tick cutoff) {
-    const Omitted late = without_duties(arrived_after(cutoff));
+  bool borderline_explains(const Cutoff& cutoff) {
+    const Omitted late = without_duties(missed(cutoff));
     std::uint32_t players = 0;
     for (const Landed* input : late) {
-      if (arrival(*input) == cutoff + 1) players |= 1U << input->input.player;
+      if (cutoff.missed_by(*input) == 1) players |= 1U << input->input.player;
     }
     const auto explains_with = [&](std::uint32_t present) {
       Omitted omitted = late;
       std::erase_if(omitted, [&](const Landed* input) {
-        return arrival(*input) == cutoff + 1 && ((present >> input->input.player) & 1) != 0;
+        return cutoff.missed_by(*input) == 1 && ((present >> input->input.player) & 1) != 0;
       });
       return explains(omitted);
     };
@@ -182,6 +245,7 @@ class Inquiry {
   const Sight& frame_;
   Instant published_;
   std::span<const Landed> recent_;
+  std::vector<std::int64_t> deferrals_;
   Omitted explanation_;  ///< The last guess that gave the view.
 };
 

@@ -5,9 +5,9 @@
 namespace tw::check {
 namespace {
 
-tw_input as_game_input(const InputFact& fact, std::size_t player, std::size_t seq) {
+tw_input as_game_input(const InputFact& fact, std::size_t player, std::size_t seq, std::uint32_t late_ticks) {
   tw_input input{.seq = static_cast<std::uint32_t>(seq),
-                 .late_ticks = static_cast<std::uint16_t>(std::min(fact.verdict->late_ticks, 0xffffU)),
+                 .late_ticks = static_cast<std::uint16_t>(std::min(late_ticks, 0xffffU)),
                  .player = static_cast<std::uint8_t>(player),
                  .size = fact.input.bytes.size};
   std::ranges::copy(fact.input.bytes.data, input.bytes);
@@ -36,6 +36,10 @@ std::map<Tick, std::vector<tw_command>> commands_by_tick(const Facts& facts) {
 
 }  // namespace
 
+Landed at_its_stamp(const InputFact& fact, std::size_t player, std::size_t seq) {
+  return {fact.input.stamp, &fact, as_game_input(fact, player, seq, 0)};
+}
+
 Replay::Replay(const Facts& facts, std::uint32_t depth)
     : game_(facts.game),
       commands_(commands_by_tick(facts)),
@@ -47,7 +51,9 @@ Replay::Replay(const Facts& facts, std::uint32_t depth)
   for (std::size_t player = 0; player < facts.inputs.size(); ++player) {
     for (std::size_t seq = 0; seq < facts.inputs[player].size(); ++seq) {
       const InputFact& fact = facts.inputs[player][seq];
-      if (fact.accepted()) landed_.push_back({fact.landing(), &fact, as_game_input(fact, player, seq)});
+      if (fact.accepted())
+        landed_.push_back(
+            {fact.landing(), &fact, as_game_input(fact, player, seq, fact.verdict->late_ticks)});
     }
   }
   std::ranges::stable_sort(landed_, {}, &Landed::tick);
@@ -69,11 +75,12 @@ history::ViewHash Replay::view(std::uint8_t audience) {
   return view_of(state(), audience);
 }
 
-history::ViewHash Replay::view_without(std::span<const Landed* const> omitted, std::uint8_t audience) {
+history::ViewHash Replay::view_by(const Guess& guess, std::uint8_t audience) {
   Tick from = tick_ + 1;
-  for (const Landed* input : omitted) from = std::min(from, input->tick);
+  for (const Landed* input : guess.omitted) from = std::min(from, input->tick);
+  for (const Landed& input : guess.added) from = std::min(from, input.tick);
   variant_ = states_[(from - 1).value % states_.size()];
-  for (Tick tick = from; tick <= tick_; ++tick) play(variant_, tick, omitted);
+  for (Tick tick = from; tick <= tick_; ++tick) play(variant_, tick, guess);
   return view_of(variant_, audience);
 }
 
@@ -82,10 +89,15 @@ std::span<const Landed> Replay::inputs(Tick from, Tick through) const {
   return {begin, std::ranges::upper_bound(begin, landed_.end(), through, {}, &Landed::tick)};
 }
 
-void Replay::play(Bytes& state, Tick tick, std::span<const Landed* const> omitted) {
+void Replay::play(Bytes& state, Tick tick, const Guess& guess) {
   tick_inputs_.clear();
   for (const Landed& landed : inputs(tick, tick)) {
-    if (std::ranges::find(omitted, &landed) == omitted.end()) tick_inputs_.push_back(landed.input);
+    if (std::ranges::count(guess.omitted, &landed) == 0) tick_inputs_.push_back(landed.input);
+  }
+  const auto order = [](const tw_input& input) { return std::pair(input.player, input.seq); };
+  for (const Landed& added : guess.added) {
+    if (added.tick != tick) continue;
+    tick_inputs_.insert(std::ranges::upper_bound(tick_inputs_, order(added.input), {}, order), added.input);
   }
   tw_tick all{.number = tick.value,
               .input_count = static_cast<std::uint32_t>(tick_inputs_.size()),

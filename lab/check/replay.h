@@ -21,6 +21,15 @@ struct Landed {
   tw_input input{};
 };
 
+/// The input as an authority that had it in time would have applied it.
+Landed at_its_stamp(const InputFact& fact, std::size_t player, std::size_t seq);
+
+/// How an authority's inputs may have differed from those that were acknowledged in the end.
+struct Guess {
+  std::vector<const Landed*> omitted;
+  std::vector<Landed> added{};
+};
+
 class Replay {
  public:
   /// It can go back `depth` ticks from the newest that it has played.
@@ -33,15 +42,15 @@ class Replay {
   const std::vector<tw_game_event>& step();
 
   history::ViewHash view(std::uint8_t audience);
-  /// The view as it would be now, had these inputs not come. They are of the last `depth` ticks.
-  history::ViewHash view_without(std::span<const Landed* const> omitted, std::uint8_t audience);
+  /// The view as it would be now, by a guess about the last `depth` ticks.
+  history::ViewHash view_by(const Guess& guess, std::uint8_t audience);
 
   /// By tick, then player, then seq.
   [[nodiscard]] std::span<const Landed> inputs(Tick from, Tick through) const;
   [[nodiscard]] std::uint64_t steps() const { return steps_; }
 
  private:
-  void play(Bytes& state, Tick tick, std::span<const Landed* const> omitted);
+  void play(Bytes& state, Tick tick, const Guess& guess);
   history::ViewHash view_of(ByteView state, std::uint8_t audience);
 
   const Game& game_;
