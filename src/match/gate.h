@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/recycler.h"
+#include "match/deferral.h"
 #include "match/ledger.h"
 
 namespace tw {
@@ -23,16 +24,17 @@ class Gate {
     bool concluded = false;
     /// One bit for each player who joins, leaves, commands or is given an order in it.
     std::uint32_t seated = 0;
-    std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};
+    std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};  ///< Inputs before these are decided and simulated.
   };
 
   explicit Gate(Tick least_head) : least_head_(least_head) {}
 
-  void written(LogIndex index, std::uint32_t seated, const Ledger& ledger) {
+  void written(LogIndex index, std::uint32_t seated, const Ledger& ledger, const Deferral& deferral) {
     Mark& mark = pending_.emplace_back(Mark{index, ledger.head(), ledger.horizon(), ledger.sealed(),
                                             ledger.next_event(), ledger.ending().has_value(),
                                             ledger.outcome().has_value(), seated});
     std::ranges::transform(ledger.players(), mark.next_seq.begin(), &Ledger::Player::next_seq);
+    deferral.hold_back(mark.next_seq);
   }
 
   /// Whether that was news.

@@ -48,15 +48,13 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       clock_(clock),
       ledger_(std::move(replica.ledger)),
       rollback_(game, ledger_.sealed(), std::move(replica.state)),
+      deferral_(game.table().tick_rate),
       gate_(least_head_after(ledger_, succession.published_max)),
-      fit_(replica.fit),
+      fit_(replica.fit && !ledger_.cut_short()),
       closed_(ledger_.closed()),
       due_(std::clamp(clock.tick_at(now), ledger_.head(), ledger_.head() + kOutageTicksMax)),
       sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))) {
   if (due_ != clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
-
-  const std::optional<entry::Ending>& ending = ledger_.ending();
-  if (ending && ending->reason >= EndReason::kNondeterministic) fit_ = false;
 
   for (const Offer& offer : succession.uncommitted) {
     const Ledger::Player& entrant = ledger_.players()[offer.player];
@@ -96,7 +94,9 @@ void Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
   uncommitted_.push_back({player, ledger_.players()[player].connection, seq, input, arrival});
   const Verdict verdict = judge(player, input, arrival);
   ledger_.write(player, verdict, input, draft_.entries);
-  if (is_accepted(verdict.fate)) rollback_.change(ledger_.ruling(player, seq).applied_at);
+  if (!is_accepted(verdict.fate)) return;
+  const Tick tick = ledger_.ruling(player, seq).applied_at;
+  if (!deferral_.holds(player, seq, tick, ledger_.head())) rollback_.change(tick);
 }
 
 void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival) {
@@ -151,13 +151,16 @@ void Referee::abort(EndReason reason, std::string outcome) {
 }
 
 Referee::Progress Referee::advance(Instant heard_until) {
-  const Tick first_wrong = rollback_.first_wrong();
-  const Tick old_head = ledger_.head();
   if (fit_) {
     due_ = std::max(due_, std::min(clock_.tick_at(heard_until), head_limit()));
     fit_reach();
-    simulate();
+    // The answer to a join tells the verdict of every input before it.
+    if (const std::optional<Tick> from = deferral_.release(due_, draft_.seated != 0 || ledger_.ending()))
+      rollback_.change(*from);
   }
+  const Tick first_wrong = rollback_.first_wrong();
+  const Tick old_head = ledger_.head();
+  if (fit_) simulate();
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
@@ -180,7 +183,7 @@ void Referee::simulate() {
   const Tick head = ledger_.ending() ? std::min(due_, ledger_.ending()->final_tick) : due_;
   if (!rollback_.replay(ledger_, head)) {
     // After a takeover, players may have seen the ticks that we inherited leave the window.
-    seal_through(std::min(closed_, rollback_.first_wrong() - 1));
+    seal_through(deferral_.complete_through(std::min(closed_, rollback_.first_wrong() - 1)));
     const tw_tick failed = ledger_.tick(rollback_.first_wrong());
     return blame_game(&failed);
   }
@@ -188,7 +191,7 @@ void Referee::simulate() {
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
   closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
-  const Tick seal = closed_;
+  const Tick seal = deferral_.complete_through(closed_);
   if (seal <= ledger_.sealed() && !ledger_.ending()) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;
@@ -227,7 +230,7 @@ void Referee::look_for_the_end() {
 }
 
 void Referee::written(LogIndex index) {
-  gate_.written(index, draft_.seated, ledger_);
+  gate_.written(index, draft_.seated, ledger_, deferral_);
   draft_.entries.clear();
   draft_.seated = 0;
 }
@@ -255,7 +258,7 @@ void Referee::copy_to(Replica& replica) const {
   replica.ledger = ledger_;
   replica.state = rollback_.state(ledger_.sealed());
   // A broken game's state is never shown again. Any other's may be, by a later authority or to spectators.
-  replica.fit = fit_ || (ledger_.outcome() && ledger_.ending()->reason >= EndReason::kNondeterministic);
+  replica.fit = fit_ || ledger_.cut_short();
 }
 
 }  // namespace tw

@@ -117,6 +117,7 @@ class Referee {
   MatchClock clock_;
   Ledger ledger_;
   Rollback rollback_;
+  Deferral deferral_;
   Gate gate_;
   bool fit_;
   Tick closed_;        ///< As of the last record.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <random>
 
 #include "tests/match/summing_game.h"
@@ -80,6 +81,73 @@ TEST_F(RefereeTest, AnyNumberOfLateInputsCostOneReplay) {
   EXPECT_EQ(frame(29).steps, kWindow + 1);
   EXPECT_EQ(summing::state_of(referee->state(Tick{29})).inputs, kWindow);
   EXPECT_EQ(frame(30).steps, 1);
+}
+
+/// Player 0 is on time, and player 1 is steadily so many milliseconds late.
+class LatePlayer : public RefereeTest, public testing::WithParamInterface<int> {
+ protected:
+  Referee::Progress play(std::uint32_t tick) {
+    send(0, tick, -1ms);
+    const Duration late = GetParam() * 1ms;
+    for (; clock.due(Tick{next_late}) + late <= clock.due(Tick{tick}); ++next_late)
+      EXPECT_EQ(send(1, next_late, late).fate, Fate::kApplied);
+    return frame(tick);
+  }
+
+  std::uint32_t next_late = 1;
+};
+
+TEST_P(LatePlayer, CostsOneLongReplayEveryFewTicks) {
+  std::int64_t steps = 0;
+  for (std::uint32_t tick = 1; tick <= 600; ++tick) steps += play(tick).steps;
+  const std::map<int, double> steps_max{{20, 3}, {70, 3.34}, {130, 4.34}, {145, 6}, {149, 6}};
+  EXPECT_LE(static_cast<double>(steps) / 600, steps_max.at(GetParam()));
+  EXPECT_TRUE(standby.fit);
+}
+
+TEST_P(LatePlayer, ChangesNoTickBeforeTheWindowAndGetsNoVerdictAheadOfTheState) {
+  for (std::uint32_t tick = 1; tick <= 100; ++tick) {
+    play(tick);
+    EXPECT_EQ(referee->gate().publishable(Tick{tick + 1}), Tick{tick + 1});
+    EXPECT_GE(referee->take_correction().value_or(Tick{tick}), Tick{tick} - (kWindow + 1));
+    EXPECT_GE(referee->ledger().sealed(), Tick{tick} - (kWindow + 1));
+    const Gate::Mark& told = referee->gate().committed();
+    EXPECT_EQ(told.next_seq[0], InputSeq{tick});
+    EXPECT_EQ(summing::state_of(referee->state(Tick{tick})).inputs, tick + told.next_seq[1].value);
+  }
+}
+
+TEST_P(LatePlayer, LosesNothingInATakeoverAtAnyTick) {
+  for (std::uint32_t tick = 1; tick <= 100; ++tick) {
+    play(tick);
+    if (tick % 7 == 0) succeed(Referee::Succession::kTakeover, clock.due(Tick{tick}));
+  }
+  for (std::uint32_t tick = 101; tick <= 120; ++tick) frame(tick);
+  EXPECT_TRUE(standby.fit);
+  EXPECT_EQ(summing::state_of(standby.state).inputs, 100 + next_late - 1);
+}
+
+TEST_P(LatePlayer, HasEveryVerdictSettledByItsNextJoin) {
+  for (std::uint32_t tick = 1; tick <= 30; ++tick) {
+    if (tick > 20) referee->join(0, ConnectionId{tick});
+    play(tick);
+    if (tick <= 20) continue;
+    EXPECT_EQ(referee->gate().committed().next_seq[1], InputSeq{next_late - 1});
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, LatePlayer, testing::Values(20, 70, 130, 145, 149));
+
+TEST_F(RefereeTest, AStepThatFailsSealsNoTickWhoseInputWasDeferred) {
+  frames_through(28);
+  send(0, 20, 135ms);
+  frame(29);
+  send(0, 21, 135ms);
+  frame(30);
+  send(1, 31, -1ms, IfLate::kRefuse, summing::kPoison);
+  frame(31);
+  EXPECT_TRUE(standby.fit);
+  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{21});
 }
 
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {

@@ -113,7 +113,8 @@ TEST(Pitfall, NoClientCausesMoreThanAWindowOfStepsInATick) {
       if (load.counters.ticks_by_steps[steps] > 0) most_steps = std::max(most_steps, steps);
     }
   }
-  EXPECT_EQ(most_steps, window_ticks(60) + 1);
+  // The new head, and again each tick that the last one left inside the window.
+  EXPECT_EQ(most_steps, 1 + window_ticks(60) + 1);
   story.conclude();
 }
 

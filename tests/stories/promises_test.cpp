@@ -42,6 +42,34 @@ TEST(Window, AnInputAtItsEdgeKeepsItsTickAndOneBeyondIsRefused) {
   story.conclude();
 }
 
+TEST(Window, APlayerWhoIsAlwaysLateCostsHalfAReplayATickAndKeepsItsTicksThroughATakeover) {
+  for (const auto& [late_by, steps_max] : {std::pair{130ms, 5.0}, {145ms, 7.0}}) {
+    Story story;
+    MatchPlan plan = wired(3);
+    plan.entrants[0].habits.late_by = late_by;
+    Fixture& match = story.play(plan);
+    const auto count = [&] {
+      std::pair<double, double> ticks_and_steps;
+      for (const report::Load& load : story.loads()) {
+        for (std::size_t steps = 0; steps < load.counters.ticks_by_steps.size(); ++steps) {
+          ticks_and_steps.first += static_cast<double>(load.counters.ticks_by_steps[steps]);
+          ticks_and_steps.second += static_cast<double>(load.counters.ticks_by_steps[steps] * steps);
+        }
+      }
+      return ticks_and_steps;
+    };
+    const auto before = count();
+    for (const auto& player : match.players) story.expect_smooth_play(*player);
+    const auto after = count();
+    EXPECT_LE((after.second - before.second) / (after.first - before.first), steps_max);
+
+    fault::pause(story, match.authority(), 5s);
+    story.run_for(2s);
+    for (const auto& player : match.players) story.expect_smooth_play(*player);
+    story.conclude();
+  }
+}
+
 TEST(Window, InputsFromDuringAnOutageKeepTheirTicks) {
   Story story;
   Fixture& match = story.play(wired(4));
