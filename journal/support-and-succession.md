@@ -1,0 +1,74 @@
+# One judge of health for each pair of shards
+
+**Problem.** Release 0.2.1 ran Raft for each match, with a pre-vote, ranks, a lease in every record, and a rule for each seed that had failed
+([failover-time.md](failover-time.md), [overload.md](overload.md)). `group/` and `shard/` had 84 named durations, a follower had 14 loose
+fields, and one death cost 20 vote messages a match. The gap had not moved since the first release: 195 ms at the median, and 250 to 320 at
+p99. A lease could not be shorter, because one match hears from its authority only every 17 to 50 ms, and learns nothing from the
+thousands beside it.
+
+## What was built, and what was passed over
+
+**Terms, and not per-match leases that ride on the pair.** The first sketch had an acknowledgement mean "I am bound by the pair's support as it
+stands now". That needs no term, but a match whose ticks are late or slow then loses its lease while its shard is healthy, and so needs heartbeats
+again. With terms, a pledge lasts until the standby ends the term. Ending it for one match costs the others five bytes each.
+
+**A doubt first, then an unasked vote.** Viewstamped Replication pushes its vote to the next in line, which saves half a round trip over asking. But a
+vote fences the old authority, so a standby that is cut off alone would depose it on its return. Three ways round that were weighed:
+
+| Option | |
+|---|---|
+| A vote that the candidate can give back | It needs a new safety rule, and two seats that stall in turn would still hold an election |
+| Pulses that list the peers their sender suspects | Standbys would have to pulse each other all the time, and a match that hangs alone still needs a message |
+| A doubt that binds nobody, sent before support ends (built) | It is off the critical path, and shows who is alive and able |
+
+An early doubt counts only if it met the receiver's own. Otherwise, with one standby cut off for good, a single lost datagram at the other would
+start a takeover after half the support.
+
+**The epoch does not name the candidate.** Tying epoch numbers to positions in the seating rules out split votes only while everybody has the same
+seating. On paper, two seats whose seatings differed in order voted for each other in every round, for ever. Each doubt now carries its sender's own
+claim, and everybody takes the least.
+
+**Deafness is a flag, and not the age of an echo.** The design asked for support only against a recent echo. With "recent" as short as the support, a
+relay whose link has just filled is deposed, since its echoes age by the queue. So a shard says when it is not hearing the other, and the echo only has to be
+within the longest margin.
+
+**A release names a head.** The handoff record is gone. A handoff, a deposition and a death all end in the same release.
+
+## The notice of death
+
+| How the watcher learns | |
+|---|---|
+| `pidfd`, or a pipe that closes | By the kernel's source, both come after the address space has been freed. Not built |
+| A robust mutex for each shard (built) | The kernel gives it up as the thread exits, before that, and it is exact for the one thread that could publish |
+
+The notice names an epoch and a seat's token, and not a process. Both belong to one run, so no incarnation number is needed for safety. The watcher sends
+from a port of its own: holding the relay's socket for 40 ms would make a quick restart fail.
+
+## The joint step
+
+Adding a seat and then removing one made a group four wide, and it needed three. Eight runs that killed a standby and then its replacement lost 20 matches
+that had two seats left. Swapping in one record is unsafe: the model finds two authorities in 216 states. With the joint step, a match that moves to a
+better site no longer has a fourth seat there. The newcomer takes the worst standby's place, or the authority's own if they share a site.
+
+## A bad line
+
+The case that 0.2.1 still missed is an authority whose line loses 19.9% in bursts of five, and stalls for 50 to 600 ms every second on each path by itself. These
+are runs of 3 s in which some player waited a second, for seats 45 to 75 ms apart at 30 Hz, and for seats and rates that were drawn.
+
+| | Wide, of 3,000 | Drawn, of 3,000 | Moves in 200 matches of 20 s on a backbone that loses 5% |
+|---|---|---|---|
+| 0.2.1, from its own journal, scaled from 5,000 | 5 | 8 | about 4 |
+| As first written (b168a39) | 47 | 20 | 5 |
+| A trunk counts as poor while it is silent, and loss is judged against the usual | 8 | 2 | 5 |
+| The margin for silences stops at 200 ms | 3 | 3 | 5 |
+| Leave at any sudden loss, without waiting for harm (lost) | 5 | 3 | 44 |
+| Without that, and with the three cures below; no cap | 1 | 0 | 5 |
+| The same with the cap (built, at 250 ms) | 0 | 0 | 5 |
+
+I expected the rest to be a matter of thresholds. The traces showed three faults of the election itself:
+
+- A doubt that a stall had held up counted in a later epoch. The former authority made a quorum of it and deposed a successor that was serving.
+- When the release reached one standby and not the other, they voted for each other, and both waited out the round.
+- After such a round every seat had had a turn, so the one on the bad line won again by rank.
+
+A fourth was found by a unit test: the margin grew with the age of a deaf peer's echo, twice as fast as time passed, so that peer was never lost.
