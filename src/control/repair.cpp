@@ -12,12 +12,12 @@ constexpr std::size_t kClaimsMin = 3;
 constexpr std::size_t kChoresAheadMax = 1024;
 constexpr std::size_t kListingMax = 128;
 
-/// Large enough to make light of a commit's own pages, and a few hundredths of a second for the disk.
-constexpr std::size_t kBatchBytes = 2U << 20;
+/// Large enough to make light of a commit's own pages, and under a tenth of a second for the disk.
+constexpr std::size_t kBatchBytes = 4U << 20;
 constexpr std::size_t kBytesPerCopy = 100;
 constexpr Duration kBatchWait = 200ms;
-constexpr std::size_t kBulkCopies = 1000;
-constexpr Duration kBulkRemembered = 2s;
+constexpr Duration kBatchWaitInBulk = 2s;
+constexpr std::uint64_t kBulkResults = 1000;
 
 constexpr int kTriesMax = 8;
 
@@ -75,6 +75,10 @@ void Repair::hurry(RelayId peer) {
 bool Repair::is_caught_up(Slot slot) const {
   return lacks_only_what_homes_hold() &&
          std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return behind_.contains(home); });
+}
+
+bool Repair::is_refilling() const {
+  return std::ranges::any_of(passes_, [](const auto& entry) { return entry.second.lacking >= kBulkResults; });
 }
 
 bool Repair::has_done_what_it_can() const {
@@ -227,9 +231,10 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
         Pass& same = passes_.at(errand.peer);
         for (const store::SlotDigest& theirs : slots) {
           const auto held = std::ranges::lower_bound(ours.slots, theirs.slot, {}, &store::SlotDigest::slot);
-          if (held == ours.slots.end() || held->slot != theirs.slot || held->digest != theirs.digest) {
-            same.differing.push_back(theirs);
-          }
+          const store::SlotDigest own =
+              held != ours.slots.end() && held->slot == theirs.slot ? *held : store::SlotDigest{};
+          if (own.digest != theirs.digest) same.differing.push_back(theirs);
+          same.lacking += theirs.count - std::min(own.count, theirs.count);
           if (!context_.homes.includes(theirs.slot, errand.peer)) same.strays.push_back(theirs);
         }
         close_errand(question);
@@ -269,12 +274,14 @@ void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
     batch_.copies.push_back(std::move(copy));
   }
   batch_.claims.push_back(std::move(claim));
-  batch_.due_at = std::min(batch_.due_at, context_.now + kBatchWait);
+  batch_.due_at = std::min(batch_.due_at, context_.now + (is_refilling() ? kBatchWaitInBulk : kBatchWait));
   close_errand(fetched.question);
 }
 
 void Repair::write_batch() {
-  const bool more_is_coming = !errands_.empty() || listing_ > 0;
+  const bool more_is_coming =
+      !errands_.empty() || listing_ > 0 ||
+      std::ranges::any_of(passes_, [](const auto& entry) { return !entry.second.chores.empty(); });
   if (writing_ || batch_.claims.empty() ||
       (more_is_coming && batch_.bytes < kBatchBytes && context_.now < batch_.due_at)) {
     return;
@@ -282,7 +289,6 @@ void Repair::write_batch() {
   Batch batch = std::exchange(batch_, {});
   std::ranges::sort(batch.copies, {}, &store::Copy::match);
   const std::size_t count = batch.copies.size();
-  if (count >= kBulkCopies) refilling_until_ = context_.now + kBulkRemembered;
   writing_ = true;
   context_.on_disk(store::PutAll{std::move(batch.copies)},
                    [this, count, claims = std::move(batch.claims)](const store::Answer& answer) mutable {

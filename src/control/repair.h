@@ -45,7 +45,7 @@ class Repair {
   /// If there is nothing left to do but wait for some relays that are down: those. Otherwise none.
   [[nodiscard]] std::vector<RelayId> awaited() const;
   /// Results are coming in bulk.
-  [[nodiscard]] bool is_refilling() const { return context_.now < refilling_until_; }
+  [[nodiscard]] bool is_refilling() const;
 
  private:
   /// A slot that a pass is working on. Whatever is left to do for it holds a share, until that is durable.
@@ -64,6 +64,7 @@ class Repair {
     std::uint16_t span = kSlotCount;
     bool surveying = false;
     std::deque<store::SlotDigest> differing;  ///< The peer's, and not yet claimed.
+    std::uint64_t lacking = 0;                ///< At least so many results, in the slots surveyed so far.
     std::vector<Claim> claims;
     std::deque<Chore> chores;
     std::size_t errands = 0;
@@ -119,7 +120,6 @@ class Repair {
   std::size_t listing_ = 0;  ///< Slots whose ids our disk is reading.
   Batch batch_;
   bool writing_ = false;
-  Instant refilling_until_ = kLongAgo;
   Instant scheduled_at_ = kLongAgo;
 };
 

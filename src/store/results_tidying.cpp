@@ -13,6 +13,8 @@ constexpr std::int64_t kTidiedPerJob = 256;
 constexpr std::size_t kBlocksPerJob = 4;
 /// Repair puts results of every age into one block. This bounds how often such a block is read.
 constexpr std::int64_t kVisitsPerRetention = 100;
+/// A new block's first visit is early by up to this, so that a batch's entries share pages of the index.
+constexpr std::int64_t kFirstVisitGridS = 3600;
 
 }  // namespace
 
@@ -103,7 +105,7 @@ store::Answer ResultsFile::perform(const store::Expire& expire) {
 void ResultsFile::note_blocks() {
   for (const auto& [block, oldest] : std::exchange(blocks_written_, {})) {
     database_.run("INSERT INTO blocks VALUES(?1, ?2) ON CONFLICT DO UPDATE SET oldest = ?2 WHERE oldest > ?2",
-                  block, oldest);
+                  block, oldest - oldest % kFirstVisitGridS);
   }
 }
 

@@ -43,6 +43,15 @@ TEST_F(Repair, RefillsAnEmptyDiskThroughLoss) {
   EXPECT_TRUE(every_home_has_its_copies());
 }
 
+TEST_F(Repair, FetchesEachResultOnceThoughFourHomesOfferIt) {
+  world.kill(paris);
+  plant(20'000);
+  world.start(paris);
+  ASSERT_TRUE(catches_up(paris, 20s));
+  EXPECT_TRUE(every_home_has_its_copies());
+  EXPECT_EQ(world.status(paris).counters.results_repaired, world.machine(paris).disk.copies().size());
+}
+
 TEST_F(Repair, BringsAnOldDiskUpToDate) {
   plant(500);
   const MemoryStore old = world.machine(paris).disk;

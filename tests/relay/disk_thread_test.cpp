@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "relay/shelf_thread.h"
+
 namespace tw {
 namespace {
 
@@ -70,6 +72,28 @@ TEST(DiskThread, ADiskThatHangsDoesNotKeepItFromStopping) {
   store.released.set_value();
   closed.wait();
   EXPECT_EQ(batch_sizes.size(), 1U);
+}
+
+TEST(ShelfThread, ADiskThatHangsDoesNotKeepItFromStopping) {
+  std::promise<void> released;
+  auto entering = std::make_shared<std::promise<void>>();
+  const std::future<void> entered = entering->get_future();
+  // The shelf holds the only share of this promise, so its end breaks it.
+  auto open = std::make_shared<std::promise<void>>();
+  const std::future<void> closed = open->get_future();
+  MeasureDisk hang = [entering, open = std::move(open), woken = released.get_future().share()](const auto&) {
+    entering->set_value();
+    woken.wait();
+    return std::filesystem::space_info{1ULL << 40, 1ULL << 39, 1ULL << 39};
+  };
+  {
+    net::Doorbell doorbell;
+    const ShelfThread shelf(std::make_unique<Shelf>("absent", 0, std::move(hang)), doorbell);
+    entered.wait();
+  }
+  EXPECT_EQ(closed.wait_for(0s), std::future_status::timeout);
+  released.set_value();
+  closed.wait();
 }
 
 }  // namespace
