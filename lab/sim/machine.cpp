@@ -197,10 +197,13 @@ class Machine::ControlThread : public Thread, public ControlHost {
   std::vector<store::Outcome> execute() {
     const std::vector<store::Job> jobs = std::exchange(writing_, {});
     std::vector<store::Outcome> outcomes = machine_.disk.execute(jobs);
+    const auto note = [&](const store::Copy& copy) {
+      if (machine_.disk.copies().contains(copy.match)) machine_.around_.observer.made_durable(machine_, copy);
+    };
     for (const store::Job& job : jobs) {
-      const auto* put = std::get_if<store::Put>(&job.task);
-      if (put == nullptr || !machine_.disk.copies().contains(put->copy.match)) continue;
-      machine_.around_.observer.made_durable(machine_, put->copy);
+      if (const auto* const put = std::get_if<store::Put>(&job.task)) note(put->copy);
+      if (const auto* const put = std::get_if<store::PutAll>(&job.task))
+        std::ranges::for_each(put->copies, note);
     }
     return outcomes;
   }
