@@ -3,12 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "crypto/keys.h"
+#include "lab/check/counts_json.h"
 
 namespace tw::check {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks, results, provisional_states,
-                                                deliveries, resumptions, commands, spectator_states,
-                                                trailing_frames, inherited_inputs, window_losses)
 
 std::string_view name_of(Promise promise) {
   constexpr std::array kNames{"once", "window", "one history", "order", "saved and resumed"};

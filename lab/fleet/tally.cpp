@@ -4,6 +4,8 @@
 
 #include "lab/mesh/rig.h"
 
+#include "lab/check/counts_json.h"
+
 template <>
 struct nlohmann::adl_serializer<tw::Duration> {
   static void to_json(json& out, tw::Duration duration) { out = duration.count(); }
@@ -25,12 +27,6 @@ struct nlohmann::adl_serializer<tw::lab::Distribution> {
     for (const json& pair : in) distribution.add(pair.at(0).get<double>() / 10, pair.at(1));
   }
 };
-
-namespace tw::check {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Counts, inputs, confirmed_ticks, results, provisional_states,
-                                                deliveries, resumptions, commands, spectator_states,
-                                                trailing_frames)
-}  // namespace tw::check
 
 // Only what a part measures. The rest needs knowledge of the faults.
 namespace tw::lab {

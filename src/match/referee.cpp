@@ -56,10 +56,10 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))) {
   if (due_ != clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
 
-  for (const Offer& offer : succession.uncommitted) {
+  for (const Offer& offer : succession.arrived) {
     const Ledger::Player& entrant = ledger_.players()[offer.player];
     if (entrant.presence == Ledger::Presence::kPresent && entrant.connection == offer.connection &&
-        entrant.next_seq == offer.seq && has_room()) {
+        entrant.pass.admits(offer.ticket) && entrant.next_seq == offer.seq && has_room()) {
       admit_kept(offer.player, offer.input, offer.arrival);
     }
   }
@@ -90,8 +90,9 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
 }
 
 void Referee::admit(PlayerIndex player, const Input& input, Instant arrival) {
-  const InputSeq seq = ledger_.players()[player].next_seq;
-  uncommitted_.push_back({player, ledger_.players()[player].connection, seq, input, arrival});
+  const Ledger::Player& entrant = ledger_.players()[player];
+  const InputSeq seq = entrant.next_seq;
+  uncommitted_.push_back({player, entrant.pass.ticket, entrant.connection, seq, input, arrival});
   const Verdict verdict = judge(player, input, arrival);
   ledger_.write(player, verdict, input, draft_.entries);
   if (!is_accepted(verdict.fate)) return;

@@ -17,6 +17,7 @@ class Referee {
   /// An input as it came, before any verdict.
   struct Offer {
     PlayerIndex player = 0;
+    TicketNumber ticket = 0;
     ConnectionId connection{};
     InputSeq seq;
     Input input;
@@ -27,8 +28,8 @@ class Referee {
   struct Succession {
     /// No earlier authority has published a head past both this one and the log's own, if that is known.
     std::optional<Tick> published_max{};
-    /// What uncommitted() held when this seat last left office. Those inputs have arrived here.
-    std::span<const Offer> uncommitted{};
+    /// Inputs that have reached this seat and may not be in the log, by seq.
+    std::span<const Offer> arrived{};
 
     static const Succession kOrderly;   ///< After a handoff, or at birth.
     static const Succession kTakeover;  ///< From one that fell silent.
@@ -97,8 +98,6 @@ class Referee {
   [[nodiscard]] std::span<const Offer> uncommitted() const { return uncommitted_; }
   /// The seal has just moved, and has not paused lately.
   [[nodiscard]] bool seal_flows() const;
-  /// No earlier authority has published past our head. Only then may a handoff say the same.
-  [[nodiscard]] bool has_caught_up() const { return ledger_.head() >= gate_.least_head(); }
   [[nodiscard]] bool aborted() const { return !fit_; }
   /// Our state is wrong and the match is not over, so only another seat can carry it on.
   [[nodiscard]] bool needs_heir() const { return !fit_ && !ledger_.outcome(); }

@@ -1,9 +1,11 @@
-// The inputs that clients send to a standby when the authority seems to be gone. If the standby takes
-// over, the outage is played with them.
+// The inputs that reach a seat which cannot judge them, as when the authority seems to be gone. If the seat
+// takes over, they have arrived, and the outage is played with them.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
+#include "match/referee.h"
 #include "protocol/input_coding.h"
 #include "protocol/up.h"
 #include "session/path.h"
@@ -20,36 +22,29 @@ void for_each_input(const up::Inputs& message, const auto& visit) {
   }
 }
 
+/// One player's.
 struct KeptInputs {
-  struct Arrived {
-    Input input;
-    Instant arrival;
-  };
-
-  Origin origin;                ///< Of the last message.
-  up::Inputs acks;              ///< That message, without its run.
-  std::vector<Arrived> inputs;  ///< From `acks.first_open` on, without a gap.
-
-  /// Calls `visit(input, arrival)` for the inputs from `first` on, until one is missing or it returns false.
-  void for_each_from(InputSeq first, const auto& visit) const {
-    for (auto at = static_cast<std::size_t>(first - acks.first_open); at < inputs.size(); ++at) {
-      if (!visit(inputs[at].input, inputs[at].arrival)) return;
-    }
-  }
+  Origin origin;    ///< Of the last message.
+  up::Inputs acks;  ///< That message, without its run.
+  /// In order, from `acks.first_open` on. There may be gaps, since a client leaves out what the authority has
+  /// heard.
+  std::vector<Referee::Offer> inputs;
 
   void keep(const Origin& from, const up::Inputs& message) {
     if (from.ticket < origin.ticket) return;
+    if (from.ticket == origin.ticket && message.first_open < acks.first_open) return;
     if (from.connection != origin.connection || from.ticket != origin.ticket) *this = {};
-    if (message.first_open < acks.first_open) return;
-    const auto closed = std::min<std::size_t>(message.first_open - acks.first_open, inputs.size());
-    inputs.erase(inputs.begin(), inputs.begin() + static_cast<std::ptrdiff_t>(closed));
+    inputs.erase(inputs.begin(),
+                 std::ranges::lower_bound(inputs, message.first_open, {}, &Referee::Offer::seq));
     // Of the two copies that a client sends, the direct one is the better way back.
     if (from.path.direct() || !origin.path.direct() || from.arrival > origin.arrival + 50ms) origin = from;
     origin.connection = from.connection;
     acks = message;
     acks.run = {};
     for_each_input(message, [&](InputSeq seq, const Input& input) {
-      if (seq - acks.first_open == std::ssize(inputs)) inputs.push_back({input, from.arrival});
+      const auto place = std::ranges::lower_bound(inputs, seq, {}, &Referee::Offer::seq);
+      if (place == inputs.end() || place->seq != seq)
+        inputs.insert(place, {from.player, from.ticket, from.connection, seq, input, from.arrival});
       return true;
     });
   }

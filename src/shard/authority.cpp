@@ -16,9 +16,9 @@ Kind accession_of(const Group& group) {
   return release != nullptr && release->is_handoff() ? Kind::kInherited : Kind::kTookOver;
 }
 
-Referee::Succession succession_of(const Group& group, std::span<const Referee::Offer> uncommitted) {
+Referee::Succession succession_of(const Group& group, std::span<const Referee::Offer> arrived) {
   const seat::Release* const release = release_of_predecessor(group);
-  return {release != nullptr ? std::optional(release->head) : std::nullopt, uncommitted};
+  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived};
 }
 
 }  // namespace
@@ -31,7 +31,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       epoch_(group.epoch()),
       accession_(accession_of(group)),
       predecessor_(group.last_authority().id.relay),
-      referee_(*charter.game, std::move(inheritance.replica), succession_of(group, inheritance.uncommitted),
+      referee_(*charter.game, std::move(inheritance.replica), succession_of(group, inheritance.arrived),
                inheritance.clock, moment.heard_until),
       leader_(group, inheritance.shortest_log, moment.now),
       sessions_(referee_, charter.id, charter.spec.setup, epoch_, context.egress, context.scratch,

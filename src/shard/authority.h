@@ -15,8 +15,8 @@ class Authority {
     Replica replica;  ///< With every record in the log.
     MatchClock clock;
     std::span<const KeptInputs> kept;
-    std::span<const Referee::Offer> uncommitted;  ///< When this seat last left office.
-    LogIndex shortest_log;                        ///< That another seat is known to have.
+    std::span<const Referee::Offer> arrived;  ///< See Referee::Succession.
+    LogIndex shortest_log;                    ///< That another seat is known to have.
   };
 
   /// Writes the epoch's first record. It keeps `state` close behind the log's commits.
@@ -59,6 +59,7 @@ class Authority {
   [[nodiscard]] const Leader& leader() const { return leader_; }
   [[nodiscard]] const MatchClock& clock() const { return referee_.clock(); }
   [[nodiscard]] const Ledger& ledger() const { return referee_.ledger(); }
+  [[nodiscard]] bool aborted() const { return referee_.aborted(); }
   [[nodiscard]] std::span<const Referee::Offer> uncommitted() const { return referee_.uncommitted(); }
   [[nodiscard]] report::Details::Live details() const;
 

@@ -50,11 +50,15 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
 }
 
 void Seat::receive(const Origin& origin, const up::Message& message) {
-  if (Authority* const office = authority()) return office->receive(origin, message);
+  Authority* const office = authority();
+  if (office != nullptr) office->receive(origin, message);
   const auto* const inputs = std::get_if<up::Inputs>(&message);
   if (inputs == nullptr || origin.player >= ledger().players().size()) return;
-  standby()->kept.resize(ledger().players().size());
-  standby()->kept[origin.player].keep(origin, *inputs);
+  // An authority cannot judge a run that starts past a gap, as when it has been deposed unawares.
+  const InputSeq next = ledger().players()[origin.player].next_seq;
+  if (office != nullptr && inputs->first_open + inputs->skipped <= next && !office->aborted()) return;
+  kept_.resize(ledger().players().size());
+  kept_[origin.player].keep(origin, *inputs);
 }
 
 void Seat::note_condition() {
@@ -141,15 +145,20 @@ void Seat::take_office(const Moment& moment) {
   std::optional<Replica> replica = state_.inherit(now_);
   if (!replica) return;
   note_condition();
-  const Standby& role = *standby();
+  Standby& role = *standby();
+  std::vector<KeptInputs> kept = std::exchange(kept_, {});
+  std::vector<Referee::Offer> arrived = std::move(role.uncommitted);
+  for (KeptInputs& each : kept)
+    std::ranges::copy(std::exchange(each.inputs, {}), std::back_inserter(arrived));
+  std::ranges::stable_sort(arrived, {}, &Referee::Offer::seq);
   // Any tick will do for the beat; the origin itself may be before this machine's clock began.
   const Tick lately = role.clock.tick_at(now_);
   const MatchClock clock =
       MatchClock::with(lately, on_the_beat(role.clock.due(lately) - 10us), role.clock.tick_rate);
-  role_ = std::make_unique<Authority>(context_, charter_, group_,
-                                      Authority::Inheritance{*std::move(replica), clock, role.kept,
-                                                             role.uncommitted, role.follower.shortest_log()},
-                                      state_, moment);
+  role_ = std::make_unique<Authority>(
+      context_, charter_, group_,
+      Authority::Inheritance{*std::move(replica), clock, kept, arrived, role.follower.shortest_log()}, state_,
+      moment);
   trim_log();
 }
 

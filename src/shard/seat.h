@@ -92,7 +92,6 @@ class Seat {
     Epoch clock_epoch;
     Epoch announced;  ///< The last that it has told its players it stands in.
     Follower follower;
-    std::vector<KeptInputs> kept;
     std::vector<Referee::Offer> uncommitted;  ///< From when it last led.
   };
 
@@ -129,6 +128,7 @@ class Seat {
   bool lodged_ = false;
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
+  std::vector<KeptInputs> kept_;
   Instant concluded_at_ = kNever;  ///< When state_ was first seen to have an outcome.
   const std::vector<Link*>& links_;
   Charter charter_;

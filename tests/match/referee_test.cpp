@@ -214,10 +214,8 @@ TEST_F(RefereeTest, ASuccessorKeepsTheClockAndWaitsForAnyHeadThatCanHaveBeenPubl
   EXPECT_EQ(referee->clock().origin, clock.origin);
   frames_through(horizon.value - 1);
   EXPECT_EQ(referee->gate().publishable(horizon - 1), Tick{});
-  EXPECT_FALSE(referee->has_caught_up());
   frame(horizon.value);
   EXPECT_EQ(referee->gate().publishable(horizon), horizon);
-  EXPECT_TRUE(referee->has_caught_up());
 }
 
 TEST_F(RefereeTest, ASuccessorThatKnowsTheLastHeadWaitsForNoOther) {
@@ -245,7 +243,7 @@ TEST_F(RefereeTest, ASeatThatSucceedsItselfStillHasTheInputsThatItNeverLogged) {
   send(0, 31, -1ms);
   const std::vector<Referee::Offer> uncommitted(referee->uncommitted().begin(), referee->uncommitted().end());
   EXPECT_EQ(uncommitted.size(), 1U);
-  succeed({.uncommitted = uncommitted}, clock.due(Tick{50}));
+  succeed({.arrived = uncommitted}, clock.due(Tick{50}));
   frame(50);
   EXPECT_EQ(summing::state_of(standby.state).inputs, 2U);
   EXPECT_EQ(standby.ledger.ruling(0, InputSeq{0}).applied_at, Tick{31});

@@ -1,0 +1,53 @@
+#include "session/kept_inputs.h"
+
+#include <gmock/gmock.h>
+
+namespace tw {
+namespace {
+
+using testing::ElementsAre;
+
+class Kept : public testing::Test {
+ protected:
+  /// A run of the inputs from `first_open + skipped` up to `end`.
+  void receive(std::uint32_t first_open, std::uint8_t skipped, std::uint32_t end,
+               ConnectionId connection = ConnectionId{1}) {
+    Bytes run;
+    Writer writer(run);
+    Input previous;
+    for (std::uint32_t seq = first_open + skipped; seq < end; ++seq) {
+      const Input input{Tick{100 + seq}};
+      write_input(writer, std::exchange(previous, input), input);
+    }
+    kept_.keep({.connection = connection}, {.first_open = {first_open}, .skipped = skipped, .run = run});
+  }
+
+  [[nodiscard]] std::vector<std::uint32_t> seqs() const {
+    std::vector<std::uint32_t> all;
+    for (const Referee::Offer& offer : kept_.inputs) {
+      EXPECT_EQ(offer.input.stamp, Tick{100 + offer.seq.value});
+      all.push_back(offer.seq.value);
+    }
+    return all;
+  }
+
+  KeptInputs kept_;
+};
+
+TEST_F(Kept, RunsThatSkipWhatTheAuthorityHasHeardAreKeptInOrder) {
+  receive(3, 4, 9);
+  EXPECT_THAT(seqs(), ElementsAre(7, 8));
+  receive(4, 1, 8);
+  EXPECT_THAT(seqs(), ElementsAre(5, 6, 7, 8));
+  receive(7, 0, 10);
+  EXPECT_THAT(seqs(), ElementsAre(7, 8, 9));
+}
+
+TEST_F(Kept, AStragglerFromAnEarlierClientDropsNothing) {
+  receive(9, 0, 11, ConnectionId{2});
+  receive(3, 0, 5);
+  EXPECT_THAT(seqs(), ElementsAre(9, 10));
+}
+
+}  // namespace
+}  // namespace tw
