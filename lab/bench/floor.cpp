@@ -46,7 +46,10 @@ class FloorServer final : public Server {
     }
   }
 
-  void end_turn() override { port_->flush_by(turn_ + kServersTurn); }
+  void end_turn() override {
+    port_->flush_by(turn_ + kServersTurn * 3 / 2);  // As long as a relay lets its frames wait.
+    port_->hurry(turn_ + kServersTurn);
+  }
 
  private:
   std::unique_ptr<net::Port> port_;

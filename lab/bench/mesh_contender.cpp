@@ -53,6 +53,17 @@ std::size_t mean_bytes(const lab::Scenario& scenario, const api::Json& report, c
   return static_cast<std::size_t>(std::lround(bytes_per_s / report.at("tick_rate").get<double>()));
 }
 
+/// Of the datagrams that relays sent to players.
+double exchanged_pct(const api::Json& report) {
+  double exchanged = 0;
+  double sent = 0;
+  for (const api::Json& relay : report.at("relays")) {
+    exchanged += relay.at("counters").value("exchanged_datagrams", 0.0);
+    sent += relay.at("counters").value("player_datagrams_out", 0.0);
+  }
+  return sent > 0 ? 100 * exchanged / sent : 0;
+}
+
 }  // namespace
 
 MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration duration,
@@ -84,13 +95,14 @@ MeshMeasurement run_tidewater(const Stage& stage, const MeshLoad& load, Duration
   const double cpu_seconds = report.at("cost").at("cpu_seconds").get<double>();
   const api::Json& frames = report.at("frames");
   const auto missed = report.at("missed").get<std::vector<std::string>>();
+  std::string remark = fmt::format("{:.3f}% on time, {:.0f}% by exchange, {:.1f} standby steps a tick",
+                                   frames.at("on_time_pct").get<double>(), exchanged_pct(report),
+                                   frames.at("standby_steps_per_tick").get<double>());
+  for (const std::string& miss : missed) remark += "; " + miss;
   return {{.matches_per_core = report.at("cost").at("match_seconds").get<double>() / cpu_seconds,
            .receive_share = receive_seconds / cpu_seconds,
            .held = missed.empty(),
-           .remark = missed.empty() ? fmt::format("{:.3f}% of frames on time, {:.1f} standby steps a tick",
-                                                  frames.at("on_time_pct").get<double>(),
-                                                  frames.value("standby_steps_per_tick", 2.0))
-                                    : fmt::format("{}", fmt::join(missed, "; "))},
+           .remark = remark},
           {mean_bytes(scenario, report, "up_bytes_per_s"), mean_bytes(scenario, report, "down_bytes_per_s")}};
 }
 

@@ -6,11 +6,8 @@
 
 namespace tw {
 
-/// What has become of datagrams that a flush allowed to wait for a cheaper way out.
-struct Lingering {
-  Instant since = kNever;        ///< Those of every flush that ended before this have left,
-  Instant last_left = kLongAgo;  ///< and none of them later than this.
-};
+/// Names the datagrams that one flush allowed to wait for a cheaper way out. The default names none.
+enum class Lingering : std::uint64_t {};
 
 /// Where logic puts its datagrams. They leave when the shell flushes, and any may be lost.
 class Outlet {

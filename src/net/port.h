@@ -68,10 +68,16 @@ class Port : public Outlet {
 
   virtual Batch receive() = 0;
   virtual void flush() = 0;
-  /// Like flush(), but datagrams that have a deadline may wait until `latest` for a cheaper way out. The
-  /// caller must receive() then, and not rely on descriptor() meanwhile.
-  virtual void flush_by(Instant /*latest*/) { flush(); }
-  [[nodiscard]] virtual Lingering lingering() const { return {}; }
+  /// Like flush(), but datagrams that have a deadline may wait until `latest` for a cheaper way out. They are
+  /// taken back by the first call from then on, so a caller who is going to sleep must hurry() them.
+  virtual Lingering flush_by(Instant /*latest*/) {
+    flush();
+    return {};
+  }
+  /// Sends those that cannot wait until `next_call`.
+  virtual void hurry(Instant /*next_call*/) {}
+  /// When the last of them left, or kNever while one may be waiting.
+  [[nodiscard]] virtual Instant left_at(Lingering /*datagrams*/) const { return kLongAgo; }
   /// Has the kernel drop this share, at random, of the datagrams whose first byte is `kind`, and count them
   /// as overflowed. A back end that reads a datagram for about the cost of dropping it need not.
   virtual void thin(std::uint8_t /*kind*/, double /*share*/) {}

@@ -66,6 +66,7 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     const net::Port::Turn turn =
         port_->receive_batches([&](std::span<const Received> batch) { shard.receive(batch); });
     const Instant next = shard.run(turn.heard_until, slept);
+    port_->hurry(next);
     const Instant finished = net::now();
     pass_news(finished);
 
@@ -104,13 +105,14 @@ void ShardThread::flush() {
   port_->flush();
 }
 
-void ShardThread::flush_by(Instant latest) {
-  thronged_ ? port_->flush_by(latest) : port_->flush();
+Lingering ShardThread::flush_by(Instant latest) {
+  if (thronged_) return port_->flush_by(latest);
+  port_->flush();
+  return {};
 }
 
-Instant ShardThread::waited_until() {
-  const Lingering lingering = port_->lingering();
-  return lingering.since == kNever ? lingering.last_left : kNever;
+Instant ShardThread::left_at(Lingering frames) {
+  return port_->left_at(frames);
 }
 
 void ShardThread::thin_inputs(double share) {

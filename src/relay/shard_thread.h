@@ -36,8 +36,8 @@ class ShardThread final : private ShardHost {
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
   Instant now() override;
   void flush() override;
-  void flush_by(Instant latest) override;
-  Instant waited_until() override;
+  Lingering flush_by(Instant latest) override;
+  Instant left_at(Lingering frames) override;
   void thin_inputs(double share) override;
   std::span<std::byte> will_memory() override { return will_memory_; }
   void report(Report report) override;

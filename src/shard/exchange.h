@@ -267,10 +267,13 @@ class ShardHost : public Outlet {
   virtual Instant now() = 0;
   /// Sends what the outlet holds.
   virtual void flush() = 0;
-  /// The same, but frames may wait for a cheaper way out until `latest`, when the shard will run again.
-  virtual void flush_by(Instant /*latest*/) { flush(); }
-  /// When the last frame left that waited so, or kNever while one may be waiting.
-  virtual Instant waited_until() { return kLongAgo; }
+  /// The same, but frames may wait for a cheaper way out until `latest`.
+  virtual Lingering flush_by(Instant /*latest*/) {
+    flush();
+    return {};
+  }
+  /// When the last of them left, or kNever while one may be waiting.
+  virtual Instant left_at(Lingering /*frames*/) { return kLongAgo; }
   virtual void report(Report report) = 0;
   /// The shard cannot read all that comes. From now on this share of the datagrams on players' links should
   /// be lost before they reach its queue, so that the queue stays short and loses nothing from a trunk.

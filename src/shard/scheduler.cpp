@@ -15,6 +15,10 @@ constexpr std::int64_t kRecordsPerLook = 4;
 constexpr std::int64_t kRecordsPerSlice = 24;
 /// Frames do not wait in the outlet for longer than this while others are made.
 constexpr Duration kFlushPeriod = 250us;
+/// A frame may wait there for a cheaper way out until this long after it was due, which is still on time. One
+/// that is late already waits as long again, or a shard that fell behind would pay more just when it could
+/// least afford to.
+constexpr Duration kLingerAfterDue = 3200us;
 constexpr Duration kTrunkFlushPeriod = 1ms;
 
 }  // namespace
@@ -27,7 +31,7 @@ void Scheduler::read_clock() {
 void Scheduler::run(Instant heard_until, Duration reading) {
   moment_.heard_until = std::max(moment_.heard_until, std::min(heard_until, moment_.now));
   moment_.lag = lag_.at(moment_.now) > kDelayOrdinary ? lag_.at(moment_.now) : Duration{};
-  judge_departures();
+  judge_lingering();
   const Instant start = flushed_ = moment_.now;
   if (reading > kTickSliceMin) flush();  // Answers and votes have waited long enough.
   run_due(reading);
@@ -150,26 +154,38 @@ void Scheduler::flush() {
 }
 
 void Scheduler::flush_frames() {
-  // A frame may wait until the beat after it was due, which leaves another beat before it is late.
-  Instant due = moment_.now;
-  for (const ShardContext::Departure& departure : context_.departures) due = std::min(due, departure.due);
-  context_.host.flush_by(on_the_beat(due + 10us));  // Ticks and beats round differently.
+  Instant latest = moment_.now + kLingerAfterDue;
+  for (const ShardContext::Departure& departure : context_.departures) {
+    if (moment_.now - departure.due <= Tally::kLateAfter)
+      latest = std::min(latest, departure.due + kLingerAfterDue);
+  }
+  const Lingering frames = context_.host.flush_by(latest);
   read_clock();
   flushed_ = moment_.now;
-  judge_departures();
-}
-
-/// Frames that waited together are all judged by the last to leave.
-void Scheduler::judge_departures() {
-  const Instant left = std::max(flushed_, context_.host.waited_until());
-  if (left == kNever) return;
   for (const ShardContext::Departure& departure : context_.departures) {
-    if (left - departure.due <= Tally::kLateAfter) continue;
-    LocalMatch* const local = matches_.find(departure.seat);
-    if (local != nullptr && local->seat->authority() != nullptr)
-      local->seat->authority()->left_late(departure.due);
+    frames == Lingering{} ? judge(departure, flushed_) : lingering_.push_back({departure, frames, flushed_});
   }
   context_.departures.clear();
+  judge_lingering();
+}
+
+/// Frames that were flushed together are all judged by the last to leave.
+void Scheduler::judge_lingering() {
+  auto next = lingering_.begin();
+  while (next != lingering_.end()) {
+    const Lingering frames = next->with;
+    const Instant left = std::max(next->flushed, context_.host.left_at(frames));
+    if (left == kNever) break;
+    for (; next != lingering_.end() && next->with == frames; ++next) judge(next->departure, left);
+  }
+  lingering_.erase(lingering_.begin(), next);
+}
+
+void Scheduler::judge(const ShardContext::Departure& departure, Instant left) {
+  if (left - departure.due <= Tally::kLateAfter) return;
+  LocalMatch* const local = matches_.find(departure.seat);
+  if (local != nullptr && local->seat->authority() != nullptr)
+    local->seat->authority()->left_late(departure.due);
 }
 
 }  // namespace tw

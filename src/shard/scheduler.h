@@ -39,13 +39,21 @@ class Scheduler {
   void wait_for_spare_time(LocalMatch& local);
   void flush();
   void flush_frames();
-  void judge_departures();
+  void judge(const ShardContext::Departure& departure, Instant left);
+  void judge_lingering();
 
   ShardContext& context_;
   MatchTable& matches_;
   Ingress& ingress_;
   Moment& moment_;
   Agenda agenda_;
+  /// Frames that were flushed, and may still be waiting in the outlet. The oldest is first.
+  struct Waiting {
+    ShardContext::Departure departure;
+    Lingering with;
+    Instant flushed;
+  };
+  std::vector<Waiting> lingering_;
   std::deque<Appointment> waiting_;
   RecentPeak lag_;
   Instant flushed_ = kLongAgo;

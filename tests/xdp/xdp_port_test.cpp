@@ -95,9 +95,9 @@ class Exchange : public Xdp {
     });
   }
   net::Port& port() { return *ports[0]; }
-  void let_wait(const Address& to, ByteView bytes, Instant not_after = net::now() + 1h) {
+  Lingering let_wait(const Address& to, ByteView bytes, Instant not_after = net::now() + 1h) {
     send_by(port(), to, bytes, not_after);
-    port().flush_by(net::now() + 1h);
+    return port().flush_by(net::now() + 1h);
   }
 
   std::vector<std::unique_ptr<net::Port>> ports;
@@ -111,8 +111,8 @@ TEST_F(Exchange, ADatagramLeavesInTheBufferOfOneThatArrivesWhateverTheirSizes) {
   for (net::Port* const leaving_to : {player.get(), player6.get()}) {
     for (const std::size_t out : {1UL, 61UL, 170UL}) {
       for (const std::size_t in : {1UL, 46UL, 150UL}) {
-        let_wait(leaving_to->address(), pattern(out, count));
-        EXPECT_LE(port().lingering().since, net::now());
+        const Lingering waiting = let_wait(leaving_to->address(), pattern(out, count));
+        EXPECT_EQ(port().left_at(waiting), kNever);
         const Instant before = net::now();
         send_now(*player, shard(0), pattern(in, count));
         const Received request = receive(port(), 1)[0];
@@ -120,10 +120,9 @@ TEST_F(Exchange, ADatagramLeavesInTheBufferOfOneThatArrivesWhateverTheirSizes) {
         EXPECT_EQ(request.from, player->address());
         EXPECT_GE(request.arrival, before);
         EXPECT_EQ(receive(*leaving_to, 1)[0].bytes, pattern(out, count));
-        port().receive();
-        EXPECT_EQ(port().lingering().since, kNever);
-        EXPECT_GE(port().lingering().last_left, before);
-        EXPECT_LE(port().lingering().last_left, request.arrival);
+        while (port().left_at(waiting) == kNever) port().receive();
+        EXPECT_GE(port().left_at(waiting), before);
+        EXPECT_LE(port().left_at(waiting), request.arrival);
         EXPECT_EQ(port().counters().sent_by_exchange, ++count);
       }
     }
@@ -133,29 +132,28 @@ TEST_F(Exchange, ADatagramLeavesInTheBufferOfOneThatArrivesWhateverTheirSizes) {
 TEST_F(Exchange, ADatagramThatNothingCameForLeavesWhenItsTimeIsUp) {
   send_by(port(), player->address(), pattern(50), net::now() + 1h);
   const Instant latest = net::now() + 5ms;
-  port().flush_by(latest);
+  const Lingering waiting = port().flush_by(latest);
   net::sleep_until(latest);
   port().receive();
   EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50));
-  EXPECT_GE(port().lingering().last_left, latest);
-  EXPECT_LE(port().lingering().last_left, net::now());
+  EXPECT_GE(port().left_at(waiting), latest);
+  EXPECT_LE(port().left_at(waiting), net::now());
 }
 
-TEST_F(Exchange, ADatagramWhoseTimeIsUpTakesNoYoungerOneWithIt) {
+TEST_F(Exchange, ADatagramThatCannotOutwaitASleepTakesNoYoungerOneWithIt) {
   send_by(port(), player->address(), pattern(50, 0), net::now() + 1h);
-  const Instant latest = net::now() + 5ms;
-  port().flush_by(latest);
-  const Instant between = net::now();
-  let_wait(player->address(), pattern(50, 1));
-  net::sleep_until(latest);
-  port().receive();
+  const Lingering older = port().flush_by(net::now() + 1min);
+  const Lingering younger = let_wait(player->address(), pattern(50, 1));
+  port().hurry(net::now() + 2min);
   EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50, 0));
-  EXPECT_GE(port().lingering().since, between);
-  EXPECT_NE(port().lingering().since, kNever);
+  const Instant older_left = port().left_at(older);
+  EXPECT_LE(older_left, net::now());
+  EXPECT_EQ(port().left_at(younger), kNever);
 
   send_now(*player, shard(0), pattern(20));
   EXPECT_EQ(receive(*player, 1)[0].bytes, pattern(50, 1));
-  port().receive();
+  while (port().left_at(younger) == kNever) port().receive();
+  EXPECT_EQ(port().left_at(older), older_left);
   EXPECT_EQ(port().counters().sent_by_exchange, 1U);
 }
 

@@ -25,8 +25,8 @@ struct __attribute__((packed)) tw_arrival {
 
 /// A turn's frames, on a full shard.
 #define TW_BERTHS 1024
-/// The smallest packet can grow to this within the headroom that most drivers leave.
-#define TW_BERTH_BYTES 232
+/// A player's datagram can grow to this within the headroom that most drivers leave.
+#define TW_BERTH_BYTES 296
 
 /// What a berth has in place of the time at which its packet left.
 #define TW_BERTH_WAITING 0

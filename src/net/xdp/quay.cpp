@@ -40,18 +40,19 @@ void Quay::post() {
   std::atomic_ref(shared_.posted).store(posted_, std::memory_order_release);
 }
 
-void Quay::close_group(Instant now, Instant latest) {
-  if (std::exchange(grouped_, added_) == added_) return;
+Lingering Quay::close_group(Instant latest) {
+  if (std::exchange(grouped_, added_) == added_) return {};
   post();
-  if (newest_ - oldest_ < kGroupsMax) return void(groups_[newest_++ % kGroupsMax] = {added_, now, latest});
-  Group& last = groups_[(newest_ - 1) % kGroupsMax];
-  last = {added_, last.closed, std::min(last.latest, latest)};
+  if (closed_ - dated_ < kGroupsMax / 2) group(closed_++) = {.latest = latest};
+  Group& last = group(closed_ - 1);
+  last = {added_, std::min(last.latest, latest)};
+  return Lingering{closed_ - 1};
 }
 
-void Quay::settle(Instant now) {
+void Quay::settle(Instant until) {
   std::uint64_t overdue = 0;
-  for (std::uint64_t number = oldest_; number != newest_; ++number) {
-    if (group(number).latest <= now) overdue = group(number).end;
+  for (std::uint64_t number = vacated_; number != closed_; ++number) {
+    if (group(number).latest <= until) overdue = group(number).end;
   }
   recall_until(overdue);
 }
@@ -66,9 +67,7 @@ void Quay::recall_until(std::uint64_t end) {
   __u64 first = claimed.load(std::memory_order_relaxed);
   while (first < end && !claimed.compare_exchange_weak(first, end)) {
   }
-  note_departures();
-  if (first >= end) return;
-  for (; first != end; ++first) {
+  for (; first < end; ++first) {
     send_(packet_in(berth(first)), Instant{Duration{berth(first).not_after_ns}});
     berth(first).left_ns = kRecalled;
   }
@@ -76,16 +75,30 @@ void Quay::recall_until(std::uint64_t end) {
 }
 
 void Quay::note_departures() {
-  for (; settled_ != posted_; ++settled_) {
+  while (settled_ != posted_) {
     tw_berth& next = berth(settled_);
     const __s64 left_ns = std::atomic_ref(next.left_ns).load(std::memory_order_acquire);
     if (left_ns == TW_BERTH_WAITING) break;
     if (left_ns == TW_BERTH_REFUSED) send_(packet_in(next), Instant{Duration{next.not_after_ns}});
-    if (left_ns < 0) continue;
+    taken_back_ |= left_ns < 0;
+    sent_ += left_ns > 0 ? 1 : 0;
     last_left_ = std::max(last_left_, Instant{Duration{left_ns}});
-    ++sent_;
+    ++settled_;
+    if (vacated_ == closed_ || group(vacated_).end != settled_) continue;
+    ++vacated_;
+    if (!taken_back_) group(dated_++).left = last_left_;
   }
-  while (oldest_ != newest_ && group(oldest_).end <= settled_) ++oldest_;
+}
+
+void Quay::sent_the_rest(Instant now) {
+  if (!std::exchange(taken_back_, false)) return;
+  last_left_ = now;
+  while (dated_ != vacated_) group(dated_++).left = now;
+}
+
+Instant Quay::left_at(Lingering group) const {
+  const auto number = static_cast<std::uint64_t>(group);
+  return closed_ - number <= kGroupsMax ? groups_[number % kGroupsMax].left : last_left_;
 }
 
 }  // namespace tw::net

@@ -3,8 +3,7 @@
 #include <array>
 #include <functional>
 
-#include "base/bytes.h"
-#include "base/time.h"
+#include "base/outlet.h"
 #include "net/xdp/divert.h"
 
 namespace tw::net {
@@ -24,27 +23,30 @@ class Quay {
   /// Room for a packet, to be filled but for finish_checksum(). Empty if it is too big or no berth is free.
   ByteSpan add(std::size_t size, Instant not_after);
   /// Lets all that has been added since the last call wait until `latest`.
-  void close_group(Instant now, Instant latest);
-  /// Notes what has left, and takes back what the program refused or has waited until `now`.
-  void settle(Instant now);
+  Lingering close_group(Instant latest);
+  /// Notes what has left, and takes back what the program refused or may not wait beyond `until`.
+  void settle(Instant until);
   void recall_all();
+  /// What was taken back has been sent.
+  void sent_the_rest(Instant now);
+  [[nodiscard]] bool has_taken_back() const { return taken_back_; }
 
-  /// As far as settle() has seen: when the oldest group that is still waiting was closed, or kNever; how many
-  /// packets have left from here; and when the last did.
-  [[nodiscard]] Instant oldest_waiting() const { return oldest_ == newest_ ? kNever : group(oldest_).closed; }
+  [[nodiscard]] bool idle() const { return settled_ == added_; }
+  /// Both as far as settle() has seen.
+  [[nodiscard]] Instant left_at(Lingering group) const;
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
-  [[nodiscard]] Instant last_left() const { return last_left_; }
 
  private:
   struct Group {
     std::uint64_t end = 0;
-    Instant closed;
     Instant latest;
+    Instant left = kNever;
   };
-  static constexpr std::size_t kGroupsMax = 32;
+  /// Half of them may be waiting. The rest are remembered.
+  static constexpr std::size_t kGroupsMax = 128;
 
   tw_berth& berth(std::uint64_t number) { return shared_.berths[number % TW_BERTHS]; }
-  [[nodiscard]] const Group& group(std::uint64_t number) const { return groups_[number % kGroupsMax]; }
+  Group& group(std::uint64_t number) { return groups_[number % kGroupsMax]; }
   void post();
   void recall_until(std::uint64_t end);
   void note_departures();
@@ -56,8 +58,11 @@ class Quay {
   std::uint64_t posted_ = 0;
   std::uint64_t added_ = 0;
   std::uint64_t grouped_ = 0;
-  std::uint64_t oldest_ = 0;  ///< Of the groups.
-  std::uint64_t newest_ = 0;
+  // Groups likewise: those whose time of leaving is known, those that have left their berths, and the rest.
+  std::uint64_t dated_ = 1;
+  std::uint64_t vacated_ = 1;
+  std::uint64_t closed_ = 1;
+  bool taken_back_ = false;  ///< Since sent_the_rest().
   std::uint64_t sent_ = 0;
   Instant last_left_ = kLongAgo;
   std::array<Group, kGroupsMax> groups_;

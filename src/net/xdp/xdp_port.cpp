@@ -52,10 +52,7 @@ class XdpPort final : public Port {
         watched_kind_(watched_kind),
         kernel_(open_socket_port(bind, {.local_addresses = locals_})),
         quay_(attachment_->diverter.quay(shard),
-              [this](ByteView packet, Instant not_after) {
-                queue_->add_copy(packet, not_after);
-                recalled_ = true;
-              }),
+              [this](ByteView packet, Instant not_after) { queue_->add_copy(packet, not_after); }),
         ring_heard_until_(now()) {
     attachment_->diverter.add_ring(shard, ring_.descriptor());
     datagrams_.reserve(ReceiveRing::kBatch);
@@ -108,25 +105,27 @@ class XdpPort final : public Port {
     flush_the_rest();
   }
 
-  void flush_by(Instant latest) override {
+  Lingering flush_by(Instant latest) override {
     exchanging_ = may_exchange_ && routing_.sends_xdp_frames;
-    const Instant called = now();
-    quay_.close_group(called, latest);
-    quay_.settle(called);
+    const Lingering group = quay_.close_group(latest);
+    quay_.settle(now());
+    flush_the_rest();
+    return group;
+  }
+
+  void hurry(Instant next_call) override {
+    if (quay_.idle()) return;
+    quay_.settle(next_call);
     flush_the_rest();
   }
 
-  [[nodiscard]] Lingering lingering() const override {
-    return {quay_.oldest_waiting(), std::max(recalled_at_, quay_.last_left())};
-  }
+  [[nodiscard]] Instant left_at(Lingering datagrams) const override { return quay_.left_at(datagrams); }
 
   /// In order of arrival, or a late copy of an input could be judged before the one that came in time. So a
   /// source waits while the other has an older backlog, and a flood on one neither starves it nor stops time.
   Batch receive() override {
-    if (quay_.oldest_waiting() != kNever) {
-      quay_.settle(now());
-      if (recalled_) flush_the_rest();
-    }
+    if (!quay_.idle()) quay_.settle(now());
+    if (quay_.has_taken_back()) flush_the_rest();
     // One that is not read now has had time to gather more.
     slow_.more = fast_.more = true;
     if (slow_.datagrams.empty()) {
@@ -187,7 +186,7 @@ class XdpPort final : public Port {
   void flush_the_rest() {
     if (queue_) queue_->flush();
     kernel_->flush();
-    if (std::exchange(recalled_, false)) recalled_at_ = now();
+    if (quay_.has_taken_back()) quay_.sent_the_rest(now());
     attachment_->routes.update(routing_, routing_version_);
   }
 
@@ -226,8 +225,6 @@ class XdpPort final : public Port {
   Quay quay_;
   bool may_exchange_ = false;
   bool exchanging_ = false;  ///< Only for a caller whose last flush could wait.
-  bool recalled_ = false;    ///< Since the queue was last flushed.
-  Instant recalled_at_ = kLongAgo;
   mutable Descriptor either_;
   Routing routing_;
   std::uint64_t routing_version_ = 0;
