@@ -92,6 +92,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The kernel of {{ $labels.instance }} is dropping datagrams"}
 
+      - alert: TidewaterXdpRefused
+        expr: tidewater_xdp_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} was asked for AF_XDP and is doing without; tidewater status says why"}
       - alert: TidewaterMeshFileStale
         expr: tidewater_reload_refused == 1 or tidewater_peers_with_other_mesh > 0
         for: 15m

@@ -36,6 +36,12 @@ struct Network {
   std::string back_end;
   std::string refusal;         ///< Why it is on sockets, if it was asked for AF_XDP.
   net::PortCounters counters;  ///< Of all the shards' ports.
+
+  /// Why a relay that was asked for AF_XDP is doing without it, or nothing.
+  [[nodiscard]] std::string shortfall() const {
+    return counters.bypassed ? "players' datagrams do not arrive through the interface that it was given"
+                             : refusal;
+  }
 };
 
 struct Context {

@@ -185,7 +185,10 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   put_process(out);
   out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",
             !context.reload_refusal.empty());
-  for (const Counter& counter : counters_of(status, context.network().counters)) {
+  const Network network = context.network();
+  out.gauge("xdp_refused", "1 if it was asked for AF_XDP and is doing without it.",
+            !network.shortfall().empty());
+  for (const Counter& counter : counters_of(status, network.counters)) {
     put_counter(out, counter);
   }
   put_steps(out, status);

@@ -154,7 +154,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"ready", status.ready},
           {"draining", status.draining},
           {"io", network.back_end},
-          {"io_refusal", network.refusal},
+          {"io_refusal", network.shortfall()},
           {"mesh_file", context.mesh_file},
           {"reloads", context.reloads},
           {"reload_refusal", context.reload_refusal},

@@ -91,6 +91,8 @@ void check_complaints(const Json& status, Findings& findings) {
   const auto refusal = status.at("reload_refusal").get<std::string>();
   if (!refusal.empty())
     findings.insert(fmt::format("{} refused its mesh file: {}", name_of(status), refusal));
+  if (const std::string why = status.value("io_refusal", ""); !why.empty())
+    findings.insert(fmt::format("{} is not using AF_XDP: {}", name_of(status), why));
   const auto trouble = status.at("results").at("trouble").get<std::string>();
   if (!trouble.empty()) findings.insert(fmt::format("{} cannot write results: {}", name_of(status), trouble));
   const Json& results = status.at("results");

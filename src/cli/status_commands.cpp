@@ -53,6 +53,9 @@ void print_summary(const api::Json& status) {
              count(results, "unsaved"), catching_up(results));
   print_room(results);
   if (!text(results, "trouble").empty()) fmt::print("  disk     FAILING: {}\n", text(results, "trouble"));
+  const std::string io_refusal = status.value("io_refusal", "");
+  fmt::print("  network  {}{}{}\n", text(status, "io"),
+             io_refusal.empty() ? "" : ", NOT USING AF_XDP: ", io_refusal);
   if (!text(status, "reload_refusal").empty())
     fmt::print("  reload   REFUSED: {}\n", text(status, "reload_refusal"));
   for (const api::Json& game : status.at("games")) {

@@ -80,5 +80,14 @@ TEST_F(FindingsTest, CountsSitesWithoutAskingARelay) {
   EXPECT_THAT(find_weaknesses(file_, {}), ElementsAre(HasSubstr("2 of the 3 sites")));
 }
 
+TEST_F(FindingsTest, NamesARelayWhosePlayersGoRoundAfXdp) {
+  const api::Context context{.keyring = api::Keyring(file_), .network = [] {
+                               return api::Network{"xdp-copy", "", {.bypassed = true}};
+                             }};
+  statuses_[1]["io_refusal"] = api::status_json({}, context).at("io_refusal");
+  EXPECT_THAT(findings(),
+              ElementsAre(HasSubstr("oslo-1 is not using AF_XDP: players' datagrams do not arrive")));
+}
+
 }  // namespace
 }  // namespace tw::cli

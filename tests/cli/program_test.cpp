@@ -123,6 +123,11 @@ TEST_F(Program, SaysWhyItIsOnSocketsIfItWasRefusedXdp) {
   start_relays();
   EXPECT_EQ(client("paris-1").status().body["io_refusal"], "there is no network interface named tw-absent");
   EXPECT_EQ(client("london-1").status().body["io_refusal"], "");
+  EXPECT_THAT(
+      run({"mesh", "check"}).output,
+      HasSubstr("problem: paris-1 is not using AF_XDP: there is no network interface named tw-absent"));
+  EXPECT_THAT(run({"status", "--relay", "paris-1"}).output,
+              HasSubstr("sockets, NOT USING AF_XDP: there is no"));
 }
 
 TEST_F(Program, TellsSystemdOnceItServes) {
