@@ -121,7 +121,7 @@ paths:
       operationId: reissueTicket
       summary: Revoke a player's ticket, and get a new one
       x-scope: matchmake
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PlayerOrder"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Reissue"}}}}
       responses: *order-responses
 
   /v1/matches/{match}/command:
@@ -399,6 +399,7 @@ components:
               setup: {type: string, maxLength: 256}
               setup_base64: *base64
               rtt_ms: {type: object, minProperties: 1, additionalProperties: {type: number, minimum: 0, maximum: 60000}}
+              entries: &entries {$ref: "#/components/schemas/Entries"}
     CreatedMatch:
       type: object
       required: [match, seats, worst_rtt_ms, whole, far_flung, reference, game, seed, ignored_sites, players]
@@ -463,11 +464,19 @@ components:
       additionalProperties: false
       required: [order_id, player]
       properties: {order_id: &order-id {$ref: "#/components/schemas/OrderId"}, player: *index}
+    Reissue:
+      type: object
+      additionalProperties: false
+      required: [order_id, player]
+      properties: {order_id: *order-id, player: *index, entries: *entries}
+    Entries:
+      description: The entry relays by which a player comes in, or their sites.
+      oneOf: [{type: string, enum: [nearest, none]}, {type: array, minItems: 1, maxItems: 4, items: {type: string}}]
     Replacement:
       type: object
       additionalProperties: false
       required: [order_id, player]
-      properties: {order_id: *order-id, player: *index, name: *name, setup: {type: string, maxLength: 256}, setup_base64: *base64}
+      properties: {order_id: *order-id, player: *index, name: *name, setup: {type: string, maxLength: 256}, setup_base64: *base64, entries: *entries}
     Command:
       type: object
       additionalProperties: false

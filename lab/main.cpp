@@ -94,7 +94,7 @@ void add_fleet(CLI::App& app, int& status) {
   part->add_option("--part", options->share.index, "Its number, from 0")->required();
   part->add_option("--of", options->share.count, "How many parts there are")->required();
   part->add_option("--beside", options->beside, "A relay on this machine, whose city's matches it plays");
-  part->add_option("--entry", options->entry, "The entry relay by which all its players come in");
+  part->add_option("--entry", options->entry, "The entry relay by which its players come in");
   part->add_option("--away-share", options->away_share, "Of its matches, those to be led elsewhere")
       ->check(CLI::Range(0.0, 1.0))
       ->needs("--beside");

@@ -24,10 +24,10 @@ struct PartOptions {
   std::filesystem::path mesh;
   std::filesystem::path out;
   PartShare share;
-  std::string beside;       ///< If not empty, a relay on this machine, which is to lead the part's matches.
-  std::string entry;        ///< If not empty, the entry relay by which all its players come in.
-  double away_share = 0;    ///< Of its matches, those to be led by some relay other than `beside`.
-  double start_unix_s = 0;  ///< When the warm-up begins; 0 for as soon as a relay is ready.
+  std::string beside;  ///< If not empty, a relay on this machine, which is to lead the part's matches.
+  std::string entry;   ///< If not empty, the entry relay by which its players come in unless `beside` leads.
+  double away_share = 0;         ///< Of its matches, those to be led by some relay other than `beside`.
+  double start_unix_s = 0;       ///< When the warm-up begins; 0 for as soon as a relay is ready.
   std::size_t keep_every = 100;  ///< 0 keeps only the histories with violations.
   Venue venue;
   std::ostream* log = &std::cout;

@@ -72,6 +72,7 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
                            .name = plan.name,
                            .site = scenario.site_name(plan.site),
                            .threads = plan.threads,
+                           .entry = plan.entry,
                            .address = address,
                            .trunk_address = address,
                            .bind = address,

@@ -86,6 +86,7 @@ void LocalMesh::add_relay(const Scenario& scenario, RelayNumber number) {
   entry.name = scenario.relays[number].name;
   entry.site = scenario.site_name(scenario.relays[number].site);
   entry.threads = scenario.relays[number].threads;
+  entry.entry = scenario.relays[number].entry;
   entry.cpus = host.cpus;
   entry.address = entry.bind = {host.ip.ip, host.ip.port != 0 ? host.ip.port : ports_.udp(ports)};
   entry.trunk_address = {venue_.lab_ip.ip, ports_.udp(ports)};

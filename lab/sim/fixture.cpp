@@ -1,5 +1,6 @@
 #include "lab/sim/fixture.h"
 
+#include "control/entries.h"
 #include "lab/check/check.h"
 
 namespace tw::sim {
@@ -62,10 +63,12 @@ void Fixture::hand_out(const reply::Created& created) {
   watchdog_.emplace(world_, *this);
   for (std::size_t i = 0; i < players.size(); ++i) {
     NodeSet& ways_in = ways_in_.emplace_back();
-    for (const TicketRelay& relay : created.tickets.at(i).relays) ways_in |= 1U << node_of(relay.relay);
-    world_.timeline.after(
-        plan_.entrants[i].joins_after,
-        [this, i, ticket = ticket_to_text(created.tickets.at(i))] { players[i]->join(ticket, auditor()); });
+    Ticket issued = created.tickets.at(i);
+    if (!plan_.entries.empty()) control::lead_through_entries(issued, {plan_.entries}, *world_.mesh);
+    for (const TicketRelay& relay : issued.relays) ways_in |= 1U << node_of(relay.relay);
+    world_.timeline.after(plan_.entrants[i].joins_after, [this, i, ticket = ticket_to_text(issued)] {
+      players[i]->join(ticket, auditor());
+    });
   }
   follow_up();
 }

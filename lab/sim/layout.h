@@ -26,6 +26,7 @@ struct Layout {
     Place place;
     std::uint8_t relays = 1;
     std::uint8_t threads = 1;
+    std::uint8_t entries = 0;  ///< So many of its relays, the last, are entry relays.
   };
 
   std::vector<Site> sites;  ///< Named "a", "b" and so on. Their relays are "a1", "a2"...
@@ -49,7 +50,8 @@ struct MatchPlan {
   std::uint32_t fails_at = 0;             ///< Likewise.
   std::string pin{};
   bool record = false;
-  std::vector<std::string> sites{};  ///< If not empty, the match is limited to these.
+  std::vector<std::string> sites{};    ///< If not empty, the match is limited to these.
+  std::vector<std::string> entries{};  ///< If not empty, every player comes in by these.
 };
 
 }  // namespace tw::sim

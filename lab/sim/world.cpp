@@ -23,9 +23,10 @@ std::shared_ptr<const Mesh> mesh_of(const Layout& layout, const Secret& secret) 
       const auto node = static_cast<Node>(mesh.relays.size());
       mesh.relays.push_back({static_cast<RelayId>(node + 1), name + std::to_string(i),
                              static_cast<SiteIndex>(mesh.sites.size()), site.threads,
-                             address_of(node, 0, kBasePort), address_of(node, 1, kBasePort)});
+                             address_of(node, 0, kBasePort), address_of(node, 1, kBasePort),
+                             i > site.relays - site.entries});
     }
-    mesh.sites.push_back({name});
+    mesh.sites.push_back({name, site.relays > site.entries});
   }
   return std::make_shared<const Mesh>(std::move(mesh));
 }

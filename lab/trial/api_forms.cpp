@@ -73,7 +73,10 @@ api::Json creation_request(const Scenario& scenario, const MatchRecord& record) 
                        {"rtt_ms", std::move(round_trips)}});
     if (!scenario.has_entries()) continue;
     const std::string& named = scenario.matches.entry_relay;
-    players.back()["entries"] = {named.empty() ? scenario.site_name(entry_site(scenario, player)) : named};
+    api::Json& entries = players.back()["entries"];
+    if (!scenario.matches.preferred_relay.empty() && !record.lineup.away)
+      entries.push_back(scenario.matches.preferred_relay);
+    entries.push_back(named.empty() ? scenario.site_name(entry_site(scenario, player)) : named);
   }
   return request;
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <limits>
 
+#include "api/entries.h"
 #include "api/http.h"
 #include "api/json_reader.h"
 
@@ -55,6 +56,13 @@ std::map<std::string, std::uint16_t> read_round_trips(const JsonObject& player, 
   return round_trips;
 }
 
+std::vector<std::string> nearest_first(const std::map<std::string, std::uint16_t>& round_trips) {
+  std::vector<std::string> sites;
+  for (const auto& [site, rtt_ms] : round_trips) sites.push_back(site);
+  std::ranges::stable_sort(sites, {}, [&](const std::string& site) { return round_trips.at(site); });
+  return sites;
+}
+
 std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameShelf& games) {
   const std::string wanted = match.text("game", kNameBytesMax);
   std::set<std::string_view> names;
@@ -75,12 +83,14 @@ void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation)
   }
   for (const nlohmann::json& entry : *list) {
     const JsonObject player(entry, fmt::format("players[{}]", creation.request.players.size()),
-                            {"name", "team", "setup", "setup_base64", "rtt_ms"});
+                            {"name", "team", "setup", "setup_base64", "rtt_ms", "entries"});
     creation.request.players.push_back(
         {.name = player.text("name", kNameBytesMax),
          .team = static_cast<std::uint8_t>(player.integer("team", TW_PLAYERS_MAX - 1).value_or(0)),
          .setup = player.blob("setup", TW_PLAYER_SETUP_BYTES_MAX),
          .rtt_ms = read_round_trips(player, mesh, creation.ignored_sites)});
+    if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect)))
+      wish->near = nearest_first(creation.request.players.back().rtt_ms);
   }
 }
 
@@ -103,6 +113,13 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   if (!request.pin.empty() && !context.mesh.find_site(request.pin)) {
     match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", request.pin));
   }
+  const auto holds_seats = [&](const std::string& site) {
+    return context.mesh.sites[*context.mesh.find_site(site)].holds_seats;
+  };
+  if (!request.pin.empty() && !holds_seats(request.pin))
+    match.fail("pin", "names a site that has only entry relays");
+  if (!request.sites.empty() && std::ranges::none_of(request.sites, holds_seats))
+    match.fail("sites", "names only sites that have only entry relays");
   request.prefer = match.text("prefer", kNameBytesMax);
   if (const nlohmann::json* record = match.find("record")) {
     if (!record->is_boolean()) match.fail("record", "must be true or false");

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "api/context.h"
+#include "control/entries.h"
 #include "control/requests.h"
 
 namespace tw::api {
@@ -12,6 +13,7 @@ struct Creation {
   request::Create request;  ///< It names its game by version, and has a seed.
   std::shared_ptr<const Game> game;
   std::set<std::string> ignored_sites;
+  std::vector<std::optional<control::EntryWish>> entries;  ///< For each player.
 };
 
 /// Throws BadRequest. `entropy` makes the seed if the body has none.

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "api/json_reader.h"
+#include "api/entries.h"
 
 namespace tw::api {
 namespace {
@@ -57,12 +57,19 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
     echo["player"] = order.player = static_cast<PlayerIndex>(*player);
   }
   const bool issues_ticket = order.issues_ticket();
+  // The match does not remember how the player came in, and must not show its seats to one who never saw
+  // them.
+  auto entries = read_entries(body, call.context.mesh, Unsaid::kNearest);
   return ask(
       request::Order{match, std::move(order)},
-      [echo = std::move(echo), issues_ticket](const reply::Applied& applied, const Context&) {
+      [echo = std::move(echo), issues_ticket, entries = std::move(entries)](const reply::Applied& applied,
+                                                                            const Context& context) {
         Json json = echo;
         json["tick"] = applied.tick.value;
-        if (issues_ticket) json["ticket"] = applied.ticket ? Json(ticket_to_text(*applied.ticket)) : Json();
+        if (issues_ticket)
+          json["ticket"] = applied.ticket
+                               ? Json(ticket_to_text(with_entries(*applied.ticket, entries, context.mesh)))
+                               : Json();
         return json_response(200, json);
       },
       [](const reply::Refused& refused, const Context&) { return refusal(refused); },
@@ -72,24 +79,21 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
       });
 }
 
-Outcome give_about_player(const Call& call, Kind kind) {
-  const nlohmann::json document = parse_body(call.http.body);
-  return give(call, {document, "", {"order_id", "player"}}, {.kind = kind});
-}
-
 }  // namespace
 
 Outcome kick(const Call& call) {
-  return give_about_player(call, Kind::kKick);
+  const nlohmann::json document = parse_body(call.http.body);
+  return give(call, {document, "", {"order_id", "player"}}, {.kind = Kind::kKick});
 }
 
 Outcome reissue(const Call& call) {
-  return give_about_player(call, Kind::kReissue);
+  const nlohmann::json document = parse_body(call.http.body);
+  return give(call, {document, "", {"order_id", "player", "entries"}}, {.kind = Kind::kReissue});
 }
 
 Outcome replace(const Call& call) {
   const nlohmann::json document = parse_body(call.http.body);
-  const JsonObject body(document, "", {"order_id", "player", "name", "setup", "setup_base64"});
+  const JsonObject body(document, "", {"order_id", "player", "name", "setup", "setup_base64", "entries"});
   return give(call, body,
               {.kind = Kind::kReplace,
                .name = body.text("name", kNameBytesMax),

@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "api/endings_route.h"
+#include "api/entries.h"
 #include "api/json_reader.h"
 #include "api/match_json.h"
 #include "api/metrics.h"
@@ -63,10 +64,12 @@ Outcome create(const Call& call) {
     return forbidden("pin", Scope::kOperate);
   }
   Json echo = echo_json(creation);
-  return ask(std::move(creation.request),
-             [echo = std::move(echo)](const reply::Created& created, const Context&) {
-               return json_response(201, created_json(created, echo));
-             });
+  return ask(std::move(creation.request), [echo = std::move(echo), entries = std::move(creation.entries)](
+                                              reply::Created created, const Context& context) {
+    for (Ticket& ticket : created.tickets)
+      ticket = with_entries(ticket, entries.at(ticket.player), context.mesh);
+    return json_response(201, created_json(created, echo));
+  });
 }
 
 Outcome look_up(const Call& call) {

@@ -68,6 +68,7 @@ RelayProcess::Settings settings_of(const RelayEntry& relay, Watcher& watcher) {
   constexpr double kBytesPerMbit = 125'000;
   return {.self = relay.id,
           .bind = relay.bind,
+          .trunk_bind = relay.trunk_bind,
           .data = relay.data,
           .egress_bytes_per_s = static_cast<std::uint64_t>(relay.egress_mbit_s * kBytesPerMbit),
           .xdp_interface = relay.xdp_interface,
@@ -175,7 +176,7 @@ void run_relay(const std::filesystem::path& mesh, const std::string& name) {
   allow_many_connections();
   MeshFile file = read_mesh_file(mesh);
   const RelayEntry& self = relay_named(file, name, mesh);
-  Watcher watcher(self.bind, self.threads);
+  Watcher watcher(self.trunk_bind.value_or(self.bind), self.threads);
   const Log log(name);
   RunningRelay relay(mesh, name, std::move(file), watcher);
   tell_systemd_ready();

@@ -30,7 +30,7 @@ const RelayEntry* MeshFile::find(std::string_view relay_name) const {
 Mesh MeshFile::mesh() const {
   Mesh mesh{.secret = secret, .seats = seats, .other_secret = other_secret};
   mesh.retention_s = static_cast<std::uint32_t>(std::ceil(retention_days.value_or(0) * 24 * 3600));
-  for (const std::string& site : sites) mesh.sites.push_back({.name = site});
+  for (const std::string& site : sites) mesh.sites.push_back({.name = site, .holds_seats = false});
   for (const RelayEntry& entry : relays) {
     const auto site = std::ranges::find(sites, entry.site);
     TW_CHECK(site != sites.end());
@@ -39,7 +39,10 @@ Mesh MeshFile::mesh() const {
                            .site = static_cast<SiteIndex>(site - sites.begin()),
                            .threads = entry.threads,
                            .address = entry.address,
-                           .trunk_address = entry.trunk_address});
+                           .trunk_address = entry.trunk_address,
+                           .entry = entry.entry,
+                           .is_private = entry.is_private});
+    mesh.sites[mesh.relays.back().site].holds_seats |= !entry.entry;
   }
   std::ranges::sort(mesh.relays, {}, &Relay::id);
   return mesh;
@@ -55,6 +58,7 @@ std::string MeshFile::fingerprint() const {
   for (const Relay& relay : shared.relays) {
     chain = derive(chain, "relay", relay.id, relay.name, sites[relay.site], relay.threads, relay.address,
                    relay.trunk_address);
+    if (relay.entry || relay.is_private) chain = derive(chain, "role", relay.entry, relay.is_private);
   }
   return to_hex(ByteView{chain}.first(8));
 }
@@ -76,6 +80,8 @@ std::optional<std::string_view> key_needing_restart(const MeshFile& running, con
   if (before->threads != after->threads) return "threads";
   if (before->cpus != after->cpus) return "cpus";
   if (before->bind != after->bind) return "bind";
+  if (before->trunk_bind != after->trunk_bind) return "trunk_bind";
+  if (before->entry != after->entry) return "entry";
   if (before->api != after->api) return "api";
   if (before->tls.has_value() != after->tls.has_value()) return "tls_certificate";
   if (before->data != after->data) return "data";

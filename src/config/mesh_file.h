@@ -58,9 +58,12 @@ struct RelayEntry {
   std::string site;
   std::uint8_t threads = 1;
   std::vector<int> cpus;  ///< One for each thread, or none.
+  bool entry = false;
+  bool is_private = false;  ///< The file gives it no `address`, so that is its trunk address here.
   Address address;
   Address trunk_address;
   Address bind;
+  std::optional<Address> trunk_bind;  ///< If trunks do not share `bind` with players.
   Address api;
   bool api_plain_http = false;
   std::optional<TlsFiles> tls;

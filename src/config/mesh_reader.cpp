@@ -196,20 +196,35 @@ std::vector<int> read_cpus(const TomlTable& table, std::size_t threads) {
   return cpus;
 }
 
+void read_addresses(const TomlTable& table, RelayEntry& relay) {
+  const unsigned ports = relay.threads + 1U;
+  relay.is_private = !relay.entry && !table.has("address") && table.has("trunk_address");
+  relay.address = read_destination(table, relay.is_private ? "trunk_address" : "address", ports);
+  relay.trunk_address =
+      table.has("trunk_address") ? read_destination(table, "trunk_address", ports) : relay.address;
+  relay.bind = table.has("bind") ? read_address(table, "bind", ports) : relay.address;
+  if (!table.has("trunk_bind")) return;
+  if (relay.is_private)
+    table.fail("trunk_bind", "is for a relay that players reach too; this one has only `bind`");
+  if (relay.trunk_address == relay.address)
+    table.fail("trunk_bind", "needs a trunk_address that differs from address");
+  const Address trunks = relay.trunk_bind.emplace(read_address(table, "trunk_bind", ports));
+  const bool same_ip = trunks.ip == relay.bind.ip || trunks.is_wildcard() || relay.bind.is_wildcard();
+  if (same_ip && std::abs(trunks.port - relay.bind.port) <= relay.threads)
+    table.fail("trunk_bind", "overlaps bind; give each an IP address of its own, or other ports");
+}
+
 RelayEntry read_relay(const TomlTable& table) {
   table.allow_only({"id", "name", "site", "threads", "cpus", "address", "trunk_address", "bind", "api",
                     "api_plain_http", "tls_certificate", "tls_key", "data", "recordings_mib", "egress_mbit_s",
-                    "io", "interface"});
+                    "io", "interface", "entry", "trunk_bind"});
   RelayEntry relay{.id = static_cast<RelayId>(table.integer("id", 1, 65535)),
                    .name = read_name(table, "name"),
                    .site = read_name(table, "site"),
                    .threads = static_cast<std::uint8_t>(table.integer("threads", 1, kRelayThreadsMax, 1))};
   relay.cpus = read_cpus(table, relay.threads);
-  const unsigned ports = relay.threads + 1U;
-  relay.address = read_destination(table, "address", ports);
-  relay.trunk_address =
-      table.has("trunk_address") ? read_destination(table, "trunk_address", ports) : relay.address;
-  relay.bind = table.has("bind") ? read_address(table, "bind", ports) : relay.address;
+  relay.entry = table.flag("entry", false);
+  read_addresses(table, relay);
   read_api(table, relay);
   relay.data = table.path("data", "data/" + relay.name).lexically_normal();
   relay.recordings_mib = static_cast<std::uint32_t>(
@@ -226,13 +241,14 @@ class Claims {
     const unsigned ports = relay.threads + 1U;
     ids_.claim(relay.id, table, "id");
     names_.claim(relay.name, table, "name");
-    destinations_.claim(relay.address, ports, table, "address");
+    destinations_.claim(relay.address, ports, table, relay.is_private ? "trunk_address" : "address");
     if (relay.trunk_address != relay.address) {
       destinations_.claim(relay.trunk_address, ports, table, "trunk_address");
     }
     // Only relays reached on loopback are known to share a machine. Others may all bind [::]:7000.
     if (!is_loopback(relay.address)) return;
     binds_.claim(relay.bind, ports, table, "bind");
+    if (relay.trunk_bind) binds_.claim(*relay.trunk_bind, ports, table, "trunk_bind");
     apis_.claim(relay.api, table, "api");
     folders_.claim(relay.data / "", table, "data");
   }
@@ -264,6 +280,14 @@ void read_sites_and_relays(const TomlTable& top, MeshFile& file) {
       table.fail("site", fmt::format("\"{}\" is not one of [[sites]]", relay.site));
     }
     claims.add(relay, table);
+  }
+  const bool has_entries = std::ranges::any_of(file.relays, &RelayEntry::entry);
+  if (has_entries && std::ranges::all_of(file.relays, &RelayEntry::entry))
+    top.fail("relays", "are all entry relays, so none could hold a seat");
+  if (const auto hidden = std::ranges::find(file.relays, true, &RelayEntry::is_private);
+      hidden != file.relays.end() && !has_entries) {
+    top.tables("relays")[hidden - file.relays.begin()].fail(
+        "address", "is missing; only a mesh with an entry relay can do without");
   }
   if (file.relays.empty()) top.fail("relays", "is missing; a mesh needs at least one [[relays]]");
   for (std::size_t i = 0; i < sites.size(); ++i) {

@@ -39,9 +39,12 @@ void put_relay(TomlText& out, const RelayEntry& relay) {
   out.put("site", relay.site);
   out.put("threads", std::int64_t{relay.threads});
   if (!relay.cpus.empty()) out.line(fmt::format("cpus = [{}]", fmt::join(relay.cpus, ", ")));
-  out.put("address", relay.address.to_string());
-  if (relay.trunk_address != relay.address) out.put("trunk_address", relay.trunk_address.to_string());
+  if (relay.entry) out.put("entry", true);
+  if (!relay.is_private) out.put("address", relay.address.to_string());
+  if (relay.is_private || relay.trunk_address != relay.address)
+    out.put("trunk_address", relay.trunk_address.to_string());
   if (relay.bind != relay.address) out.put("bind", relay.bind.to_string());
+  if (relay.trunk_bind) out.put("trunk_bind", relay.trunk_bind->to_string());
   out.put("api", relay.api.to_string());
   if (relay.api_plain_http) out.put("api_plain_http", true);
   if (relay.tls) {

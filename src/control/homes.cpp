@@ -5,6 +5,7 @@ namespace tw {
 Homes::Homes(const Mesh& mesh) : table_(kSlotCount) {
   for (const Site& site : mesh.sites) sites_.push_back({scatter_text(site.name)});
   for (const Relay& relay : mesh.relays) {
+    if (relay.entry) continue;
     sites_[relay.site].relays.push_back(relay.id);
     layout_ ^= scatter(sites_[relay.site].key, static_cast<std::uint64_t>(relay.id));
   }

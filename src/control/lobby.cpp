@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "control/entries.h"
 #include "mesh/placement.h"
 
 namespace tw::control {
@@ -133,7 +134,9 @@ std::variant<Lobby, std::string> read_lobby(const request::Create& request, cons
   lobby.sites = rank_sites(request, view);
   MatchSpec& spec = lobby.spec;
   spec.allowed_sites = request.sites;
-  std::erase_if(lobby.sites, [&](const SiteLag& lag) { return !spec.allows(lag.site); });
+  std::erase_if(lobby.sites, [&](const SiteLag& lag) {
+    return !spec.allows(lag.site) || !view.mesh->sites[*view.mesh->find_site(lag.site)].holds_seats;
+  });
   spec.reference = request.reference;
   spec.game = lobby.game->version();
   // Of 53 bits, which any JSON reader keeps exactly.
@@ -194,7 +197,10 @@ Ticket issue_ping_ticket(const MeshView& view, Random& random) {
     const Relay* relay = way_in(view, static_cast<SiteIndex>(site), ticket.match);
     // The ticket may outlast the site's trouble.
     if (relay == nullptr && !view.site_relays[site].empty()) relay = view.site_relays[site].front();
-    if (relay != nullptr) ticket.relays.push_back(entry_for(*relay, ticket.match, *view.mesh));
+    if (const Relay* const entry = find_entry(*view.mesh, view.mesh->sites[site].name, ticket.match))
+      relay = entry;
+    if (relay != nullptr && !relay->is_private)
+      ticket.relays.push_back(entry_for(*relay, ticket.match, *view.mesh));
   }
   return ticket;
 }

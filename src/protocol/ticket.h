@@ -27,6 +27,11 @@ struct TicketRelay {
   std::string site;
   Address address;  ///< Of the thread that serves this match's lane.
 
+  /// In place of its site, which no client needs, this marks an entry relay.
+  static constexpr std::string_view kEntry = "*";
+
+  [[nodiscard]] bool is_entry() const { return site == kEntry; }
+
   void fields(auto& io) { io(relay, site, address); }
 };
 
@@ -40,7 +45,8 @@ struct Ticket {
   std::uint16_t view_bytes = 0;
   /// The first `seat_count` held the match's seats when it was made, the authority first. Then come
   /// `detour_count` that may be a better way in for this player, and then the match's homes. Any of
-  /// them can say where the match is now.
+  /// them can say where the match is now. A ticket that leads through entry relays has only its ways in, in
+  /// the places of the seats.
   std::uint8_t seat_count = 0;
   std::uint8_t detour_count = 0;
   std::vector<TicketRelay> relays;

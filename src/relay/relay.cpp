@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/socket_port.h"
+#include "net/split_port.h"
 #include "relay/control_thread.h"
 #include "relay/layout_record.h"
 #include "relay/shard_ports.h"
@@ -33,14 +34,22 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   const Relay* const self = mesh->find(settings.self);
   TW_CHECK(self != nullptr);
   // The control port comes first: a second copy of a running relay then fails before it touches anything.
-  ControlThread::Setup setup{.self = settings.self,
-                             .mesh = std::move(mesh),
-                             .games = std::move(games),
-                             .egress_bytes_per_s = settings.egress_bytes_per_s,
-                             .cpus = settings.cpus,
-                             .control_port = net::open_socket_port(settings.bind)};
+  ControlThread::Setup setup{
+      .self = settings.self,
+      .mesh = std::move(mesh),
+      .games = std::move(games),
+      .egress_bytes_per_s = settings.egress_bytes_per_s,
+      .cpus = settings.cpus,
+      .control_port = net::open_socket_port(settings.trunk_bind.value_or(settings.bind))};
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
   setup.shard_ports = std::move(shards.ports);
+  if (settings.trunk_bind) {
+    unsigned above = 0;
+    for (std::unique_ptr<net::Port>& port : setup.shard_ports) {
+      port = net::join_ports(std::move(port), net::open_socket_port(settings.trunk_bind->plus_ports(++above)),
+                             static_cast<std::uint8_t>(DatagramType::kTrunk));
+    }
+  }
   setup.watcher = settings.watcher;
   setup.store = open_store(settings.data);
   LayoutRecord layout(settings.data);
@@ -65,7 +74,7 @@ Reply RelayProcess::ask(Request request) {
   return answer.get();
 }
 
-std::optional<std::string> RelayProcess::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh>& mesh, GameShelf games) {
   const std::scoped_lock lock(parts_->reloading);
   const Reply reply = ask(request::Status{});
   const auto* const status = std::get_if<reply::Status>(&reply);

@@ -21,6 +21,8 @@ class RelayProcess {
   struct Settings {
     RelayId self{};  ///< In the mesh.
     Address bind;    ///< Of the control plane. The shards take the ports above it.
+    std::optional<Address>
+        trunk_bind;  ///< If so, the same for other relays, and `bind` is for players alone.
     std::filesystem::path data;
     std::uint64_t egress_bytes_per_s = 0;  ///< For the whole relay; 0 for no budget.
     std::string xdp_interface;             ///< Empty for sockets.
@@ -47,7 +49,7 @@ class RelayProcess {
   Reply ask(Request request);
 
   /// Takes a new mesh file. Changes nothing, and returns why, if it cannot.
-  [[nodiscard]] std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameShelf games);
+  [[nodiscard]] std::optional<std::string> reload(const std::shared_ptr<const Mesh>& mesh, GameShelf games);
 
   /// Hands every match over, then stops. Returns at once.
   void drain();

@@ -86,6 +86,7 @@ void Shard::Parts::obey(Order order) {
                    ingress_.relay_sighting(sighting);
                    grandstand_.hear(sighting);
                  },
+                 [&](const order::ProbeLink& probe) { governor_.probe_link(probe); },
                  [&](const order::Drain& /*drain*/) { context_.draining = true; },
                  [&](const order::Describe& question) { describe(question); },
              },

@@ -15,14 +15,18 @@ Ticket issue_ticket(const Mesh& mesh, const MatchId& match, watch::Grant grant,
                 .pass = grant.pass(),
                 .sources = {seats.begin(), seats.end()}};
   const auto add = [&](const Relay* relay) {
-    if (relay == nullptr || std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0) return;
+    if (relay == nullptr || relay->is_private ||
+        std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0)
+      return;
     // A client has no use for the site's name.
     ticket.relays.push_back({relay->id, {}, relay->address.plus_ports(relay->port_for(match))});
   };
   for (const RelayId seat : seats) add(mesh.find(seat));
 
   std::vector<std::vector<const Relay*>> by_site(mesh.sites.size());
-  for (const Relay& relay : mesh.relays) by_site[relay.site].push_back(&relay);
+  for (const Relay& relay : mesh.relays) {
+    if (!relay.is_private) by_site[relay.site].push_back(&relay);
+  }
   for (std::size_t choice = 0; choice < 2; ++choice) {
     for (const std::vector<const Relay*>& relays : by_site) {
       if (!relays.empty() && (choice == 0 || ticket.relays.size() < kSecondRelaysUpTo))

@@ -70,6 +70,20 @@ TEST(MeshFile, FillsInDefaults) {
   EXPECT_EQ(london.api_url(), "http://127.0.0.1:7081");
 }
 
+TEST(MeshFile, ARelayMayBePrivateBehindAnEntryRelay) {
+  const std::string hidden =
+      replaced(good_file(), "address = \"127.0.0.1:7000", "trunk_address = \"10.0.0.1:7000");
+  EXPECT_THAT(complaint_about(hidden), HasSubstr("address is missing"));
+  const std::string entry = hidden + "entry = true\ntrunk_address = \"10.0.0.2:7003\"\n";
+  const MeshFile file = parse(entry + "trunk_bind = \"10.0.0.2:7003\"");
+  EXPECT_TRUE(file.find("paris-1")->is_private);
+  EXPECT_EQ(file.find("paris-1")->bind.to_string(), "10.0.0.1:7000");
+  EXPECT_FALSE(file.mesh().sites[1].holds_seats);
+  EXPECT_EQ(parse(to_toml(file)), file);
+  EXPECT_THAT(complaint_about(entry + "trunk_bind = \"0.0.0.0:7004\""), HasSubstr("overlaps bind"));
+  EXPECT_THAT(complaint_about(replaced(good_file(), "api =", "entry = true\napi =")), HasSubstr("all entry"));
+}
+
 TEST(MeshFile, GivesAMeshInOrderOfId) {
   const Mesh mesh = parse(good_file()).mesh();
   ASSERT_EQ(mesh.relays.size(), 2U);

@@ -1,0 +1,46 @@
+#include "api/entries.h"
+
+#include <fmt/format.h>
+
+namespace tw::api {
+
+using control::EntryWish;
+
+std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh, Unsaid unsaid) {
+  const nlohmann::json* const value = player.find("entries");
+  if (value == nullptr) {
+    const bool wanted =
+        unsaid == Unsaid::kNearest ? control::has_entries(mesh) : control::needs_entries(mesh);
+    return wanted ? std::optional(EntryWish{}) : std::nullopt;
+  }
+  if (*value == "none") {
+    if (control::needs_entries(mesh))
+      player.fail("entries", "cannot be \"none\": the mesh has private relays");
+    return std::nullopt;
+  }
+  if (*value != "nearest" && (!value->is_array() || value->empty() || value->size() > EntryWish::kNamedMax)) {
+    player.fail("entries", fmt::format(R"(must be "nearest", "none", or a list of 1 to {} relays or sites)",
+                                       EntryWish::kNamedMax));
+  }
+  if (!control::has_entries(mesh)) player.fail("entries", "needs a relay with entry = true in the mesh file");
+  EntryWish wish;
+  if (!value->is_array()) return wish;
+  for (const nlohmann::json& name : *value) {
+    if (!name.is_string() || control::find_entry(mesh, name.get<std::string>(), {}) == nullptr) {
+      player.fail(
+          "entries",
+          fmt::format(
+              "holds {}, which is neither a relay that players can reach nor a site with an entry relay",
+              excerpt(name.dump())));
+    }
+    wish.named.push_back(name);
+  }
+  return wish;
+}
+
+Ticket with_entries(Ticket ticket, const std::optional<EntryWish>& wish, const Mesh& mesh) {
+  if (wish && control::has_entries(mesh)) control::lead_through_entries(ticket, *wish, mesh);
+  return ticket;
+}
+
+}  // namespace tw::api

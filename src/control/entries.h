@@ -1,0 +1,32 @@
+// Tickets that lead through entry relays, and name no other relay unless the backend did.
+#pragma once
+
+#include "mesh/mesh.h"
+#include "protocol/ticket.h"
+
+namespace tw::control {
+
+/// How a backend wants one player to come in.
+struct EntryWish {
+  static constexpr std::size_t kNamedMax = 4;
+
+  /// Entry relays or their sites, the first choice first. Any other relay is used only while it leads the
+  /// match.
+  std::vector<std::string> named;
+  std::vector<std::string> near;  ///< Sites, the nearest first.
+};
+
+[[nodiscard]] bool has_entries(const Mesh& mesh);
+/// Whether some relay is private, so that every player must come through an entry relay.
+[[nodiscard]] bool needs_entries(const Mesh& mesh);
+
+/// The relay of that name unless it is private, or an entry relay at the site of that name, or null. All the
+/// players of a match get the same one of a site's, so that a frame crosses the trunk once.
+[[nodiscard]] const Relay* find_entry(const Mesh& mesh, std::string_view name, const MatchId& match);
+
+/// Replaces the ticket's relays with those that were named. Then it adds entry relays until they are on two
+/// sites, so that a player outlasts the loss of one: at the `near` sites, or else at those that the ticket
+/// named, or else anywhere. The mesh must have an entry relay.
+void lead_through_entries(Ticket& ticket, const EntryWish& wish, const Mesh& mesh);
+
+}  // namespace tw::control

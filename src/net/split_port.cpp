@@ -1,0 +1,104 @@
+#include "net/split_port.h"
+
+#include <array>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+
+namespace tw::net {
+namespace {
+
+class SplitPort final : public Port {
+ public:
+  SplitPort(std::unique_ptr<Port> outer, std::unique_ptr<Port> inner, std::uint8_t inner_kind)
+      : outer_(std::move(outer)), inner_(std::move(inner)), inner_kind_(inner_kind) {
+    received_.reserve(kDatagramsPerTurn);
+  }
+
+  ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override {
+    TW_CHECK(size <= buffer_.size());
+    pass_on();
+    draft_ = {to, std::span(buffer_).first(size), not_after};
+    return draft_.bytes;
+  }
+
+  Batch receive() override {
+    received_.clear();
+    const Batch inner = take_from(*inner_);
+    const Batch outer = take_from(*outer_);
+    return {received_, std::min(inner.heard_until, outer.heard_until), inner.more || outer.more};
+  }
+
+  void flush() override {
+    pass_on();
+    inner_->flush();
+    outer_->flush();
+  }
+
+  void flush_by(Instant latest) override {
+    pass_on();
+    inner_->flush();
+    outer_->flush_by(latest);
+  }
+
+  [[nodiscard]] Lingering lingering() const override { return outer_->lingering(); }
+  void thin(std::uint8_t kind, double share) override { outer_->thin(kind, share); }
+  [[nodiscard]] Address address() const override { return outer_->address(); }
+  /// Only the outer port's: a shard keeps to a timer.
+  [[nodiscard]] int descriptor() const override { return outer_->descriptor(); }
+
+  [[nodiscard]] PortCounters counters() const override {
+    PortCounters counters = outer_->counters();
+    counters += inner_->counters();
+    counters.malformed += strays_;
+    return counters;
+  }
+
+ private:
+  /// A datagram's port is known only once it has been written.
+  struct Draft {
+    Address to;
+    ByteSpan bytes;
+    Instant not_after;
+  };
+
+  [[nodiscard]] Port& port_for(ByteView bytes) const {
+    return !bytes.empty() && bytes[0] == inner_kind_ ? *inner_ : *outer_;
+  }
+
+  void pass_on() {
+    const ByteView bytes = std::exchange(draft_.bytes, {});
+    if (!bytes.empty())
+      std::ranges::copy(bytes, port_for(bytes).datagram(draft_.to, bytes.size(), draft_.not_after).begin());
+  }
+
+  Batch take_from(Port& port) {
+    const Batch batch = port.receive();
+    for (const Datagram& datagram : batch.datagrams) {
+      if (&port_for(datagram.bytes) == &port) {
+        received_.push_back(datagram);
+      } else {
+        ++strays_;
+      }
+    }
+    return batch;
+  }
+
+  std::unique_ptr<Port> outer_;
+  std::unique_ptr<Port> inner_;
+  std::uint8_t inner_kind_;
+  Draft draft_;
+  std::array<std::uint8_t, kPayloadBytesMax> buffer_{};
+  std::vector<Datagram> received_;
+  std::uint64_t strays_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Port> join_ports(std::unique_ptr<Port> outer, std::unique_ptr<Port> inner,
+                                 std::uint8_t inner_kind) {
+  return std::make_unique<SplitPort>(std::move(outer), std::move(inner), inner_kind);
+}
+
+}  // namespace tw::net

@@ -1,0 +1,93 @@
+#include "api/entries.h"
+
+#include <gmock/gmock.h>
+
+#include "api/creation.h"
+#include "control/homes.h"
+#include "spectate/tickets.h"
+#include "tests/api/fixtures.h"
+
+namespace tw::api {
+namespace {
+
+using testing::AnyOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// Relays 1 and 2 hold seats. Paris has the entry relays 3 and 4, London 5, and Oslo only 6.
+class EntriesTest : public testing::Test {
+ protected:
+  EntriesTest() {
+    file.sites.emplace_back("oslo");
+    for (const std::string site : {"paris", "paris", "london", "oslo"}) {
+      const std::size_t id = file.relays.size() + 1;
+      file.relays.push_back({.id = static_cast<RelayId>(id),
+                             .name = "entry-" + std::to_string(id),
+                             .site = site,
+                             .entry = true});
+    }
+  }
+
+  static std::vector<int> ids_in(const Ticket& ticket) {
+    std::vector<int> ids;
+    for (const TicketRelay& relay : ticket.relays) ids.push_back(static_cast<int>(relay.relay));
+    return ids;
+  }
+
+  /// What becomes of a ticket that names relay 2.
+  std::vector<int> ways_in(const std::string& entries) {
+    const Context context = test_context(file);
+    const std::string player =
+        R"({"rtt_ms": {"paris": 12, "oslo": 5, "london": 30}, "entries": )" + entries + "}";
+    const Creation creation = read_creation(R"({"players": [)" + player + "]}", context, 0);
+    return ids_in(with_entries(direct, creation.entries.at(0), context.mesh));
+  }
+
+  MeshFile file = test_mesh_file();
+  const Ticket direct{.seat_count = 1, .relays = {{RelayId{2}, "london"}}};
+};
+
+TEST_F(EntriesTest, ATicketNamesWhatWasAskedForAndEnoughMoreToOutlastASite) {
+  EXPECT_THAT(ways_in("null"), ElementsAre(2));
+  EXPECT_THAT(ways_in(R"("nearest")"), ElementsAre(6, AnyOf(3, 4)));
+  EXPECT_THAT(ways_in(R"(["london-1", "london"])"), ElementsAre(2, 5, 6));
+  EXPECT_THAT(ways_in(R"(["london"])"), ElementsAre(5, 6));
+  EXPECT_THAT(ways_in(R"(["entry-4", "entry-3"])"), ElementsAre(4, 3, 6));
+  EXPECT_THAT(ways_in(R"(["entry-5", "entry-3"])"), ElementsAre(5, 3));
+}
+
+TEST_F(EntriesTest, ALaterTicketShowsNoSeatUnlessAskedTo) {
+  const nlohmann::json silent = nlohmann::json::object();
+  const Mesh mesh = file.mesh();
+  const auto wish = read_entries({silent, "", {"entries"}}, mesh, Unsaid::kNearest);
+  EXPECT_THAT(ids_in(with_entries(direct, wish, mesh)), ElementsAre(5, AnyOf(3, 4)));
+  EXPECT_FALSE(read_entries({silent, "", {"entries"}}, test_mesh_file().mesh(), Unsaid::kNearest));
+}
+
+TEST_F(EntriesTest, NoTicketNamesAPrivateRelay) {
+  file.relays[0].is_private = file.relays[1].is_private = true;
+  EXPECT_THAT(ways_in("null"), ElementsAre(6, AnyOf(3, 4)));
+  EXPECT_THAT([&] { ways_in(R"("none")"); }, ThrowsMessage<BadRequest>(HasSubstr("private")));
+  EXPECT_THAT([&] { ways_in(R"(["paris-1"])"); }, ThrowsMessage<BadRequest>(HasSubstr("can reach")));
+  const std::array seats{RelayId{1}, RelayId{2}};
+  EXPECT_THAT(ids_in(spectate::issue_ticket(file.mesh(), {}, {}, seats)),
+              testing::UnorderedElementsAre(3, 4, 5, 6));
+}
+
+TEST_F(EntriesTest, AMistakeIsNamed) {
+  for (const char* entries : {"[]", "true", R"("paris")", "[7]", R"(["atlantis"])"})
+    EXPECT_THAT([&] { ways_in(entries); }, ThrowsMessage<BadRequest>(HasSubstr("players[0].entries")));
+  file = test_mesh_file();
+  EXPECT_THAT([&] { ways_in(R"("nearest")"); }, ThrowsMessage<BadRequest>(HasSubstr("entry = true")));
+}
+
+TEST_F(EntriesTest, AddingThemMovesNoResultAndWidensNoGroup) {
+  EXPECT_EQ(Homes(file.mesh()).layout(), Homes(test_mesh_file().mesh()).layout());
+  EXPECT_THAT(Homes(file.mesh()).of(MatchId{}), Each(AnyOf(RelayId{1}, RelayId{2})));
+  EXPECT_EQ(file.mesh().group_size(), 2U);
+}
+
+}  // namespace
+}  // namespace tw::api
