@@ -4,11 +4,12 @@
 #include <fmt/format.h>
 #include <gnutls/abstract.h>
 #include <microhttpd.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <cstdlib>
 
+#include "api/request_head.h"
 #include "api/routes.h"
 #include "net/clock.h"
 #include "net/descriptor.h"
@@ -20,8 +21,11 @@ namespace {
 /// Closing on a client that is still sending can destroy the response on its way, so up to this much of
 /// an unwanted body is read first.
 constexpr std::size_t kDroppedBytesMax = 16 * kBodyBytesMax;
-/// How long a new connection may take to show a token before it can lose its place to another.
-constexpr Duration kStrangerGrace = 1s;
+/// How long a client may keep us waiting before it can lose its place to another.
+constexpr Duration kGrace = 1s;
+constexpr Duration kSweepPeriod = 100ms;
+/// The kernel would otherwise take megabytes of an unread response, which no budget of ours would see.
+constexpr int kUnsentBytesMax = 64 << 10;
 constexpr Duration kHandshakePatience = 2ms;
 constexpr std::size_t kChunkBytes = 16U << 10;
 /// Of what a client offers we choose the cheapest, which are as sound as the rest: see
@@ -37,19 +41,9 @@ unsigned affordable_connections() {
   return static_cast<unsigned>(std::min<rlim_t>(kConnectionsMax, descriptors.rlim_cur / 2));
 }
 
-const char* header(MHD_Connection* connection, const char* name) {
-  const char* value = MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name);
-  return value == nullptr ? "" : value;
-}
-
-HttpRequest read_head(MHD_Connection* connection, const char* method, const char* path) {
-  HttpRequest head{.method = method, .path = path, .authorization = header(connection, "Authorization")};
-  const auto add = [](void* request, MHD_ValueKind /*kind*/, const char* name, const char* value) {
-    static_cast<HttpRequest*>(request)->query[name] = value == nullptr ? "" : value;
-    return MHD_YES;
-  };
-  MHD_get_connection_values(connection, MHD_GET_ARGUMENT_KIND, add, &head);
-  return head;
+HttpResponse too_full() {
+  return come_back(kUnavailable, "this relay holds too many unfinished requests and unread responses",
+                   kGrace);
 }
 
 MHD_Result send(MHD_Connection* connection, const HttpResponse& response, MHD_Response* body) {
@@ -61,12 +55,6 @@ MHD_Result send(MHD_Connection* connection, const HttpResponse& response, MHD_Re
   for (const auto& [name, value] : response.headers)
     MHD_add_response_header(out.get(), name.c_str(), value.c_str());
   return MHD_queue_response(connection, response.status, out.get());
-}
-
-MHD_Result send(MHD_Connection* connection, HttpResponse& response) {
-  return send(
-      connection, response,
-      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY));
 }
 
 }  // namespace
@@ -84,31 +72,50 @@ struct Daemon::Callbacks {
 
   /// Comes for the head, for each piece of the body, at the body's end, and again after respond().
   static MHD_Result on_request(void* self, MHD_Connection* connection, const char* path, const char* method,
-                               const char* /*version*/, const char* piece, std::size_t* piece_bytes,
+                               const char* version, const char* piece, std::size_t* piece_bytes,
                                void** state) {
     Daemon& daemon = *static_cast<Daemon*>(self);
     if (*state == nullptr) {
       Exchange& exchange = daemon.begin(connection, read_head(connection, method, path));
       *state = &exchange;
-      if (std::strtoull(header(connection, "Content-Length"), nullptr, 10) <= kDroppedBytesMax)
+      if (const std::optional<std::string_view> fault = fault_of_head(connection, version)) {
+        exchange.response = with_header(error_response(kInvalidRequest, *fault), "Connection", "close");
+      } else if (declared_body_bytes(connection) <= kDroppedBytesMax) {
         return MHD_YES;
-      return send(connection,
-                  exchange.response ? *exchange.response : exchange.response.emplace(body_too_large()));
+      }
+      if (!exchange.response) exchange.response = body_too_large();
+      return answer(daemon, exchange);
     }
     Exchange& exchange = *static_cast<Exchange*>(*state);
-    if (*piece_bytes != 0) return take(exchange, {piece, std::exchange(*piece_bytes, 0)});
-    if (!exchange.response)
+    if (*piece_bytes != 0) return take(daemon, exchange, {piece, std::exchange(*piece_bytes, 0)});
+    if (!exchange.response) {
+      daemon.hold(daemon.connections_.at(connection), 0);
       exchange.response = daemon.handler_.handle(exchange.key, std::exchange(exchange.request, {}));
-    if (exchange.response && exchange.response->sequel) return stream(daemon, exchange);
-    if (exchange.response) return send(connection, *exchange.response);
-    MHD_suspend_connection(connection);
+    }
+    if (exchange.response)
+      return exchange.response->sequel ? stream(daemon, exchange) : answer(daemon, exchange);
+    suspend(daemon, connection);
     return MHD_YES;
+  }
+
+  static void suspend(Daemon& daemon, MHD_Connection* connection) {
+    daemon.connections_.at(connection).awaited_since = kNever;
+    MHD_suspend_connection(connection);
+  }
+
+  /// The exchange outlives the library's use of the body.
+  static MHD_Result answer(Daemon& daemon, Exchange& exchange) {
+    HttpResponse& response = *exchange.response;
+    daemon.await_client(exchange.connection, response.body.size());
+    return send(
+        exchange.connection, response,
+        MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_PERSISTENT));
   }
 
   static MHD_Result stream(Daemon& daemon, Exchange& exchange) {
     if (daemon.streams_ >= kStreamsMax) {
       exchange.response = come_back(kUnavailable, "this relay has too many downloads open", 1s);
-      return send(exchange.connection, *exchange.response);
+      return answer(daemon, exchange);
     }
     ++daemon.streams_;
     exchange.streamed_by = &daemon;
@@ -123,29 +130,39 @@ struct Daemon::Callbacks {
     HttpResponse& part = *exchange.response;
     if (part.status != MHD_HTTP_OK) return MHD_CONTENT_READER_END_WITH_ERROR;
     if (const std::size_t copied = part.body.copy(buffer, room, exchange.sent_bytes); copied > 0) {
+      exchange.streamed_by->await_client(exchange.connection, part.body.size());
       exchange.sent_bytes += copied;
       return static_cast<ssize_t>(copied);
     }
     if (!part.sequel) return MHD_CONTENT_READER_END_OF_STREAM;
     if (!exchange.streamed_by->handler_.go_on(exchange.key, std::move(*part.sequel)))
       return MHD_CONTENT_READER_END_WITH_ERROR;
-    MHD_suspend_connection(exchange.connection);
+    suspend(*exchange.streamed_by, exchange.connection);
     return 0;
   }
 
-  static MHD_Result take(Exchange& exchange, std::string_view piece) {
+  static MHD_Result take(Daemon& daemon, Exchange& exchange, std::string_view piece) {
     exchange.body_bytes += piece.size();
     if (!exchange.response && exchange.body_bytes > kBodyBytesMax) exchange.response = body_too_large();
-    if (!exchange.response && exchange.request.method == "POST") exchange.request.body += piece;
+    if (!exchange.response && daemon.is_full()) exchange.response = too_full();
+    if (exchange.response) {
+      std::string{}.swap(exchange.request.body);
+    } else if (exchange.request.method == "POST") {
+      exchange.request.body += piece;
+    }
+    daemon.hold(daemon.connections_.at(exchange.connection), exchange.request.body.size());
     return exchange.body_bytes <= kDroppedBytesMax ? MHD_YES : MHD_NO;
   }
 
-  static void on_completed(void* daemon, MHD_Connection* /*connection*/, void** state,
+  static void on_completed(void* self, MHD_Connection* connection, void** state,
                            MHD_RequestTerminationCode /*how*/) {
     if (*state == nullptr) return;
+    Daemon& daemon = *static_cast<Daemon*>(self);
     const Exchange& exchange = *static_cast<Exchange*>(std::exchange(*state, nullptr));
-    if (exchange.streamed_by != nullptr) --exchange.streamed_by->streams_;
-    static_cast<Daemon*>(daemon)->exchanges_.erase(RequestKey{exchange.key});
+    if (exchange.streamed_by != nullptr) --daemon.streams_;
+    daemon.exchanges_.erase(RequestKey{exchange.key});
+    daemon.await_client(connection, 0);
+    daemon.connections_.at(connection).in_exchange = false;
   }
 
   /// The library wants a source of certificates, but opened() gives each connection its own.
@@ -159,7 +176,8 @@ Daemon::Daemon(const net::Descriptor& listener, unsigned sharers,
                std::shared_ptr<const Certificate> certificate, Handler& handler)
     : handler_(handler),
       certificate_(std::move(certificate)),
-      connections_max_(affordable_connections() / sharers) {
+      connections_max_(affordable_connections() / sharers),
+      held_bytes_max_(kHeldBytesMax / sharers) {
   // clang-format off
   daemon_ = MHD_start_daemon(
       MHD_USE_EPOLL | MHD_ALLOW_SUSPEND_RESUME | (certificate_ ? MHD_USE_TLS : 0), 0, nullptr, nullptr,
@@ -187,14 +205,15 @@ int Daemon::descriptor() const {
 
 Duration Daemon::patience() const {
   MHD_UNSIGNED_LONG_LONG wait_ms = 0;
-  if (MHD_get_timeout(daemon_, &wait_ms) == MHD_NO) return kStrangerGrace;
+  const Duration most = is_crowded() || connections_.size() >= connections_max_ ? kSweepPeriod : kGrace;
+  if (MHD_get_timeout(daemon_, &wait_ms) == MHD_NO) return most;
   // The library says never to wait while any handshake waits for its client. What that sends wakes us anyway.
   const Duration least = certificate_ && unused_connections_ > 0 ? kHandshakePatience : Duration{};
-  return std::clamp<Duration>(std::chrono::milliseconds(wait_ms), least, kStrangerGrace);
+  return std::clamp<Duration>(std::chrono::milliseconds(wait_ms), least, most);
 }
 
 void Daemon::run() {
-  make_room();
+  close_stalled();
   // At its limit the library stops listening, and only starts again in the turn after one has closed.
   const bool was_full = connections_.size() >= connections_max_;
   MHD_run(daemon_);
@@ -203,13 +222,21 @@ void Daemon::run() {
 
 void Daemon::respond(RequestKey key, HttpResponse response) {
   Exchange& exchange = exchanges_.at(key);  // The library never closes a suspended connection.
+  hold(connections_.at(exchange.connection), response.body.size());
   exchange.response = std::move(response);
   exchange.sent_bytes = 0;
   MHD_resume_connection(exchange.connection);
 }
 
+bool Daemon::refuse_if_full(RequestKey key) {
+  const Exchange& exchange = exchanges_.at(key);
+  if (!is_full() || !exchange.only_reads || exchange.streamed_by != nullptr) return false;
+  respond(key, too_full());
+  return true;
+}
+
 void Daemon::opened(MHD_Connection* connection) {
-  connections_[connection] = {certificate_, strangers_.insert(strangers_.end(), {connection, net::now()})};
+  connections_[connection] = {certificate_, net::now()};
   ++unused_connections_;
   if (!certificate_) return;
   void* session = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_GNUTLS_SESSION)->tls_session;
@@ -218,35 +245,64 @@ void Daemon::opened(MHD_Connection* connection) {
 }
 
 void Daemon::closed(MHD_Connection* connection) {
-  unlist_stranger(connection);
+  hold(connections_.at(connection), 0);
   unused_connections_ -= connections_.at(connection).used ? 0 : 1;
   connections_.erase(connection);
 }
 
-void Daemon::unlist_stranger(MHD_Connection* connection) {
-  if (const auto place = std::exchange(connections_.at(connection).stranger, std::nullopt))
-    strangers_.erase(*place);
+void Daemon::await_client(MHD_Connection* connection, std::size_t bytes) {
+  Connection& state = connections_.at(connection);
+  state.awaited_since = net::now();
+  hold(state, bytes);
 }
 
-/// Otherwise connections that say nothing, or say it slowly, could keep every backend out.
-void Daemon::make_room() {
-  if (connections_.size() < connections_max_) return;
-  const Instant overdue = net::now() - kStrangerGrace;
-  while (!strangers_.empty() && strangers_.front().since <= overdue) {
-    MHD_Connection* connection = strangers_.front().connection;
+void Daemon::hold(Connection& connection, std::size_t bytes) {
+  held_bytes_ += bytes - std::exchange(connection.held_bytes, bytes);
+}
+
+/// Otherwise clients that say nothing, or say it slowly, or do not listen, could keep every backend out. The
+/// library's own time-out starts again at every byte.
+void Daemon::close_stalled() {
+  const Instant now = net::now();
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepPeriod;
+
+  std::vector<std::pair<MHD_Connection*, Connection*>> stalled;
+  for (auto& [connection, state] : connections_) {
+    if (!state.closing && now - state.awaited_since >= kGrace) stalled.emplace_back(connection, &state);
+  }
+  std::ranges::sort(stalled, {}, [](const auto& one) {
+    return std::pair{one.second->has_token, one.second->awaited_since};
+  });
+
+  // Enough goes that the next few in line need not wait for another sweep.
+  std::size_t places_wanted = connections_.size() >= connections_max_ ? connections_max_ / 8 + 1 : 0;
+  std::size_t bytes_wanted = is_crowded() ? held_bytes_ - held_bytes_max_ / 2 : 0;
+  for (const auto& [connection, state] : stalled) {
+    const bool overdue = state->in_exchange && now - state->awaited_since > kTransferTimeout;
+    if (!overdue && places_wanted == 0 && (bytes_wanted == 0 || state->held_bytes == 0)) continue;
+    places_wanted -= std::min<std::size_t>(places_wanted, 1);
+    bytes_wanted -= std::min(bytes_wanted, state->held_bytes);
+    state->closing = true;
     shutdown(MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd, SHUT_RDWR);
-    unlist_stranger(connection);
   }
 }
 
 Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
-  if (!std::exchange(connections_.at(connection).used, true)) --unused_connections_;
+  Connection& state = connections_.at(connection);
+  if (!std::exchange(state.used, true)) --unused_connections_;
   Handler::Screening screening = handler_.screen(head);
-  if (screening.has_token) unlist_stranger(connection);
+  state.has_token = state.has_token || screening.has_token;
+  state.in_exchange = true;
+  state.awaited_since = net::now();
+  // Health checks need no token and little room, and must still be answered.
+  const bool only_reads = screening.has_token && head.method == "GET";
+  if (only_reads && is_full() && !screening.refusal) screening.refusal = too_full();
   const RequestKey key = next_key_++;
   return exchanges_[key] = {.key = key,
                             .connection = connection,
                             .request = std::move(head),
+                            .only_reads = only_reads,
                             .response = std::move(screening.refusal)};
 }
 
@@ -260,6 +316,7 @@ net::Descriptor listen_on(const Address& address) {
     net::checked(setsockopt(listener.get(), level, option, &value, sizeof value), what);
   };
   set(SOL_SOCKET, SO_REUSEADDR, 1);
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytesMax);
   if (!address.is_v4()) set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   net::checked(bind(listener.get(), &local.any, local.size()), what);
   net::checked(listen(listener.get(), kConnectionsMax), what);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <memory>
 #include <optional>
 #include <unordered_map>
@@ -24,6 +23,10 @@ inline constexpr unsigned kConnectionsMax = 8192;
 inline constexpr std::size_t kStreamsMax = 64;
 inline constexpr std::size_t kHeadBytesMax = 16U << 10;
 inline constexpr std::chrono::seconds kIdleTimeout = 120s;
+/// For a body to arrive once its head has, and for a client to take a response or one part of a download.
+inline constexpr std::chrono::seconds kTransferTimeout = 30s;
+/// Of bodies that are arriving and responses that wait for their clients, on all connections together.
+inline constexpr std::size_t kHeldBytesMax = 64U << 20;
 
 /// One thread makes every call, and the handler is called only from run().
 class Daemon {
@@ -35,7 +38,7 @@ class Daemon {
    public:
     struct Screening {
       std::optional<HttpResponse> refusal;
-      bool has_token = false;  ///< If so, its connection is never closed to make room for another.
+      bool has_token = false;  ///< If so, its connection is among the last to make room for another.
     };
 
     virtual ~Handler() = default;
@@ -48,7 +51,7 @@ class Daemon {
   };
 
   /// Plain HTTP without a certificate. It is one of `sharers` that take connections from the listener, and
-  /// has that share of kConnectionsMax.
+  /// has that share of kConnectionsMax and kHeldBytesMax.
   Daemon(const net::Descriptor& listener, unsigned sharers, std::shared_ptr<const Certificate> certificate,
          Handler& handler);
   Daemon(const Daemon&) = delete;
@@ -63,26 +66,28 @@ class Daemon {
 
   void run();
   void respond(RequestKey key, HttpResponse response);
+  /// Refuses a request that only reads, and says so, if there is no room for its response.
+  [[nodiscard]] bool refuse_if_full(RequestKey key);
   /// For connections from now on.
   void use(std::shared_ptr<const Certificate> certificate) { certificate_ = std::move(certificate); }
 
  private:
   struct Callbacks;
 
-  /// A connection on which no valid token has been shown.
-  struct Stranger {
-    MHD_Connection* connection = nullptr;
-    Instant since;
-  };
   struct Connection {
     std::shared_ptr<const Certificate> certificate;  ///< Kept for as long as TLS refers to it.
-    std::optional<std::list<Stranger>::iterator> stranger;
+    Instant awaited_since;  ///< When the next move became the client's, or kNever while it is ours.
+    std::size_t held_bytes = 0;
     bool used = false;  ///< A request has come, so any handshake is over.
+    bool has_token = false;
+    bool in_exchange = false;
+    bool closing = false;
   };
   struct Exchange {
     RequestKey key = 0;
     MHD_Connection* connection = nullptr;
     HttpRequest request;
+    bool only_reads = false;
     std::size_t body_bytes = 0;  ///< Kept or not.
     std::optional<HttpResponse> response;
     Daemon* streamed_by = nullptr;
@@ -91,15 +96,21 @@ class Daemon {
 
   void opened(MHD_Connection* connection);
   void closed(MHD_Connection* connection);
-  void unlist_stranger(MHD_Connection* connection);
-  void make_room();
+  /// The next move is the client's, and until then we hold so many bytes for it.
+  void await_client(MHD_Connection* connection, std::size_t bytes);
+  void hold(Connection& connection, std::size_t bytes);
+  [[nodiscard]] bool is_full() const { return held_bytes_ >= held_bytes_max_; }
+  [[nodiscard]] bool is_crowded() const { return held_bytes_ >= held_bytes_max_ / 4 * 3; }
+  void close_stalled();
   Exchange& begin(MHD_Connection* connection, HttpRequest head);
 
   Handler& handler_;
   std::shared_ptr<const Certificate> certificate_;
   unsigned connections_max_;
+  std::size_t held_bytes_max_;
+  std::size_t held_bytes_ = 0;
+  Instant next_sweep_ = kLongAgo;
   std::unordered_map<MHD_Connection*, Connection> connections_;
-  std::list<Stranger> strangers_;                       ///< The oldest first.
   std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.
   std::size_t streams_ = 0;
   std::size_t unused_connections_ = 0;

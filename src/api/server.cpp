@@ -108,7 +108,8 @@ class Server::Thread final : Daemon::Handler {
       daemon_.use(context_->certificate);
     }
     for (const auto& [key, reply] : mail.replies) {
-      if (const auto waiter = waiting_.extract(key)) respond(key, waiter.mapped()(reply, *context_));
+      const auto waiter = waiting_.extract(key);
+      if (waiter && !daemon_.refuse_if_full(key)) respond(key, waiter.mapped()(reply, *context_));
     }
     daemon_.run();
   }

@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "api/client.h"
-#include "api/http.h"
+#include "api/daemon.h"
 #include "net/descriptor.h"
 #include "net/socket_address.h"
 #include "tests/api/fixtures.h"
@@ -38,6 +38,11 @@ class RawConnection {
   }
 
   void write(std::string_view text) const { send(socket_.get(), text.data(), text.size(), MSG_NOSIGNAL); }
+
+  [[nodiscard]] bool is_closed() const {
+    char byte = 0;
+    return recv(socket_.get(), &byte, 1, MSG_DONTWAIT | MSG_PEEK) == 0;
+  }
 
   /// All that the server says until it closes.
   [[nodiscard]] std::string read() const {
@@ -69,6 +74,17 @@ class ServerTest : public testing::Test {
                       questions_.push_back(std::move(done));
                       asked_.notify_one();
                     });
+  }
+
+  static constexpr rlim_t kFewDescriptors = 64;
+
+  void start_with_few_places() {
+    rlimit usual{};
+    getrlimit(RLIMIT_NOFILE, &usual);
+    const rlimit few{kFewDescriptors, usual.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &few);
+    start();
+    setrlimit(RLIMIT_NOFILE, &usual);
   }
 
   std::vector<Done> take_questions(std::size_t count) {
@@ -155,14 +171,7 @@ TEST_F(ServerTest, AnswersWhatIsOpenWhenItStopsAndFreesItsPort) {
 }
 
 TEST_F(ServerTest, SilentConnectionsCannotKeepABackendOut) {
-  constexpr rlim_t kFewDescriptors = 64;
-  rlimit usual{};
-  getrlimit(RLIMIT_NOFILE, &usual);
-  const rlimit few{kFewDescriptors, usual.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &few);
-  start();
-  setrlimit(RLIMIT_NOFILE, &usual);
-
+  start_with_few_places();
   const RawConnection patient(server_->port());
   patient.write(head("POST /v1/drain"));
   const std::vector<Done> questions = take_questions(1);
@@ -171,6 +180,58 @@ TEST_F(ServerTest, SilentConnectionsCannotKeepABackendOut) {
   EXPECT_TRUE(client().status().ok());
   questions.at(0)(reply::Status{});
   EXPECT_THAT(patient.read(), StartsWith("HTTP/1.1 202"));
+}
+
+TEST_F(ServerTest, IdleConnectionsWithTokensCannotKeepAHealthCheckOut) {
+  start_with_few_places();
+  std::vector<RawConnection> idle;
+  while (idle.size() < kFewDescriptors) {
+    idle.emplace_back(server_->port())
+        .write(fmt::format("GET /v1/status HTTP/1.1\r\nHost: relay\r\nAuthorization: Bearer {}\r\n\r\n",
+                           kOperator));
+  }
+  EXPECT_THAT(exchange(head("GET /healthz")), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(ServerTest, StalledBodiesAreBoundedAndMakeWayForABackend) {
+  start();
+  const std::string stalling =
+      head("POST /v1/matches", fmt::format("Content-Length: {}\r\n", kBodyBytesMax)) +
+      std::string(kBodyBytesMax - 1, ' ');
+  std::vector<RawConnection> stalled;
+  while (stalled.size() < kHeldBytesMax / kBodyBytesMax + 40)
+    stalled.emplace_back(server_->port()).write(stalling);
+  const auto is_closed = [](const RawConnection& connection) { return connection.is_closed(); };
+  EXPECT_TRUE(eventually([&] { return std::ranges::any_of(stalled, is_closed); }));
+  EXPECT_TRUE(eventually([&] { return client().post("/v1/matches", "{}").code() == "invalid_request"; }));
+}
+
+TEST_F(ServerTest, UnreadResponsesAreBoundedAndTheRestAreRefused) {
+  start();
+  std::vector<RawConnection> deaf;
+  while (deaf.size() < 150) deaf.emplace_back(server_->port()).write(head("GET /v1/activity"));
+  const reply::Feed page{.entries = std::vector<report::Activity>(10'000)};
+  for (const Done& done : take_questions(deaf.size())) done(page);
+  const auto refused = std::ranges::count_if(
+      deaf, [](const RawConnection& connection) { return connection.read().starts_with("HTTP/1.1 503"); });
+  EXPECT_GT(refused, 0);
+  EXPECT_LT(refused, std::ssize(deaf));
+  EXPECT_THAT(exchange("GET /healthz HTTP/1.0\r\n\r\n"), HasSubstr(" 200 "));
+}
+
+TEST_F(ServerTest, RefusesAHeadThatAProxyMightReadDifferently) {
+  start();
+  for (const char* const headers :
+       {"Content-Length: 2\r\nContent-Length: 3\r\n", "Content-Length: 2\r\nTransfer-Encoding: chunked\r\n",
+        "Transfer-Encoding: gzip\r\n", "Host: other\r\n"}) {
+    EXPECT_THAT(exchange(head("GET /healthz", headers) + "0\r\n\r\n"), StartsWith("HTTP/1.1 400")) << headers;
+  }
+  EXPECT_THAT(exchange("GET /healthz HTTP/1.1\r\n\r\n"), HasSubstr("Host header"));
+}
+
+TEST_F(ServerTest, TakesAWholeUrlAsItsTarget) {
+  start();
+  EXPECT_THAT(exchange(head("GET http://relay:7080/healthz")), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(ServerTest, ARevokedTokenStopsWorkingOnAnOpenConnection) {

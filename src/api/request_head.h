@@ -1,0 +1,21 @@
+// Reads a request's head from libmicrohttpd, and holds it to the rules of RFC 9112 that the library leaves to
+// us.
+#pragma once
+
+#include <optional>
+
+#include "api/http.h"
+
+struct MHD_Connection;
+
+namespace tw::api {
+
+HttpRequest read_head(MHD_Connection* connection, const char* method, const char* target);
+
+/// What is wrong with a head that a proxy before us might have read differently.
+std::optional<std::string_view> fault_of_head(MHD_Connection* connection, std::string_view version);
+
+/// Zero if the head gives none.
+std::uint64_t declared_body_bytes(MHD_Connection* connection);
+
+}  // namespace tw::api
