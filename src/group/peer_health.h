@@ -21,24 +21,25 @@ struct Term {
   void fields(auto& io) { io(Fixed<4>(run), count); }
 };
 
+/// Its times are in Pulse::kUnit.
+struct PulseEcho {
+  std::uint32_t stamp = 0;    ///< From the last pulse that the sender got.
+  std::uint16_t held = 0;     ///< Since that arrived.
+  std::uint16_t support = 0;  ///< How long after that arrival the sender's support ends.
+
+  void fields(auto& io) { io(Fixed<3>(stamp), held, support); }
+};
+
 /// What two shards that share a match say to each other about sixty times a second, however many they share.
 struct Pulse {
   /// The unit of its times.
   static constexpr Duration kUnit = 128us;
   static constexpr std::uint32_t kStampMask = 0xffffff;
 
-  struct Echo {
-    std::uint32_t stamp = 0;    ///< From the last pulse that the sender got.
-    std::uint16_t held = 0;     ///< Since that arrived.
-    std::uint16_t support = 0;  ///< How long after that arrival the sender's support ends.
-
-    void fields(auto& io) { io(Fixed<3>(stamp), held, support); }
-  };
-
   std::uint8_t number = 0;
   std::uint32_t stamp = 0;  ///< The sender's clock.
   Term term;
-  std::optional<Echo> echo;
+  std::optional<PulseEcho> echo;
   std::uint8_t stall_ms = 0;  ///< The longest that the sender's thread has lately stalled for.
   std::uint8_t loss_pct = 0;  ///< Of the pulses that were sent to it, up to 63.
   bool wanted = false;        ///< A seat of the sender's has a use for pulses.

@@ -86,7 +86,7 @@ seat::Doubt Follower::doubt() const {
 void Follower::review_doubts(const Moment& moment) {
   const Trust trusted = trust(moment.heard_until);
   if (trusted == Trust::kFull) return doubts_.reset();
-  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace();
+  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{});
   if (trusted == Trust::kNone && !doubts.sure) {
     doubts.repeater.hurry();
     if (is_candidate() && turns_ < kTurnsMax) ++turns_;
@@ -110,7 +110,7 @@ void Follower::review_doubts(const Moment& moment) {
 
 void Follower::hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now) {
   if (trust(arrival) == Trust::kFull || group_.log().seating().seats.empty()) return;
-  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace();
+  Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{});
   // A mere suspicion counts if it met our own, since the same silence is then behind both. If we have been
   // sure for long, it may be one lost datagram.
   Elector elector{group_.reach(from),         doubt.standing, arrival,
