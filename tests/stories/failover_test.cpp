@@ -63,6 +63,17 @@ TEST(Silence, CostsPlayersLessThanTheWindow) {
   }
 }
 
+TEST(Silence, ThatEndsInTheMidstOfAnElectionCostsNoSecondOne) {
+  for (Duration pause = 50ms; pause < 220ms; pause += 2ms) {
+    Story story;
+    Fixture& match = story.play(wired(2));
+    fault::pause(story, match.authority(), pause);
+    story.run_for(700ms);
+    EXPECT_LE(match.roll().newest().epoch, Epoch{2}) << to_ms(pause);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 250ms) << to_ms(pause);
+  }
+}
+
 TEST(Silence, IsNotEndedByARelayThatRestartsWithoutItsSeats) {
   for (Duration down = 5ms; down < 200ms; down += 15ms) {
     Story story(far_flung());
@@ -89,12 +100,12 @@ TEST(Support, LengthensOnAMachineThatStallsAndShortensWhenItStops) {
 }
 
 TEST(Support, OutlastsAStallOfEveryMachineAtOnce) {
-  for (const Duration stall : {100ms, 300ms, 900ms}) {
+  for (const Duration stall : {100ms, 300ms, 900ms, 1500ms}) {
     Story story;
     story.play(pinned(2));
     for (const auto& machine : story.machines)
-      fault::pause(story, machine->node(), stall + story.dice.between({}, 20ms));
-    story.run_for(2s);
+      fault::pause(story, machine->node(), stall + (machine->node() == 0 ? 35ms : 0ms));
+    story.run_for(stall + 1s);
     EXPECT_EQ(story.tally.takeovers, 0) << to_ms(stall);
     story.conclude();
   }
@@ -113,7 +124,41 @@ TEST(Support, IsNotCutShortByAStandbyThatHasLongBeenCutOff) {
   story.conclude();
 }
 
-TEST(Trouble, AStarvedAuthorityHandsItsMatchToAnIdleStandby) {
+TEST(Trouble, AnAuthorityThatFallsFarBehindHandsOffBeforeTheControlPlaneWould) {
+  std::uint64_t handoffs = 0;
+  for (Duration most = 180us; most <= 300us; most += 20us) {
+    Story story;
+    for (int count = 0; count < 15; ++count) story.host(pinned(6));
+    story.play(pinned(6));
+    // By degrees, so that its standbys bear with it.
+    for (int quarter = 1; quarter <= 4; ++quarter) {
+      story.machines[0]->starvation.per_datagram = most * quarter / 4;
+      story.run_for(200ms);
+    }
+    story.run_for(1700ms);
+    handoffs += story.tally.handoffs;
+  }
+  EXPECT_GT(handoffs, 0U);
+}
+
+TEST(Trouble, AGroupWithOneTrunkLeftRidesOutABurstOfLoss) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Layout layout = region();
+    layout.sites.resize(3);
+    Story story(layout, seed);
+    Fixture& match = story.play(pinned(2));
+    fault::degrade(story, 2, {.loss_pct = 50}, 300ms);
+    story.run_for(300ms);
+    fault::cut(story, 0, 2, kForGood);
+    story.run_for(500ms);
+    fault::degrade(story, 1, {.loss_pct = 40}, 300ms);
+    fault::isolate(story, match.players[1]->node(), 400ms);
+    story.run_for(1s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 500ms) << "seed " << seed;
+  }
+}
+
+TEST(Trouble, APlayerJoinsAStarvedAuthority) {
   Story story;
   Fixture& match = story.play(pinned(4));
   fault::starve(story, 0, {.per_datagram = 600us}, 1s);
