@@ -76,6 +76,9 @@ inline take_records(s, e, count) {
 /* Its answer pledges its support. */
 inline accept_append(s, e, count) {
   enter_epoch(s, max(e, seats[s].epoch));
+#ifndef VOTE_AFTER_APPEND
+  seats[s].voted = true; /* Or a loser could fetch the winner's change of seats, and win the epoch again. */
+#endif
   take_records(s, e, count);
   if
   :: office(e).acked[s] < count && is_in_office(e) -> office(e).acked[s] = count
@@ -145,7 +148,7 @@ inline vote(s, candidate) {
 
 #define copy_record(to, from) \
   to.epoch = from.epoch; to.members = from.members; to.former = from.former; to.head = from.head; \
-  to.sealed = from.sealed; to.input = from.input; to.handoff = from.handoff
+  to.sealed = from.sealed; to.input = from.input
 
 inline take_office(s) {
   wait_out_lease(s);
@@ -162,16 +165,13 @@ inline append(s) {
   seats[s].length++;
   seats[s].last_epoch = seats[s].epoch;
   own_office(s).length = seats[s].length;
-  last_record(s).epoch = seats[s].epoch;
-  last_record(s).handoff = false
+  last_record(s).epoch = seats[s].epoch
 }
 
 #define has_seats_of(a, b) (a.members == b.members && a.former == b.former)
 
 /* Seats take effect as soon as they are logged, so each step of a change waits for the one before it. */
-#if defined(CHANGE_BEFORE_SERVING)
-#define may_change_seats(s) has_seats_of(own_record(s, max(own_office(s).committed, 1)), last_record(s))
-#elif defined(CHANGES_OVERLAP)
+#ifdef CHANGES_OVERLAP
 #define may_change_seats(s) is_serving(s)
 #else
 #define may_change_seats(s) (is_serving(s) && has_seats_of(own_record(s, own_office(s).committed), last_record(s)))

@@ -1,4 +1,4 @@
-/* What an authority logs and publishes: ticks, the gate, takeover and handoff. */
+/* What an authority logs and publishes: ticks, the gate, and what a successor inherits. */
 
 #ifndef REACH
 #define REACH (W + 1) /* How far a published head may be past the committed one. */
@@ -25,23 +25,43 @@ inline resume(s) {
   check(2, promise_2_window, last_record(s).sealed == own_record(s, seats[s].length - 1).sealed)
 }
 
-/* The newest head that an earlier authority is known not to have passed, if anybody said. */
-#ifndef known_head
-#define known_head(s) 31
+#ifdef ANY_RELEASE_BOUNDS
+#define is_bound_by(e, inherited) true
+#else
+#define is_bound_by(e, inherited) ((e) >= (inherited))
 #endif
 
-/* Sets `least_head` to the newest head that an earlier authority can have published. */
-hidden byte least_head;
+/* Sets `least_head` to the newest head that an earlier authority can have published. The log gives a bound. A
+ * release gives a better one, unless the log shows a later authority than the one that made it. */
+hidden byte inherited;
 inline find_least_head(s) {
   least_head = 0;
+  inherited = 0;
 #if !defined(PUBLISH_AT_ONCE) && !defined(NO_GATE)
   for (i : 1 .. seats[s].length) {
     if
     :: own_record(s, i).epoch < seats[s].epoch ->
-      least_head = (own_record(s, i).handoff -> own_record(s, i).head : min(horizon(own_record(s, i)), known_head(s)))
+      least_head = horizon(own_record(s, i));
+      inherited = own_record(s, i).epoch
     :: else
     fi
   }
+  for (i : 1 .. seats[s].epoch - 1) {
+    if
+    :: HEADS && office(i).released && is_bound_by(i, inherited) -> least_head = min(least_head, office(i).published)
+    :: else
+    fi
+  }
+#endif
+}
+
+/* What a new authority's will says, before it has published anything. */
+inline make_will(s) {
+#ifndef WILL_FORGETS_PREDECESSOR
+  find_least_head(s);
+  own_office(s).published = HEADS * least_head
+#else
+  skip
 #endif
 }
 
@@ -69,23 +89,6 @@ inline play(s, choice) {
   fi
 }
 
-/* A handoff says that nobody has published past its record, which a successor that is still behind its
- * predecessor cannot say. */
-inline hand_off(s) {
-  append(s);
-#ifdef HANDOFF_FORGETS_PREDECESSOR
-  last_record(s).handoff = true;
-#else
-  find_least_head(s);
-  last_record(s).handoff = last_record(s).head >= least_head;
-#endif
-#ifdef HANDOFF_RESUMES
-  own_office(s).released = true
-#else
-  step_down(s)
-#endif
-}
-
 #define last_committed(s) own_record(s, own_office(s).committed)
 
 #ifdef VERDICT_BEFORE_COMMIT
@@ -108,7 +111,13 @@ inline publish() {
       frame_confirmed = min(frame_head, last_committed(publisher).sealed);
       frame_verdict = state_at(frame_head, decided_input(publisher));
       if
-      :: frame_head >= least_head -> show_frame()
+      :: frame_head >= least_head ->
+#ifdef WILL_WRITTEN_LATE
+        own_office(publisher).published = max(own_office(publisher).published, HEADS * (frame_head - 1));
+#else
+        own_office(publisher).published = max(own_office(publisher).published, HEADS * frame_head);
+#endif
+        show_frame()
       :: else
       fi
     :: else

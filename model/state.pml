@@ -10,7 +10,7 @@
 #define EPOCHS 3
 #endif
 #ifndef RECORDS
-#define RECORDS 2 /* Ordinary records and handoffs, over all epochs. Each epoch's first is extra. */
+#define RECORDS 2 /* Ordinary records, over all epochs. Each epoch's first is extra. */
 #endif
 #ifndef CHANGES
 #define CHANGES 0 /* Records that change the seats, over all epochs. A whole change takes two. */
@@ -33,8 +33,8 @@
 #ifndef PULSES
 #define PULSES 0 /* 1 makes support a step of its own. With 0 it comes with each pledge, as early as it can. */
 #endif
-#ifndef NOTICES
-#define NOTICES 0 /* 1 has a release, or a notice of death, name the last head that was published. */
+#ifndef HEADS
+#define HEADS 0 /* 1 has a release name the last head that was published. */
 #endif
 #ifndef CANDIDATES
 #define CANDIDATES 31 /* One bit for each seat that may stand. */
@@ -60,8 +60,7 @@ typedef Record {
   unsigned former : 5; /* During a change of seats, those before it. */
   unsigned head : 5;
   unsigned sealed : 5;
-  unsigned input : 5; /* The tick at which the input is applied. */
-  unsigned handoff : 1
+  unsigned input : 5 /* The tick at which the input is applied. */
 }
 
 /* An epoch has one authority, whose log only grows. That log outlives it and stands for the network:
@@ -103,3 +102,4 @@ byte changes_left = CHANGES;
 /* Scratch inside one indivisible step. */
 hidden byte i;
 hidden byte set;
+hidden byte least_head;

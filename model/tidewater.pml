@@ -10,7 +10,7 @@
 
 /* With -DGOAL=one of these, the search fails if it can get there. */
 #define THIRD_AUTHORITY_ACKNOWLEDGES (agreed_epoch == 3 && office(2).length > 0 && acknowledged != NONE)
-#define HEIR_REWINDS (agreed_epoch == 2 && record(2, 3).handoff && record(2, 3).input == NONE && acknowledged == 1)
+#define HEIR_REWINDS (agreed_epoch == 2 && record(2, 2).head > 0 && record(2, 2).input == NONE && acknowledged == 1)
 #define NEW_SEAT_LEADS (leads(3) && is_serving(3) && !has(last_committed(3).members | last_committed(3).former, 0))
 
 /* Each option is one indivisible step. A seat that is dead, paused or cut off is one that is not chosen. */
@@ -43,7 +43,7 @@ end:
       :: seats[me].role == CANDIDATE -> /* Only part of a voter's longer log arrives. */
         choose(a, 0, SEATS - 1);
         if
-        :: seats[a].epoch == seats[me].epoch && seats[a].role == STANDBY && !is_as_complete(me, a) ->
+        :: seats[a].epoch == seats[me].epoch && seats[a].last_epoch < seats[me].epoch && !is_as_complete(me, a) ->
           choose(b, 1, seats[a].length);
           d_step { take_records(me, seats[a].last_epoch, b) }
         :: else
@@ -53,7 +53,7 @@ end:
         d_step { renew_support(me) }
 
       :: seats[me].role == CANDIDATE && is_member(me) && is_quorum(seats[me].votes, last_record(me)) ->
-        d_step { take_office(me); resume(me) };
+        d_step { take_office(me); resume(me); make_will(me) };
         play(me, a)
 
       :: leads(me) && records_left > 0 ->
@@ -69,10 +69,7 @@ end:
         choose(a, 0, SEATS - 1);
         d_step { change_seats(me, a) }
 
-      :: leads(me) && records_left > 0 && is_serving(me) ->
-        d_step { records_left--; hand_off(me) }
-
-      :: leads(me) -> /* It gives up, or its process dies and the watcher says so. */
+      :: leads(me) -> /* It hands off, or gives up, or its process dies and the watcher says so. */
         d_step { step_down(me) }
 
 #ifdef NOTICE_OF_A_PAUSE
