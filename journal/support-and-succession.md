@@ -72,3 +72,37 @@ I expected the rest to be a matter of thresholds. The traces showed three faults
 - After such a round every seat had had a turn, so the one on the bad line won again by rank.
 
 A fourth was found by a unit test: the margin grew with the age of a deaf peer's echo, twice as fast as time passed, so that peer was never lost.
+
+## What the model found
+
+The model came before the code, but its first cases let only two seats stand. With all four standing, it found two authorities in one epoch. A recruit that had
+entered the epoch by an append still had its vote. It gave it to the candidate that had lost, which fetched the winner's change of seats and won again under the
+new ones. Raft is safe from this only because its candidates never fetch. The code already cast no vote in an epoch that it had entered. The model now has that
+rule, and `VOTE_AFTER_APPEND` keeps the finding. Three wrong rules had been "caught" by this same run. Two were caught again for their own reasons. The third, a change
+of seats before the authority serves, was not caught in five minutes of search. Its case is gone, and the code keeps the rule.
+
+## The old rules, one by one
+
+Each of 26 special rules was taken out of 0.2.1 in turn, and the group's tests and the stories were run. This was done after the new code had replaced them,
+and not before, as it should have been. The new design passes every test named here, but for one that drove the old pre-vote by hand and has a successor.
+
+| Rule | Fails without it | In the new design |
+|---|---|---|
+| The pre-vote inside the lease | `Loss.AppendsThatDoNotFitHoldBackNoElection` | Early doubts |
+| Waivers and calls | `Lease.IsReleasedByAnAuthorityThatCanSendButNotHear` | The deaf flag |
+| Appends that leave a gap renew no lease | `Loss.AppendsThatDoNotFitHoldBackNoElection` | The deaf flag, and progress |
+| Repeated farewells | `Loss.AHandoffOutlastsABurst` | Every message of an election is repeated, and carries the release |
+| A loser starts again at once | `Loss.ACandidateThatAllRefuseMakesWayAtOnce` | No vote is refused |
+| Shunning a late authority | `Silence.ThatEndsInTheMidstOfAnElectionCostsNoSecondOne` (new) | The successor fetches |
+| Shunning for one round only | `Loss.ACandidateThatCannotWinKeepsAVoterFromItsAuthorityForOneRound` | Nobody is shunned |
+| One that makes way claims no rank | `Loss.AnAuthorityThatLeavesABadLineLetsItsOnlyStandbyWin` | It has had its turn |
+| A deposed authority's 2 s handicap | `BadLine.ThatLosesAFifthInBurstsCostsNobodyASecond` | The same |
+| Rank after a dead heir | `Resumed.AHandoffToAnHeirThatHasJustDiedCostsNoMoreThanATakeover` | The heir is doubted like any authority |
+| Giving way among those that insist | `Resumed.WhenTwoCandidatesStandInStepAndEveryVoteIsNeeded` | Everybody chooses the same seat |
+| The lease stretches | `Overload.ThreadsThatWaitForACoreAreNotTakenForDead` | The margin |
+| Leaving a bad line | `Resumed.AfterAnAuthorityWhoseLinkLosesAThirdOfItsDatagrams` | Kept, by the pair's loss |
+| The good moment; a first append that repeats; repeats after a gap | A test each | Kept |
+| Leaving when far behind | `Trouble.AnAuthorityThatFallsFarBehind…` (new), in the new code too | Kept |
+| Frames stand alone on a poor line | Nothing, but the median wait on a bad line rises from 358 to 469 ms | Kept |
+| First signs of a bad line; the standbys must be a majority; patience after a stall of its own | Nothing, though stories were written for each | Kept |
+| A winner's first lease; doubling after a failed epoch; five leases without one; standing aside; a lagging standby's patience | Nothing | Gone |
