@@ -1,0 +1,44 @@
+# Refilling a disk at the cost of its bytes
+
+**Problem.** A launch saves 35 million results a day. Refilling an empty disk took 129 s and 16.5 GB for a million of 500 bytes, and
+ten million were 12% done after 305 s and 40 GB.
+
+Reading the code gave four sources of random writes, each a page in the log and again in the file: the index of dates, since
+repair brings every age at once; commits of 16 results; many slots at a time; and the feed's keeper, which pulled the same endings in
+their order of arrival. They were removed together, so there is no figure for each.
+
+| Option | Verdict |
+|---|---|
+| Copy a peer's file | A peer holds other slots than ours in any large mesh, and it does nothing for an old disk |
+| Cluster the table by id | Migration rewrites every row, and inner pages hold seven rows each |
+| A log-structured store | It would also make ordinary saves and the keeper's index cheap, for a second engine, a full migration, and backups of our own |
+| Keep SQLite and make the writes sequential | Built |
+
+Only the last was built. A table with one date for each 256 rows replaces the index of dates. One pass at a time claims a slot, and
+what comes is sorted into batches. A keeper does not pull while it refills, since repair logs the same endings.
+
+All figures are from `lab/mock_mesh/refill`, on a machine with a load average of about 55 on 32 cores.
+
+| Build | Results | A second | Times their size | Late ticks |
+|---|---|---|---|---|
+| 03b17a6: batches of 2 MiB | 1,000,000 | 82,800 | 3.00 | 0 of 12,075 |
+| 4 MiB, and new blocks' dates rounded to the hour | 16,000,000 | 68,200 | 2.97 | 341 of 276,068 |
+| The same, over 100 Mbit/s | 250,000 | 12,700 | 3.47 | |
+| c853c68: it knows from the survey that it is refilling | 250,000, over 100 Mbit/s | 13,000 | 2.90 | |
+| c853c68 | 1,000,000 | 61,200; 75,500; 88,300; 75,500 | 2.95 | 39, 0, 0, 90 of about 13,000 |
+
+The file takes 710 bytes for each result, with its ending and two indexes, and the log doubles that. So 2.84 is the floor. The 16
+million came at 70,000 a second for the first million and 65,000 for the last. A day's results would have needed 50 GB for two
+copies, and were not tried. Twenty matches with no repair had 20 late ticks of 62,766 on the same machine.
+
+The slow link showed a wrong guess. I had taken "a large batch was just written" to mean refilling, so a throttled repair committed
+small batches and let the keeper pull.
+
+## Giving way
+
+The control plane's trunks carry no receipts, so repair times its own requests, less the time that the peer held them. The shared
+congestion controller was not used: it takes a queue that it cannot shorten as part of the path, which is right for play and the
+opposite of what repair should do. The window halves in a round trip once anything queues for 8 ms. On 100 Mbit/s with a buffer of
+100 ms, repair alone used 93 Mbit/s at a median queue of 2.8 ms, and a TCP Reno stream got 92.8 Mbit/s beside it against 93.6 alone.
+
+The simulator counted only single writes as copies, so 11 of 30,000 seeds convicted a result whose second copy came in a batch.
