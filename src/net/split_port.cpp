@@ -36,13 +36,14 @@ class SplitPort final : public Port {
     outer_->flush();
   }
 
-  void flush_by(Instant latest) override {
+  Lingering flush_by(Instant latest) override {
     pass_on();
     inner_->flush();
-    outer_->flush_by(latest);
+    return outer_->flush_by(latest);
   }
 
-  [[nodiscard]] Lingering lingering() const override { return outer_->lingering(); }
+  void hurry(Instant next_call) override { outer_->hurry(next_call); }
+  [[nodiscard]] Instant left_at(Lingering datagrams) const override { return outer_->left_at(datagrams); }
   void thin(std::uint8_t kind, double share) override { outer_->thin(kind, share); }
   [[nodiscard]] Address address() const override { return outer_->address(); }
   /// Only the outer port's: a shard keeps to a timer.
