@@ -47,7 +47,7 @@ Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder,
       folder_(fs::absolute(folder)),
       secrets_{fresh_secret(), fresh_secret()},
       tokens_{fresh_secret(), fresh_secret(), fresh_secret()},
-      game_options_(older_program.empty() ? "" : kFirstAbi),
+      game_options_(older_program.empty() ? "" : kOlderAbi),
       programs_(shape.relays(), older_program.empty() ? TIDEWATER_PROGRAM : older_program),
       pids_(shape.relays()) {
   for (uint32_t relay = 0; relay < shape.relays(); ++relay) {

@@ -65,13 +65,12 @@ void misbehave(State& state) {
   }
 }
 
-template <uint32_t kAbi>
 uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   auto& state = *static_cast<State*>(memory);
   // The game counts ticks for itself: one that is skipped or stepped twice shows in every later view.
   const uint32_t now = ++state.view.now.tick;
   if (now >= state.flaw_tick) misbehave(state);
-  for (uint32_t i = 0; kAbi >= TW_GAME_ABI_ORDERS && i < tick->order_count; ++i) {
+  for (uint32_t i = 0; i < tick->order_count; ++i) {
     const tw_order& order = tick->orders[i];
     add(state.view, {now, 0, hash_of_input(order.bytes, order.size), 0, order.player,
                      static_cast<uint8_t>(kOrderMark + order.kind)});
@@ -118,7 +117,7 @@ int result(const void* memory, char* outcome, uint32_t* size) {
 
 template <uint32_t kAbi>
 constexpr tw_game kTracer = {.abi = kAbi,
-                             .struct_bytes = kAbi == 1 ? offsetof(tw_game, public_view) : sizeof(tw_game),
+                             .struct_bytes = kAbi == 2 ? offsetof(tw_game, marking_step) : sizeof(tw_game),
                              .name = "tracer",
                              .players_max = kPlayers,
                              .tick_rate = kTickRate,
@@ -126,7 +125,7 @@ constexpr tw_game kTracer = {.abi = kAbi,
                              .view_bytes = sizeof(TracerView),
                              .view_scope = TW_SCOPE_EVERYONE,
                              .init = init,
-                             .step = step<kAbi>,
+                             .step = step,
                              .view = view,
                              .result = result};
 
@@ -134,5 +133,5 @@ constexpr tw_game kTracer = {.abi = kAbi,
 }  // namespace audit
 
 const tw_game* tw_game_entry(const char* options) {
-  return std::strcmp(options, audit::kFirstAbi) == 0 ? &audit::kTracer<1> : &audit::kTracer<TW_GAME_ABI>;
+  return std::strcmp(options, audit::kOlderAbi) == 0 ? &audit::kTracer<2> : &audit::kTracer<TW_GAME_ABI>;
 }

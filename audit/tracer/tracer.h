@@ -20,8 +20,8 @@ constexpr uint32_t kMarksShown = kPlayers * TW_OPEN_INPUTS_MAX + 128;
 constexpr uint8_t kInputMark = 3;  // After the values of tw_presence_kind.
 constexpr uint8_t kCommandMark = 4;
 constexpr uint8_t kOrderMark = 5;  // Plus the tw_order_kind.
-// With these options the game offers the first ABI, which every release loads.
-constexpr const char* kFirstAbi = "first-abi";
+// With these options the game offers ABI 2, which older releases load too.
+constexpr const char* kOlderAbi = "older-abi";
 
 // What a match's setup can ask the game to do wrong, from a given tick on.
 enum class Flaw : uint8_t { kNone, kBadMemory, kAbort, kThrow, kHang, kDiverge };

@@ -4,7 +4,10 @@
  *
  * Every call must be a pure function of its arguments and of read-only assets: no clock, no global
  * that changes, no pointer kept in the state. Relays copy the state with memcpy, step one tick many
- * times, and make calls for different matches from several threads at once. */
+ * times, and make calls for different matches from several threads at once.
+ *
+ * A game that needs a heap, pointers or globals, as physics engines do, is written against this same
+ * header and built with tidewater_add_heap_game(), which keeps all three inside the state. */
 #ifndef TIDEWATER_GAME_H
 #define TIDEWATER_GAME_H
 
@@ -14,16 +17,17 @@
 extern "C" {
 #endif
 
-/* Each ABI only adds to the one before, and a relay loads modules built for any up to its own. */
-#define TW_GAME_ABI 2
-#define TW_GAME_ABI_ORDERS 2 /* The first whose ticks have orders. */
+/* Each ABI only adds to the one before, and a relay loads modules built for any from 2 up to its own. */
+#define TW_GAME_ABI 3
 #define TW_EXPORT __attribute__((visibility("default")))
 
 enum {
   TW_PLAYERS_MAX = 32,
   TW_TICK_RATE_MIN = 20,
   TW_TICK_RATE_MAX = 128,
-  TW_STATE_BYTES_MAX = 256 * 1024,
+  TW_STATE_BYTES_MAX = 4 * 1024 * 1024,
+  TW_UNMARKED_STATE_BYTES_MAX = 256 * 1024, /* For a game without marking_step. */
+  TW_BLOCK_BYTES = 512,
   TW_VIEW_BYTES_MAX = 16 * 1024,
   TW_INPUT_BYTES_MAX = 32,
   TW_COMMAND_BYTES_MAX = 1024,
@@ -175,6 +179,12 @@ typedef struct tw_game {
   /* Optional, for a game whose views differ: writes what anyone may see into zeroed memory of view_bytes.
    * Without it, such a game's spectators need a ticket for the view of a team or a player. */
   void (*public_view)(const void* state, void* view);
+
+  /* Optional, from ABI 3: a step that also says where it wrote, so that copies and hashes of a large state
+   * cost by what changes. It is called in place of `step`, which may then be NULL. `written` has a byte for
+   * each TW_BLOCK_BYTES of the state. Set to 1 the byte of every block that may have changed, and neither
+   * read nor clear any. */
+  uint32_t (*marking_step)(void* state, const tw_tick* tick, tw_game_event* events, uint8_t* written);
 } tw_game;
 
 /* Called once, before any other call. `options` is the text given with the module's path in the mesh

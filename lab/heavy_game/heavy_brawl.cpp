@@ -25,6 +25,7 @@ constexpr int kBallastWritesPerStep = 16;
 
 // Set once by tw_game_entry. Each set of options is loaded as a copy with its own globals.
 const tw_game* inner;
+decltype(tw_game::marking_step) inner_marking_step;
 tw_game heavy_table;
 Microseconds step_cost;
 
@@ -49,13 +50,17 @@ const char* init(void* state, const tw_setup* setup) {
   return inner->init(state, setup);
 }
 
-std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
+std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events, std::uint8_t* written) {
   burn(step_cost);
   const std::span<std::uint8_t> ballast = ballast_of(state);
   std::uint64_t dice = tick->number;
   for (int write = 0; write < kBallastWritesPerStep && !ballast.empty(); ++write) {
-    ++ballast[brawl::draw(dice) % ballast.size()];
+    const std::size_t at = brawl::draw(dice) % ballast.size();
+    ++ballast[at];
+    written[(inner->state_bytes + at) / TW_BLOCK_BYTES] = 1;
   }
+  if (inner_marking_step != nullptr) return inner_marking_step(state, tick, events, written);
+  std::memset(written, 1, (inner->state_bytes + TW_BLOCK_BYTES - 1) / TW_BLOCK_BYTES);
   return inner->step(state, tick, events);
 }
 
@@ -82,8 +87,10 @@ const tw_game* tw_game_entry(const char* options) {
   inner = module_at == std::string::npos ? &brawl::table()
                                          : open_module(text.substr(module_at + kModuleKey.size()));
   // The host can best say what is wrong with a table.
-  if (inner == nullptr || inner->abi > TW_GAME_ABI || inner->init == nullptr || inner->step == nullptr)
-    return inner;
+  if (inner == nullptr || inner->abi < 2 || inner->abi > TW_GAME_ABI) return inner;
+  std::memcpy(&heavy_table, inner, std::min<std::size_t>(inner->struct_bytes, sizeof heavy_table));
+  inner_marking_step = heavy_table.marking_step;
+  if (inner->init == nullptr || (inner->step == nullptr && inner_marking_step == nullptr)) return inner;
 
   double step_cost_us = 0;
   int state_bytes = 0;
@@ -95,10 +102,11 @@ const tw_game* tw_game_entry(const char* options) {
     }
   }
   step_cost = Microseconds(step_cost_us);
-  std::memcpy(&heavy_table, inner, std::min<std::size_t>(inner->struct_bytes, sizeof heavy_table));
   if (module_at == std::string::npos) heavy_table.name = "heavy-brawl";
   heavy_table.state_bytes = std::max<std::uint32_t>(inner->state_bytes, state_bytes);
   heavy_table.init = init;
-  heavy_table.step = step;
+  heavy_table.abi = TW_GAME_ABI;
+  heavy_table.struct_bytes = sizeof heavy_table;
+  heavy_table.marking_step = step;
   return &heavy_table;
 }

@@ -35,6 +35,7 @@ Layout draw_layout(Dice& dice, double extent_ms) {
                 .rules = {one_of<std::uint32_t>(dice, {20, 20, 30, 30, 50, 60, 60, 128}),
                           one_of(dice, {TW_SCOPE_EVERYONE, TW_SCOPE_TEAM, TW_SCOPE_PLAYER}),
                           dice.chance(0.08) ? 2500U : 0U}};
+  layout.rules.marks_writes = layout.rules.tick_rate % 30 != 0;
   layout.sites.resize(layout.seats + one_of(dice, {0, 1, 1, 2}));
   for (Layout::Site& site : layout.sites) {
     site = {draw_place(dice, extent_ms), static_cast<std::uint8_t>(dice.chance(0.1) ? 2 : 1),

@@ -47,13 +47,20 @@ std::optional<std::string> Game::init(const GameSetup& setup, Bytes& state) cons
   return complaint.data() != nullptr ? std::optional<std::string>(complaint) : std::nullopt;
 }
 
-bool Game::step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events) const {
+bool Game::step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events,
+                ByteSpan marks) const {
   // Outside the stack, and with room to spare, so that a game which emits too many does no harm.
   thread_local std::array<tw_game_event, 8 * TW_EVENTS_PER_TICK_MAX> emitted;
   std::uint32_t count = 0;
   events.clear();
-  const bool stepped = guarded("step", [&] { count = table_.step(state.data(), &tick, emitted.data()); }) &&
-                       within_limit(count, TW_EVENTS_PER_TICK_MAX, "step returned the event count");
+  const auto call = [&] {
+    thread_local std::array<std::uint8_t, TW_STATE_BYTES_MAX / TW_BLOCK_BYTES> unread;
+    count = marks_writes() ? table_.marking_step(state.data(), &tick, emitted.data(),
+                                                 marks.empty() ? unread.data() : marks.data())
+                           : table_.step(state.data(), &tick, emitted.data());
+  };
+  const bool stepped =
+      guarded("step", call) && within_limit(count, TW_EVENTS_PER_TICK_MAX, "step returned the event count");
   if (stepped && count == 0) return true;
   if (stepped) events.assign(emitted.begin(), emitted.begin() + count);
   // A field that a game leaves unset must not carry over from another match.

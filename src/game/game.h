@@ -44,10 +44,16 @@ class Game {
   [[nodiscard]] const tw_game& table() const { return table_; }
   [[nodiscard]] const GameVersion& version() const { return version_; }
 
+  [[nodiscard]] bool marks_writes() const { return table_.marking_step != nullptr; }
+  [[nodiscard]] std::size_t block_count() const {
+    return (table_.state_bytes + TW_BLOCK_BYTES - 1) / TW_BLOCK_BYTES;
+  }
+
   /// Replaces `state` with that of tick 0. Returns what is wrong, if anything.
   [[nodiscard]] std::optional<std::string> init(const GameSetup& setup, Bytes& state) const;
-  /// Replaces the contents of `events`.
-  [[nodiscard]] bool step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events) const;
+  /// Replaces the contents of `events`. `marks`, unless empty, is for a marking_step.
+  [[nodiscard]] bool step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events,
+                          ByteSpan marks = {}) const;
   /// Zeroes all of `view` first.
   [[nodiscard]] bool view(ByteView state, tw_audience audience, ByteSpan view) const;
   /// Likewise. The table must have one.

@@ -2,9 +2,7 @@
 
 #include <dlfcn.h>
 #include <elf.h>
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +14,7 @@
 
 #include "crypto/keys.h"
 #include "game/guard.h"
+#include "game/module_copy.h"
 
 namespace tw {
 namespace {
@@ -47,21 +46,36 @@ bool is_name(const char* text) {
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string_view::npos;
 }
 
-void validate(const tw_game& table) {
-  require(table.abi >= 1 && table.abi <= TW_GAME_ABI, "it was built for game ABI {}, and this is ABI {}",
+/// A module for ABI 2 has a shorter table, and the earliest of them one without public_view.
+tw_game whole_table(const tw_game& table) {
+  require(table.abi >= 2 && table.abi <= TW_GAME_ABI,
+          "it was built for game ABI {}, and this is ABI {}: build it again with this release's game.h",
           table.abi, TW_GAME_ABI);
-  require(table.struct_bytes == sizeof(tw_game) || table.struct_bytes == offsetof(tw_game, public_view),
+  constexpr std::array kSizes{offsetof(tw_game, public_view), offsetof(tw_game, marking_step),
+                              sizeof(tw_game)};
+  require(std::ranges::count(kSizes, table.struct_bytes) != 0,
           "struct_bytes is {}, and must be sizeof(tw_game), {}", table.struct_bytes, sizeof(tw_game));
+  tw_game whole{};
+  std::memcpy(&whole, &table, table.struct_bytes);
+  return whole;
+}
+
+tw_game validated(const tw_game& given) {
+  const tw_game table = whole_table(given);
   require(is_name(table.name), "name must be 1 to {} lower-case letters, digits and '-'", kNameBytesMax);
   require_range("players_max", table.players_max, 1, TW_PLAYERS_MAX);
   require_range("tick_rate", table.tick_rate, TW_TICK_RATE_MIN, TW_TICK_RATE_MAX);
   require_range("state_bytes", table.state_bytes, 1, TW_STATE_BYTES_MAX);
+  require(table.state_bytes <= TW_UNMARKED_STATE_BYTES_MAX || table.marking_step != nullptr,
+          "state_bytes is {}, and a state of over {} bytes needs a marking_step", table.state_bytes,
+          int{TW_UNMARKED_STATE_BYTES_MAX});
   require_range("view_bytes", table.view_bytes, 1, TW_VIEW_BYTES_MAX);
   require_range("view_scope", table.view_scope, TW_SCOPE_EVERYONE, TW_SCOPE_PLAYER);
   require(table.init != nullptr, "init is NULL");
-  require(table.step != nullptr, "step is NULL");
+  require(table.step != nullptr || table.marking_step != nullptr, "step is NULL");
   require(table.view != nullptr, "view is NULL");
   require(table.result != nullptr, "result is NULL");
+  return table;
 }
 
 GameVersion version_of(ByteView content, std::string_view options) {
@@ -109,14 +123,9 @@ void require_whole_library(ByteView content) {
 /// The descriptor of a loaded copy stays open for good: the loader knows a library by its path, and
 /// would answer a reused number with the earlier library.
 void* open_copy(ByteView content, const std::string& label) {
-  const int copy = memfd_create(label.substr(0, 200).c_str(), MFD_CLOEXEC);
+  const int copy = copy_module(content, label);
   require_os(copy >= 0, "cannot copy it to memory");
   try {
-    for (ByteView rest = content; !rest.empty();) {
-      const ssize_t written = write(copy, rest.data(), rest.size());
-      require_os(written > 0, "cannot copy it to memory");
-      rest = rest.subspan(written);
-    }
     const std::string path = fmt::format("/proc/self/fd/{}", copy);
     void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
     if (library != nullptr) return library;
@@ -138,10 +147,7 @@ tw_game enter(void* library, const std::string& options) {
       "tw_game_entry", [&] { table = entry(options.c_str()); }, Deadline::kNone);
   if (!returned) throw Refusal(Game::last_failure());
   require(table != nullptr, "it refused the options \"{}\"", options);
-  validate(*table);
-  tw_game whole{};  // A module built before the table grew has a shorter one.
-  std::memcpy(&whole, table, table->struct_bytes);
-  return whole;
+  return validated(*table);
 }
 
 /// Every copy that was opened, with what came of it.
@@ -156,7 +162,8 @@ class Modules {
     if (const auto known = opened_.find(version); known != opened_.end()) return known->second.loaded;
     require(opened_.size() < kLoadedModulesMax, "{} versions are loaded already: restart to load more",
             kLoadedModulesMax);
-    void* const library = open_copy(content, path.filename());
+    void* const library =
+        open_copy(content, fmt::format("{:.100}-{}.so", path.stem().string(), to_hex(version)));
     Opened& opened = opened_[version];
     opened.options = options;
     try {
@@ -193,7 +200,7 @@ LoadedGame load_game(const std::filesystem::path& path, const std::string& optio
 
 LoadedGame adopt_game(const tw_game& table) {
   try {
-    validate(table);
+    validated(table);
   } catch (const Refusal& refusal) {
     return {.error = refusal.what()};
   }

@@ -7,11 +7,10 @@ namespace {
 
 using Kind = BackendOrder::Kind;
 
-std::optional<OrderRefusal> refusal_of(const BackendOrder& order, const Ledger& ledger, const Game& game) {
+std::optional<OrderRefusal> refusal_of(const BackendOrder& order, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
   if (ledger.ending()) return OrderRefusal::kMatchOver;
   if (order.player >= ledger.players().size()) return OrderRefusal::kNoSuchPlayer;
-  if (order.kind == Kind::kCommand && game.table().abi < TW_GAME_ABI_ORDERS) return OrderRefusal::kGameTooOld;
   if (book.receipts.size() >= (order.kind == Kind::kCommand ? kOrdersBeforeLastCommand : kOrdersMax))
     return OrderRefusal::kTooManyOrders;
   if (order.kind == Kind::kReplace && book.replacements.size() >= kReplacementsMax)
@@ -29,7 +28,7 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
     if (known->content != content_of(order)) return OrderRefusal::kKeyReused;
     return *known;
   }
-  if (const std::optional<OrderRefusal> refusal = refusal_of(order, ledger_, game_)) return *refusal;
+  if (const std::optional<OrderRefusal> refusal = refusal_of(order, ledger_)) return *refusal;
 
   Tick tick = std::max(due_ + 1, receipts.empty() ? Tick{} : receipts.back().tick);
   if (order.kind != Kind::kCommand) {

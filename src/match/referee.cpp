@@ -53,7 +53,7 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       fit_(replica.fit && !ledger_.cut_short()),
       closed_(ledger_.closed()),
       due_(std::clamp(clock.tick_at(now), ledger_.head(), ledger_.head() + kOutageTicksMax)),
-      sealed_hash_(hash_state(rollback_.state(ledger_.sealed()))) {
+      sealed_hash_(rollback_.hash(ledger_.sealed())) {
   if (due_ != clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
 
   for (const Offer& offer : succession.arrived) {
@@ -204,7 +204,7 @@ void Referee::simulate() {
 
 void Referee::seal_through(Tick tick) {
   while (ledger_.sealed() < tick) ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
-  sealed_hash_ = hash_state(rollback_.state(ledger_.sealed()));
+  sealed_hash_ = rollback_.hash(ledger_.sealed());
 }
 
 /// Only sealed state is asked, because a rewind could undo the winning shot.
@@ -257,7 +257,9 @@ bool Referee::seal_flows() const {
 void Referee::copy_to(Replica& replica) const {
   TW_CHECK(draft_.entries.empty());
   replica.ledger = ledger_;
-  replica.state = rollback_.state(ledger_.sealed());
+  const ByteView state = rollback_.state(ledger_.sealed());
+  replica.state.assign(state.begin(), state.end());
+  replica.hash = {};
   // A broken game's state is never shown again. Any other's may be, by a later authority or to spectators.
   replica.fit = fit_ || ledger_.cut_short();
 }

@@ -1,7 +1,5 @@
 #include "match/replica.h"
 
-#include <xxh_x86dispatch.h>
-
 namespace tw {
 namespace {
 
@@ -21,20 +19,16 @@ OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
 
 }  // namespace
 
-std::uint32_t hash_state(ByteView state) {
-  return static_cast<std::uint32_t>(XXH3_64bits_dispatch(state.data(), state.size()));
-}
-
 std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload,
                                             const std::function<void()>& stepped) {
   const Tick first = ledger.sealed();
-  std::optional<std::uint32_t> hash;
-  if (!apply(game, payload, hash, stepped)) return std::nullopt;
-  compare(hash);
+  std::optional<std::uint32_t> expected;
+  if (!apply(game, payload, expected, stepped)) return std::nullopt;
+  compare(game, expected);
   return ledger.sealed() - first;
 }
 
-bool Replica::apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& hash,
+bool Replica::apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& expected,
                     const std::function<void()>& stepped) {
   Reader reader(payload);
   const auto summary = reader.read<Summary>();
@@ -46,12 +40,12 @@ bool Replica::apply(const Game& game, ByteView payload, std::optional<std::uint3
 
   std::vector<tw_game_event> emitted;
   while (ledger.sealed() < summary.sealed) {
-    fit = fit && game.step(state, ledger.tick(ledger.sealed() + 1), emitted);
+    fit = fit && game.step(state, ledger.tick(ledger.sealed() + 1), emitted, hash.marks(game));
     if (!fit) emitted.clear();
     ledger.seal_next(emitted);
     if (stepped && fit) stepped();
   }
-  if (steps > 0) hash = summary.state_hash;
+  if (steps > 0) expected = summary.state_hash;
   return true;
 }
 

@@ -3,18 +3,18 @@
 
 #include <functional>
 
-#include "game/game.h"
+#include "game/state_hash.h"
 #include "match/ledger.h"
 
 namespace tw {
-
-std::uint32_t hash_state(ByteView state);
 
 struct Replica {
   Ledger ledger;
   Bytes state;
   /// The state has matched every hash in the log. If not, the ledger is still right but for its events.
   bool fit = true;
+  /// Whoever changes the state but by replay must mark the change in it, or replace it.
+  StateHash hash{};
 
   /// Applies the next record as a standby does: it steps sealed ticks only, and so never rewinds.
   /// Returns the steps taken, or nothing if the record is malformed.
@@ -22,10 +22,12 @@ struct Replica {
   [[nodiscard]] std::optional<std::int64_t> replay(const Game& game, ByteView payload,
                                                    const std::function<void()>& stepped = {});
   /// The same without the comparison, so that a run of records can share one. If it takes any step, it sets
-  /// `hash` to what the state should now have. False if the record is malformed.
-  [[nodiscard]] bool apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& hash,
+  /// `expected` to the hash that the state should now have. False if the record is malformed.
+  [[nodiscard]] bool apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& expected,
                            const std::function<void()>& stepped = {});
-  void compare(std::optional<std::uint32_t> hash) { fit = fit && (!hash || hash_state(state) == *hash); }
+  void compare(const Game& game, std::optional<std::uint32_t> expected) {
+    fit = fit && (!expected || hash.of(game, state) == *expected);
+  }
 
   void fields(auto& io) { io(ledger, state, fit); }
 };

@@ -2,18 +2,21 @@
 #pragma once
 
 #include <algorithm>
+#include <variant>
 
-#include "base/footprint.h"
-#include "game/game.h"
 #include "match/ledger.h"
+#include "match/state_changes.h"
+#include "match/state_copies.h"
 
 namespace tw {
 
 class Rollback {
  public:
-  Rollback(const Game& game, Tick tick, Bytes state) : game_(game), oldest_(tick), right_until_(tick) {
-    saved_.push_back().state = std::move(state);
-  }
+  Rollback(const Game& game, Tick tick, Bytes state)
+      : oldest_(tick),
+        right_until_(tick),
+        states_(game.marks_writes() ? States(StateChanges(game, state))
+                                    : States(StateCopies(game, std::move(state)))) {}
 
   /// An entry has been made for this tick. Nothing is simulated until the next replay, so any number of
   /// late inputs cost one rewind between them.
@@ -25,48 +28,45 @@ class Rollback {
   /// False if the game failed. States from first_wrong() on are then garbage.
   [[nodiscard]] bool replay(const Ledger& ledger, Tick head) {
     for (; right_until_ < head; ++right_until_) {
-      const auto at = static_cast<std::size_t>(first_wrong() - oldest_);
-      Saved& next = at == saved_.size() ? saved_.push_back() : saved_[at];
-      if (at + 1 < saved_.size()) prefetch_start(saved_[at + 1].state);
-      next.state = saved_[at - 1].state;
-      if (!game_.step(next.state, ledger.tick(first_wrong()), next.emitted)) return false;
+      const auto step = [&](auto& states) {
+        return states.step(place(first_wrong()), ledger.tick(first_wrong()));
+      };
+      if (!std::visit(step, states_)) return false;
     }
     return true;
   }
 
-  /// The states that the next step copies from and to (by then a commit has usually freed the oldest), and
-  /// the next to be sealed.
+  /// What the next step will touch, and the next seal.
   void trace(Footprint& footprint, Tick sealed) const {
-    footprint.add_elements(saved_.items_and_next());
-    footprint.add_elements(saved_.items().back().state);
-    if (saved_.size() > 1) footprint.add_elements(saved_[0].state);
-    if (sealed + 1 < right_until_) footprint.add_elements(state(sealed + 1));
+    std::visit([&](const auto& states) { states.trace(footprint, place(sealed + 1)); }, states_);
   }
 
   void forget_before(Tick tick) {
-    saved_.pop_front(tick - oldest_);
+    std::visit([&](auto& states) { states.forget(place(tick)); }, states_);
     oldest_ = tick;
   }
 
-  [[nodiscard]] const Bytes& state(Tick tick) const { return saved_[tick - oldest_].state; }
+  /// Good until the next call of any kind.
+  [[nodiscard]] ByteView state(Tick tick) const {
+    return std::visit([&](const auto& states) { return states.state(place(tick)); }, states_);
+  }
+  [[nodiscard]] std::uint32_t hash(Tick tick) const {
+    return std::visit([&](const auto& states) { return states.hash(place(tick)); }, states_);
+  }
   [[nodiscard]] std::span<const tw_game_event> emitted(Tick tick) const {
-    return saved_[tick - oldest_].emitted;
+    return std::visit([&](const auto& states) { return states.emitted(place(tick)); }, states_);
   }
 
  private:
-  struct Saved {
-    Bytes state;
-    std::vector<tw_game_event> emitted;
-  };
+  /// Both number their states from the oldest. Finding a change costs more than copying over it, unless the
+  /// game says where to look.
+  using States = std::variant<StateCopies, StateChanges>;
 
-  static void prefetch_start(ByteView state) {
-    prefetch_bytes(state.data(), std::min(state.size(), Footprint::kStretchBytesMax));
-  }
+  [[nodiscard]] std::size_t place(Tick tick) const { return static_cast<std::size_t>(tick - oldest_); }
 
-  const Game& game_;
   Tick oldest_;
   Tick right_until_;  ///< States up to this tick reflect every entry.
-  Recycler<Saved> saved_;
+  States states_;
 };
 
 }  // namespace tw

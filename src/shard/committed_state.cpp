@@ -122,15 +122,16 @@ bool CommittedState::take_checkpoint() {
       ledger->players().size() != replica_.ledger.players().size())
     return false;
 
-  Bytes state = name.base == LogIndex{} ? Bytes(replica_.state.size()) : std::move(replica_.state);
-  contents->delta.apply(state);
-  if (hash_state(state) != summary.state_hash) {
-    if (name.base == LogIndex{}) return false;
-    contents->delta.apply(state);
-    replica_.state = std::move(state);
+  const Game& game = *charter_.game;
+  Replica whole{.state = Bytes(name.base == LogIndex{} ? replica_.state.size() : 0)};
+  Replica& next = whole.state.empty() ? replica_ : whole;
+  contents->delta.apply(next.state, next.hash.marks(game));
+  if (next.hash.of(game, next.state) != summary.state_hash) {
+    contents->delta.apply(next.state, next.hash.marks(game));
     return false;
   }
-  replica_ = {*std::move(ledger), std::move(state)};
+  if (&next == &whole) replica_ = std::move(whole);
+  replica_.ledger = *std::move(ledger);
   index_ = name.index;
   return true;
 }
@@ -163,7 +164,7 @@ bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) 
     context_.egress.lookahead.sip();
     broken_ = !replica.apply(*charter_.game, record.payload, hash);
   }
-  replica.compare(hash);
+  replica.compare(*charter_.game, hash);
   const std::int64_t steps = replica.ledger.sealed() - first;
   context_.counters.standby_steps += steps;
   context_.replay_budget.charge(*charter_.game, steps, context_.host.now() - start);
@@ -201,6 +202,7 @@ void CommittedState::leave_office() {
 
 void CommittedState::trace(Footprint& footprint) const {
   if (fetch_) return footprint.add_object(*fetch_);
+  if (index_ >= log().committed()) return;
   footprint.add_object(replica_);
   footprint.add_elements(log().run_from(index_ + 1, Footprint::kStretchBytesMax).bytes);
   replica_.ledger.trace(footprint);

@@ -49,9 +49,9 @@ void Feed::tend(Instant now, Instant deadline) {
 
 void Feed::start(ByteView key) {
   for (auto& [audience, stand] : stands) stand.channel.reset();
-  key_ = decode<Key>(key);
+  key_ = Key::unpack(key);
   game_ = key_ ? venue_.game(key_->game) : nullptr;
-  if (!game_ || !key_->replica.fit || key_->replica.state.size() != game_->table().state_bytes ||
+  if (!game_ || key_->replica.state.size() != game_->table().state_bytes ||
       key_->teams.size() != key_->replica.ledger.players().size() ||
       key_->teams.size() > game_->table().players_max) {
     failures_ = kFailuresMax;

@@ -6,24 +6,14 @@
 
 #include <variant>
 
-#include "game/game.h"
-#include "match/replica.h"
 #include "protocol/spectating.h"
+#include "spectate/key.h"
 
 namespace tw::spectate {
 
 inline constexpr std::size_t kChunkBytes = 1024;
-inline constexpr std::size_t kKeyBytesMax = 2 << 20;
+inline constexpr std::size_t kKeyBytesMax = TW_STATE_BYTES_MAX + (2 << 20);
 inline constexpr std::size_t kChunksPerFetchMax = 32;
-
-/// All that a replay starts from.
-struct Key {
-  GameVersion game{};
-  Bytes teams;  ///< By player.
-  Replica replica;
-
-  void fields(auto& io) { io(game, teams, replica); }
-};
 
 /// Goes to every seat, so that each keeps a spool. Answered by an Offer.
 struct Want {

@@ -29,9 +29,7 @@ void Spool::follow(const SeatView& seat, Duration span, Instant now) {
 bool Spool::add_key(const SeatView& seat, Instant now) {
   // Once the game has broken, a seat counts as fit whatever its state, since it needs none any more.
   if (!seat.replica.fit || seat.replica.ledger.cut_short()) return false;
-  Bytes teams(seat.spec.setup.players.size());
-  std::ranges::transform(seat.spec.setup.players, teams.begin(), &GameSetup::Player::team);
-  Bytes key = encode(seat.spec.game, teams, seat.replica);  // A Key, without copying the replica into one.
+  Bytes key = Key::pack(seat.spec, seat.replica);
   if (key.size() > kKeyBytesMax) return false;
   add(keys_, {seat.replayed, now, std::move(key)});
   return true;

@@ -73,7 +73,7 @@ TEST_F(Module, TheHeavyGameWrapsAnyModule) {
   EXPECT_EQ(heavy.game->table().tick_rate, 30);
   EXPECT_EQ(heavy.game->table().state_bytes, 999);
   for (const char* options :
-       {"state_bytes=-1", "state_bytes=262145", "step_cost_us=x", "cost=1", "module=/"}) {
+       {"state_bytes=-1", "state_bytes=4194305", "step_cost_us=x", "cost=1", "module=/"}) {
     EXPECT_THAT(load_game(HEAVY_MODULE, options).error, HasSubstr("refused the options"));
   }
 }
@@ -93,7 +93,8 @@ TEST_F(Module, ABadFileIsRefusedWithItsPathAndTheCause) {
 
 TEST_F(Module, ABadEntryIsRefusedWithTheCause) {
   EXPECT_THAT(load_game(FAULTY_MODULE, "refuse").error, HasSubstr("refused the options \"refuse\""));
-  EXPECT_THAT(load_game(FAULTY_MODULE, "old-abi").error, HasSubstr("built for game ABI 0"));
+  EXPECT_THAT(load_game(FAULTY_MODULE, "old-abi").error, HasSubstr("built for game ABI 1"));
+  EXPECT_THAT(load_game(FAULTY_MODULE, "large").error, HasSubstr("needs a marking_step"));
   EXPECT_THAT(load_game(FAULTY_MODULE, "entry-segfault").error, HasSubstr("tw_game_entry made a bad memory"));
 }
 

@@ -26,6 +26,16 @@ TEST(GameCheck, TheHeavyGamePasses) {
               AllOf(HasSubstr("state 20001 bytes"), HasSubstr("0 of 1 matches ended")));
 }
 
+TEST(GameCheck, AGameOfAbi2HasNoMarkingStepWhateverFollowsItsTable) {
+  check({.module = FAULTY_MODULE, .options = "abi-2", .ticks = 200}, 0);
+}
+
+TEST(GameCheck, FindsThatTheCLibrarysMathsDependsOnTheProcessor) {
+  if (!__builtin_cpu_supports("fma")) GTEST_SKIP() << "this processor has nothing to mask";
+  EXPECT_THAT(check({.module = FAULTY_MODULE, .options = "libm", .ticks = 22}, 1),
+              testing::ContainsRegex("tick 20: the state .* on an older processor"));
+}
+
 TEST(GameCheck, AGameNeedsNoBot) {
   EXPECT_THAT(check({.module = FAULTY_MODULE, .options = "no-bot"}, 0), HasSubstr("random inputs"));
 }
@@ -67,6 +77,7 @@ constexpr auto kCases = std::to_array<Case>({
     {"asset-pointer", "tick 20: the state .* in another process"},
     {"process", "tick 20: the state .* in another process"},
     {"thread", "tick 20: the state .* in another process"},
+    {"unmarked", "tick 20: marking_step changed the byte at offset 0, and did not mark block 0"},
     {"overrun", "tick 20: step made a bad memory access"},
     {"view-writes", "tick 20: view or result changed the state"},
     {"plays-on", "tick 101: the result changed after the match was over at tick 100"},

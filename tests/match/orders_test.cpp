@@ -107,15 +107,6 @@ TEST_F(Orders, EveryLimitIsARefusalAndNoneStopsAKick) {
   frames(20);
 }
 
-TEST_F(Orders, AGameOfTheFirstAbiCanLoseAPlayerButIsSentNoCommand) {
-  tw_game table = summing::game().table();
-  table.abi = 1;
-  const Game old(table, {});
-  Referee of_old(old, standby, Referee::Succession::kOrderly, clock, clock.origin);
-  EXPECT_EQ(std::get<OrderRefusal>(of_old.obey(order(1, Kind::kCommand))), OrderRefusal::kGameTooOld);
-  EXPECT_TRUE(std::holds_alternative<Receipt>(of_old.obey(order(2, Kind::kKick))));
-}
-
 TEST(StoredResults, EndInTheirOrdersOnlyIfThereWereAny) {
   MatchResult result{.reference = "final", .outcome = "{}"};
   const Bytes plain = encode(result.match, result.reference, result.game_name, result.game, result.seed,

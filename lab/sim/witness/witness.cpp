@@ -83,6 +83,15 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   return 1;
 }
 
+std::uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* events, std::uint8_t* written) {
+  const std::uint32_t count = step(state, tick, events);
+  const auto& witness = *static_cast<const Witness*>(state);
+  const std::size_t changed =
+      sizeof witness + (witness.tick % kTicksPerBallastChange == 0 ? witness.ballast_bytes : 0);
+  std::memset(written, 1, (changed + TW_BLOCK_BYTES - 1) / TW_BLOCK_BYTES);
+  return count;
+}
+
 void view(const void* state, tw_audience audience, void* out) {
   std::memcpy(out, state, sizeof(Witness) + static_cast<const Witness*>(state)->ballast_bytes);
   static_cast<Witness*>(out)->audience = audience.index;
@@ -129,7 +138,8 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
                                         .step = step,
                                         .view = view,
                                         .result = result,
-                                        .public_view = rules.has_public_view ? public_view : nullptr});
+                                        .public_view = rules.has_public_view ? public_view : nullptr,
+                                        .marking_step = rules.marks_writes ? marking_step : nullptr});
   TW_CHECK(loaded.game != nullptr);
   return loaded.game;
 }

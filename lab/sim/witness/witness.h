@@ -49,6 +49,7 @@ struct WitnessRules {
   /// Changes all over every few ticks, and is in views: enough of it splits frames and snapshots.
   std::uint32_t ballast_bytes = 0;
   bool has_public_view = false;
+  bool marks_writes = false;
 };
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);

@@ -1,8 +1,9 @@
-// The game only ever runs in child processes. The first rehearses and records; the second replays.
+// The game only ever runs in child processes. The first rehearses and records; the others replay.
 #include "game/check/check.h"
 
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/platform/x86.h>
 
 #include <future>
 #include <thread>
@@ -21,6 +22,10 @@ using namespace rehearsal;
 constexpr std::string_view kElsewhere =
     "in another process: look for the address of an asset or a function in the state, the time, the id of "
     "a process or a thread, or a table that is seeded when the module loads";
+
+constexpr std::string_view kOlderProcessor =
+    "as on an older processor: the C library's sin, exp, pow and the like round differently without FMA. Use "
+    "your own, or build the game with tidewater-heap-game, which brings its own";
 
 enum class Verdict : std::uint8_t { kPassed, kFailed, kNotChecked };
 
@@ -126,6 +131,31 @@ void take_the_usual_addresses() {
   for (int page = 0; page < 4096; ++page) take(4096);
 }
 
+/// The C library chooses among its versions of a function when a module that calls it is loaded. This is
+/// what the tunable glibc.cpu.hwcaps does, which is read only when a program starts.
+void mask_optional_instructions() {
+  constexpr std::uintptr_t kPageBytes = 4096;
+  constexpr unsigned kBits = 32;
+  constexpr unsigned kBitsPerLeaf = 4 * kBits;
+  for (const unsigned feature :
+       {x86_cpu_FMA, x86_cpu_FMA4, x86_cpu_AVX, x86_cpu_AVX2, x86_cpu_AVX512F, x86_cpu_SSE4_1}) {
+    auto& word = const_cast<unsigned&>(
+        __x86_get_cpuid_feature_leaf(feature / kBitsPerLeaf)->active_array[feature % kBitsPerLeaf / kBits]);
+    void* const page = reinterpret_cast<char*>(&word) - reinterpret_cast<std::uintptr_t>(&word) % kPageBytes;
+    if (mprotect(page, kPageBytes, PROT_READ | PROT_WRITE) != 0)
+      throw std::system_error(errno, std::generic_category(), "cannot mask the processor's instructions");
+    word &= ~(1U << feature % kBits);
+  }
+}
+
+void replay_as_older_processor(const GameCheckRequest& request, const std::vector<Recording>& recordings,
+                               Report& report) {
+  mask_optional_instructions();
+  const Game& game = load(request);
+  for (const Recording& recording : recordings) replay(game, recording, kOlderProcessor);
+  report.text = "ok       and again with the C library held to the oldest x86-64 instructions\npassed\n";
+}
+
 void replay_matches(const GameCheckRequest& request, const std::vector<Recording>& recordings,
                     Report& report) {
   take_the_usual_addresses();
@@ -134,7 +164,7 @@ void replay_matches(const GameCheckRequest& request, const std::vector<Recording
   std::async(std::launch::async, [&] {
     for (const Recording& recording : recordings) replay(game, recording, kElsewhere);
   }).get();
-  report.text = "ok       all of it again in another process, on another thread\npassed\n";
+  report.text = "ok       all of it again in another process, on another thread\n";
 }
 
 }  // namespace
@@ -143,10 +173,12 @@ int run_game_check(const GameCheckRequest& request, std::ostream& out) {
   const Report first = report_apart([&](Report& report) { rehearse_matches(request, report); });
   out << first.text << std::flush;
   if (first.verdict != Verdict::kPassed) return static_cast<int>(first.verdict);
-  const Report second =
-      report_apart([&](Report& report) { replay_matches(request, first.recordings, report); });
-  out << second.text << std::flush;
-  return static_cast<int>(second.verdict);
+  for (const auto again : {replay_matches, replay_as_older_processor}) {
+    const Report next = report_apart([&](Report& report) { again(request, first.recordings, report); });
+    out << next.text << std::flush;
+    if (next.verdict != Verdict::kPassed) return static_cast<int>(next.verdict);
+  }
+  return 0;
 }
 
 }  // namespace tw

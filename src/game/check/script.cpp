@@ -42,7 +42,7 @@ Cast::Cast(const Game& game, const GameSetup& setup, Manners manners)
 
 Turn Cast::next(std::span<const ByteView> views) {
   Turn turn{.number = ++tick_};
-  if (table_.abi >= TW_GAME_ABI_ORDERS && by_mischief(200)) give_order(turn);
+  if (by_mischief(200)) give_order(turn);
   for (std::size_t index = 0; index < actors_.size(); ++index) {
     const auto player = static_cast<std::uint8_t>(index);
     come_or_go(player, turn);

@@ -89,7 +89,7 @@ Stage::Stage(const Game& game, const GameSetup& setup)
 
 void Stage::open() {
   // `init` is not fenced, so it gets room for any mistake. The first step will show that one.
-  first_state_.reserve(2 * TW_STATE_BYTES_MAX);
+  first_state_.reserve(game_.table().state_bytes + TW_UNMARKED_STATE_BYTES_MAX);
   litter_stack();
   if (const std::optional<std::string> complaint = game_.init(setup_, first_state_)) {
     require(*complaint != Game::last_failure());
@@ -101,14 +101,31 @@ void Stage::open() {
 
 void Stage::restore(ByteView scene) {
   std::memcpy(state_.bytes().data(), scene.data(), state_.bytes().size());
+  if (game_.marks_writes()) store(kState, state_.bytes());
 }
 
 void Stage::play(const Turn& turn) {
   turn_ = turn;
   litter_stack();
-  require(game_.step(state_.bytes(), turn.plain(), events_));
+  marks_.assign(game_.marks_writes() ? game_.block_count() : 0, 0);
+  require(game_.step(state_.bytes(), turn.plain(), events_, marks_));
   if (state_.was_overrun()) fail("step wrote past state_bytes");
+  require_marks();
   observe();
+}
+
+/// The scene still has the state as it was.
+void Stage::require_marks() const {
+  for (std::size_t block = 0; block < marks_.size(); ++block) {
+    if (marks_[block] != 0) continue;
+    const std::size_t first = block * TW_BLOCK_BYTES;
+    const ByteView now =
+        state_.bytes().subspan(first, std::min<std::size_t>(TW_BLOCK_BYTES, state_.bytes().size() - first));
+    if (std::memcmp(now.data(), &scene_[first], now.size()) == 0) continue;
+    const auto at = std::mismatch(now.begin(), now.end(), &scene_[first]).first - now.begin();
+    fail(fmt::format("marking_step changed the byte at offset {}, and did not mark block {}", first + at,
+                     block));
+  }
 }
 
 void Stage::observe() {

@@ -57,6 +57,7 @@ class Stage {
   };
   enum PartIndex : std::size_t { kState, kEvents, kOutcome, kIsOver, kFirstView };
 
+  void require_marks() const;
   void observe();
   void store(std::size_t part, ByteView bytes);
   void require(bool succeeded) const;
@@ -70,6 +71,7 @@ class Stage {
   std::vector<Part> parts_;
   Bytes scene_;
   Bytes first_state_;
+  Bytes marks_;
   std::vector<tw_game_event> events_;
   Turn turn_;
   bool over_ = false;

@@ -2,6 +2,8 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <bit>
+#include <cmath>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -66,6 +68,8 @@ void stray(State& state) {
   if (fault == "asset-pointer") state.tainted = reinterpret_cast<std::uintptr_t>(&table);
   if (fault == "process") state.tainted = getpid();
   if (fault == "thread") state.tainted = thread;
+  for (int turn = 0; fault == "libm" && turn < 20'000; ++turn)
+    state.tainted = state.tainted * 3 + std::bit_cast<std::uint64_t>(std::exp(std::sin(turn + zero)));
   if (fault == "overrun") (&state)[1 + zero].tick = 1;
   if (fault == "uninitialised") {
     volatile std::uint64_t scratch[64];
@@ -141,6 +145,14 @@ const tw_game* tw_game_entry(const char* options) {
     };
   }
   if (fault == "short-table") table.struct_bytes = offsetof(tw_game, public_view);
-  if (fault == "old-abi") table.abi = 0;
+  if (fault == "old-abi") table.abi = 1;
+  if (fault == "abi-2") table.abi = 2, table.struct_bytes = offsetof(tw_game, marking_step);
+  if (fault == "large") table.state_bytes = TW_UNMARKED_STATE_BYTES_MAX + 1;
+  if (fault == "unmarked" || fault == "abi-2") {
+    table.marking_step = [](void* state, const tw_tick* tick, tw_game_event* events, std::uint8_t* written) {
+      if (tick->number != kFaultyTick) written[0] = 1;
+      return step(state, tick, events);
+    };
+  }
   return fault == "refuse" ? nullptr : &table;
 }

@@ -1,0 +1,40 @@
+#include "game/state_hash.h"
+
+#include <xxh_x86dispatch.h>
+
+namespace tw {
+namespace {
+
+std::uint64_t hash(ByteView bytes) {
+  return XXH3_64bits_dispatch(bytes.data(), bytes.size());
+}
+
+/// Blocks that change places must change the sum. Recordings hold these hashes, so this is fixed for good.
+std::uint32_t hash_block(ByteView bytes, std::uint64_t number) {
+  constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
+  return static_cast<std::uint32_t>((hash(bytes) | 1) * (2 * number + 1) * kOdd >> 32);
+}
+
+}  // namespace
+
+ByteSpan StateHash::marks(const Game& game) {
+  if (game.marks_writes() && marks_.empty()) {
+    marks_.assign(game.block_count(), 1);
+    blocks_.resize(marks_.size());
+  }
+  return marks_;
+}
+
+std::uint32_t StateHash::of(const Game& game, ByteView state) {
+  if (!game.marks_writes()) return static_cast<std::uint32_t>(hash(state));
+  for_each_marked(marks(game), [&](std::size_t block) {
+    const ByteView rest = state.subspan(block * TW_BLOCK_BYTES);
+    sum_ -= blocks_[block];
+    sum_ += blocks_[block] =
+        hash_block(rest.first(std::min<std::size_t>(rest.size(), TW_BLOCK_BYTES)), block);
+  });
+  std::ranges::fill(marks_, 0);
+  return sum_;
+}
+
+}  // namespace tw

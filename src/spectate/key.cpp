@@ -1,0 +1,30 @@
+#include "spectate/key.h"
+
+#include "match/state_codec.h"
+
+namespace tw::spectate {
+
+Bytes Key::pack(const MatchSpec& spec, const Replica& replica) {
+  Bytes teams(spec.setup.players.size());
+  std::ranges::transform(spec.setup.players, teams.begin(), &GameSetup::Player::team);
+  Bytes zeros;
+  StateCodec codec;
+  ByteView frame = codec.pack(encode(spec.game, teams, replica.ledger), zeros, replica.state);
+  return encode(replica.state.size(), Rest{frame});
+}
+
+std::optional<Key> Key::unpack(ByteView packed) {
+  Reader outer(packed);
+  const auto state_bytes = outer.read<std::size_t>();
+  if (state_bytes > TW_STATE_BYTES_MAX) return std::nullopt;
+  StateCodec codec;
+  const auto contents = codec.unpack(outer.rest(), state_bytes);
+  if (!contents) return std::nullopt;
+  Key key{.replica = {.state = Bytes(state_bytes)}};
+  contents->delta.apply(key.replica.state);
+  Reader header(contents->header);
+  header(key.game, key.teams, key.replica.ledger);
+  return header.ok() ? std::optional(std::move(key)) : std::nullopt;
+}
+
+}  // namespace tw::spectate
