@@ -114,7 +114,7 @@ void Repair::beat() {
     if (errand.tries == kTriesMax || watch_.is_lost(errand.peer)) {
       failed.insert(errand.peer);
     } else {
-      passes_.at(errand.peer).window.lost();
+      passes_.at(errand.peer).window.lost(errand.sent_at, now);
       send(errand, *errand.request);
     }
   }

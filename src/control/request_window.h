@@ -41,7 +41,10 @@ class RequestWindow {
     if (size_ < 1) rested_at_ = arrival + std::chrono::duration_cast<Duration>(trip * (1 / size_ - 1));
   }
 
-  void lost() {
+  /// The losses of one burst count once.
+  void lost(Instant sent, Instant now) {
+    if (sent < cut_at_) return;
+    cut_at_ = now;
     if (size_ > 1) size_ = std::max(size_ * kKeptAfterLoss, 1.0);
     starting_ = false;
   }
@@ -53,13 +56,14 @@ class RequestWindow {
   static constexpr double kSizeMin = 0.125;
   static constexpr double kSizeMax = 256;
   static constexpr double kGrowth = 0.25;
-  static constexpr double kKeptAfterLoss = 0.8;
+  static constexpr double kKeptAfterLoss = 0.7;
 
   double size_ = 4;
   bool starting_ = true;
   Duration base_;
   Duration recent_base_{};
   Instant base_since_ = kLongAgo;
+  Instant cut_at_ = kLongAgo;
   Instant rested_at_ = kLongAgo;
 };
 

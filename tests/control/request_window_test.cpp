@@ -53,5 +53,14 @@ TEST(RequestWindow, YieldsOnAFullLinkButNeverStops) {
   EXPECT_GT(figures.share, 0.002);
 }
 
+TEST(RequestWindow, ABurstOfLossesCountsOnce) {
+  RequestWindow window(kRoundTrip);
+  const Instant sent{1h};
+  for (int count = 0; count < 96; ++count) window.answered(sent, {}, sent + kRoundTrip);
+  for (int count = 0; count < 20; ++count) window.lost(sent, sent + 100ms);
+  EXPECT_TRUE(window.admits(60, sent + 100ms));
+  EXPECT_FALSE(window.admits(80, sent + 100ms));
+}
+
 }  // namespace
 }  // namespace tw::control
