@@ -41,4 +41,8 @@ congestion controller was not used: it takes a queue that it cannot shorten as p
 opposite of what repair should do. The window halves in a round trip once anything queues for 8 ms. On 100 Mbit/s with a buffer of
 100 ms, repair alone used 93 Mbit/s at a median queue of 2.8 ms, and a TCP Reno stream got 92.8 Mbit/s beside it against 93.6 alone.
 
+Loopback hid a fault. On the mock mesh, whose jitter shuffles a burst's datagrams, 400,000 results took 22.5 s. Answers were lost
+in bursts, probably because a trunk puts together only 16 messages at a time, and each loss cut the window. With one cut for each
+burst they took 4.9 s (`mesh_scale repair --results 400000`). The loopback figures above are from before that change.
+
 The simulator counted only single writes as copies, so 11 of 30,000 seeds convicted a result whose second copy came in a batch.
