@@ -107,3 +107,20 @@ nothing, because the time goes on the list of inputs left out.
 **Where it stands.** Before those three changes, on the Zen 3, a shortened `launch-relay.toml` held at 1,600 matches. At 2,000
 the leader's threads were 76% busy and the heirs were late for 1.5 s after the kill (99.19% on time); at 2,500 the leader shed
 frames (78 and 79%). `burst.toml` missed too, as in the table. The three changes have not been measured on a full, quiet machine.
+
+## Reading from a ring
+
+In a profile of the benchmark's bots, 60% was the kernel's, and about a third of that was reading frames. A socket filter can copy each
+datagram into a BPF ring and drop it, so that its buffer is freed by the core that made it and a bot reads with no system call. Two trials of 290 matches of
+`launch-relay.toml`'s players ran at once on six cores each, and then swapped, on a busy Zen 5:
+
+| | Bots' CPU seconds | Relays' matches per core |
+|---|---|---|
+| Shared socket | 17.2, 16.1 | 186, 197 |
+| Ring | 14.6, 15.5 | 207, 170 |
+
+That is 10% off the bots, where I had guessed 17, and no difference to the relays beyond the noise. The kernel counts each such datagram as a UDP receive error, and
+the filter runs in the relay's system call, so the ring is used only by a trial that needs most of its machine. The benchmark's loads stay below that.
+
+The same filter could spare a *relay* on sockets its `recvmmsg`, about 15% of its time. It was not built. It needs `CAP_BPF`, with which AF_XDP is far better, it would set off
+every operator's alert on UDP errors, and on loopback it would mostly move the cost to the bots.

@@ -4,7 +4,7 @@
 
 #include <unordered_map>
 
-#include "lab/bots/shared_socket.h"
+#include "lab/bots/ring_socket.h"
 #include "net/clock.h"
 
 namespace tw::lab {
@@ -77,9 +77,14 @@ class OwnSockets final : public BotSockets {
 
 }  // namespace
 
-std::unique_ptr<BotSockets> open_bot_sockets(const Address& prefix) {
+std::unique_ptr<BotSockets> open_bot_sockets(const Address& prefix, bool crowded) {
   if (prefix.is_wildcard()) return std::make_unique<OwnSockets>();
-  return std::make_unique<SharedSocket>(prefix);
+  if (!crowded) return std::make_unique<SharedSocket>(prefix);
+  try {
+    return std::make_unique<RingSocket>(prefix);
+  } catch (const std::system_error&) {
+    return std::make_unique<SharedSocket>(prefix);
+  }
 }
 
 }  // namespace tw::lab

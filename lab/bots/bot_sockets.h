@@ -40,7 +40,8 @@ class BotSockets {
 };
 
 /// Bots take IP addresses in the /16 `prefix`. If it is 0.0.0.0 they take ports at the machine's own
-/// address, which costs more but is all that a real network will route.
-std::unique_ptr<BotSockets> open_bot_sockets(const Address& prefix);
+/// address, which costs more but is all that a real network will route. On a `crowded` machine they
+/// read from a RingSocket if the process may have one.
+std::unique_ptr<BotSockets> open_bot_sockets(const Address& prefix, bool crowded = false);
 
 }  // namespace tw::lab

@@ -163,7 +163,7 @@ BotThread::BotThread(const Swarm::Setting& setting, const Share& share, Mailbox<
       news_(news) {
   do {
     sockets_.push_back(setting.beside ? std::make_unique<SplitSockets>(*setting.beside, setting.prefix)
-                                      : open_bot_sockets(setting.prefix));
+                                      : open_bot_sockets(setting.prefix, share.crowded));
   } while (sockets_.size() * sockets_.front()->room() < share.bots);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }

@@ -25,6 +25,9 @@ class SharedSocket final : public BotSockets {
   [[nodiscard]] std::size_t room() const override;
   [[nodiscard]] std::uint64_t dropped() const override;
 
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  [[nodiscard]] std::uint64_t unsent() const { return unsent_; }
+
  private:
   struct Slot {
     net::SocketAddress peer;

@@ -4,17 +4,19 @@
 
 #include <set>
 
+#include "lab/bots/ring_socket.h"
 #include "lab/mesh/venue.h"
 #include "net/clock.h"
 #include "net/socket_port.h"
+#include "tests/net/port_testing.h"
 
 namespace tw::lab {
 namespace {
 
-TEST(SharedSocket, EachBotHasItsOwnAddressAndGetsItsOwnReplies) {
+void expect_an_address_and_a_reply_for_each(BotSockets& bots) {
   constexpr std::size_t kBots = 3 * SharedSocket::kBatch + 1;
   const Venue venue;
-  SharedSocket bots(venue.bots_prefix);
+  const Instant start = net::now();
   const auto echo = net::open_socket_port(venue.lab_ip);
   for (std::size_t bot = 0; bot < kBots; ++bot) {
     const auto host = static_cast<HostNumber>(bot * 600);
@@ -33,12 +35,45 @@ TEST(SharedSocket, EachBotHasItsOwnAddressAndGetsItsOwnReplies) {
     for (const SharedSocket::Datagram& reply : bots.receive()) {
       EXPECT_EQ(text_of(reply.bytes), std::to_string(reply.to));
       EXPECT_EQ(reply.from, echo->address());
+      EXPECT_GE(reply.arrival, start);
+      EXPECT_LE(reply.arrival, net::now());
       ++replies;
     }
   }
   EXPECT_EQ(seen.size(), kBots);
   EXPECT_EQ(replies, kBots);
   EXPECT_EQ(bots.dropped(), 0U);
+}
+
+TEST(SharedSocket, EachBotHasItsOwnAddressAndGetsItsOwnReplies) {
+  SharedSocket bots(Venue{}.bots_prefix);
+  expect_an_address_and_a_reply_for_each(bots);
+}
+
+TEST(RingSocket, DoesTheSameForEverySizeAndCountsWhatItHasNoRoomFor) {
+  const std::unique_ptr<BotSockets> bots = open_bot_sockets(Venue{}.bots_prefix, true);
+  expect_an_address_and_a_reply_for_each(*bots);
+  if (dynamic_cast<RingSocket*>(bots.get()) == nullptr) GTEST_SKIP() << "it needs CAP_BPF";
+
+  const auto relay = net::open_socket_port(Venue{}.lab_ip);
+  bots->send(1, relay->address(), bytes_of("hello"));
+  bots->flush();
+  const Address bot = testing::receive(*relay, 1)[0].from;
+  constexpr std::size_t kSent = 8000;
+  const auto frame = [](std::size_t number) {
+    return testing::pattern(1 + number % kDatagramBytesMax, number);
+  };
+  for (std::size_t number = 0; number < kSent; ++number) testing::send_now(*relay, bot, frame(number));
+  std::size_t read = 0;
+  for (const Instant deadline = net::now() + 10s; read + bots->dropped() < kSent && net::now() < deadline;) {
+    for (const BotSockets::Datagram& reply : bots->receive()) {
+      if (++read <= kDatagramBytesMax) {
+        ASSERT_TRUE(std::ranges::equal(reply.bytes, frame(read - 1)));
+      }
+    }
+  }
+  EXPECT_GT(bots->dropped(), 0U);
+  EXPECT_EQ(read + bots->dropped(), kSent);
 }
 
 }  // namespace
