@@ -17,17 +17,45 @@
 namespace tw::client {
 namespace {
 
-/// How long ago the kernel received a message. Its stamp is on the wall clock, so only the difference is
-/// of use.
-std::int64_t waited_ns_of(msghdr& message) {
-  const cmsghdr* const control = CMSG_FIRSTHDR(&message);
-  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return 0;
-  timespec arrived{};
-  timespec now{};
-  std::memcpy(&arrived, CMSG_DATA(control), sizeof arrived);
-  clock_gettime(CLOCK_REALTIME, &now);
-  return (now.tv_sec - arrived.tv_sec) * 1'000'000'000 + (now.tv_nsec - arrived.tv_nsec);
-}
+/// The kernel stamps a datagram by the wall clock, which can be set at any moment. A stamp is believed only
+/// if that clock has kept pace with the monotonic one since the socket was last empty.
+class Waits {
+ public:
+  void found_empty() { empty_ = Reading::take(); }
+
+  /// How long ago a message arrived, or 0 if that cannot be known.
+  [[nodiscard]] std::int64_t waited_ns(msghdr& message) const {
+    const cmsghdr* const control = CMSG_FIRSTHDR(&message);
+    if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return 0;
+    timespec arrived{};
+    std::memcpy(&arrived, CMSG_DATA(control), sizeof arrived);
+    const Reading now = Reading::take();
+    const std::int64_t elapsed = now.monotonic_ns - empty_.monotonic_ns;
+    if (std::abs(now.wall_ns - empty_.wall_ns - elapsed) > kStepMinNs) return 0;
+    const std::int64_t waited = now.wall_ns - ns_of(arrived);
+    return waited > 0 && waited <= elapsed + kStepMinNs ? waited : 0;
+  }
+
+ private:
+  static constexpr std::int64_t kStepMinNs = 2'000'000;
+
+  static std::int64_t ns_of(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
+
+  struct Reading {
+    std::int64_t wall_ns = 0;
+    std::int64_t monotonic_ns = 0;
+
+    static Reading take() {
+      timespec wall{};
+      timespec monotonic{};
+      clock_gettime(CLOCK_REALTIME, &wall);
+      clock_gettime(CLOCK_MONOTONIC, &monotonic);
+      return {ns_of(wall), ns_of(monotonic)};
+    }
+  };
+
+  Reading empty_ = Reading::take();
+};
 
 /// The sockets are never connected, so an ICMP error from one relay cannot fail a call for another, and
 /// a change of the device's address needs no new socket.
@@ -84,8 +112,11 @@ class Udp {
       msghdr message{
           .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
       const ssize_t size = recvmsg(sockets_[turn_], &message, 0);
-      if (size < 0) continue;
-      waited_ns = waited_ns_of(message);
+      if (size < 0) {
+        waits_[turn_].found_empty();
+        continue;
+      }
+      waited_ns = waits_[turn_].waited_ns(message);
       if (size > 0) return static_cast<std::uint32_t>(size);
       // An empty datagram must not read as the end of the queue.
       buffer[0] = 0;
@@ -97,6 +128,7 @@ class Udp {
  private:
   int family_ = AF_INET6;
   std::array<int, TW_INTERFACES_MAX> sockets_{};
+  std::array<Waits, TW_INTERFACES_MAX> waits_;
   std::uint32_t count_ = 0;
   std::uint32_t turn_ = 0;
 };
