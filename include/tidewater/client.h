@@ -34,6 +34,7 @@
 #ifndef TIDEWATER_CLIENT_H
 #define TIDEWATER_CLIENT_H
 
+#include <stddef.h>
 #include <stdint.h>
 
 #include "tidewater/game.h"
@@ -143,6 +144,11 @@ TW_EXPORT int64_t tw_client_next_call_ns(const tw_client* client);
  * comes: starts to fetch what a tick will touch, and changes nothing. Call it with each `stage` from 0 up to
  * TW_PREFETCH_STAGES, working on another client after each. */
 TW_EXPORT void tw_client_prefetch(const tw_client* client, uint32_t stage);
+
+/* Asks for at most this many frames a second, to save a player's data or battery; 0 for one every tick. The
+ * rate is the tick rate divided by a whole number from 1 to 7. Inputs still go every tick, and every verdict
+ * and match event still comes. */
+TW_EXPORT void tw_client_set_frame_rate(tw_client* client, uint32_t frames_per_s);
 
 /* Tells the match that the player is going. Keep updating until TW_EVENT_CLOSED, a round trip later. */
 TW_EXPORT void tw_client_leave(tw_client* client);
@@ -277,9 +283,10 @@ typedef enum tw_close_cause {
   TW_CLOSE_REPLACED,      /* The same player joined from another client. */
   TW_CLOSE_PRESUMED_LOST, /* The match lost most of its relays for good. */
   TW_CLOSE_NO_SUCH_MATCH,
-  TW_CLOSE_UNREACHABLE, /* For two minutes of trying, no relay led to the match. */
-  TW_CLOSE_REVOKED,     /* The backend kicked or replaced the player, or issued it a newer ticket. */
-  TW_CLOSE_NO_VIEW      /* To a spectator: the game has no view for its ticket's audience. */
+  TW_CLOSE_UNREACHABLE,        /* For two minutes of trying, no relay led to the match. */
+  TW_CLOSE_REVOKED,            /* The backend kicked or replaced the player, or issued it a newer ticket. */
+  TW_CLOSE_NO_VIEW,            /* To a spectator: the game has no view for its ticket's audience. */
+  TW_CLOSE_DATAGRAMS_TOO_LARGE /* The path drops all but the smallest datagrams, so no frame gets through. */
 } tw_close_cause;
 
 typedef struct tw_closed {
@@ -365,9 +372,24 @@ typedef struct tw_client_stats {
   uint32_t path_changes;
   uint32_t rtt_us;        /* To the authority, on the primary path. */
   int32_t target_lead_us; /* How early the median input is meant to arrive. */
+
+  /* How the player's line is doing. */
+  uint32_t frame_stride; /* A frame comes about every so many ticks. It stops counting at 7. */
+  /* 1 while fewer frames come than were asked for: the line or the relay is full, or the round trip is long.
+   */
+  uint32_t downlink_limited;
+  uint32_t downlink_loss_permille; /* Of datagrams, in the last few seconds. */
+  uint32_t uplink_limited;         /* 1 while inputs wait to share datagrams: the line is full or stalled. */
+  uint32_t uplink_queue_us;        /* How long they wait in the network's queues. */
+  uint32_t datagram_bytes_max;     /* Below TW_DATAGRAM_BYTES_MAX if the path was found to drop large ones. */
 } tw_client_stats;
 
+/* Fills the first `size` bytes, so that the structure can grow. In C and C++, call tw_client_get_stats. */
+TW_EXPORT void tw_client_get_stats_sized(const tw_client* client, tw_client_stats* stats, size_t size);
+
+/* Called past the macro, as through a binding, it fills only the fields before `frame_stride`. */
 TW_EXPORT void tw_client_get_stats(const tw_client* client, tw_client_stats* stats);
+#define tw_client_get_stats(client, stats) tw_client_get_stats_sized(client, stats, sizeof(tw_client_stats))
 
 /* ---- Before a match: round trips to the sites -------------------------------------------------- */
 

@@ -10,7 +10,7 @@ using check::Promise;
 
 /// Leads are reported in units, so a tick's due time is known no better than this.
 constexpr Duration kDueSlack = 2 * down::kLeadUnit;
-constexpr FrameNumber kAfterEveryFrame{0xffffffff};
+constexpr Tick kAfterEveryHead{0xffffffff};
 
 const Witness& witness_in(const Bytes& view) {
   return *reinterpret_cast<const Witness*>(view.data());
@@ -108,17 +108,19 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
             std::max(reign.origin_floor, due - last.arrival->overtaken_by - length_of(last.input.stamp));
     }
   }
+  if (direct) reign.published.try_emplace(body.head, timeline_.now());
   if (direct) reign.origin = std::min(reign.origin, post.clock - length_of(body.head));
 
   std::array<Verdict, kOpenInputsMax> verdicts;
   if (!down::read_verdicts(tail, verdicts)) return failures_.add("protocol", "malformed verdicts");
   for (std::uint8_t i = 0; i < tail.verdict_count; ++i) {
-    told(link.player, tail.first_verdict + i, verdicts[i], {body.epoch, body.number}, body.head);
+    told(link.player, tail.first_verdict + i, verdicts[i], {body.epoch, body.head, body.number}, body.head);
   }
   std::erase_if(appeals_,
                 [&](const Appeal& appeal) { return appeal.loss.epoch == body.epoch && hear(appeal); });
-  if (const Published* head = decode_head(link, body, direct)) {
-    check_holds_acknowledged(witness_in(head->view), {body.epoch, body.number}, direct);
+  if (const Published* head = decode_head(link, body)) {
+    check_holds_acknowledged(witness_in(head->view), link.player, {body.epoch, body.head, body.number},
+                             direct);
   }
 }
 
@@ -127,21 +129,21 @@ void Auditor::sent_down(const Hello& link, const down::Standing& standing) {
   player.first_tick = std::max(player.first_tick, standing.first_tick);
   InputSeq seq = standing.next_seq - static_cast<std::int64_t>(standing.earlier_verdicts.size());
   for (const Verdict& verdict : standing.earlier_verdicts) {
-    told(link.player, std::exchange(seq, seq + 1), verdict, {standing.epoch, kAfterEveryFrame}, std::nullopt);
+    told(link.player, std::exchange(seq, seq + 1), verdict, {standing.epoch, kAfterEveryHead, {}},
+         std::nullopt);
   }
 }
 
 /// Nothing if another relay held the frame up until its baseline was forgotten.
-const Auditor::Published* Auditor::decode_head(const Hello& link, const down::FrameBody& body, bool direct) {
-  auto& ring = reigns_[body.epoch].frames[players_[link.player].audience];
+const Auditor::Published* Auditor::decode_head(const Hello& link, const down::FrameBody& body) {
+  auto& ring = reigns_[body.epoch].frames[link.player];
   Published& slot = ring[body.number.value % ring.size()];
   if (slot.number > body.number) return nullptr;
   if (slot.number == body.number) return &slot;
 
   const Published& baseline = ring[(body.number - body.baseline_age).value % ring.size()];
   if (body.baseline_age != 0 && baseline.number != body.number - body.baseline_age) return nullptr;
-  slot = {body.number, direct ? timeline_.now() : kLongAgo,
-          body.baseline_age != 0 ? baseline.view : Bytes(padded_view_bytes_)};
+  slot = {body.number, body.baseline_age != 0 ? baseline.view : Bytes(padded_view_bytes_)};
   const Witness& head = witness_in(slot.view);
   if (!apply_delta(body.head_delta, slot.view) || head.tick != body.head.value ||
       head.audience != players_[link.player].audience) {
@@ -164,7 +166,7 @@ void Auditor::check_new_frame(const Hello& link, const down::FrameBody& body, co
   }
   settle(head, body.head - (window_ticks(tick_rate_) + 1), false);
 
-  const auto& ring = reign.frames[players_[link.player].audience];
+  const auto& ring = reign.frames[link.player];
   const Published& reference = ring[(body.number - body.reference_age).value % ring.size()];
   if (reference.number != body.number - body.reference_age) return;
   scratch_ = reference.view;
@@ -201,9 +203,13 @@ void Auditor::settle(const Witness& state, Tick through, bool confirmed) {
   }
 }
 
-void Auditor::check_holds_acknowledged(const Witness& head, Position position, bool direct) {
-  const auto is_owed = [&](const Acknowledged& input) {
-    const bool earlier = input.with <= position || (direct && leases_trusted_ && input.at < timeline_.now());
+void Auditor::check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position,
+                                       bool direct) {
+  const auto is_owed = [&](const Acknowledged& input, std::size_t owner) {
+    // Each player's numbers are its own. Frames that leave the authority itself are seen in order.
+    Position with = input.with;
+    if (owner != viewer) std::get<FrameNumber>(with) = direct ? FrameNumber{} : FrameNumber{0xffffffff};
+    const bool earlier = with <= position || (direct && leases_trusted_ && input.at < timeline_.now());
     return earlier && input.tick.value <= head.tick;
   };
   for (std::size_t index = 0; index < players_.size(); ++index) {
@@ -213,10 +219,10 @@ void Auditor::check_holds_acknowledged(const Witness& head, Position position, b
       const Witness::Receipt& receipt = head.receipts[index][input.seq.value % Witness::kInputsKept];
       if (receipt.seq > input.seq.value || (receipt.seq == input.seq.value && receipt.marks == input.mark))
         continue;
-      if (!is_owed(input)) continue;
+      if (!is_owed(input, index)) continue;
       return failures_.add(Promise::kOnce,
                            "head {} of epoch {} does not have player {}'s seq {} once, at tick {}", head.tick,
-                           position.first, index, input.seq, input.tick);
+                           std::get<Epoch>(position), index, input.seq, input.tick);
     }
   }
 }
@@ -232,7 +238,7 @@ void Auditor::told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Posi
     return failures_.add(Promise::kWindow, "player {} got the verdict of seq {} out of turn", index, seq);
   }
   player.verdicts.push_back(verdict);
-  check_window(index, seq, verdict, with.first);
+  check_window(index, seq, verdict, std::get<Epoch>(with));
   if (!is_accepted(verdict.fate)) return;
 
   const Input& input = player.inputs[seq.value].input;
@@ -299,12 +305,10 @@ std::optional<Duration> Auditor::lateness(const Reign& reign, Tick stamp, Instan
   return arrival - (std::min(reign.origin, reign.origin_floor) + length_of(stamp));
 }
 
-Instant Auditor::published_since(Epoch epoch, FrameNumber number) const {
+Instant Auditor::published_since(Epoch epoch, Tick head) const {
   if (const auto reign = reigns_.find(epoch); reign != reigns_.end() && leases_trusted_) {
-    for (const auto& [audience, ring] : reign->second.frames) {
-      const Published& frame = ring[number.value % ring.size()];
-      if (frame.number == number && frame.at != kLongAgo) return frame.at;
-    }
+    if (const auto found = reign->second.published.find(head); found != reign->second.published.end())
+      return found->second;
   }
   return Instant{};
 }

@@ -37,17 +37,17 @@ class Auditor {
   void distrust_leases() { leases_trusted_ = false; }
 
   /// The earliest that a frame which a client has just got can have been published.
-  [[nodiscard]] Instant published_since(Epoch epoch, FrameNumber number) const;
+  [[nodiscard]] Instant published_since(Epoch epoch, Tick head) const;
   [[nodiscard]] bool saw_the_end() const { return saw_the_end_; }
   [[nodiscard]] std::uint64_t frames_checked() const { return frames_checked_; }
   [[nodiscard]] std::uint64_t arrivals_checked() const { return arrivals_checked_; }
 
  private:
-  using Position = std::pair<Epoch, FrameNumber>;
+  /// A frame's place among all players' frames. Only a final head repeats, and then the number decides.
+  using Position = std::tuple<Epoch, Tick, FrameNumber>;
 
   struct Published {
     FrameNumber number;
-    Instant at = kLongAgo;  ///< Unless it was only ever seen on its way through another relay.
     Bytes view;
   };
 
@@ -60,8 +60,10 @@ class Auditor {
     Instant origin = kNever;
     /// And the earliest that it can be, from the leads that frames report.
     Instant origin_floor = kLongAgo;
-    /// By audience, then by number.
-    std::map<std::uint8_t, std::array<Published, 2 * kFramesRemembered>> frames;
+    /// When each head first left, unless it was only ever seen on its way through another relay.
+    std::map<Tick, Instant> published;
+    /// By player, then by number.
+    std::map<PlayerIndex, std::array<Published, 2 * kFramesRemembered>> frames;
   };
 
   /// Of an input and all before it, at the newest authority.
@@ -113,11 +115,11 @@ class Auditor {
     bool confirmed = false;
   };
 
-  const Published* decode_head(const Hello& link, const down::FrameBody& body, bool direct);
+  const Published* decode_head(const Hello& link, const down::FrameBody& body);
   void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
   void check_joins(const Witness& confirmed);
   void settle(const Witness& state, Tick through, bool confirmed);
-  void check_holds_acknowledged(const Witness& head, Position position, bool direct);
+  void check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position, bool direct);
   void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);
   void check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch);
   /// False if it must wait.

@@ -139,7 +139,7 @@ void Player::submit(std::uint32_t tick) {
 void Player::poll() {
   for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
     const Instant published = event.kind == TW_EVENT_FRAME
-                                  ? auditor_->published_since({event.frame.epoch}, {event.frame.number})
+                                  ? auditor_->published_since({event.frame.epoch}, {event.frame.head})
                                   : timeline_.now();
     diaries_.back().write_event(timeline_.now(), event, info_.view_bytes, timeline_.now() - published);
     note(event);

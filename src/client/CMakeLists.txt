@@ -1,8 +1,8 @@
-tidewater_component(client tw_protocol)
+tidewater_component(client tw_congestion tw_protocol)
 
 # What a game links: the same code, showing only the C API.
 add_library(tidewater_client SHARED $<TARGET_OBJECTS:tw_client>)
-target_link_libraries(tidewater_client PRIVATE tw_protocol)
+target_link_libraries(tidewater_client PRIVATE tw_congestion tw_protocol)
 target_include_directories(tidewater_client INTERFACE
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_link_options(tidewater_client PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

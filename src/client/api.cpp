@@ -95,8 +95,18 @@ const void* tw_client_predict(tw_client* client, void (*predict)(void* view, con
   return client->client.play().predict(predict);
 }
 
-void tw_client_get_stats(const tw_client* client, tw_client_stats* stats) {
-  *stats = client->client.stats();
+void tw_client_set_frame_rate(tw_client* client, uint32_t frames_per_s) {
+  client->client.set_frame_rate(frames_per_s);
+}
+
+void tw_client_get_stats_sized(const tw_client* client, tw_client_stats* stats, size_t size) {
+  const tw_client_stats all = client->client.stats();
+  std::memset(stats, 0, size);
+  std::memcpy(stats, &all, std::min(size, sizeof all));
+}
+
+void(tw_client_get_stats)(const tw_client* client, tw_client_stats* stats) {
+  tw_client_get_stats_sized(client, stats, offsetof(tw_client_stats, frame_stride));
 }
 
 tw_ping* tw_ping_open(const tw_client_options* options, tw_error* error) {

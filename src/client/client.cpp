@@ -21,6 +21,8 @@ constexpr Duration kFinishWait = 1s;
 constexpr Duration kLeaveWait = 2s;
 /// A longer time between updates was the game's pause, and no silence of the match.
 constexpr Duration kPause = 1s;
+/// A transport may take this long to hand a datagram over. An earlier arrival is the work of a wall clock.
+constexpr Duration kHandOver = 100ms;
 
 LinkContext make_context(const Ticket& ticket, const tw_transport& transport, const Secret& seed) {
   LinkContext context{Network(transport), Random(seed), ticket.key, {ticket.match, ticket.player}};
@@ -47,6 +49,7 @@ void Client::update(Instant now) {
   if (phase_ == Phase::kClosed) return;
   forgive_pause(now);
   context_.network.read(now, [this](ByteSpan datagram, Instant arrived) { receive(datagram, arrived); });
+  read_at_ = now;
   if (phase_ == Phase::kClosed) return;
 
   advance_phase(now);
@@ -56,6 +59,7 @@ void Client::update(Instant now) {
   if (is_exchanging()) {
     uplink_.update(now);
     commands_.update(paths_, now);
+    reports_.update(paths_, play_.epoch(), now);
     paths_.update(now);
   } else {
     request(now);
@@ -67,6 +71,7 @@ void Client::forgive_pause(Instant now) {
     alive_at_ = now;
   } else if (const Duration pause = now - updated_at_ - kPause; pause > Duration{}) {
     alive_at_ = std::min(alive_at_ + pause, now);
+    paths_.take_sign_of_life(now);
     if (ending_) ending_at_ = std::min(ending_at_ + pause, now);
   }
   updated_at_ = now;
@@ -130,6 +135,7 @@ void Client::request(Instant now) {
 std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
   if (phase_ == Phase::kLeaving && now >= phase_ends_at_) return TW_CLOSE_LEFT;
   if (now >= alive_at_ + kUnreachableAfter) return TW_CLOSE_UNREACHABLE;
+  if (paths_.size_limit().is_hopeless(now)) return TW_CLOSE_DATAGRAMS_TOO_LARGE;
   if (!ending_) return std::nullopt;
   const Instant quiet_since = std::max(ending_at_, alive_at_);
   if (ending_->why == down::Closed::Why::kSaved) {
@@ -153,7 +159,7 @@ void Client::receive(ByteSpan datagram, Instant arrived) {
   if (phase_ == Phase::kClosed) return;
   bytes_received_ += datagram.size();
   ++datagrams_received_;
-  if (!dispatch(datagram, arrived)) ++datagrams_dropped_;
+  if (!dispatch(datagram, std::max(arrived, read_at_ - kHandOver))) ++datagrams_dropped_;
 }
 
 bool Client::dispatch(ByteSpan datagram, Instant arrived) {
@@ -164,18 +170,21 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   if (!header) {
     const bool was_open = path->link.is_open();
     if (!paths_.take_welcome(*path, datagram, arrived)) return false;
+    paths_.take_sign_of_life(arrived);
     if (!was_open && (requests_ == 0 || path->relay == paths_.authority())) request_at_ = kLongAgo;
     return true;
   }
 
+  const std::int64_t lost = path->link.lost_before(*header);
   std::optional<down::Message> message = path->link.take(*header, datagram);
   if (!message) return false;
-  std::visit(Overloaded{[&](const down::Frame& frame) {
-                          if (!is_exchanging()) return;
-                          alive_at_ = std::max(alive_at_, arrived);
-                          if (ending_ && ending_->why != down::Closed::Why::kSaved) ending_.reset();
-                          paths_.take_frame(*path, frame.body.epoch, arrived);
-                          play_.take_frame(frame, arrived, paths_.rtt(*path));
+  paths_.take_sign_of_life(arrived);
+  reports_.take_datagram(lost);
+  paths_.size_limit().take_datagram(datagram.size(), lost, arrived);
+  std::visit(Overloaded{[&](const down::Frame& frame) { take_frame(frame, *path, arrived); },
+                        [&](const Piece& /*piece*/) {
+                          path->frame_at = std::max(path->frame_at, arrived);
+                          paths_.size_limit().take_fragment(arrived);
                         },
                         [&](const down::Route& route) {
                           located_at_ = arrived;
@@ -185,9 +194,20 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](const down::Echo& echo) { paths_.take_echo(*path, echo, arrived); },
                         [&](const down::Challenge& challenge) { paths_.take_challenge(*path, challenge); },
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
-                        [](const auto& /*a Piece, or for spectators*/) {}},
+                        [](const auto& /*for spectators*/) {}},
              *message);
   return true;
+}
+
+void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
+  if (!is_exchanging()) return;
+  if (ending_ && ending_->why != down::Closed::Why::kSaved) ending_.reset();
+  paths_.take_frame(path, frame.body.epoch, arrived);
+  const Play::News news = play_.take_frame(frame, arrived, paths_.rtt(path));
+  if (!news.decoded) return paths_.size_limit().take_fragment(arrived);
+  alive_at_ = std::max(alive_at_, arrived);
+  paths_.size_limit().take_frame();
+  if (news.hearing) uplink_.take_hearing(*news.hearing, arrived, paths_.rtt(path));
 }
 
 void Client::take_standing(const down::Standing& standing, const Path& path, Instant arrived) {
@@ -241,6 +261,11 @@ tw_submit_status Client::command(ByteView bytes, CommandNumber& number) {
   return TW_SUBMITTED;
 }
 
+void Client::set_frame_rate(std::uint32_t frames_per_s) {
+  const std::uint32_t stride = frames_per_s == 0 ? 1 : (ticket_.tick_rate - 1U) / frames_per_s + 1;
+  reports_.set_stride(static_cast<std::uint8_t>(std::min<std::uint32_t>(stride, down::kStrideMax)));
+}
+
 tw_client_stats Client::stats() const {
   tw_client_stats stats{
       .bytes_sent = context_.network.bytes_sent(),
@@ -248,15 +273,18 @@ tw_client_stats Client::stats() const {
       .datagrams_sent = context_.network.datagrams_sent(),
       .datagrams_received = datagrams_received_,
       .datagrams_dropped = datagrams_dropped_,
-      .datagrams_duplicated = uplink_.duplicates(),
       .authority = static_cast<std::uint32_t>(paths_.is_route_stale() ? kNoRelay : paths_.authority()),
-      .path_changes = paths_.changes()};
+      .path_changes = paths_.changes(),
+      .downlink_limited = play_.stride() > reports_.stride() ? 1U : 0U,
+      .downlink_loss_permille = reports_.loss_permille(),
+      .datagram_bytes_max = paths_.size_limit().bytes()};
   if (const Path* primary = paths_.primary()) {
     stats.via_relay = static_cast<std::uint32_t>(primary->relay);
     stats.via_interface = primary->link.via();
     stats.rtt_us = static_cast<std::uint32_t>(to_us(paths_.rtt(*primary)));
   }
   play_.add_stats(stats);
+  uplink_.add_stats(stats);
   return stats;
 }
 

@@ -6,6 +6,7 @@
 #include "client/commands.h"
 #include "client/paths.h"
 #include "client/play.h"
+#include "client/reports.h"
 #include "client/uplink.h"
 
 namespace tw::client {
@@ -29,6 +30,8 @@ class Client {
   tw_submit_status submit(const Input& input, Instant now, InputSeq& seq);
   tw_submit_status command(ByteView bytes, CommandNumber& number);
 
+  void set_frame_rate(std::uint32_t frames_per_s);
+
   [[nodiscard]] const Ticket& ticket() const { return ticket_; }
   [[nodiscard]] Play& play() { return play_; }
   [[nodiscard]] tw_client_stats stats() const;
@@ -46,6 +49,7 @@ class Client {
     return phase_ == Phase::kPlaying || phase_ == Phase::kFinishing;
   }
   bool dispatch(ByteSpan datagram, Instant arrived);
+  void take_frame(const down::Frame& frame, Path& path, Instant arrived);
   void take_standing(const down::Standing& standing, const Path& path, Instant arrived);
   void take_closed(down::Closed& closed, Instant arrived);
 
@@ -58,6 +62,7 @@ class Client {
 
   Phase phase_ = Phase::kJoining;
   Instant updated_at_ = kNever;
+  Instant read_at_ = kLongAgo;     ///< Whatever arrived before this has been taken.
   Instant alive_at_ = kNever;      ///< When an authority was last heard, or the wait for one began.
   Instant located_at_ = kLongAgo;  ///< When some relay last claimed to know where the match is.
   Instant phase_ends_at_ = kNever;
@@ -76,6 +81,7 @@ class Client {
   LinkContext context_;
   Paths paths_;
   Commands commands_;
+  Reports reports_;
   Uplink uplink_;
   Play play_;  ///< Last, for prefetch().
 };

@@ -20,6 +20,9 @@ const char* describe(tw_close_cause cause) {
     case TW_CLOSE_NO_VIEW:
       return "the game has no view for this ticket's audience: give it a public_view, or ask for the view of "
              "a team or a player that the match has";
+    case TW_CLOSE_DATAGRAMS_TOO_LARGE:
+      return "the network path drops datagrams that are too large for it, even at the least size that this "
+             "game's frames allow: check the MTU of the VPN or the router";
     case TW_CLOSE_UNREACHABLE:
       break;
   }

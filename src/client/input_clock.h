@@ -36,6 +36,9 @@ class InputClock {
   /// turns out to be behind them.
   void release_stamps_after(Tick accepted, Instant now);
 
+  /// Inputs may wait this long to share a datagram, so they are stamped that much sooner.
+  void set_batching(Duration wait) { batching_ = wait; }
+
   [[nodiscard]] Duration target_lead() const;
 
   void prefetch_fields() const { prefetch_between(this, &samples_); }
@@ -52,10 +55,11 @@ class InputClock {
   void add_sample(Instant origin);
   void summarise();
   void note_game_delay(Duration delay);
-  [[nodiscard]] Instant target() const { return origin_ - target_lead() - usual_game_delay_; }
+  [[nodiscard]] Instant target() const { return origin_ - target_lead() - usual_game_delay_ - batching_; }
 
   TickRate rate_;
   std::optional<Duration> fixed_lead_;
+  Duration batching_{};
   Tick next_;
   Instant send_origin_;  ///< When tick 0 would be stamped. It glides toward target().
   Instant origin_;       ///< The median of the samples.

@@ -49,6 +49,12 @@ class Link {
   /// until the next call.
   std::optional<down::Message> take(const DownHeader& header, ByteSpan datagram);
 
+  /// How many datagrams a new one shows to be missing; -1 if it was one of those.
+  [[nodiscard]] std::int64_t lost_before(const DownHeader& header) const {
+    return opener_ ? std::max<std::int64_t>(header.number - static_cast<std::int64_t>(opener_->end()), -1)
+                   : 0;
+  }
+
   void prefetch() const {
     prefetch_bytes(this, sizeof *this - sizeof sealer_ - sizeof opener_);
     if (sealer_ && opener_) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "congestion/controller.h"
 #include "protocol/input_coding.h"
 
 namespace tw::client {
@@ -13,7 +14,8 @@ class OpenInputs {
  public:
   struct Entry {
     Input input;
-    Instant sent = kNever;  ///< When it first left.
+    Instant sent = kNever;                ///< When it first left.
+    std::optional<std::uint32_t> mark{};  ///< Its place in what the present authority was sent.
   };
 
   explicit OpenInputs(InputSeq first = {}) : first_(first), heard_end_(first), end_(first) {}
@@ -30,14 +32,35 @@ class OpenInputs {
 
   InputSeq add(const Input& input) {
     TW_CHECK(!is_full());
-    entries_[end_.value % kOpenInputsMax] = {input};
+    entry(end_) = {input};
     return std::exchange(end_, end_ + 1);
   }
 
-  void mark_sent(Instant now) {
-    for (InputSeq seq = end_; seq > first_ && (*this)[seq - 1].sent == kNever; seq = seq - 1) {
-      entries_[(seq.value - 1) % kOpenInputsMax].sent = now;
+  void mark_sent(congestion::Mark mark) {
+    for (InputSeq seq = first_sent_after(kNever - 1ns); seq < end_; ++seq) {
+      entry(seq).sent = mark.sent;
+      entry(seq).mark = mark.bytes;
     }
+  }
+  void forget_marks() {
+    for (InputSeq seq = first_; seq < end_; ++seq) entry(seq).mark.reset();
+  }
+
+  /// The first that left after `time` or has yet to, or else the end.
+  [[nodiscard]] InputSeq first_sent_after(Instant time) const {
+    InputSeq seq = end_;
+    while (seq > first_ && (*this)[seq - 1].sent > time) seq = seq - 1;
+    return seq;
+  }
+
+  /// About what those inputs add to a run.
+  [[nodiscard]] std::size_t bytes_between(InputSeq from, InputSeq to) const {
+    std::size_t bytes = 0;
+    for (; from < to; ++from) {
+      const InputBytes& next = (*this)[from + 1].input.bytes;
+      bytes += 1U + changed_prefix((*this)[from].input.bytes, next).value_or(next.size);
+    }
+    return bytes;
   }
 
   void set_heard_end(InputSeq seq) { heard_end_ = std::clamp(seq, first_, end_); }
@@ -66,6 +89,8 @@ class OpenInputs {
   }
 
  private:
+  Entry& entry(InputSeq seq) { return entries_[seq.value % kOpenInputsMax]; }
+
   InputSeq first_;  ///< first_ <= heard_end_ <= end_
   InputSeq heard_end_;
   InputSeq end_;

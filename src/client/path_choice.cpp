@@ -57,7 +57,7 @@ void Paths::choose_primary(Instant now) {
   if (best == primary_) return;
   if (frame_epoch_ != Epoch{}) ++changes_;
   primary_ = best;
-  if (best != nullptr) best->frame_at = now + rtt(*best);
+  if (best != nullptr) best->frame_at = std::max(best->frame_at, now + rtt(*best));
   wake();
 }
 
@@ -76,6 +76,7 @@ Path* Paths::secondary(Instant now) const {
 
 void Paths::expect_frames(Instant now, Duration patience) {
   if (primary_ == nullptr || now < primary_->frame_at + patience) return;
+  if (now < primary_->frame_at + patience + added_patience(now)) return;
   primary_->suspect = true;
   primary_->suspected_at = now;
   primary_->frame_at = now;

@@ -21,6 +21,20 @@ constexpr Duration kSurveyGap = 30s;
 /// Nearer than this to the authority, no detour can save enough.
 constexpr Duration kDetourFromRtt = 15ms;
 
+/// What a successor usually needs between naming itself and its first frame, and what it may need.
+constexpr Duration kElectionTime = 50ms;
+constexpr Duration kCandidacy = 1s;
+
+/// While nothing at all comes down, the fault is likely the player's own line, and questions would only fill
+/// it.
+constexpr Duration kDeafAfter = 300ms;
+constexpr Duration kRestMax = 1s;
+
+/// A line that is merely slow delivers down a path after it was given up. Each time, patience doubles.
+constexpr Duration kAddedPatienceMin = 60ms;
+constexpr Duration kAddedPatienceMax = 1s;
+constexpr Duration kAddedPatienceHalfLife = 3s;
+
 static_assert(3 * kKeepaliveGap < kLinkIdleMax);
 
 /// Marks a probe of a suspect path. Its answer shows that the path works again, but times only the stall.
@@ -56,6 +70,7 @@ bool Paths::is_surveying(Instant now) const {
 
 void Paths::run_upkeep(Instant now) {
   if (now >= survey_at_ + kSurveyLength) survey_at_ = now + kSurveyGap;
+  heard_at_ = std::min(heard_at_, now);
   choose_primary(now);
   arrange_links(now);
   next_update_ = is_surveying(now) ? survey_at_ + kSurveyLength : survey_at_;
@@ -102,13 +117,21 @@ void Paths::ensure_path(RelayId relay, const Address& address, std::uint32_t via
   paths_.back()->to_seat = to_seat;
 }
 
+Duration Paths::rest(Instant now) const {
+  const Duration deaf = now - heard_at_;
+  return deaf < kDeafAfter ? Duration{} : std::min(deaf / 3, kRestMax);
+}
+
 Instant Paths::keep_up(Path& path, Instant now) {
+  if (const Instant rested = path.kept_up_at + rest(now); now < rested) return rested;
+  path.kept_up_at = now;
   if (!path.link.is_open()) return path.link.update(now);
   if (path.challenge) {
     send(path, up::Response{*path.challenge}, now);
     path.challenge.reset();
   }
   if (now >= where_due(path)) {
+    if (size_limit_.is_lowered()) send(path, up::Shrink{size_limit_.bytes()}, now);
     send(path, up::Where{route_.epoch, route_.authority}, now);
     path.link.expect_answer(now);
     path.asked_where_at = now;
@@ -122,6 +145,11 @@ Instant Paths::keep_up(Path& path, Instant now) {
 
 void Paths::send(Path& path, const up::Message& message, Instant now) {
   path.link.send(encode_into(scratch_, message), now);
+}
+
+void Paths::ask_everywhere() {
+  for (const auto& path : paths_) path->asked_where_at = kLongAgo;
+  wake();
 }
 
 Instant Paths::where_due(const Path& path) const {
@@ -159,6 +187,7 @@ void Paths::take_route(const Path& from, const down::Route& route, Instant arriv
   // A relay in the midst of an election knows nothing that helps, and its epoch may never get an authority.
   if (route.authority == kNoRelay || route.seats.empty()) return;
   if (std::tie(route.epoch, route.revision) <= std::tie(route_.epoch, route_.revision)) return;
+  routed_at_ = arrived;
   const bool is_first = route_.epoch == Epoch{};
   const RelayId before = std::exchange(route_, route).authority;
   wake();
@@ -174,7 +203,17 @@ void Paths::take_route(const Path& from, const down::Route& route, Instant arriv
     path->rtt = {};
     if (path->relay != before) path->suspect = false;
     if (is_direct(*path) && path->link.is_open()) path->rtt.add(path->link.rtt());
+    // It has yet to be elected, to hear from us and to commit.
+    if (is_direct(*path)) path->frame_at = arrived + 3 * path->link.rtt() / 2 + kElectionTime;
   }
+}
+
+/// A candidate names itself before it has won. If the old authority goes on, any relay may correct that.
+void Paths::doubt_route(Instant arrived) {
+  if (arrived < routed_at_ + kCandidacy) return;
+  route_.epoch = frame_epoch_;
+  route_.revision = 0;
+  ask_everywhere();
 }
 
 void Paths::take_echo(Path& path, const down::Echo& echo, Instant arrived) {
@@ -192,6 +231,7 @@ void Paths::take_challenge(Path& path, const down::Challenge& challenge) {
 
 void Paths::take_frame(Path& path, Epoch epoch, Instant arrived) {
   if (epoch < frame_epoch_) return;
+  if (epoch < route_.epoch && epoch == frame_epoch_) doubt_route(arrived);
   path.frame_at = std::max(path.frame_at, arrived);
   if (epoch > frame_epoch_) {
     if (frame_epoch_ == Epoch{}) survey_at_ = arrived + kSurveyDelay;
@@ -206,8 +246,16 @@ void Paths::take_frame(Path& path, Epoch epoch, Instant arrived) {
         blame(other->link.via(), arrived);
       }
     }
+  } else if (path.suspect) {
+    added_patience_ = std::clamp(2 * added_patience(arrived), kAddedPatienceMin, kAddedPatienceMax);
+    misjudged_at_ = arrived;
   }
   if (std::exchange(path.suspect, false)) wake();
+}
+
+Duration Paths::added_patience(Instant now) const {
+  return added_patience_ /
+         (1 << std::clamp<std::int64_t>((now - misjudged_at_) / kAddedPatienceHalfLife, 0, 30));
 }
 
 }  // namespace tw::client

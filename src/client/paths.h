@@ -10,6 +10,7 @@
 
 #include "client/estimates.h"
 #include "client/link.h"
+#include "client/size_limit.h"
 #include "protocol/ticket.h"
 #include "protocol/up.h"
 
@@ -22,6 +23,7 @@ struct Path {
   bool suspect = false;
   Instant suspected_at = kLongAgo;
   Instant frame_at = kLongAgo;  ///< When a frame last came down it, or the first is due.
+  Instant kept_up_at = kLongAgo;
   Instant probed_at = kLongAgo;
   Instant asked_where_at = kLongAgo;
   std::optional<std::uint64_t> challenge;  ///< To be answered.
@@ -46,6 +48,7 @@ class Paths {
 
   /// Opens and closes links, and sends the upkeep that is due on each.
   void update(Instant now) {
+    if (size_limit_.review(now)) ask_everywhere();
     if (now >= next_update_) run_upkeep(now);
   }
   [[nodiscard]] Instant next_update() const { return next_update_; }
@@ -63,9 +66,17 @@ class Paths {
   [[nodiscard]] bool is_route_stale() const { return frame_epoch_ > route_.epoch; }
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
+  [[nodiscard]] SizeLimit& size_limit() { return size_limit_; }
+  [[nodiscard]] const SizeLimit& size_limit() const { return size_limit_; }
+  [[nodiscard]] std::size_t datagram_bytes_max() const { return size_limit_.bytes(); }
   /// To the authority; a guess if it has not been measured.
   [[nodiscard]] Duration rtt(const Path& path) const;
 
+  /// Something authentic has come, down any link.
+  void take_sign_of_life(Instant arrived) {
+    if (rest(arrived) > Duration{}) wake();
+    heard_at_ = arrived;
+  }
   bool take_welcome(Path& path, ByteView datagram, Instant arrived);
   void take_route(const Path& from, const down::Route& route, Instant arrived);
   void take_echo(Path& path, const down::Echo& echo, Instant arrived);
@@ -91,6 +102,11 @@ class Paths {
   [[nodiscard]] Instant probe_due(const Path& path, Instant now) const;
   [[nodiscard]] Instant where_due(const Path& path) const;
   void send(Path& path, const up::Message& message, Instant now);
+  void ask_everywhere();
+  void doubt_route(Instant arrived);
+  /// The least time between two rounds of upkeep on one link.
+  [[nodiscard]] Duration rest(Instant now) const;
+  [[nodiscard]] Duration added_patience(Instant now) const;
   void wake() { next_update_ = kLongAgo; }
 
   void choose_primary(Instant now);
@@ -110,6 +126,11 @@ class Paths {
   std::vector<std::unique_ptr<Path>> paths_;
   Epoch frame_epoch_;
   Instant authority_changed_at_ = kLongAgo;
+  Instant heard_at_ = kNever;
+  Instant misjudged_at_ = kLongAgo;  ///< When a frame last came down a path that had been given up.
+  Duration added_patience_{};
+  Instant routed_at_ = kLongAgo;
+  SizeLimit size_limit_;
   Instant survey_at_ = kNever;  ///< The start of the present or the next round of probing for a better path.
   bool searching_ = false;
   std::uint8_t next_tag_ = 0;

@@ -1,5 +1,7 @@
 #include "client/play.h"
 
+#include <limits>
+
 namespace tw::client {
 namespace {
 
@@ -14,6 +16,12 @@ constexpr Duration kOverdueMax = 100ms;
 /// A second interface is cheaper than the standbys, and so is tried sooner.
 constexpr Duration kUnheardMin = 35ms;
 constexpr Duration kUnheardMax = 50ms;
+/// An input that took this much longer sat out a stall, and says nothing of when to send the next.
+constexpr Duration kStale = 200ms;
+constexpr std::uint64_t kHearingsToLearn = 64;
+
+/// Two ticks at 60 Hz.
+constexpr Duration kBatchingMax = 35ms;
 
 tw_verdict to_api(InputSeq seq, Tick stamp, const Verdict& verdict) {
   return {seq.value, static_cast<std::uint32_t>(verdict.fate), stamp.value, verdict.late_ticks};
@@ -50,17 +58,19 @@ void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) 
       static_cast<std::uint32_t>(earlier_verdicts_.size()), standing.next_command.value};
 }
 
-void Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {
+Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {
   const down::FrameBody& body = frame.body;
   const bool first = views_.newest() == 0;
   const Views::Label last = views_.label(views_.newest());
   const Views::Added added = events_.is_full() ? Views::Added::kNo : views_.add(body, arrived);
   if (added == Views::Added::kOvertaken) take_confirmed(body, arrived);
-  if (added != Views::Added::kNewest) return;
+  if (added != Views::Added::kNewest)
+    return {.decoded = added == Views::Added::kOvertaken || events_.is_full()};
 
   ++frames_;
   stride_ = body.stride;
   one_path_ = body.one_path;
+  clock_.set_batching(batching());
   over_ = over_ || body.final;
   if (!first) frame_gap_.add(arrived - frame_at_ - (stride_ - 1) * rate_.period());
   frame_at_ = arrived;
@@ -68,10 +78,11 @@ void Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {
 
   take_head(body, last, arrived);
   take_confirmed(body, arrived);
-  take_hearing(frame.tail, arrived);
+  const std::optional<Hearing> hearing = take_hearing(frame.tail, arrived);
   take_verdicts(frame.tail, arrived);
   events_pending_ = frame.tail.events.has_value();
   if (frame.tail.events) events_.push_batch(*frame.tail.events, next_event_, arrived);
+  return {true, hearing};
 }
 
 void Play::take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived) {
@@ -102,20 +113,30 @@ void Play::take_confirmed(const down::FrameBody& body, Instant arrived) {
   has_final_view_ = has_final_view_ || body.final;
 }
 
-void Play::take_hearing(const down::FrameTail& tail, Instant arrived) {
+std::optional<Play::Hearing> Play::take_hearing(const down::FrameTail& tail, Instant arrived) {
   const InputSeq heard_end = tail.first_verdict + tail.heard_count;
   inputs_.set_heard_end(heard_end);
-  if (heard_end <= std::max(next_lead_, inputs_.first()) || heard_end > inputs_.end()) return;
+  if (heard_end <= std::max(next_lead_, inputs_.first()) || heard_end > inputs_.end()) return std::nullopt;
 
   const InputSeq seq = heard_end - 1;
   const OpenInputs::Entry& entry = inputs_[seq];
-  if (entry.sent == kNever) return;
+  if (entry.sent == kNever) return std::nullopt;
   next_lead_ = heard_end;
+  const bool stale =
+      ++hearings_ > kHearingsToLearn && arrived - entry.sent > hearing_delay_.limit(kStale, kStale);
   hearing_delay_.add(arrived - entry.sent);
-  if (!tail.lead) return;
-  const Duration lead = *tail.lead * down::kLeadUnit;
-  events_.push(TW_EVENT_LEAD, arrived).lead = {seq.value, static_cast<std::int32_t>(to_us(lead))};
-  clock_.take_lead(entry.input.stamp, entry.sent, lead);
+  std::optional<Duration> match_time;
+  if (tail.lead) {
+    const Duration lead = *tail.lead * down::kLeadUnit;
+    events_.push(TW_EVENT_LEAD, arrived).lead = {seq.value, static_cast<std::int32_t>(to_us(lead))};
+    // A lead at the end of its range says little, and the heads will set the clock sooner without it.
+    if (std::abs(*tail.lead) < std::numeric_limits<std::int16_t>::max()) {
+      if (!stale) clock_.take_lead(entry.input.stamp, entry.sent, lead);
+      match_time = rate_.time_of(entry.input.stamp) - lead;
+    }
+  }
+  if (!entry.mark) return std::nullopt;
+  return Hearing{{*entry.mark, entry.sent}, match_time};
 }
 
 void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
@@ -125,6 +146,7 @@ void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
   if (!down::read_verdicts(tail, verdicts)) return;
 
   const Instant sent = std::min(inputs_[end - 1].sent, arrived);
+  verdict_at_ = arrived;
   verdict_delay_.add(arrived - sent);
   for (; inputs_.first() < end; inputs_.close_first()) {
     const InputSeq seq = inputs_.first();
@@ -151,6 +173,10 @@ up::Inputs Play::acknowledgement(Instant now) const {
           .first_open = inputs_.first()};
 }
 
+Duration Play::batching() const {
+  return one_path_ ? std::min<std::int64_t>(stride_ - 1, kBatchingMax / period()) * period() : Duration{};
+}
+
 Duration Play::frame_patience() const {
   return frame_gap_.limit(kUnheardMin, kOverdueMax) + (stride_ - 1) * rate_.period();
 }
@@ -161,8 +187,8 @@ bool Play::is_hearing_overdue(Instant now) const {
              hearing_delay_.limit(kUnheardMin, kUnheardMax) + (stride_ - 1) * rate_.period();
 }
 
-bool Play::is_verdict_overdue(Instant now) const {
-  return inputs_.count() > 0 &&
+bool Play::have_verdicts_stopped(Instant now) const {
+  return inputs_.count() > 0 && now - verdict_at_ > frame_patience() &&
          now - inputs_[inputs_.first()].sent >
              verdict_delay_.limit(kOverdueMin, kOverdueMax) + (stride_ - 1) * rate_.period();
 }
@@ -191,7 +217,8 @@ void Play::add_stats(tw_client_stats& stats) const {
   stats.frames = frames_;
   stats.frames_missed = frames_missed_;
   stats.open_inputs = inputs_.count();
-  stats.epoch = views_.label(views_.newest()).epoch.value;
+  stats.epoch = epoch().value;
+  stats.frame_stride = stride_;
   stats.target_lead_us = static_cast<std::int32_t>(to_us(clock_.target_lead()));
 }
 

@@ -14,11 +14,22 @@ namespace tw::client {
 
 class Play {
  public:
+  /// The authority has an input that it had not reported before.
+  struct Hearing {
+    congestion::Mark mark;
+    std::optional<Duration> match_time;  ///< When it arrived, if that is known.
+  };
+  /// What a frame brought.
+  struct News {
+    bool decoded = false;
+    std::optional<Hearing> hearing{};
+  };
+
   Play(const Ticket& ticket, std::optional<Duration> fixed_lead);
 
   /// Takes the Standing that accepts this client.
   void start(const down::Standing& standing, Instant arrived, Duration rtt);
-  void take_frame(const down::Frame& frame, Instant arrived, Duration rtt);
+  News take_frame(const down::Frame& frame, Instant arrived, Duration rtt);
 
   std::optional<Tick> take_tick(Instant now);
   [[nodiscard]] Instant next_tick_at() const { return over_ ? kNever : clock_.next_tick_at(); }
@@ -38,8 +49,13 @@ class Play {
   [[nodiscard]] Duration frame_patience() const;
   /// The authority should have reported some input as heard by now.
   [[nodiscard]] bool is_hearing_overdue(Instant now) const;
-  [[nodiscard]] bool is_verdict_overdue(Instant now) const;
+  /// One is overdue, and none has come lately. Verdicts that are late but flowing show only a queue.
+  [[nodiscard]] bool have_verdicts_stopped(Instant now) const;
   [[nodiscard]] bool is_second_path_withdrawn() const { return one_path_; }
+  /// How long an input should wait to share a datagram, because the authority or the path is full.
+  [[nodiscard]] Duration batching() const;
+  [[nodiscard]] int stride() const { return stride_; }
+  [[nodiscard]] Epoch epoch() const { return views_.label(views_.newest()).epoch; }
   [[nodiscard]] Duration period() const { return rate_.period(); }
 
   [[nodiscard]] EventQueue& events() { return events_; }
@@ -65,7 +81,7 @@ class Play {
  private:
   void take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived);
   void take_confirmed(const down::FrameBody& body, Instant arrived);
-  void take_hearing(const down::FrameTail& tail, Instant arrived);
+  std::optional<Hearing> take_hearing(const down::FrameTail& tail, Instant arrived);
   void take_verdicts(const down::FrameTail& tail, Instant arrived);
 
   TickRate rate_;
@@ -80,6 +96,8 @@ class Play {
   InputSeq next_lead_;             ///< Leads of earlier inputs have been taken.
   EventNumber next_event_;
   Instant frame_at_ = kLongAgo;
+  Instant verdict_at_ = kLongAgo;
+  std::uint64_t hearings_ = 0;
   std::uint64_t frames_ = 0;
   std::uint64_t frames_missed_ = 0;
 

@@ -3,22 +3,39 @@
 namespace tw::client {
 namespace {
 
-/// Room for a run, after the longest that the rest of an Inputs can be.
-constexpr std::size_t kRunBytesMax = UpHeader::kPayloadBytesMax - 24;
+constexpr congestion::Tuning kTuning{
+    .stall_allowance = 300ms, .window_min_bytes = kDatagramBytesMax, .rate_min = 500, .probe_gap_max = 400ms};
+/// Enough for half a second before anything is confirmed.
+constexpr std::uint32_t kOpeningBytes = 2000;
+
+/// The longest that an Inputs can be without its run.
+constexpr std::size_t kAcknowledgementBytesMax = 24;
+
+/// Repeats, and copies for the other seats, each add an eighth at most, once what a takeover needs is spent.
+/// A second interface does not burden the first, and gets more.
+constexpr std::int32_t kUsefulPerRepeatedByte = 8;
+constexpr std::int32_t kRepeatsSaved = 20;
+constexpr std::int32_t kUsefulPerSecondPathByte = 2;
+constexpr std::int32_t kSecondPathSaved = 180;
+/// Inputs beyond a gap are ignored, so one that goes unheard this long after a round trip is always repeated.
+constexpr Duration kRepeatBeyondRtt = 100ms;
 
 /// Trouble comes in bursts, so a second path stays in use for this long after the last sign of it.
 constexpr Duration kSecondPathHold = 1s;
-/// In an alarm the other seats get inputs in batches. An input that a standby keeps is in time whenever it
-/// came, and a relay that is merely slow must not be sent three times the traffic for it.
-constexpr Duration kSeatsGap = 40ms;
+/// In an alarm the other seats get inputs in batches, often enough that each is still inside its window.
+constexpr Duration kSeatsGap = 60ms;
+/// With the budget spent they still get some, in case only they can be reached.
+constexpr Duration kSpentSeatsGap = 500ms;
 /// An authority that has withdrawn second paths is busy, and more likely late than gone. An alarm that added
-/// to its neighbours' work and its own would keep it so. Inputs still reach a successor within their window.
+/// to its neighbours' work and its own would keep it so.
 constexpr Duration kBusySeatsGap = 100ms;
 constexpr Duration kBusyPathPatience = 120ms;
-/// Most takeovers are done by then. Through a longer silence the client sends less than it does in play.
+
+/// The longer a silence, the less is sent into it. The first step pays for the copies to the other seats.
+constexpr Duration kShortSilence = 100ms;
+constexpr Duration kShortSilenceGap = 30ms;
 constexpr Duration kSilence = 300ms;
 constexpr Duration kSilenceGap = 50ms;
-/// Any takeover is done by then. Through a longer silence the client only keeps its place.
 constexpr Duration kLongSilence = 1s;
 constexpr Duration kLongSilenceGap = 200ms;
 /// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
@@ -28,14 +45,27 @@ constexpr Duration kHandoffSettles = 250ms;
 thread_local Bytes run;
 thread_local Encoder encoder;
 
-Duration least_gap(Duration silence) {
-  return silence > kLongSilence ? kLongSilenceGap : silence > kSilence ? kSilenceGap : Duration{};
-}
-
 }  // namespace
+
+Uplink::Uplink(Paths& paths, Play& play, tw_multipath multipath)
+    : paths_(paths),
+      play_(play),
+      multipath_(multipath),
+      controller_(kTuning, kOpeningBytes),
+      repeats_(kUsefulPerRepeatedByte, kRepeatsSaved),
+      copies_(kUsefulPerRepeatedByte, kRepeatsSaved),
+      second_path_(kUsefulPerSecondPathByte, kSecondPathSaved) {}
 
 Duration Uplink::silence(Instant now) const {
   return now - std::max(play_.frame_at(), paths_.authority_changed_at());
+}
+
+Duration Uplink::least_gap(Instant now) const {
+  const Duration quiet = silence(now) - (play_.stride() - 1) * play_.period();
+  if (quiet > kShortSilence)
+    return quiet > kLongSilence ? kLongSilenceGap : quiet > kSilence ? kSilenceGap : kShortSilenceGap;
+  const Duration wait = play_.batching();
+  return wait > Duration{} ? wait + play_.period() / 2 : wait;
 }
 
 void Uplink::update(Instant now) {
@@ -58,23 +88,31 @@ void Uplink::take_input(Instant now) {
   sent_input_ = true;
 }
 
+void Uplink::take_hearing(const Play::Hearing& hearing, Instant arrived, Duration rtt) {
+  if (hearing.match_time) {
+    const Instant origin = arrived - *hearing.match_time;
+    // The match's clock drifts and slips, but no input can have got there in no time.
+    const Duration delay_max = std::max(arrived - hearing.mark.sent - rtt * 3 / 4, Duration{});
+    news_origin_ = std::clamp(news_origin_, origin - delay_max, origin);
+    news_delay_ = origin - news_origin_;
+  }
+  controller_.confirmed(hearing.mark, hearing.match_time ? news_delay_ : Duration{}, arrived);
+}
+
 void Uplink::assess(Instant now) {
+  follow_authority(now);
   const Duration patience = play_.frame_patience();
   const bool silent = now > play_.frame_at() + patience;
   // Frames follow the inputs, so a path is not given up before it has carried some.
   const Duration busy = play_.is_second_path_withdrawn() ? kBusyPathPatience : Duration{};
-  paths_.expect_frames(now, std::max(patience + busy, least_gap(silence(now)) + play_.period()));
+  paths_.expect_frames(now, std::max(patience + busy, least_gap(now) + play_.period()));
 
   if (play_.is_hearing_overdue(now)) {
     // With frames still coming, the fault is the way up and not the authority.
     if (now < play_.frame_at() + play_.period() * 3 / 2) paths_.blame_primary(now);
     unheard_at_ = now;
   }
-  if (std::exchange(authority_, paths_.authority()) != paths_.authority()) {
-    send_at_ = now;
-    sent_input_ = false;
-  }
-  if (!silent && !play_.is_verdict_overdue(now)) {
+  if (!silent && !play_.have_verdicts_stopped(now)) {
     alarmed_at_ = kNever;
   } else if (alarmed_at_ == kNever) {
     alarmed_at_ = now;
@@ -86,60 +124,121 @@ void Uplink::assess(Instant now) {
   }
 }
 
-bool Uplink::wants_second_path(Instant now) const {
-  if (play_.is_second_path_withdrawn()) return false;
-  return multipath_ == TW_MULTIPATH_ALWAYS ||
-         (multipath_ == TW_MULTIPATH_AUTO && paths_.interface_count() > 1 &&
-          now < unheard_at_ + kSecondPathHold);
+/// A successor can serve a player only once it has heard from it, so it is sent every open input at once.
+void Uplink::follow_authority(Instant now) {
+  if (authority_since_ == paths_.authority_changed_at()) return;
+  authority_since_ = paths_.authority_changed_at();
+  send_at_ = now;
+  sent_at_ = all_sent_at_ = kLongAgo;
+  sent_input_ = false;
+  controller_ = congestion::Controller(kTuning, kOpeningBytes);
+  play_.inputs().forget_marks();
+  repeats_.refill();
+  copies_.refill();
+  news_origin_ = kNever;
 }
 
 void Uplink::send(Instant now) {
   Path* const primary = paths_.primary();
-  if (primary == nullptr) return;
-  if (now < sent_at_ + least_gap(silence(now))) return;
-  const bool busy = play_.is_second_path_withdrawn();
-  const bool to_seats = alarmed_at_ != kNever && now >= seats_sent_at_ + (busy ? kBusySeatsGap : kSeatsGap);
-  // A standby that is being tried as a way in has all the matches of a dead relay knocking at once.
-  if (!to_seats && silence(now) > play_.frame_patience() && primary->relay != paths_.authority() &&
-      now < sent_at_ + kSeatsGap)
-    return;
-  sent_at_ = now;
-  if (to_seats) seats_sent_at_ = now;
-  OpenInputs& open = play_.inputs();
-  open.mark_sent(now);
-
-  // What the authority has heard needs repeating only to its successor.
-  const bool steady =
-      (alarmed_at_ == kNever || (busy && !to_seats)) && now > paths_.authority_changed_at() + kHandoffSettles;
-  InputSeq from = steady ? open.heard_end() : open.first();
-  up::Inputs inputs = play_.acknowledgement(now);
-  do {
-    inputs.skipped = from < open.end() ? static_cast<std::uint8_t>(from - open.first()) : 0;
-    from = open.write_run(from, kRunBytesMax, run);
-    inputs.run = run;
-    inputs.primary = true;
-    primary->link.send(encoder(up::Message{inputs}), now);
-    inputs.primary = false;
-    duplicate(inputs, to_seats, now);
-  } while (from < open.end());
+  if (primary == nullptr || now < sent_at_ + least_gap(now)) return;
+  // With nothing unheard there is nothing to be clocked by, and only an acknowledgement goes.
+  const OpenInputs& open = play_.inputs();
+  if (first_wanted(now) == open.end() || controller_.may_send(now)) {
+    if (alarmed_at_ != kNever) copy_to_seats(*primary, now);
+    send_primary(*primary, now);
+    sent_at_ = now;
+  }
+  copy_to_second_path(*primary, now);
 }
 
-void Uplink::duplicate(const up::Inputs& inputs, bool to_seats, Instant now) {
-  const Path* second = wants_second_path(now) ? paths_.secondary(now) : nullptr;
-  // Most loss is in the first mile, which another relay does nothing for.
-  if (second != nullptr && multipath_ == TW_MULTIPATH_AUTO &&
-      second->link.via() == paths_.primary()->link.via()) {
-    second = nullptr;
-  }
-  if (!to_seats && second == nullptr) return;
+InputSeq Uplink::first_wanted(Instant now) const {
+  // What the authority has heard needs repeating only to its successor.
+  const bool in_office = now > paths_.authority_changed_at() + kHandoffSettles &&
+                         (alarmed_at_ == kNever || paths_.primary()->relay == paths_.authority());
+  return in_office && silence(now) < kSilence ? play_.inputs().heard_end() : play_.inputs().first();
+}
 
-  const ByteView payload = encoder(up::Message{inputs});
+InputSeq Uplink::first_free(Instant now) const {
+  // An input is repeated for as long as that could save its tick, however long the round trip is.
+  return play_.inputs().first_sent_after(controller_.rate_limit() > 0 ? now : now - kRewindWindow);
+}
+
+void Uplink::send_primary(Path& primary, Instant now) {
+  OpenInputs& open = play_.inputs();
+  const InputSeq wanted = first_wanted(now);
+  const InputSeq free = std::max(wanted, first_free(now));
+  const bool missed = alarmed_at_ != kNever || play_.is_hearing_overdue(now) || wanted < open.heard_end() ||
+                      all_sent_at_ == kLongAgo;
+  const bool all = free == wanted ||
+                   (missed && now >= all_sent_at_ + paths_.rtt(primary) + kRepeatBeyondRtt) ||
+                   ((missed || controller_.rate_limit() > 0) && repeats_.allows());
+  if (all) all_sent_at_ = now;
+
+  const InputSeq from = all ? wanted : free;
+  const std::size_t bytes = transmit(primary, from, now);
+  const std::size_t repeated = from < free ? std::min(bytes, open.bytes_between(from, free)) : 0;
+  repeats_.spend(repeated);
+  repeats_.earn(bytes - repeated);
+  copies_.earn(bytes - repeated);
+  second_path_.earn(bytes - repeated);
+  if (from < open.end()) open.mark_sent(controller_.sent(bytes, now));
+}
+
+void Uplink::copy_to_seats(const Path& primary, Instant now) {
+  const Duration gap = play_.is_second_path_withdrawn() ? kBusySeatsGap : kSeatsGap;
+  if (now < seats_sent_at_ + (copies_.allows() ? gap : kSpentSeatsGap)) return;
+  seats_sent_at_ = now;
   for (const auto& path : paths_.all()) {
-    if (path.get() == paths_.primary() || !path->link.is_open()) continue;
-    if (path.get() != second && !(to_seats && path->to_seat)) continue;
-    path->link.send(payload, now);
+    if (path.get() == &primary || !path->link.is_open() || !path->to_seat) continue;
+    const std::size_t bytes = transmit(*path, play_.inputs().first(), now);
     ++duplicates_;
+    if (path->link.via() != primary.link.via()) {
+      second_path_.spend(bytes);
+      continue;
+    }
+    copies_.spend(bytes);
+    if (play_.inputs().count() > 0) controller_.sent(bytes, now);
   }
+}
+
+void Uplink::copy_to_second_path(const Path& primary, Instant now) {
+  const bool always = multipath_ == TW_MULTIPATH_ALWAYS;
+  const bool needed = multipath_ == TW_MULTIPATH_AUTO && paths_.interface_count() > 1 &&
+                      now < unheard_at_ + kSecondPathHold && second_path_.allows();
+  Path* const second =
+      (always || needed) && !play_.is_second_path_withdrawn() ? paths_.secondary(now) : nullptr;
+  if (second == nullptr || (second->to_seat && seats_sent_at_ == now)) return;
+  // Most loss is in the first mile, which another relay does nothing for. Nor is a full line sent more.
+  if (second->link.via() == primary.link.via() &&
+      (!always || controller_.rate_limit() > 0 || controller_.is_stalled()))
+    return;
+  const std::size_t bytes = transmit(*second, first_wanted(now), now);
+  sent_at_ = now;
+  if (!always) second_path_.spend(bytes);
+  ++duplicates_;
+}
+
+std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
+  const OpenInputs& open = play_.inputs();
+  const std::size_t room = paths_.datagram_bytes_max() - UpHeader::datagram_bytes(kAcknowledgementBytesMax);
+  up::Inputs inputs = play_.acknowledgement(now);
+  inputs.primary = &path == paths_.primary();
+  std::size_t bytes = 0;
+  do {
+    inputs.skipped = from < open.end() ? static_cast<std::uint8_t>(from - open.first()) : 0;
+    from = open.write_run(from, room, run);
+    inputs.run = run;
+    const ByteView payload = encoder(up::Message{inputs});
+    path.link.send(payload, now);
+    bytes += UpHeader::datagram_bytes(payload.size()) + congestion::kPacketHeaderBytes;
+  } while (from < open.end());
+  return bytes;
+}
+
+void Uplink::add_stats(tw_client_stats& stats) const {
+  stats.datagrams_duplicated = duplicates_;
+  stats.uplink_limited = controller_.is_limiting() ? 1 : 0;
+  stats.uplink_queue_us = static_cast<std::uint32_t>(to_us(controller_.queue_delay()));
 }
 
 }  // namespace tw::client

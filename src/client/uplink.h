@@ -1,45 +1,69 @@
-// Sends Inputs: one datagram a tick on the primary path while all is well, and more widely as it is not.
+// Sends Inputs: one datagram a tick on the primary path while all is well. In trouble it sends more widely,
+// but out of a budget, and less often once the authority has stopped confirming or a queue stands.
 #pragma once
 
 #include "client/paths.h"
 #include "client/play.h"
+#include "client/repeat_budget.h"
+#include "congestion/controller.h"
 
 namespace tw::client {
 
 class Uplink {
  public:
-  Uplink(Paths& paths, Play& play, tw_multipath multipath)
-      : paths_(paths), play_(play), multipath_(multipath) {}
+  Uplink(Paths& paths, Play& play, tw_multipath multipath);
 
   /// Looks for trouble, and sends if that or the lack of new inputs calls for it.
   void update(Instant now);
   /// An input was added. It leaves now, unless another is about to join it.
   void take_input(Instant now);
+  /// `rtt` is that of the path which brought the news.
+  void take_hearing(const Play::Hearing& hearing, Instant arrived, Duration rtt);
+
   [[nodiscard]] Instant next_update() const { return send_at_; }
   /// Since when frames or verdicts have been overdue; kNever if they are not.
   [[nodiscard]] Instant alarmed_at() const { return alarmed_at_; }
-  [[nodiscard]] std::uint64_t duplicates() const { return duplicates_; }
+  void add_stats(tw_client_stats& stats) const;
 
  private:
   /// Since the last frame, or news of another authority.
   [[nodiscard]] Duration silence(Instant now) const;
+  [[nodiscard]] Duration least_gap(Instant now) const;
   void assess(Instant now);
+  void follow_authority(Instant now);
+
   void send(Instant now);
-  /// Sends the same inputs on the paths other than the primary that deserve them.
-  void duplicate(const up::Inputs& inputs, bool to_seats, Instant now);
-  [[nodiscard]] bool wants_second_path(Instant now) const;
+  void send_primary(Path& primary, Instant now);
+  /// The first input that the next datagram on the primary path should carry, and the first that it may carry
+  /// without drawing on the budget.
+  [[nodiscard]] InputSeq first_wanted(Instant now) const;
+  [[nodiscard]] InputSeq first_free(Instant now) const;
+  void copy_to_seats(const Path& primary, Instant now);
+  void copy_to_second_path(const Path& primary, Instant now);
+  /// Sends the open inputs from `from` on, and returns what that put on the wire.
+  std::size_t transmit(Path& path, InputSeq from, Instant now);
 
   Paths& paths_;
   Play& play_;
   tw_multipath multipath_;
-  RelayId authority_{};
   bool sent_input_ = false;  ///< The last datagram left because of a new input.
+  Instant authority_since_ = kLongAgo;
   Instant send_at_ = kLongAgo;
   Instant unheard_at_ = kLongAgo;  ///< When inputs were last overdue at the authority.
   Instant alarmed_at_ = kNever;
   Instant sent_at_ = kLongAgo;
+  Instant all_sent_at_ = kLongAgo;  ///< When the primary path last carried every input that was wanted.
   Instant seats_sent_at_ = kLongAgo;
   std::uint64_t duplicates_ = 0;
+
+  congestion::Controller controller_;  ///< Of the primary's interface.
+  RepeatBudget repeats_;
+  RepeatBudget copies_;
+  RepeatBudget second_path_;
+  /// The earliest that news has come of an input that was heard at match time 0, and the latest news's delay
+  /// beyond that, which was on the way down and is none of the uplink's.
+  Instant news_origin_ = kNever;
+  Duration news_delay_{};
 };
 
 }  // namespace tw::client

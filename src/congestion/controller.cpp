@@ -15,20 +15,28 @@ constexpr Duration kProbeGapMax = 250ms;
 constexpr int kSilencePerProbeGap = 4;
 /// They also stay below this share of what the path last carried, which matters if they are large.
 constexpr float kProbeShare = 0.4F;
-constexpr Duration kLargeProbeGapMax = 1s;
+constexpr Duration kHeardGapMax = 1s;
 
+/// Even the least round trip of a round can be this many times the jitter above the base.
+constexpr int kJitterAllowed = 3;
+constexpr std::chrono::milliseconds kSwingMax = 100ms;
 /// One stall or one burst of loss can spoil one round, but not two.
 constexpr int kRoundsToLimit = 2;
-/// Loss that outlasts this many cuts, or delay that outlasts this much slowing, is not of the sender's
-/// making.
-constexpr int kFutileCuts = 2;
-constexpr float kFutileSlowing = 0.6F;
+/// Delay that outlasts this much slowing is not of the sender's making, nor is loss that a cut leaves so
+/// high.
+constexpr float kFutileSlowing = 0.45F;
+constexpr float kFutileLoss = 0.45F;
 constexpr Duration kShrinkage = 4ms;
-constexpr float kLossLessened = 0.7F;
 constexpr float kCut = 0.9F;
 constexpr float kDeepestCut = 0.5F;
+constexpr float kDeepestCutForLoss = 0.25F;
 /// An excess of queue is worked off over this long, and a base round trip.
 constexpr Duration kDrainTime = 200ms;
+/// A sender that began behind a queue has never seen the true base, so now and then it lets the queue run
+/// out: seldom, unless that shows a lower one.
+constexpr std::uint8_t kRoundsBetweenDrains = 40;
+constexpr std::uint8_t kRoundsAfterLowerBase = 5;
+constexpr std::uint8_t kDrainRounds = 2;
 /// Each clear round in a row adds this to the growth of the next.
 constexpr float kGrowth = 0.05F;
 constexpr int kClearRoundsMax = 16;
@@ -51,22 +59,37 @@ Mark Controller::sent(std::size_t bytes, Instant now) {
   if (in_flight() == 0) heard_at_ = now;
   sent_ += static_cast<std::uint32_t>(bytes);
   // What went without asking is paid for, but cannot silence the sender for long.
-  if (rate_ > 0) paced_at_ = std::clamp(paced_at_, now - kBurst, now + kProbeGapMax) + time_for(bytes, rate_);
-  if (is_stalled()) {
-    const float rate = passed_ > 0 ? passed_ : static_cast<float>(window_) / seconds(kRound);
-    probe_at_ =
-        now + std::max(std::clamp((now - heard_at_) / kSilencePerProbeGap, kProbeGapMin, kProbeGapMax),
-                       std::min(time_for(bytes, rate * kProbeShare), kLargeProbeGapMax));
-  }
+  if (rate_ > 0)
+    paced_at_ =
+        std::min(std::max(paced_at_, now - kBurst) + time_for(bytes, rate_), now + tuning_->probe_gap_max);
+  sent_at_ = now;
+  last_bytes_ = static_cast<std::uint32_t>(bytes);
   return {sent_, now};
+}
+
+Instant Controller::probe_at() const {
+  const Duration gap = std::clamp((sent_at_ - heard_at_) / kSilencePerProbeGap, kProbeGapMin, kProbeGapMax);
+  const float rate = passed_ > 0 ? passed_ : static_cast<float>(window_) / seconds(kRound);
+  const Duration share = std::min(time_for(last_bytes_, rate * kProbeShare), tuning_->probe_gap_max);
+  // While confirmations keep coming, a full window opens by itself.
+  return std::max(sent_at_ + std::max(gap, share),
+                  heard_at_ + std::max<Duration>(2 * heard_gap_, kProbeGapMin));
+}
+
+void Controller::progressed(Instant now) {
+  // It grows only by steps, since one long gap is a stall and not a slow path.
+  const Duration most = std::min<Duration>(2 * heard_gap_ + kProbeGapMin, kHeardGapMax);
+  heard_gap_ =
+      std::chrono::duration_cast<Micros>(std::clamp(now - std::exchange(heard_at_, now), Duration{}, most));
 }
 
 void Controller::confirmed(Mark mark, Duration held, Instant now) {
   const std::uint32_t bytes = mark.bytes - confirmed_;
   if (bytes == 0 || bytes > in_flight()) return;
   confirmed_ = mark.bytes;
-  // While confirmations keep coming, a full window opens by itself.
-  probe_at_ = now + std::clamp(2 * (now - std::exchange(heard_at_, now)), kProbeGapMin, kLargeProbeGapMax);
+  progressed(now);
+  // With nothing in flight the sender is adding to no queue, however low its rate has fallen.
+  if (in_flight() == 0) paced_at_ = std::min(paced_at_, sent_at_ + kRound);
   const Instant arrived = now - held;
   time_round_trip(
       std::chrono::duration_cast<Micros>(std::clamp<Duration>(arrived - mark.sent, 1us, kUnknown)));
@@ -82,10 +105,17 @@ void Controller::confirmed(Mark mark, Duration held, Instant now) {
 }
 
 void Controller::time_round_trip(Micros sample) {
-  if (smoothed_ == Micros{}) smoothed_ = recent_ = sample;
+  if (smoothed_ == Micros{}) smoothed_ = recent_ = last_ = sample;
+  const Micros change = sample - std::exchange(last_, sample);
+  const bool turned = (change > Micros{}) != (last_change_ > Micros{});
+  const Micros swing = turned ? std::min({abs(change), abs(last_change_), Micros{kSwingMax}}) : Micros{};
+  jitter_ += (swing - jitter_) / 16;
+  last_change_ = change;
   smoothed_ += (sample - smoothed_) / 16;
   recent_ = std::min(sample, recent_ + (sample - recent_) / 4);
   least_ = std::min(least_, sample);
+  if (sample < base_ - kShrinkage && rounds_to_drain_ > kRoundsAfterLowerBase)
+    rounds_to_drain_ = kRoundsAfterLowerBase;
   base_ = std::min(base_, sample);
 }
 
@@ -116,21 +146,17 @@ void Controller::end_round(Mark mark, Instant now) {
 Controller::Loss Controller::judge_loss() {
   const std::uint32_t total = arrived_ + lost_;
   if (total < kDatagramsToJudgeLoss) return Loss::kUnjudged;
-  const float before = std::exchange(loss_, static_cast<float>(lost_) / static_cast<float>(total));
+  loss_ = static_cast<float>(lost_) / static_cast<float>(total);
   arrived_ = lost_ = 0;
-  const bool tolerable = loss_ <= own_loss_ + tuning_->loss_tolerance;
-  if (rate_ == 0 || tolerable) own_loss_ += (loss_ - own_loss_) / 16;
-  if (tolerable) {
-    heavy_losses_ = 0;
-    return Loss::kTolerable;
-  }
-  heavy_losses_ = lossy_ && loss_ < before * kLossLessened ? 1 : heavy_losses_ + 1;
-  return Loss::kHeavy;
+  const bool heavy = loss_ > own_loss_ + tuning_->loss_tolerance;
+  if (rate_ == 0 && queue_delay() < tuning_->queue_target) own_loss_ += (loss_ - own_loss_) / 16;
+  heavy_losses_ = heavy ? heavy_losses_ + 1 : 0;
+  return heavy ? Loss::kHeavy : Loss::kTolerable;
 }
 
 /// With no rate: looks for the signs of a full path.
 void Controller::watch(Loss loss, Instant now) {
-  const bool queued = least_ - base_ > tuning_->queue_target * 3 / 2;
+  const bool queued = least_ - base_ > tuning_->queue_target * 3 / 2 + kJitterAllowed * jitter_;
   const bool draining = least_ < std::exchange(last_least_, least_) - kShrinkage;
   queued_rounds_ = !queued ? 0 : draining ? 1 : queued_rounds_ + 1;
   // A route that is a little longer than it was does not count as a queue for ever.
@@ -140,10 +166,10 @@ void Controller::watch(Loss loss, Instant now) {
     rate_ = std::max(passed_ * kCut, static_cast<float>(tuning_->rate_min));
     trial_began_ = now;
     last_least_ = kUnknown;
+    rounds_to_drain_ = kRoundsBetweenDrains / 2;
     queued_rounds_ = clear_rounds_ = 0;
   } else if (loss == Loss::kHeavy && heavy_losses_ >= kRoundsToLimit) {
     rate_ = passed_;
-    heavy_losses_ = 1;
     cut_for_loss(now);
   }
 }
@@ -166,20 +192,25 @@ bool Controller::is_queue_futile() {
 }
 
 void Controller::cut_for_loss(Instant now) {
-  const float kept = std::max((1 - loss_) / (1 - own_loss_) * kCut, kDeepestCut);
+  const float kept = std::max((1 - loss_) / (1 - own_loss_) * kCut, kDeepestCutForLoss);
   rate_ = std::max(std::min(rate_, passed_) * kept, static_cast<float>(tuning_->rate_min));
   lossy_ = true;
+  trial_loss_ = loss_;
   trial_began_ = now;
   queued_rounds_ = clear_rounds_ = 0;
 }
 
 /// Under a rate: keeps the queue at its target, and feels for more room while there is none.
 void Controller::steer(Loss loss, Instant now) {
-  if (loss == Loss::kHeavy) {
-    if (heavy_losses_ <= kFutileCuts) return cut_for_loss(now);
-    own_loss_ = std::min(loss_, kCut);
-    return lift();
+  if (trial_loss_ > 0 && loss == Loss::kUnjudged && queue_delay() < tuning_->queue_target) return;
+  if (trial_loss_ > 0 && loss != Loss::kUnjudged) {
+    const float before = std::exchange(trial_loss_, 0);
+    if (loss_ - own_loss_ > (before - own_loss_) * kFutileLoss && queue_delay() < tuning_->queue_target) {
+      own_loss_ = std::min((before + loss_) / 2, kCut);
+      return lift();
+    }
   }
+  if (loss == Loss::kHeavy) return cut_for_loss(now);
   const auto rate_min = static_cast<float>(tuning_->rate_min);
   if (queue_delay() < tuning_->queue_target / 2) {
     if (lossy_ && loss == Loss::kUnjudged) return;
@@ -193,10 +224,13 @@ void Controller::steer(Loss loss, Instant now) {
   // A round trip tells of the queue as it was. What is in flight shows whether it has drained since.
   const Duration queue =
       std::min(queue_delay(), time_for(in_flight(), passed_) - base_ + tuning_->queue_target);
-  const float gain = 1 - seconds(queue - tuning_->queue_target) / seconds(kDrainTime + base_);
+  float gain = 1 - seconds(queue - tuning_->queue_target) / seconds(kDrainTime + base_);
   if (lossy_ && gain > 1 && loss == Loss::kUnjudged) return;
   lossy_ = false;
+  trial_loss_ = 0;
   clear_rounds_ = 0;
+  if (rounds_to_drain_ == 0) rounds_to_drain_ = kRoundsBetweenDrains;
+  if (--rounds_to_drain_ < kDrainRounds) gain = 0;
   // The constant term evens out the shares of senders in one queue.
   rate_ = std::max(passed_ * std::max(gain, kDeepestCut) + rate_min / 4, rate_min);
 }
@@ -205,11 +239,12 @@ void Controller::lift() {
   rate_ = 0;
   paced_at_ = kLongAgo;
   lossy_ = false;
+  trial_loss_ = 0;
   queued_rounds_ = heavy_losses_ = 0;
 }
 
 bool Controller::is_worsening() const {
-  return rate_ > 0 || is_stalled() || queue_delay() > tuning_->queue_target / 2 ||
+  return rate_ > 0 || is_stalled() || queue_delay() > tuning_->queue_target / 2 + kJitterAllowed * jitter_ ||
          loss_ > own_loss_ + tuning_->loss_tolerance / 2;
 }
 

@@ -13,6 +13,9 @@
 
 namespace tw::congestion {
 
+/// What IPv4 and UDP add to each datagram.
+inline constexpr std::size_t kPacketHeaderBytes = 28;
+
 /// What suits one kind of traffic. Where two kinds share a queue, the lower target gives way first.
 struct Tuning {
   /// The queue to keep on a full path. The path counts as full once one and a half times this stands.
@@ -23,6 +26,8 @@ struct Tuning {
   float loss_tolerance = 0.15F;
   std::uint32_t window_min_bytes = 2400;
   std::uint32_t rate_min = 1000;  ///< Bytes a second.
+  /// Large probes are spaced by what the path has carried, but no further than this.
+  Duration probe_gap_max = 1s;
 };
 
 /// A place in the stream. The sender keeps it, or has the receiver echo it, until it is confirmed.
@@ -44,9 +49,15 @@ class Controller {
     held_ = true;
     return false;
   }
+  /// The same for a sender that has run out of some window of its own, and so may send only probes.
+  [[nodiscard]] bool may_probe(Instant now) {
+    if (now >= std::max(paced_at_, probe_at())) return true;
+    held_ = true;
+    return false;
+  }
   /// When may_send will next agree, unless a confirmation comes first.
   [[nodiscard]] Instant ready_at() const {
-    return in_flight() < window_ ? paced_at_ : std::max(paced_at_, probe_at_);
+    return is_stalled() ? std::max(paced_at_, probe_at()) : paced_at_;
   }
 
   /// Counts bytes that left, including any that were too urgent to ask for. Include the headers.
@@ -54,6 +65,8 @@ class Controller {
   /// The receiver has what was sent at `mark`, and whatever went before has arrived or is lost. It waited for
   /// `held` before it said so. A mark that is no newer than the last is ignored.
   void confirmed(Mark mark, Duration held, Instant now);
+  /// The receiver has got further, though not to any mark that the sender still knows. Probes wait for it.
+  void progressed(Instant now);
   /// What became of some datagrams, for a receiver that tells. Without it only delay is heeded.
   void count(std::uint32_t arrived, std::uint32_t lost) {
     arrived_ += arrived;
@@ -88,6 +101,7 @@ class Controller {
 
   enum class Loss : std::uint8_t { kUnjudged, kTolerable, kHeavy };
 
+  [[nodiscard]] Instant probe_at() const;
   void time_round_trip(Micros sample);
   void end_round(Mark mark, Instant now);
   Loss judge_loss();
@@ -99,15 +113,20 @@ class Controller {
 
   const Tuning* tuning_;
   Instant paced_at_ = kLongAgo;
-  Instant probe_at_ = kLongAgo;
+  Instant sent_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;   ///< The last confirmation, or the first send since all were confirmed.
   Instant round_began_ = kNever;  ///< A round is just long enough to average over.
   std::uint32_t sent_ = 0;
   std::uint32_t confirmed_ = 0;
   std::uint32_t window_;
+  std::uint32_t last_bytes_ = 0;
+  Micros heard_gap_{};  ///< Between the last two confirmations.
   Micros base_ = kUnknown;
   Micros recent_{};  ///< Falls at once and rises slowly.
   Micros smoothed_{};
+  Micros last_{};
+  Micros last_change_{};
+  Micros jitter_{};  ///< How much round trips go up and down again, which a queue of its own seldom does.
   Micros least_ = kUnknown;  ///< In this round.
   float rate_ = 0;
   bool held_ = false;
@@ -115,8 +134,9 @@ class Controller {
 
   bool lossy_ = false;              ///< The rate was set by loss.
   std::uint8_t queued_rounds_ = 0;  ///< In a row. Under a rate, those in which the queue stood still.
-  std::uint8_t heavy_losses_ = 0;   ///< In a row. Under a rate, those that a cut did not lessen.
+  std::uint8_t heavy_losses_ = 0;   ///< In a row.
   std::uint8_t clear_rounds_ = 0;   ///< In a row, under a rate.
+  std::uint8_t rounds_to_drain_ = 0;
   Micros last_least_ = kUnknown;    ///< In the last round, or under a rate, when it was `trial_rate_`.
   Instant trial_began_ = kLongAgo;  ///< Only what was sent after a cut shows whether it helped.
   std::uint32_t round_from_ = 0;    ///< `confirmed_` when the round began.
@@ -124,6 +144,7 @@ class Controller {
   std::uint32_t lost_ = 0;
   float passed_ = 0;  ///< Bytes a second that arrived or were lost.
   float trial_rate_ = 0;
+  float trial_loss_ = 0;  ///< What led to a cut that is still to be judged, or 0.
   float loss_ = 0;
   float own_loss_ = 0;  ///< What the path loses however little is sent.
 };

@@ -13,18 +13,20 @@
 
 namespace tw::down {
 
+inline constexpr std::uint8_t kStrideMax = 7;
+
 /// The part of a frame that all players with one audience and one baseline share.
 struct FrameBody {
   Epoch epoch;
-  FrameNumber number;
+  FrameNumber number;  ///< Rises. Two players may get one frame under different numbers.
   /// Never falls. It repeats once the final tick is reached, or while only `confirmed` advances.
   Tick head;
   /// How many of the newest ticks, counted back from the head of frame `number - 1`, were simulated
   /// again since. Meaningless in an epoch's first frame.
   std::uint8_t corrected_ticks = 0;
-  /// The relay is short of time or bandwidth, and sends this match a frame every `stride` ticks.
+  /// A frame comes about every `stride` ticks: the relay or the path is full, or the client asked for that.
   std::uint8_t stride = 1;
-  /// The relay is loaded: use a second path only if the first is dead.
+  /// The relay or the path is full: use a second path only if the first is dead.
   bool one_path = false;
   /// `confirmed` is the match's last tick.
   bool final = false;

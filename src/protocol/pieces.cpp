@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 namespace tw {
 
@@ -21,10 +22,16 @@ std::optional<ByteView> Assembler::add(const Piece& piece) {
   if ((partial.held & bit) != 0) return std::nullopt;
   partial.held |= bit;
 
-  const std::size_t offset = piece.index * Piece::kBytesMax;
-  if (piece.index + 1 == piece.count) partial.bytes.resize(offset + piece.bytes.size());
-  std::ranges::copy(piece.bytes, partial.bytes.data() + offset);
+  partial.sizes[piece.index] = static_cast<std::uint16_t>(piece.bytes.size());
+  std::ranges::copy(piece.bytes, &partial.bytes[piece.index * Piece::kBytesMax]);
   if (std::popcount(partial.held) < partial.count) return std::nullopt;
+
+  std::size_t size = 0;
+  for (std::size_t index = 0; index < partial.count; size += partial.sizes[index++]) {
+    const std::size_t offset = index * Piece::kBytesMax;
+    if (offset != size) std::memmove(&partial.bytes[size], &partial.bytes[offset], partial.sizes[index]);
+  }
+  partial.bytes.resize(size);
   return partial.bytes;
 }
 

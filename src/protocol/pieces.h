@@ -1,6 +1,7 @@
 // Messages too large for one datagram, on links and on trunks.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -12,24 +13,29 @@ namespace tw {
 struct Piece {
   static constexpr std::size_t kBytesMax = 1152;
   static constexpr std::size_t kCountMax = 64;
+  /// The most that its code and other fields add to its bytes.
+  static constexpr std::size_t kOverheadBytes = 10;
 
   std::uint32_t message = 0;  ///< Counts such messages on the channel.
   std::uint8_t index = 0;
   std::uint8_t count = 0;
-  ByteView bytes;  ///< kBytesMax of them, but for the last piece.
+  ByteView bytes;  ///< kBytesMax of them, but for the last piece, or where smaller ones were asked for.
 
   void fields(auto& io) {
     io(message, index, count, bytes);
     io.require(index < count && count <= kCountMax);
-    io.require(index + 1 == count ? bytes.size() <= kBytesMax : bytes.size() == kBytesMax);
+    io.require(bytes.size() <= kBytesMax);
   }
 };
 
-void for_each_piece(std::uint32_t number, ByteView message, const auto& visit) {
-  const auto count = static_cast<std::uint8_t>((message.size() + Piece::kBytesMax - 1) / Piece::kBytesMax);
+/// The pieces are larger than `bytes_max` only if there would otherwise be too many.
+void for_each_piece(std::uint32_t number, ByteView message, const auto& visit,
+                    std::size_t bytes_max = Piece::kBytesMax) {
+  const std::size_t size = std::max(bytes_max, (message.size() + Piece::kCountMax - 1) / Piece::kCountMax);
+  const auto count = static_cast<std::uint8_t>((message.size() + size - 1) / size);
   for (std::uint8_t index = 0; index < count; ++index) {
-    const ByteView rest = message.subspan(index * Piece::kBytesMax);
-    visit(Piece{number, index, count, rest.first(std::min(rest.size(), Piece::kBytesMax))});
+    const ByteView rest = message.subspan(index * size);
+    visit(Piece{number, index, count, rest.first(std::min(rest.size(), size))});
   }
 }
 
@@ -44,7 +50,8 @@ class Assembler {
     std::uint32_t message = 0;
     std::uint8_t count = 0;
     std::uint64_t held = 0;  ///< One bit for each piece.
-    Bytes bytes;
+    Bytes bytes;             ///< Each piece has kBytesMax of room, until the last has come.
+    std::array<std::uint16_t, Piece::kCountMax> sizes{};
   };
 
   std::array<Partial, 16> partials_;

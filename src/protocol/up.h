@@ -1,13 +1,13 @@
 // What a client sends inside a link.
 //
-// A relay that is not the authority passes all but Where and Response on to the authority, and the
+// A relay that is not the authority passes all but Where, Response and Shrink on to the authority, and the
 // answers come back the way they went. A standby also keeps a copy of the newest Inputs.
 #pragma once
 
 #include <variant>
 
 #include "base/wire.h"
-#include "protocol/terms.h"
+#include "protocol/down.h"
 
 namespace tw::up {
 
@@ -86,6 +86,35 @@ struct Command {
   }
 };
 
-using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command>;
+/// What the client wants of its frames, and how they fare. It is not answered, and need never be sent.
+struct Report {
+  /// Loss is reported for about this many datagrams at a time.
+  static constexpr std::uint8_t kDatagramsCounted = 24;
+  /// The wish must be repeated within this time, and to each new authority.
+  static constexpr Duration kStrideLasts = 3s;
+
+  std::uint8_t stride = 1;   ///< It wants a frame no more often than every so many ticks.
+  std::uint8_t arrived = 0;  ///< This and the next count datagrams, and are 0 unless the loss is notable.
+  std::uint8_t lost = 0;
+
+  void fields(auto& io) {
+    io(stride, arrived, lost);
+    io.require(stride >= 1 && stride <= down::kStrideMax);
+  }
+};
+
+/// The path loses large datagrams. The relay that gets this sends none over `bytes` on the link from now on.
+struct Shrink {
+  static constexpr std::uint16_t kBytesMin = 256;
+
+  std::uint16_t bytes = kDatagramBytesMax;
+
+  void fields(auto& io) {
+    io(bytes);
+    io.require(bytes >= kBytesMin && bytes <= kDatagramBytesMax);
+  }
+};
+
+using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink>;
 
 }  // namespace tw::up

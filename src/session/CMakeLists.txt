@@ -1,1 +1,1 @@
-tidewater_component(session tw_match)
+tidewater_component(session tw_congestion tw_match)

@@ -35,15 +35,8 @@ FrameBodies::FrameBodies(const Referee& referee, const GameSetup& setup, Epoch e
   if (scratch_.zeros.size() < view_bytes_) scratch_.zeros.resize(view_bytes_);
 }
 
-bool FrameBodies::remembers(FrameNumber number) const {
-  return number != FrameNumber{} && number <= frame_.number && frame_.number - number < kFramesRemembered;
-}
-
-std::optional<Instant> FrameBodies::sent_at(FrameNumber number) const {
-  return remembers(number) ? std::optional(past_[number.value % kFramesRemembered].sent) : std::nullopt;
-}
-
 ByteSpan FrameBodies::view(std::uint8_t audience, FrameNumber number) {
+  ages_used_ |= 1U << (frame_.number - number);
   return ByteSpan{audiences_[audience].views}.subspan(view_offset(number), view_bytes_);
 }
 
@@ -57,21 +50,19 @@ void FrameBodies::trace(Footprint& footprint) const {
   }
 }
 
-void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from, bool one_path, Instant now) {
+void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from) {
   TW_CHECK(head >= frame_.head);
-  const Tick corrected = corrected_from.value_or(frame_.head + 1);
-  for (FrameNumber number = frame_.number; remembers(number) && past(number).head >= corrected;
+  corrected_from_ = corrected_from.value_or(frame_.head + 1);
+  for (FrameNumber number = frame_.number; remembers(number) && past(number).head >= corrected_from_;
        number = number - 1) {
     past(number).corrected = true;
   }
   const Gate::Mark& committed = referee_.gate().committed();
-  frame_.corrected_ticks = static_cast<std::uint8_t>(std::max<std::int64_t>(0, frame_.head + 1 - corrected));
   ++frame_.number;
   frame_.head = head;
-  frame_.one_path = one_path;
   frame_.confirmed = committed.sealed;
   frame_.final = committed.concluded;
-  past(frame_.number) = {.head = head, .sent = now};
+  past(frame_.number) = {.head = head};
 
   reference_ = frame_.number;
   while (past(reference_).head > frame_.confirmed && remembers(reference_ - 1)) reference_ = reference_ - 1;
@@ -82,19 +73,13 @@ void FrameBodies::begin(Tick head, std::optional<Tick> corrected_from, bool one_
   ages_used_ = 1;
 }
 
-std::optional<ByteView> FrameBodies::body(PlayerIndex player, FrameNumber acked, FrameNumber unbroken_from,
-                                          std::uint8_t stride) {
-  // Where frames are few, a confirmed view that leaned on a lost one would be a long time in coming again.
-  const bool may_hold_reference = stride == 1 ? reference_ >= unbroken_from : reference_ == acked;
-  const Shape shape{
-      .audience = audience_of_[player],
-      .baseline_age = static_cast<std::uint8_t>(remembers(acked) ? frame_.number - acked : 0),
-      .reference_age = static_cast<std::uint8_t>(may_hold_reference ? frame_.number - reference_ : 0),
-      .stride = stride};
+std::optional<ByteView> FrameBodies::body(PlayerIndex player, const Shape& shape) {
+  const std::uint8_t audience = audience_of_[player];
   for (const Scratch::Body& made : std::span(scratch_.bodies).first(body_count_)) {
-    if (made.shape == shape) return made.bytes;
+    if (made.audience == audience && made.shape == shape) return made.bytes;
   }
   Scratch::Body& made = scratch_.bodies[body_count_++];
+  made.audience = audience;
   made.shape = shape;
   return encode_body(made) ? std::optional<ByteView>(made.bytes) : std::nullopt;
 }
@@ -102,31 +87,33 @@ std::optional<ByteView> FrameBodies::body(PlayerIndex player, FrameNumber acked,
 bool FrameBodies::encode_body(Scratch::Body& made) {
   const Shape& shape = made.shape;
   const Game& game = referee_.game();
-  const tw_audience who = audiences_[shape.audience].who;
-  const ByteSpan head_view = view(shape.audience, frame_.number);
-  if (claim(head_viewed_, shape.audience) && !game.view(referee_.state(frame_.head), who, head_view))
+  const tw_audience who = audiences_[made.audience].who;
+  const ByteSpan head_view = view(made.audience, frame_.number);
+  if (claim(head_viewed_, made.audience) && !game.view(referee_.state(frame_.head), who, head_view))
     return false;
 
-  ages_used_ |= 1U << shape.baseline_age;
   down::FrameBody body = frame_;
+  body.number = shape.number;
+  body.corrected_ticks = shape.corrected_ticks;
   body.stride = shape.stride;
+  body.one_path = shape.one_path;
   body.baseline_age = shape.baseline_age;
   body.reference_age = shape.reference_age;
-  const ByteView baseline = shape.baseline_age == 0
-                                ? ByteView{scratch_.zeros}.first(view_bytes_)
-                                : view(shape.audience, frame_.number - shape.baseline_age);
+  const ByteView baseline{shape.baseline != nullptr ? shape.baseline : scratch_.zeros.data(), view_bytes_};
   body.head_delta = write_delta(baseline, head_view, scratch_.head_delta);
 
   // Usually the confirmed tick was an earlier frame's head and has not changed, and costs no bytes at all.
-  const FrameNumber reference = frame_.number - shape.reference_age;
-  if (past(reference).head != frame_.confirmed || past(reference).corrected) {
-    ages_used_ |= 1U << shape.reference_age;
-    Bytes& confirmed = scratch_.confirmed_views[shape.audience];
-    if (claim(confirmed_viewed_, shape.audience)) {
+  // A player who was not sent that frame makes do with the head of the one before.
+  const Past& reference = past(shape.reference);
+  if (shape.reference < reference_ && !reference.corrected && !frame_.final) body.confirmed = reference.head;
+  if (reference.head != body.confirmed || reference.corrected) {
+    Bytes& confirmed = scratch_.confirmed_views[made.audience];
+    if (claim(confirmed_viewed_, made.audience)) {
       confirmed.resize(view_bytes_);
       if (!game.view(referee_.state(frame_.confirmed), who, confirmed)) return false;
     }
-    body.confirmed_delta = write_delta(view(shape.audience, reference), confirmed, scratch_.confirmed_delta);
+    body.confirmed_delta =
+        write_delta(view(made.audience, shape.reference), confirmed, scratch_.confirmed_delta);
   }
   made.bytes = made.encoder(kFrameMessage, body);
   return true;

@@ -14,10 +14,14 @@ class FrameBodies {
  public:
   /// What a body depends on, beyond the frame itself.
   struct Shape {
-    std::uint8_t audience = 0;
-    std::uint8_t baseline_age = 0;
+    FrameNumber number;     ///< The player's own for this frame.
+    FrameNumber reference;  ///< The match's for the one that the confirmed view leans on, which may be this.
+    const std::uint8_t* baseline = nullptr;  ///< The view; null if the head stands alone.
+    std::uint8_t baseline_age = 0;           ///< This and the rest, as in down::FrameBody.
     std::uint8_t reference_age = 0;
+    std::uint8_t corrected_ticks = 0;
     std::uint8_t stride = 1;
+    bool one_path = false;
 
     bool operator==(const Shape&) const = default;
   };
@@ -25,6 +29,7 @@ class FrameBodies {
   /// Buffers that all of a thread's matches use in turn, so that they stay in the cache.
   struct Scratch {
     struct Body {
+      std::uint8_t audience = 0;
       Shape shape;
       Encoder encoder;
       ByteView bytes;
@@ -41,33 +46,40 @@ class FrameBodies {
   FrameBodies(const Referee& referee, const GameSetup& setup, Epoch epoch, Scratch& scratch);
 
   /// Starts the next frame. `corrected_from` is the earliest tick simulated again since the last one.
-  void begin(Tick head, std::optional<Tick> corrected_from, bool one_path, Instant now);
+  void begin(Tick head, std::optional<Tick> corrected_from);
 
-  /// The start of a down::Message for one player, who holds frame `acked` and has been sent every frame
-  /// from `unbroken_from` on. Good until the next frame. Nothing if the game failed.
-  [[nodiscard]] std::optional<ByteView> body(PlayerIndex player, FrameNumber acked, FrameNumber unbroken_from,
-                                             std::uint8_t stride);
+  /// The start of a down::Message for one player. Good until the next frame. Nothing if the game failed.
+  [[nodiscard]] std::optional<ByteView> body(PlayerIndex player, const Shape& shape);
 
   /// The views that the next frame will write and, most likely, compare.
   void trace(Footprint& footprint) const;
 
   [[nodiscard]] FrameNumber number() const { return frame_.number; }
   [[nodiscard]] Tick head() const { return frame_.head; }
-  /// If it is still remembered.
-  [[nodiscard]] std::optional<Instant> sent_at(FrameNumber number) const;
+  /// The earliest tick that differs from the last frame, or the one after that frame's head.
+  [[nodiscard]] Tick corrected_from() const { return corrected_from_; }
+  /// The newest frame whose head is confirmed, or else this one.
+  [[nodiscard]] FrameNumber reference() const { return reference_; }
+  [[nodiscard]] bool remembers(FrameNumber number) const {
+    return number != FrameNumber{} && number <= frame_.number && frame_.number - number < kFramesRemembered;
+  }
+  /// Of a frame that is remembered, and was made for that player.
+  [[nodiscard]] ByteView head_view(PlayerIndex player, FrameNumber number) {
+    return view(audience_of_[player], number);
+  }
+  /// Padded.
+  [[nodiscard]] std::size_t view_bytes() const { return view_bytes_; }
 
  private:
   struct Past {
     Tick head;
     bool corrected = false;  ///< Its head has been simulated again since.
-    Instant sent;
   };
   struct Audience {
     tw_audience who{};
     Bytes views;  ///< The heads of the last kFramesRemembered frames.
   };
 
-  [[nodiscard]] bool remembers(FrameNumber number) const;
   Past& past(FrameNumber number) { return past_[number.value % kFramesRemembered]; }
   [[nodiscard]] std::size_t view_offset(FrameNumber number) const {
     return number.value % kFramesRemembered * view_bytes_;
@@ -82,7 +94,8 @@ class FrameBodies {
   std::array<std::uint8_t, TW_PLAYERS_MAX> audience_of_{};
 
   down::FrameBody frame_;  ///< The fields that do not depend on a Shape.
-  FrameNumber reference_;  ///< The newest frame whose head is confirmed, or else this one.
+  FrameNumber reference_;
+  Tick corrected_from_;
   std::size_t body_count_ = 0;
   std::uint32_t head_viewed_ = 0;  ///< For this frame, one bit for each audience.
   std::uint32_t confirmed_viewed_ = 0;

@@ -91,14 +91,17 @@ void Links::respond(Link& link, std::uint64_t token) {
 
 void Links::send(Link& link, ByteView first, ByteView second, Instant not_after) {
   if (!link.proven) return;
-  if (first.size() + second.size() <= DownHeader::kPayloadBytesMax) {
+  if (DownHeader::datagram_bytes(first.size() + second.size()) <= link.datagram_bytes_max) {
     return send_datagram(link, link.address, first, second, not_after);
   }
   if (first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
   for_each_piece(
-      link.split_messages++, encode_into(whole_, Rest{first}, Rest{second}), [&](const Piece& piece) {
+      link.split_messages++, encode_into(whole_, Rest{first}, Rest{second}),
+      [&](const Piece& piece) {
         send_datagram(link, link.address, encode_into(piece_, down::Message{piece}), {}, not_after);
-      });
+      },
+      std::min(Piece::kBytesMax,
+               link.datagram_bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes)));
 }
 
 void Links::send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after) {

@@ -22,6 +22,7 @@ struct Link {
   Address address;      ///< Proven by the handshake, or by a challenge since.
   bool proven = false;  ///< Nothing but the Welcome is sent until a datagram has come up.
   TicketNumber ticket = 0;
+  std::uint16_t datagram_bytes_max = kDatagramBytesMax;
   Instant heard;
   TokenBucket datagrams;
   Hello hello;
@@ -93,6 +94,10 @@ class Links {
   /// answers, so a forged source cannot aim them at a stranger.
   void challenge(Link& link, const Address& from, std::size_t received_bytes, Instant now);
   static void respond(Link& link, std::uint64_t token);
+  /// Its path loses datagrams that are larger than this.
+  static void shrink(Link& link, std::uint16_t bytes) {
+    link.datagram_bytes_max = std::min(link.datagram_bytes_max, bytes);
+  }
 
   /// Sends the message that is `first` followed by `second`.
   void send(Link& link, ByteView first, ByteView second = {}, Instant not_after = kNever);

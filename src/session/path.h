@@ -1,5 +1,6 @@
 #pragma once
 
+#include "congestion/controller.h"
 #include "protocol/link.h"
 
 namespace tw {
@@ -9,6 +10,7 @@ struct Path {
   RelayId via = kNoRelay;  ///< kNoRelay if the link is ours.
   std::uint32_t handle = 0;
 
+  bool operator==(const Path&) const = default;
   [[nodiscard]] bool direct() const { return via == kNoRelay; }
 };
 
@@ -23,6 +25,25 @@ struct Origin {
   TicketNumber ticket = 0;  ///< Whose key opened the link.
 };
 
+/// Running counts of frames that were due to players on this relay's own links. If many paths worsen at once,
+/// the full link is the relay's.
+struct PathCensus {
+  std::uint64_t frames = 0;
+  std::uint64_t worsening = 0;  ///< Those whose path had a queue, new loss or a silence.
+  std::uint64_t held = 0;       ///< Those that were skipped for it.
+  std::uint64_t queued = 0;     ///< Those whose path had any queue to speak of.
+  std::uint64_t queue_us = 0;   ///< The sum of their queues, each up to a limit.
+
+  void count(const congestion::Controller& path, bool sent) {
+    const bool worse = path.is_worsening();
+    ++frames;
+    worsening += worse ? 1 : 0;
+    held += worse && !sent ? 1 : 0;
+    queued += path.queue_delay() > 4ms ? 1 : 0;
+    queue_us += static_cast<std::uint64_t>(to_us(std::min<Duration>(path.queue_delay(), 100ms)));
+  }
+};
+
 /// Carries one match's messages to its players.
 class Downlink {
  public:
@@ -32,6 +53,8 @@ class Downlink {
   /// only once for all the players behind it.
   virtual void send(const Path& path, ByteView shared, ByteView own, Instant not_after) = 0;
   virtual void finish(const MatchId& match) = 0;
+
+  PathCensus census;
 };
 
 }  // namespace tw

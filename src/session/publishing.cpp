@@ -6,9 +6,8 @@ namespace tw {
 namespace {
 
 constexpr std::size_t kEventsPerFrameMax = 32;
-/// A player whose line is congested, or who has gone quiet, gets one frame in this many.
-constexpr std::uint8_t kCongestedStride = 3;
-constexpr Duration kQuiet = 1s;
+/// Events are repeated until they are acknowledged, but no more often than this, however long that takes.
+constexpr int kEventBatchesPerRoundTrip = 6;
 
 bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
   return audience.scope == TW_SCOPE_EVERYONE ||
@@ -18,34 +17,41 @@ bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
 }  // namespace
 
 std::size_t Sessions::publish(const Terms& terms, Instant now) {
-  bodies_.begin(terms.head, referee_.take_correction(), terms.one_path, now);
+  streams_.keep_views();
+  bodies_.begin(terms.head, referee_.take_correction());
+  const Gate::Mark& committed = referee_.gate().committed();
   std::size_t bytes = 0;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
-    Session& session = sessions_[player];
-    if (!session.streaming) continue;
-    const bool spared = terms.stride == 1 && (session.meter.congested() || now - session.heard > kQuiet);
-    if (spared && bodies_.number().value % kCongestedStride != 0) {
-      session.unbroken_from = bodies_.number() + 1;
-      continue;
-    }
-    // An epoch's first frames leave together or by different ways, and a client drops those that are
-    // overtaken.
-    if (terms.lossy || session.acked == FrameNumber{}) session.unbroken_from = bodies_.number();
-    const std::optional<ByteView> body =
-        bodies_.body(player, session.acked, session.unbroken_from, spared ? kCongestedStride : terms.stride);
+    const Session& session = sessions_[player];
+    if (!session.streaming || (committed.sealed < held_from(player) && !committed.concluded)) continue;
+    const std::optional<FrameBodies::Shape> shape = streams_.plan(player, terms, now);
+    if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
+    if (!shape) continue;
+    const std::optional<ByteView> body = bodies_.body(player, *shape);
     if (!body) {
       referee_.blame_game();
       break;
     }
-    const ByteView tail = encode_tail(player, terms.head);
+    const ByteView tail = encode_tail(player, terms.head, now);
     downlink_.send(session.path, *body, tail, terms.lease_end);
-    bytes += DownHeader::datagram_bytes(body->size() + tail.size());
+    const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
+    streams_.sent(player, *shape, size + congestion::kPacketHeaderBytes, now);
+    bytes += size;
   }
   downlink_.finish(match_);
   return bytes;
 }
 
-ByteView Sessions::encode_tail(PlayerIndex player, Tick head) {
+Tick Sessions::held_from(PlayerIndex player) const {
+  if (entrant(player).pass.empty()) return {};
+  Tick from;
+  for (const OrderBook::Replacement& replacement : referee_.ledger().orders().replacements) {
+    if (replacement.player == player) from = replacement.tick;
+  }
+  return from;
+}
+
+ByteView Sessions::encode_tail(PlayerIndex player, Tick head, Instant now) {
   const Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];
   scratch_.exceptions.clear();
@@ -62,13 +68,19 @@ ByteView Sessions::encode_tail(PlayerIndex player, Tick head) {
                       .exceptions = scratch_.exceptions,
                       .heard_count = static_cast<std::uint8_t>(entrant(player).next_seq - session.first_open),
                       .lead = session.lead,
-                      .events = events_for(player)});
+                      .events = events_for(player, now)});
 }
 
-std::optional<down::EventBatch> Sessions::events_for(PlayerIndex player) const {
+std::optional<down::EventBatch> Sessions::events_for(PlayerIndex player, Instant now) {
   const EventNumber confirmed = referee_.gate().committed().next_event;
   const EventNumber wanted = sessions_[player].next_event;
   if (wanted >= confirmed) return std::nullopt;
+  // A final frame with no events says that there are no more.
+  const Duration gap = streams_.controller(player).base_round_trip() / kEventBatchesPerRoundTrip;
+  if (now - sessions_[player].events_sent < gap && !referee_.gate().committed().concluded)
+    return std::nullopt;
+  sessions_[player].events_sent = now;
+  const Tick holder_since = held_from(player);
 
   const std::span<const Ledger::Event> kept = referee_.ledger().events();
   const EventNumber oldest = referee_.ledger().next_event() - std::ssize(kept);
@@ -76,6 +88,7 @@ std::optional<down::EventBatch> Sessions::events_for(PlayerIndex player) const {
   for (batch.end = batch.begin; batch.end < confirmed && batch.events.size() < kEventsPerFrameMax;
        ++batch.end) {
     const Ledger::Event& next = kept[batch.end - oldest];
+    if (next.audience.scope != TW_SCOPE_EVERYONE && next.event.tick < holder_since) continue;
     if (includes(next.audience, player, setup_.players[player].team)) batch.events.push_back(next.event);
   }
   return batch;
@@ -88,7 +101,11 @@ void Sessions::tell(const Path& path, const down::Message& message) {
 
 void Sessions::tell_all(const down::Message& message, Instant now) {
   const ByteView bytes = scratch_.tail(message);
-  for (const Session& session : sessions_) {
+  // The end is told with every frame, and may be long.
+  const bool repeated = std::holds_alternative<down::Closed>(message) && !referee_.aborted();
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Session& session = sessions_[player];
+    if (repeated && streams_.was_skipped(player)) continue;
     if (session.streaming && now - session.heard < kPlayerTimeout)
       downlink_.send(session.path, bytes, {}, kNever);
   }

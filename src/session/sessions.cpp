@@ -26,7 +26,8 @@ Sessions::Sessions(Referee& referee, const MatchId& match, const GameSetup& setu
       downlink_(downlink),
       scratch_(scratch),
       sessions_(setup.players.size()),
-      bodies_(referee, setup, epoch, scratch) {
+      bodies_(referee, setup, epoch, scratch),
+      streams_(bodies_, setup.players.size(), referee.game().table().tick_rate) {
   // A silence goes on across a change of authority, or a match that moved often would time nobody out.
   const MatchClock& clock = referee.clock();
   for (PlayerIndex player = 0; player < player_count(); ++player) {
@@ -45,6 +46,10 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                  [&](const up::Leave& /*leave*/) { leave(origin); },
                  [&](const up::Command& command) { take_command(origin, command); },
                  [&](const up::Probe& probe) { tell(origin.path, down::Echo{probe.token}); },
+                 [&](const up::Report& report) {
+                   if (origin.connection == entrant(origin.player).connection)
+                     streams_.take_report(origin.player, report, origin.arrival);
+                 },
                  [](const auto& /*for the link's own relay*/) {},
              },
              message);
@@ -66,7 +71,10 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
     // One join at a time, which limits a player to one for each commit.
     if (!referee_.has_room() || !referee_.is_settled(origin.player)) return;
     referee_.join(origin.player, origin.connection);
-    if (fresh) session = {.meter = session.meter, .commands = session.commands};
+    if (fresh) {
+      session = {.meter = session.meter, .commands = session.commands};
+      streams_.restart(origin.player);
+    }
   }
   session.heard = std::max(session.heard, origin.arrival);
   if (!session.streaming && (!session.awaits_standing || origin.path.direct())) session.path = origin.path;
@@ -83,8 +91,10 @@ void Sessions::turn_away(const Origin& origin) {
 OrderOutcome Sessions::obey(const BackendOrder& order) {
   const std::size_t logged = referee_.ledger().orders().receipts.size();
   const OrderOutcome outcome = referee_.obey(order);
-  if (referee_.ledger().orders().receipts.size() > logged && order.kind != BackendOrder::Kind::kCommand)
+  if (referee_.ledger().orders().receipts.size() > logged && order.kind != BackendOrder::Kind::kCommand) {
     sessions_[order.player] = {.heard = sessions_[order.player].heard};
+    streams_.restart(order.player);
+  }
   return outcome;
 }
 
@@ -128,23 +138,20 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
     return false;
 
   Session& session = sessions_[origin.player];
-  if (!std::exchange(session.streaming, true)) session.unbroken_from = bodies_.number() + 1;
+  session.streaming = true;
   session.heard = std::max(session.heard, origin.arrival);
   if (message.primary) session.primary_heard = origin.arrival;
-  if (message.primary || origin.arrival - session.primary_heard > kPrimarySilenceMax)
-    session.path = origin.path;
+  if (message.primary || origin.arrival - session.primary_heard > kPrimarySilenceMax) {
+    if (std::exchange(session.path, origin.path) != origin.path) streams_.reroute(origin.player);
+  }
   if (origin.path.direct()) session.meter.count_datagram(origin.lost);
 
   session.first_open = std::max(session.first_open, message.first_open);
   session.next_event =
       std::max(session.next_event, std::min(message.next_event, referee_.ledger().next_event()));
-  if (message.epoch == epoch_ && message.frame > session.acked) {
-    if (const std::optional<Instant> sent = bodies_.sent_at(message.frame)) {
-      session.acked = message.frame;
-      session.acked_at = origin.arrival;
-      session.meter.time_round_trip(origin.arrival - *sent - message.held_ms * 1ms, origin.arrival);
-    }
-  }
+  if (message.epoch == epoch_ &&
+      streams_.acknowledge(origin.player, message.frame, message.held_ms * 1ms, origin.arrival))
+    session.acked_at = origin.arrival;
   if (player.presence == Presence::kTimedOut && referee_.has_room())
     referee_.join(origin.player, origin.connection);
   return player.presence == Presence::kPresent;
@@ -194,8 +201,7 @@ void Sessions::time_out(Instant heard_until) {
 }
 
 void Sessions::log_measurement(PlayerIndex player) {
-  if (const std::optional<entry::Measured> reading = sessions_[player].meter.reading())
-    referee_.note(player, *reading);
+  if (const std::optional<entry::Measured> reading = measurement(player)) referee_.note(player, *reading);
 }
 
 void Sessions::log_measurements() {
@@ -230,9 +236,13 @@ void Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) 
                           .due_for_us = static_cast<std::uint32_t>(
                               std::max<std::int64_t>(0, to_us(now - referee_.clock().due(due))))};
   standing.next_command = who.next_command;
-  standing.command_tick = who.command_tick;
+  const Tick holder_since = held_from(player);
+  if (who.command_tick >= holder_since) standing.command_tick = who.command_tick;
   for (InputSeq seq = who.next_seq - std::int64_t{kOpenInputsMax}; seq < standing.next_seq; ++seq) {
-    standing.earlier_verdicts.push_back(referee_.ledger().ruling(player, seq).verdict);
+    const Ledger::Ruling ruling = referee_.ledger().ruling(player, seq);
+    standing.earlier_verdicts.push_back(ruling.verdict);
+    if (is_accepted(ruling.verdict.fate) && ruling.applied_at < holder_since)
+      standing.earlier_verdicts.clear();
   }
   tell(path, standing);
 }

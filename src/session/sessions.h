@@ -6,7 +6,7 @@
 
 #include "base/token_bucket.h"
 #include "session/connection_meter.h"
-#include "session/frame_bodies.h"
+#include "session/frame_streams.h"
 #include "session/kept_inputs.h"
 
 namespace tw {
@@ -25,20 +25,14 @@ class Sessions {
   /// Logs what has been measured of each player's network.
   void log_measurements();
   [[nodiscard]] std::optional<entry::Measured> measurement(PlayerIndex player) const {
-    return sessions_[player].meter.reading();
+    return sessions_[player].meter.reading(streams_.controller(player).round_trip());
   }
   /// Answers the joins, leaves and commands that are now committed.
   void answer_settled(Instant now);
 
   // publishing.cpp: to players.
-  struct Terms {
-    Tick head;  ///< One that the gate allows.
-    std::uint8_t stride = 1;
-    bool one_path = false;
-    Instant lease_end;
-    bool lossy = false;  ///< Many frames are being lost, so no confirmed view may lean on an earlier one.
-  };
-  /// Sends a frame to every player, and returns the bytes sent.
+  using Terms = FrameStreams::Terms;
+  /// Sends a frame to every player whose path has room, and returns the bytes sent.
   std::size_t publish(const Terms& terms, Instant now);
   void tell_all(const down::Message& message, Instant now);
   [[nodiscard]] Tick published() const { return bodies_.head(); }
@@ -48,6 +42,7 @@ class Sessions {
   void trace(Footprint& footprint) const {
     footprint.add_elements(sessions_);
     bodies_.trace(footprint);
+    streams_.trace(footprint);
   }
 
   /// The players heard since an instant.
@@ -68,8 +63,7 @@ class Sessions {
     Instant heard;
     Instant primary_heard = kLongAgo;
     Instant acked_at = kLongAgo;
-    FrameNumber acked;
-    FrameNumber unbroken_from;  ///< It has been sent every frame since this one.
+    Instant events_sent = kLongAgo;
     InputSeq first_open;
     EventNumber next_event;
     std::optional<std::int16_t> lead;
@@ -90,8 +84,10 @@ class Sessions {
   void tell(const Path& path, const down::Message& message);
   void log_measurement(PlayerIndex player);
 
-  [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head);
-  [[nodiscard]] std::optional<down::EventBatch> events_for(PlayerIndex player) const;
+  [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, Instant now);
+  [[nodiscard]] std::optional<down::EventBatch> events_for(PlayerIndex player, Instant now);
+  /// The tick from which the place has been its present holder's. What was private before is not theirs.
+  [[nodiscard]] Tick held_from(PlayerIndex player) const;
   [[nodiscard]] const Ledger::Player& entrant(PlayerIndex player) const {
     return referee_.ledger().players()[player];
   }
@@ -106,6 +102,7 @@ class Sessions {
   std::vector<Session> sessions_;
   bool standing_awaited_ = false;  ///< By any of them.
   FrameBodies bodies_;
+  FrameStreams streams_;
 };
 
 }  // namespace tw

@@ -158,6 +158,8 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
     return Links::respond(*link, response->token);
   if (from != link->address && lost >= 0)
     context_.egress.links.challenge(*link, from, datagram.size(), arrival);
+  if (const auto* const shrink = std::get_if<up::Shrink>(&*message))
+    return Links::shrink(*link, shrink->bytes);
   if (const auto* const where = std::get_if<up::Where>(&*message))
     return answer_where(*link, *where, arrival);
 

@@ -81,7 +81,7 @@ TEST(Pieces, RefusesOneThatCannotBelongToAMessage) {
   EXPECT_FALSE(decodes(64, 65, kFull));
   EXPECT_FALSE(decodes(2, 2, kFull));
   EXPECT_FALSE(decodes(0, 0, kFull));
-  EXPECT_FALSE(decodes(0, 2, kFull - 1));
+  EXPECT_TRUE(decodes(0, 2, kFull - 1));
   EXPECT_FALSE(decodes(1, 2, kFull + 1));
 }
 

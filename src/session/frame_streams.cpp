@@ -1,0 +1,260 @@
+#include "session/frame_streams.h"
+
+namespace tw {
+namespace {
+
+constexpr congestion::Tuning kTuning{.loss_tolerance = 0.2F, .window_min_bytes = kDatagramBytesMax};
+/// Beyond a whole view, what may go to a player before it has acknowledged anything.
+constexpr std::uint32_t kOpeningBytes = 3000;
+
+/// A baseline can be this many numbers back. Past the lesser figure only probes go, to make the rest last.
+constexpr std::int64_t kAgeMax = kFramesRemembered - 1;
+constexpr std::int64_t kAgeBeforeProbing = 27;
+/// A long round trip gets so few frames that this many numbers cover it.
+constexpr std::int64_t kNumbersPerRoundTrip = 24;
+/// Numbers are passed over, to catch up with the match's, only as far as this from the baseline.
+constexpr std::int64_t kAgeWhileCatchingUp = 14;
+
+/// Deltas grow with their baseline's age, so each stretch of this much round trip halves or thirds the
+/// frames.
+constexpr Duration kRoundTripPerStride = 280ms;
+constexpr std::int64_t kSlowTickRate = 40;
+
+/// A frame that stands alone is repeated until one is acknowledged: first at the higher of these bytes a
+/// second, and then ever more slowly, down to the lower or to what the path has shown that it can take.
+constexpr std::int64_t kAloneRateMax = 80'000;
+constexpr std::int64_t kAloneRateMin = 4'000;
+constexpr int kAloneBackoff = 3;
+constexpr Duration kAloneGapMin = 120ms;
+/// The last numbers are spent the more slowly, the more it would cost to run out.
+constexpr std::int64_t kLastNumbersRate = 8'000;
+constexpr Duration kLastNumbersGapMax = 700ms;
+
+/// Where frames are fewer than this, a confirmed view that leaned on a lost one would be long in coming
+/// again.
+constexpr std::int64_t kLeaningStrideMax = 3;
+constexpr std::uint32_t kLossyFramesPerWholeView = 3;
+/// A client reports only notable loss, and at least twice this often while that lasts.
+constexpr std::uint8_t kAcksWithoutLoss = 2 * up::Report::kDatagramsCounted;
+
+std::uint32_t wrapped_us(Instant time) {
+  return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
+}
+
+Duration time_for(std::uint32_t bytes, std::int64_t rate) {
+  return Duration{1s} * bytes / rate;
+}
+
+}  // namespace
+
+FrameStreams::FrameStreams(FrameBodies& bodies, std::size_t players, std::uint32_t tick_rate)
+    : bodies_(bodies),
+      tick_rate_(tick_rate),
+      streams_(players, fresh_stream()),
+      sent_(players * kFramesRemembered),
+      // NOLINTNEXTLINE(*-avoid-c-arrays)
+      kept_views_(std::make_unique_for_overwrite<std::uint8_t[]>(2 * players * bodies.view_bytes())) {}
+
+FrameStreams::Stream FrameStreams::fresh_stream() const {
+  const auto whole_view = static_cast<std::uint32_t>(bodies_.view_bytes() * 5 / 4);
+  return {congestion::Controller(kTuning, whole_view + kOpeningBytes)};
+}
+
+void FrameStreams::restart(PlayerIndex player) {
+  streams_[player] = fresh_stream();
+}
+
+void FrameStreams::reroute(PlayerIndex player) {
+  // Only once, or a client that tries every path of a stalled line would fill it with whole views.
+  Stream& stream = streams_[player];
+  if (stream.alone_count == 0 && stream.acked.own == stream.first && stream.alone_bytes <= kDatagramBytesMax)
+    stream.alone_at = kLongAgo;
+}
+
+bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival) {
+  Stream& stream = streams_[player];
+  const Sent& sent = sent_[place_of(player, number)];
+  if (number <= stream.acked.own || number > stream.last.own) return false;
+  stream.alone_at = arrival;
+  if (sent.numbers.own != number) {
+    // It is so far back in some queue that it is forgotten.
+    stream.acked.own = number;
+    stream.controller.progressed(arrival);
+    return true;
+  }
+  stream.acked = sent.numbers;
+
+  if (++stream.unreported >= kAcksWithoutLoss)
+    stream.controller.count(std::exchange(stream.unreported, 0), 0);
+  const std::chrono::microseconds age{static_cast<std::int32_t>(wrapped_us(arrival) - sent.at_us)};
+  stream.controller.confirmed({sent.bytes, arrival - age}, held, arrival);
+  if (stream.alone_took == Duration{}) stream.alone_took = age;
+  adopt_baseline(stream, sent.numbers);
+  return true;
+}
+
+void FrameStreams::adopt_baseline(Stream& stream, Numbers held) const {
+  const bool kept = held.own == stream.candidate.own;
+  if (held.own >= stream.candidate.own) stream.candidate = {};
+  const bool in_reach = stream.last.own - held.own < (stream.proven ? kAgeMax : kAgeBeforeProbing);
+  if (in_reach && (kept || bodies_.remembers(held.frame))) {
+    stream.baseline = held;
+    if (kept) stream.baseline_slot ^= 1;
+  } else if (held.own < stream.baseline.own) {
+    return;
+  }
+  // If it leaned on the baseline, the client has that too.
+  stream.proven = true;
+  stream.alone_count = 0;
+}
+
+void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Instant arrival) {
+  Stream& stream = streams_[player];
+  stream.wanted_stride = report.stride;
+  stream.wanted_at = arrival;
+  if (report.lost == 0) return;
+  stream.controller.count(report.arrived, report.lost);
+  stream.unreported = 0;
+}
+
+void FrameStreams::keep_views() {
+  if (bodies_.number().value <= kAgeMax) return;
+  const FrameNumber leaving = bodies_.number() - kAgeMax;
+  for (PlayerIndex player = 0; player < streams_.size(); ++player) {
+    Stream& stream = streams_[player];
+    if (stream.baseline.frame == leaving) {
+      std::ranges::copy(bodies_.head_view(player, leaving), kept_view(player, stream.baseline_slot).begin());
+    } else if (stream.acked.frame < leaving && leaving <= stream.last.frame &&
+               stream.candidate.own == FrameNumber{}) {
+      const std::optional<Numbers> sent = sent_by(player, leaving);
+      if (!sent || sent->frame != leaving) continue;
+      stream.candidate = *sent;
+      std::ranges::copy(bodies_.head_view(player, leaving),
+                        kept_view(player, stream.baseline_slot ^ 1).begin());
+    }
+  }
+}
+
+std::optional<FrameStreams::Numbers> FrameStreams::sent_by(PlayerIndex player, FrameNumber frame) const {
+  const Stream& stream = streams_[player];
+  for (std::int64_t age = 0; age < std::min(kAgeMax, stream.last.own - stream.first); ++age) {
+    const Numbers& numbers = sent_[place_of(player, stream.last.own - age)].numbers;
+    if (numbers.own == stream.last.own - age && numbers.frame <= frame) return numbers;
+  }
+  return std::nullopt;
+}
+
+/// In ticks, leaving the controller's rate aside.
+std::int64_t FrameStreams::stride_of(Stream& stream, Instant now) const {
+  if (stream.wanted_stride > 1 && now - stream.wanted_at > up::Report::kStrideLasts) stream.wanted_stride = 1;
+  const std::int64_t round_trip = stream.controller.base_round_trip() * tick_rate_ / 1s;
+  // Past the match's memory, a new baseline comes only as often as a kept view is acknowledged.
+  const std::int64_t span = round_trip + std::max<std::int64_t>(0, round_trip - kAgeMax);
+  const Duration weighed =
+      stream.controller.base_round_trip() * std::min<std::int64_t>(tick_rate_, kSlowTickRate) / kSlowTickRate;
+  return std::max<std::int64_t>({stream.wanted_stride,
+                                 (span + kNumbersPerRoundTrip - 1) / kNumbersPerRoundTrip,
+                                 1 + weighed / kRoundTripPerStride});
+}
+
+bool FrameStreams::may_send(Stream& stream, Instant now) {
+  const FrameNumber known = stream.proven ? stream.baseline.own : stream.acked.own;
+  if (stream.last.own - known < kAgeBeforeProbing) return stream.controller.may_send(now);
+  const Duration gap = std::min(time_for(stream.alone_bytes, kLastNumbersRate), kLastNumbersGapMax);
+  return stream.controller.may_probe(now) && now - stream.last_at >= gap;
+}
+
+bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) {
+  Duration gap = time_for(stream.alone_bytes, kAloneRateMax);
+  for (int repeat = 0; repeat < stream.alone_count; ++repeat) gap *= kAloneBackoff;
+  if (stream.alone_took > Duration{}) gap = 2 * stream.alone_took;
+  return now - stream.alone_at >=
+         std::min(gap, std::max(time_for(stream.alone_bytes, kAloneRateMin), kAloneGapMin));
+}
+
+std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now) {
+  Stream& stream = streams_[player];
+  const FrameNumber frame = bodies_.number();
+  const bool first = stream.last.own == FrameNumber{};
+  if (first) {
+    stream.first = frame - 1;
+    stream.acked = stream.last = {stream.first, stream.first};
+  }
+  stream.corrected_from = std::min(stream.corrected_from, bodies_.corrected_from());
+  std::int64_t stride = stride_of(stream, now);
+  if (!first && ((frame - stream.last.frame) * terms.stride < stride || !may_send(stream, now)))
+    return std::nullopt;
+
+  const std::int64_t rate = stream.controller.rate_limit();
+  if (rate > 0) stride = std::max(stride, (std::int64_t{stream.last_bytes} * tick_rate_ + rate - 1) / rate);
+  FrameNumber own = stream.last.own + 1;
+  if (stream.proven) own = std::clamp(stream.baseline.own + kAgeWhileCatchingUp, own, frame);
+  const bool in_reach = stream.baseline.own != FrameNumber{} && own - stream.baseline.own <= kAgeMax;
+  const bool alone = !(in_reach && stream.proven) && may_stand_alone(stream, now);
+  if (!alone && !in_reach) return std::nullopt;
+  if (first || own != stream.last.own + 1 || frame != stream.last.frame + 1) stream.unbroken_from = frame;
+
+  FrameBodies::Shape shape{
+      .number = own,
+      .reference = frame,
+      .corrected_ticks =
+          static_cast<std::uint8_t>(std::max<std::int64_t>(0, stream.last_head + 1 - stream.corrected_from)),
+      .stride = static_cast<std::uint8_t>(std::clamp<std::int64_t>(stride, terms.stride, down::kStrideMax)),
+      .one_path = terms.one_path || rate > 0};
+  if (alone) return shape;
+  shape.baseline_age = static_cast<std::uint8_t>(own - stream.baseline.own);
+  shape.baseline = bodies_.remembers(stream.baseline.frame)
+                       ? bodies_.head_view(player, stream.baseline.frame).data()
+                       : kept_view(player, stream.baseline_slot).data();
+  if (stream.proven) choose_reference(player, terms, shape);
+  return shape;
+}
+
+void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, FrameBodies::Shape& shape) const {
+  const Stream& stream = streams_[player];
+  const FrameNumber frame = bodies_.number();
+  const FrameNumber best = bodies_.reference();
+  if (best == frame) return;
+  const std::optional<Numbers> reference =
+      best >= stream.unbroken_from ? Numbers{shape.number - (frame - best), best} : sent_by(player, best);
+  if (!reference || !bodies_.remembers(reference->frame) || shape.number - reference->own > kAgeMax) return;
+  if (best - reference->frame >= kLeaningStrideMax) return;
+
+  // On a path that is filling, larger frames would add to the loss.
+  const bool wary =
+      terms.stride > 1 || shape.stride > kLeaningStrideMax ||
+      (terms.lossy && frame.value % kLossyFramesPerWholeView == 0 && !stream.controller.is_worsening());
+  if (wary && reference->own != stream.acked.own) return;
+  shape.reference = reference->frame;
+  shape.reference_age = static_cast<std::uint8_t>(shape.number - reference->own);
+}
+
+void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now) {
+  Stream& stream = streams_[player];
+  stream.last = {shape.number, bodies_.number()};
+  stream.last_at = now;
+  stream.last_head = bodies_.head();
+  stream.corrected_from = bodies_.head() + 1;
+  stream.last_bytes = static_cast<std::uint32_t>(bytes);
+  sent_[place_of(player, shape.number)] = {stream.last, stream.controller.sent(bytes, now).bytes,
+                                           wrapped_us(now)};
+  if (shape.baseline_age != 0) return;
+
+  if (stream.baseline.own != FrameNumber{} && !stream.proven)
+    stream.alone_count = std::min<std::uint8_t>(stream.alone_count + 1, kAloneBackoff);
+  stream.baseline = stream.last;
+  stream.proven = false;
+  stream.alone_at = now;
+  stream.alone_bytes = stream.last_bytes;
+}
+
+void FrameStreams::trace(Footprint& footprint) const {
+  footprint.add_elements(streams_);
+  footprint.add(&sent_[place_of(0, bodies_.number() + 1)], streams_.size() * sizeof(Sent));
+  std::uint32_t rows = 0;
+  for (const Stream& stream : streams_) rows |= 1U << (stream.acked.own.value + 1) % kFramesRemembered;
+  for (; rows != 0; rows &= rows - 1)
+    footprint.add(&sent_[std::countr_zero(rows) * streams_.size()], streams_.size() * sizeof(Sent));
+}
+
+}  // namespace tw

@@ -1,0 +1,112 @@
+// Which of a match's frames each player is sent, and what they lean on.
+//
+// A frame that may not go is skipped, never queued. A client holds its last 32 frame numbers, so each player
+// has numbers of its own: skipping uses none up, and its baseline stays in reach through a stall or a long
+// round trip. They are the match's numbers whenever they can be, since only then do players share a body.
+#pragma once
+
+#include <memory>
+
+#include "congestion/controller.h"
+#include "protocol/up.h"
+#include "session/frame_bodies.h"
+
+namespace tw {
+
+class FrameStreams {
+ public:
+  /// What the match asks of every player's next frame.
+  struct Terms {
+    Tick head;  ///< One that the gate allows.
+    std::uint8_t stride = 1;
+    bool one_path = false;
+    Instant lease_end;
+    bool lossy = false;  ///< Many frames are being lost, so some confirmed views should lean on no other.
+  };
+
+  FrameStreams(FrameBodies& bodies, std::size_t players, std::uint32_t tick_rate);
+
+  /// The player has another client, which holds nothing.
+  void restart(PlayerIndex player);
+  /// Its frames go another way from now on, and those before may have gone nowhere.
+  void reroute(PlayerIndex player);
+  /// Whether that was news.
+  bool acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival);
+  void take_report(PlayerIndex player, const up::Report& report, Instant arrival);
+
+  /// Call it before each frame begins: copies aside the views that are about to be forgotten, but needed.
+  void keep_views();
+  /// How the newest frame is to be made for a player, or nothing if it is skipped. If so, call sent().
+  [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now);
+  void sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now);
+
+  [[nodiscard]] bool was_skipped(PlayerIndex player) const {
+    return streams_[player].last.frame != bodies_.number();
+  }
+  [[nodiscard]] const congestion::Controller& controller(PlayerIndex player) const {
+    return streams_[player].controller;
+  }
+
+  void trace(Footprint& footprint) const;
+
+ private:
+  /// One frame, by the player's number and by the match's.
+  struct Numbers {
+    FrameNumber own;
+    FrameNumber frame;
+  };
+  struct Sent {
+    Numbers numbers;
+    std::uint32_t bytes = 0;  ///< These two are its congestion::Mark.
+    std::uint32_t at_us = 0;
+  };
+
+  struct Stream {
+    congestion::Controller controller;
+    FrameNumber first{};  ///< The numbers up to this were not sent to this client.
+    Numbers last{};
+    Numbers acked{};
+    /// What heads are coded against. Until it is `proven` to be held, it is the last that stood alone.
+    Numbers baseline{};
+    /// The oldest in flight that the match has forgotten. It is kept, to be the next baseline.
+    Numbers candidate{};
+    FrameNumber unbroken_from{};  ///< It has been sent every frame since this, under consecutive numbers.
+    Tick last_head{};
+    Tick corrected_from{};  ///< The earliest tick simulated again in the frames skipped since.
+    std::uint32_t last_bytes = 0;
+    std::uint32_t alone_bytes = 0;  ///< Of the last frame that stood alone.
+    bool proven = false;
+    std::uint8_t baseline_slot = 0;  ///< Of its two kept views. The other is the candidate's.
+    std::uint8_t alone_count = 0;    ///< Frames that stood alone since a baseline was proven.
+    std::uint8_t wanted_stride = 1;
+    std::uint8_t unreported = 0;  ///< Acknowledgements since loss was last reported.
+    Instant last_at = kLongAgo;
+    Instant alone_at = kLongAgo;  ///< When the last stood alone, or the player last acknowledged any.
+    Duration alone_took{};        ///< For the first frame to be acknowledged, once it has been.
+    Instant wanted_at = kLongAgo;
+  };
+
+  [[nodiscard]] Stream fresh_stream() const;
+  [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;
+  [[nodiscard]] static bool may_send(Stream& stream, Instant now);
+  [[nodiscard]] static bool may_stand_alone(const Stream& stream, Instant now);
+  void adopt_baseline(Stream& stream, Numbers held) const;
+  void choose_reference(PlayerIndex player, const Terms& terms, FrameBodies::Shape& shape) const;
+  /// The newest that the player was sent and may still hold, among the frames up to `frame`.
+  [[nodiscard]] std::optional<Numbers> sent_by(PlayerIndex player, FrameNumber frame) const;
+
+  [[nodiscard]] std::size_t place_of(PlayerIndex player, FrameNumber own) const {
+    return own.value % kFramesRemembered * streams_.size() + player;
+  }
+  [[nodiscard]] ByteSpan kept_view(PlayerIndex player, unsigned slot) const {
+    return {&kept_views_[(2 * std::size_t{player} + slot) * bodies_.view_bytes()], bodies_.view_bytes()};
+  }
+
+  FrameBodies& bodies_;
+  std::uint32_t tick_rate_;
+  std::vector<Stream> streams_;
+  std::vector<Sent> sent_;  ///< A row for each number, so that players who keep step share cache lines.
+  std::unique_ptr<std::uint8_t[]> kept_views_;  // NOLINT(*-avoid-c-arrays): untouched until it is needed.
+};
+
+}  // namespace tw
