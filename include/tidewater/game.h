@@ -7,7 +7,7 @@
  * times, and make calls for different matches from several threads at once.
  *
  * A game that needs a heap, pointers or globals, as physics engines do, is written against this same
- * header and built with tidewater_add_heap_game(), which keeps all three inside the state. */
+ * header and built with tidewater-heap-game, which keeps all three inside the state. */
 #ifndef TIDEWATER_GAME_H
 #define TIDEWATER_GAME_H
 
