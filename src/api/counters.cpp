@@ -35,6 +35,8 @@ std::vector<Counter> counters_of(const reply::Status& status, const net::PortCou
       {"takeovers", "Matches taken over from a failed authority.", sum(&Shard::takeovers)},
       {"handoffs", "Matches moved by a handoff.", sum(&Shard::handoffs)},
       {"snapshots_sent", "Snapshots sent to new or lagging seats.", sum(&Shard::snapshots_sent)},
+      {"checkpoints_sent", "Checkpoints sent to standbys that had no time to replay.",
+       sum(&Shard::checkpoints_sent)},
       {"spectator_datagrams_out", "Datagrams to spectators.", total(status, &Figures::datagrams_out)},
       {"spectator_bytes_out", "UDP payload to spectators.", total(status, &Figures::bytes_out)},
       {"spectator_scenes_encoded", "Encodings of a state for spectators.",

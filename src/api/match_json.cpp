@@ -109,6 +109,7 @@ Json result_json(const MatchResult& result) {
           {"game", game_json(result.game_name, result.game)},
           {"seed", result.seed},
           {"reason", name_of(result.reason)},
+          {"diverged", result.diverged || result.reason == EndReason::kNondeterministic},
           {"final_tick", result.final_tick.value},
           {"outcome", outcome_json(result.outcome)},
           {"outcome_text", result.outcome},

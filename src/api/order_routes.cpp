@@ -26,9 +26,6 @@ HttpResponse refusal(const reply::Refused& refused) {
       return limit("the replacements in one match are", kReplacementsMax);
     case OrderRefusal::kTooManyTickets:
       return limit("the tickets for one player's place are", kTicketsPerPlayerMax);
-    case OrderRefusal::kGameTooOld:
-      return error_response(kRejected,
-                            "the game was built for ABI 1, which has no commands from the backend");
     case OrderRefusal::kMatchOver:
       break;
   }

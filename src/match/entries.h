@@ -113,9 +113,14 @@ struct Reach {
   void fields(auto& io) { io(ticks); }
 };
 
+/// A seat has found that its state differed from the authority's.
+struct Diverged {
+  void fields(auto& /*io*/) {}
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
-                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach>;
+                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged>;
 
 }  // namespace tw

@@ -117,6 +117,7 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
                         },
                         [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
                         [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
+                        [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
                         [&](const entry::Measured& measured) {
                           entrant.figures.rtt_ms = measured.rtt_ms;
                           entrant.figures.loss_permille = measured.loss_permille;
@@ -301,7 +302,7 @@ void Ledger::fields(Writer& io) const {
       rulings[seq.value % kOpenInputsMax * players_.size() + player] = ruling(player, seq);
   }
   io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
-     events_, outcome_, orders_, open_.size());
+     events_, diverged_, outcome_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -318,7 +319,7 @@ void Ledger::fields(Writer& io) const {
 void Ledger::fields(Reader& io) {
   std::vector<Ruling> rulings;
   io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
-     events_, outcome_, orders_);
+     events_, diverged_, outcome_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());

@@ -105,6 +105,7 @@ class Ledger {
   [[nodiscard]] const std::optional<entry::Ending>& ending() const { return ending_; }
   [[nodiscard]] bool cut_short() const { return ending_ && game_broke(ending_->reason); }
   [[nodiscard]] const OrderBook& orders() const { return orders_; }
+  [[nodiscard]] bool diverged() const { return diverged_; }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
 
@@ -151,6 +152,7 @@ class Ledger {
   OrderBook orders_;
   EventNumber next_event_;
   std::vector<Event> events_;
+  bool diverged_ = false;
   std::optional<std::string> outcome_;
 };
 

@@ -53,6 +53,10 @@ class Referee {
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
   void note(PlayerIndex player, entry::Measured measured);
+  /// Marks the result, unless that is fixed already.
+  void note_divergence() {
+    if (!ledger_.diverged() && !ledger_.outcome()) ledger_.write(0, entry::Diverged{}, draft_.entries);
+  }
   void end(EndReason reason);
   /// Ends the match at its seal. No further frame may be published.
   void abort(EndReason reason, std::string outcome = {});

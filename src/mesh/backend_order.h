@@ -51,8 +51,7 @@ enum class OrderRefusal : std::uint8_t {
   kTooManyOrders,
   kTooManyReplacements,
   kTooManyTickets,
-  kGameTooOld,  ///< It was built before game.h had orders, so a command would be lost on it.
-  kLast = kGameTooOld
+  kLast = kTooManyTickets
 };
 
 using OrderOutcome = std::variant<Receipt, OrderRefusal>;

@@ -101,20 +101,33 @@ struct MatchResult {
   std::string outcome;  ///< The game's text, meant to be JSON. Or a report, if the game failed.
   std::vector<Player> players;
   OrderHistory orders;
+  bool diverged = false;  ///< At some tick, its seats had different states.
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
-    // Stored results and recordings fix these bytes: a match that had no orders has no trace of them.
-    constexpr std::array<std::uint8_t, 5> kOrdersFollow{0xff, 0xff, 0xff, 0xff, 0x13};
-    if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+    // Stored results and recordings fix these bytes, so each later part is left out unless it says something.
+    constexpr Mark kOrdersFollow{0xff, 0xff, 0xff, 0xff, 0x13};
+    constexpr Mark kDiverged{0xff, 0xff, 0xff, 0xff, 0x14};
+    if (has_part(io, kOrdersFollow, !orders.empty())) {
+      io(orders);
+    } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       orders = {};
-      if (io.empty()) return;
-    } else if (orders.empty()) {
-      return;
     }
-    auto mark = kOrdersFollow;
-    io(mark, orders);
-    io.require(mark == kOrdersFollow);
+    [[maybe_unused]] const bool marked = has_part(io, kDiverged, diverged);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) diverged = marked;
+  }
+
+ private:
+  using Mark = std::array<std::uint8_t, 5>;
+
+  static bool has_part(Writer& io, const Mark& mark, bool present) {
+    if (present) io(mark);
+    return present;
+  }
+  static bool has_part(Reader& io, const Mark& mark, bool /*present*/) {
+    const bool present = text_of(io.rest()).starts_with(text_of(mark));
+    if (present) io.raw(mark.size());
+    return present;
   }
 };
 

@@ -94,7 +94,7 @@ bool CommittedState::keep_warm(Instant now) {
   }
   const SeatId self = group_.self();
   if (!fetch_) {
-    if (!fit() || now < hot_until_ ||
+    if (!fit() || now < hot_until_ || replica_.ledger.diverged() ||
         context_.replay_budget.allows(*charter_.game, {first_heir, lot_of(self.token)}))
       return false;
     const Duration age = Duration{1s} * (log().committed() - index_) / charter_.game->table().tick_rate;
@@ -142,6 +142,7 @@ void CommittedState::advance_to(LogIndex index, Instant now) {
   index_ = index;
   next_turn_ = index_ + kRecordsPerBatch;
   if (!was_fit || replica_.fit) return;
+  hot_until_ = kNever;
   context_.host.report(
       report::Activity{report::Activity::Kind::kNondeterminism, now, charter_.id, group_.epoch()});
 }

@@ -28,6 +28,8 @@ class CommittedState {
   [[nodiscard]] bool broken() const { return broken_; }
   /// It has a state, which has matched every hash that it was compared with.
   [[nodiscard]] bool fit() const { return seeded_ && replica_.fit; }
+  /// Some seat has, now or earlier, and this one has been told so or has been that seat.
+  [[nodiscard]] bool has_diverged() const { return hot_until_ == kNever; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
   /// The last record in replica().
   [[nodiscard]] LogIndex index() const { return index_; }

@@ -80,6 +80,7 @@ TEST_F(Checkpoints, LeaveAFirstHeirHalfASecondToMakeUp) {
               testing::AllOf(testing::Gt(0), testing::Le(36)));
   story_.conclude();
   EXPECT_EQ(match_.result().value().reason, EndReason::kEndedByBackend);
+  EXPECT_FALSE(match_.result().value().diverged);
 }
 
 TEST_F(Checkpoints, ComeWholeOverALossyTrunk) {
@@ -105,6 +106,8 @@ TEST_F(Checkpoints, AHeirWhoseCatchingUpGoesWrongPublishesNothing) {
   ASSERT_NE(heir, other);
   EXPECT_EQ(match_.authority(), other);
   story_.expect_smooth_play(*match_.players[0]);
+  story_.conclude();
+  EXPECT_TRUE(match_.result().value().diverged);
 }
 
 TEST_F(Checkpoints, ServeSpectatorsThroughATakeover) {
