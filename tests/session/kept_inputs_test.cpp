@@ -13,10 +13,10 @@ class Kept : public testing::Test {
   void receive(std::uint32_t first_open, std::uint8_t skipped, std::uint32_t end,
                ConnectionId connection = ConnectionId{1}) {
     Bytes run;
-    Writer writer(run);
     Input previous;
     for (std::uint32_t seq = first_open + skipped; seq < end; ++seq) {
       const Input input{Tick{100 + seq}};
+      Writer writer(run);
       write_input(writer, std::exchange(previous, input), input);
     }
     kept_.keep({.connection = connection}, {.first_open = {first_open}, .skipped = skipped, .run = run});

@@ -135,6 +135,24 @@ TEST(Order, NoTickOutsideTheWindowChangesWhenAnAuthorityFailsAfterAJump) {
   }
 }
 
+TEST(Order, ASuccessorWhoseClockIsLateGoesBehindNoHeadThatWasPublished) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    // The standbys know the clock only through this delay, and the notice of death does not suffer it.
+    fault::degrade(story, 0, {.delay = 60ms}, kForGood);
+    story.run_for(3s);
+    MatchPlan plan = wired(2);
+    plan.pin = "a";
+    Fixture& match = story.play(plan);
+    ASSERT_EQ(match.authority(), 0);
+    story.heal();
+    story.machines[0]->crash_aloud(1ms);
+    story.run_for(1s);
+    story.expect_smooth_play(*match.players[0]);
+    story.conclude();
+  }
+}
+
 TEST(Resumed, WithinAQuarterOfASecondInOneRegion) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Story story(region(), seed);
