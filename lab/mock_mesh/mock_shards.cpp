@@ -13,6 +13,8 @@ constexpr Duration kFinishedPeriod = 1s;
 constexpr double kIdleBusy = 0.02;
 /// Of a match's cost.
 constexpr double kPlayersShare = 0.8;
+/// What a match's packets cost at most. The rest is its game's.
+constexpr double kPacketsMax = 0.003;
 
 }  // namespace
 
@@ -165,8 +167,9 @@ void MockShards::place(Match& match) {
     if (kept.size() <= wanted && !willing(id) && id != leader && (id == kNoRelay || !relays_.at(id).draining))
       kept.push_back(id);
   }
-  // As in a real group, the order of succession changes only with the seats.
-  if (seats.size() != seated || !std::ranges::is_permutation(kept, seats)) seats = std::move(kept);
+  // As in a real group, the order of succession changes only with the seats, or to relieve an heir.
+  const bool reorder = due && !standbys.empty() && heir_is_overbooked(placing(), standbys.front());
+  if (reorder || seats.size() != seated || !std::ranges::is_permutation(kept, seats)) seats = std::move(kept);
   match.whereabouts.whole = standbys.size() >= wanted;
 }
 
@@ -175,35 +178,47 @@ void MockShards::tell(const Match& match, Report report) {
   world_.report(match.authority(), port, std::move(report));
 }
 
+double MockShards::count_seat(const Match& match, std::size_t rank, report::Load& load) const {
+  const bool joined = world_.now() >= match.joined_at;
+  const double players = std::min(kPlayersShare * match_cost, kPacketsMax) * (rank == 0 ? 1 : 0.1);
+  const auto dearer = game_factors.find(match.spec.game);
+  const double full =
+      (rank == 0 ? match_cost : standby_cost) * (dearer != game_factors.end() ? dearer->second : 1);
+  const double cost = joined ? full : full - players - (rank == 0 ? 0.7 * (full - players) : 0);
+
+  ++(rank == 0 ? load.leading : load.standing_by);
+  report::GameLoad& game = load.of(match.spec.game);
+  report::GameLoad::Role& role = rank == 0 ? game.leading : game.standing_by;
+  const double size = report::GameLoad::size_of(match.spec.setup.players.size());
+  role.size += size;
+  role.timed += size;
+  role.joined += joined ? size : 0;
+  role.time += joined ? cost - players : cost;
+  if (rank == 1) game.heir_to[match.authority()] += size;
+  load.link_share += joined ? match_link_share * (rank == 0 ? 1 : 0.1) : 0;
+  return cost;
+}
+
 void MockShards::report_loads() {
-  struct Tally {
-    report::Load load;
-    std::map<RelayId, std::uint32_t> heir_to;
-  };
-  std::unordered_map<RelayId, std::vector<Tally>> tallies;
+  std::unordered_map<RelayId, std::vector<report::Load>> loads;
   for (const auto& [id, host] : relays_) {
-    if (host.view) tallies[id].resize(host.view->me().threads);
+    if (host.view) loads[id].resize(host.view->me().threads, {.busy = kIdleBusy});
   }
   for (const auto& [id, match] : matches_) {
     for (std::size_t rank = 0; rank < match.whereabouts.seats.size(); ++rank) {
-      const auto lanes = tallies.find(match.whereabouts.seats[rank]);
-      if (lanes == tallies.end()) continue;
-      Tally& tally = lanes->second[id.lane() % lanes->second.size()];
-      ++(rank == 0 ? tally.load.leading : tally.load.standing_by);
-      if (world_.now() < match.joined_at)
-        ++(rank == 0 ? tally.load.leading_unjoined : tally.load.standing_by_unjoined);
-      if (rank == 1) ++tally.heir_to[match.authority()];
+      const auto lanes = loads.find(match.whereabouts.seats[rank]);
+      if (lanes == loads.end()) continue;
+      report::Load& load = lanes->second[id.lane() % lanes->second.size()];
+      load.busy += count_seat(match, rank, load);
     }
   }
   for (const Relay& relay : world_.mesh().relays) {
     double demand = 0;
     PortIndex port = 0;
-    for (auto& [load, heir_to] : tallies[relay.id]) {
-      const double wanted = kIdleBusy + match_cost * (load.leading - kPlayersShare * load.leading_unjoined) +
-                            standby_cost * (load.standing_by - kPlayersShare * load.standing_by_unjoined);
-      demand += wanted / relay.threads;
-      load.busy = std::min(1.0, wanted);
-      load.heir_to.assign(heir_to.begin(), heir_to.end());
+    for (report::Load& load : loads[relay.id]) {
+      demand += load.busy / relay.threads;
+      load.busy = std::min(1.0, load.busy);
+      if (meddle) meddle(relay.id, load);
       relays_[relay.id].load = load;
       world_.report(relay.id, ++port, std::move(load));
     }

@@ -2,6 +2,7 @@
 // says, and costs its threads a fixed share of their time. Nobody plays.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -46,7 +47,11 @@ class MockShards {
 
   double match_cost = 0.002;
   double standby_cost = 0.0005;
-  /// How long a new match waits for its players. Until then it costs a fifth.
+  std::map<GameVersion, double> game_factors;  ///< For games that cost more than that.
+  double match_link_share = 0;                 ///< Of one thread's part of its relay's link.
+  /// Changes a thread's report before it is made.
+  std::function<void(RelayId, report::Load&)> meddle;
+  /// How long a new match waits for its players. Until then it costs far less.
   Duration loading_time{};
 
  private:
@@ -63,6 +68,8 @@ class MockShards {
   void place(Match& match);
   void lead(Match& match, RelayId successor);
   void tell(const Match& match, Report report);
+  /// Returns what the seat costs.
+  double count_seat(const Match& match, std::size_t rank, report::Load& load) const;
   void report_loads();
 
   MockMesh& world_;

@@ -32,6 +32,7 @@ std::size_t Births::seats_needed(const MatchSpec& spec) const {
 
 std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   if (context_.draining) return "the relay is draining";
+  if (context_.me().entry) return "the relay holds no seats";
   if (!spec.allows(context_.mesh->sites[context_.me().site].name))
     return "the relay is not on an allowed site";
   if (!watch_.view()->of(watch_.view()->me()).can_host(spec.game))
@@ -65,10 +66,11 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     return context_.send(from, answer);
   }
   const bool pinned = found.spec.pinned_site == context_.mesh->sites[context_.me().site].name;
-  const std::optional<PortIndex> port =
-      answers_.size() < kRememberedMax ? capacity_.admit(pinned) : std::nullopt;
+  const auto [port, soon] =
+      answers_.size() < kRememberedMax ? capacity_.admit(found.spec, pinned) : Capacity::Verdict{};
   if (!port) {
-    answer.state = Founding::State::kNoRoom;
+    // An offer that is left under way comes again.
+    if (!soon || !found.patient) answer.state = Founding::State::kNoRoom;
     return context_.send(from, answer);
   }
   const MatchId match = recording::marked(mint(*port), found.record);

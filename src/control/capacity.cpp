@@ -1,152 +1,242 @@
 #include "control/capacity.h"
 
 #include <cmath>
-#include <map>
+#include <set>
+
+#include "mesh/placement.h"
 
 namespace tw::control {
 namespace {
 
-// Loads and costs are shares of one thread's time.
+/// What a thread's work may come to with a lost site's.
+constexpr double kBusyLimit = 0.8;
+/// What its own may come to: as a rule, and at its dearest of late. A shared host's speed can fall by a third
+/// for a second at a time.
+constexpr double kBusyEveryday = 0.7;
+constexpr double kBusyEverydayAtPeak = 0.8;
+constexpr double kLinkLimit = 0.88;
+/// Below this a relay gives its reserve up for its own players' matches, if other relays can be heirs
+/// instead.
+constexpr double kBusyOpen = 0.5;
 
-/// What our own matches and a failed neighbour's may come to.
-constexpr double kBusyLimit = 0.85;
-/// What our own may come to: as a rule, and at their dearest of late. Frames are late from about the second,
-/// and a shared host's speed can fall by a third for a second at a time.
-constexpr double kBusyPunctual = 0.7;
-constexpr double kBusyPunctualAtPeak = 0.8;
-/// Below this a relay takes its own players' matches whatever it holds in reserve: a certain detour for
-/// them is worse than a possible squeeze, which shedding would end.
-constexpr double kBusyAlwaysOpen = 0.5;
-constexpr double kBusyOverloaded = 0.92;
-constexpr double kBusyOverloadedIfSlowing = 0.75;
-/// Longer than the rush of a mass takeover, which ends by itself.
-constexpr Duration kOverloadTolerated = 3s;
-
-/// What polling costs a thread, however few matches it has.
-constexpr double kIdleBusy = 0.02;
-/// How far off that may be. On a thread with few matches, it would swamp their cost.
-constexpr double kBusyNoise = 0.02;
-/// Until there are matches to measure, and for those whose players have yet to come.
-constexpr double kGuessedCost = 0.002;
+/// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
+constexpr Duration kProvingTime = 500ms;
+/// How much cheaper than reckoned such matches may turn out, as a share of their cost.
+constexpr double kHope = 0.3;
 
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
-constexpr double kCostSmoothing = 0.06;
 constexpr double kPeakFading = 0.005;
-/// Times the present cost. A higher peak was a stall or a flood, and would take minutes to fade.
+/// Times the present load. A higher peak was a stall or a flood, and would take minutes to fade.
 constexpr double kPeakMax = 2;
 
-double weight_of(const report::Load& load) {
-  return load.leading + RelayLoad::kStandbyWeight * load.standing_by;
-}
-
-double joined_weight_of(const report::Load& load) {
-  return weight_of(load) - load.leading_unjoined - RelayLoad::kStandbyWeight * load.standing_by_unjoined;
+std::uint32_t millicores(double cores) {
+  return static_cast<std::uint32_t>(std::clamp(1000 * cores, 0.0, 1e9));
 }
 
 }  // namespace
 
-Capacity::Capacity(const Context& context) : context_(context), lanes_(context.me().threads) {}
+Capacity::Capacity(const Context& context, const Watch& watch)
+    : context_(context),
+      watch_(watch),
+      costs_(context.me().threads),
+      strain_(context.me().threads),
+      cover_(watch.view()),
+      cores_(context.me().threads),
+      lanes_(context.me().threads),
+      faded_at_(context.now) {
+  mesh_changed();
+  for (Lane& lane : lanes_) assess(lane);
+}
+
+double Capacity::Lane::open() const {
+  const double everyday = std::min(kBusyEveryday - used, kBusyEverydayAtPeak - peak);
+  return std::max(
+      {0.0, std::min(spare(), everyday - ordered_cost), std::min(left(), kBusyOpen - used - ordered_cost)});
+}
 
 void Capacity::on(PortIndex port, report::Load load) {
   Lane& lane = lanes_.at(port - 1);
-  const double busy = std::clamp(load.busy, 0.0, 1.0);
-  lane.busy += kBusySmoothing * (busy - lane.busy);
-  lane.mean_work += kCostSmoothing * (std::max(0.0, busy - kIdleBusy) - lane.mean_work);
-  lane.mean_weight += kCostSmoothing * (weight_of(load) - lane.mean_weight);
-  lane.mean_joined += kCostSmoothing * (joined_weight_of(load) - lane.mean_joined);
-  // When matches leave, the load takes a while to follow. So does this weight.
-  const double cost = (lane.busy - kIdleBusy) / std::max({weight_of(load), lane.mean_weight, 1.0});
-  lane.peak_cost = std::min(std::lerp(lane.peak_cost, cost, kPeakFading), kPeakMax * cost);
-  if (lane.busy > kBusyAlwaysOpen) lane.peak_cost = std::max(lane.peak_cost, cost);
-  const bool overloaded = lane.busy > (load.slowed > 0 ? kBusyOverloadedIfSlowing : kBusyOverloaded);
-  lane.overloaded_since = overloaded ? std::min(lane.overloaded_since, context_.now) : kNever;
+  costs_.note(load);
+  lane.busy = std::lerp(lane.busy, std::clamp(load.busy, 0.0, 1.0), kBusySmoothing);
+  lane.essential = std::lerp(lane.essential, Costs::essential_busy(load), kBusySmoothing);
+  lane.link_share = std::lerp(lane.link_share, load.link_share, kBusySmoothing);
+  const Booked seats = booked(load);
+  lane.joined = std::lerp(lane.joined, seats.joined, kBusySmoothing);
+  // The peak goes up and down with the seats, so that only their cost is remembered.
+  lane.peak = std::lerp(lane.peak + seats.all - booked(lane.last).all, lane.essential, kPeakFading);
+  lane.peak = std::min(lane.peak, kPeakMax * lane.essential);
+  if (lane.essential > kBusyOpen) lane.peak = std::max(lane.peak, lane.essential);
+  strain_.note(port - 1U, std::max(lane.essential, lane.link_share), load, context_.now);
   lane.last = std::move(load);
   lane.reported_at = context_.now;
   lane.ordered = 0;
+  lane.ordered_cost = 0;
+  assess(lane);
 }
 
-double Capacity::match_cost() const {
-  double work = 0;
-  double weight = 0;
-  double joined = 0;
-  for (const Lane& lane : lanes_) {
-    work += lane.mean_work;
-    weight += lane.mean_weight;
-    joined += lane.mean_joined;
+Capacity::Booked Capacity::booked(const report::Load& load) const {
+  Booked sum;
+  for (const report::GameLoad& game : load.games) {
+    const Cost cost = costs_.of(game.game);
+    sum.all += cost.leading * game.leading.size + cost.standing_by * game.standing_by.size;
+    sum.joined += cost.leading * game.leading.joined + cost.standing_by * game.standing_by.joined;
   }
-  // The guess, bent only as far as the measurements demand. A match is cheap until its players arrive, so
-  // only those that have them can show that the guess is too high.
-  const double noise = kBusyNoise * static_cast<double>(lanes_.size());
-  const double least = (work - noise) / std::max(weight, 1.0);
-  const double most = (work + noise) / std::max(joined, 1.0);
-  return std::clamp(kGuessedCost, least, most);
+  return sum;
 }
 
-/// What it would add if the worst site for us failed, and we led every match that we are first heir to.
-double Capacity::reserve(double cost) const {
-  std::map<SiteIndex, std::uint32_t> inherited;
-  std::uint32_t worst = 0;
-  for (const Lane& lane : lanes_) {
-    for (const auto& [id, count] : lane.last.heir_to) {
-      if (const Relay* relay = context_.mesh->find(id))
-        worst = std::max(worst, inherited[relay->site] += count);
+void Capacity::follow_view() {
+  if (cover_.view() == watch_.view()) return;
+  cover_ = Cover(watch_.view());
+  for (Lane& lane : lanes_) assess(lane);
+}
+
+void Capacity::assess(Lane& lane) const {
+  const Booked seats = booked(lane.last);
+  const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
+  lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
+  lane.free = core * kBusyLimit - lane.used;
+  if (lane.link_share > 0) {
+    // More matches would use the link and the core in the same proportion as the present ones.
+    const double carried = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share;
+    lane.free = std::min(lane.free, carried - seats.all);
+  }
+
+  const Mesh& mesh = *cover_.view()->mesh;
+  lane.reserves.clear();
+  for (std::size_t index = 0; index < mesh.sites.size(); ++index) {
+    const auto site = static_cast<SiteIndex>(index);
+    if (const double added = cover_.new_seats_after(site); added > 0) lane.reserves[site] = added;
+  }
+  for (const report::GameLoad& game : lane.last.games) {
+    const double paid = costs_.of(game.game).standing_by;
+    for (const auto& [id, size] : game.heir_to) {
+      const Relay* const authority = mesh.find(id);
+      if (authority != nullptr && (cover_.is_possible() || !cover_.is_up(authority->site)))
+        lane.reserves[authority->site] += size * std::max(0.0, costs_.to_inherit(id, game.game) - paid);
     }
   }
-  // The whole cost, though we stand by for them already: each needs a new standby, and we take our share.
-  return worst * cost;
+  lane.worst_reserve = 0;
+  for (const auto& [site, reserve] : lane.reserves)
+    lane.worst_reserve = std::max(lane.worst_reserve, reserve);
 }
 
-double Capacity::committed(const Lane& lane, double cost) {
-  return std::max(lane.busy, kIdleBusy + cost * weight_of(lane.last)) + cost * lane.ordered;
+/// The match must fit here through the loss of any other site, and in the cover of ours. It also adds to the
+/// work that each neighbour's cover must share. Every relay there is filling the same room on the same
+/// reports, so only our part of it is ours to give, unless the question is whether the `whole_cover` has any.
+double Capacity::slack(const Cost& cost, const MatchSpec* spec, bool whole_cover) const {
+  double open = 0;
+  double most = 0;
+  std::set<SiteIndex> sites{cover_.view()->me().site};
+  for (const Lane& lane : lanes_) {
+    open += lane.open();
+    most = std::max(most, lane.open());
+    for (const auto& [site, reserve] : lane.reserves) sites.insert(site);
+  }
+  double slack = (most >= cost.leading ? open : most) - cost.leading;
+  const std::size_t seats = spec != nullptr ? group_size(*context_.mesh, *spec) : context_.mesh->group_size();
+  if (!cover_.is_possible() || seats < 3) return slack;
+
+  const double whole = cost.leading + static_cast<double>(seats - 1) * cost.standing_by;
+  for (const SiteIndex site : sites) {
+    const Cover::Room room = cover_.room_after(site, site == cover_.view()->me().site ? spec : nullptr);
+    const double ours = whole_cover ? 1 : static_cast<double>(lanes_.size()) / std::max(room.threads, 1.0);
+    slack = std::min(slack, ours * (room.cores - whole) * cost.leading / whole);
+  }
+  return slack;
 }
 
-RelayLoad Capacity::load() const {
-  const double cost = match_cost();
-  RelayLoad load;
+double Capacity::unproven() {
+  const double kept = std::exp(-std::chrono::duration<double>(context_.now - faded_at_) / kProvingTime);
+  faded_at_ = context_.now;
+  double cost = 0;
+  for (auto& [game, size] : fresh_) cost += (size *= kept) * costs_.of(game).leading;
+  std::erase_if(fresh_, [](const auto& entry) { return entry.second < 0.05; });
+  return cost;
+}
+
+/// A burst is let in by waves, each of which takes about half of the room that is left.
+Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
+  follow_view();
+  const double size = report::GameLoad::size_of(spec.setup.players.size());
+  Cost cost = costs_.of(spec.game);
+  cost = {size * cost.leading, size * cost.standing_by};
+  const double doubt = unproven();
+  // However dear the last matches were, an empty relay can try another.
+  const bool empty = std::ranges::all_of(lanes_, [](const Lane& lane) {
+    return lane.last.leading + lane.last.standing_by + lane.ordered == 0 && lane.busy < kBusyOpen &&
+           lane.link_share < kBusyOpen;
+  });
+  if (!pinned && (!empty || doubt > 0)) {
+    const double left = slack(cost, &spec, false);
+    if (left < doubt) return {.soon = left + kHope * doubt >= 0};
+  }
+
+  // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.
+  const auto lane = std::ranges::min_element(lanes_, {}, [&](const Lane& each) {
+    return std::max(each.essential - kBusyOpen / 2, booked(each.last).all) + each.ordered_cost +
+           each.worst_reserve;
+  });
+  ++lane->ordered;
+  lane->ordered_cost += cost.leading;
+  fresh_[spec.game] += size;
+  return {.port = static_cast<PortIndex>(1 + (lane - lanes_.begin()))};
+}
+
+Cost Capacity::mean_cost() const {
+  Cost sum;
+  double seats = 0;
+  for (const Lane& lane : lanes_) {
+    for (const report::GameLoad& game : lane.last.games) {
+      const Cost cost = costs_.of(game.game);
+      const double size = game.leading.size + game.standing_by.size;
+      sum = {sum.leading + size * cost.leading, sum.standing_by + size * cost.standing_by};
+    }
+    seats += lane.last.leading + lane.last.standing_by;
+  }
+  if (sum.leading > 0 && seats > 0) return {sum.leading / seats, sum.standing_by / seats};
+  return costs_.of(context_.games.empty() ? GameVersion{} : context_.games.front()->version());
+}
+
+/// Others cannot choose the thread on which their matches fall, so the worst thread speaks for all.
+void Capacity::fill_reserves(RelayLoad& load) const {
+  const auto threads = static_cast<double>(lanes_.size());
+  const double free = std::ranges::min_element(lanes_, {}, &Lane::left)->left();
+  std::map<SiteIndex, double> least_left;
+  for (const Lane& lane : lanes_) {
+    for (const auto& [site, reserve] : lane.reserves) {
+      double& least = least_left.try_emplace(site, free).first->second;
+      least = std::min(least, lane.left() - reserve);
+    }
+  }
+  load.free_millicores = millicores(threads * free);
+  for (const auto& [site, left] : least_left) {
+    SiteReserve reserve{cover_.view()->first_at(site), millicores(threads * (free - left))};
+    for (SiteReserve& listed : load.reserves) {
+      if (reserve.millicores > listed.millicores) std::swap(reserve, listed);
+    }
+  }
+}
+
+RelayLoad Capacity::load() {
+  follow_view();
+  const Cost cost = mean_cost();
+  RelayLoad load{.costs = cost.published(), .pressed = strain_.is_pressed(context_.now)};
   double busy = 0;
-  double used = 0;
-  double used_at_peak = 0;
   for (const Lane& lane : lanes_) {
     load.leading += lane.last.leading + lane.ordered;
     load.standing_by += lane.last.standing_by;
-    busy += lane.busy;
-    used += committed(lane, cost);
-    used_at_peak += committed(lane, std::max(cost, lane.peak_cost));
+    busy += lane.busy / static_cast<double>(lanes_.size());
   }
-  const auto threads = static_cast<double>(lanes_.size());
-  load.busy_permille = static_cast<std::uint16_t>(1000 * busy / threads);
-  load.match_microcores = static_cast<std::uint32_t>(1e6 * cost);
+  load.busy_permille = static_cast<std::uint16_t>(millicores(busy));
   if (context_.draining) return load;
 
-  const double spare = std::max(0.0, kBusyLimit * threads - used - reserve(cost));
-  const double punctual =
-      std::min(kBusyPunctual * threads - used, kBusyPunctualAtPeak * threads - used_at_peak);
-  const double open = std::max({0.0, std::min(spare, punctual), kBusyAlwaysOpen * threads - used});
-  load.spare_millicores = static_cast<std::uint32_t>(1000 * spare);
-  load.room = static_cast<std::uint32_t>(std::min(open / cost, 1e6));
-  // However dear the last matches were, an empty relay can try another.
-  if (load.leading == 0 && busy < kBusyAlwaysOpen * threads) load.room = std::max(load.room, 1U);
+  fill_reserves(load);
+  if (context_.me().entry) return load;
+  const double left = slack(cost, nullptr, true);
+  if (left + kHope * unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
+    load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / cost.leading, 0.0, 1e6));
   return load;
-}
-
-std::optional<PortIndex> Capacity::admit(bool pinned) {
-  if (!pinned && load().room == 0) return std::nullopt;
-  const double cost = match_cost();
-  // Counts, which are exact, decide among lanes that are all lightly loaded: there `busy` is mostly noise.
-  const auto lane = std::ranges::min_element(lanes_, {}, [&](const Lane& each) {
-    return std::max(each.busy - kBusyAlwaysOpen / 2, 0.0) + cost * (weight_of(each.last) + each.ordered);
-  });
-  ++lane->ordered;
-  return static_cast<PortIndex>(1 + (lane - lanes_.begin()));
-}
-
-std::bitset<256> Capacity::shedding() const {
-  std::bitset<256> ports;
-  for (std::size_t index = 0; index < lanes_.size(); ++index) {
-    ports[index + 1] = context_.now - lanes_[index].overloaded_since >= kOverloadTolerated;
-  }
-  return ports;
 }
 
 bool Capacity::is_empty(Instant since) const {

@@ -80,6 +80,10 @@ std::optional<std::string> ControlPlane::reload(std::shared_ptr<const Mesh> mesh
   return std::nullopt;
 }
 
+void ControlPlane::set_cores(double cores) {
+  parts_->set_cores(cores);
+}
+
 void ControlPlane::drain(Instant now) {
   at(now).drain();
 }

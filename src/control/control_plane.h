@@ -71,6 +71,9 @@ class ControlPlane {
   [[nodiscard]] std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameShelf games,
                                                   Instant now);
 
+  /// How many cores the process can use. Until it is told, it assumes one for each thread.
+  void set_cores(double cores);
+
   /// Hands every match over and takes no more, for good. The same as request::Drain.
   void drain(Instant now);
   /// It is draining, and holds no seat and no unanswered request: the process may exit.

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFounderSilenceMax = 1500ms;
 /// If no relay is able, the mesh may be starting or we may be cut off for a moment.
 constexpr Duration kWaitForAnyone = 3s;
+/// A burst is let in by waves, as its cost shows. This leaves time for a birth within the request's limit.
+constexpr Duration kWaitForRoom = 5s;
 constexpr Duration kSecondLookPeriod = 200ms;
 constexpr Duration kRefusalLife = 250ms;
 /// A far relay's load may be seconds old, so it is worth asking. But a full mesh must refuse at once.
@@ -79,6 +81,12 @@ const Relay* Creations::choose(Creation& creation) {
   return nullptr;
 }
 
+void Creations::offer(Open::iterator entry) {
+  const Creation& creation = entry->second;
+  const bool patient = context_.now < creation.started_at + kWaitForRoom;
+  context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record, patient});
+}
+
 void Creations::offer_to_next(Open::iterator entry) {
   Creation& creation = entry->second;
   const Instant now = context_.now;
@@ -87,7 +95,7 @@ void Creations::offer_to_next(Open::iterator entry) {
     creation.tried.insert(founder->id);
     creation.heard_at = now;
     creation.offer_at = now + watch_.patience_with(founder->id);
-    context_.send(founder->id, Found{entry->first, creation.lobby.spec, creation.lobby.record});
+    offer(entry);
   } else if (creation.met_full) {
     // Scattered, so that the refused do not all come back together.
     finish(entry, reply::Full{kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100});
@@ -152,7 +160,7 @@ void Creations::tend(Open::iterator entry) {
     const Duration patience = watch_.patience_with(creation.founder);
     if (now >= creation.heard_at + patience) watch_.check(creation.founder);
     creation.offer_at = now + patience;
-    context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record});
+    offer(entry);
   }
 }
 

@@ -43,6 +43,7 @@ class Creations {
     request::Create request;
   };
 
+  void offer(Open::iterator entry);
   void offer_to_next(Open::iterator entry);
   [[nodiscard]] const Relay* choose(Creation& creation);
   [[nodiscard]] const Relay* choose_at(const std::string& site_name, Creation& creation);

@@ -49,13 +49,14 @@ struct Beacon {
   bool draining = false;
   RelayLoad load;
   std::vector<GameVersion> games;
-  std::vector<News> news;      ///< Only hints: whether a relay is up, each finds out for itself.
-  std::vector<Hearsay> mates;  ///< A few relays of its own site.
+  std::vector<SeatCosts> costs;  ///< Of those games.
+  std::vector<News> news;        ///< Only hints: whether a relay is up, each finds out for itself.
+  std::vector<Hearsay> mates;    ///< A few relays of its own site.
   Calendar::Reading calendar;
   Disks::State disk = Disks::State::kWell;
 
   void fields(auto& io) {
-    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, news, mates, calendar, disk);
+    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, costs, news, mates, calendar, disk);
   }
 };
 
@@ -76,11 +77,12 @@ struct Probe {
 
 struct Echo {
   Beacon beacon;
+  std::uint16_t probe_run = 0;  ///< The low bits.
   std::int64_t probe_clock_us = 0;
   std::uint32_t held_us = 0;  ///< Since the probe arrived.
   std::vector<Distance> distances;
 
-  void fields(auto& io) { io(beacon, probe_clock_us, held_us, distances); }
+  void fields(auto& io) { io(beacon, Fixed<2>(probe_run), probe_clock_us, held_us, distances); }
 };
 
 // ---- Creating a match ----
@@ -89,8 +91,9 @@ struct Found {
   Question question = 0;
   MatchSpec spec;
   bool record = false;
+  bool patient = false;  ///< It can wait a little for a relay that is not yet sure of its room.
 
-  void fields(auto& io) { io(question, spec, record); }
+  void fields(auto& io) { io(question, spec, record, patient); }
 };
 
 struct Founding {

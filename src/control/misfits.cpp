@@ -44,6 +44,8 @@ void Misfits::note(RelayId from, std::string_view format, unsigned theirs, unsig
 }
 
 std::string Misfits::mismatch_of(const Relay& relay) const {
+  if (watch_.has_twin(relay.id))
+    return "a second process runs under its name, away from its address in the mesh file; stop that one";
   if (watch_.view()->of(relay).up) return "";
   const auto found = misfits_.find(relay.id);
   return found != misfits_.end() && context_.now < found->second.heard_at + kRemembered ? found->second.why

@@ -16,7 +16,7 @@ class Misfits {
   /// For an authentic message that does not start with kMessageVersion.
   void note_messages(RelayId from, std::uint8_t version);
 
-  /// How the relay's release differs from ours, in words for an operator. Empty if it does not.
+  /// Why a process that goes by the relay's name is refused, in words for an operator. Empty if none is.
   [[nodiscard]] std::string mismatch_of(const Relay& relay) const;
 
  private:

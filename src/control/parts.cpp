@@ -26,7 +26,7 @@ Instant Parts::run() {
 }
 
 void Parts::beat() {
-  watch.set_own(capacity_.load());
+  watch.set_own(capacity_.load(), capacity_.costs());
   watch.beat();
   if (watch.view_is_outdated() || context.now >= published_at_ + kViewPeriod) publish();
   ready |= watch.has_tried_everyone();
@@ -68,6 +68,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
   upkeep_.mesh_changed();
   order_all(order::UseGames{context.games});
   publish();
+  capacity_.mesh_changed();
   if (context.homes.layout() == old_layout) return;
   leads_.mesh_changed();
   recorder.mender.doubt_all();
@@ -121,7 +122,7 @@ reply::Status Parts::status() const {
                             .standing_by = condition.load.standing_by,
                             .busy = condition.load.busy_permille / 1000.0,
                             .room = condition.load.room,
-                            .spare_millicores = condition.load.spare_millicores,
+                            .spare_millicores = condition.load.spare_millicores(),
                             .mismatch = misfits.mismatch_of(relay)});
   }
   return status;

@@ -24,7 +24,7 @@ class Parts {
   Parts(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games,
         ControlHost& host, Instant now)
       : context(settings, std::move(mesh), std::move(games), host, now), started_at_(now), beat_at_(now) {
-    watch.set_own(capacity_.load());
+    watch.set_own(capacity_.load(), capacity_.costs());
   }
 
   void deliver(RelayId from, Message& message, Instant arrival);
@@ -34,6 +34,7 @@ class Parts {
   Instant run();
   void reload(std::shared_ptr<const Mesh> mesh, GameShelf games);
   void drain();
+  void set_cores(double cores) { capacity_.set_cores(cores); }
 
   Context context;
   Watch watch{context};
@@ -44,6 +45,7 @@ class Parts {
 
  private:
   void saved(const MatchId& match);
+  void hear_beacon(RelayId from, const Beacon& beacon, Instant arrival);
   void welcome_returned();
   void beat();
   void publish();
@@ -51,7 +53,7 @@ class Parts {
   void review_drain();
   [[nodiscard]] reply::Status status() const;
 
-  Capacity capacity_{context};
+  Capacity capacity_{context, watch};
   Detours detours_{context, watch};
   Leads leads_{context, watch, detours_};
   Births births_{context, watch, capacity_, leads_};

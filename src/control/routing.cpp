@@ -6,12 +6,10 @@ namespace tw::control {
 void Parts::deliver(RelayId from, Message& message, Instant arrival) {
   std::visit(Overloaded{
                  [&](Probe& probe) {
-                   upkeep_.on(from, probe.beacon, arrival);
-                   watch.on(from, probe, arrival);
+                   if (watch.on(from, probe, arrival)) hear_beacon(from, probe.beacon, arrival);
                  },
                  [&](Echo& echo) {
-                   upkeep_.on(from, echo.beacon, arrival);
-                   watch.on(from, echo, arrival);
+                   if (watch.on(from, echo, arrival)) hear_beacon(from, echo.beacon, arrival);
                  },
                  [&](Found& found) { births_.on(from, std::move(found), arrival); },
                  [&](Founding& founding) { creations_.on(from, founding); },
@@ -55,6 +53,11 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
              },
              message);
   welcome_returned();
+}
+
+void Parts::hear_beacon(RelayId from, const Beacon& beacon, Instant arrival) {
+  capacity_.on(from, beacon);
+  upkeep_.on(from, beacon, arrival);
 }
 
 void Parts::welcome_returned() {

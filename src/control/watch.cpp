@@ -90,6 +90,7 @@ Beacon Watch::beacon() {
                 .draining = context_.draining,
                 .load = own_.load,
                 .games = *own_.games,
+                .costs = own_costs_,
                 .calendar = context_.calendar.own(context_.now),
                 .disk = context_.disks.of(context_.self)};
   for (const Rumour& rumour : rumours_)
@@ -115,28 +116,55 @@ void Watch::probe(RelayId id, Record& record) {
   if (record.condition.up) unanswered_.try_emplace(id, context_.now);
 }
 
-void Watch::on(RelayId from, const Probe& probe, Instant arrival) {
+bool Watch::on(RelayId from, const Probe& probe, Instant arrival) {
   const auto record = records_.find(from);
-  if (record == records_.end()) return;
-  absorb(from, record->second, probe.beacon);
+  if (record == records_.end()) return false;
+  const bool known = probe.beacon.run == record->second.run;
+  if (known) {
+    absorb(from, record->second, probe.beacon);
+  } else {
+    note_other_run(from, record->second, probe.beacon.run);
+  }
   const auto held_us =
       static_cast<std::uint32_t>(to_us(std::clamp<Duration>(context_.now - arrival, 0s, 1h)));
-  context_.send(from, Echo{beacon(), probe.beacon.clock_us, held_us,
-                           probe.wants_distances ? distances_ : std::vector<Distance>{}});
+  context_.send(from, Echo{beacon(), static_cast<std::uint16_t>(probe.beacon.run), probe.beacon.clock_us,
+                           held_us, probe.wants_distances ? distances_ : std::vector<Distance>{}});
   // That we hear it does not show that it hears us.
   if (!record->second.condition.up) check(from);
+  return known;
 }
 
-void Watch::on(RelayId from, const Echo& echo, Instant arrival) {
+/// The relay has restarted, and will soon answer as this run. Or it has a twin, and goes on answering as
+/// before.
+void Watch::note_other_run(RelayId from, Record& record, std::uint64_t run) {
+  if (std::exchange(record.other_run, run) != run) record.other_since = context_.now;
+  if (record.answered_at < record.other_since + kTripMax) return check(from);
+  if (!has_twin(from)) {
+    context_.host.log(
+        ControlHost::Severity::kWarning,
+        fmt::format("twin relay={} why=\"a second process runs under its name\"", context_.name_of(from)));
+  }
+  record.twin_heard_at = context_.now;
+}
+
+bool Watch::has_twin(RelayId id) const {
+  const auto found = records_.find(id);
+  // It probes us at least once in each round of the mesh.
+  const Duration round = kBeat * static_cast<Duration::rep>(records_.size());
+  return found != records_.end() && context_.now < found->second.twin_heard_at + kTripMax + 2 * round;
+}
+
+bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   const auto found = records_.find(from);
   const std::int64_t arrival_us = clock_us(arrival);
-  if (found == records_.end() || echo.probe_clock_us > clock_us(context_.now) ||
-      echo.probe_clock_us < arrival_us - to_us(kTripMax)) {
-    return;
+  if (found == records_.end() || echo.probe_run != static_cast<std::uint16_t>(run_) ||
+      echo.probe_clock_us > clock_us(context_.now) || echo.probe_clock_us < arrival_us - to_us(kTripMax)) {
+    return false;
   }
   Record& record = found->second;
   absorb(from, record, echo.beacon);
   unanswered_.erase(from);
+  record.answered_at = context_.now;
   if (!echo.distances.empty()) atlas_.learn(context_.mesh->find(from)->site, echo.distances, context_.now);
 
   // The least of the last few: a queue or a stall only ever adds to a round trip.
@@ -147,6 +175,7 @@ void Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   const Duration late = std::chrono::microseconds(arrival_us - echo.probe_clock_us) - *record.condition.rtt;
   if (late > kRetryPeriod && late < kIndulgenceMax) record.lateness.note(late, context_.now);
   if (!record.condition.up) came_back(from, record);
+  return true;
 }
 
 void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
@@ -184,7 +213,7 @@ void Watch::take_load(Record& record, const RelayLoad& load, std::int64_t clock_
   if (clock_us <= record.load_clock_us) return;
   record.load_clock_us = clock_us;
   record.condition.load = load;
-  if (load.is_pressed() && !record.condition.draining) record.condition.pressed_at = context_.now;
+  if (load.pressed && !record.condition.draining) record.condition.pressed_at = context_.now;
 }
 
 void Watch::came_back(RelayId id, Record& record) {
@@ -291,7 +320,7 @@ void Watch::probe_in_turn() {
   if (context_.now >= next->second.probed_at + kTurnPeriodMin) probe(turn_, next->second);
 }
 
-void Watch::publish(const std::bitset<256>& shedding) {
+void Watch::publish(const Shedding& shedding) {
   auto view = std::make_shared<MeshView>(context_.mesh, context_.self);
   own_.draining = context_.draining;
   layouts_differ_ = false;

@@ -22,19 +22,23 @@ class Watch {
 
   void mesh_changed();
   /// What our beacons say from now on.
-  void set_own(const RelayLoad& load) { own_.load = load; }
+  void set_own(const RelayLoad& load, std::vector<SeatCosts> costs) {
+    own_.load = load;
+    own_costs_ = std::move(costs);
+  }
   /// Probes everybody soon, so that all hear of a change in us.
   void tell_all();
   /// Finds out whether a relay is still there.
   void check(RelayId id);
 
-  void on(RelayId from, const Probe& probe, Instant arrival);
-  void on(RelayId from, const Echo& echo, Instant arrival);
+  /// Each says whether the beacon is that of the process which answers at the relay's address.
+  bool on(RelayId from, const Probe& probe, Instant arrival);
+  bool on(RelayId from, const Echo& echo, Instant arrival);
   void beat();
 
   /// The same object until the next call of publish().
   [[nodiscard]] const std::shared_ptr<const MeshView>& view() const { return view_; }
-  void publish(const std::bitset<256>& shedding);
+  void publish(const Shedding& shedding);
   /// A relay has come, gone or begun to drain since then.
   [[nodiscard]] bool view_is_outdated() const { return outdated_; }
 
@@ -43,6 +47,8 @@ class Watch {
 
   /// It has had its chance to answer, and is down. Or it is not in the mesh.
   [[nodiscard]] bool is_lost(RelayId id) const;
+  /// A second process has lately been probing us in its name.
+  [[nodiscard]] bool has_twin(RelayId id) const;
   [[nodiscard]] bool shares_layout(RelayId id) const;
   /// Some relay that is up gives matches other homes than we do.
   [[nodiscard]] bool layouts_differ() const { return layouts_differ_; }
@@ -53,8 +59,12 @@ class Watch {
  private:
   struct Record {
     RelayCondition condition{.up = false, .load = {}};
-    bool decided = false;  ///< Whether `condition.up` is more than a default.
-    std::uint64_t run = 0;
+    bool decided = false;   ///< Whether `condition.up` is more than a default.
+    std::uint64_t run = 0;  ///< Of the process that answers us. Another's probes only have us ask again.
+    Instant answered_at = kLongAgo;
+    std::uint64_t other_run = 0;
+    Instant other_since;
+    Instant twin_heard_at = kLongAgo;
     std::uint64_t layout = 0;
     std::int64_t clock_us = 0;       ///< Of its newest beacon.
     std::int64_t load_clock_us = 0;  ///< Of the beacon that its load came from, perhaps by hearsay.
@@ -73,6 +83,7 @@ class Watch {
 
   [[nodiscard]] Beacon beacon();
   void probe(RelayId id, Record& record);
+  void note_other_run(RelayId from, Record& record, std::uint64_t run);
   void absorb(RelayId from, Record& record, const Beacon& beacon);
   void take_load(Record& record, const RelayLoad& load, std::int64_t clock_us) const;
   void came_back(RelayId id, Record& record);
@@ -84,6 +95,7 @@ class Watch {
   Context& context_;
   std::uint64_t run_;
   RelayCondition own_;
+  std::vector<SeatCosts> own_costs_;
   std::map<RelayId, Record> records_;  ///< Everybody but us.
   std::size_t undecided_ = 0;
   Atlas atlas_;

@@ -28,7 +28,7 @@ void MeshView::foresee_influx(Instant now) {
     const RelayCondition& gone = of(relay);
     if (gone.well() || now >= gone.since + kRegroupingTime) continue;
     const double seats = gone.load.leading + gone.load.standing_by;
-    const double millicores = seats * RelayLoad::kStandbyWeight * gone.load.match_microcores / 1000;
+    const double millicores = seats * gone.load.costs.standing_by / 1000;
     for (std::size_t site = 0; site < site_relays.size(); ++site) {
       if (rtt_ms(relay.site, static_cast<SiteIndex>(site)) > kInfluxReachMs || site_relays[site].empty())
         continue;

@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "crypto/keys.h"
 #include "game/game.h"
+#include "mesh/load.h"
 
 namespace tw {
 
@@ -73,26 +74,6 @@ struct Mesh {
   }
 };
 
-/// What a relay last said of its load.
-struct RelayLoad {
-  static constexpr std::uint16_t kPressedPermille = 700;
-  /// A standby's cost, as a share of an authority's.
-  static constexpr double kStandbyWeight = 0.3;
-
-  std::uint32_t leading = 0;
-  std::uint32_t standing_by = 0;
-  std::uint16_t busy_permille = 0;  ///< The mean of its threads.
-  std::uint32_t room = 0;           ///< How many more matches it offers to lead.
-  /// What would be left of its threads after the worst failure next to it. Standbys go where there is some.
-  std::uint32_t spare_millicores = 0;
-  std::uint32_t match_microcores = 0;  ///< What leading one match costs it.
-
-  /// Well short of the load at which it sheds, so that a match does not go back and forth.
-  [[nodiscard]] bool is_pressed() const { return room == 0 || busy_permille > kPressedPermille; }
-
-  void fields(auto& io) { io(leading, standing_by, busy_permille, room, spare_millicores, match_microcores); }
-};
-
 struct RelayCondition {
   bool up = true;
   bool draining = false;
@@ -100,13 +81,19 @@ struct RelayCondition {
   Instant steady_at = kLongAgo;   ///< From then on, running matches may move to it.
   Instant pressed_at = kLongAgo;  ///< When its load was last seen to be pressed.
   std::optional<Duration> rtt;
-  RelayLoad load{.room = 1, .spare_millicores = 1000};
+  RelayLoad load{.room = 1, .free_millicores = 1000};
   std::shared_ptr<const std::vector<GameVersion>> games;  ///< Null if it has not said.
 
   [[nodiscard]] bool well() const { return up && !draining; }
   [[nodiscard]] bool can_host(const GameVersion& game) const {
     return well() && (!games || std::ranges::count(*games, game) != 0);
   }
+};
+
+/// Why the viewer should hand matches off.
+struct Shedding {
+  std::bitset<256> overloaded;  ///< By port: its core or its link has been too full for too long.
+  bool stalling = false;        ///< Its machine keeps stopping it.
 };
 
 /// Immutable once shared. The control plane hands its shards a new one several times a second.
@@ -124,14 +111,17 @@ struct MeshView {
   std::vector<std::uint16_t> site_rtt_ms;              ///< A row for each site.
   /// By site: what each of its relays would take on, if every seat just lost near it were replaced there.
   std::vector<double> influx_millicores;
-  /// Bit `n`: our port `n` has been overloaded for so long that it should hand matches off.
-  std::bitset<256> shedding;
+  Shedding shedding;
 
   /// Works out `influx_millicores` from the other fields.
   void foresee_influx(Instant now);
 
   /// `relay` is an element of `mesh->relays`.
   [[nodiscard]] const RelayCondition& of(const Relay& relay) const { return relays[mesh->index_of(relay)]; }
+  /// How loads name a site.
+  [[nodiscard]] RelayId first_at(SiteIndex site) const {
+    return site_relays[site].empty() ? kNoRelay : site_relays[site].front()->id;
+  }
   [[nodiscard]] const Relay& me() const { return *mesh->find(self); }
   [[nodiscard]] std::uint16_t rtt_ms(SiteIndex a, SiteIndex b) const {
     return site_rtt_ms[a * site_relays.size() + b];

@@ -22,11 +22,15 @@ std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
 }
 
 std::optional<RelayId> choose_standby(const Placing& placing) {
-  return id_of(Placer(placing).standby_beside(sites_of(*placing.view.mesh, placing.standbys), true));
+  return id_of(Placer(placing).standby_beside(kNoRelay, Placer::Need::kSeat));
 }
 
 std::vector<RelayId> rank_standbys(const Placing& placing) {
   return Placer(placing).ranking();
+}
+
+bool heir_is_overbooked(const Placing& placing, RelayId first_heir) {
+  return Placer(placing).is_overbooked(first_heir);
 }
 
 std::optional<RelayId> better_authority(const Placing& placing) {

@@ -30,12 +30,17 @@ std::optional<RelayId> choose_standby(const Placing& placing);
 /// needs, the last is the one to let go.
 std::vector<RelayId> rank_standbys(const Placing& placing);
 
+/// The first heir could not lead all that it would inherit from our site, and another standby has room. The
+/// seats should be put in the order of rank_standbys(). Only enough matches are told so to end the excess.
+bool heir_is_overbooked(const Placing& placing, RelayId first_heir);
+
 /// A relay, perhaps a standby, that serves these players clearly better than we do, has room, and has
 /// been well for long enough that the match will not flap. Or, while the match's thread is overloaded,
 /// the next best with room. Few matches get an answer at once, so that they do not swamp it.
 std::optional<RelayId> better_authority(const Placing& placing);
 
-/// A relay that would make a clearly better standby than the worst of `standbys`.
+/// A relay that would make a clearly better standby than the worst of `standbys`, or that has room to
+/// inherit the match when they have none.
 std::optional<RelayId> better_standby(const Placing& placing);
 
 /// Our latest round trip to a relay, or a cautious guess.

@@ -60,11 +60,11 @@ bool Placer::our_turn(double share) const {
 
 /// Our neighbours are sending it matches too, on the strength of the same report. And a relay that has
 /// just started knows less than we do about what they cost.
-double Placer::share_for(const Relay& target) const {
-  const RelayLoad& ours = view_.of(me_).load;
-  const double affordable =
-      1e6 * cores_below(RelayLoad::kPressedPermille + 100, target) / (ours.match_microcores + 1);
-  return std::min<double>(view_.of(target).load.room, affordable) / (2.0 * ours.leading + 1);
+double Placer::share_for(const Relay& target, Move move) const {
+  const RelayLoad& theirs = view_.of(target).load;
+  double matches = theirs.free_millicores / (match_millicores() + 0.001);
+  if (move != Move::kRelief) matches = std::min<double>(matches, theirs.room);
+  return matches / (2.0 * view_.of(me_).load.leading + 1);
 }
 
 }  // namespace tw::placer

@@ -45,31 +45,46 @@ class Placer {
         hash_(std::hash<MatchId>{}(placing.match)),
         group_size_(group_size(mesh_, placing.spec)) {}
 
-  [[nodiscard]] const Relay* standby_beside(const SiteSet& others, bool in_need) const;
+  /// Why a group looks for a standby.
+  enum class Need : std::uint8_t { kSeat, kHeir, kBetterSeat };
+
+  /// To join the standbys but for `leaving`.
+  [[nodiscard]] const Relay* standby_beside(RelayId leaving, Need need) const;
   [[nodiscard]] std::vector<RelayId> ranking() const;
   [[nodiscard]] const Relay* better_authority() const;
   [[nodiscard]] const Relay* better_standby() const;
+  [[nodiscard]] bool is_overbooked(RelayId heir) const;
 
  private:
   [[nodiscard]] double spread(const SiteSet& standbys) const;
   [[nodiscard]] double crowding(const Relay& relay) const;
   [[nodiscard]] const Relay& partner_at(SiteIndex site) const;
+
+  /// In millicores: what a relay would have left after the loss of our site, and what a match of ours takes.
+  [[nodiscard]] double heir_room(const Relay& relay) const;
+  [[nodiscard]] double match_millicores() const { return view_.of(me_).load.costs.leading / 1000.0; }
+  [[nodiscard]] bool could_inherit(const Relay& relay) const {
+    return heir_room(relay) >= match_millicores();
+  }
+  /// The standby with the most room to inherit. Null if there is none.
+  [[nodiscard]] const Relay* roomiest_heir(RelayId but = kNoRelay) const;
+  [[nodiscard]] bool has_heir(RelayId but) const;
+  [[nodiscard]] bool our_turn_to_relieve(const Relay& heir, const Relay& other) const;
+  [[nodiscard]] const Relay* standby_to_inherit(RelayId leaving) const;
   [[nodiscard]] double heir_time(RelayId id) const;
   [[nodiscard]] RelayId least_useful_standby() const;
 
-  [[nodiscard]] bool welcoming(const Relay& relay) const;
-  [[nodiscard]] const Relay* leader_at(SiteIndex site, bool pinned) const;
+  enum class Move : std::uint8_t { kPinned, kBetterSite, kRelief };
+  [[nodiscard]] bool welcomes(const Relay& relay, Move move) const;
+  [[nodiscard]] const Relay* leader_at(SiteIndex site, Move move) const;
   [[nodiscard]] const Relay* relief() const;
 
   [[nodiscard]] int lag_ms(SiteIndex site) const;
   [[nodiscard]] bool clearly_better(SiteIndex site) const;
   [[nodiscard]] bool usable(const Relay& relay) const;
   [[nodiscard]] bool steady(const Relay& relay) const;
-  [[nodiscard]] double share_for(const Relay& target) const;
+  [[nodiscard]] double share_for(const Relay& target, Move move) const;
   [[nodiscard]] bool our_turn(double share) const;
-  [[nodiscard]] double cores_below(int busy_permille, const Relay& relay) const {
-    return relay.threads * std::max(0, busy_permille - view_.of(relay).load.busy_permille) / 1000.0;
-  }
   [[nodiscard]] double race(const Relay& relay, double weight) const {
     return race_time(scatter(hash_, static_cast<std::uint64_t>(relay.id)), weight);
   }

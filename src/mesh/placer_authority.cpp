@@ -8,21 +8,29 @@ namespace {
 constexpr Duration kPatience = 30s;
 /// A relay on a busy host has room one moment and none the next. Moving matches to it only adds work.
 constexpr Duration kRespite = 5s;
+/// The most lag that players are given to get away from a machine that stalls.
+constexpr int kSteadinessWorthMs = 15;
 
 }  // namespace
 
-bool Placer::welcoming(const Relay& relay) const {
-  return steady(relay) && placing_.now >= view_.of(relay).pressed_at + kRespite;
+/// Relief may use a relay's reserve: an overload that is certain is worse than one that a failure would
+/// bring.
+bool Placer::welcomes(const Relay& relay, Move move) const {
+  const RelayCondition& condition = view_.of(relay);
+  if (!steady(relay)) return false;
+  if (move == Move::kPinned) return true;
+  return placing_.now >= condition.pressed_at + kRespite &&
+         (move == Move::kRelief || condition.load.room > 0);
 }
 
 /// A group has one seat on a site, so if it has one there already, it is that relay or none.
-const Relay* Placer::leader_at(SiteIndex site, bool pinned) const {
+const Relay* Placer::leader_at(SiteIndex site, Move move) const {
   const bool seated = sites_of(mesh_, placing_.standbys).contains(site);
   const Relay* winner = nullptr;
   double best_time = kUnfit;
   for (const Relay* relay : view_.site_relays[site]) {
     if (seated && std::ranges::count(placing_.standbys, relay->id) == 0) continue;
-    if (!(pinned ? steady(*relay) : welcoming(*relay))) continue;
+    if (!welcomes(*relay, move)) continue;
     const double time = race(*relay, relay->threads);
     if (time < best_time) std::tie(winner, best_time) = std::pair(relay, time);
   }
@@ -31,11 +39,15 @@ const Relay* Placer::leader_at(SiteIndex site, bool pinned) const {
 
 /// The best other site for the players, or the match would soon move again.
 const Relay* Placer::relief() const {
-  if (!view_.shedding[me_.port_for(placing_.match)]) return nullptr;
+  const bool overloaded = view_.shedding.overloaded[me_.port_for(placing_.match)];
+  if (!overloaded && !view_.shedding.stalling) return nullptr;
+  const Move move = overloaded ? Move::kRelief : Move::kBetterSite;
   for (const SiteLag& lag : placing_.spec.sites) {
     const std::optional<SiteIndex> site = mesh_.find_site(lag.site);
-    const Relay* const leader = site && *site != me_.site ? leader_at(*site, false) : nullptr;
-    if (leader != nullptr) return our_turn(std::min(kShedShare, share_for(*leader))) ? leader : nullptr;
+    if (!site || *site == me_.site) continue;
+    if (!overloaded && lag_ms(*site) > lag_ms(me_.site) + kSteadinessWorthMs) break;
+    const Relay* const leader = leader_at(*site, move);
+    if (leader != nullptr) return our_turn(std::min(kShedShare, share_for(*leader, move))) ? leader : nullptr;
   }
   return nullptr;
 }
@@ -52,8 +64,8 @@ const Relay* Placer::better_authority() const {
     const std::optional<SiteIndex> site = mesh_.find_site(name);
     if (!site || !clearly_better(*site)) continue;
 
-    if (const Relay* const leader = leader_at(*site, pinned)) {
-      return our_turn(pinned ? 1 : share_for(*leader)) ? leader : nullptr;
+    if (const Relay* const leader = leader_at(*site, pinned ? Move::kPinned : Move::kBetterSite)) {
+      return our_turn(pinned ? 1 : share_for(*leader, Move::kBetterSite)) ? leader : nullptr;
     }
     const bool expected = std::ranges::any_of(view_.site_relays[*site], [&](const Relay* relay) {
       const RelayCondition& condition = view_.of(*relay);

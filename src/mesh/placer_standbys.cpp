@@ -1,4 +1,4 @@
-// Where standbys go, in which order they succeed, and when one is replaced.
+// Where standbys go, and when one is replaced.
 #include "mesh/placer.h"
 
 namespace tw::placer {
@@ -18,9 +18,8 @@ constexpr double kSpreadWorthAMove = 0.8;
 constexpr double kCrowdedPenalty = 40;
 /// A relay begins to count as crowded when it can spare less than this of each thread.
 constexpr double kAmpleMillicores = 150;
-/// A standby is half as likely to be first heir for each this much that it adds to the players' lag.
-constexpr double kHeirHalvingMs = 10;
-constexpr double kIdleWeight = 0.1;
+/// What we give to have one standby that could: more than admission counts on, whatever else is crowded.
+constexpr double kNoHeirPenalty = 100;
 /// A partner that can spare this share of what another relay of its site can is as good as that one.
 constexpr double kPartnerSpareMin = 0.6;
 
@@ -49,9 +48,8 @@ double Placer::crowding(const Relay& relay) const {
   const RelayLoad& load = view_.of(relay).load;
   const double ahead = fraction_of(scatter(hash_)) * view_.influx_millicores[relay.site];
   const double shortfall =
-      1 - std::max(0.0, load.spare_millicores - ahead) / (kAmpleMillicores * relay.threads);
-  const double excess = (load.busy_permille + ahead / relay.threads - RelayLoad::kPressedPermille) /
-                        (1000.0 - RelayLoad::kPressedPermille);
+      1 - std::max(0.0, load.spare_millicores() - ahead) / (kAmpleMillicores * relay.threads);
+  const double excess = (1 - (load.free_millicores - ahead) / (kAmpleMillicores * relay.threads)) / 2;
   return kCrowdedPenalty * (std::max(0.0, shortfall) + std::clamp(excess, 0.0, 2.0));
 }
 
@@ -77,10 +75,16 @@ const Relay& Placer::partner_at(SiteIndex site) const {
 }
 
 /// Relays share the matches in proportion to what they can spare, so a stale load sends no herd to the
-/// one that was idlest. Only a group in need takes a relay that is crowded or newly back.
-const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
+/// one that was idlest. Only a group in need takes a relay that is crowded, or one that is newly back.
+const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
+  const SiteSet others = sites_of(mesh_, placing_.standbys, leaving);
+  const bool must_inherit = others.all().size() + 2 >= group_size_ && !has_heir(leaving);
   const auto fit = [&](const Relay& relay) {
-    return in_need ? usable(relay) : steady(relay) && crowding(relay) == 0;
+    if (need == Need::kSeat) return usable(relay);
+    return steady(relay) && (need == Need::kHeir ? could_inherit(relay) : crowding(relay) == 0);
+  };
+  const auto penalty_of = [&](const Relay& relay) {
+    return crowding(relay) + (must_inherit && !could_inherit(relay) ? kNoHeirPenalty : 0);
   };
   const auto for_each_candidate = [&](const double& limit, const auto& visit) {
     for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
@@ -89,7 +93,7 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
       const double cost = spread(others.with(site));
       if (cost > limit) continue;
       for (const Relay* relay : view_.site_relays[site]) {
-        const double penalty = crowding(*relay);
+        const double penalty = penalty_of(*relay);
         if (cost + penalty <= limit && fit(*relay)) visit(*relay, cost + penalty);
       }
     }
@@ -100,7 +104,7 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
   const Relay* winner = nullptr;
   double best_time = kUnfit;
   const auto enter = [&](const Relay& relay, double /*cost*/ = 0) {
-    const double time = race(relay, view_.of(relay).load.spare_millicores + 1.0);
+    const double time = race(relay, view_.of(relay).load.spare_millicores() + 1.0);
     if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
   };
   for_each_candidate(least * kSpreadTolerance, enter);
@@ -117,48 +121,39 @@ const Relay* Placer::standby_beside(const SiteSet& others, bool in_need) const {
 
   // The draw has chosen the site. Within it the partner goes first, unless it is worse off than the winner.
   const Relay& partner = partner_at(winner->site);
-  if (!fit(partner) || crowding(partner) > crowding(*winner)) return winner;
+  if (!fit(partner) || penalty_of(partner) > penalty_of(*winner)) return winner;
   const auto spare = [&](const Relay& relay) {
-    return (view_.of(relay).load.spare_millicores + 1.0) / relay.threads;
+    return (view_.of(relay).load.spare_millicores() + 1.0) / relay.threads;
   };
   return fraction_of(scatter(hash_ + 2)) * kPartnerSpareMin * spare(*winner) < spare(partner) ? &partner
                                                                                               : winner;
 }
 
-/// A whole site can fail, so heirs share by what they can spare, times their sites' size. Idle time counts a
-/// little too: when nobody can spare anything, or when the reserve is for the very matches that a drain is
-/// moving.
-double Placer::heir_time(RelayId id) const {
-  const Relay* const relay = mesh_.find(id);
-  if (relay == nullptr || !view_.of(*relay).well()) return kUnfit;
-  if (mesh_.sites[relay->site].name == placing_.spec.pinned_site) return 0;
-  const auto mates = std::ranges::count_if(view_.site_relays[relay->site],
-                                           [&](const Relay* mate) { return view_.of(*mate).well(); });
-  const double cores = static_cast<double>(mates) * (view_.of(*relay).load.spare_millicores / 1000.0 +
-                                                     kIdleWeight * cores_below(1000, *relay) + 0.001);
-  const double halvings = std::clamp((lag_ms(relay->site) - lag_ms(me_.site)) / kHeirHalvingMs, -50.0, 50.0);
-  // A race of its own: the standbys are the winners of the other one.
-  return race_time(scatter(~hash_, static_cast<std::uint64_t>(id)), cores * std::exp2(-halvings));
-}
-
-/// The one that the group would miss least. A standby that should be leading comes last of all.
+/// The one that the group would miss least. The only one that could inherit comes next to last, and one that
+/// should be leading last of all.
 RelayId Placer::least_useful_standby() const {
   return std::ranges::min(placing_.standbys, {}, [&](RelayId id) {
     const Relay* const relay = mesh_.find(id);
     if (relay == nullptr || !view_.of(*relay).well()) return std::tuple(0, 0.0, 0);
     const SiteSet rest = sites_of(mesh_, placing_.standbys, id);
     const bool doubled = relay->site == me_.site || rest.contains(relay->site);
-    const int rank = doubled ? 1 : clearly_better(relay->site) ? 3 : 2;
-    return std::tuple(rank, rank == 3 ? -lag_ms(relay->site) : spread(rest) - crowding(*relay),
+    const int rank = doubled                                  ? 1
+                     : clearly_better(relay->site)            ? 4
+                     : could_inherit(*relay) && !has_heir(id) ? 3
+                                                              : 2;
+    return std::tuple(rank, rank == 4 ? -lag_ms(relay->site) : spread(rest) - crowding(*relay),
                       -view_.rtt_ms(me_.site, relay->site));
   });
 }
 
-std::vector<RelayId> Placer::ranking() const {
-  std::vector<RelayId> ranked(placing_.standbys.begin(), placing_.standbys.end());
-  const RelayId surplus = ranked.size() >= group_size_ ? least_useful_standby() : kNoRelay;
-  std::ranges::sort(ranked, {}, [&](RelayId id) { return std::tuple(id == surplus, heir_time(id), id); });
-  return ranked;
+const Relay* Placer::standby_to_inherit(RelayId leaving) const {
+  const Relay* const heir = roomiest_heir();
+  const Relay* const joining =
+      heir != nullptr && heir_room(*heir) < 0 ? standby_beside(leaving, Need::kHeir) : nullptr;
+  if (joining == nullptr || !our_turn_to_relieve(*heir, *joining)) return nullptr;
+  const double present = spread(sites_of(mesh_, placing_.standbys));
+  const SiteSet then = sites_of(mesh_, placing_.standbys, leaving).with(joining->site);
+  return spread(then) <= present + kNoHeirPenalty ? joining : nullptr;
 }
 
 /// Also how a relay gets its reserve back when the loads around it have grown.
@@ -166,15 +161,16 @@ const Relay* Placer::better_standby() const {
   if (placing_.standbys.empty() || !our_turn(kMovedShareMax / 2)) return nullptr;
   const Relay* const leaving = mesh_.find(least_useful_standby());
   if (leaving == nullptr || clearly_better(leaving->site)) return nullptr;
+  if (!has_heir(kNoRelay)) return standby_to_inherit(leaving->id);
   const double present = spread(sites_of(mesh_, placing_.standbys));
-  const bool evicted = view_.of(*leaving).load.spare_millicores == 0 && our_turn(kShedShare);
+  const bool evicted = view_.of(*leaving).load.spare_millicores() == 0 && our_turn(kShedShare);
   const double worth_it = kSpreadWorthAMove * (present + (evicted ? crowding(*leaving) : 0));
   if (worth_it < spread({})) return nullptr;
 
   const SiteSet staying = sites_of(mesh_, placing_.standbys, leaving->id);
-  const Relay* const joining = standby_beside(staying, false);
+  const Relay* const joining = standby_beside(leaving->id, Need::kBetterSeat);
   if (joining == nullptr || spread(staying.with(joining->site)) > worth_it) return nullptr;
-  return our_turn(share_for(*joining)) ? joining : nullptr;
+  return our_turn(share_for(*joining, Move::kBetterSite)) ? joining : nullptr;
 }
 
 }  // namespace tw::placer

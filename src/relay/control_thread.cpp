@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "net/clock.h"
+#include "relay/usable_cores.h"
 
 namespace tw {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kSleepMax = 50ms;
 /// While datagrams keep coming they are read on this timer, which costs less than waking for each.
 constexpr Duration kPollPeriod = 4ms;
 constexpr Duration kLogPeriod = 1s;
+/// A container's CPUs and quota can change while it runs.
+constexpr Duration kCountingPeriod = 5s;
 
 constexpr const char* kStopped = "this relay has stopped";
 
@@ -114,6 +117,7 @@ void ControlThread::turn() {
   });
   hear_shards(net::now());
   meter_sleep(net::now());
+  count_cores(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
   if (auto shelved = shelf_->take_shelved()) plane_.shelved(std::move(*shelved), net::now());
   run_tasks(true);
@@ -157,6 +161,12 @@ void ControlThread::meter_sleep(Instant now) {
     if (const auto core = cores.find(cpus_[index]); core != cores.end())
       shards_[index]->meter_sleep(core->second, net::now());
   }
+}
+
+void ControlThread::count_cores(Instant now) {
+  if (now < next_count_) return;
+  next_count_ = now + kCountingPeriod;
+  plane_.set_cores(usable_cores(cpus_));
 }
 
 void ControlThread::run_tasks(bool running) {

@@ -57,6 +57,7 @@ class ControlThread final : private ControlHost {
   void turn();
   void hear_shards(Instant now);
   void meter_sleep(Instant now);
+  void count_cores(Instant now);
   void run_tasks(bool running);
   void finish();
 
@@ -67,6 +68,7 @@ class ControlThread final : private ControlHost {
   std::unique_ptr<ShelfThread> shelf_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   std::vector<int> cpus_;  ///< One for each shard, or none.
+  Instant next_count_ = kLongAgo;
   Instant next_metering_ = kLongAgo;
   std::unordered_map<RequestId, std::function<void(Reply)>> open_requests_;
   RequestId next_request_ = 1;

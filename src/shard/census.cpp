@@ -19,20 +19,39 @@ std::optional<RelayId> heir_to(const Seat& seat) {
   return heir != seats.end() && *heir == seat.group().self() ? std::optional(authority.relay) : std::nullopt;
 }
 
+double size_of(const Seat& seat, SeatMeter& meter) {
+  if (const auto known = meter.players == 0 ? seat.committed() : std::nullopt)
+    meter.players = static_cast<std::uint8_t>(known->spec.setup.players.size());
+  return meter.players > 0 ? report::GameLoad::size_of(meter.players) : 1;
+}
+
 }  // namespace
 
-void take_census(MatchTable& matches, Duration /*period*/, Instant now, report::Load& load) {
+void take_census(MatchTable& matches, const ReplayBudget& budget, Duration period, Instant now,
+                 report::Load& load) {
+  const auto share = [&](Duration time) { return std::chrono::duration<double>(time) / period; };
   matches.for_each_seated([&](LocalMatch& local) {
     Seat& seat = *local.seat;
+    SeatMeter& meter = local.meter;
+    const Duration turns = std::exchange(meter.turns, {});
+    const Duration replay = std::exchange(meter.replay, {});
     const Role role = role_of(seat, now);
-    local.meter = {.game = local.meter.game, .role = role};
+    const bool whole_period = std::exchange(meter.role, role) == role && meter.players > 0;
     if (role == Role::kNone) return;
+
     ++(role == Role::kLeading ? load.leading : load.standing_by);
-    (role == Role::kLeading ? load.leading_unjoined : load.standing_by_unjoined) += seat.unjoined_share();
-    const auto authority = role == Role::kStandingBy ? heir_to(seat) : std::nullopt;
-    if (!authority) return;
-    const auto known = std::ranges::find(load.heir_to, *authority, &std::pair<RelayId, std::uint32_t>::first);
-    ++(known != load.heir_to.end() ? *known : load.heir_to.emplace_back(*authority, 0)).second;
+    report::GameLoad& game = load.of(meter.game->version());
+    report::GameLoad::Role& sum = role == Role::kLeading ? game.leading : game.standing_by;
+    const double size = size_of(seat, meter);
+    sum.size += size;
+    if (const auto authority = role == Role::kStandingBy ? heir_to(seat) : std::nullopt)
+      game.heir_to[*authority] += size;
+    if (!whole_period) return;
+    sum.timed += size;
+    sum.joined += size * (1 - seat.unjoined_share());
+    const double saved = replay > Duration{} ? share(replay) * budget.saving(*meter.game) : 0;
+    sum.time += share(turns + replay) - saved;
+    game.replaying += saved;
   });
 }
 

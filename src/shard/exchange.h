@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -204,6 +205,25 @@ struct Obeyed {
   void fields(auto& io) { io(question, outcome, terms, seats); }
 };
 
+/// One game's seats on a shard. Each counts by its match's size, and times are shares of the period.
+struct GameLoad {
+  /// Ten players are 1. About half of such a match's cost depends on how many there are.
+  static double size_of(std::size_t players) { return static_cast<double>(players + 10) / 20; }
+
+  struct Role {
+    double size = 0;
+    double timed = 0;   ///< Those that had this role for the whole period.
+    double joined = 0;  ///< Of those, the ones whose players have come. One that half have joined is a half.
+    double time = 0;    ///< What the turns of the timed ones took.
+  };
+
+  GameVersion game{};
+  Role leading;
+  Role standing_by;
+  double replaying = 0;  ///< The standbys' time that checkpoints would save. It is not in theirs.
+  std::map<RelayId, double> heir_to;  ///< What would fall to this shard if a given relay died.
+};
+
 /// Every kLoadPeriod.
 struct Load {
   double busy = 0;  ///< The share of recent time that its thread worked, as the shell measured it.
@@ -219,13 +239,16 @@ struct Load {
   bool link_limit_found = false;
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
+  Duration longest_wait{};   ///< The longest that it went without looking at its matches, beyond its sleep.
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
-  /// Of `leading` and `standing_by`, how many wait for their players. One that half have joined is a half.
-  double leading_unjoined = 0;
-  double standing_by_unjoined = 0;
-  /// How many matches would fall to this shard if a given relay died: those in which it is first heir.
-  std::vector<std::pair<RelayId, std::uint32_t>> heir_to;
+  std::vector<GameLoad> games;
   ShardCounters counters;
+
+  /// Adds the game if it is not listed.
+  GameLoad& of(const GameVersion& game) {
+    const auto found = std::ranges::find(games, game, &GameLoad::game);
+    return found != games.end() ? *found : games.emplace_back(GameLoad{game});
+  }
 };
 
 /// A line in the relay's activity feed, for operators and the lab.

@@ -50,6 +50,7 @@ void Governor::thin_inputs(Duration period) {
 void Governor::account(const Turn& turn, Instant now) {
   slept_ += turn.slept;
   reading_ += turn.reading;
+  longest_wait_ = std::max(longest_wait_, turn.reading);
   least_behind_ = std::min(least_behind_, turn.behind);
   const bool link_reviewed = link_.run(frames_, now);
   if (now - period_start_ >= report::kLoadPeriod) return review(now);
@@ -68,7 +69,8 @@ void Governor::review(Instant now) {
   counters.trunk_bytes_out = context_.egress.trunks.bytes_sent();
 
   report::Load load{.slowed = thinning_.count(), .counters = counters};
-  take_census(matches_, period, now, load);
+  load.longest_wait = std::exchange(longest_wait_, {});
+  take_census(matches_, context_.replay_budget, period, now, load);
   take_stock();
   weigh_time(std::clamp(1 - seconds(std::exchange(slept_, {})) / seconds(period), 0.0, 1.0), period);
   ++round_;
@@ -76,7 +78,6 @@ void Governor::review(Instant now) {
 
   load.busy = busy_;
   link_.describe(frames_, load);
-  load.busy = std::clamp(load.link_share * kBusyMax, busy_, 1.0);  // So that admission heeds the link too.
   context_.host.report(std::move(load));
 }
 

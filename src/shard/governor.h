@@ -49,6 +49,7 @@ class Governor {
   Instant period_start_;
   Duration slept_{};
   Duration reading_{};
+  Duration longest_wait_{};
   Duration least_behind_{};
   double inputs_kept_ = 1;
   std::uint64_t late_before_ = 0;

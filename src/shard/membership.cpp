@@ -218,8 +218,11 @@ void Membership::look_for_better(Instant now) {
   if (newcomer && std::ranges::count(staying_, *newcomer) == 0) {
     invite(*newcomer, now);
     send_invitations(now);
-  } else if (!newcomer && whole_ && seating().seats.front() != group_.self()) {
-    // The succession was drawn up for an earlier authority.
+  } else if (const std::vector<SeatId>& seats = seating().seats;
+             !newcomer && whole_ &&
+             (seats.front() != group_.self() ||
+              (seats.size() > 2 && heir_is_overbooked(where, seats[1].relay)))) {
+    // The succession was drawn up for an earlier authority, or for other loads.
     leader_.change_seats(best_seats(now), now);
   }
 }

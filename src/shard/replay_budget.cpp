@@ -45,11 +45,12 @@ void ReplayBudget::charge(const Game& game, std::int64_t steps, Duration taken) 
   cost += (std::min<Duration>(taken / steps, 2 * cost + 5us) - cost) / 8;
 }
 
-bool ReplayBudget::is_sheddable(const Game& game) const {
+double ReplayBudget::saving(const Game& game) const {
   const auto cost = step_costs_.find(game.version());
-  return cost != step_costs_.end() &&
-         cost->second * (game.table().tick_rate / 2) >
-             kCheckpointCost + kCheckpointCostPerKib * (game.table().state_bytes / 1024);
+  if (cost == step_costs_.end()) return 0;
+  const std::chrono::duration<double> replay = cost->second * (game.table().tick_rate / 2);
+  const Duration checkpoint = kCheckpointCost + kCheckpointCostPerKib * (game.table().state_bytes / 1024);
+  return replay > checkpoint ? 1 - checkpoint / replay : 0;
 }
 
 bool ReplayBudget::allows(const Game& game, Rank rank) const {

@@ -23,8 +23,9 @@ class ReplayBudget {
   /// A standby took this long over so many steps of its game.
   void charge(const Game& game, std::int64_t steps, Duration taken);
 
-  /// Checkpoints of the game are known to cost less than its replay.
-  [[nodiscard]] bool is_sheddable(const Game& game) const;
+  /// The share of the cost of a game's replay that checkpoints are known to save.
+  [[nodiscard]] double saving(const Game& game) const;
+  [[nodiscard]] bool is_sheddable(const Game& game) const { return saving(game) > 0; }
   /// False if the standby should do with checkpoints.
   [[nodiscard]] bool allows(const Game& game, Rank rank) const;
 

@@ -24,6 +24,10 @@ bool is(const Reply& reply) {
   return std::holds_alternative<T>(reply);
 }
 
+inline std::size_t created_in(const std::vector<Reply>& replies) {
+  return std::ranges::count_if(replies, is<reply::Created>);
+}
+
 /// A mesh whose relays have found each other and caught up.
 class World : public MockMesh {
  public:

@@ -51,5 +51,27 @@ TEST_F(Versions, ARelayOfAnotherIsNamedWithBothAndNotJustCalledDown) {
   EXPECT_EQ(verdict_after({}), "");
 }
 
+TEST_F(Versions, ASecondProcessUnderOneNameIsNamedAndDisturbsNothing) {
+  const auto since = [&] {
+    const auto view = world.machine(london).plane->view();
+    return view->of(*view->mesh->find(paris)).since;
+  };
+  const Instant before = since();
+  std::string verdict;
+  for (std::int64_t probes = 0; probes < 20; ++probes) {
+    const control::Message probe = control::Probe{{.run = 7, .clock_us = probes, .draining = true}};
+    verdict = verdict_after(sealed(encode(control::kMessageVersion, probe)));
+  }
+  EXPECT_THAT(verdict, HasSubstr("a second process"));
+  EXPECT_EQ(since(), before);
+  world.run_for(6s);
+  EXPECT_EQ(verdict_after({}), "");
+
+  world.restart(paris, {});
+  world.run_for(7s);
+  EXPECT_GT(since(), before);
+  EXPECT_EQ(verdict_after({}), "");
+}
+
 }  // namespace
 }  // namespace tw::test

@@ -48,6 +48,48 @@ TEST(Shedding, RelievesAnOverloadedRelayAndThenStops) {
   EXPECT_TRUE(world.run_until([&] { return world.led_at("london") == 100; }, 10s));
 }
 
+TEST(Shedding, ARelayWaitsLongerEachTimeBeforeItTakesMatchesBack) {
+  World world;
+  world.surge("london", 60);
+  // Its link carries 30 matches, which it finds out only by filling it.
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    if (relay == world.relay_at("london") && load.leading > 30) load.link_share = load.leading / 30.0;
+  };
+  Duration last_wait{};
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(world.run_until([&] { return world.led_at("london") <= 30; }, 30s));
+    const std::optional<Duration> wait = world.run_until([&] { return world.led_at("london") > 30; }, 3min);
+    ASSERT_TRUE(wait.has_value());
+    EXPECT_GT(*wait, 1.5 * last_wait);
+    last_wait = *wait;
+  }
+}
+
+TEST(Shedding, NothingMovesWhileEveryLinkIsFull) {
+  World world;
+  world.surge("london", 60);
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.link_share = 2; };
+  world.run_for(20s);
+  EXPECT_EQ(most_handoffs(world), 0);
+  EXPECT_TRUE(is<reply::Full>(world.ask(world.any(), world.lobby_in("london"))));
+}
+
+TEST(Shedding, MatchesLeaveAMachineThatKeepsStallingButOnlyForASteadyOne) {
+  World world;
+  world.surge("london", 60);
+  bool everywhere = true;
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    const bool stalls = everywhere || relay == world.relay_at("london");
+    if (stalls && world.now().time_since_epoch() % 1500ms < 100ms) load.longest_wait = 40ms;
+  };
+  world.run_for(30s);
+  EXPECT_EQ(most_handoffs(world), 0);
+  everywhere = false;
+  world.run_for(60s);
+  EXPECT_LT(world.led_at("london"), 6);
+  EXPECT_EQ(most_handoffs(world), 1);
+}
+
 TEST(Handback, WaitsForARelayWhoseLoadKeepsSpiking) {
   World world;
   world.kill(world.relay_at("london"));

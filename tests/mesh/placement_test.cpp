@@ -36,7 +36,7 @@ class Placement : public testing::Test {
   Placement() {
     constexpr std::array kPositionsMs{0, 7, -8, 18, 160};
     for (std::size_t a = 0; a < 5; ++a) {
-      view.relays[a].load = {.leading = 100, .room = 400, .spare_millicores = 800, .match_microcores = 1000};
+      view.relays[a].load = {.leading = 100, .room = 400, .free_millicores = 800, .costs = {1000, 300}};
       for (std::size_t b = 0; b < 5; ++b) {
         view.site_rtt_ms[a * 5 + b] = static_cast<std::uint16_t>(std::abs(kPositionsMs[a] - kPositionsMs[b]));
       }
@@ -69,7 +69,7 @@ class Placement : public testing::Test {
 };
 
 TEST_F(Placement, NearRelaysShareStandbysByWhatTheyCanSpare) {
-  condition(kWest).load.spare_millicores = 200;
+  condition(kWest).load.free_millicores = 200;
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kEast, about(800)), Pair(kWest, about(200))));
 }
 
@@ -82,9 +82,9 @@ TEST_F(Placement, ARelayKeepsToItsPartnersWhileTheyCanTakeIt) {
   EXPECT_THAT(poll(choose_standby, {}),
               ElementsAre(Pair(RelayId{5}, about(500)), Pair(RelayId{6}, about(500))));
 
-  condition(RelayId{5}).load.spare_millicores = 300;
+  condition(RelayId{5}).load.free_millicores = 300;
   EXPECT_THAT(poll(choose_standby, {}).at(RelayId{5}), about(270));
-  condition(RelayId{5}).load.spare_millicores = 0;
+  condition(RelayId{5}).load.free_millicores = 0;
   condition(RelayId{6}).up = false;
   EXPECT_THAT(poll(choose_standby, {}),
               ElementsAre(Pair(RelayId{3}, about(500)), Pair(RelayId{4}, about(500))));
@@ -100,15 +100,15 @@ TEST_F(Placement, AStandbyIsNeverDeadDrainingAvoidedOrWithoutTheGame) {
 }
 
 TEST_F(Placement, ACrowdedRelayIsPassedOverButNotForAnOcean) {
-  condition(kWest).load.spare_millicores = 0;
+  condition(kWest).load.free_millicores = 0;
   EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Key(kMiddling)));
-  condition(kMiddling).load.spare_millicores = 0;
+  condition(kMiddling).load.free_millicores = 0;
   EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Key(kWest), Key(kMiddling)));
 }
 
 TEST_F(Placement, SeatsLostAtOnceDoNotAllFallOnTheNearestRelay) {
-  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = kMatches, .match_microcores = 5000}};
-  condition(kMiddling).load.spare_millicores = 100'000;
+  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = kMatches, .costs = {5000, 1500}}};
+  condition(kMiddling).load.free_millicores = 100'000;
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Key(kWest)));
   view.foresee_influx(now);
   // It can spare 800 of the 1,500 millicores that they cost.
@@ -124,10 +124,10 @@ TEST_F(Placement, AfterAFailureNoHerdGoesToASitesIdlestRelay) {
   for (unsigned id = 3; id < 13; ++id) mesh->relays.push_back({static_cast<RelayId>(id), "west", kLarge});
   view = {mesh, kUs};
   std::ranges::fill(view.site_rtt_ms, 10);
-  for (RelayCondition& relay : view.relays) relay.load.spare_millicores = 680;
-  condition(kIdlest).load.spare_millicores = 740;
+  for (RelayCondition& relay : view.relays) relay.load.free_millicores = 680;
+  condition(kIdlest).load.free_millicores = 740;
   // Its seats come to 750 millicores for each of the ten.
-  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = 5000, .match_microcores = 5000}};
+  condition(kEast) = {.up = false, .since = now, .load = {.standing_by = 5000, .costs = {5000, 1500}}};
   view.foresee_influx(now);
   EXPECT_THAT(poll(choose_standby, {}),
               testing::AllOf(testing::SizeIs(10), testing::Each(Pair(testing::_, about(100)))));
@@ -139,6 +139,28 @@ TEST_F(Placement, HeirsAreSpreadAndFavourThePlayers) {
   EXPECT_THAT(poll(first_heir, {kFar, kEast}), ElementsAre(Key(kEast)));
   condition(kEast).draining = true;
   EXPECT_THAT(poll(first_heir, {kEast, kFar}), ElementsAre(Key(kFar)));
+}
+
+TEST_F(Placement, AnHeirHasRoomForWhatOurSiteWouldLeaveIt) {
+  condition(kEast).load.reserves = {{{kUs, 800}}};
+  condition(kWest).load.reserves = {{{kFar, 800}}};
+  EXPECT_THAT(poll(first_heir, {kEast, kWest}), ElementsAre(Key(kWest)));
+  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Key(kMiddling)));
+}
+
+TEST_F(Placement, AnOverbookedHeirIsRelievedOfNoMoreThanItsExcess) {
+  const auto relieved = [](const Placing& placing) {
+    return heir_is_overbooked(placing, kEast) ? first_heir(placing) : std::nullopt;
+  };
+  condition(kEast).load.reserves = {{{kUs, 800}}};
+  EXPECT_THAT(poll(relieved, {kEast, kWest}), ElementsAre());
+  condition(kEast).load.reserves = {{{kUs, 1000}}};
+  EXPECT_THAT(poll(relieved, {kEast, kWest}), ElementsAre(Pair(kWest, about(100))));
+
+  condition(kWest).load.reserves = {{{kUs, 1000}}};
+  EXPECT_THAT(poll(relieved, {kEast, kWest}), ElementsAre());
+  EXPECT_THAT(poll(better_standby, {kEast, kWest}), ElementsAre(Pair(kMiddling, testing::Lt(100))));
+  EXPECT_THAT(poll(let_go, {kEast, kWest, kMiddling}), testing::Not(testing::Contains(Key(kMiddling))));
 }
 
 TEST_F(Placement, TheFarthestIsLetGoUnlessItShouldLead) {
@@ -153,7 +175,7 @@ TEST_F(Placement, OnlyAClearlyWorseStandbyIsReplaced) {
 }
 
 TEST_F(Placement, StandbysTrickleOffARelayWithNoReserve) {
-  condition(kWest).load.spare_millicores = 0;
+  condition(kWest).load.free_millicores = 0;
   EXPECT_THAT(poll(better_standby, {kEast, kWest}), ElementsAre(Pair(kMiddling, testing::Lt(100))));
   EXPECT_THAT(poll(let_go, {kEast, kWest, kMiddling}), ElementsAre(Key(kWest)));
 }
@@ -187,7 +209,7 @@ TEST_F(Placement, AMatchWaitsForItsBestSiteRatherThanMoveTwice) {
 }
 
 TEST_F(Placement, AnOverloadedThreadShedsAFewMatchesButNoPinnedOne) {
-  view.shedding.set(1);
+  view.shedding.overloaded.set(1);
   EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Pair(kEast, testing::Lt(100))));
   spec.pinned_site = "us";
   EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());

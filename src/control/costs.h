@@ -1,0 +1,71 @@
+// What each game's matches cost this relay in each role, from what its threads and its peers have measured.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "shard/exchange.h"
+
+namespace tw::control {
+
+/// Of a ten-player match whose players have come, as a share of one thread's time.
+struct Cost {
+  double leading = 0;
+  double standing_by = 0;  ///< Without the replay that a busy relay can give up.
+
+  [[nodiscard]] SeatCosts published() const;
+};
+
+/// A thread times each seat's turns, and that is the game's own part. What is left of its busy time is
+/// packets, mostly in the kernel, and is shared out by players.
+class Costs {
+ public:
+  /// What polling costs a thread, however few matches it has.
+  static constexpr double kIdleBusy = 0.02;
+
+  explicit Costs(std::size_t threads) : threads_(static_cast<double>(threads)) {}
+
+  /// The part of a thread's busy time that it could not give up.
+  [[nodiscard]] static double essential_busy(const report::Load& load);
+
+  void note(const report::Load& load);
+  /// `costs` are in the order of `games`.
+  void hear(RelayId peer, std::span<const GameVersion> games, std::span<const SeatCosts> costs);
+  /// Forgets the relays and games that have left the mesh file.
+  void keep_only(const Mesh& mesh, const GameShelf& games);
+
+  /// As measured here, or else by a peer, or else so dear that only a few are tried.
+  [[nodiscard]] Cost of(const GameVersion& game) const;
+  /// What it would cost here to lead one of the matches that `authority` leads now.
+  [[nodiscard]] double to_inherit(RelayId authority, const GameVersion& game) const;
+  /// For our beacons, in the order of `games`.
+  [[nodiscard]] std::vector<SeatCosts> published(const GameShelf& games) const;
+
+ private:
+  /// Both are smoothed alike, and stand still while there is nothing to measure.
+  struct Ratio {
+    double time = 0;
+    double seats = 0;
+
+    void note(double more_time, double more_seats, double smoothing);
+    [[nodiscard]] bool known() const { return seats > 0; }
+    [[nodiscard]] double value() const { return time / seats; }
+  };
+  struct GameCosts {
+    Ratio leading;
+    Ratio standing_by;
+    std::map<RelayId, SeatCosts> peers;
+    RelayId cheapest_peer = kNoRelay;
+    SeatCosts least_of_peers;
+  };
+
+  [[nodiscard]] double packets() const;
+  [[nodiscard]] Cost cost_of(const GameCosts& game) const;
+
+  double threads_;
+  std::map<GameVersion, GameCosts> games_;
+  Ratio packets_;
+  double mean_busy_ = 0;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,48 @@
+// Who would take on a site's work if it were lost, and whether they could.
+#pragma once
+
+#include <vector>
+
+#include "mesh/match_spec.h"
+#include "mesh/mesh.h"
+
+namespace tw {
+
+/// A site's *cover* is the relays of the sites near enough to hold its standbys.
+class Cover {
+ public:
+  explicit Cover(std::shared_ptr<const MeshView> view);
+
+  /// With under three sites up, no group keeps a majority through the loss of one, and nobody inherits.
+  [[nodiscard]] bool is_possible() const { return sites_up_ >= 3; }
+  [[nodiscard]] bool is_up(SiteIndex site) const { return sites_[site].threads > 0; }
+
+  struct Room {
+    double cores = 0;    ///< What would be left of them all together. Negative if they would be short.
+    double threads = 0;  ///< Theirs and the site's own: all that may be using that room up.
+  };
+  /// After the loss of a site. With a `spec`, only among the relays that could seat that match.
+  [[nodiscard]] Room room_after(SiteIndex lost, const MatchSpec* spec = nullptr) const;
+
+  /// What each thread of the viewer would take on, in cores, as its share of the standbys that replace the
+  /// seats at a lost site.
+  [[nodiscard]] double new_seats_after(SiteIndex lost) const { return sites_[lost].new_seats_here; }
+
+  [[nodiscard]] const std::shared_ptr<const MeshView>& view() const { return view_; }
+
+ private:
+  struct SiteState {
+    double threads = 0;  ///< Of its relays that are well.
+    double new_seats_here = 0;
+  };
+
+  [[nodiscard]] bool may_stand_by(SiteIndex site, SiteIndex lost, const MatchSpec* spec) const;
+  [[nodiscard]] int reach_ms(SiteIndex lost, const MatchSpec* spec) const;
+
+  std::shared_ptr<const MeshView> view_;
+  std::vector<SiteState> sites_;
+  std::size_t group_size_;
+  std::size_t sites_up_ = 0;
+};
+
+}  // namespace tw

@@ -1,0 +1,60 @@
+// What a relay tells the others of its load. Costs and loads are in parts of one core.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace tw {
+
+/// What one of a game's ten-player matches costs a relay, in millionths of a core. 0 if it has not measured
+/// it.
+struct SeatCosts {
+  std::uint32_t leading = 0;
+  std::uint32_t standing_by = 0;
+
+  void fields(auto& io) { io(leading, standing_by); }
+};
+
+/// What the loss of one site would add to a relay's load.
+struct SiteReserve {
+  RelayId site{};  ///< Named by its first relay.
+  std::uint32_t millicores = 0;
+
+  void fields(auto& io) { io(site, millicores); }
+};
+
+struct RelayLoad {
+  std::uint32_t leading = 0;
+  std::uint32_t standing_by = 0;
+  std::uint16_t busy_permille = 0;  ///< The mean of its threads.
+  std::uint32_t room = 0;           ///< How many more matches it offers to lead.
+  /// What it could add to its present work and still keep time. Its link may set that limit, and not its
+  /// cores.
+  std::uint32_t free_millicores = 0;
+  /// The largest first. Any other site counts as the last.
+  std::array<SiteReserve, 4> reserves{};
+  SeatCosts costs;  ///< Of the mix of games that it has.
+  /// It is near its limit, keeps stalling, or lately had to give matches up. Well short of the load at which
+  /// it sheds, so that a match does not go back and forth.
+  bool pressed = false;
+
+  [[nodiscard]] double reserve_for(RelayId site) const {
+    const auto listed = std::ranges::find(reserves, site, &SiteReserve::site);
+    return (listed != reserves.end() ? *listed : reserves.back()).millicores;
+  }
+  /// What would be left after the loss of that site. Negative if it is heir to more than it could lead.
+  [[nodiscard]] double left_after(RelayId site) const { return free_millicores - reserve_for(site); }
+  /// What would be left after the loss of the worst site for it.
+  [[nodiscard]] std::uint32_t spare_millicores() const {
+    return free_millicores - std::min(free_millicores, reserves.front().millicores);
+  }
+
+  void fields(auto& io) {
+    io(leading, standing_by, busy_permille, room, free_millicores, reserves, costs, pressed);
+  }
+};
+
+}  // namespace tw
