@@ -140,10 +140,8 @@ std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
   const Instant quiet_since = std::max(ending_at_, alive_at_);
   if (ending_->why == down::Closed::Why::kSaved) {
     // The news may come just ahead of the last frames, unless the game broke and there are none.
-    const bool cut_short =
-        ending_->reason == EndReason::kNondeterministic || ending_->reason == EndReason::kGameFault;
     const bool done = !is_exchanging() || (play_.is_complete() && commands_.empty()) ||
-                      now >= (cut_short ? alive_at_ : quiet_since) + kLastFrameWait;
+                      now >= (game_broke(ending_->reason) ? alive_at_ : quiet_since) + kLastFrameWait;
     return done ? std::optional(TW_CLOSE_SAVED) : std::nullopt;
   }
   if (now < std::max(quiet_since, located_at_) + kDenialStands) return std::nullopt;

@@ -183,11 +183,7 @@ void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
 void Sessions::adopt(const KeptInputs& kept) {
   const Origin& origin = kept.origin;
   if (origin.player >= player_count() || entrant(origin.player).presence != Presence::kPresent) return;
-  if (!entrant(origin.player).pass.admits(origin.ticket) || !take_acks(origin, kept.acks)) return;
-  for (auto at = static_cast<std::size_t>(entrant(origin.player).next_seq - kept.acks.first_open);
-       at < kept.inputs.size() && may_admit(origin.player, origin.arrival); ++at) {
-    referee_.admit_kept(origin.player, kept.inputs[at].input, kept.inputs[at].arrival);
-  }
+  if (entrant(origin.player).pass.admits(origin.ticket)) take_acks(origin, kept.acks);
 }
 
 void Sessions::time_out(Instant heard_until) {

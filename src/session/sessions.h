@@ -18,6 +18,7 @@ class Sessions {
 
   // sessions.cpp: from players.
   void receive(const Origin& origin, const up::Message& message);
+  /// Frames can go to that player at once. The referee has had its inputs.
   void adopt(const KeptInputs& kept);
   /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
   OrderOutcome obey(const BackendOrder& order);

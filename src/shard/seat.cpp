@@ -146,10 +146,9 @@ void Seat::take_office(const Moment& moment) {
   if (!replica) return;
   note_condition();
   Standby& role = *standby();
-  std::vector<KeptInputs> kept = std::exchange(kept_, {});
+  const std::vector<KeptInputs> kept = std::exchange(kept_, {});
   std::vector<Referee::Offer> arrived = std::move(role.uncommitted);
-  for (KeptInputs& each : kept)
-    std::ranges::copy(std::exchange(each.inputs, {}), std::back_inserter(arrived));
+  for (const KeptInputs& each : kept) std::ranges::copy(each.inputs, std::back_inserter(arrived));
   std::ranges::stable_sort(arrived, {}, &Referee::Offer::seq);
   // Any tick will do for the beat; the origin itself may be before this machine's clock began.
   const Tick lately = role.clock.tick_at(now_);
