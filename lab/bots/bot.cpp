@@ -12,6 +12,9 @@ constexpr double kOneShotShare = 0.02;
 constexpr Duration kListenAfterLeaving = 3s;
 /// This many inputs of any size fit in one datagram.
 constexpr std::uint32_t kInputsInOneDatagram = 24;
+/// For this long after its line was full, a client may leave out of a datagram inputs that it has sent
+/// before.
+constexpr Duration kLimitLasts = 10s;
 
 }  // namespace
 
@@ -165,7 +168,8 @@ void Bot::submit(Instant now, Tick stamp) {
                     choose_input(now, stamp)};
   tw_client_stats stats{};
   tw_client_get_stats(client_.get(), &stats);
-  if (stats.open_inputs < kInputsInOneDatagram) {
+  if (stats.uplink_limited != 0) limited_until_ = now + kLimitLasts;
+  if (stats.open_inputs < kInputsInOneDatagram && now >= limited_until_) {
     cargo_ = {stats.via_relay == stats.authority ? static_cast<RelayId>(stats.authority) : kNoRelay,
               next_seq_};
   }

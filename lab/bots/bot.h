@@ -91,6 +91,7 @@ class Bot {
   Instant leave_at_ = kNever;
   Instant deaf_at_ = kNever;
   Instant command_at_ = kNever;
+  Instant limited_until_ = kLongAgo;
   InputSeq next_seq_;
   std::optional<Cargo> cargo_;
   bool joined_ = false;

@@ -25,6 +25,8 @@ class WindowCheck {
         ++notebook_.counts(checked).deliveries;
       }
       if (input.accepted()) passed_ = std::max(passed_, input.input.stamp);
+      if (input.verdict && input.verdict->fate != Fate::kApplied && input.verdict->late_ticks > 0)
+        late_until_ = std::max(late_until_, input.arrival());
       ++seq_;
     }
   }
@@ -48,6 +50,8 @@ class WindowCheck {
     const Epoch epoch = input.submitted_after.epoch;
     const std::optional<Instant> due = clocks_.due(epoch, input.input.stamp);
     if (!due || !input.judged_with || input.judged_with->epoch != epoch) return false;
+    // A client stops repeating an input whose window has ended, and then those after it wait for it.
+    if (late_until_ > input.input.stamp + facts_.window() && !is_justified(input)) return false;
     const Duration lateness = *input.delivered - *due;
     if (lateness < kRewindWindow - kClockSlack && !is_justified(input)) {
       notebook_.broken(Promise::kWindow,
@@ -102,7 +106,8 @@ class WindowCheck {
   PlayerIndex player_;
   Notebook& notebook_;
   InputSeq seq_;
-  Tick passed_;  ///< The newest stamp that was accepted.
+  Tick late_until_;  ///< The tick that was next due when the last late input came.
+  Tick passed_;      ///< The newest stamp that was accepted.
 };
 
 }  // namespace

@@ -68,20 +68,17 @@ void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inp
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
   std::vector<Submission>& submissions = players_[link.player].inputs;
-  std::size_t seq = inputs.first_open.value + inputs.skipped;
-  if (reign.authority != post.relay || reign.first_frame == kNever) {
-    for (; seq < submissions.size(); ++seq)
-      submissions[seq].elsewhere_at = std::min(submissions[seq].elsewhere_at, timeline_.now());
+  const std::size_t end = std::min<std::size_t>(run.end.value, submissions.size());
+  for (std::size_t seq = run.from.value; seq < end; ++seq)
+    submissions[seq].first_seen_at = std::min(submissions[seq].first_seen_at, timeline_.now());
+  if (reign.authority != post.relay || reign.first_frame == kNever || run.from.value > end) return;
+  if (inputs.skipped > 0 && submissions[run.from.value - 1].arrival.value_or(Arrival{}).epoch != epoch)
     return;
-  }
-  if (seq > submissions.size()) return;
-  if (inputs.skipped > 0 && submissions[seq - 1].arrival.value_or(Arrival{}).epoch != epoch) return;
-  for (; seq < std::min<std::size_t>(run.end.value, submissions.size()); ++seq) {
+  for (std::size_t seq = run.from.value; seq < end; ++seq) {
     Submission& submission = submissions[seq];
     if (submission.connection != link.connection) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
-      submission.arrival = {epoch, post.clock, &link,
-                            timeline_.now() - std::min(timeline_.now(), submission.elsewhere_at)};
+      submission.arrival = {epoch, post.clock, &link, timeline_.now() - submission.first_seen_at};
   }
 }
 

@@ -71,7 +71,7 @@ class Auditor {
     Epoch epoch;
     Instant clock;  ///< The authority's.
     const Hello* link = nullptr;
-    Duration overtaken_by{};  ///< A copy that another relay passed on may have come this much sooner.
+    Duration overtaken_by{};  ///< An earlier copy may have come this much sooner.
   };
 
   struct Submission {
@@ -80,7 +80,7 @@ class Auditor {
     Instant at;
 
     std::optional<Arrival> arrival{};
-    Instant elsewhere_at = kNever;  ///< When it first reached a relay that was not publishing.
+    Instant first_seen_at = kNever;  ///< At any relay, in order or not.
   };
 
   struct Acknowledged {

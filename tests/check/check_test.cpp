@@ -294,6 +294,17 @@ TEST_F(Checker, WindowCatchesTheRefusalOfATimelyInput) {
   expect_broken(Promise::kWindow, "seq 100 was delivered 49 ms after tick 102 was due");
 }
 
+TEST_F(Checker, WindowBlamesOnlyTheFirstOfTheInputsThatWaitedForAnother) {
+  entry(1, &Judged::seq, 100).verdict = {Fate::kTooLate, 12};
+  entry(1, &Judged::seq, 101).verdict = {Fate::kTooLate, 11};
+  entry(1, &Judged::seq, 103).verdict = {Fate::kTooLate, 9};
+  std::vector<std::string> blamed;
+  for (const Violation& violation : check().violations) {
+    if (violation.promise == Promise::kWindow) blamed.push_back(violation.evidence);
+  }
+  EXPECT_THAT(blamed, testing::ElementsAre(HasSubstr("seq 100 "), HasSubstr("seq 103 ")));
+}
+
 TEST_F(Checker, WindowCatchesAnInputThatIsSilentlyDropped) {
   erase_from<Judged>(0, due(100));
   expect_broken(Promise::kWindow, "without its verdict");
