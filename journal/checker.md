@@ -58,3 +58,16 @@ So that says nothing of the rule's power, which rests on the forged histories in
 
 Seed 64870086, at 1e3da1c, convicted a frame of breaking promise 1, while the simulator's own exact check of that frame passed. With the other half of the 64-bit hash, and
 the same dice, the finding went away. Wider hashes would change the history's format and double the bots' diaries of views, for one false alarm in about a million seeds, so they stay.
+
+## Inputs that a successor refused
+
+In runs where the mesh collapsed, the checker convicted sound frames. Its guesses only left inputs out. But a deposed authority also shows
+inputs that its successor then refuses or moves, and a press followed by such a release looks exactly like a frame that lacks the press.
+
+A guess now convicts only if it cannot be mended. Mending gives one accused player all that the frame had to hold, and then each prefix
+of its later inputs, with those put back that a later epoch refused. Players are mended one after another, so that one innocent player
+neither hides a guilty one nor is blamed with it. An input that the frame's own authority refused is never put back.
+`tests/check/lost_inputs_test.cpp` has the sound case, and three that differ from it in one detail and are still convicted.
+
+The guesses also had to learn [deferred replay](deferred-replay.md). They try each number of ticks since the last long replay. What a frame
+*must* hold did not change, so the new guesses only explain frames that would have gone unchecked, and convict more.

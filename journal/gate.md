@@ -1,0 +1,74 @@
+# Which gate lets a successor keep the window
+
+## The problem
+
+The first gate let an authority publish up to `W + 1` ticks past its last committed record. Publishing a head fixes the ticks before
+its window, so a successor whose log ended at `m` had to treat all of `m` as fixed. It refused inputs for those ticks, though some
+had reached it well inside their window.
+
+No checker looked there. The auditor and the trial's checker both skipped any input whose life spanned two epochs, because they could
+not tell which authority had decided it. The auditor now reads that from the log, along with what the successor inherited. The
+checker cannot see the log, so it bounds it by the moment at which the lab stopped the predecessor.
+
+## Options
+
+| Gate | A head may be published up to | A successor must refuse |
+|---|---|---|
+| The first | The committed head plus `W + 1` | Every tick that its log reaches |
+| Tighter (ef464ae) | The committed head plus a *reach*, which is logged: 100 ms and the lag of commits | All but the last `W + 1 - reach` of them |
+| Tied to the log's closed ticks, with the reach too (b59ad1d) | Also no further than the last closed tick plus `W + 1` | Nothing that the log had not closed |
+
+All three were measured with one build and a temporary switch, one run each, on a shared and busy machine. The trials are
+`failover.toml` with 120 matches, `evening.toml` with 160, and evening's players on London, New York and Los Angeles alone with 80.
+
+| | The first | Tighter | Tied |
+|---|---|---|---|
+| Seeds that failed, of 600 | 115 | 101 | 0 |
+| Violations in the failover trial (at most three are listed a match) | 21 | 6 | 0 |
+| Ticks held: failover, five sites in Europe | 0.000% | 0.000% | 0.031% |
+| Ticks held: evening, eight sites in North America | 0.000% | 0.000% | 0.348% |
+| Ticks held: three sites, a continent or an ocean apart | 0.000% | 0.000% | 2.375% |
+| Wired frames a second on those three sites | 59.97 | 59.89 | 59.66 |
+
+Nearly all of the failed seeds were window losses. A few broke promise 4, which I put down to the switch and did not follow up.
+
+## The choice
+
+Only the tied gate keeps the promise, so it stays. The tighter one is free, but it only makes losses rarer, and on a wide group its
+reach is the whole window, which is the first gate again. Spin agrees: with any reach above one tick, leaving the window open breaks
+promise 4.
+
+The price is real. While a present player's input is missing, a tick closes when its window ends, and that record must commit within
+one tick. So frames are held whenever someone is silent and the nearest standby is over 16.7 ms away. Evening stays under the service
+level's 0.5%, but not by much, and **a mesh of three far sites does not**. I expect most of it to come from players who go silent and
+take 5 s to time out, but did not separate them from stalls.
+
+I thought about two ways round it and built neither:
+
+- A record could say that a successor may treat a silent player's next few ticks as closed. That meets the promise's words and
+  loses exactly the inputs that it is about.
+- Each standby could report, unasked, that nothing had arrived for a tick. That takes one way and not a round trip, but from the
+  farthest standby and not the nearest, so it gains little.
+
+## Why the reach stayed
+
+With the tie alone, a log in which everyone is on time has closed its own head, so the predecessor may have published `W + 1` ticks
+more. A successor must not go behind that. It used to jump its clock, which shortens every window that is open. Now it keeps the clock
+and holds its frames, which would take 167 ms. A silent takeover takes about 120, so the reach cuts the bound to 100 ms where commits
+are quick. A handoff or a notice of death names the head, and needs neither.
+
+## What the auditor found afterwards
+
+With the gate mended, 39 of 12,000 seeds still lost an input. None was the gate's fault.
+
+| Cause | Cure |
+|---|---|
+| An authority left office and was elected again, and had forgotten the inputs in its draft. This was most of them | The referee keeps inputs as they came until they commit, and the seat offers them again |
+| A standby dropped a run that left out what the authority had already heard | Kept inputs may have gaps |
+| An authority that had been deposed unawares dropped runs that began past its successor's verdicts | A seat in office keeps what it cannot judge |
+| The auditor dated a starved authority's clock from a later copy of an input than the relay had used | It notes every copy |
+
+## A wrong turn in the model
+
+When successors first had to wait, two wrong rules stopped being caught: within the bound on records, no successor ever reached the
+head at which it could publish. A model that says less passes more. An epoch's first record may now play through a long outage.
