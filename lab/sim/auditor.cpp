@@ -114,7 +114,7 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
     told(link.player, tail.first_verdict + i, verdicts[i], {body.epoch, body.head, body.number}, body.head);
   }
   std::erase_if(appeals_,
-                [&](const Appeal& appeal) { return appeal.loss.epoch == body.epoch && hear(appeal); });
+                [&](const Appeal& appeal) { return appeal.loss.epoch == frame.body.epoch && hear(appeal); });
   if (const Published* head = decode_head(link, body)) {
     check_holds_acknowledged(witness_in(head->view), link.player, {body.epoch, body.head, body.number},
                              direct);
