@@ -15,9 +15,16 @@ constexpr Duration kWindow = 500ms;
 /// Both allow for chance in so short a window.
 constexpr double kFramesRegained = 0.75;
 constexpr double kTrafficRegained = 1.5;
+/// Frames overtake each other on a rough line, and a far standby holds some back.
+constexpr double kTicksWithFrames = 0.6;
 
 double between(lab::Dice& dice, double least, double most) {
   return least * std::pow(most / least, dice.unit());
+}
+
+/// If each were a whole view.
+double frames_bit_s(const Layout& layout) {
+  return 8.0 * layout.rules.tick_rate * (sizeof(Witness) + 200.0 + layout.rules.ballast_bytes);
 }
 
 std::vector<const Player*> players_of(const World& world) {
@@ -29,34 +36,37 @@ std::vector<const Player*> players_of(const World& world) {
 }
 
 /// What is not back to how it was, if anything.
-std::optional<std::string> shortfall(const World& world, const Service& before, const Service& now) {
+std::optional<std::string> shortfall(const World& world, const std::optional<Service>& before,
+                                     const Service& now) {
   std::size_t index = 0;
   for (const auto& fixture : world.fixtures) {
     // A match that is over or lost has its players and its homes asking after it.
-    if (!fixture->watchdog().expects_play()) return std::nullopt;
+    if (!fixture->is_created() || !fixture->watchdog().expects_play()) return std::nullopt;
     for (const auto& player : fixture->players) {
-      const double had = before.frames_per_s[index];
+      const double had = before ? before->frames_per_s[index]
+                         : world.layout.egress_bytes_per_s > 0
+                             ? 0
+                             : kTicksWithFrames * world.layout.rules.tick_rate;
       const double has = now.frames_per_s[index++];
       if (player->is_playing() && has < kFramesRegained * had)
         return fmt::format("player node {} gets {:.0f} frames a second, and had {:.0f}", player->node(), has,
                            had);
     }
   }
-  if (now.all_bytes_per_s() <= kTrafficRegained * before.all_bytes_per_s()) return std::nullopt;
+  if (!before || now.all_bytes_per_s() <= kTrafficRegained * before->all_bytes_per_s()) return std::nullopt;
   return fmt::format("{:.0f} bytes a second are sent, where {:.0f} were", now.all_bytes_per_s(),
-                     before.all_bytes_per_s());
+                     before->all_bytes_per_s());
 }
 
 }  // namespace
 
 void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan) {
-  // Whole views and a window of the longest inputs, on every tick.
-  const double kbit_s_each_byte = 8e-3 * layout.rules.tick_rate;
   for (Entrant& entrant : plan.entrants) {
     if (!dice.chance(0.3)) continue;
-    entrant.access.down_kbit_s = between(dice, 1, 8) * kbit_s_each_byte * (sizeof(Witness) + 200);
+    entrant.access.down_kbit_s = between(dice, 1, 8) * frames_bit_s(layout) / 1000;
+    // A window of its longest inputs, on every tick.
     entrant.access.up_kbit_s =
-        between(dice, 1, 8) * kbit_s_each_byte * (12.0 * entrant.habits.input_bytes_max + 300);
+        between(dice, 1, 8) * 8e-3 * layout.rules.tick_rate * (12.0 * entrant.habits.input_bytes_max + 300);
     entrant.access.buffer_kb = between(dice, 8, 128);
     entrant.access.mtu = dice.chance(0.5) ? 1280 : 0;
   }
@@ -81,25 +91,27 @@ Service Service::during(World& world, Duration span) {
   return service;
 }
 
-double Service::busiest_relay(const World& world) const {
-  return std::ranges::max(std::span(bytes_per_s).first(world.machines.size()));
+std::optional<Service> Service::usual(World& world) {
+  const bool settled =
+      world.tally.faults == 0 && std::ranges::all_of(players_of(world), &Player::has_found_match);
+  return settled ? std::optional(during(world, kWindow)) : std::nullopt;
 }
 
 double Service::all_bytes_per_s() const {
   return std::reduce(bytes_per_s.begin(), bytes_per_s.end());
 }
 
-void draw_relay_lines(World& world, const Service& usual) {
-  const double needed = 8 * usual.busiest_relay(world) * static_cast<double>(world.fixtures.size());
+void draw_relay_lines(World& world) {
+  const double needed =
+      kRelayBitsPerSecondMin + frames_bit_s(world.layout) * static_cast<double>(players_of(world).size());
   for (const auto& machine : world.machines) {
-    const lab::Bottleneck line{std::max(needed * between(world.dice, 1.5, 20), kRelayBitsPerSecondMin),
-                               world.dice.between(20ms, 300ms)};
+    const lab::Bottleneck line{needed * between(world.dice, 1, 10), world.dice.between(20ms, 300ms)};
     world.network.set_line(machine->node(), line);
     world.timeline.note("{} has a line of {:.0f} kbit/s", machine->relay().name, line.bit_s / 1000);
   }
 }
 
-void check_recovery(World& world, const Service& before) {
+void check_recovery(World& world, const std::optional<Service>& before) {
   world.heal();
   std::optional<std::string> lack;
   for (Duration waited{}; waited < kRecoveryMax; waited += kWindow) {

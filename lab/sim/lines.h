@@ -16,15 +16,17 @@ struct Service {
 
   /// Runs the world for that long.
   static Service during(World& world, Duration span);
-  [[nodiscard]] double busiest_relay(const World& world) const;
+  /// The same as a baseline: nothing unless every player is playing.
+  static std::optional<Service> usual(World& world);
   [[nodiscard]] double all_bytes_per_s() const;
 };
 
-/// Gives every relay's own line a rate that leaves room over what the busiest would send with every match.
-void draw_relay_lines(World& world, const Service& usual);
+/// Gives every relay's own line a rate that leaves room over what it would send if it led every match.
+void draw_relay_lines(World& world);
 
 /// Heals the world, and fails it unless players soon get as many frames as before, for no more traffic.
-void check_recovery(World& world, const Service& before);
+/// If it was struck before it had settled, they must get most of their ticks' frames.
+void check_recovery(World& world, const std::optional<Service>& before);
 
 namespace fault {
 

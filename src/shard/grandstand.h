@@ -49,6 +49,9 @@ class Grandstand final : spectate::Venue {
   void send(RelayId to, const MatchId& match, ByteView letter) override {
     context_.egress.send(to, match, Traffic::kBulk, between::Spectating{letter});
   }
+  bool admits(RelayId to, const MatchId& match, std::size_t bytes) override {
+    return context_.egress.admits(to, match, Traffic::kBulk, bytes);
+  }
   void seek(const MatchId& match) override { context_.host.report(report::Seeking{match}); }
 
   [[nodiscard]] const MeshView& view() const override { return *context_.view; }

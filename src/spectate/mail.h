@@ -24,6 +24,11 @@ class Mail {
     (void)put(to, encoder_(letter));
   }
 
+  /// Asked before keys, and before records beyond one reel a visit.
+  [[nodiscard]] bool admits(RelayId to, const MatchId& match, std::size_t bytes) {
+    return to == venue_.view().self ? bytes_ < kBytesMax / 2 : venue_.admits(to, match, bytes);
+  }
+
   /// False if there is no room.
   [[nodiscard]] bool put(RelayId from, ByteView letter) {
     if (waiting_.size() == kLettersMax || bytes_ + letter.size() > kBytesMax) return false;

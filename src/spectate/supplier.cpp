@@ -11,8 +11,6 @@ constexpr Duration kSpoolUnwantedMax = 30s;
 constexpr std::size_t kReelBytes = 1000;
 constexpr int kReelsPerVisitMax = 4;
 constexpr std::int64_t kUnackedRecordsMax = 512;
-/// For keys, and for records beyond one reel a visit.
-constexpr Rate kBulkRate{8'000'000, 64'000};
 
 }  // namespace
 
@@ -52,7 +50,7 @@ void Supplier::hear(RelayId from, const Showing& showing, const Fetch& fetch, In
   const Spool::Item* const key = deck != decks_.end() ? deck->second.spool.key(fetch.key) : nullptr;
   if (key == nullptr || key->at + showing.delay() > now || is_barred(from, deck->second)) return;
   for (const std::uint16_t number : fetch.chunks) {
-    if (number * kChunkBytes >= key->bytes.size() || !bulk_.take(kBulkRate, now, kChunkBytes)) return;
+    if (number * kChunkBytes >= key->bytes.size() || !mail_.admits(from, showing.match, kChunkBytes)) return;
     const ByteView rest = ByteView{key->bytes}.subspan(number * kChunkBytes);
     mail_.send(from, {showing, Chunk{fetch.key, number, rest.first(std::min(rest.size(), kChunkBytes))}});
   }
@@ -93,7 +91,7 @@ void Supplier::send_reels(const MatchId& match, const Spool& spool, Stream& stre
   const Showing showing{match, stream.delay_s};
   const LogIndex last = std::min(spool.ripe(now - showing.delay()), stream.acked + kUnackedRecordsMax);
   for (int reels = 0; reels < kReelsPerVisitMax && stream.sent < last; ++reels) {
-    if (reels > 0 && !bulk_.take(kBulkRate, now, kReelBytes)) return;
+    if (reels > 0 && !mail_.admits(stream.to, match, kReelBytes)) return;
     LogIndex index = stream.repeat_after;
     payloads_.clear();
     for (; index < last; ++index) {

@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "base/token_bucket.h"
 #include "spectate/mail.h"
 #include "spectate/rota.h"
 #include "spectate/spool.h"
@@ -59,7 +58,6 @@ class Supplier {
   std::map<MatchId, Deck> decks_;
   Rota<MatchId> rota_;
   std::size_t bytes_ = 0;
-  TokenBucket bulk_;
   Bytes payloads_;
 };
 

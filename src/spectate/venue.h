@@ -24,6 +24,8 @@ class Venue {
   virtual void flush() = 0;
   /// It leaves with the shard's next beat, among the players' traffic.
   virtual void send(RelayId to, const MatchId& match, ByteView letter) = 0;
+  /// Whether the trunk and the link have room for so much that can wait.
+  [[nodiscard]] virtual bool admits(RelayId to, const MatchId& match, std::size_t bytes) = 0;
   /// Asks the homes where a match is, or how it ended.
   virtual void seek(const MatchId& match) = 0;
 

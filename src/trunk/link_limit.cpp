@@ -22,6 +22,7 @@ constexpr std::size_t kReviewsPerRate = 4;
 /// About how old a round trip is when it is reviewed, apart from its time in the queue.
 constexpr Duration kEvidenceAge = 20ms;
 constexpr Duration kDrainTime = 250ms;
+constexpr double kFirstGuessMax = 1.5;
 constexpr double kGainMin = 0.6;
 constexpr double kGainInLoss = 0.9;
 /// Shards' parts of a link shift, so no frame is given up for a little more than a limit that is not fresh.
@@ -38,6 +39,7 @@ constexpr double kOvershoot = 0.05;
 constexpr Duration kSettling = 125ms;
 constexpr Duration kJitter = 10ms;
 constexpr double kFutileBelow = 0.7;
+constexpr double kOwnLossMax = 0.45;
 constexpr Duration kExhaustedMax = 300ms;
 
 /// A probe rises smoothly, so that it has made only a short queue by the time that it learns of one.
@@ -70,7 +72,7 @@ void LinkLimit::review(const Reading& reading, Instant now) {
 
   const bool lossy = evidence.loss > own_loss_ + std::max(kLossTolerance, own_loss_ / 3);
   lossy_reviews_ = lossy ? lossy_reviews_ + 1 : 0;
-  if (!lossy && !spell_) own_loss_ += (evidence.loss - own_loss_) / 32;
+  if (!lossy && !spell_) own_loss_ += (std::min(evidence.loss, kOwnLossMax) - own_loss_) / 32;
   const double loss = lossy ? (evidence.loss - own_loss_) / (1 - own_loss_) : 0;
   tight_ = standing_queue() > kQueueBegun || lossy_reviews_ >= kLossyReviewsToStand;
 
@@ -115,7 +117,7 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
   const double delivered = delivery_rate(loss);
   if (!spell_) spell_ = {limit_, queueing(), now};
   // A link that fills at once hides its rate behind the leap in delay, so the limit falls by steps.
-  const double before = limit_ > 0 ? limit_ : reading.demand;
+  const double before = limit_ > 0 ? limit_ : std::min(reading.demand, kFirstGuessMax * delivered);
   limit_ = std::max(before + (delivered - before) / 3, 1.0);
   gain_ = std::clamp(1 - seconds(queueing() - kQueueBegun) / seconds(kDrainTime), kGainMin,
                      loss > 0 ? kGainInLoss : 1);
@@ -124,7 +126,7 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
 
   if (!is_futile(reading, loss, now)) return;
   own_delay_ += queueing();
-  own_loss_ += loss * (1 - own_loss_);
+  own_loss_ = std::min(own_loss_ + loss * (1 - own_loss_), kOwnLossMax);
   limit_ = spell_->limit_before;
   gain_ = 1;
   lossy_reviews_ = 0;
@@ -134,13 +136,14 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
 
 bool LinkLimit::is_futile(const Reading& reading, double loss, Instant now) {
   Spell& spell = *spell_;
-  // A delay that moves is a queue.
-  if (std::chrono::abs(queueing() - spell.queueing) > kJitter) spell = {spell.limit_before, queueing(), now};
+  // A delay that moves is a queue, and so is one that comes with loss, however little is sent. No path
+  // that is worth sending on loses half by itself.
+  if (std::chrono::abs(queueing() - spell.queueing) > kJitter || (loss > 0 && queueing() > kQueueFull) ||
+      loss > kOwnLossMax)
+    spell = {spell.limit_before, queueing(), now};
   if (now - spell.steady_since < kSettling) return false;
   if (spell.delivered == 0) spell.delivered = delivery_rate(loss);
-  // Beyond what can be given up, a link that is really full both delays and loses.
-  const bool half_full = reading.exhausted && (loss == 0 || queueing() < kQueueBegun);
-  spell.exhausted_since = half_full ? std::min(spell.exhausted_since, now) : kNever;
+  spell.exhausted_since = reading.exhausted ? std::min(spell.exhausted_since, now) : kNever;
   return limit_ < kFutileBelow * spell.delivered || now - spell.exhausted_since >= kExhaustedMax;
 }
 

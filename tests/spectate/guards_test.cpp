@@ -62,6 +62,20 @@ TEST_F(Guards, OneTicketHasAFewLinksAndEachARate) {
   EXPECT_GE(story_.loads().at(match_.authority()).counters.spectating.dropped, 170U);
 }
 
+TEST_F(Guards, OneTicketsHellosLeaveRoomForAnothers) {
+  Handmade flooder(story_, match_, crowd_.ticket());
+  Ticket other = crowd_.ticket(1);
+  Handmade honest(story_, match_, other);
+  story_.machines[match_.authority()]->work_per_reading = 100us;
+  for (int turn = 0; turn < 400; ++turn) {
+    flooder.flood(50);
+    story_.run_for(1ms);
+  }
+  honest.greet(1);
+  story_.run_for(500ms);
+  EXPECT_EQ(honest.datagrams_received, 1);
+}
+
 TEST(SiteLimit, KeepsTheReplayOffOtherSitesAndTheSpectatorFindsOneThatMay) {
   Layout layout = region();
   for (const double x : {60, 62, 64, 66, 68, 70}) layout.sites.push_back({{x, 0}});

@@ -1,1 +1,1 @@
-tidewater_tests(trunk tw_trunk)
+tidewater_tests(trunk tw_shaping tw_shard)
