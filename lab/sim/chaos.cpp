@@ -2,6 +2,7 @@
 
 #include "lab/sim/faults.h"
 #include "lab/sim/fixture.h"
+#include "lab/sim/lines.h"
 #include "lab/sim/storm.h"
 
 namespace tw::sim {
@@ -73,6 +74,7 @@ MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
                                                  layout.rules.tick_rate / 1000);
   }
   if (dice.chance(0.1)) plan.pin = "a";
+  draw_player_lines(dice, layout, plan);
   return plan;
 }
 
@@ -110,7 +112,13 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
 
   const Duration length = dice.between(2s, 5s);
   for (int count = dice.chance(0.1) ? 2 : 1; count > 0; --count) world.host(draw_match(dice, layout, length));
+  draw_relay_lines(world);
   Storm storm(world);
+  std::optional<Service> usual;
+  if (dice.chance(0.7)) {
+    await_play(world);
+    usual = Service::usual(world);
+  }
   if (dice.chance(0.2)) {
     await_play(world);
     for (const auto& machine : world.machines) {
@@ -124,13 +132,13 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
     storm.strike_once();
     world.run_for(Watchdog::kResumeMax + 300ms);
   } else {
-    if (dice.chance(0.7)) await_play(world);
     storm.rage_until(world.timeline.now() + length);
     world.run_for(length);
   }
   // Faults that heal would hide a livelock, so the lasting ones stay while play must resume.
   world.run_until([&] { return !world.has_passing_faults(); }, kForGood);
   await_play(world);
+  check_recovery(world, usual);
   world.conclude();
   return {world.failures.lines(), world.tally, world.network.fingerprint()};
 }

@@ -1,6 +1,7 @@
 #include "lab/sim/storm.h"
 
 #include "lab/sim/fixture.h"
+#include "lab/sim/lines.h"
 
 namespace tw::sim {
 namespace {
@@ -17,7 +18,7 @@ Storm::Storm(World& world)
              {2, &Storm::pause_unheard}, {2, &Storm::partition},    {3, &Storm::degrade},
              {1, &Storm::upset_clock},   {2, &Storm::strain},       {1, &Storm::retire_site},
              {2, &Storm::upset_disk},    {4, &Storm::upset_player}, {0.5, &Storm::end_match},
-             {2, &Storm::starve}},
+             {2, &Storm::starve},        {3, &Storm::throttle}},
       lasting_share_(dice_.chance(0.5) ? 0.25 : 0),
       ambush_share_(dice_.chance(0.7) ? dice_.unit() / 2 : 0),
       strikes_left_(static_cast<unsigned>(2 + dice_.below(kStrikesMax))) {
@@ -130,6 +131,18 @@ void Storm::degrade(Node node) {
                        .stall_every = dice_.chance(0.3) ? 1s : 0s,
                        .stall = dice_.between(50ms, 600ms)};
   fault::degrade(world_, node, link, draw_span(false));
+}
+
+/// A relay that leads one of these small matches sends a few hundred kbit/s. Often the whole mesh is
+/// throttled.
+void Storm::throttle(Node relay) {
+  const lab::Bottleneck line{50e3 * std::pow(20, dice_.unit()),
+                             dice_.between(10ms, dice_.chance(0.3) ? 1s : 150ms)};
+  const Duration span = draw_span(false) + 300ms;
+  const bool all = dice_.chance(0.4);
+  for (const auto& machine : world_.machines) {
+    if (all || machine->node() == relay) fault::throttle(world_, machine->node(), line, span);
+  }
 }
 
 void Storm::strain(Node relay) {

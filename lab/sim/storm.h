@@ -38,6 +38,7 @@ class Storm {
   void cut(Node relay);
   void partition(Node relay);
   void degrade(Node node);
+  void throttle(Node relay);
   void strain(Node relay);
   void starve(Node relay);
   void retire_site(Node relay) { fault::retire_site(world_, relay, draw_span(true)); }
