@@ -31,6 +31,7 @@ void MockShards::obey(RelayId relay, PortIndex port, const Order& order) {
                  [&](const order::UseView& use) { relays_[relay].view = use.view; },
                  [&](const order::UseGames&) {},
                  [&](const order::Obey&) {},
+                 [&](const order::ProbeLink&) {},
                  [&](const order::Lodged&) {},
                  [&](const order::Found& birth) { found(relay, port, birth); },
                  [&](const order::End& end) {

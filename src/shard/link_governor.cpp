@@ -11,6 +11,15 @@ constexpr double kBulkMin = 16'000;
 /// Leaves room for the frames' sizes to waver.
 constexpr double kBudgetUsed = 0.95;
 
+/// Players are witnesses if so many frames were due in one review. That is three matches' worth, so that
+/// nobody's own line passes for the relay's.
+constexpr std::uint64_t kFramesToTestify = 45;
+/// Players' round trips are coarser than trunks', and may be late by the players' own fault. Alone, they
+/// prove only the queue that is longer than this.
+constexpr Duration kPlayersMargin = 25ms;
+constexpr double kMostPlayers = 0.8;
+constexpr double kFewPlayers = 0.4;
+
 constexpr double kSmoothing = 8;
 
 }  // namespace
@@ -72,9 +81,22 @@ double LinkGovernor::excess(const Frames& frames) const {
                   budget_ > 0 ? frames.unthinned + to_players_beside_frames_ - kBudgetUsed * budget_ : 0);
 }
 
+/// One relay's trunks may worsen because of that relay's link, and all trunks because of the backbone. Trunks
+/// may also have a network card of their own. Players settle each of these.
 std::optional<Evidence> LinkGovernor::gather_evidence(Instant now) {
   const std::optional<Trunks::Testimony> trunks = context_.egress.trunks.testify(now);
-  return trunks && trunks->of_several_relays ? std::optional(trunks->evidence) : std::nullopt;
+  const PathCensus before = std::exchange(census_, context_.egress.census);
+  const std::uint64_t frames = census_.frames - before.frames;
+  if (frames < kFramesToTestify)
+    return trunks && trunks->of_several_relays ? std::optional(trunks->evidence) : std::nullopt;
+
+  const double queued = static_cast<double>(census_.queued - before.queued) / static_cast<double>(frames);
+  const Duration mean = std::chrono::microseconds((census_.queue_us - before.queue_us) / frames);
+  Evidence evidence = trunks ? trunks->evidence : Evidence{};
+  if (trunks && !trunks->of_several_relays) evidence = {std::min(evidence.queueing, mean), 0};
+  if (queued < kFewPlayers && evidence.queueing > kPlayersMargin) evidence.queueing = mean;
+  if (queued > kMostPlayers) evidence.queueing = std::max(evidence.queueing, mean - kPlayersMargin);
+  return evidence;
 }
 
 void LinkGovernor::set_budgets(double useful) {

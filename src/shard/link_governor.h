@@ -50,6 +50,7 @@ class LinkGovernor {
   LinkLimit limit_;
   Instant reviewed_;
   Totals totals_;
+  PathCensus census_;
   std::uint64_t padding_ = 0;
   /// What headers multiply the frames' bytes by, and what else is useful beside them. These are smoothed.
   double overhead_ = 1;
