@@ -80,6 +80,16 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The calendar of {{ $labels.instance }} differs from the other sites'"}
 
+      - alert: TidewaterGameDiverges
+        expr: increase(tidewater_divergences_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A game came out differently on {{ $labels.instance }} than on its authority"}
+
+      - alert: TidewaterGameFaults
+        expr: increase(tidewater_game_faults_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A game crashed or hung on {{ $labels.instance }}, and its match ended"}
+
       - alert: TidewaterRecordingsAtRisk
         expr: increase(tidewater_recording_pieces_short_total[10m]) > 0
         for: 15m

@@ -19,7 +19,13 @@ extern "C" {
 
 /* Each ABI only adds to the one before, and a relay loads modules built for any from 2 up to its own. */
 #define TW_GAME_ABI 3
+#if !defined(_WIN32)
 #define TW_EXPORT __attribute__((visibility("default")))
+#elif defined(TW_BUILDING_CLIENT)
+#define TW_EXPORT __declspec(dllexport)
+#else
+#define TW_EXPORT
+#endif
 
 enum {
   TW_PLAYERS_MAX = 32,

@@ -143,6 +143,7 @@ void CommittedState::advance_to(LogIndex index, Instant now) {
   next_turn_ = index_ + kRecordsPerBatch;
   if (!was_fit || replica_.fit) return;
   hot_until_ = kNever;
+  ++context_.counters.divergences;
   context_.host.report(
       report::Activity{report::Activity::Kind::kNondeterminism, now, charter_.id, group_.epoch()});
 }

@@ -114,6 +114,7 @@ void Authority::see_to_the_end(Instant now) {
     done_ = now - *saved_at_ > (listened_to ? kLingerMax : kLingerMin);
   } else if (now >= next_finished_) {
     if (next_finished_ == kLongAgo && ledger.ending()->reason == EndReason::kGameFault) {
+      ++context_.counters.game_faults;
       announce(Kind::kGameFault, kNoRelay, now);
     }
     next_finished_ = now + kFinishedPeriod;

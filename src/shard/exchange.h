@@ -116,6 +116,8 @@ struct ShardCounters {
   std::uint64_t handoffs = 0;
   std::uint64_t snapshots_sent = 0;
   std::uint64_t checkpoints_sent = 0;
+  std::uint64_t divergences = 0;
+  std::uint64_t game_faults = 0;
   spectate::Figures spectating;
 };
 

@@ -10,8 +10,10 @@ constexpr Duration kPeriod = 100ms;
 /// A longer one was a pause, which says nothing of the load.
 constexpr Duration kPeriodMax = 500ms;
 /// Below the share of its time at which a shard slows any match.
-constexpr double kBusyMax = 0.85;
-constexpr double kBusyAim = 0.75;
+constexpr double kBusyMax = 0.8;
+constexpr double kBusyAim = 0.65;
+/// Each return to checkpoints costs a whole state, so a shard does not hurry back.
+constexpr Duration kRegainAfter = 2s;
 /// For each period, times the room that there is. A standby resumes only after its next checkpoint, so the
 /// load follows late.
 constexpr double kRegainRate = 0.15;
@@ -22,17 +24,19 @@ constexpr Duration kCheckpointCostPerKib = 1500ns;
 
 }  // namespace
 
-void ReplayBudget::account(Duration spare, Instant now) {
+void ReplayBudget::account(Duration spare, std::uint64_t late_ticks, Instant now) {
   spare_ += spare;
   if (now < period_start_ + kPeriod) return;
   const bool paused = now > period_start_ + kPeriodMax;
   const std::chrono::duration<double> period = now - std::exchange(period_start_, now);
   const double busy = 1 - std::min(std::exchange(spare_, {}) / period, 1.0);
   const double replaying = std::exchange(replaying_, {}) / period;
+  const bool late = std::exchange(late_ticks_, late_ticks) != late_ticks;
   if (paused) return;
-  if (busy > kBusyMax) {
+  if (busy > (late ? kBusyAim : kBusyMax)) {
+    short_at_ = now;
     hot_ *= replaying > busy - kBusyAim ? 1 - (busy - kBusyAim) / replaying : 0;
-  } else if (busy < kBusyAim) {
+  } else if (busy < kBusyAim && now >= short_at_ + kRegainAfter) {
     hot_ = std::min(kEveryone, hot_ + kRegainRate * (kBusyAim - busy));
   }
 }

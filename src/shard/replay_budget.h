@@ -18,8 +18,8 @@ class ReplayBudget {
     double lot = 0;  ///< From 0 up to 1, and fixed for the seat.
   };
 
-  /// One turn of the shard has ended, after it had had this much time to spare.
-  void account(Duration spare, Instant now);
+  /// One turn of the shard has ended, after it had had this much time to spare. `late_ticks` is its total.
+  void account(Duration spare, std::uint64_t late_ticks, Instant now);
   /// A standby took this long over so many steps of its game.
   void charge(const Game& game, std::int64_t steps, Duration taken);
 
@@ -35,6 +35,8 @@ class ReplayBudget {
 
   double hot_ = kEveryone;
   Instant period_start_ = kLongAgo;
+  Instant short_at_ = kLongAgo;
+  std::uint64_t late_ticks_ = 0;
   Duration spare_{};
   Duration replaying_{};
   std::map<GameVersion, Duration> step_costs_;

@@ -257,7 +257,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
       grandstand_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);
   if (spare.time > Duration{}) scheduler_.read_clock();
   governor_.account({slept + spare.time, reading, behind}, moment_.now);
-  context_.replay_budget.account(slept + spare.time, moment_.now);
+  context_.replay_budget.account(slept + spare.time, context_.counters.late_ticks, moment_.now);
   turn_ended_ = moment_.now;
 
   if (scheduler_.has_backlog() || spare.more) return moment_.now;

@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "game/check/stage.h"
+#include "match/rollback.h"
 #include "protocol/delta.h"
 
 namespace tw::rehearsal {
@@ -16,15 +17,22 @@ namespace {
 constexpr int kPasses = 3;
 constexpr std::size_t kBaselineAgeTicks = 4;
 
-// What a mesh does for one tick of a match with a jittery player: the authority's first run and its
-// replays, and one step on each standby; a state saved or hashed with each; a head and a confirmed view.
-constexpr double kStepsPerTick = 6;
-constexpr double kViewsPerTick = 2;
+/// A core serves many matches in turn, so each finds its state gone from the nearest caches.
+constexpr std::size_t kCrowdMax = 48;
+constexpr std::size_t kCrowdBytesMax = 16 << 20;
+constexpr std::size_t kCrowdTicksMax = 600;
+/// The states that an authority holds, from the confirmed tick to the head.
+constexpr std::size_t kStatesHeld = 8;
 
-// A relay's own work for one tick, whatever the game. Fitted to the Zen 3 in docs/performance.md.
-constexpr double kRelayUsPerMatch = 13;
-constexpr double kSocketUsPerPlayer = 6.3;
-constexpr double kXdpUsPerPlayer = 2.5;
+// These are fitted to the machine and the trials in docs/performance.md.
+/// A relay's own work for one tick, whatever the game, over a match's three seats.
+constexpr double kRelayUsPerMatch = 18;
+constexpr double kSocketUsPerPlayer = 6;
+constexpr double kXdpUsPerPlayer = 3;
+/// For each microsecond of the authority's first run: its rewinds, and the standbys' checkpoints.
+constexpr double kGameUsPerUs = 1.5;
+/// Of the cores of four sites: one site is lost, and admission keeps the rest this busy at most.
+constexpr double kUsableShare = 0.75 * 0.78;
 
 /// Each tick keeps its best time, so that being preempted in one pass does not count.
 class Timings {
@@ -53,6 +61,36 @@ void require(bool succeeded) {
   if (!succeeded) throw Flaw(Game::last_failure());
 }
 
+/// What an authority spends on the game in a tick that needs no rewind.
+double time_in_a_crowd(const Game& game, const Recording& recording, std::span<const tw_audience> audiences) {
+  const std::size_t crowd = std::clamp<std::size_t>(kCrowdBytesMax / game.table().state_bytes, 1, kCrowdMax);
+  const std::size_t ticks = std::min(recording.turns.size(), kCrowdTicksMax);
+  Bytes first;
+  require(!game.init(recording.setup, first));
+  Bytes view(game.table().view_bytes);
+  Timings timings(ticks);
+  const auto play = [&](auto matches) {
+    for (std::size_t tick = 0; tick < ticks; ++tick) {
+      const std::size_t head = std::min(tick + 1, kStatesHeld);
+      timings.time(tick, [&] {
+        for (auto& states : matches) {
+          require(states.step(head, recording.turns[tick].plain()));
+          std::ignore = states.hash(head / 2);
+          for (const tw_audience audience : audiences)
+            require(game.view(states.state(head), audience, view) &&
+                    game.view(states.state(0), audience, view));
+          states.forget(head == kStatesHeld ? 1 : 0);
+        }
+      });
+    }
+  };
+  for (int pass = 0; pass < kPasses; ++pass) {
+    game.marks_writes() ? play(std::vector(crowd, StateChanges(game, first)))
+                        : play(std::vector(crowd, StateCopies(game, first)));
+  }
+  return timings.mean_us() / static_cast<double>(crowd);
+}
+
 }  // namespace
 
 std::string report_cost(const Game& game, const Recording& recording) {
@@ -60,12 +98,10 @@ std::string report_cost(const Game& game, const Recording& recording) {
   const std::vector<tw_audience> audiences = Audiences(table, recording.setup).all;
   const std::size_t ticks = recording.turns.size();
   Timings steps(ticks);
-  Timings copies(ticks);
   Timings views(ticks);
   std::size_t delta_bytes = 0;
 
   Bytes state;
-  Bytes saved;
   Bytes scratch;
   std::vector<tw_game_event> events;
   std::deque<std::vector<Bytes>> seen(
@@ -74,7 +110,6 @@ std::string report_cost(const Game& game, const Recording& recording) {
     require(!game.init(recording.setup, state));
     delta_bytes = 0;
     for (std::size_t index = 0; index < ticks; ++index) {
-      copies.time(index, [&] { saved = state; });
       steps.time(index, [&] { require(game.step(state, recording.turns[index].plain(), events)); });
       std::rotate(seen.begin(), seen.begin() + 1, seen.end());
       views.time(index, [&] {
@@ -86,21 +121,20 @@ std::string report_cost(const Game& game, const Recording& recording) {
     }
   }
 
-  const double game_us =
-      kStepsPerTick * (steps.mean_us() + copies.mean_us()) + kViewsPerTick * views.mean_us();
+  const double game_us = time_in_a_crowd(game, recording, audiences);
   const auto matches_per_core = [&](double us_per_player) {
     const auto players = static_cast<double>(recording.setup.players.size());
-    return 1e6 / table.tick_rate / (game_us + kRelayUsPerMatch + players * us_per_player);
+    return kUsableShare * 1e6 / table.tick_rate /
+           (kGameUsPerUs * game_us + kRelayUsPerMatch + players * us_per_player);
   };
   return fmt::format(
       "step     {:.2f} us on average, {:.2f} us at most\n"
-      "copy     {:.2f} us for a state\n"
       "views    {:.2f} us a tick, and {} bytes each as a delta over {} ticks\n"
-      "density  an estimated {:.0f} matches per core on sockets, {:.0f} on AF_XDP; the game is {:.1f} us of "
-      "a tick\n",
-      steps.mean_us(), steps.max_us(), copies.mean_us(), views.mean_us(),
-      delta_bytes / ticks / audiences.size(), kBaselineAgeTicks, matches_per_core(kSocketUsPerPlayer),
-      matches_per_core(kXdpUsPerPlayer), game_us);
+      "tick     {:.1f} us among other matches, with its copy, hash and views\n"
+      "plan     for about {:.0f} matches per core on sockets, {:.0f} on AF_XDP, so as to outlast the loss of "
+      "one site in four\n",
+      steps.mean_us(), steps.max_us(), views.mean_us(), delta_bytes / ticks / audiences.size(),
+      kBaselineAgeTicks, game_us, matches_per_core(kSocketUsPerPlayer), matches_per_core(kXdpUsPerPlayer));
 }
 
 }  // namespace tw::rehearsal
