@@ -59,12 +59,12 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
   player.inputs.push_back({input, connection, timeline_.now()});
 }
 
-void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
+void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs, bool seated) {
   Successions::Run run{inputs.first_open + inputs.skipped, inputs.first_open + inputs.skipped, post.clock,
                        &link};
   Input input;
   for (Reader reader(inputs.run); !reader.empty(); ++run.end) read_input(reader, input);
-  successions_.came_up(post.relay, run);
+  if (seated) successions_.came_up(post.relay, run);
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
   std::vector<Submission>& submissions = players_[link.player].inputs;

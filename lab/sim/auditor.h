@@ -28,7 +28,8 @@ class Auditor {
   /// `clock` is the sender's. A record tells that its head was due, even while the gate holds frames back.
   void replicated(Instant clock, const seat::Append& append);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
-  void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
+  /// A relay that is not `seated` only passes them on.
+  void came_up(const Post& post, const Hello& link, const up::Inputs& inputs, bool seated);
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
   void sent_down(const Hello& link, const down::Standing& standing);
 

@@ -58,10 +58,12 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
 
-  // The handle's high bits are random, so that what is meant for the slot's last link rarely costs a
-  // decryption.
+  // The handle's high bits count the slot's links, so that a frame for an earlier one reaches no other
+  // player. They start at random, since other relays may remember handles from before a restart.
+  const std::uint32_t last = slots_[slot].handle;
+  const std::uint64_t count = last == 0 ? random_() : last / kCountMax + 1;
   Welcome welcome{hello.tag,
-                  static_cast<std::uint32_t>((random_() * kCountMax + slot) % kSpectatorBit) | handle_bit_};
+                  static_cast<std::uint32_t>((count * kCountMax + slot) % kSpectatorBit) | handle_bit_};
   random_.fill(welcome.nonce);
   auto link = std::make_unique<Link>(Link{.local = local,
                                           .handle = welcome.handle,
@@ -127,7 +129,7 @@ Link* Links::next_idle(Instant heard_until) {
 void Links::close(Link& link, std::vector<Link*>& siblings) {
   std::erase(siblings, &link);
   free_slots_.push_back(link.handle % kCountMax);
-  slots_[free_slots_.back()] = {};
+  slots_[free_slots_.back()] = {.handle = link.handle};
 }
 
 }  // namespace tw

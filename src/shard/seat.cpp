@@ -54,9 +54,12 @@ void Seat::receive(const Origin& origin, const up::Message& message) {
   if (office != nullptr) office->receive(origin, message);
   const auto* const inputs = std::get_if<up::Inputs>(&message);
   if (inputs == nullptr || origin.player >= ledger().players().size()) return;
-  // An authority cannot judge a run that starts past a gap, as when it has been deposed unawares.
-  const InputSeq next = ledger().players()[origin.player].next_seq;
-  if (office != nullptr && inputs->first_open + inputs->skipped <= next && !office->aborted()) return;
+  // One that has been deposed unawares cannot judge what follows a join or a verdict of its successor's.
+  const Ledger::Player& player = ledger().players()[origin.player];
+  const bool follows = origin.connection == player.connection &&
+                       player.presence == Ledger::Presence::kPresent &&
+                       inputs->first_open + inputs->skipped <= player.next_seq;
+  if (office != nullptr && follows && !office->aborted()) return;
   kept_.resize(ledger().players().size());
   kept_[origin.player].keep(origin, *inputs);
 }

@@ -1,6 +1,8 @@
 // What ticket holders can make a shard remember is bounded, and is forgotten when they fall silent.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "session/links.h"
 #include "shard/match_table.h"
 
@@ -57,6 +59,15 @@ TEST_F(LinkTable, EndlessHellosFromOnePlayerReuseAFewSlotsAndSpareTheLinkInUse) 
     ASSERT_LT(greet(0, nonce).handle % Links::kCountMax, kLinksPerPlayerMax);
   EXPECT_EQ(open.size(), kLinksPerPlayerMax);
   EXPECT_EQ(links.find(handle), &in_use);
+}
+
+TEST_F(LinkTable, AHandleThatASessionMayStillHoldIsNotGivenToTheNextLinksInItsSlot) {
+  std::set<std::uint32_t> handles;
+  for (int turn = 0; turn < 2000; ++turn) {
+    Link& link = greet(0, 1);
+    ASSERT_TRUE(handles.insert(link.handle).second) << "turn " << turn;
+    links.close(link, open);
+  }
 }
 
 TEST(MatchTable, RefusesNewMatchesWhenFullAndTakesThemAgainWhenOneGoes) {
