@@ -71,3 +71,11 @@ neither hides a guilty one nor is blamed with it. An input that the frame's own 
 
 The guesses also had to learn [deferred replay](deferred-replay.md). They try each number of ticks since the last long replay. What a frame
 *must* hold did not change, so the new guesses only explain frames that would have gone unchecked, and convict more.
+
+To see that it still catches the real thing, two mistakes were planted in a real relay, and 30 matches of Skyline Brawl with a player 130 ms
+late were played for 12 s. Telling a deferred input's verdict before its replay gave 90 violations of "once", each found from a hash. Replaying a
+tick too late gave 51 violations; those that I read were of "order". The sound relay gave none.
+
+On `narrow.toml`, with lines of 75 and of 45 Mbit/s, three runs gave no violation of promises 1 to 4 in 2.1 million views and 249,000 inputs
+that spanned a failover. Two of the runs gave five violations of promise 5, with waits of 1,000 to 1,046 ms. In the one whose lab kept up,
+the report's own gaps agree, so those are the mesh's and not the checker's. The runs that had collapsed were not repeated with the mended checker.

@@ -59,16 +59,25 @@ are quick. A handoff or a notice of death names the head, and needs neither.
 
 ## What the auditor found afterwards
 
-With the gate mended, 39 of 12,000 seeds still lost an input. None was the gate's fault.
+With the gate mended, 39 of 12,000 seeds still failed, and longer sweeps added rarer causes. None was the gate's fault.
 
 | Cause | Cure |
 |---|---|
 | An authority left office and was elected again, and had forgotten the inputs in its draft. This was most of them | The referee keeps inputs as they came until they commit, and the seat offers them again |
 | A standby dropped a run that left out what the authority had already heard | Kept inputs may have gaps |
 | An authority that had been deposed unawares dropped runs that began past its successor's verdicts | A seat in office keeps what it cannot judge |
+| It also dropped the inputs of a player whose join only its successor had logged | The same |
+| The auditor counted an arrival at a relay that had no seat yet | It asks whether there was one |
 | The auditor dated a starved authority's clock from a later copy of an input than the relay had used | It notes every copy |
 
 ## A wrong turn in the model
 
 When successors first had to wait, two wrong rules stopped being caught: within the bound on records, no successor ever reached the
 head at which it could publish. A model that says less passes more. An epoch's first record may now play through a long outage.
+
+## A wrong guess about handles
+
+Two seeds in 50,000 showed one player's frame on another's link. I blamed the reuse of link handles, whose high bits were 13 random
+ones, and made a slot count its links. That hole was real, and a test shows it, but the seeds still failed. The frames had never gone
+astray: the wiretap credited a forwarded frame to every link that had ever had its handle. A frame still names its link only by handle,
+so one that is forwarded to a relay which has just restarted can, with one chance in 8,192, reach another player of the same match.

@@ -53,13 +53,16 @@ void Wiretap::read_forwarded(Node from, const Relay& via, PortIndex port, const 
     const std::optional<down::Message> message = decode<down::Message>(whole);
     if (!message || !std::holds_alternative<down::Frame>(*message)) return;
     if (down.lease_left == 0) listener_.misbehaved("a frame crossed a trunk without its lease");
+    // A relay that has restarted may give out a handle again.
+    const Link* newest = nullptr;
     for (const auto& [node, links] : links_) {
       for (const Link& link : links) {
-        if (link.welcome.handle == handle && link.relay == via.address.plus_ports(port) &&
-            link.hello.match == down.match)
-          listener_.sent_down(from, link.hello, *message);
+        const bool fits = link.welcome.handle == handle && link.relay == via.address.plus_ports(port);
+        if (fits && (newest == nullptr || link.made > newest->made)) newest = &link;
       }
     }
+    if (newest != nullptr && newest->hello.match == down.match)
+      listener_.sent_down(from, newest->hello, *message);
   });
 }
 
