@@ -1,8 +1,7 @@
 option(TIDEWATER_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(TIDEWATER_FUZZ "Build the fuzz targets, with clang" OFF)
-include(CMakeDependentOption)
-cmake_dependent_option(TIDEWATER_SDK_ONLY "Build only the client library and the game header" ON
-  "NOT PROJECT_IS_TOP_LEVEL" OFF)
+string(COMPARE NOTEQUAL "${PROJECT_SOURCE_DIR}" "${CMAKE_SOURCE_DIR}" embedded)
+option(TIDEWATER_SDK_ONLY "Build only the client library and the game header" ${embedded})
 option(TIDEWATER_WERROR "Treat warnings as errors" OFF)
 set(TIDEWATER_SANITIZE "" CACHE STRING "Sanitizers, as given to -fsanitize=")
 

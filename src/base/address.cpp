@@ -1,10 +1,11 @@
 #include "base/address.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>
+
+#include "base/inet.h"
 
 namespace tw {
 namespace {

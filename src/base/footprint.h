@@ -24,7 +24,7 @@ class Footprint {
 
     void fetch() const {
       for (std::uintptr_t line = first_line, end = line + lines; line < end; ++line) {
-        asm volatile("prefetcht0 (%0)" : : "r"(line * kCacheLineBytes));
+        prefetch_line(line * kCacheLineBytes);
       }
     }
   };

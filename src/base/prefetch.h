@@ -4,17 +4,27 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 namespace tw {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
 
+/// Any address will do, even one that is no longer mapped.
+inline void prefetch_line(std::uintptr_t address) {
+#ifdef __x86_64__
+  // GCC takes a function that only calls the builtin to have no effect, and drops the calls to it.
+  asm volatile("prefetcht0 (%0)" : : "r"(address));
+#else
+  __builtin_prefetch(reinterpret_cast<const void*>(address));
+#endif
+}
+
 inline void prefetch_bytes(const void* start, std::size_t count) {
-  const char* const bytes = static_cast<const char*>(start);
-  for (std::size_t at = 0; at < count; at += kCacheLineBytes)
-    asm volatile("prefetcht0 %0" : : "m"(bytes[at]));
-  if (count > 0) asm volatile("prefetcht0 %0" : : "m"(bytes[count - 1]));
+  const auto first = reinterpret_cast<std::uintptr_t>(start);
+  for (std::size_t at = 0; at < count; at += kCacheLineBytes) prefetch_line(first + at);
+  if (count > 0) prefetch_line(first + count - 1);
 }
 
 /// Some neighbouring fields of one object.

@@ -11,6 +11,7 @@ namespace tw {
 
 /// Views are held in buffers of whole blocks, zero past their end.
 inline constexpr std::size_t kDeltaBlockBytes = 64;
+inline constexpr std::size_t kDeltaWordBytes = 8;
 
 constexpr std::size_t padded_view_bytes(std::size_t view_bytes) {
   return (view_bytes + kDeltaBlockBytes - 1) / kDeltaBlockBytes * kDeltaBlockBytes;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "protocol/delta_plain.h"
 #include "tests/base/dice.h"
 #include "tidewater/game.h"
 
@@ -83,6 +86,25 @@ TEST(Delta, RefusesABlockPastTheViewAndAMissingByte) {
   EXPECT_FALSE(apply_delta(Bytes{1, 1, 3, 8}, view));
   EXPECT_FALSE(apply_delta(Bytes{2, 1, 1, 8}, view));
   EXPECT_FALSE(apply_delta(Bytes{0, 1, 1, 1, 8}, view));
+}
+
+TEST(Delta, IsTheSameOnAProcessorWithoutVectors) {
+  std::mt19937 random(1);
+  for (unsigned round = 0; round < 2000; ++round) {
+    Bytes baseline(kDeltaBlockBytes);
+    Bytes view = baseline;
+    for (unsigned change = 0; change <= round % 80; ++change)
+      view[random() % view.size()] = static_cast<std::uint8_t>(1 + random() % 255);
+    Bytes written(2 * kDeltaBlockBytes);
+    const std::uint64_t changed = delta_plain::changed_bytes(baseline.data(), view.data());
+    written.resize(delta_plain::write_block(view.data(), changed, written.data()) - written.data());
+    ASSERT_EQ(written, describe(baseline, view, 0, kDeltaBlockBytes));
+
+    Reader reader(written);
+    for (unsigned words = reader.read<std::uint8_t>(); words != 0; words &= words - 1)
+      delta_plain::read_word(reader, &baseline[std::countr_zero(words) * kDeltaWordBytes]);
+    ASSERT_EQ(baseline, view);
+  }
 }
 
 }  // namespace

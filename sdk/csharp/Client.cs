@@ -1,0 +1,69 @@
+using System;
+using System.Diagnostics;
+using System.Runtime.InteropServices;
+
+namespace Tidewater {
+
+  public static class Clock {
+    static readonly double NsPerCount = 1e9 / Stopwatch.Frequency;
+
+    /// <summary>A clock that never goes back, for every call that takes the time.</summary>
+    public static long NowNs => (long)(Stopwatch.GetTimestamp() * NsPerCount);
+  }
+
+  /// <summary>One player's side of a match. Each member is its namesake in tidewater/client.h, and none that
+  /// a frame needs makes garbage. Use it from one thread at a time.</summary>
+  public sealed class Client : IDisposable {
+    static readonly UIntPtr StatsBytes = (UIntPtr)Marshal.SizeOf<Stats>();
+    readonly ClientHandle handle;
+
+    /// <exception cref="TidewaterException">The ticket cannot be used.</exception>
+    public Client(string ticket, Multipath multipath = Multipath.Auto) {
+      handle = Native.Open<ClientHandle>(Native.tw_client_open, ticket, multipath);
+      MatchInfo info;
+      Native.tw_client_info(handle, out info);
+      Info = info;
+    }
+
+    public MatchInfo Info { get; }
+    public long NextCallNs => Native.tw_client_next_call_ns(handle);
+
+    public Stats Stats {
+      get {
+        Stats stats;
+        Native.tw_client_get_stats_sized(handle, out stats, StatsBytes);
+        return stats;
+      }
+    }
+
+    public void Update(long nowNs) => Native.tw_client_update(handle, nowNs);
+    public bool Poll(out ClientEvent next) => Native.tw_client_poll(handle, out next) != 0;
+    public uint TickToStamp(long nowNs) => Native.tw_client_tick_to_stamp(handle, nowNs);
+    public bool Screen(long nowNs, out Screen screen) => Native.tw_client_screen(handle, nowNs, out screen) !=
+                                                         0;
+    public void SetFrameRate(uint framesPerS) => Native.tw_client_set_frame_rate(handle, framesPerS);
+    public void Leave() => Native.tw_client_leave(handle);
+    public void Dispose() => handle.Dispose();
+
+    /// <summary>Sends the first `size` bytes as the input for a tick.</summary>
+    public SubmitStatus Submit(long nowNs, uint tick, byte[] bytes, int size, IfLate ifLate, out uint seq) =>
+        Native.tw_client_submit(handle, nowNs, tick, bytes, Checked(bytes, size), ifLate, out seq);
+
+    public SubmitStatus Command(byte[] bytes, int size, out uint number) =>
+        Native.tw_client_command(handle, bytes, Checked(bytes, size), out number);
+
+    /// <param name="predict">The game's function: from its native module, or from
+    /// Marshal.GetFunctionPointerForDelegate.</param>
+    public IntPtr Predict(IntPtr predict) => Native.tw_client_predict(handle, predict);
+
+    /// <summary>Copies a view out of the library, into an array of at least Info.ViewBytes.</summary>
+    public void CopyView(IntPtr view, byte[] into) => Marshal.Copy(view, into, 0, (int)Info.ViewBytes);
+
+    static uint Checked(byte[] bytes, int size) {
+      if (bytes == null) throw new ArgumentNullException(nameof(bytes));
+      if (size < 0 || size > bytes.Length) throw new ArgumentOutOfRangeException(nameof(size));
+      return (uint)size;
+    }
+  }
+
+}

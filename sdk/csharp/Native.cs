@@ -1,0 +1,138 @@
+// The C functions of tidewater/client.h and tidewater/spectator.h, and the handles that own their objects.
+using System;
+using System.Runtime.InteropServices;
+using System.Text;
+
+namespace Tidewater {
+
+  /// <summary>A ticket could not be used. The message says why, in words for a developer.</summary>
+  public sealed class TidewaterException : Exception {
+    internal TidewaterException(string message) : base(message) {}
+  }
+
+  abstract class Handle : SafeHandle {
+    protected Handle() : base(IntPtr.Zero, true) {}
+    public override bool IsInvalid => handle == IntPtr.Zero;
+  }
+
+  sealed class ClientHandle : Handle {
+    protected override bool ReleaseHandle() {
+      Native.tw_client_close(handle);
+      return true;
+    }
+  }
+
+  sealed class SpectatorHandle : Handle {
+    protected override bool ReleaseHandle() {
+      Native.tw_spectator_close(handle);
+      return true;
+    }
+  }
+
+  sealed class PingHandle : Handle {
+    protected override bool ReleaseHandle() {
+      Native.tw_ping_close(handle);
+      return true;
+    }
+  }
+
+  static class Native {
+    const string Library = "tidewater_client";
+    const int ErrorBytes = 200;
+
+    [StructLayout(LayoutKind.Sequential)]
+    public struct Options {
+      public IntPtr Ticket, Transport, Seed;
+      public Multipath Multipath;
+      public int FixedLeadUs;
+    }
+
+    [StructLayout(LayoutKind.Sequential)]
+    public struct SiteRtt {
+      public IntPtr Site;
+      public int RttUs;
+    }
+
+    public delegate T Opener<T>(ref Options options, byte[] error);
+
+    public static T Open<T>(Opener<T> open, string ticket, Multipath multipath)
+        where T : Handle {
+      if (ticket == null) throw new ArgumentNullException(nameof(ticket));
+      var text = GCHandle.Alloc(Encoding.UTF8.GetBytes(ticket + '\0'), GCHandleType.Pinned);
+      try {
+        var options = new Options { Ticket = text.AddrOfPinnedObject(), Multipath = multipath };
+        var error = new byte[ErrorBytes];
+        T handle = open(ref options, error);
+        if (handle.IsInvalid) throw new TidewaterException(Text(error));
+        return handle;
+      } finally {
+        text.Free();
+      }
+    }
+
+    public static string Text(byte[] utf8) => Encoding.UTF8.GetString(utf8, 0, Array.IndexOf(utf8, (byte)0));
+
+    public static string Text(IntPtr utf8) {
+      if (utf8 == IntPtr.Zero) return null;
+      int size = 0;
+      while (Marshal.ReadByte(utf8, size) != 0) ++size;
+      var bytes = new byte[size];
+      Marshal.Copy(utf8, bytes, 0, size);
+      return Encoding.UTF8.GetString(bytes);
+    }
+
+    [DllImport(Library)]
+    public static extern ClientHandle tw_client_open(ref Options options, byte[] error);
+    [DllImport(Library)]
+    public static extern void tw_client_close(IntPtr client);
+    [DllImport(Library)]
+    public static extern void tw_client_info(ClientHandle client, out MatchInfo info);
+    [DllImport(Library)]
+    public static extern void tw_client_update(ClientHandle client, long nowNs);
+    [DllImport(Library)]
+    public static extern long tw_client_next_call_ns(ClientHandle client);
+    [DllImport(Library)]
+    public static extern void tw_client_set_frame_rate(ClientHandle client, uint framesPerS);
+    [DllImport(Library)]
+    public static extern void tw_client_leave(ClientHandle client);
+    [DllImport(Library)]
+    public static extern uint tw_client_tick_to_stamp(ClientHandle client, long nowNs);
+    [DllImport(Library)]
+    public static extern SubmitStatus tw_client_submit(ClientHandle client, long nowNs, uint tick,
+                                                       byte[] bytes, uint size, IfLate ifLate, out uint seq);
+    [DllImport(Library)]
+    public static extern SubmitStatus tw_client_command(ClientHandle client, byte[] bytes, uint size,
+                                                        out uint number);
+    [DllImport(Library)]
+    public static extern int tw_client_poll(ClientHandle client, out ClientEvent next);
+    [DllImport(Library)]
+    public static extern int tw_client_screen(ClientHandle client, long nowNs, out Screen screen);
+    [DllImport(Library)]
+    public static extern IntPtr tw_client_predict(ClientHandle client, IntPtr predict);
+    [DllImport(Library)]
+    public static extern void tw_client_get_stats_sized(ClientHandle client, out Stats stats, UIntPtr size);
+
+    [DllImport(Library)]
+    public static extern SpectatorHandle tw_spectator_open(ref Options options, byte[] error);
+    [DllImport(Library)]
+    public static extern void tw_spectator_close(IntPtr spectator);
+    [DllImport(Library)]
+    public static extern void tw_spectator_update(SpectatorHandle spectator, long nowNs);
+    [DllImport(Library)]
+    public static extern int tw_spectator_poll(SpectatorHandle spectator, out ClientEvent next);
+    [DllImport(Library)]
+    public static extern int tw_spectator_screen(SpectatorHandle spectator, long nowNs, out Screen screen);
+    [DllImport(Library)]
+    public static extern void tw_spectator_get_status(SpectatorHandle spectator, out SpectatorStatus status);
+
+    [DllImport(Library)]
+    public static extern PingHandle tw_ping_open(ref Options options, byte[] error);
+    [DllImport(Library)]
+    public static extern void tw_ping_close(IntPtr ping);
+    [DllImport(Library)]
+    public static extern int tw_ping_update(PingHandle ping, long nowNs);
+    [DllImport(Library)]
+    public static extern IntPtr tw_ping_sites(PingHandle ping, out uint count);
+  }
+
+}

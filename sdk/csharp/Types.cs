@@ -1,0 +1,188 @@
+// The structures of tidewater/client.h and tidewater/spectator.h, which say what each field means.
+// An IntPtr points into the library's memory, and is good until the next Update or Poll.
+using System;
+using System.Runtime.InteropServices;
+
+namespace Tidewater {
+
+  public enum Multipath : byte { Auto, Always, Never }
+  public enum IfLate { Refuse, Move }
+  public enum SubmitStatus { Submitted, Full, NotPlaying, TooLarge }
+  public enum Fate : uint { Applied, Moved, TooLate, TooFarAhead, OutOfOrder, MatchOver }
+  public enum MatchEventKind : byte { PlayerJoined, PlayerLeft, PlayerTimedOut, GameEvent }
+  public enum EndReason : uint {
+    Finished,
+    ByBackend,
+    Expired,
+    Abandoned,
+    TooLong,
+    Nondeterministic,
+    GameFault
+  }
+  public enum EventKind : uint { Joined, Frame, Confirmed, Verdict, Match, Gap, Lead, Closed, Command }
+  public enum SpectatorPhase : uint { Seeking, Waiting, Watching, Closed }
+
+  public enum CloseCause : uint {
+    Saved,
+    Left,
+    Replaced,
+    PresumedLost,
+    NoSuchMatch,
+    Unreachable,
+    Revoked,
+    NoView,
+    DatagramsTooLarge
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct MatchInfo {
+    [MarshalAs(UnmanagedType.ByValTStr, SizeConst = 33)]
+    public string Match;
+    public byte Player, Team;
+    public uint PlayerCount, TickRate, ViewBytes;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Verdict {
+    public uint Seq;
+    public Fate Fate;
+    public uint Stamp, LateTicks;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct CommandVerdict {
+    public uint Number, Tick;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Joined {
+    public uint NextSeq, FirstTick;
+    IntPtr earlierVerdicts;
+    public uint EarlierVerdictCount, NextCommand;
+
+    public Verdict EarlierVerdict(int index) {
+      if (index < 0 || index >= EarlierVerdictCount) throw new ArgumentOutOfRangeException(nameof(index));
+      return Marshal.PtrToStructure<Verdict>(earlierVerdicts + index * Marshal.SizeOf<Verdict>());
+    }
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Frame {
+    public uint Epoch, Number, Head, CorrectedFrom, ReplayedTicks;
+    public IntPtr View;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Confirmed {
+    public uint Epoch, Tick;
+    int final;
+    public IntPtr View;
+
+    public bool Final => final != 0;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct MatchEvent {
+    public uint Number, Tick;
+    public MatchEventKind Kind;
+    public byte Player;
+    public IntPtr Bytes;
+    public uint Size;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Gap {
+    public uint From, To;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Lead {
+    public uint Seq;
+    public int LeadUs;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Closed {
+    public CloseCause Cause;
+    IntPtr message;
+    public EndReason Reason;
+    public uint FinalTick;
+    IntPtr outcome;
+
+    public string Message => Native.Text(message);
+    public string Outcome => Native.Text(outcome);
+  }
+
+  /// <summary>Kind names the one member that is set. Skip kinds that you don't know.</summary>
+  [StructLayout(LayoutKind.Explicit)]
+  public struct ClientEvent {
+    const int Member = 16;
+
+    [FieldOffset(0)]
+    public EventKind Kind;
+    [FieldOffset(8)]
+    public long ArrivedNs;
+    [FieldOffset(Member)]
+    public Joined Joined;
+    [FieldOffset(Member)]
+    public Frame Frame;
+    [FieldOffset(Member)]
+    public Confirmed Confirmed;
+    [FieldOffset(Member)]
+    public Verdict Verdict;
+    [FieldOffset(Member)]
+    public MatchEvent Match;
+    [FieldOffset(Member)]
+    public Gap Gap;
+    [FieldOffset(Member)]
+    public Lead Lead;
+    [FieldOffset(Member)]
+    public Closed Closed;
+    [FieldOffset(Member)]
+    public CommandVerdict Command;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Screen {
+    public uint Tick, FromTick, ToTick;
+    public float Fraction;
+    public IntPtr FromView, ToView;
+  }
+
+  [StructLayout(LayoutKind.Sequential)]
+  public struct Stats {
+    public ulong BytesSent, BytesReceived, DatagramsSent, DatagramsReceived, DatagramsDropped,
+        DatagramsDuplicated;
+    public ulong Frames, FramesMissed;
+    public uint OpenInputs, Epoch, Authority, ViaRelay, ViaInterface, PathChanges, RttUs;
+    public int TargetLeadUs;
+    public uint FrameStride, DownlinkLimited, DownlinkLossPermille, UplinkLimited, UplinkQueueUs,
+        DatagramBytesMax;
+  }
+
+  /// <summary>It leaves out the match's id, so that reading it every frame makes no garbage.</summary>
+  [StructLayout(LayoutKind.Explicit)]
+  public struct SpectatorStatus {
+    [FieldOffset(36)]
+    public uint DelayS;
+    [FieldOffset(40)]
+    public SpectatorPhase Phase;
+    [FieldOffset(44)]
+    public uint WaitMs;
+    [FieldOffset(48)]
+    public uint PlayerCount;
+    [FieldOffset(52)]
+    public uint TickRate;
+    [FieldOffset(56)]
+    public uint ViewBytes;
+    [FieldOffset(60)]
+    public uint Relay;
+    [FieldOffset(64)]
+    public uint RelayChanges;
+    [FieldOffset(72)]
+    public ulong BytesSent;
+    [FieldOffset(80)]
+    public ulong BytesReceived;
+  }
+
+}

@@ -1,0 +1,88 @@
+// What player.c does, through the C# binding and its sample. It also watches the match, pings the sites, and
+// fails if its frames made any garbage.
+using System;
+using System.Collections.Generic;
+using System.Runtime.InteropServices;
+using System.Threading;
+using Tidewater;
+
+static class Player {
+  const int TicksMax = 10000;
+  const int WarmUpFrames = 400;
+
+  static uint HashOf(IntPtr view, uint size) {
+    uint hash = 0;
+    for (int at = 0; at < size; ++at) hash = hash * 31 + Marshal.ReadByte(view, at);
+    return hash;
+  }
+
+  static int PrintSizes() {
+    Type[] types = { typeof(Native.Options), typeof(MatchInfo),  typeof(ClientEvent),
+                     typeof(Joined),         typeof(Frame),      typeof(Confirmed),
+                     typeof(Verdict),        typeof(MatchEvent), typeof(Closed),
+                     typeof(Screen),         typeof(Stats),      typeof(SpectatorStatus) };
+    foreach (Type type in types) Console.WriteLine(Marshal.SizeOf(type));
+    return 0;
+  }
+
+  static int Ping(string ticket) {
+    using (var ping = new SitePing(ticket)) {
+      while (ping.Update(Clock.NowNs)) Thread.Sleep(5);
+      foreach (string site in ping.RoundTrips().Keys) Console.WriteLine(site);
+    }
+    return 0;
+  }
+
+  static int Watch(string ticket) {
+    using (var spectator = new Spectator(ticket)) {
+      for (;; Thread.Sleep(5)) {
+        spectator.Update(Clock.NowNs);
+        for (ClientEvent next; spectator.Poll(out next);) {
+          if (next.Kind == EventKind.Confirmed) {
+            uint hash = HashOf(next.Confirmed.View, spectator.Status.ViewBytes);
+            Console.WriteLine($"confirmed 0 {next.Confirmed.Tick} {hash}");
+          }
+          if (next.Kind == EventKind.Closed) {
+            Console.WriteLine($"result {next.Closed.Outcome}");
+            return next.Closed.Cause == CloseCause.Saved ? 0 : 1;
+          }
+        }
+      }
+    }
+  }
+
+  static int Play(string ticket) {
+    var states = new List<Confirmed>(TicksMax);
+    var hashes = new List<uint>(TicksMax);
+    string result = null;
+    long warm = -1, allocated = 0;
+    using (var player = new RubblePlayer(ticket)) {
+      player.Confirmed += state => {
+        states.Add(state);
+        hashes.Add(HashOf(state.View, player.Client.Info.ViewBytes));
+      };
+      player.Closed += closed => result = closed.Cause == CloseCause.Saved ? closed.Outcome : closed.Message;
+      for (int frame = 0; result == null; ++frame, Thread.Sleep(5)) {
+        allocated = GC.GetAllocatedBytesForCurrentThread();
+        if (frame == WarmUpFrames) warm = allocated;
+        player.Frame((sbyte)frame, (sbyte)(frame / 3), player.Client.Stats.Frames % 2 == 0);
+      }
+    }
+    for (int i = 0; i < states.Count; ++i)
+      Console.WriteLine($"confirmed {states[i].Epoch} {states[i].Tick} {hashes[i]}");
+    Console.WriteLine($"garbage {allocated - warm}");
+    Console.WriteLine($"result {result}");
+    return 0;
+  }
+
+  static int Main(string[] arguments) {
+    string ticket = Environment.GetEnvironmentVariable("TICKET");
+    if (ticket == null) return PrintSizes();
+    try {
+      return arguments[0] == "ping" ? Ping(ticket) : arguments[0] == "watch" ? Watch(ticket) : Play(ticket);
+    } catch (TidewaterException refusal) {
+      Console.WriteLine($"refused: {refusal.Message}");
+      return 1;
+    }
+  }
+}
