@@ -39,9 +39,14 @@ reach is the whole window, which is the first gate again. Spin agrees: with any 
 promise 4.
 
 The price is real. While a present player's input is missing, a tick closes when its window ends, and that record must commit within
-one tick. So frames are held whenever someone is silent and the nearest standby is over 16.7 ms away. Evening stays under the service
-level's 0.5%, but not by much, and **a mesh of three far sites does not**. I expect most of it to come from players who go silent and
-take 5 s to time out, but did not separate them from stalls.
+one tick. So frames are held whenever someone is silent and a commit takes over 16.7 ms, which with jitter and the standby's wake-up
+means a round trip of about 13. I expect most of it to come from players who go silent and take 5 s to time out, but did not separate
+them from stalls.
+
+**That can miss the service level's 0.5%.** A mesh of three far sites misses it by a long way. Evening with 240 matches gave 0.36% on its
+own seed, and 0.55% and 0.63% on two others, on the busy machine. About half of those ticks were at Chicago, whose nearest standby is
+15.3 ms away, and up to a third at Los Angeles and San Jose, 13.2 ms apart. By that arithmetic their frames leave only a few
+milliseconds after they are due, yet each counts as held. I left the count as it is defined.
 
 I thought about two ways round it and built neither:
 
