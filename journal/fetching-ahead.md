@@ -78,3 +78,11 @@ level is not known. The same change had done nothing on the Xeon (above), and it
 
 Filling each beat to 150 µs instead of 600 before using the next, to exchange more frames, gave 785 and 791 matches a core against
 759 and 783. At 350 matches every beat is in use either way, so that is noise, and nothing was changed.
+
+## After the controllers
+
+With a congestion controller for each player, a match's footprint is about 485 lines in 81 stretches: 170 of links and keys, 80 of views, 58 of states and 48 of the
+players' streams, of which the limit of 2 KiB on a stretch cuts off a third. Raising that limit to 4 KiB, with room for 127 stretches and sips of 20 lines, changed
+nothing: 14.5, 14.9 and 13.8 µs against 20.1, 14.9 and 13.6 by `tidewater-logic-cost`, side by side on a busy Zen 5. It was left out. Before the controllers
+a match's tick took 72,000 instructions, as in 0.2.1, and no function of ours had over 3% of them. A quarter of the logic's time is spent waiting in the prefetches themselves, so what is left
+is to touch fewer lines. Packing each key's counters into its link would save about 30, and a wheel in place of the agenda's heap about 3% of the logic's time. Neither was built.

@@ -46,3 +46,24 @@ That is 11.7 µs. Of the packets that arrived, 83% were exchanged. The rest came
 - A third of the frames were recalled at first. The deadline was the first beat after the tick, and a tick's time rounds to a
   few nanoseconds before its own beat.
 - The first version let the program have frames only at each flush, so arrivals in a turn's first 250 µs found none.
+
+## Dearer just when it fell behind
+
+**Problem.** All waiting frames were taken back at the first beat after the oldest was due. A shard that was one beat behind therefore sent nothing by
+exchange, and paid for a socket buffer each, which kept it behind. In a profile of a relay at 88% of frames on time, the shard's kernel time was 19% of
+the relay's. Even a punctual shard lost the frames that it had made late in a beat.
+
+| Option | Verdict |
+|---|---|
+| Wait for the beat after *now* | All-or-nothing recalls still take the youngest frames with the oldest, and a shard that catches up and sleeps makes them late. Not built |
+| **A deadline for each flush** | Frames wait until 3.2 ms after their tick; late ones, which have nothing to lose, as long again. Before it sleeps, the thread sends those that cannot outwait the sleep |
+
+The program and the process now both take berths from the oldest end, by compare-and-swap on one counter, and each flush is judged by when its own last frame left.
+Berths also grew from 232 bytes to 296.
+
+**Measured** at 220 matches a relay on a Zen 3, against 0.2.1 in turn, with the new receive ring too. In the one quiet pair of three, 95% of frames left by
+exchange, where 83% used to, and a core did 448 matches against 397; all frames were on time, against 98.2%. In the other two the host took cores away
+(27 to 381 s of waiting in the new build's runs, 4 and 208 in the old one's), and the figures were 281 and 298 against 383 and 314, which says nothing. They do show the cure:
+with only 56 and 59% of frames on time, 85 and 100% still left by exchange.
+
+**The cost** is a thinner margin for the last tenth of a beat's frames, which a stall of 0.8 ms now makes late, where it took 1.9.
