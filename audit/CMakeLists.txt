@@ -4,6 +4,7 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(audit_httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(audit_ciphers REQUIRED IMPORTED_TARGET libsodium nettle)
 
 add_library(tracer MODULE tracer/tracer.cpp)
 set_target_properties(tracer PROPERTIES PREFIX "")
@@ -16,7 +17,7 @@ target_include_directories(tw_audit PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJE
 target_compile_definitions(tw_audit PRIVATE
   TIDEWATER_PROGRAM="$<TARGET_FILE:tidewater>" TRACER_MODULE="$<TARGET_FILE:tracer>")
 target_link_libraries(tw_audit PUBLIC fmt::fmt Threads::Threads
-  PRIVATE tidewater_client nlohmann_json::nlohmann_json PkgConfig::audit_httplib)
+  PRIVATE tidewater_client nlohmann_json::nlohmann_json PkgConfig::audit_httplib PkgConfig::audit_ciphers)
 
 add_executable(tidewater-audit main.cpp)
 target_link_libraries(tidewater-audit PRIVATE tw_audit CLI11::CLI11)

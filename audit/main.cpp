@@ -42,6 +42,9 @@ int main(int argc, char** argv) {
   std::string io = "sockets";
   uint32_t relays_per_site = 1;
   bool throng = false;
+  bool entries = false;
+  bool narrow_lines = false;
+  uint32_t step_us = 0;
   bool keep_all = false;
   app.option_defaults()->always_capture_default();
   app.add_option("--out", out, "A folder for each seed's mesh, logs and records")->required();
@@ -50,10 +53,18 @@ int main(int argc, char** argv) {
   app.add_option("--matches", plan.matches, "Matches at once")->check(CLI::Range(1, 200));
   app.add_option("--episodes", plan.episodes, "Single or double faults for each seed")
       ->check(CLI::Range(0, 200));
-  app.add_option("--relays-per-site", relays_per_site, "With two, a fault strikes one relay or a whole site")
-      ->check(CLI::Range(1, 2));
+  CLI::Option* const per_site = app.add_option("--relays-per-site", relays_per_site,
+                                               "With two, a fault strikes one relay or a whole site")
+                                    ->check(CLI::Range(1, 2));
   app.add_option("--io", io, "The relays' back end. xdp needs root")
       ->check(CLI::IsMember({"sockets", "xdp"}));
+  app.add_flag("--entries", entries, "Half the matches are played through two entry relays, which fail too")
+      ->excludes(per_site);
+  app.add_flag("--narrow", narrow_lines, "Relays' lines are also narrowed to less than they send");
+  app.add_option("--step-us", step_us,
+                 "The CPU time of a game's step. With any, relays are also made to share a core")
+      ->check(CLI::Range(0, 1000));
+  app.add_option("--program", plan.program, "Another build's tidewater program")->check(CLI::ExistingFile);
   app.add_option("--upgrade-from", plan.upgrade_from,
                  "An older tidewater program, to start with and roll from")
       ->check(CLI::ExistingFile);
@@ -68,6 +79,9 @@ int main(int argc, char** argv) {
       plan.shape.xdp = io == "xdp";
       plan.shape.relays_per_site = relays_per_site;
       plan.shape.throng = throng;
+      plan.shape.entries = entries ? 2 : 0;
+      plan.shape.narrow_lines = narrow_lines;
+      plan.shape.step_us = step_us;
       plan.folder = out / fmt::format("seed-{}", plan.seed);
       audit_one(plan, keep_all, report);
     }

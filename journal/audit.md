@@ -444,7 +444,7 @@ Two gaps remain, and neither test covers them.
 
 ## The run at 1b1b0cd
 
-`docs/audit.md` has its figures. No check was changed, and no seed was run twice at this commit. `in-window-keeps-its-tick` held all 3,584,457 times, 69,892 of them in seed 48106.
+Its figures follow this section. No check was changed, and no seed was run twice at this commit. `in-window-keeps-its-tick` held all 3,584,457 times, 69,892 of them in seed 48106.
 That is weak evidence for the fix: a seed does not fix how faults meet matches, and of the 14 runs on AF_XDP with `--throng`, only 48106 and 59106 had two threads a relay.
 
 | Seed | Evidence | Cause |
@@ -469,7 +469,7 @@ A checker who wrote neither read both. Nothing was built or probed, so what foll
 
 ## The run at bd3d826
 
-`docs/audit.md` has its figures. No check was changed, and no seed was run twice at this commit. Seeds 59011, 59105, 59110 and 48106 passed, which is weak evidence, since a seed
+Its figures follow this section. No check was changed, and no seed was run twice at this commit. Seeds 59011, 59105, 59110 and 48106 passed, which is weak evidence, since a seed
 does not fix how faults meet matches. `nobody-leaves-without-cause` held all 40,406 times, `client-keeps-its-contract` all 212,963, and `in-window-keeps-its-tick` all 3,502,376.
 
 **A corrupt date kept a result past its retention.** In seed 63250, lobby-85 was saved at 26.550 s, and a retention of 144 s was in force from 203.778 to 226.795 s. relay-e served the result
@@ -487,3 +487,44 @@ and a backup, but not this. Nothing was lost or changed. A date corrupted the ot
 **The audit wanted a result for a match that was lost.** In seed 63002, lobby-192 had seats on relay-d, relay-b and relay-c. The first two were killed 11 ms apart at 47.826 s, its last frame came at 47.831 s,
 and the feed called it `presumed_lost` at 62.787 s, as promised. relay-d was killed again at 93.255 s. `heirless_outages` takes the sender of a match's newest frame for its authority however old that frame is,
 and `check_heirless_end` looks for a double fault only from that kill on. It should pass over a match that may already have been lost.
+
+## The figures of the run at bd3d826
+
+At commit bd3d826, with 10 episodes and, unless the table says otherwise, 24 matches. Each of 32 seeds ran once, two at a time on virtual
+machines with 8 cores of an AMD EPYC. All finished. **Two seeds broke a check:** in one the relay was at fault, and in one the audit.
+
+| | Sockets | AF_XDP on veth | Upgrades from 0.2.0 |
+|---|---|---|---|
+| Seeds | 59011, 63001 to 63011, 63013 to 63015 | 48106, 59105, 59110, 63201 to 63206, and every eighth from 63210 to 63250 | 63012, and 63207 on AF_XDP |
+| With `--throng` | 63003, 63010 | All but 63201, 63204, 63205, 63218 and 63242 | |
+| With two relays a site | 63004, 63008 | 59105, 63242 | |
+| With 48 matches | 63005, 63008, 63009 | 63218, 63226 | |
+| Single faults, double faults, starvations, blackouts | 190, 80, 30, 15 | 180, 90, 30, 15 | 38, 8, 4, 2 |
+| Matches, results, changes of authority | 6,960, 6,849, 2,425 | 7,084, 6,974, 2,170 | 1,068, 1,052, 298 |
+| Inputs applied, frames | 7,541,085, 8,326,802 | 7,576,880, 8,418,039 | 1,142,385, 1,284,084 |
+| Orders, spectators | 46,929, 6,534 | 48,461, 6,549 | |
+| Datagrams sent in the buffers of arriving packets | | 758,908 | |
+| Stale frames, stalls, waits that a stall excused | 0, 6, 0 | 0, 1, 0 | 0, 0, 0 |
+| Waits of over a second for a diverging game's authority | 88 | 108 | 10 |
+| The longest other wait after a single fault | 689 ms | 900 ms | 590 ms |
+
+The upgrades ran under this release's clients. Each match without a result fell silent in a blackout or another episode that may lose it.
+Eight seeds on AF_XDP were chosen for having two threads a relay, which puts packets on both of a port's sources: 48106, and every eighth from 63202 to 63250.
+
+| Promise | Checks applied | Broken |
+|---|---|---|
+| 1. Once | 131,272,222 | 0 |
+| 2. Window | 58,949,834 | 0 |
+| 3. One history | 51,827,033 | 0 |
+| 4. Order | 47,080,293 | 0 |
+| 5. Saved and resumed | 34,608,899 | 1, by the audit's mistake |
+
+Promises 1 to 4 count the checks in their rows above. Promise 5 counts `resumes-within-a-second`, `resumes-when-healed`, `heirless-match-ends` and `saved-is-read-back`.
+
+| Seed | Finding | At fault | What happened |
+|---|---|---|---|
+| 63250 | `expired-says-so` | The relay | A corrupt disk changed the date of one copy of a result, which its checksum does not cover. The relay salvaged the copy as new, so a result that was 180 s old was served under a retention of 144 s. Its content was right |
+| 63002 | `heirless-match-ends` | The audit | A diverging game lost two of its three seats together, and was rightly reported as lost. Its last authority was killed again 45 s later, and the check then wanted a result for it |
+
+Until the last old relay is upgraded, a diverging game can still meet the defects of its release: 0.2.0 may end it although its authority is back within 3 s,
+and a draining relay of 0.1 may hand it to an unfit standby, so that players miss its last states. This run's two upgrades met neither, and none was from 0.1.

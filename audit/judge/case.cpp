@@ -56,6 +56,12 @@ std::string state_in(const Answer& answer) {
   return answer.status / 100 == 2 ? json::parse(answer.body).value("state", "") : "";
 }
 
+std::optional<uint32_t> Fate::judging_epoch() const {
+  const Frame* before = frame_at_submission();
+  if (before == nullptr || told_with == nullptr || before->epoch != told_with->epoch) return std::nullopt;
+  return before->epoch;
+}
+
 Mark Fate::mark() const {
   return {applied_at(), input->seq, input->bytes_hash, static_cast<uint16_t>(verdict->late_ticks),
           connection->player};

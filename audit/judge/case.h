@@ -25,11 +25,12 @@ inline double seconds(Time time) {
   return std::chrono::duration<double>(time).count();
 }
 
-// A frame's place in the order of publication.
-using Place = std::pair<uint32_t, uint32_t>;
+// A frame's place in the order of publication. Each player's frames have numbers of their own, but one
+// authority's states only gain ticks and marks.
+using Place = std::tuple<uint32_t, uint32_t, uint32_t>;
 
 inline Place place_of(const Frame& frame) {
-  return {frame.epoch, frame.number};
+  return {frame.epoch, frame.head, frame.marks};
 }
 
 // A client closes on a saved result only with the last of everything, unless frames have stopped for 2 s.
@@ -60,6 +61,11 @@ struct Fate {
   uint32_t applied_at() const {
     return input->stamp + (verdict->fate == TW_FATE_MOVED ? verdict->late_ticks : 0);
   }
+  const Frame* frame_at_submission() const {
+    return input->frames_seen == 0 ? nullptr : &connection->frames[input->frames_seen - 1];
+  }
+  // The epoch that judged the input, if there can be no doubt.
+  std::optional<uint32_t> judging_epoch() const;
   Mark mark() const;
   std::string describe() const;
 };
@@ -127,6 +133,7 @@ void check_creation(Case& c);
 // The rest are for a match that was created.
 void check_states(Case& c);
 void check_verdicts(Case& c);
+void check_window(Case& c);
 void check_events(Case& c);
 void check_answers(Case& c);
 void check_reason(Case& c);
@@ -137,6 +144,7 @@ void check_orders(Case& c);
 void check_presence(Case& c);
 void check_spectators(Case& c);
 void check_sites(Case& c);
+void check_entries(Case& c);
 void check_regrouping(Case& c);
 void check_divergence_report(Case& c);
 void check_recording(Case& c);

@@ -1,5 +1,6 @@
 // What the client library promises about match events and about closing.
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "audit/judge/case.h"
 
@@ -13,15 +14,29 @@ Content content_of(const Event& event) {
   return {event.tick, event.kind, event.kind == TW_MATCH_GAME_EVENT ? event.digest : event.player};
 }
 
-// What the history says that this player is to hear, in order.
-std::vector<Content> events_due(const Case& c, uint8_t player) {
+// The tick at which the ticket's holder replaced another player, or 0.
+uint32_t held_from(const Case& c, const Connection& connection) {
+  uint32_t tick = 0;
+  for (const Order& order : c.match.orders) {
+    if (order.kind != TW_ORDER_REPLACE || order.player != connection.player ||
+        order.ticket >= connection.ticket)
+      continue;
+    const auto applied = std::ranges::find(order.answers, 200, &Answer::status);
+    if (applied != order.answers.end()) tick = nlohmann::json::parse(applied->body).at("tick");
+  }
+  return tick;
+}
+
+// What the history says that this player is to hear, in order. What was for its predecessor alone is not.
+std::vector<Content> events_due(const Case& c, const Connection& connection) {
+  const uint32_t own_from = held_from(c, connection);
   std::vector<Mark> marks = c.marks_since(c.newest.node, 0);
   std::vector<Content> due;
   for (uint32_t tick = 1; tick <= c.newest.tick; ++tick) {
     for (; !marks.empty() && marks.back().tick <= tick; marks.pop_back()) {
       if (marks.back().kind < kInputMark) due.emplace_back(tick, marks.back().kind, marks.back().player);
     }
-    if (announces_to(tick, player)) {
+    if (announces_to(tick, tick < own_from ? kSpectator : connection.player)) {
       due.emplace_back(tick, TW_MATCH_GAME_EVENT, c.match.nodes[c.confirmed_node_at(tick)].digest);
     }
   }
@@ -29,7 +44,7 @@ std::vector<Content> events_due(const Case& c, uint8_t player) {
 }
 
 void check_stream(Case& c, const Connection& connection, std::map<uint32_t, Content>& by_number) {
-  const std::vector<Content> due = events_due(c, connection.player);
+  const std::vector<Content> due = events_due(c, connection);
   auto next = due.begin();
   for (const Event& event : connection.events) {
     if (event.tick > c.newest.tick && !c.newest.final) return;

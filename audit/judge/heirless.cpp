@@ -50,7 +50,7 @@ Time right_seat_lost_at(const Case& c) {
     // The authority may be out of touch because the others have failed, or because the machine is slow.
     if ((is_beyond_one_fault(episode) || episode.stall) && episode.began + kHeirlessOutageMax <= c.saved_at)
       lost_at = std::min(lost_at, episode.began);
-    for (const auto& [kind, relay, away] : episode.outages) {
+    for (const auto& [kind, relay, away, silent_span] : episode.outages) {
       const bool drains = kind == Outage::Kind::kDrain;
       const Time given_up = away.began + (drains ? kHeirlessDrainMax : kHeirlessOutageMax);
       if (relay == authority && given_up <= std::min(away.ended, c.saved_at))
@@ -71,7 +71,7 @@ void check_divergence_report(Case& c) {
     if (answer.status != 200) silent.insert(answer.relay);
   }
   for (const Episode& episode : c.episodes) {
-    for (const auto& [kind, relay, away] : episode.outages) {
+    for (const auto& [kind, relay, away, silent_span] : episode.outages) {
       if (away.ended == kNever && away.began < life.ended && episode.ended > life.began) silent.insert(relay);
     }
   }

@@ -7,10 +7,10 @@ namespace audit {
 void judge(const Record& record, const Match& match, Report& report) {
   Case c(record, match, report);
   check_creation(c);
-  for (const auto check :
-       {check_answers, check_states, check_verdicts, check_events, check_progress, check_reason, check_leases,
-        check_commands, check_orders, check_presence, check_spectators, check_sites, check_regrouping,
-        check_divergence_report, check_recording, check_endings, check_retention}) {
+  for (const auto check : {check_answers, check_states, check_verdicts, check_window, check_events,
+                           check_progress, check_reason, check_leases, check_commands, check_orders,
+                           check_presence, check_spectators, check_sites, check_entries, check_regrouping,
+                           check_divergence_report, check_recording, check_endings, check_retention}) {
     if (!match.id.empty()) check(c);
   }
   c.close();
@@ -20,8 +20,10 @@ void judge(const Record& record, Report& report) {
   for (const Episode& episode : record.episodes) {
     ++report.counted[episode.kills == record.sites ? "blackouts"
                      : episode.starves             ? "starvations"
+                     : episode.narrows             ? "narrowed lines"
                      : episode.faults > 1          ? "double faults"
                                                    : "single faults"];
+    if (episode.checkpoints > 0) report.counted["checkpoints sent just before a kill"] += episode.checkpoints;
   }
   report.counted["stalls of the machine"] += record.stalls.size();
   report.counted["datagrams sent in arriving packets"] += record.exchanges;

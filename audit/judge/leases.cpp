@@ -16,7 +16,7 @@ void check_leases(Case& c) {
       first = std::min(first, frame.arrived);
     }
   }
-  std::map<uint32_t, uint32_t> held_numbers;  // By epoch.
+  std::map<uint32_t, uint32_t> held_heads;  // By epoch.
   for (const Connection& connection : c.match.connections) {
     for (const Frame& frame : connection.frames) {
       const auto next = first_arrivals.upper_bound(frame.epoch);
@@ -27,7 +27,7 @@ void check_leases(Case& c) {
           late > kStampSlack &&
           c.overlaps_episode({next->second, frame.arrived},
                              [](const Episode& episode) { return episode.starves || episode.stall; }) &&
-          held_numbers.emplace(frame.epoch, frame.number).first->second == frame.number;
+          held_heads.emplace(frame.epoch, frame.head).first->second == frame.head;
       if (held) c.count("frames that a starved thread held past its lease");
       c.require("no-frame-outlives-its-lease", late <= kStampSlack || held, [&] {
         return fmt::format("frame {}.{} reached player {} at {:.3f} s, {:.1f} ms after the first of epoch {}",

@@ -123,6 +123,13 @@ void check_spectator(Case& c, const Connection& spectator) {
   wait_until(gone);
 }
 
+// The last authority of a match that lost its majority may be struck again, long after it last played.
+bool was_lost_before(const Case& c, const Outage& outage) {
+  return std::ranges::any_of(c.record.episodes, [&](const Episode& episode) {
+    return episode.ended < outage.span.began && c.newest.at < episode.ended && c.may_be_lost(episode.ended);
+  });
+}
+
 // If the authority is not back in time, the second is for ending the match and saving its result.
 void check_heirless_end(Case& c, const Outage& outage) {
   const Time given_up = outage.span.began + kHeirlessOutageMax;
@@ -130,7 +137,7 @@ void check_heirless_end(Case& c, const Outage& outage) {
   const bool played_on = c.newest.at > outage.span.ended;
   if (outage.span.ended <= given_up || c.saved_at <= outage.span.began ||
       (played_on && outage.span.ended < due) ||
-      c.overlaps_episode({outage.span.began, due}, is_beyond_one_fault)) {
+      c.overlaps_episode({outage.span.began, due}, is_beyond_one_fault) || was_lost_before(c, outage)) {
     return;
   }
   // The backend may not have asked just then, and a client that gets no final state tells of it 2 s later.

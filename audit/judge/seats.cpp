@@ -32,6 +32,17 @@ void check_sites(Case& c) {
   }
 }
 
+void check_entries(Case& c) {
+  if (!c.match.by_entries) return;
+  for (const Connection& connection : c.match.connections) {
+    for (const uint32_t relay : connection.addressed) {
+      c.require("entries-hide-the-seats", relay >= c.record.first_entry, [&] {
+        return fmt::format("player {} sent a datagram to relay {}", connection.player, relay);
+      });
+    }
+  }
+}
+
 void check_regrouping(Case& c) {
   constexpr Time kRegroupTimeMax = 2s;
   for (const Answer& answer : c.match.answers) {

@@ -32,7 +32,10 @@ void check_succession(Case& c, const Frame& before, const Frame& frame) {
     return fmt::format("{} follows {}, differs from tick {}, and says corrected_from {}", describe(frame),
                        describe(before), changed, frame.corrected_from);
   };
-  c.require("frames-rise", place_of(frame) > place_of(before) && frame.head >= before.head, evidence);
+  c.require("frames-rise",
+            std::tie(frame.epoch, frame.number) > std::tie(before.epoch, before.number) &&
+                frame.head >= before.head && place_of(frame) >= place_of(before),
+            evidence);
   if (changed <= before.head) {
     c.require("correction-is-told", frame.corrected_from != 0 && frame.corrected_from <= changed, evidence);
   }
@@ -111,7 +114,7 @@ void check_frames(Case& c) {
   for (const Connection& connection : c.match.connections) {
     for (const Frame& frame : connection.frames) {
       const Frame& first = *published.emplace(place_of(frame), &frame).first->second;
-      c.require("one-authority-an-epoch", first.head == frame.head && first.node == frame.node,
+      c.require("one-authority-an-epoch", first.node == frame.node,
                 [&] { return describe(frame) + " differs from " + describe(first); });
     }
   }

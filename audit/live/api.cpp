@@ -38,7 +38,7 @@ Answer Api::call(const std::string& token, uint32_t relay, bool post, const std:
 }
 
 void Api::await_ready() const {
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
     if (!await(30s, [&] { return get(relay, "/readyz").status == 200; })) {
       throw std::runtime_error(relay_name(relay) + " did not become ready: see its log");
     }
@@ -50,14 +50,22 @@ void Api::await_ready() const {
   }
 }
 
-bool Api::is_mending() const {
+std::vector<std::string> Api::entries() const {
+  std::vector<std::string> names;
+  for (uint32_t relay = shape_.relays(); relay < shape_.processes(); ++relay)
+    names.push_back(relay_name(relay));
+  return names;
+}
+
+uint64_t Api::total(const std::string& metric) const {
+  const std::string opening = "\n" + metric + " ";
+  uint64_t sum = 0;
   for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
-    constexpr std::string_view kGauge = "\ntidewater_recordings_mending ";
     const std::string metrics = get(relay, "/metrics").body;
-    const size_t at = metrics.find(kGauge);
-    if (at != std::string::npos && metrics[at + kGauge.size()] != '0') return true;
+    const size_t at = metrics.find(opening);
+    if (at != std::string::npos) sum += std::stoull(metrics.substr(at + opening.size()));
   }
-  return false;
+  return sum;
 }
 
 }  // namespace audit

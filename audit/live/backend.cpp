@@ -18,19 +18,21 @@ constexpr uint32_t kOneFlawedIn = 8;
 constexpr Time kRecordingTimeMax = 5s;  // After its result.
 constexpr Time kMatchTimeMax = 15s;     // Then a match no longer counts as running, and is ended.
 
-json creation_request(const Match& match, uint32_t sites, uint32_t near) {
+json creation_request(const Match& match, const Api& api, uint32_t near) {
   json players = json::array();
   for (uint32_t player = 0; player < kPlayers; ++player) {
     json round_trips;
-    for (uint32_t site = 0; site < sites; ++site) round_trips[site_name(site)] = site == near ? 5 : 30 + site;
+    for (uint32_t site = 0; site < api.sites(); ++site)
+      round_trips[site_name(site)] = site == near ? 5 : 30 + site;
     players.push_back(
         {{"name", fmt::format("player {}", player)}, {"team", player % 2}, {"rtt_ms", round_trips}});
+    if (match.by_entries) players.back()["entries"] = api.entries();
   }
-  json request = {
-      {"reference", match.reference},
-      {"seed", match.seed},
-      {"setup", fmt::format("{} {} {}", match.quota, static_cast<int>(match.flaw), match.flaw_tick)},
-      {"players", players}};
+  json request = {{"reference", match.reference},
+                  {"seed", match.seed},
+                  {"setup", fmt::format("{} {} {} {}", match.quota, static_cast<int>(match.flaw),
+                                        match.flaw_tick, api.step_us())},
+                  {"players", players}};
   if (match.recorded) request["record"] = true;
   for (const uint32_t site : match.sites) request["sites"].push_back(site_name(site));
   return request;
@@ -49,11 +51,12 @@ bool is_settled(int status) {
 
 }  // namespace
 
-Backend::Backend(const Api& api, const Network& network, bool basics_only, std::filesystem::path folder,
-                 uint64_t seed)
+Backend::Backend(const Api& api, const Network& network, bool basics_only, std::string program,
+                 std::filesystem::path folder, uint64_t seed)
     : api_(api),
       network_(network),
       basics_only_(basics_only),
+      program_(std::move(program)),
       folder_(std::move(folder)),
       dice_(seed),
       feed_(api, dice_.bits()) {
@@ -80,7 +83,7 @@ Answer Backend::download(const std::string& match, uint32_t relay) {
   if (answer.status != 200) return answer;
   const std::filesystem::path file = folder_ / fmt::format("{}-{}.twr", match, ++downloads_);
   std::ofstream(file, std::ios::binary) << answer.body;
-  const Exit replay = run_program({TIDEWATER_PROGRAM, "replay", file, "--module", TRACER_MODULE});
+  const Exit replay = run_program({program_, "replay", file, "--module", TRACER_MODULE});
   answer.body = replay.output;
   if (replay.status == 0) std::filesystem::remove(file);
   return answer;
@@ -91,6 +94,7 @@ Backend::Lobby& Backend::open_lobby() {
   lobby.began = now();
   lobby.match.reference = fmt::format("lobby-{}", lobbies_.size());
   lobby.match.seed = dice_.bits();
+  lobby.match.by_entries = !api_.entries().empty() && dice_.one_in(2);
   lobby.match.recorded = !basics_only_ && dice_.one_in(2);
   return lobby;
 }
@@ -176,7 +180,7 @@ void Backend::await_expiry(Lobby& lobby, const std::stop_token& stop) {
 void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
   Match& match = lobby.match;
   const auto relay = static_cast<uint32_t>(match.seed % api_.relays());
-  match.creation = api_.post(relay, "/v1/matches", creation_request(match, api_.sites(), near).dump());
+  match.creation = api_.post(relay, "/v1/matches", creation_request(match, api_, near).dump());
   match.creation.call = Call::kCreate;
   if (match.creation.status == 201) {
     const json created = json::parse(match.creation.body);
@@ -197,6 +201,7 @@ void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
       match.activity.push_back(api_.get(asked, "/v1/relays/" + relay_name(asked) + "?match=" + match.id));
     if (is_left_empty(match)) await_expiry(lobby, stop);
   } else {
+    if (match.creation.status == 503) match.activity.push_back(api_.get(relay, "/v1/mesh"));
     std::this_thread::sleep_for(50ms);
   }
   const std::lock_guard lock(mutex_);

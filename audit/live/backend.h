@@ -14,9 +14,10 @@ namespace audit {
 
 class Backend {
  public:
-  // With `basics_only` it asks nothing of a match that the first release cannot do. Downloads go to `folder`.
-  Backend(const Api& api, const Network& network, bool basics_only, std::filesystem::path folder,
-          uint64_t seed);
+  // With `basics_only` it asks nothing of a match that the first release cannot do. Downloads go to `folder`,
+  // and `program` replays them.
+  Backend(const Api& api, const Network& network, bool basics_only, std::string program,
+          std::filesystem::path folder, uint64_t seed);
 
   // Replaces matches as they end, so that this many run.
   void keep_running(uint32_t matches) { target_ = matches; }
@@ -75,6 +76,7 @@ class Backend {
   const Api& api_;
   const Network& network_;
   bool basics_only_;
+  std::string program_;
   std::filesystem::path folder_;
   std::atomic<uint32_t> downloads_ = 0;
   std::atomic<uint32_t> target_ = 0;

@@ -3,21 +3,13 @@
 #include <algorithm>
 
 namespace audit {
-namespace {
-
-// By docs/protocol.md, only an Up with a run of inputs is this long. In an alarm the library sends much else.
-bool carries_inputs(const Datagram& datagram) {
-  constexpr size_t kBytesMin = 39;
-  return datagram.bytes.size() >= kBytesMin && datagram.bytes.front() == kUp;
-}
-
-}  // namespace
 
 Client::Client(const std::string& ticket, const Habits& habits, const Network& network, Lineage& lineage,
                uint64_t seed)
     : Viewer(network, lineage),
       habits_(habits),
       dice_(seed),
+      wiretap_(ticket),
       transport_{.context = this,
                  .interface_count = 1,
                  .send = [](void* self, uint32_t, const tw_address* to, const uint8_t* data, uint32_t size) {
@@ -46,7 +38,14 @@ void Client::leave() {
 Time Client::play() {
   if (is_closed()) return kNever;
   while (auto datagram = socket_.receive()) {
-    habits_.rough_link ? delay(std::move(*datagram), coming_) : deliver(*datagram);
+    const auto relay = network_.relay_at(datagram->peer.ip);
+    const auto wait = relay ? network_.line(*relay).carry(datagram->bytes.size()) : std::nullopt;
+    if (!wait) continue;
+    if (habits_.rough_link) {
+      delay(std::move(*datagram), *wait, coming_);
+    } else {
+      coming_.emplace(now() + *wait, std::move(*datagram));
+    }
   }
   while (!coming_.empty() && coming_.begin()->first <= now())
     deliver(coming_.extract(coming_.begin()).mapped());
@@ -54,9 +53,6 @@ Time Client::play() {
   while (const uint32_t tick = tw_client_tick_to_stamp(client_, now().count())) submit(tick);
   tw_client_update(client_, now().count());
   take_events();
-  for (; inputs_sent_ < log_.inputs.size(); ++inputs_sent_) {
-    if (sent_to_authority_) log_.inputs[inputs_sent_].reached = now();
-  }
   while (!going_.empty() && going_.begin()->first <= now()) transmit(going_.extract(going_.begin()).mapped());
 
   Time next = std::min(Time(tw_client_next_call_ns(client_)), kNever);
@@ -67,21 +63,22 @@ Time Client::play() {
 }
 
 void Client::send(Datagram datagram) {
-  habits_.rough_link ? delay(std::move(datagram), going_) : transmit(datagram);
+  habits_.rough_link ? delay(std::move(datagram), {}, going_) : transmit(datagram);
 }
 
-void Client::delay(Datagram datagram, std::multimap<Time, Datagram>& queue) {
+void Client::delay(Datagram datagram, Time queued, std::multimap<Time, Datagram>& queue) {
   if (dice_.one_in(30)) return;
   if (dice_.one_in(400)) stalled_until_ = now() + dice_.between(80ms, 400ms);
-  const Time due = std::max(now() + dice_.between(5ms, 40ms), stalled_until_);
+  const Time due = std::max(now() + queued + dice_.between(5ms, 40ms), stalled_until_);
   if (dice_.one_in(50)) queue.emplace(due + dice_.between(0ms, 300ms), datagram);
   queue.emplace(due, std::move(datagram));
 }
 
 void Client::transmit(const Datagram& datagram) {
   const auto relay = pass_out(datagram);
-  if (relay && relay == direct_authority_ && !habits_.rough_link && carries_inputs(datagram))
-    sent_to_authority_ = true;
+  if (!relay) return;
+  log_.addressed.insert(*relay);
+  if (!habits_.rough_link) wiretap_.note_sent(datagram.bytes, *relay, log_);
 }
 
 // Polls after every datagram, so that no frame is hidden by a newer one.
@@ -92,13 +89,14 @@ void Client::deliver(const Datagram& datagram) {
     log_.clean_link = false;
     return;
   }
+  wiretap_.note_arriving(datagram.bytes);
   const size_t frames_before = log_.frames.size();
   tw_client_receive(client_, now().count(), datagram.bytes.data(),
                     static_cast<uint32_t>(datagram.bytes.size()));
   take_events();
   if (log_.frames.size() == frames_before) return;
-  tw_client_stats stats;
-  tw_client_get_stats(client_, &stats);
+  tw_client_stats stats{};
+  (tw_client_get_stats)(client_, &stats);  // Past the macro, so that an older library can be loaded.
   Frame& frame = log_.frames.back();
   frame.arrived = datagram.arrived;
   frame.authority =
@@ -122,7 +120,6 @@ void Client::submit(uint32_t tick) {
               .stamp = tick,
               .bytes_hash = hash_of_input(bytes.data(), size),
               .move_if_late = dice_.one_in(4)};
-  sent_to_authority_ = false;
   const tw_submit_status status =
       tw_client_submit(client_, input.at.count(), tick, bytes.data(), size,
                        input.move_if_late ? TW_IF_LATE_MOVE : TW_IF_LATE_REFUSE, &input.seq);
@@ -166,6 +163,7 @@ void Client::note(const tw_event& event) {
       log_.frames.push_back({now(), event.frame.epoch, event.frame.number, event.frame.head,
                              event.frame.corrected_from,
                              node_of(event.frame.view, event.frame.head).value_or(0)});
+      log_.frames.back().marks = static_cast<const TracerView*>(event.frame.view)->now.marks;
       break;
     case TW_EVENT_VERDICT:
       log_.verdicts.push_back(verdict_of(event.verdict));

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "audit/live/viewer.h"
+#include "audit/live/wiretap.h"
 
 namespace audit {
 
@@ -35,7 +36,7 @@ class Client : public Viewer {
 
  private:
   void send(Datagram datagram);
-  void delay(Datagram datagram, std::multimap<Time, Datagram>& queue);
+  void delay(Datagram datagram, Time queued, std::multimap<Time, Datagram>& queue);
   void transmit(const Datagram& datagram);
   void deliver(const Datagram& datagram);
   void submit(uint32_t tick);
@@ -45,6 +46,7 @@ class Client : public Viewer {
 
   Habits habits_;
   Dice dice_;
+  Wiretap wiretap_;
   tw_transport transport_;
   tw_client* client_ = nullptr;
 
@@ -52,8 +54,6 @@ class Client : public Viewer {
   std::multimap<Time, Datagram> coming_;
   Time stalled_until_{};
   std::optional<uint32_t> direct_authority_;  // The relay, if the newest frame came straight from it.
-  bool sent_to_authority_ = false;
-  size_t inputs_sent_ = 0;
 };
 
 }  // namespace audit

@@ -28,7 +28,7 @@ void DrainWatch::await_exit(uint32_t relay) {
     survey(drain);
   }
   drain.wait.ended = now();
-  mesh_.kill(relay);
+  mesh_.kill({relay});
 }
 
 void DrainWatch::survey(Drain& drain) const {

@@ -40,7 +40,7 @@ void corrupt(const fs::path& file, Dice& dice) {
 
 }  // namespace
 
-Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder,
+Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder, const std::string& program,
            const std::string& older_program)
     : shape_(shape),
       network_(network),
@@ -48,15 +48,16 @@ Mesh::Mesh(const Shape& shape, const Network& network, const fs::path& folder,
       secrets_{fresh_secret(), fresh_secret()},
       tokens_{fresh_secret(), fresh_secret(), fresh_secret()},
       game_options_(older_program.empty() ? "" : kOlderAbi),
-      programs_(shape.relays(), older_program.empty() ? TIDEWATER_PROGRAM : older_program),
-      pids_(shape.relays()) {
-  for (uint32_t relay = 0; relay < shape.relays(); ++relay) {
+      program_(program),
+      programs_(shape.processes(), older_program.empty() ? program : older_program),
+      pids_(shape.processes()) {
+  for (uint32_t relay = 0; relay < shape.processes(); ++relay) {
     ids_.push_back(relay + 1);
     fs::create_directories(path_of(relay, "data"));
     fs::create_directories(path_of(relay, "backup"));
   }
   publish_file();
-  for (uint32_t relay = 0; relay < shape.relays(); ++relay) start(relay);
+  for (uint32_t relay = 0; relay < shape.processes(); ++relay) start(relay);
 }
 
 std::string Mesh::keys_text() const {
@@ -79,7 +80,7 @@ void Mesh::publish_file(const std::vector<uint32_t>& without) {
   file << fmt::format("seats = {}\n{}[[games]]\npath = '{}'\noptions = '{}'\n", shape_.seats, keys_text(),
                       TRACER_MODULE, game_options_);
   std::set<std::string> sites;
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
     if (std::ranges::count(without, relay) > 0) continue;
     const std::string site = site_name(shape_.site_of(relay));
     if (sites.insert(site).second) file << fmt::format("[[sites]]\nname = '{}'\n", site);
@@ -88,11 +89,12 @@ void Mesh::publish_file(const std::vector<uint32_t>& without) {
         "address = '{3}:{5}'\ntrunk_address = '{4}:{5}'\napi = '{3}:{6}'\ndata = '{0}/data'\n",
         relay_name(relay), ids_[relay], shape_.threads, dotted(network_.relay_ip(relay)),
         dotted(network_.trunk_ip(relay)), kRelayPort, kApiPort, site);
+    if (relay >= shape_.relays()) file << "entry = true\n";
     if (shape_.xdp) file << fmt::format("io = 'xdp'\ninterface = '{}'\napi_plain_http = true\n", kInterface);
   }
   file.close();
   fs::rename(draft, folder_ / "mesh.toml");
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) signal(relay, SIGHUP);
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) signal(relay, SIGHUP);
 }
 
 void Mesh::remove(const std::vector<uint32_t>& relays) {
@@ -115,7 +117,7 @@ void Mesh::set_retention(Time period) {
 }
 
 void Mesh::upgrade(uint32_t relay) {
-  programs_[relay] = TIDEWATER_PROGRAM;
+  programs_[relay] = program_;
 }
 
 void Mesh::confine(uint32_t relay, const cpu_set_t& cpus) const {
@@ -134,7 +136,7 @@ void Mesh::set_disk_full(uint32_t relay, bool full) const {
 }
 
 Mesh::~Mesh() {
-  for (uint32_t relay = 0; relay < pids_.size(); ++relay) kill(relay);
+  for (uint32_t relay = 0; relay < pids_.size(); ++relay) kill({relay});
 }
 
 void Mesh::hand_in(Record& record) const {
@@ -142,7 +144,7 @@ void Mesh::hand_in(Record& record) const {
   record.bad_exits = bad_exits_;
   record.secrets.assign(secrets_.begin(), secrets_.end());
   record.secrets.insert(record.secrets.end(), tokens_.begin(), tokens_.end());
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
     std::ifstream log(path_of(relay, "log"));
     for (std::string word; log >> word;) {
       if (word.size() >= kKeyCharactersMin) record.logged_words.push_back(word);
@@ -161,6 +163,7 @@ void Mesh::start(uint32_t relay) {
   const pid_t pid = fork();
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
+    setpgid(0, 0);  // The group is the relay and its watcher.
     network_.enter_host(relay);
     std::signal(SIGXFSZ, SIG_IGN);
     dup2(log, STDOUT_FILENO);
@@ -179,13 +182,25 @@ void Mesh::signal(uint32_t relay, int number) const {
   if (pids_[relay] != 0) ::kill(pids_[relay], number);
 }
 
-void Mesh::kill(uint32_t relay) {
-  if (pids_[relay] == 0) return;
-  signal(relay, SIGKILL);
-  int status = 0;
-  waitpid(std::exchange(pids_[relay], 0), &status, 0);
-  if (status != SIGKILL)
-    bad_exits_.push_back(fmt::format("{} had died: wait status {}", relay_name(relay), status));
+void Mesh::pause(uint32_t relay) const {
+  signal(relay, SIGSTOP);
+  siginfo_t unused;
+  if (pids_[relay] != 0) waitid(P_PID, pids_[relay], &unused, WSTOPPED | WEXITED | WNOWAIT);
+}
+
+void Mesh::kill(const std::vector<uint32_t>& relays, Death death) {
+  for (const uint32_t relay : relays) {
+    if (pids_[relay] == 0) continue;
+    if (death == Death::kSilent) killpg(pids_[relay], SIGKILL);
+    signal(relay, SIGKILL);
+  }
+  for (const uint32_t relay : relays) {
+    if (pids_[relay] == 0) continue;
+    int status = 0;
+    waitpid(std::exchange(pids_[relay], 0), &status, 0);
+    if (status != SIGKILL)
+      bad_exits_.push_back(fmt::format("{} had died: wait status {}", relay_name(relay), status));
+  }
 }
 
 std::optional<int> Mesh::exit_status(uint32_t relay) {

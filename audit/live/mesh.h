@@ -11,6 +11,9 @@
 
 namespace audit {
 
+// In a crash only the relay dies, and its watcher can say so. When its machine dies, nothing can.
+enum class Death : uint8_t { kSilent, kCrash };
+
 enum class Disk : uint8_t { kKept, kEmpty, kOld, kCorrupt };
 inline constexpr std::array<const char*, 4> kDiskNames = {"kept", "empty", "old", "corrupt"};
 
@@ -20,9 +23,9 @@ enum class Keys : uint8_t { kOld, kNewAdded, kSwapped, kOldRemoved };
 // Call it from one thread only: a relay dies with the thread that started it.
 class Mesh {
  public:
-  // Relays run `older_program`, unless that is empty, until they are upgraded.
+  // Relays run `older_program`, unless that is empty, until they are upgraded to `program`.
   Mesh(const Shape& shape, const Network& network, const std::filesystem::path& folder,
-       const std::string& older_program);
+       const std::string& program, const std::string& older_program);
   Mesh(const Mesh&) = delete;
   Mesh& operator=(const Mesh&) = delete;
   ~Mesh();
@@ -35,7 +38,10 @@ class Mesh {
 
   void start(uint32_t relay);
   void signal(uint32_t relay, int number) const;
-  void kill(uint32_t relay);
+  // Returns once all its threads have stopped.
+  void pause(uint32_t relay) const;
+  // All are struck before any is waited for.
+  void kill(const std::vector<uint32_t>& relays, Death death = Death::kSilent);
   // For a relay that was asked to drain.
   bool has_exited(uint32_t relay);
   // Notes the relays that have died unasked, and starts them again.
@@ -70,6 +76,7 @@ class Mesh {
   Keys keys_ = Keys::kOld;
   std::string game_options_;
   Time retention_ = kNever;
+  std::string program_;
   std::vector<std::string> programs_;
   std::vector<uint32_t> ids_;  // The relay's number plus one, modulo kRelaysMax.
   std::vector<pid_t> pids_;    // 0 while a relay is down.

@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <iterator>
+#include <numeric>
 #include <sstream>
 
 namespace audit {
@@ -31,6 +32,12 @@ std::vector<uint32_t> Shape::relays_at(uint32_t site) const {
   std::vector<uint32_t> found;
   for (uint32_t relay = site; relay < relays(); relay += sites) found.push_back(relay);
   return found;
+}
+
+std::vector<uint32_t> Shape::all_relays() const {
+  std::vector<uint32_t> all(relays());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
 std::string site_name(uint32_t site) {
@@ -77,7 +84,7 @@ void Network::make_hosts() {
   prefix_ = 0x0a63'0000;  // 10.99.0.0
   std::vector<std::string> hub = {dotted(players_ip())};
   std::vector<std::string> relays;
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
     hub.push_back(dotted(trunk_ip(relay)));
     relays.push_back(dotted(relay_ip(relay)));
   }
@@ -86,7 +93,7 @@ void Network::make_hosts() {
 }
 
 void Network::bind_proxies() {
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
     for (uint32_t lane = 0; lane <= shape_.threads; ++lane) {
       proxies_.emplace_back(Endpoint{trunk_ip(relay), static_cast<uint16_t>(kRelayPort + lane)});
     }
@@ -99,7 +106,7 @@ void Network::enter_host(uint32_t relay) const {
 
 std::optional<uint32_t> Network::relay_at(uint32_t ip) const {
   const uint32_t relay = ip - relay_ip(0);
-  return relay < shape_.relays() ? std::optional(relay) : std::nullopt;
+  return relay < shape_.processes() ? std::optional(relay) : std::nullopt;
 }
 
 void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
@@ -117,8 +124,11 @@ void Network::carry_trunks(const std::stop_token& stop, Dice dice) {
       while (auto datagram = proxies_[index].receive()) {
         const auto from = relay_at(datagram->peer.ip);
         if (!from || is_cut(*from, to) || dice.one_in(1000)) continue;
+        const auto queued = lines_[*from].carry(datagram->bytes.size());
+        if (!queued) continue;
         datagram->peer = {relay_ip(to), static_cast<uint16_t>(kRelayPort + index % lanes)};
-        const Time due = now() + delays_[shape_.site_of(*from)][shape_.site_of(to)] + dice.between(0ms, 1ms);
+        const Time due =
+            now() + *queued + delays_[shape_.site_of(*from)][shape_.site_of(to)] + dice.between(0ms, 1ms);
         if (dice.one_in(500)) in_flight.emplace(due + 20ms, *datagram);
         in_flight.emplace(due, std::move(*datagram));
       }
@@ -136,7 +146,7 @@ void Network::throng(const std::stop_token& stop) const {
   Datagram junk{.bytes = std::vector<uint8_t>(48, kUp)};
   for (Time due = now(); !stop.stop_requested(); std::this_thread::sleep_for(due - now())) {
     due = std::max<Time>(due + 1ms, now() - 5ms);
-    for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+    for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
       for (uint32_t i = 0; i < kPerMillisecond * shape_.threads && !is_cut(kAllPlayers, relay); ++i) {
         junk.peer = {relay_ip(relay), static_cast<uint16_t>(kRelayPort + 1 + i % shape_.threads)};
         socket.send(junk);
@@ -148,7 +158,7 @@ void Network::throng(const std::stop_token& stop) const {
 uint64_t Network::exchanges() const {
   if (!hosts_) return 0;
   uint64_t sum = 0;
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
     hosts_->enter(relay);
     std::istringstream words(run_script(fmt::format("ethtool -S {}", kInterface)));
     for (std::string word; words >> word;) {
@@ -170,7 +180,7 @@ std::map<uint64_t, uint64_t> Network::drops() const {
     add_socket_drops(drops);
     return drops;
   }
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) {
+  for (uint32_t relay = 0; relay < shape_.processes(); ++relay) {
     hosts_->enter(relay);
     add_socket_drops(drops);
   }

@@ -11,6 +11,7 @@
 
 #include "audit/live/basics.h"
 #include "audit/live/hosts.h"
+#include "audit/live/line.h"
 
 namespace audit {
 
@@ -29,10 +30,16 @@ struct Shape {
   bool xdp = false;
   bool throng = false;  // Every shard also gets as many datagrams as a busy one, all of them junk.
   uint32_t relays_per_site = 1;
+  uint32_t entries = 0;       // Entry relays, which are numbered after the others.
+  uint32_t step_us = 0;       // Of CPU, for each step of the game.
+  bool narrow_lines = false;  // Among the faults.
 
   uint32_t relays() const { return sites * relays_per_site; }
+  uint32_t processes() const { return relays() + entries; }
   uint32_t site_of(uint32_t relay) const { return relay % sites; }
+  // These two leave out the entry relays.
   std::vector<uint32_t> relays_at(uint32_t site) const;
+  std::vector<uint32_t> all_relays() const;
 };
 
 std::string site_name(uint32_t site);
@@ -52,6 +59,8 @@ class Network {
   void cut(uint32_t from, uint32_t to) { ++cuts_[from][to]; }
   void mend(uint32_t from, uint32_t to) { --cuts_[from][to]; }
   bool is_cut(uint32_t from, uint32_t to) const { return cuts_[from][to] > 0; }
+
+  Line& line(uint32_t relay) const { return lines_[relay]; }
 
   // While this names a relay, one player of each match that it leads hears from no other.
   void blinker(std::optional<uint32_t> relay) { blinkered_to_ = relay.value_or(kAllPlayers); }
@@ -86,6 +95,7 @@ class Network {
   std::deque<Socket> proxies_;                                     // By relay, then by port.
   std::array<std::array<Time, kRelaysMax>, kRelaysMax> delays_{};  // By site.
   std::array<std::array<std::atomic<int>, kRelaysMax + 1>, kRelaysMax + 1> cuts_{};
+  mutable std::array<Line, kRelaysMax> lines_;
   std::vector<Span> stalls_;
   std::jthread carrier_;
   std::jthread throng_;

@@ -42,6 +42,10 @@ void make_trouble(const Plan& plan, Saboteur& saboteur, Backend& backend, Rotati
     if (turn >= plan.episodes) continue;
     after_calm([&] { return saboteur.strike([&] { rotation.advance(); }); });
     if (turn % 2 == 1) after_calm([&] { return turn % 4 == 1 ? saboteur.ambush() : saboteur.starve(); });
+    if (turn % 2 == 1) continue;
+    if (plan.shape.narrow_lines) after_calm([&] { return saboteur.narrow(); });
+    if (plan.shape.step_us > 0) after_calm([&] { return saboteur.squeeze(); });
+    if (plan.shape.entries > 0) after_calm([&] { return saboteur.strike_entry(); });
   }
   if (upgrades == 0) after_calm([&] { return saboteur.pincer(plan.seed % 4 == 2 ? kNever : kPincerHold); });
   std::this_thread::sleep_for(kCalm);
@@ -113,12 +117,15 @@ Record run(const Plan& plan, std::ostream& progress) {
     throw std::runtime_error(plan.folder.string() + " is not empty");
   std::signal(SIGPIPE, SIG_IGN);
 
-  Record record{.sites = plan.shape.sites, .seats = std::min(plan.shape.seats, plan.shape.sites)};
+  Record record{.sites = plan.shape.sites,
+                .seats = std::min(plan.shape.seats, plan.shape.sites),
+                .first_entry = plan.shape.relays()};
+  const std::string program = plan.program.empty() ? TIDEWATER_PROGRAM : plan.program;
   Dice dice(plan.seed);
   Network network(plan.shape, dice.bits());
-  Mesh mesh(plan.shape, network, plan.folder, plan.upgrade_from);
+  Mesh mesh(plan.shape, network, plan.folder, program, plan.upgrade_from);
   Api api(plan.shape, network, mesh.old_token());
-  Backend backend(api, network, !plan.upgrade_from.empty(), plan.folder, dice.bits());
+  Backend backend(api, network, !plan.upgrade_from.empty(), program, plan.folder, dice.bits());
   Saboteur saboteur(plan.shape, network, mesh, api, backend, dice.bits());
   Rotation rotation(mesh, api, backend, record);
   std::jthread watcher(

@@ -13,6 +13,7 @@ struct Plan {
   Shape shape;
   uint32_t matches = 24;  // At once.
   uint32_t episodes = 10;
+  std::string program;           // The relays' program, if not the one built with the audit.
   std::string upgrade_from;      // The program that the relays begin with, if not this release's.
   std::filesystem::path folder;  // Must be empty or absent. Gets the mesh file, disks and logs.
 };

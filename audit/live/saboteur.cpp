@@ -25,7 +25,8 @@ Saboteur::Saboteur(const Shape& shape, Network& network, Mesh& mesh, const Api& 
       api_(api),
       backend_(backend),
       watch_(shape, mesh, api, backend),
-      dice_(seed) {}
+      dice_(seed),
+      death_dice_(~seed) {}
 
 uint32_t Saboteur::draw_relay(uint32_t site) {
   return shape_.relays_per_site == 1 ? site : shape_.relays_at(site)[dice_.below(shape_.relays_per_site)];
@@ -126,7 +127,7 @@ Episode Saboteur::upgrade(uint32_t relay) {
 }
 
 void Saboteur::back_up(uint32_t relay) const {
-  mesh_.signal(relay, SIGSTOP);
+  mesh_.pause(relay);
   mesh_.back_up(relay);
   mesh_.signal(relay, SIGCONT);
 }
@@ -140,7 +141,7 @@ Episode Saboteur::swap_disk(uint32_t relay, Disk disk) {
       .loses_datagrams = true,
       .loses_disk = true,
       .while_mending = api_.is_mending()};
-  mesh_.kill(relay);
+  mesh_.kill({relay});
   mesh_.spoil(relay, disk, dice_);
   mesh_.start(relay);
   return conclude(episode);
@@ -207,8 +208,7 @@ Episode Saboteur::black_out() {
                         .loses_datagrams = true,
                         .loses_disk = true,
                         .while_mending = while_mending};
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) mesh_.signal(relay, SIGKILL);
-  for (uint32_t relay = 0; relay < shape_.relays(); ++relay) mesh_.kill(relay);
+  mesh_.kill(shape_.all_relays());
   for (const uint32_t relay : shape_.relays_at(emptied)) mesh_.spoil(relay, Disk::kEmpty, dice_);
   for (uint32_t relay = 0; relay < shape_.relays(); ++relay) mesh_.start(relay);
   return conclude(episode);

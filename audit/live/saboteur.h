@@ -22,6 +22,13 @@ class Saboteur {
   Episode ambush();
   // Leaves one relay, or all of them, a small share of a core. Sometimes one is killed meanwhile.
   Episode starve();
+  // Lets one relay, or all of them, send only a share of what it has been sending. Sometimes one is killed
+  // meanwhile.
+  Episode narrow();
+  // Makes all relays share a core, so that the standbys of a costly game fall back to checkpoints. Then kills
+  // one.
+  Episode squeeze();
+  Episode strike_entry();
   // These two strike the relay that leads a match. The first is soon undone, and the second is a kill or a
   // drain.
   Episode stun_authority(const std::string& match);
@@ -47,12 +54,17 @@ class Saboteur {
   };
 
   static void begin_outage(Outage::Kind kind, const Target& target, Episode& episode);
+  static void note_silence(const Target& target, Episode& episode);
   static void end_outage(const Target& target, Episode& episode);
 
   Episode begin(uint32_t near);
   Episode conclude(Episode episode);
   void stutter(const std::vector<uint32_t>& relays, Time until);
-  void crowd(const std::vector<uint32_t>& relays, Time until);
+  void crowd(const std::vector<uint32_t>& relays, uint32_t hog_count, Time until);
+  // Endures each half of an episode. One time in `kill_odds`, a relay is down for the second.
+  void in_halves(uint32_t kill_odds, Episode& episode, const std::function<void()>& endure);
+  std::vector<uint32_t> one_or_all(uint32_t site);
+  static std::string name_of_one_or_all(const std::vector<uint32_t>& relays);
   void overlap_faults(uint32_t site, Episode& episode, const std::function<void()>& meanwhile);
   void replace(const Target& target, Episode& episode, const std::function<void()>& meanwhile);
   uint32_t draw_relay(uint32_t site);
@@ -76,6 +88,7 @@ class Saboteur {
   Backend& backend_;
   DrainWatch watch_;
   Dice dice_;
+  Dice death_dice_;
   std::vector<Kind> deck_;  // Dealt without replacement, so that a short run has every kind.
 };
 

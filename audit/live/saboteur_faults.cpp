@@ -12,9 +12,17 @@ void Saboteur::begin_outage(Outage::Kind kind, const Target& target, Episode& ep
   for (const uint32_t relay : target) episode.outages.push_back({kind, relay, {now(), kNever}});
 }
 
+void Saboteur::note_silence(const Target& target, Episode& episode) {
+  for (Outage& outage : episode.outages) {
+    if (std::ranges::count(target, outage.relay) > 0) outage.silent.began = now();
+  }
+}
+
 void Saboteur::end_outage(const Target& target, Episode& episode) {
   for (Outage& outage : episode.outages) {
-    if (std::ranges::count(target, outage.relay) > 0) outage.span.ended = now();
+    if (std::ranges::count(target, outage.relay) == 0) continue;
+    outage.span.ended = now();
+    outage.silent.ended = std::min(outage.silent.ended, now());
   }
 }
 
@@ -49,12 +57,14 @@ Saboteur::Fault Saboteur::kill(const Target& target, Episode& episode) {
   // Two sites hold a saved result, so only one at a time may lose its disk.
   const uint32_t disk = episode.kills++ == 0 ? dice_.below(kDiskNames.size()) : 0;
   const Time down = dice_.one_in(3) ? dice_.between(0ms, 150ms) : dice_.between(150ms, 2s);
-  episode.what += fmt::format("kill {} for {} ms, disk {}", name_of(target), down / 1ms, kDiskNames[disk]);
+  const Death death = death_dice_.one_in(2) ? Death::kCrash : Death::kSilent;
+  episode.what += fmt::format("{} {} for {} ms, disk {}", death == Death::kCrash ? "crash" : "kill",
+                              name_of(target), down / 1ms, kDiskNames[disk]);
   episode.loses_datagrams = true;
   episode.loses_disk |= disk != 0;
   begin_outage(Outage::Kind::kKill, target, episode);
-  signal(target, SIGKILL);
-  for (const uint32_t relay : target) mesh_.kill(relay);
+  mesh_.kill(target, death);
+  note_silence(target, episode);
   return {now() + down, false, [this, target, disk, dice = Dice(dice_.bits())]() mutable {
             for (const uint32_t relay : target) mesh_.spoil(relay, static_cast<Disk>(disk), dice);
             for (const uint32_t relay : target) mesh_.start(relay);
@@ -74,10 +84,12 @@ Saboteur::Fault Saboteur::pause(const Target& target, Time length, Episode& epis
   begin_outage(Outage::Kind::kPause, target, episode);
   signal(target, SIGSTOP);
   const Time undo_at = now() + length;
+  for (const uint32_t relay : target) mesh_.pause(relay);
+  note_silence(target, episode);
   for (const uint32_t relay : target) mesh_.back_up(relay);
   return {undo_at, false, [this, target, &episode] {
-            signal(target, SIGCONT);
             end_outage(target, episode);
+            signal(target, SIGCONT);
           }};
 }
 
@@ -135,9 +147,10 @@ Saboteur::Fault Saboteur::cut_off(const Target& target, Episode& episode) {
   // Cut off from players or from one site alone, it can still lead.
   if (from == "relays" || from == "all") begin_outage(Outage::Kind::kCut, target, episode);
   for (const auto& link : links) network_.cut(link.first, link.second);
+  if (way != 2) note_silence(target, episode);
   return {now() + length, false, [this, links, target, &episode] {
-            for (const auto& link : links) network_.mend(link.first, link.second);
             end_outage(target, episode);
+            for (const auto& link : links) network_.mend(link.first, link.second);
           }};
 }
 

@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <numeric>
 
 #include "audit/live/saboteur.h"
 
@@ -23,11 +22,13 @@ Episode Saboteur::ambush() {
   begin_outage(Outage::Kind::kCut, {relay}, episode);
   for (uint32_t end = 0; end <= kAllPlayers; ++end) network_.cut(end, relay);
   std::this_thread::sleep_for(dice_.between(0ms, 30ms));
-  mesh_.signal(relay, SIGSTOP);
+  mesh_.pause(relay);
+  note_silence({relay}, episode);
   std::this_thread::sleep_for(600ms + shape_.trunk_delay_max * 5);
   network_.mend(kAllPlayers, relay);
   std::this_thread::sleep_for(250ms);
   // It wakes before any relay can tell it that it is deposed, so only its clock can.
+  episode.outages.front().silent.ended = now();
   mesh_.signal(relay, SIGCONT);
   std::this_thread::sleep_for(250ms);
   for (uint32_t end = 0; end < kAllPlayers; ++end) network_.mend(end, relay);
@@ -36,29 +37,40 @@ Episode Saboteur::ambush() {
   return conclude(episode);
 }
 
-Episode Saboteur::starve() {
-  const uint32_t first = dice_.below(shape_.sites);
-  std::vector<uint32_t> relays(dice_.one_in(2) ? 1 : shape_.relays());
-  std::iota(relays.begin(), relays.end(), relays.size() == 1 ? draw_relay(first) : 0);
-  const bool by_signals = dice_.one_in(2);
-  const Time half = dice_.between(700ms, 2s);
-  Episode episode = begin(first);
-  episode.what =
-      fmt::format("starve {} for {} ms, {}", relays.size() == 1 ? relay_name(relays.front()) : "every relay",
-                  2 * half / 1ms, by_signals ? "by stops and starts" : "on a crowded core");
-  episode.faults = 1;
-  episode.starves = episode.loses_datagrams = true;
+std::vector<uint32_t> Saboteur::one_or_all(uint32_t site) {
+  return dice_.one_in(2) ? std::vector{draw_relay(site)} : shape_.all_relays();
+}
 
-  const auto go_on = [&] { by_signals ? stutter(relays, now() + half) : crowd(relays, now() + half); };
-  go_on();
+std::string Saboteur::name_of_one_or_all(const std::vector<uint32_t>& relays) {
+  return relays.size() == 1 ? relay_name(relays.front()) : "every relay";
+}
+
+void Saboteur::in_halves(uint32_t kill_odds, Episode& episode, const std::function<void()>& endure) {
+  endure();
   std::function<void()> undo = [] {};
-  if (dice_.one_in(3)) {
+  if (dice_.one_in(kill_odds)) {
     episode.what += "; halfway, ";
     ++episode.faults;
     undo = kill(draw_target(dice_.below(shape_.sites)), episode).undo;
   }
-  go_on();
+  endure();
   undo();
+}
+
+Episode Saboteur::starve() {
+  const uint32_t first = dice_.below(shape_.sites);
+  const std::vector<uint32_t> relays = one_or_all(first);
+  const bool by_signals = dice_.one_in(2);
+  const Time half = dice_.between(700ms, 2s);
+  Episode episode = begin(first);
+  episode.what = fmt::format("starve {} for {} ms, {}", name_of_one_or_all(relays), 2 * half / 1ms,
+                             by_signals ? "by stops and starts" : "on a crowded core");
+  episode.faults = 1;
+  episode.starves = episode.loses_datagrams = true;
+
+  in_halves(3, episode, [&] {
+    by_signals ? stutter(relays, now() + half) : crowd(relays, 4 + dice_.below(12), now() + half);
+  });
   return conclude(episode);
 }
 
@@ -78,13 +90,13 @@ void Saboteur::stutter(const std::vector<uint32_t>& relays, Time until) {
   for (const uint32_t relay : relays) mesh_.signal(relay, SIGCONT);
 }
 
-void Saboteur::crowd(const std::vector<uint32_t>& relays, Time until) {
+void Saboteur::crowd(const std::vector<uint32_t>& relays, uint32_t hog_count, Time until) {
   cpu_set_t all;
   sched_getaffinity(0, sizeof all, &all);
   cpu_set_t one;
   CPU_ZERO(&one);
   CPU_SET(sched_getcpu(), &one);
-  std::vector<std::jthread> hogs(4 + dice_.below(12));
+  std::vector<std::jthread> hogs(hog_count);
   for (std::jthread& hog : hogs) {
     hog = std::jthread([&] {
       setpriority(PRIO_PROCESS, gettid(), -10);  // As high as a shard, wherever a shard may be.
@@ -94,6 +106,7 @@ void Saboteur::crowd(const std::vector<uint32_t>& relays, Time until) {
     });
   }
   for (const uint32_t relay : relays) mesh_.confine(relay, one);
+  std::this_thread::sleep_for(until - now());
   hogs.clear();
   for (const uint32_t relay : relays) mesh_.confine(relay, all);
 }

@@ -20,25 +20,26 @@ namespace audit {
 
 AUDIT_TO_JSON(Mark, tick, seq, bytes_hash, late_ticks, player, kind)
 AUDIT_TO_JSON(Node, parent, depth, digest, mark)
-AUDIT_TO_JSON(Frame, at, epoch, number, head, corrected_from, node, arrived, authority, direct)
+AUDIT_TO_JSON(Frame, at, epoch, number, head, corrected_from, node, arrived, authority, direct, marks)
 AUDIT_TO_JSON(Confirmed, at, tick, node, final)
-AUDIT_TO_JSON(Input, at, reached, frames_seen, seq, stamp, bytes_hash, move_if_late)
+AUDIT_TO_JSON(Input, at, frames_seen, seq, stamp, bytes_hash, move_if_late)
+AUDIT_TO_JSON(Delivery, at, relay, before)
 AUDIT_TO_JSON(Verdict, at, frames_seen, seq, fate, late_ticks)
 AUDIT_TO_JSON(Command, number, bytes_hash)
 AUDIT_TO_JSON(Event, number, tick, kind, player, digest, after_gap)
 AUDIT_TO_JSON(Closing, at, cause, reason, final_tick, outcome)
 AUDIT_TO_JSON(Connection, player, ticket, delay, clean_link, opened, joined, left, revoked, stopped, next_seq,
-              first_tick, earlier_verdicts, inputs, verdicts, commands, command_verdicts, frames, confirmed,
-              events, closing, oddities)
+              first_tick, earlier_verdicts, inputs, deliveries, addressed, verdicts, commands,
+              command_verdicts, frames, confirmed, events, closing, oddities)
 AUDIT_TO_JSON(Answer, call, asked, answered, relay, status, body, last_word)
 AUDIT_TO_JSON(Order, kind, player, ticket, text, answers)
 AUDIT_TO_JSON(Ending, at, entry)
-AUDIT_TO_JSON(Match, id, reference, seed, quota, sites, recorded, attendance, flaw, flaw_tick, creation,
-              answers, downloads, orders, endings, activity, nodes, connections, spectators)
+AUDIT_TO_JSON(Match, id, reference, seed, quota, sites, recorded, by_entries, attendance, flaw, flaw_tick,
+              creation, answers, downloads, orders, endings, activity, nodes, connections, spectators)
 AUDIT_TO_JSON(Span, began, ended)
-AUDIT_TO_JSON(Outage, kind, relay, span)
+AUDIT_TO_JSON(Outage, kind, relay, span, silent)
 AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, drains, loses_datagrams, loses_disk, while_mending,
-              starves, outages)
+              starves, narrows, checkpoints, outages)
 AUDIT_TO_JSON(Hold, seen, match, reference, sites, seats)
 AUDIT_TO_JSON(Drain, relay, wait, exited, open_sites, holds, last_status, readiness)
 AUDIT_TO_JSON(Trespass, is_retired, answer)

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,7 @@ struct Frame {
   Time arrived{};  // At the player's socket, by the kernel.
   uint8_t authority = 0;
   bool direct = false;  // It came straight from that relay.
+  uint32_t marks = 0;
 };
 
 struct Confirmed {
@@ -42,13 +44,19 @@ struct Confirmed {
 };
 
 struct Input {
-  Time at{};              // Just before it was submitted.
-  Time reached = kNever;  // When it was surely in the authority's socket, if that is known.
+  Time at{};  // Just before it was submitted.
   uint32_t frames_seen = 0;
   uint32_t seq = 0;
   uint32_t stamp = 0;
   uint32_t bytes_hash = 0;
   bool move_if_late = false;
+};
+
+// By then a relay had been sent every input before a seq, but for those that had verdicts.
+struct Delivery {
+  Time at{};
+  uint32_t relay = 0;
+  uint32_t before = 0;
 };
 
 struct Verdict {
@@ -98,6 +106,8 @@ struct Connection {
   uint32_t first_tick = 0;
   std::vector<Verdict> earlier_verdicts;
   std::vector<Input> inputs;
+  std::vector<Delivery> deliveries;  // Only on a link that neither loses nor reorders.
+  std::set<uint32_t> addressed;      // Relays.
   std::vector<Verdict> verdicts;
   std::vector<Command> commands;
   std::vector<tw_command_verdict> command_verdicts;
@@ -143,6 +153,7 @@ struct Match {
   uint32_t quota = 0;
   std::vector<uint32_t> sites;  // Those that it is limited to, if any.
   bool recorded = false;
+  bool by_entries = false;  // Its players come in through entry relays.
   Attendance attendance = Attendance::kPlayed;
   Flaw flaw = Flaw::kNone;
   uint32_t flaw_tick = 0;
@@ -151,8 +162,9 @@ struct Match {
   std::vector<Answer> downloads;  // The body of a whole one is what `tidewater replay` said of it.
   std::vector<Order> orders;      // Each was settled before the next was sent.
   std::vector<Ending> endings;
-  std::vector<Answer>
-      activity;  // If it diverges: what each relay had noted of it, once its players had gone.
+  // If it diverges: what each relay had noted of it, once its players had gone. If it was refused: the mesh's
+  // load.
+  std::vector<Answer> activity;
   std::vector<Node> nodes{1};
   std::vector<Connection> connections;  // Each player's are in the order of opening.
   std::vector<Connection> spectators;
@@ -172,7 +184,8 @@ struct Outage {
   enum class Kind : uint8_t { kKill, kPause, kCut, kDrain };  // A cut is from every other relay.
   Kind kind = Kind::kKill;
   uint32_t relay = 0;
-  Span span;  // A kill or a drain never ends: the relay comes back without its seats.
+  Span span;                    // A kill or a drain never ends: the relay comes back without its seats.
+  Span silent{kNever, kNever};  // Surely nothing that it sent then reached another relay.
 };
 
 // Faults that overlap, from the first strike until the last is undone.
@@ -187,13 +200,15 @@ struct Episode {
   bool loses_disk = false;
   bool while_mending = false;  // A relay said beforehand that some recordings had one copy.
   bool starves = false;
-  bool stall = false;  // Of the machine, and not planned.
+  bool narrows = false;
+  uint64_t checkpoints = 0;  // Sent to standbys before a relay was killed, if they were counted.
+  bool stall = false;        // Of the machine, and not planned.
   std::vector<Outage> outages;
 };
 
-// Promise 5 gives its second for one failure at a time, on relays that have their CPU.
+// Promise 5 gives its second for one failure at a time, on relays that have their CPU and their links.
 inline bool is_beyond_one_fault(const Episode& episode) {
-  return episode.faults > 1 || episode.starves;
+  return episode.faults > 1 || episode.starves || episode.narrows;
 }
 
 // A match that its authority said had a seat on a draining relay.
@@ -229,6 +244,7 @@ inline uint32_t relay_number(const std::string& name) {
 struct Record {
   uint32_t sites = 0;  // Relay number n is at site n % sites.
   uint32_t seats = 0;
+  uint32_t first_entry = UINT32_MAX;  // Relays from this number on are entry relays.
   std::vector<Episode> episodes;
   std::vector<Span> overflows;         // The kernel dropped datagrams at a relay's socket.
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <chrono>
 #include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
@@ -19,8 +20,15 @@ struct State {
   uint32_t quota;
   uint32_t flaw;
   uint32_t flaw_tick;
+  uint32_t step_us;
   uint32_t noise;  // In no view, so a match that diverges still has one history.
 };
+
+void burn_cpu(uint32_t step_us) {
+  const auto until = std::chrono::steady_clock::now() + std::chrono::microseconds(step_us);
+  while (std::chrono::steady_clock::now() < until) {
+  }
+}
 
 bool is_over(const State& state) {
   return state.standing.marks >= state.quota;
@@ -35,12 +43,13 @@ const char* init(void* memory, const tw_setup* setup) {
   const auto* text = reinterpret_cast<const char*>(setup->blob.data);
   auto& state = *static_cast<State*>(memory);
   const char* end = text + setup->blob.size;
-  for (uint32_t* number : {&state.quota, &state.flaw, &state.flaw_tick}) {
+  for (uint32_t* number : {&state.quota, &state.flaw, &state.flaw_tick, &state.step_us}) {
     text = std::from_chars(text, end, *number).ptr;
     if (text != end) ++text;
   }
-  return state.quota > 0 ? nullptr
-                         : "the setup is the number of marks that ends the match, a flaw and its tick";
+  return state.quota > 0
+             ? nullptr
+             : "the setup is the number of marks that ends the match, a flaw, its tick, and a step's cost";
 }
 
 void misbehave(State& state) {
@@ -70,6 +79,7 @@ uint32_t step(void* memory, const tw_tick* tick, tw_game_event* events) {
   // The game counts ticks for itself: one that is skipped or stepped twice shows in every later view.
   const uint32_t now = ++state.view.now.tick;
   if (now >= state.flaw_tick) misbehave(state);
+  burn_cpu(state.step_us);
   for (uint32_t i = 0; i < tick->order_count; ++i) {
     const tw_order& order = tick->orders[i];
     add(state.view, {now, 0, hash_of_input(order.bytes, order.size), 0, order.player,

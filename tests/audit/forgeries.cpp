@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "audit/judge/case.h"
+
 namespace audit {
 namespace {
 
@@ -47,7 +49,7 @@ uint32_t add_mark(Match& match, uint32_t parent, Mark mark) {
 void republish(Match& match, Frame frame, uint32_t node) {
   for (Connection& connection : match.connections) {
     for (Frame& seen : connection.frames) {
-      if (seen.epoch == frame.epoch && seen.number == frame.number) seen.node = node;
+      if (place_of(seen) == place_of(frame)) seen.node = node;
     }
   }
 }
@@ -138,7 +140,17 @@ Forgeries of_verdicts() {
       {"in-window-keeps-its-tick",
        [](Record&, Match& m) {
          steady(m).verdicts.at(kMid).fate = TW_FATE_TOO_LATE;
-         steady(m).inputs.at(kMid).reached += 120ms;
+         for (Delivery& delivery : steady(m).deliveries) delivery.at += 120ms;
+         steady(m).verdicts.at(kMid).at += 120ms;
+       }},
+      {"window-survives-takeover",
+       [](Record&, Match& m) {
+         // Every verdict of a later epoch is a refusal.
+         Connection& player = steady(m);
+         for (Verdict& verdict : player.verdicts) {
+           if (player.frames.at(verdict.frames_seen - 1).epoch > player.frames.front().epoch)
+             verdict.fate = TW_FATE_TOO_LATE;
+         }
        }},
       {"past-window-loses-its-tick",
        [](Record&, Match& m) {
@@ -162,6 +174,7 @@ Forgeries of_clients() {
          for (Confirmed& confirmed : steady(m).confirmed) confirmed.final = false;
        }},
       {"nobody-leaves-without-cause", [](Record&, Match& m) { confirmed_input(m).kind = TW_TIMED_OUT; }},
+      {"entries-hide-the-seats", [](Record&, Match& m) { m.by_entries = true; }},
       {"close-cause-is-true", [](Record&, Match& m) { steady(m).closing.cause = TW_CLOSE_REPLACED; }},
       {"resumes-within-a-second",
        [](Record& r, Match& m) {

@@ -158,6 +158,25 @@ TEST_F(Heirless, TheMatchEndsBetweenThreeAndFourSecondsAfterItsAuthorityFails) {
   }
 }
 
+TEST_F(Heirless, AMatchThatLostItsMajorityEarlierIsOwedNoResult) {
+  strike(Kind::kKill, kAuthority, kNever, kStruck + 45s);
+  const Episode both{.began = kStruck,
+                     .ended = kStruck + 2s,
+                     .faults = 2,
+                     .kills = 2,
+                     .outages = {{Kind::kKill, kStandby, {kStruck, kNever}}}};
+  record_.episodes.push_back(both);
+  EXPECT_THAT(broken(), IsEmpty());
+
+  record_.episodes.back().kills = 1;
+  EXPECT_THAT(broken(), ElementsAre("heirless-match-ends"));
+
+  // It played on, so it had kept its majority.
+  record_.episodes.back() = both;
+  show(both.ended + 1ms, 1, kAuthority);
+  EXPECT_THAT(broken(), ElementsAre("heirless-match-ends"));
+}
+
 TEST_F(Heirless, PlayDoesNotGoOnAfterTheMatchWasDueToEnd) {
   strike(Kind::kPause, kAuthority, 5s);
   resume_after(5100ms);
