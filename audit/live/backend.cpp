@@ -201,7 +201,7 @@ void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
       match.activity.push_back(api_.get(asked, "/v1/relays/" + relay_name(asked) + "?match=" + match.id));
     if (is_left_empty(match)) await_expiry(lobby, stop);
   } else {
-    if (match.creation.status == 503) match.activity.push_back(api_.get(relay, "/v1/mesh"));
+    if (match.creation.status == 503) match.activity.push_back(api_.get(relay, "/v1/status"));
     std::this_thread::sleep_for(50ms);
   }
   const std::lock_guard lock(mutex_);
