@@ -535,6 +535,7 @@ components:
       required: [relay, id, site, version, run, now_us, uptime_us, ready, draining, io, mesh_file, reloads, reload_refusal,
                  leading, standing_by, slowed, link, results, threads, games, sites, peers, counters]
       properties:
+        token_scope: {enum: [read, matchmake, operate], description: That of the token that asked.}
         relay: {type: string}
         id: *count
         site: {type: string}
@@ -646,7 +647,14 @@ components:
         leading: *count
         standing_by: *count
         room: *count
-        results: {type: object, required: [stored, trouble], properties: {stored: *count, trouble: {type: string}}}
+        results:
+          type: object
+          required: [stored, trouble, disk_free_bytes, disk_low]
+          properties: {stored: *count, trouble: {type: string}, disk_free_bytes: *count, disk_low: {type: boolean}}
+        link:
+          type: object
+          required: [use_bytes_per_s, limit_bytes_per_s, queueing_ms]
+          properties: {use_bytes_per_s: *count, limit_bytes_per_s: *count, queueing_ms: *count}
         counters: {$ref: "#/components/schemas/Counters"}
         trunks:
           type: array

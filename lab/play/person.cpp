@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kControlsLife = 500ms;
 /// A wait for a frame counts as a gap from this long, or if the authority changed during it.
 constexpr Duration kGapMin = 150ms;
+constexpr Duration kGapShownMin = 30s;
 
 std::int64_t to_ns(Instant at) {
   return at.time_since_epoch().count();
@@ -51,7 +52,12 @@ void Person::on(const tw_frame& frame, Instant now) {
   if (!arrivals_.empty()) {
     const Duration wait = now - arrivals_.back().at;
     const bool moved = frame.epoch != newest_.epoch;
-    if (moved || wait >= kGapMin) last_gap_ = {{"ms", to_ms(wait)}, {"new_authority", moved}};
+    // The hand-back comes seconds after a failure, and must not wipe its figure out.
+    const bool eclipsed = now - last_gap_at_ < kGapShownMin && to_ms(wait) < last_gap_.at("ms");
+    if ((moved || wait >= kGapMin) && !eclipsed) {
+      last_gap_ = {{"ms", to_ms(wait)}, {"new_authority", moved}};
+      last_gap_at_ = now;
+    }
   }
   const bool corrects = frame.corrected_from != 0 && frame.corrected_from <= newest_.head;
   if (corrects) ++corrections_;

@@ -142,6 +142,7 @@ Json faults_json(const Circumstances& circumstances, const Recovery& recovery) {
                                            {"at_s", in_seconds(strike.from - circumstances.timed.from)},
                                            {"recovery_ms", in_ms(recovered)},
                                            {"relays", Json::array()}});
+    if (strike.until != kNever) fault["until_s"] = in_seconds(strike.until - circumstances.timed.from);
     for (const RelayNumber relay : strike.targets)
       fault["relays"].push_back(circumstances.scenario.relays[relay].name);
   }
@@ -161,6 +162,9 @@ Json make_report(const Circumstances& circumstances, const Figures& figures, con
   const Scenario& scenario = circumstances.scenario;
   Json report{{"held", false},
               {"missed", Json::array()},
+              {"scenario", scenario.file_name},
+              {"seed", scenario.seed},
+              {"written_unix_s", std::time(nullptr)},
               {"violations", findings.at("violations")},
               {"checked", findings.at("checked")},
               {"unchecked", findings.at("unchecked")},

@@ -122,6 +122,7 @@ std::string_view name_of(Fault::Kind kind);
 
 struct Scenario {
   Geography geography;
+  std::string file_name;
   std::uint64_t seed = 0;
   Duration duration{};
   Duration warmup{};

@@ -298,7 +298,9 @@ class ScenarioReader {
 }  // namespace
 
 Scenario read_scenario(const std::filesystem::path& path, Geography geography) {
-  return ScenarioReader(std::move(geography)).read(TomlTable::read(path));
+  Scenario scenario = ScenarioReader(std::move(geography)).read(TomlTable::read(path));
+  scenario.file_name = path.filename();
+  return scenario;
 }
 
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& path, Geography geography) {

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "api/counters.h"
-#include "api/link_figures.h"
+#include "control/link_figures.h"
 
 namespace tw::api {
 namespace {

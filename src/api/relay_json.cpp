@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "api/counters.h"
-#include "api/link_figures.h"
+#include "control/link_figures.h"
 
 namespace tw::api {
 namespace {
@@ -188,7 +188,15 @@ Json inspection_json(RelayId relay, const Inspection& inspection, const Mesh& me
           {"leading", inspection.load.leading},
           {"standing_by", inspection.load.standing_by},
           {"room", inspection.load.room},
-          {"results", {{"stored", inspection.results_stored}, {"trouble", inspection.store_trouble}}},
+          {"results",
+           {{"stored", inspection.results_stored},
+            {"trouble", inspection.store_trouble},
+            {"disk_free_bytes", inspection.disk_free_bytes},
+            {"disk_low", inspection.disk_low}}},
+          {"link",
+           {{"use_bytes_per_s", inspection.link_use_bytes_per_s},
+            {"limit_bytes_per_s", inspection.link_limit_bytes_per_s},
+            {"queueing_ms", inspection.link_queueing_us / 1000}}},
           {"counters",
            {{"ticks", inspection.ticks},
             {"late_ticks", inspection.late_ticks},

@@ -105,9 +105,12 @@ Outcome ping_ticket(const Call& /*call*/) {
   });
 }
 
-Outcome status(const Call& /*call*/) {
-  return ask(request::Status{}, [](const reply::Status& state, const Context& context) {
-    return json_response(200, status_json(state, context));
+Outcome status(const Call& call) {
+  const Scope scope = call.context.keyring.scope_of(call.http.authorization).value_or(Scope::kRead);
+  return ask(request::Status{}, [scope](const reply::Status& state, const Context& context) {
+    Json body = status_json(state, context);
+    body["token_scope"] = to_string(scope);
+    return json_response(200, body);
   });
 }
 

@@ -51,6 +51,11 @@ struct Inspection {
   RelayLoad load;
   std::uint64_t results_stored = 0;
   std::string store_trouble;
+  std::uint64_t disk_free_bytes = 0;
+  bool disk_low = false;
+  std::uint64_t link_use_bytes_per_s = 0;
+  std::uint64_t link_limit_bytes_per_s = 0;  ///< 0 while none is known.
+  std::uint64_t link_queueing_us = 0;
   std::uint64_t ticks = 0;
   std::uint64_t late_ticks = 0;
   std::uint64_t gated_ticks = 0;
@@ -65,6 +70,7 @@ struct Inspection {
   void fields(auto& io) {
     io(run, uptime_us, draining, load, results_stored, store_trouble, ticks, late_ticks, gated_ticks,
        ticks_by_steps, player_bytes_out, trunk_bytes_out, trunks, matches, more_matches, events);
+    io(disk_free_bytes, disk_low, link_use_bytes_per_s, link_limit_bytes_per_s, link_queueing_us);
   }
 };
 

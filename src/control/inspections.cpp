@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/link_figures.h"
+
 namespace tw::control {
 namespace {
 
@@ -64,12 +66,18 @@ void Inspections::beat() {
 
 void Inspections::answer(RelayId from, const Inspect& inspect, const reply::Status& status) {
   const MeshView& view = *watch_.view();
+  const LinkFigures link(status);
   Inspection inspection{.run = run_,
                         .uptime_us = static_cast<std::uint64_t>(to_us(status.uptime)),
                         .draining = status.draining,
                         .load = view.of(view.me()).load,
                         .results_stored = status.results_stored,
                         .store_trouble = status.store_trouble,
+                        .disk_free_bytes = status.disk_free_bytes,
+                        .disk_low = status.disk_low,
+                        .link_use_bytes_per_s = link.use,
+                        .link_limit_bytes_per_s = link.limit,
+                        .link_queueing_us = static_cast<std::uint64_t>(to_us(link.queueing)),
                         .trunk_bytes_out = status.counters.trunk_bytes_out,
                         .events = feed_.notable(inspect.filter.about, context_.now)};
   for (const report::Load& load : status.shards) add(inspection, load.counters);

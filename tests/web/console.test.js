@@ -69,6 +69,13 @@ test("a name full of markup stays text, in a live match and in its result", () =
     };
     await find(page, ` ${match.toUpperCase()} `);
     await check();
+    await until("its first 12 digits find it", async () => {
+      await page.getByRole("link", { name: "Tidewater" }).click();
+      await find(page, match.slice(0, 12));
+      await page.getByRole("heading", { name: /^Match / }).waitFor();
+      return page.url().endsWith(match);
+    });
+    await check();
     await post(`matches/${match}/end`);
     await until("the result shows", async () => (await figure(page, "State")) === "saved");
     await check();
@@ -80,7 +87,51 @@ test("a name full of markup stays text, in a live match and in its result", () =
     await page.getByText("There is no such match.").waitFor();
   }));
 
-test("from the map to a match, whose authority is drained and then shown as unknown", () =>
+test("a result shows who was kicked and who was replaced", () =>
+  visit(url, async (page) => {
+    const players = ["ada", "grace"].map((name, team) => ({ name, team, rtt_ms: { paris: 5 } }));
+    const { match } = await post("matches", { players });
+    await post(`matches/${match}/replace`, { order_id: "a", player: 0, name: "alan" });
+    await post(`matches/${match}/kick`, { order_id: "b", player: 1 });
+    await post(`matches/${match}/end`);
+    await find(page, match);
+    await card(page, "Replaced players").getByRole("row", { name: "ada alan" }).waitFor();
+    await card(page, "Players").getByRole("cell", { name: "grace (kicked)" }).waitFor();
+    await photograph(page, "result-orders");
+
+    await page.route("**/v1/matches/*", (route) => route.fulfill({ json: { state: "presumed_lost" } }));
+    await page.reload();
+    assert.equal(await figure(page, "State"), "presumed lost");
+  }));
+
+/** Changes the fields of every answer to a path. @type {(page: Page, path: string, fields: () => object) => Promise<unknown>} */
+const amend = (page, path, fields) =>
+  page.route(path, async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), ...fields() } }),
+  );
+
+test("Drain warns of the page's own relay, is forgotten at a restart, and is not offered to a reader", () =>
+  visit(url, async (page) => {
+    const own = await page.locator("main .row").first().getByRole("link").innerText();
+    let restarted = {};
+    await amend(page, `**/v1/relays/${own}?*`, () => restarted);
+    await page.route("**/drain", (route) => route.fulfill({ json: { draining: true } }));
+    await page.goto(`${origin}/#/relay/${own}`);
+    const asked = page.waitForEvent("dialog").then((dialog) => dialog.accept().then(() => dialog.message()));
+    await page.getByRole("button", { name: "Drain" }).click();
+    assert.match(await asked, /serves this page/);
+    await page.getByRole("status").waitFor();
+    restarted = { uptime_us: 0 };
+    await page.getByRole("status").waitFor({ state: "detached" });
+
+    await amend(page, "**/v1/status", () => ({ token_scope: "read" }));
+    await page.reload();
+    await figure(page, "Up for");
+    assert.equal(await page.getByRole("button", { name: "Drain" }).count(), 0);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  }));
+
+test("from the map to a match, whose authority is drained and then shown as such", () =>
   visit(playUrl, async (play) => {
     const match = String(await play.getByRole("link", { name: "console" }).getAttribute("href")).slice(-32);
     await play.getByRole("slider", { name: "Jitter" }).fill("90");
@@ -96,6 +147,8 @@ test("from the map to a match, whose authority is drained and then shown as unkn
       await page.getByRole("heading", { name: "Site london" }).waitFor();
       await card(page, "Relays").getByRole("link", { name: "london-1" }).click();
       await rises(page, "Up for", 3);
+      assert.ok((await count(page, "Disk free")) > 0);
+      assert.match(await figure(page, "Link"), /limit|used/);
       await photograph(page, "relay");
       await card(page, "Matches that it leads").getByTitle(match).click();
       await card(page, "Players").getByRole("cell", { name: "you" }).waitFor();
@@ -105,7 +158,7 @@ test("from the map to a match, whose authority is drained and then shown as unkn
       page.once("dialog", (dialog) => dialog.accept());
       await page.getByRole("button", { name: "Drain" }).click();
       await page.getByRole("status").waitFor();
-      await card(page, "State unknown").waitFor();
+      await card(page, "Drained").waitFor();
       await lab.printed(/london-1 exited with status 0/);
       await photograph(page, "relay-unknown");
 
@@ -119,7 +172,7 @@ test("from the map to a match, whose authority is drained and then shown as unkn
 
       await page.getByRole("link", { name: "Tidewater" }).click();
       await card(page, "Relays")
-        .getByRole("row", { name: /london-1 unheard( unknown){6}/ })
+        .getByRole("row", { name: /london-1 drained( unknown){6}/ })
         .waitFor();
       await photograph(page, "mesh-unknown");
     });

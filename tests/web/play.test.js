@@ -66,12 +66,23 @@ for (const button of ["Kill it", "Pause it"]) {
       });
       await until("the epoch rises", async () => (await count(page, "Epoch")) > epoch);
       assert.match(await figure(page, "Last gap"), /^\d+ ms/);
+      const gap = await count(page, "Last gap");
       await rises(page, "Confirmed tick", 60);
       await rises(page, "Inputs on their tick", 60);
+      await until("the match is handed back", async () => (await count(page, "Epoch")) > epoch + 1);
+      assert.ok((await count(page, "Last gap")) >= gap, "the hand-back hid the failure's gap");
       await fireRail(page);
       await photograph(page, button.startsWith("Kill") ? "play" : "play-paused");
     }));
 }
+
+test("a request that fails costs a moment, not the game", () =>
+  visit(url, async (page) => {
+    await rises(page, "Confirmed tick", 10);
+    await page.route(/\/frame\?/, (route) => route.abort(), { times: 1 });
+    await page.waitForEvent("requestfailed");
+    await rises(page, "Confirmed tick", 60);
+  }));
 
 test("the sliders shape the real client's link", () =>
   visit(url, async (page) => {

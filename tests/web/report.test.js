@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -23,5 +23,21 @@ test("a trial's page shows its report, with the fault marked on each chart", () 
       /L/,
     );
     await page.getByRole("region", { name: "Faults" }).getByRole("cell", { name: "london-1" }).waitFor();
+    await page
+      .getByRole("region", { name: "Faults" })
+      .getByRole("row", { name: /#1 2(\.\d)? s 4(\.\d)? s kill/ })
+      .waitFor();
+    await page.getByText(/^trial\.toml, seed 1, .* GMT$/).waitFor();
+    await page.getByText("The charts leave nothing out.").waitFor();
     await photograph(page, "report");
   }));
+
+test("a trial that lost its matches does not open in green", () => {
+  const lost = join(lab.out, "lost.html");
+  const page = readFileSync(join(lab.out, "report.html"), "utf8");
+  writeFileSync(lost, page.replace(/"saved":\d+/, '"saved":0').replace('"held":true', '"held":false'));
+  return visit(pathToFileURL(lost).href, async (shown) => {
+    await shown.getByText("matches left no result").waitFor();
+    assert.equal(await shown.locator("main > .row .good").count(), 0);
+  });
+});

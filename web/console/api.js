@@ -5,23 +5,26 @@
  *   rtt_ms: number | null, busy: number, leading: number, standing_by: number, room: number,
  *   spare_cores: number}} Peer
  * @typedef {{site: string, latitude: number | null, longitude: number | null}} Place
- * @typedef {{relay: string, site: string, sites: Place[], peers: Peer[]}} Status
+ * @typedef {{relay: string, site: string, token_scope: string, sites: Place[], peers: Peer[]}} Status
  * @typedef {{ticks: number, late_ticks: number, gated_ticks: number, player_bytes_out: number,
  *   trunk_bytes_out: number}} Totals
  * @typedef {{kind: string, age_ms: number, match: string, epoch: number, other: string | null}} Happening
  * @typedef {{relay: string, uptime_us: number, draining: boolean, busy: number, leading: number,
- *   standing_by: number, room: number, results: {stored: number, trouble: string},
+ *   standing_by: number, room: number,
+ *   results: {stored: number, trouble: string, disk_free_bytes: number, disk_low: boolean},
+ *   link: {use_bytes_per_s: number, limit_bytes_per_s: number, queueing_ms: number},
  *   counters: Totals & {ticks_by_steps: number[]},
  *   trunks: {site: string, relays: number, heard: number, rtt_ms: number | null}[],
  *   matches: {match: string, epoch: number, seats: (string | null)[], whole: boolean}[],
  *   more_matches: boolean, events: Happening[]}} Inspection
  * @typedef {{rtt_ms: number, loss_permille: number, inputs: number, late_inputs: number,
  *   late_ticks: number, moved_inputs: number, refused_inputs: number, disconnects: number}} Network
- * @typedef {{name: string, present?: boolean, team?: number, network: Network}} Player
+ * @typedef {{name: string, present?: boolean, team?: number, kicked?: boolean, network: Network}} Player
  * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,
  *   confirmed: number, seats: {relay: string, site: string}[], players: Player[]}} LiveMatch
  * @typedef {{reference: string, game: {name: string}, reason: string, final_tick: number,
- *   outcome_text: string, players: Player[]}} Result
+ *   outcome_text: string, diverged: boolean, players: Player[],
+ *   former_players: {player: number, name: string, replaced_at_tick: number}[]}} Result
  */
 
 /**
@@ -70,7 +73,7 @@ export const inspect = (relay, filter) =>
 /** @type {(relay: string) => Promise<Answer<unknown>>} */
 export const drain = (relay) => call(`relays/${encodeURIComponent(relay)}/drain`, "POST");
 
-/** @type {(match: string) => Promise<Answer<LiveMatch | {state: "saved" | "presumed_lost"}>>} */
+/** @type {(match: string) => Promise<Answer<LiveMatch | {state: "saved" | "presumed_lost" | "result_expired"}>>} */
 export const lookUp = (match) => call(`matches/${encodeURIComponent(match)}`);
 
 /** @type {(match: string) => Promise<Answer<Result>>} */

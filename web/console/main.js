@@ -5,6 +5,7 @@ import { matchPage } from "./match.js";
 import { meshPage, searchPage, sitePage } from "./mesh.js";
 import { address, trouble } from "./parts.js";
 import { relayPage } from "./relay.js";
+import { shortIdPage } from "./short_id.js";
 
 /** @import { Page } from "./parts.js" */
 
@@ -16,6 +17,7 @@ const PAGES = new Map([
   ["relay", relayPage],
   ["site", sitePage],
   ["match", matchPage],
+  ["starting", shortIdPage],
   ["find", searchPage],
 ]);
 
@@ -88,7 +90,9 @@ signIn.addEventListener("submit", (event) => {
 byId("find", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   const text = byId("sought", HTMLInputElement).value.trim();
-  location.hash = /^[0-9a-f]{32}$/i.test(text) ? address("match", text.toLowerCase()) : address("find", text);
+  location.hash = /^[0-9a-f]{12,32}$/i.test(text)
+    ? address(text.length === 32 ? "match" : "starting", text.toLowerCase())
+    : address("find", text);
 });
 
 content.addEventListener("click", ({ target }) => {

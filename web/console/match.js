@@ -80,8 +80,8 @@ const playerCard = (players) =>
         "Refused",
         "Disconnects",
       ],
-      players.map(({ name, present, team, network }, index) => [
-        name || toned("dim", `player ${index}`),
+      players.map(({ name, present, team, kicked, network }, index) => [
+        html("span", {}, name || toned("dim", `player ${index}`), kicked && toned("warn", " (kicked)")),
         team === undefined ? toned(present ? "good" : "dim", present ? "present" : "away") : amount(team),
         amount(network.rtt_ms || null, " ms"),
         amount(network.rtt_ms > 0 ? network.loss_permille / 10 : null, "%", 1),
@@ -104,12 +104,35 @@ const resultCards = (saved) => [
     Reason: saved.reason.replaceAll("_", " "),
     "Final tick": amount(saved.final_tick),
   }),
+  saved.diverged &&
+    card("The game diverged", note("Its seats computed different states from the same inputs.")),
   card("Outcome, as the game wrote it", html("pre", {}, saved.outcome_text)),
   playerCard(saved.players),
+  saved.former_players.length > 0 &&
+    card(
+      "Replaced players",
+      table(
+        ["Name", "Replaced by", "At tick"],
+        saved.former_players.map(({ name, player, replaced_at_tick }, i, all) => [
+          name,
+          (all.slice(i + 1).find((later) => later.player === player) ?? saved.players[player]).name,
+          amount(replaced_at_tick),
+        ]),
+      ),
+    ),
 ];
 
+const WITHOUT_RESULT = {
+  presumed_lost: [
+    "bad",
+    "presumed lost",
+    "Most of its seats are gone. If they were only cut off, it will go on.",
+  ],
+  result_expired: ["dim", "expired", "Its result is older than the mesh's retention, and has been deleted."],
+};
+
 /** Gathers a match's events from its seats in the background, so that a dead seat never stalls the page. */
-class Chronicle {
+class SeatEvents {
   /** @type {Map<string, {askedMs: number, heardMs: number, events: Happening[]}>} */
   #byRelay = new Map();
 
@@ -147,7 +170,7 @@ class Chronicle {
 
 /** @type {(id: string) => Page} */
 export function matchPage(id) {
-  const chronicle = new Chronicle();
+  const seatEvents = new SeatEvents();
   /** @type {LiveMatch | undefined} */
   let previous;
   /** @type {Stretch[]} */
@@ -157,7 +180,7 @@ export function matchPage(id) {
   function liveCards(match) {
     if (previous) stretches = [...stretches, ...stretchesBetween(previous, match)].slice(-STRIP_TICKS);
     previous = match;
-    chronicle.refresh(id, match);
+    seatEvents.refresh(id, match);
     const seats = match.seats.map(({ relay, site }, i) => [
       i === 0 ? "authority" : "standby",
       linkTo("relay", relay),
@@ -173,7 +196,7 @@ export function matchPage(id) {
         "Confirmed tick": amount(match.confirmed),
       }),
       stripCard(match, stretches),
-      columns(card("Seats", table(["Role", "Relay", "Site"], seats)), chronicle.card(match.epoch)),
+      columns(card("Seats", table(["Role", "Relay", "Site"], seats)), seatEvents.card(match.epoch)),
       playerCard(match.players),
       note("Round trips and loss are measured every 10 s."),
     ];
@@ -187,6 +210,10 @@ export function matchPage(id) {
       this.periodMs = body && "epoch" in body ? 250 : 2000;
       if (error) return [title, trouble(error)];
       if ("epoch" in body) return [title, ...liveCards(body)];
+      if (body.state !== "saved") {
+        const [tone, state, meaning] = WITHOUT_RESULT[body.state];
+        return [title, figures({ State: toned(tone, state) }), note(meaning)];
+      }
       const saved = await result(id);
       if (saved.error) return [title, trouble(saved.error)];
       this.periodMs = Number.POSITIVE_INFINITY;

@@ -52,7 +52,8 @@ const loadCells = (load) => [
 
 /** The worst first. @type {{label: string, tone: string, fits: (peer: Peer) => boolean}[]} */
 const CONDITIONS = [
-  { label: "unheard", tone: "bad", fits: (peer) => !peer.up },
+  { label: "unheard", tone: "bad", fits: (peer) => !peer.up && !peer.draining },
+  { label: "drained", tone: "dim", fits: (peer) => !peer.up },
   { label: "draining", tone: "warn", fits: (peer) => peer.draining },
   { label: "other mesh file", tone: "warn", fits: (peer) => !peer.same_mesh },
   { label: "full", tone: "warn", fits: (peer) => peer.room === 0 },
@@ -144,7 +145,7 @@ export const searchPage = (text) => ({
     if (error) return [title, trouble(error)];
     const sought = text.toLowerCase();
     const peers = body.peers.filter(({ relay, site }) => `${relay} ${site}`.toLowerCase().includes(sought));
-    const message = "no relay or site has that in its name, and a match id is 32 hexadecimal digits";
+    const message = "no relay or site has that in its name, and a match id has 12 to 32 hexadecimal digits";
     return [
       title,
       peers.length > 0 ? relayCard(peers, RELAYS_SHOWN_MAX) : trouble({ code: "no_such_relay", message }),

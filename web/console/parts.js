@@ -18,9 +18,17 @@ export const address = (kind, name, query) =>
 /** @type {(kind: "relay" | "site", name: string | null) => Child} */
 export const linkTo = (kind, name) => (name ? html("a", { href: address(kind, name) }, name) : unknown());
 
+export const SHORT_ID_DIGITS = 12;
+
+/** The matches that tables have shown, by their short ids. @type {Map<string, string>} */
+export const shownMatches = new Map();
+
 /** @type {(match: string) => Child} */
-export const matchLink = (match) =>
-  html("a", { href: address("match", match), title: match }, html("code", {}, match.slice(0, 12)));
+export function matchLink(match) {
+  const short = match.slice(0, SHORT_ID_DIGITS);
+  shownMatches.set(short, match);
+  return html("a", { href: address("match", match), title: match }, html("code", {}, short));
+}
 
 /** @type {(title: string, ...beside: Child[]) => Child} */
 export const heading = (title, ...beside) => html("div", { class: "row" }, html("h1", {}, title), ...beside);

@@ -1,11 +1,11 @@
 // One relay's page. The relay that serves the console fetches its figures over the trunks.
 import { chart } from "../shared/chart.js";
 import { amount, card, columns, figures, html, note, span, sum, table, toned } from "../shared/dom.js";
-import { drain, inspect } from "./api.js";
+import { drain, inspect, status } from "./api.js";
 import { address, eventTable, heading, hearing, linkTo, matchLink, trouble } from "./parts.js";
 
 /** @import { Child } from "../shared/dom.js" */
-/** @import { Inspection, Totals } from "./api.js" */
+/** @import { Inspection, Status, Totals } from "./api.js" */
 /** @import { Page } from "./parts.js" */
 /** @typedef {{atS: number, reading?: Inspection}} Sample */
 
@@ -114,47 +114,73 @@ const trunkCard = ({ trunks }) =>
     ),
   );
 
+/** @type {(link: Inspection["link"]) => Child} */
+function linkPressure({ use_bytes_per_s, limit_bytes_per_s, queueing_ms }) {
+  if (limit_bytes_per_s === 0) return toned("good", "no limit met");
+  const used = (100 * use_bytes_per_s) / limit_bytes_per_s;
+  return toned("warn", amount(used, "% used, "), amount(queueing_ms, " ms queue"));
+}
+
+/** @type {(relay: Inspection) => Child} */
+const headline = ({ busy, leading, standing_by, room, link, results, uptime_us }) =>
+  figures({
+    Busy: amount(100 * busy, "%"),
+    Leading: amount(leading),
+    "Standing by": amount(standing_by),
+    "Room for": amount(room),
+    Link: linkPressure(link),
+    "Results stored": amount(results.stored),
+    "Disk free": toned(results.disk_low ? "bad" : "", amount(results.disk_free_bytes / 1e9, " GB", 1)),
+    "Up for": span(uptime_us / 1e6),
+  });
+
 /** @type {(name: string, query: URLSearchParams) => Page} */
 export function relayPage(name, query) {
   const after = query.get("after");
   /** @type {Sample[]} */
   let samples = [];
-  let drainOutcome = "";
+  /** @type {{atS: number, text: string} | undefined} */
+  let drainOutcome;
+  /** @type {Status | undefined} */
+  let mesh;
   return {
     periodMs: 1000,
     async act() {
-      if (!confirm(`Drain ${name}? It hands its matches to other relays, and exits.`)) return;
+      const warning = name === mesh?.relay ? " It serves this page, which will stop working." : "";
+      if (!confirm(`Drain ${name}? It hands its matches to other relays, and exits.${warning}`)) return;
       const { error } = await drain(name);
-      drainOutcome = error
+      const text = error
         ? `The drain was not confirmed: ${error.message}.`
         : "It was told to drain, and exits once its matches have moved.";
+      drainOutcome = { atS: performance.now() / 1000, text };
     },
     async load() {
       const { body, error } = await inspect(name, after ? { after } : {});
       const atS = performance.now() / 1000;
       samples = [...samples.filter((sample) => sample.atS > atS - HISTORY_S), { atS, reading: body }];
-      const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome);
-      if (error) return [heading(`Relay ${name}`), outcome, trouble(error)];
+      if (error || !mesh) mesh = (await status()).body;
+      // A notice is about one run of the relay.
+      if (body && drainOutcome && atS - body.uptime_us / 1e6 > drainOutcome.atS) drainOutcome = undefined;
+      const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome.text);
+      if (error) {
+        const drained = mesh?.peers.some((peer) => peer.relay === name && !peer.up && peer.draining);
+        const why = drained ? card("Drained", note("It was draining when last heard.")) : trouble(error);
+        return [heading(`Relay ${name}`), outcome, why];
+      }
       return [
         heading(
           `Relay ${name}`,
           body.draining ? toned("warn", "draining") : toned("good", "up"),
-          html(
-            "button",
-            { class: "danger push", "data-action": "drain", disabled: body.draining && "" },
-            "Drain",
-          ),
+          mesh?.token_scope === "operate" &&
+            html(
+              "button",
+              { class: "danger push", "data-action": "drain", disabled: body.draining && "" },
+              "Drain",
+            ),
         ),
         outcome,
         body.results.trouble && card("Its disk is failing", note(body.results.trouble)),
-        figures({
-          Busy: amount(100 * body.busy, "%"),
-          Leading: amount(body.leading),
-          "Standing by": amount(body.standing_by),
-          "Room for": amount(body.room),
-          "Results stored": amount(body.results.stored),
-          "Up for": span(body.uptime_us / 1e6),
-        }),
+        headline(body),
         timeCharts(samples),
         columns(
           depthCard(body),

@@ -22,7 +22,7 @@ export const token = location.hash.replace("#token=", "");
 /** @param {string} path */
 async function call(path, method = "POST") {
   const response = await fetch(path, { method, headers: { Authorization: `Bearer ${token}` } }).catch(() => {
-    throw new Error("the lab has stopped");
+    throw new Error("the lab does not answer");
   });
   const body = await response.json();
   if (!response.ok) throw new Error(body.error.message);

@@ -8,6 +8,7 @@ import { showOverlay } from "./overlay.js";
 /** @import { Point } from "./bridge.js" */
 
 const SLIDERS = ["delay_ms", "jitter_ms", "loss_pct"];
+const RETRY_MS = 250;
 
 function readSliders() {
   return Object.fromEntries(
@@ -20,13 +21,13 @@ function readSliders() {
 }
 
 /** @param {unknown} error */
-const giveUp = (error) =>
+const explain = (error) =>
   show(byId("notice", HTMLElement), error instanceof Error ? `${error.message}.` : String(error));
 
 /** @type {(kind: "kill" | "pause", key: string) => void} */
 function offerFault(kind, key) {
   const button = byId(kind, HTMLButtonElement);
-  button.addEventListener("click", () => bridge.strike(kind).catch(giveUp));
+  button.addEventListener("click", () => bridge.strike(kind).catch(explain));
   addEventListener("keydown", (event) => {
     if (event.key.toLowerCase() === key && !event.repeat && !event.ctrlKey && !event.metaKey) button.click();
   });
@@ -41,7 +42,11 @@ async function play() {
   let position = [0, 0];
   for (;;) {
     const nextFrame = new Promise(requestAnimationFrame);
-    const state = await bridge.frame({ ...controls.read(position), ...readSliders() });
+    const state = await bridge.frame({ ...controls.read(position), ...readSliders() }).catch(explain);
+    if (!state) {
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      continue;
+    }
     if (state.scene) position = state.scene.players[state.scene.me].at;
     arena.draw(state.scene);
     showOverlay(state, venue);
@@ -52,4 +57,4 @@ async function play() {
 offerFault("kill", "k");
 offerFault("pause", "p");
 addEventListener("hashchange", () => location.reload());
-play().catch(giveUp);
+play().catch(explain);

@@ -10,6 +10,9 @@ import { amount, byId, card, columns, figures, html, note, show, table, toned } 
  * @typedef {Record<"unix_s" | "leading" | "results_saved" | "takeovers" | "ticks" | "late_ticks" |
  *   "worst_late_pct", number>} Second
  * @typedef {object} Report
+ * @property {string} scenario
+ * @property {number} seed
+ * @property {number} written_unix_s
  * @property {boolean} held
  * @property {string[]} missed
  * @property {unknown[]} violations
@@ -22,7 +25,7 @@ import { amount, byId, card, columns, figures, html, note, show, table, toned } 
  *   down_bytes_per_s: number}>} players
  * @property {Record<string, {on_time_pct: number, cpu_seconds: number, rss_mib_max: number,
  *   most_led: number}>} relays
- * @property {{kind: string, at_s: number, relays: string[]}[]} [faults]
+ * @property {{kind: string, at_s: number, until_s?: number, relays: string[]}[]} [faults]
  * @property {Timeline} timeline
  * @property {Second[]} [seconds] This and `stalls` are in a trial across machines, which knows of no faults.
  * @property {{by_second: {unix_s: number, longest_ms: number}[]}} [stalls]
@@ -34,6 +37,7 @@ const TONES = ["accent", "good", "warn", "other", "dim"];
 /** @type {Report} */
 const report = JSON.parse(byId("report", HTMLScriptElement).text);
 const { timeline, faults = [], seconds = [] } = report;
+const unsaved = report.matches.created - report.matches.saved;
 const stalls = report.stalls?.by_second ?? [];
 const longestWait = report.failover.gap_ms?.max ?? Math.max(0, ...stalls.map((stall) => stall.longest_ms));
 
@@ -45,8 +49,9 @@ const axes = (yUnit, yAtLeast) => ({
   yUnit,
   yAtLeast,
   width: 1240,
-  marks: faults.map(({ at_s }, i) => ({
+  marks: faults.map(({ at_s, until_s }, i) => ({
     at: at_s,
+    until: until_s,
     label: faults.length > 12 ? `#${i + 1}` : `#${i + 1} ${faults[i].kind}`,
   })),
 });
@@ -80,11 +85,13 @@ const verdict = () => [
     "div",
     { class: "row" },
     html("h1", {}, "Trial report"),
+    unsaved > 0 && toned("bad", `${unsaved} of ${report.matches.created} matches left no result.`),
     report.violations.length > 0
       ? toned("bad", "A promise was broken.")
-      : toned("good", "No promise was broken."),
+      : toned(unsaved > 0 ? "dim" : "good", "No promise was broken."),
     report.held ? toned("good", "The service level held.") : toned("warn", "The service level was missed."),
   ),
+  note(`${report.scenario}, seed ${report.seed}, ${new Date(1000 * report.written_unix_s).toUTCString()}`),
   report.lab?.kept_up === false &&
     note("The lab itself ran late, so these timings are not fair to the relays."),
   figures({
@@ -96,6 +103,10 @@ const verdict = () => [
     "Longest gap": longestWait > 0 ? amount(longestWait, " ms") : "none",
     "Matches per core": amount(report.cost.matches_per_core),
   }),
+  faults.length > 0 &&
+    note(
+      "“Frames on time” and the players' figures leave out the seconds around each fault, for the matches that it touched. The charts leave nothing out.",
+    ),
   report.violations.length > 0 &&
     card("Violations", html("pre", {}, JSON.stringify(report.violations, null, 2))),
   report.missed.length > 0 &&
@@ -205,10 +216,11 @@ const tables = () => [
       card(
         "Faults",
         table(
-          ["Mark", "At", "Kind", "Relays"],
-          faults.map(({ at_s, kind, relays }, i) => [
+          ["Mark", "At", "Until", "Kind", "Relays"],
+          faults.map(({ at_s, until_s, kind, relays }, i) => [
             `#${i + 1}`,
             amount(at_s, " s", 1),
+            until_s === undefined ? "the end" : amount(until_s, " s", 1),
             kind,
             relays.join(", "),
           ]),

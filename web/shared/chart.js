@@ -14,7 +14,7 @@ import { decimal, html, legend, svg } from "./dom.js";
  * @property {string} yUnit
  * @property {number} [yAtLeast] Keeps noise near zero from filling the chart.
  * @property {number} [width]
- * @property {{at: number, label: string}[]} [marks]
+ * @property {{at: number, until?: number, label: string}[]} [marks]
  */
 
 const HEIGHT = 160;
@@ -64,8 +64,18 @@ export function chart({ from, to, xUnit, yUnit, yAtLeast = 1, width = 600, marks
       svg("text", { x: x(at), y: HEIGHT - 4, "text-anchor": "middle" }, decimal(at + 0, 1) + xUnit),
     );
   }
-  for (const { at, label } of marks) {
+  for (const { at, until = to, label } of marks) {
+    const lasting = Math.max(0, x(Math.min(until, to)) - x(at));
     picture.append(
+      svg("rect", {
+        class: "span",
+        x: x(at),
+        y: 4,
+        width: lasting,
+        height: y(0) - 4,
+        fill: "gray",
+        opacity: 0.15,
+      }),
       svg("path", { class: "mark", d: `M${x(at)} ${y(0)}V4` }),
       svg("text", { x: x(at) + 4, y: 11 }, label),
     );

@@ -2,7 +2,7 @@
 
 #include "control/requests.h"
 
-namespace tw::api {
+namespace tw {
 
 /// A relay's own link, from what its threads say of their parts of it. Rates are in bytes a second.
 struct LinkFigures {
@@ -26,4 +26,4 @@ struct LinkFigures {
   }
 };
 
-}  // namespace tw::api
+}  // namespace tw
