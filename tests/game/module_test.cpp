@@ -1,9 +1,11 @@
 #include "game/module.h"
 
 #include <gmock/gmock.h>
+#include <sys/statvfs.h>
 
 #include <fstream>
 
+#include "crypto/keys.h"
 #include "games/skyline_brawl/brawl.h"
 #include "tests/base/scratch.h"
 
@@ -65,6 +67,20 @@ TEST_F(Module, EachSetOfOptionsHasItsOwnGlobals) {
     }
     EXPECT_NE(state.back(), last) << "All of the state is live";
   }
+}
+
+TEST_F(Module, AProfilerCanOpenTheCopyThatIsLoaded) {
+  if (struct statvfs mount{}; statvfs("/dev/shm", &mount) != 0 || (mount.f_flag & ST_NOEXEC) != 0)
+    GTEST_SKIP() << "programs cannot run from /dev/shm here";
+  install(FAULTY_MODULE);
+  const LoadedGame loaded = load_game(path, "profiled");
+  ASSERT_TRUE(loaded.game) << loaded.error;
+  fs::remove(path);
+  std::ifstream maps("/proc/self/maps");
+  std::string line;
+  while (std::getline(maps, line) && line.find(to_hex(loaded.game->version())) == std::string::npos) continue;
+  ASSERT_THAT(line, HasSubstr("my game"));
+  EXPECT_EQ(fs::file_size(line.substr(line.find('/'))), fs::file_size(FAULTY_MODULE));
 }
 
 TEST_F(Module, TheHeavyGameWrapsAnyModule) {

@@ -110,6 +110,24 @@ TEST_F(Checkpoints, AHeirWhoseCatchingUpGoesWrongPublishesNothing) {
   EXPECT_TRUE(match_.result().value().diverged);
 }
 
+TEST_F(Checkpoints, HideADivergenceOnlyUntilThereIsRoom) {
+  crowd_standbys(3s);
+  fault::diverge(story_);
+  bool noticed = false;
+  story_.on_report = [&](Node /*relay*/, const Report& report) {
+    const auto* const load = std::get_if<report::Load>(&report);
+    noticed = noticed || (load != nullptr && load->counters.divergences > 0);
+  };
+  EXPECT_FALSE(story_.run_until([&] { return noticed; }, 2s));
+  EXPECT_TRUE(story_.run_until([&] { return noticed; }, 4s));
+  story_.on_report = nullptr;
+  make_noisy(false);
+  story_.run_for(2s);
+  story_.conclude();
+  EXPECT_EQ(match_.result().value().reason, EndReason::kEndedByBackend);
+  EXPECT_TRUE(match_.result().value().diverged);
+}
+
 TEST_F(Checkpoints, ServeSpectatorsThroughATakeover) {
   crowd_standbys();
   Onlookers onlookers(story_, match_, {14, 8});
