@@ -26,7 +26,9 @@ bool Group::turns_away(RelayId from, const seat::Message& message, Instant now) 
   if (standing == nullptr) return false;
   const SeatId sender{from, standing->from};
   const Seating& settled = log_.seating_at(log_.committed());
-  if (!log_.closed() && (settled.has(sender) || settled.revision <= standing->revision)) return false;
+  const bool may_be_needed =
+      settled.has(sender) || log_.seating().has(sender) || settled.revision <= standing->revision;
+  if (!log_.closed() && may_be_needed) return false;
   send(reach(sender), seat::Dismiss{log_.closed() ? LogIndex{~0U} : log_.committed()}, now);
   return true;
 }

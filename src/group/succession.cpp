@@ -98,7 +98,11 @@ void Follower::review_doubts(const Moment& moment) {
   if (doubts.sure) choose_successor(moment);
   if (!doubts_) return;
   if (doubts_->repeater.is_due(moment)) {
-    for (const SeatId seat : group_.log().seating().members()) {
+    // A seat that has written to us may count us in a seating that we have missed.
+    std::vector<SeatId> concerned = group_.log().seating().members();
+    for (const Elector& other : doubts_->others)
+      if (!Seating::is_in(concerned, other.seat.id)) concerned.push_back(other.seat.id);
+    for (const SeatId seat : concerned) {
       if (seat == group_.self()) continue;
       const Correspondent other = group_.reach(seat);
       other.peer->want(moment.now);

@@ -148,7 +148,7 @@ test("from the map to a match, whose authority is drained and then shown as such
       await card(page, "Relays").getByRole("link", { name: "london-1" }).click();
       await rises(page, "Up for", 3);
       assert.ok((await count(page, "Disk free")) > 0);
-      assert.match(await figure(page, "Link"), /limit|used/);
+      assert.match(await figure(page, "Link"), /clear|used/);
       await photograph(page, "relay");
       await card(page, "Matches that it leads").getByTitle(match).click();
       await card(page, "Players").getByRole("cell", { name: "you" }).waitFor();

@@ -116,7 +116,7 @@ const trunkCard = ({ trunks }) =>
 
 /** @type {(link: Inspection["link"]) => Child} */
 function linkPressure({ use_bytes_per_s, limit_bytes_per_s, queueing_ms }) {
-  if (limit_bytes_per_s === 0) return toned("good", "no limit met");
+  if (limit_bytes_per_s === 0) return toned("good", "clear");
   const used = (100 * use_bytes_per_s) / limit_bytes_per_s;
   return toned("warn", amount(used, "% used, "), amount(queueing_ms, " ms queue"));
 }
