@@ -255,8 +255,12 @@ void Leader::send_snapshot(const Snapshot& snapshot, Instant now) {
 
 bool Leader::is_caught_up(const Standby& standby) const {
   if (standby.snapshot || standby.held == LogIndex{} || standby.held < log_.base()) return false;
-  return standby.held == log_.last() ||
-         log_.written_at(standby.held + 1) + standby.peer->support_length() > last_append_;
+  if (standby.held == log_.last()) return true;
+  // After a stall of ours its next record is new, but what it last acknowledged says nothing of it now.
+  const Instant confirmed = standby.held > log_.base() ? log_.written_at(standby.held) : standby.seeded_at;
+  return std::min(log_.written_at(standby.held + 1), confirmed + timing::kAnswerMax) +
+             standby.peer->support_length() >
+         last_append_;
 }
 
 bool Leader::is_proven_fit(const Standby& standby) const {

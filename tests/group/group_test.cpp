@@ -257,6 +257,50 @@ TEST(Seats, ARecruitThatMissedItsSeatingStillVotes) {
   EXPECT_LE(table.run_until_replaced(1), 2 * kSupport);
 }
 
+TEST(Seats, ARecruitThatMissedItsSeatingIsNotDismissedWhileItIsNeeded) {
+  Table table(4);
+  const SeatId recruit = table.recruit(1, 5);
+  table.cut(1, 5);
+  for (int step = 0; step < 2; ++step) {
+    table[1].leader()->change_seats({Table::id(1), Table::id(2), Table::id(3)}, table.now);
+    table.run(50ms);
+  }
+  table[1].leader()->change_seats({Table::id(1), Table::id(2), recruit}, table.now);
+  table.run(6ms);
+  table[1].running = table[4].running = false;
+  EXPECT_LE(table.run_until_replaced(1), 1s);
+  EXPECT_FALSE(table[5].follower().dismissed());
+}
+
+TEST(Seats, OneThatMissedAChangeStillAnswersItsNewPeerWhenTheFirstAnswerIsLost) {
+  for (Duration outage = 20ms; outage <= 400ms; outage += 20ms) {
+    Table table(3);
+    const std::vector<SeatId> seats{Table::id(1), Table::id(2), table.recruit(1, 4)};
+    table.isolate(2);
+    for (int step = 0; step < 2; ++step) {
+      table[1].leader()->change_seats(seats, table.now);
+      table.run(300ms);
+    }
+    table[1].running = table[3].running = false;
+    table.cuts.clear();
+    table.cut(2, 4);
+    table.run(outage);
+    table.cuts.clear();
+    EXPECT_LE(table.run_until_replaced(1), 1s) << to_ms(outage) << " ms";
+  }
+}
+
+TEST(Seats, OneThatDiedDuringItsAuthoritysStallIsNotTakenToBeCaughtUp) {
+  Table table(3);
+  table[1].running = table[2].running = table[3].running = false;
+  table.run(2s);
+  table[1].leader()->append(Record::Kind::kPlay, {}, table.now);
+  const Leader::Standby& standby = *table[1].leader()->find(Table::id(3));
+  table[1].running = true;
+  table.run(1ms);
+  EXPECT_FALSE(table[1].leader()->is_caught_up(standby));
+}
+
 TEST(Log, AStandbyBehindTheCutCatchesUpBySnapshot) {
   Table table(3);
   table.isolate(3);
