@@ -84,5 +84,6 @@ head at which it could publish. A model that says less passes more. An epoch's f
 
 Two seeds in 50,000 showed one player's frame on another's link. I blamed the reuse of link handles, whose high bits were 13 random
 ones, and made a slot count its links. That hole was real, and a test shows it, but the seeds still failed. The frames had never gone
-astray: the wiretap credited a forwarded frame to every link that had ever had its handle. A frame still names its link only by handle,
-so one that is forwarded to a relay which has just restarted can, with one chance in 8,192, reach another player of the same match.
+astray: the wiretap credited a forwarded frame to every link that had ever had its handle. A count still left one chance in 8,192 that a frame forwarded
+to a relay which had just restarted reached another player of the same match. Five of the 13 bits now name the player, so that cannot
+happen, and the other eight count.

@@ -58,12 +58,13 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
 
-  // The handle's high bits count the slot's links, so that a frame for an earlier one reaches no other
-  // player. They start at random, since other relays may remember handles from before a restart.
+  // Other relays may remember a handle from before its link closed, or before a restart. So above the slot it
+  // names the player, and no frame can reach another. The rest counts the slot's links, from a random start.
+  constexpr std::uint64_t kCountUnit = kCountMax * TW_PLAYERS_MAX;
   const std::uint32_t last = slots_[slot].handle;
-  const std::uint64_t count = last == 0 ? random_() : last / kCountMax + 1;
-  Welcome welcome{hello.tag,
-                  static_cast<std::uint32_t>((count * kCountMax + slot) % kSpectatorBit) | handle_bit_};
+  const std::uint64_t count = last == 0 ? random_() : last / kCountUnit + 1;
+  const std::uint64_t handle = count * kCountUnit + hello.player % TW_PLAYERS_MAX * kCountMax + slot;
+  Welcome welcome{hello.tag, static_cast<std::uint32_t>(handle % kSpectatorBit) | handle_bit_};
   random_.fill(welcome.nonce);
   auto link = std::make_unique<Link>(Link{.local = local,
                                           .handle = welcome.handle,

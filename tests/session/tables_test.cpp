@@ -63,9 +63,19 @@ TEST_F(LinkTable, EndlessHellosFromOnePlayerReuseAFewSlotsAndSpareTheLinkInUse) 
 
 TEST_F(LinkTable, AHandleThatASessionMayStillHoldIsNotGivenToTheNextLinksInItsSlot) {
   std::set<std::uint32_t> handles;
-  for (int turn = 0; turn < 2000; ++turn) {
+  for (int turn = 0; turn < 256; ++turn) {
     Link& link = greet(0, 1);
     ASSERT_TRUE(handles.insert(link.handle).second) << "turn " << turn;
+    links.close(link, open);
+  }
+}
+
+TEST_F(LinkTable, NoHandleIsEverGivenToTwoPlayers) {
+  std::map<std::uint32_t, int> holders;
+  for (int turn = 0; turn < 30'000; ++turn) {
+    const int player = turn % 3;
+    Link& link = greet(static_cast<PlayerIndex>(player), 1);
+    ASSERT_EQ(holders.emplace(link.handle, player).first->second, player) << "turn " << turn;
     links.close(link, open);
   }
 }
