@@ -1,5 +1,7 @@
 #include "control/inquiries.h"
 
+#include "control/closure.h"
+
 #include "control/home.h"
 #include "control/order_replies.h"
 
@@ -16,7 +18,7 @@ constexpr Duration kRetryAfter = 1s;
 std::optional<down::Closed> closure_in(const Reply& reply) {
   using Why = down::Closed::Why;
   if (const auto* const saved = std::get_if<reply::Saved>(&reply)) {
-    return down::Closed::saved(saved->result.reason, saved->result.final_tick, saved->result.outcome);
+    return closure_of(saved->result);
   }
   if (std::holds_alternative<reply::PresumedLost>(reply)) return down::Closed{Why::kPresumedLost};
   if (std::holds_alternative<reply::NoSuchMatch>(reply) || std::holds_alternative<reply::Expired>(reply))

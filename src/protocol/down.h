@@ -191,6 +191,12 @@ struct Closed {
   EndReason reason = EndReason::kFinished;  ///< This and the rest, if it was saved.
   Tick final_tick;
   std::string outcome;
+  /// Never sent. For a relay that has no seat to ask: how many of each player's tickets were taken back.
+  std::vector<TicketNumber> revoked_tickets{};
+
+  [[nodiscard]] bool revokes(PlayerIndex player, TicketNumber ticket) const {
+    return player < revoked_tickets.size() && ticket < revoked_tickets[player];
+  }
 
   /// A broken game's report holds other players' inputs, so it is for the backend alone.
   static Closed saved(EndReason reason, Tick final_tick, const std::string& outcome) {

@@ -253,7 +253,11 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
     if (local->seat && closed.why != down::Closed::Why::kSaved) return;
     message = closed;
   }
-  for (Link* const link : local->links) tell(*link, message);
+  const auto* const closed = std::get_if<down::Closed>(&message);
+  for (Link* const link : local->links) {
+    const bool revoked = closed != nullptr && closed->revokes(link->hello.player, link->ticket);
+    tell(*link, revoked ? down::Standing{.left = true} : message);
+  }
 }
 
 void Ingress::tell(Link& link, const down::Message& message) {

@@ -33,6 +33,9 @@ class Holder : public Host {
 
   bool joined = false;
   Witness confirmed;
+  std::uint32_t first_confirmed = 0;
+  std::size_t earlier_verdicts = 0;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> game_events;  ///< Their ticks and numbers.
   std::optional<std::uint32_t> close_cause;
 
  private:
@@ -42,6 +45,10 @@ class Holder : public Host {
     tw_client_update(client_.get(), now_ns());
     for (tw_event event; tw_client_poll(client_.get(), &event) != 0;) {
       joined |= event.kind == TW_EVENT_JOINED;
+      if (event.kind == TW_EVENT_JOINED) earlier_verdicts = event.joined.earlier_verdict_count;
+      if (event.kind == TW_EVENT_CONFIRMED && first_confirmed == 0) first_confirmed = event.confirmed.tick;
+      if (event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_GAME_EVENT)
+        game_events.emplace_back(event.match.tick, event.match.number);
       if (event.kind == TW_EVENT_CLOSED) close_cause = event.closed.cause;
       if (event.kind == TW_EVENT_CONFIRMED) std::memcpy(&confirmed, event.confirmed.view, sizeof confirmed);
     }
@@ -175,6 +182,42 @@ TEST(Orders, ARevokedTicketStaysDeadThroughFailoverAndTheNewOneWorks) {
     EXPECT_EQ(second.close_cause, std::nullopt);
     EXPECT_GT(other.confirmed.joined_at[0], applied.tick.value);
     EXPECT_NEAR(second.confirmed.tick, other.confirmed.tick, 2);
+  }
+}
+
+TEST(Orders, AReplacementGetsNothingThatWasItsPredecessorsAlone) {
+  Story story;
+  Backend backend(story);
+  const Holder first(story, backend.created.tickets[0]);
+  const Holder other(story, backend.created.tickets[1]);
+  story.run_for(8s);
+  const auto is_public = [&](const auto& event) { return std::ranges::count(other.game_events, event) > 0; };
+  ASSERT_FALSE(std::ranges::all_of(first.game_events, is_public));
+
+  const reply::Applied applied = backend.give(backend.next(Kind::kReplace));
+  const Holder second(story, applied.ticket.value());
+  story.run_for(8s);
+  EXPECT_EQ(second.earlier_verdicts, 0U);
+  EXPECT_GE(second.first_confirmed, applied.tick.value);
+  EXPECT_FALSE(std::ranges::all_of(second.game_events, is_public));
+  for (const auto& event : second.game_events)
+    EXPECT_TRUE(event.first >= applied.tick.value || is_public(event));
+}
+
+TEST(Orders, ARevokedTicketIsNotToldTheOutcome) {
+  for (const Kind kind : {Kind::kKick, Kind::kReplace, Kind::kReissue}) {
+    Story story;
+    Backend backend(story);
+    const std::optional<Ticket> fresh = backend.give(backend.next(kind)).ticket;
+    backend.ask(0, request::End{backend.created.match});
+    story.run_for(10s);
+    const Holder revoked(story, backend.created.tickets[0]);
+    const Holder other(story, backend.created.tickets[1]);
+    const Holder successor(story, fresh.value_or(backend.created.tickets[1]));
+    story.run_for(3s);
+    EXPECT_EQ(revoked.close_cause, TW_CLOSE_REVOKED);
+    EXPECT_EQ(other.close_cause, TW_CLOSE_SAVED);
+    EXPECT_EQ(successor.close_cause, TW_CLOSE_SAVED);
   }
 }
 
