@@ -389,6 +389,7 @@ TW_EXPORT void tw_client_get_stats_sized(const tw_client* client, tw_client_stat
 
 /* Called past the macro, as through a binding, it fills only the fields before `frame_stride`. */
 TW_EXPORT void tw_client_get_stats(const tw_client* client, tw_client_stats* stats);
+/* NOLINTNEXTLINE(readability-identifier-naming) */
 #define tw_client_get_stats(client, stats) tw_client_get_stats_sized(client, stats, sizeof(tw_client_stats))
 
 /* ---- Before a match: round trips to the sites -------------------------------------------------- */

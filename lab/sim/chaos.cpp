@@ -138,6 +138,7 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
   // Faults that heal would hide a livelock, so the lasting ones stay while play must resume.
   world.run_until([&] { return !world.has_passing_faults(); }, kForGood);
   await_play(world);
+  check_recovery(world, usual);
   world.conclude();
   return {world.failures.lines(), world.tally, world.network.fingerprint()};
 }

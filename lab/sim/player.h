@@ -47,6 +47,7 @@ class Player : public Host {
   /// As in a debugger: the loop stops, and its socket fills.
   void freeze(Duration span);
   void leave();
+  void set_frame_rate(std::uint32_t frames_per_s) { tw_client_set_frame_rate(client_.get(), frames_per_s); }
 
   void arrive(Datagram datagram) override;
 
@@ -56,6 +57,11 @@ class Player : public Host {
   [[nodiscard]] bool is_playing() const;
   /// This client has been in touch with the match.
   [[nodiscard]] bool has_found_match() const { return experience_.last_confirmation >= started_at_; }
+  [[nodiscard]] tw_client_stats stats() const {
+    tw_client_stats stats;
+    tw_client_get_stats(client_.get(), &stats);
+    return stats;
+  }
   [[nodiscard]] const Experience& experience() const { return experience_; }
   [[nodiscard]] const std::vector<history::Diary>& diaries() const { return diaries_; }
 

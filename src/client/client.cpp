@@ -54,7 +54,8 @@ void Client::update(Instant now) {
 
   advance_phase(now);
   if (const std::optional<tw_close_cause> cause = cause_to_close(now)) return close(*cause, now);
-  paths_.set_searching(now >= std::min(alive_at_, uplink_.alarmed_at()) + kSearchAfter);
+  paths_.set_searching(now >=
+                       std::min(alive_at_, uplink_.alarmed_at()) + kSearchAfter + paths_.added_patience(now));
   paths_.update(now);
   if (is_exchanging()) {
     uplink_.update(now);
@@ -181,7 +182,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   paths_.size_limit().take_datagram(datagram.size(), lost, arrived);
   std::visit(Overloaded{[&](const down::Frame& frame) { take_frame(frame, *path, arrived); },
                         [&](const Piece& /*piece*/) {
-                          path->frame_at = std::max(path->frame_at, arrived);
+                          paths_.take_piece(*path, arrived);
                           paths_.size_limit().take_fragment(arrived);
                         },
                         [&](const down::Route& route) {

@@ -119,7 +119,9 @@ void Paths::ensure_path(RelayId relay, const Address& address, std::uint32_t via
 
 Duration Paths::rest(Instant now) const {
   const Duration deaf = now - heard_at_;
-  return deaf < kDeafAfter ? Duration{} : std::min(deaf / 3, kRestMax);
+  // Their answers would crowd the frames out of a slow one.
+  const Duration slow = added_patience_ > kDeafAfter ? added_patience(now) : Duration{};
+  return std::max(deaf < kDeafAfter ? Duration{} : std::min(deaf / 3, kRestMax), slow);
 }
 
 Instant Paths::keep_up(Path& path, Instant now) {
@@ -246,11 +248,20 @@ void Paths::take_frame(Path& path, Epoch epoch, Instant arrived) {
         blame(other->link.via(), arrived);
       }
     }
-  } else if (path.suspect) {
-    added_patience_ = std::clamp(2 * added_patience(arrived), kAddedPatienceMin, kAddedPatienceMax);
-    misjudged_at_ = arrived;
+  } else {
+    take_piece(path, arrived);
   }
   if (std::exchange(path.suspect, false)) wake();
+}
+
+void Paths::take_piece(Path& path, Instant arrived) {
+  path.frame_at = std::max(path.frame_at, arrived);
+  if (!path.suspect || context_.network.interface_count() > 1) return;
+  const Duration enough = 2 * std::max(added_patience(arrived), arrived - path.suspected_at);
+  added_patience_ = std::clamp(enough, kAddedPatienceMin, kAddedPatienceMax);
+  misjudged_at_ = arrived;
+  path.suspect = false;
+  wake();
 }
 
 Duration Paths::added_patience(Instant now) const {

@@ -69,6 +69,8 @@ class Paths {
   [[nodiscard]] SizeLimit& size_limit() { return size_limit_; }
   [[nodiscard]] const SizeLimit& size_limit() const { return size_limit_; }
   [[nodiscard]] std::size_t datagram_bytes_max() const { return size_limit_.bytes(); }
+  /// How much longer than usual to wait for frames, on a line that has proved slow and not dead.
+  [[nodiscard]] Duration added_patience(Instant now) const;
   /// To the authority; a guess if it has not been measured.
   [[nodiscard]] Duration rtt(const Path& path) const;
 
@@ -81,6 +83,8 @@ class Paths {
   void take_route(const Path& from, const down::Route& route, Instant arrived);
   void take_echo(Path& path, const down::Echo& echo, Instant arrived);
   void take_challenge(Path& path, const down::Challenge& challenge);
+  /// Part of a long message, which shows that the path delivers.
+  void take_piece(Path& path, Instant arrived);
   void take_frame(Path& path, Epoch epoch, Instant arrived);
 
   /// The primary's silence counts from `due`.
@@ -106,7 +110,6 @@ class Paths {
   void doubt_route(Instant arrived);
   /// The least time between two rounds of upkeep on one link.
   [[nodiscard]] Duration rest(Instant now) const;
-  [[nodiscard]] Duration added_patience(Instant now) const;
   void wake() { next_update_ = kLongAgo; }
 
   void choose_primary(Instant now);

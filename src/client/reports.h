@@ -20,7 +20,7 @@ class Reports {
   void take_datagram(std::int64_t lost) {
     ++arrived_;
     // A blackout says nothing of how full the path is.
-    lost_ += static_cast<std::int32_t>(std::min<std::int64_t>(lost, kCounted));
+    if (lost < kCounted / 2) lost_ += static_cast<std::int32_t>(lost);
   }
 
   void update(const Paths& paths, Epoch epoch, Instant now) {

@@ -2,7 +2,9 @@
 // with gaps in their numbers.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <utility>
 
 #include "protocol/up.h"
 
@@ -15,15 +17,22 @@ class SizeLimit {
 
   /// `lost` is how many before it are missing on its link.
   void take_datagram(std::size_t size, std::int64_t lost, Instant arrived) {
+    largest_ = std::max(largest_, size);
+    after_gap_ = lost > 0;
     if (size + kFullWithin >= bytes()) {
       carried_full_ = true;
+      after_gap_ = false;
       gaps_ = 0;
-    } else if (lost > 0 && gaps_++ == 0) {
-      first_gap_at_ = arrived;
     }
+    // Any lossy line has gaps. By themselves they count only if nothing larger than the next step has ever
+    // come.
+    if (step_ + 1U < kSteps.size() && largest_ <= kSteps[step_ + 1U]) count_gap(arrived);
   }
-  /// A frame, or a piece of some message, that was of no use by itself.
-  void take_fragment(Instant arrived) { fragment_at_ = arrived; }
+  /// That datagram held a frame, or a piece of some message, that was of no use by itself.
+  void take_fragment(Instant arrived) {
+    fragment_at_ = arrived;
+    count_gap(arrived);
+  }
   void take_frame() { gaps_ = 0; }
 
   /// Whether it has just been lowered.
@@ -53,12 +62,17 @@ class SizeLimit {
   static constexpr Duration kLastPatience = 8s;
   static constexpr Duration kFragmentFresh = 2s;
 
+  void count_gap(Instant arrived) {
+    if (std::exchange(after_gap_, false) && gaps_++ == 0) first_gap_at_ = arrived;
+  }
   [[nodiscard]] bool is_swallowing(Instant now, unsigned gaps, Duration patience) const {
     return gaps_ >= gaps && now >= first_gap_at_ + patience;
   }
 
   std::uint8_t step_ = 0;
   bool carried_full_ = false;
+  bool after_gap_ = false;  ///< The last datagram was, and that has not been counted.
+  std::size_t largest_ = 0;
   unsigned gaps_ = 0;  ///< Since the last frame, or the last datagram of about this size.
   Instant first_gap_at_ = kNever;
   Instant fragment_at_ = kLongAgo;

@@ -3,8 +3,11 @@
 namespace tw::client {
 namespace {
 
-constexpr congestion::Tuning kTuning{
-    .stall_allowance = 300ms, .window_min_bytes = kDatagramBytesMax, .rate_min = 500, .probe_gap_max = 400ms};
+constexpr congestion::Tuning kTuning{.stall_allowance = 300ms,
+                                     .window_min_bytes = kDatagramBytesMax,
+                                     .rate_min = 500,
+                                     .probe_gap_max = 400ms,
+                                     .burst = 1000ms / TW_TICK_RATE_MIN};
 /// Enough for half a second before anything is confirmed.
 constexpr std::uint32_t kOpeningBytes = 2000;
 

@@ -6,8 +6,6 @@ namespace tw::congestion {
 namespace {
 
 constexpr Duration kRound = 95ms;
-/// After a pause, a sender under a rate may catch up by this much.
-constexpr Duration kBurst = 20ms;
 
 /// Probes thin out as a silence lasts, so that they neither fill a stalled buffer nor miss its end by much.
 constexpr Duration kProbeGapMin = 30ms;
@@ -20,6 +18,7 @@ constexpr Duration kHeardGapMax = 1s;
 /// Even the least round trip of a round can be this many times the jitter above the base.
 constexpr int kJitterAllowed = 3;
 constexpr std::chrono::milliseconds kSwingMax = 100ms;
+constexpr int kLongQueueTargets = 4;
 /// One stall or one burst of loss can spoil one round, but not two.
 constexpr int kRoundsToLimit = 2;
 /// Delay that outlasts this much slowing is not of the sender's making, nor is loss that a cut leaves so
@@ -32,13 +31,14 @@ constexpr float kDeepestCut = 0.5F;
 constexpr float kDeepestCutForLoss = 0.25F;
 /// An excess of queue is worked off over this long, and a base round trip.
 constexpr Duration kDrainTime = 200ms;
-/// A sender that began behind a queue has never seen the true base, so now and then it lets the queue run
-/// out: seldom, unless that shows a lower one.
-constexpr std::uint8_t kRoundsBetweenDrains = 40;
-constexpr std::uint8_t kRoundsAfterLowerBase = 5;
-constexpr std::uint8_t kDrainRounds = 2;
-/// Each clear round in a row adds this to the growth of the next.
-constexpr float kGrowth = 0.05F;
+/// Under a rate the base is out of sight, and may have moved either way. So the queue is let run out in each
+/// period of the clock, by all of a machine's senders at once, since they may share it.
+constexpr Duration kDrainPeriod = 2s;
+constexpr std::uint8_t kDrainRounds = 3;
+/// Senders on other machines may keep a queue up through that, so only this many targets of it are forgiven.
+constexpr int kForgivenTargets = 2;
+/// Each clear round in a row, beyond those that a drain explains, adds this to the growth of the next.
+constexpr float kGrowth = 0.1F;
 constexpr int kClearRoundsMax = 16;
 /// A rate this many times what the sender uses is lifted.
 constexpr float kAmple = 2;
@@ -60,8 +60,8 @@ Mark Controller::sent(std::size_t bytes, Instant now) {
   sent_ += static_cast<std::uint32_t>(bytes);
   // What went without asking is paid for, but cannot silence the sender for long.
   if (rate_ > 0)
-    paced_at_ =
-        std::min(std::max(paced_at_, now - kBurst) + time_for(bytes, rate_), now + tuning_->probe_gap_max);
+    paced_at_ = std::min(std::max(paced_at_, now - tuning_->burst) + time_for(bytes, rate_),
+                         now + tuning_->probe_gap_max);
   sent_at_ = now;
   last_bytes_ = static_cast<std::uint32_t>(bytes);
   return {sent_, now};
@@ -102,6 +102,13 @@ void Controller::confirmed(Mark mark, Duration held, Instant now) {
   } else if (arrived - round_began_ >= kRound) {
     end_round(mark, arrived);
   }
+  // The allowance is for stalls to come. Behind a long queue it would only keep that from draining.
+  if (queue_delay() > kLongQueueTargets * tuning_->queue_target + kJitterAllowed * jitter_)
+    window_ = std::min(window_, window_for(passed_, base_));
+}
+
+std::uint32_t Controller::window_for(float rate, Duration span) const {
+  return tuning_->window_min_bytes + static_cast<std::uint32_t>(std::min(rate * seconds(span), kBytesMax));
 }
 
 void Controller::time_round_trip(Micros sample) {
@@ -114,8 +121,6 @@ void Controller::time_round_trip(Micros sample) {
   smoothed_ += (sample - smoothed_) / 16;
   recent_ = std::min(sample, recent_ + (sample - recent_) / 4);
   least_ = std::min(least_, sample);
-  if (sample < base_ - kShrinkage && rounds_to_drain_ > kRoundsAfterLowerBase)
-    rounds_to_drain_ = kRoundsAfterLowerBase;
   base_ = std::min(base_, sample);
 }
 
@@ -124,6 +129,8 @@ void Controller::end_round(Mark mark, Instant now) {
                        seconds(now - std::exchange(round_began_, now));
   passed_ = passed_ == 0 ? passed : (passed_ + passed) / 2;
   recent_ = std::max(recent_, least_);
+
+  review_base(now);
 
   const bool shows_trial = mark.sent >= trial_began_;
   if (lossy_ && !shows_trial) arrived_ = lost_ = 0;
@@ -136,11 +143,28 @@ void Controller::end_round(Mark mark, Instant now) {
     steer(judge_loss(), now);
   }
 
-  const float wanted = static_cast<float>(tuning_->window_min_bytes) +
-                       std::max(passed, passed_) * seconds(base_ * 5 / 4 + tuning_->stall_allowance);
-  window_ = std::max(static_cast<std::uint32_t>(std::min(wanted, kBytesMax)), window_ - window_ / 8);
+  window_ = std::max(window_for(std::max(passed, passed_), base_ * 5 / 4 + tuning_->stall_allowance),
+                     window_ - window_ / 8);
   least_ = kUnknown;
   was_held_ = std::exchange(held_, false);
+}
+
+void Controller::review_base(Instant now) {
+  period_least_ = std::min(period_least_, least_);
+  const auto period = static_cast<std::uint8_t>(now.time_since_epoch() / kDrainPeriod);
+  const bool over = std::exchange(period_, period) != period;
+  if (rate_ == 0) {
+    period_least_ = forgiven_ = {};
+  } else if (over) {
+    const Micros most =
+        std::chrono::duration_cast<Micros>(kForgivenTargets * tuning_->queue_target) - forgiven_;
+    const Micros rise = std::exchange(period_least_, kUnknown) - base_;
+    if (rise > tuning_->queue_target / 2 && rise <= most) {
+      base_ += rise;
+      forgiven_ += rise;
+    }
+    drain_rounds_ = kDrainRounds;
+  }
 }
 
 Controller::Loss Controller::judge_loss() {
@@ -166,7 +190,6 @@ void Controller::watch(Loss loss, Instant now) {
     rate_ = std::max(passed_ * kCut, static_cast<float>(tuning_->rate_min));
     trial_began_ = now;
     last_least_ = kUnknown;
-    rounds_to_drain_ = kRoundsBetweenDrains / 2;
     queued_rounds_ = clear_rounds_ = 0;
   } else if (loss == Loss::kHeavy && heavy_losses_ >= kRoundsToLimit) {
     rate_ = passed_;
@@ -212,12 +235,16 @@ void Controller::steer(Loss loss, Instant now) {
   }
   if (loss == Loss::kHeavy) return cut_for_loss(now);
   const auto rate_min = static_cast<float>(tuning_->rate_min);
-  if (queue_delay() < tuning_->queue_target / 2) {
+  // A sender that has all it asks for is not what fills the path.
+  if (queue_delay() < (is_limiting() ? tuning_->queue_target / 2 : tuning_->queue_target * 3 / 2)) {
     if (lossy_ && loss == Loss::kUnjudged) return;
+    drain_rounds_ = 0;
     clear_rounds_ = static_cast<std::uint8_t>(std::min(clear_rounds_ + 1, kClearRoundsMax));
     if (!is_limiting() && (lossy_ || rate_ > kAmple * passed_)) return lift();
     // What is sent now shows only a round trip later, so growth waits for what has passed to follow.
-    const float grown = passed_ * (1 + 2 * kGrowth * static_cast<float>(clear_rounds_)) + rate_min / 8;
+    const float grown =
+        passed_ * (1 + kGrowth * static_cast<float>(std::max(clear_rounds_ - kDrainRounds, 1))) +
+        rate_min / 8;
     rate_ = std::min(std::max(rate_, grown), kBytesMax);
     return;
   }
@@ -229,8 +256,10 @@ void Controller::steer(Loss loss, Instant now) {
   lossy_ = false;
   trial_loss_ = 0;
   clear_rounds_ = 0;
-  if (rounds_to_drain_ == 0) rounds_to_drain_ = kRoundsBetweenDrains;
-  if (--rounds_to_drain_ < kDrainRounds) gain = 0;
+  if (drain_rounds_ > 0) {
+    --drain_rounds_;
+    gain = 0;
+  }
   // The constant term evens out the shares of senders in one queue.
   rate_ = std::max(passed_ * std::max(gain, kDeepestCut) + rate_min / 4, rate_min);
 }

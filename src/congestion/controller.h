@@ -28,6 +28,8 @@ struct Tuning {
   std::uint32_t rate_min = 1000;  ///< Bytes a second.
   /// Large probes are spaced by what the path has carried, but no further than this.
   Duration probe_gap_max = 1s;
+  /// How far a sender under a rate may catch up. With less than the time between its chances, it never can.
+  Duration burst = 20ms;
 };
 
 /// A place in the stream. The sender keeps it, or has the receiver echo it, until it is confirmed.
@@ -102,8 +104,10 @@ class Controller {
   enum class Loss : std::uint8_t { kUnjudged, kTolerable, kHeavy };
 
   [[nodiscard]] Instant probe_at() const;
+  [[nodiscard]] std::uint32_t window_for(float rate, Duration span) const;
   void time_round_trip(Micros sample);
   void end_round(Mark mark, Instant now);
+  void review_base(Instant now);
   Loss judge_loss();
   void watch(Loss loss, Instant now);
   void steer(Loss loss, Instant now);
@@ -136,7 +140,10 @@ class Controller {
   std::uint8_t queued_rounds_ = 0;  ///< In a row. Under a rate, those in which the queue stood still.
   std::uint8_t heavy_losses_ = 0;   ///< In a row.
   std::uint8_t clear_rounds_ = 0;   ///< In a row, under a rate.
-  std::uint8_t rounds_to_drain_ = 0;
+  std::uint8_t drain_rounds_ = 0;   ///< Still to come.
+  std::uint8_t period_ = 0;
+  Micros period_least_{};           ///< Zero unless the whole period has been under a rate.
+  Micros forgiven_{};               ///< What the base has been raised by under this rate.
   Micros last_least_ = kUnknown;    ///< In the last round, or under a rate, when it was `trial_rate_`.
   Instant trial_began_ = kLongAgo;  ///< Only what was sent after a cut shows whether it helped.
   std::uint32_t round_from_ = 0;    ///< `confirmed_` when the round began.

@@ -3,7 +3,10 @@
 namespace tw {
 namespace {
 
-constexpr congestion::Tuning kTuning{.loss_tolerance = 0.2F, .window_min_bytes = kDatagramBytesMax};
+constexpr congestion::Tuning kTuning{.loss_tolerance = 0.2F,
+                                     .window_min_bytes = kDatagramBytesMax,
+                                     .probe_gap_max = 350ms,
+                                     .burst = 1000ms / TW_TICK_RATE_MIN};
 /// Beyond a whole view, what may go to a player before it has acknowledged anything.
 constexpr std::uint32_t kOpeningBytes = 3000;
 
@@ -115,6 +118,8 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
   if (report.lost == 0) return;
   stream.controller.count(report.arrived, report.lost);
   stream.unreported = 0;
+  // A frame that stood alone was more likely lost than queued, so waiting longer will not help.
+  stream.alone_count = 0;
 }
 
 void FrameStreams::keep_views() {

@@ -1,0 +1,152 @@
+// Players whose own lines stall, are too thin, are long, or swallow large datagrams.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+/// A match whose first player is on the line in question.
+class Line {
+ public:
+  explicit Line(const lab::Link& access = {.delay = 20ms}, const WitnessRules& rules = {})
+      : story(layout(rules)) {
+    MatchPlan plan = wired(3);
+    plan.entrants[0].access = access;
+    match_ = &story.play(plan);
+    story.run_for(4s);
+  }
+
+  struct Second {
+    double frames = 0;
+    double on_tick = 0;
+    double bytes_down = 0;  ///< This and the next, with headers.
+    double bytes_up = 0;
+  };
+
+  /// The mean second of the next few.
+  Second measure(int seconds = 2) {
+    const tw_client_stats before = player().stats();
+    const Player::Experience had = story.during(seconds * 1s, player());
+    const tw_client_stats after = player().stats();
+    const auto mean = [&](std::uint64_t count) { return static_cast<double>(count) / seconds; };
+    return {mean(had.frames), mean(had.on_tick),
+            mean(after.bytes_received - before.bytes_received +
+                 lab::kPacketHeaderBytes * (after.datagrams_received - before.datagrams_received)),
+            mean(after.bytes_sent - before.bytes_sent +
+                 lab::kPacketHeaderBytes * (after.datagrams_sent - before.datagrams_sent))};
+  }
+
+  /// Each way, behind a buffer of ten seconds.
+  void limit(double bytes_per_s) { story.network.set_line(player().node(), {8 * bytes_per_s, 10s}); }
+
+  void black_out(Duration span) {
+    for (Node relay = 0; relay < story.machines.size(); ++relay)
+      fault::cut(story, player().node(), relay, span);
+  }
+
+  Player& player() { return *match_->players[0]; }
+
+  Story story;
+
+ private:
+  static Layout layout(const WitnessRules& rules) {
+    Layout layout = region();
+    layout.rules = rules;
+    return layout;
+  }
+
+  Fixture* match_ = nullptr;
+};
+
+TEST(PlayersLine, IsSentLessInABlackoutAndIsBackWithinTwoSeconds) {
+  for (const std::uint32_t tick_rate : {20U, 60U, 128U}) {
+    SCOPED_TRACE(tick_rate);
+    Line line({.delay = 20ms}, {.tick_rate = tick_rate});
+    const Line::Second roomy = line.measure();
+    line.limit(2 * std::max(roomy.bytes_down, roomy.bytes_up));
+    line.story.run_for(6s);
+    const Line::Second usual = line.measure();
+    line.black_out(3s);
+    EXPECT_LT(line.measure(3).bytes_up, 1.25 * usual.bytes_up + 1000);
+    line.story.run_for(2s);
+    line.story.expect_smooth_play(line.player());
+    EXPECT_LT(line.measure().bytes_down, 1.2 * usual.bytes_down);
+  }
+}
+
+TEST(PlayersLine, ThatIsTooThinGetsFreshFramesAndEveryVerdict) {
+  Line line;
+  const Line::Second usual = line.measure();
+  line.limit(usual.bytes_down * 0.6);
+  line.story.run_for(6s);
+  const Line::Second thin = line.measure(4);
+  EXPECT_GT(thin.frames, 6);
+  EXPECT_GT(thin.on_tick, 57);
+  const tw_client_stats stats = line.player().stats();
+  EXPECT_EQ(stats.downlink_limited, 1U);
+  EXPECT_LT(stats.open_inputs, 32U);
+
+  line.limit(0);
+  line.story.run_for(3s);
+  line.story.expect_smooth_play(line.player());
+  EXPECT_EQ(line.player().stats().downlink_limited, 0U);
+}
+
+TEST(PlayersLine, ThatIsLongCostsFramesAndFewBytes) {
+  const Line::Second near = Line({.delay = 20ms}).measure();
+  const Line::Second far = Line({.delay = 300ms}).measure();
+  // This game's deltas grow in step with their baseline's age, which is the worst case.
+  EXPECT_LT(far.bytes_down, 2 * near.bytes_down);
+  EXPECT_GE(far.frames, 19);
+  EXPECT_GT(far.on_tick, 57);
+}
+
+TEST(PlayersLine, ThatIsLossyButRoomyIsSentEveryFrame) {
+  Line line({.delay = 20ms, .jitter = 30ms, .loss_pct = 5, .loss_burst = 2});
+  const std::uint64_t before = line.player().stats().frames + line.player().stats().frames_missed;
+  EXPECT_GT(line.measure(10).on_tick, 59);
+  EXPECT_GT(line.player().stats().frames + line.player().stats().frames_missed - before, 590U);
+}
+
+TEST(PlayersLine, ConfirmsTicksThoughItsFramesAreFewAndOftenLost) {
+  for (std::uint32_t frames_per_s = 9; frames_per_s <= 30; frames_per_s += 7) {
+    Line line({.delay = 20ms, .loss_pct = 10, .loss_burst = 1.5});
+    line.player().set_frame_rate(frames_per_s);
+    line.story.run_for(30s);
+    EXPECT_LT(line.player().experience().longest_gap, 1s) << frames_per_s;
+  }
+}
+
+TEST(PlayersLine, ThatSwallowsLargeDatagramsGetsSmallerOnes) {
+  for (const std::size_t mtu : {1200U, 576U, 400U}) {
+    SCOPED_TRACE(mtu);
+    Line line({.delay = 20ms, .mtu = mtu}, {.ballast_bytes = 2000});
+    line.story.expect_smooth_play(line.player());
+    EXPECT_LE(line.player().stats().datagram_bytes_max + lab::kPacketHeaderBytes, mtu);
+  }
+}
+
+TEST(PlayersLine, ThatIsOnlyLossyKeepsItsLargeDatagramsThroughAnOutage) {
+  Line line({.delay = 20ms, .loss_pct = 20}, {.ballast_bytes = 2000});
+  for (Node relay = 0; relay < line.story.machines.size(); ++relay)
+    fault::isolate(line.story, relay, 4s, fault::From::kRelays, fault::Way::kOutOnly);
+  line.story.run_for(8s);
+  EXPECT_EQ(line.player().stats().datagram_bytes_max, kDatagramBytesMax);
+}
+
+TEST(PlayersLine, GetsTheFrameRateThatTheGameAsksFor) {
+  Line line;
+  line.player().set_frame_rate(20);
+  line.story.run_for(500ms);
+  const Line::Second slow = line.measure(5);
+  EXPECT_NEAR(slow.frames, 20, 1);
+  EXPECT_GT(slow.on_tick, 59);
+  EXPECT_EQ(line.player().stats().frame_stride, 3U);
+  EXPECT_EQ(line.player().stats().downlink_limited, 0U);
+
+  line.player().set_frame_rate(0);
+  line.story.run_for(500ms);
+  line.story.expect_smooth_play(line.player());
+}
+
+}  // namespace
+}  // namespace tw::sim
