@@ -53,7 +53,7 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
   if (free_slots_.empty()) {
     if (slots_.size() == kCountMax) return nullptr;
     free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
-    slots_.emplace_back();
+    slots_.push_back({.handle = static_cast<std::uint32_t>(random_())});
   }
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
@@ -61,8 +61,7 @@ Link* Links::open(const Hello& hello, const Secret& player_key, const Address& f
   // Other relays may remember a handle from before its link closed, or before a restart. So above the slot it
   // names the player, and no frame can reach another. The rest counts the slot's links, from a random start.
   constexpr std::uint64_t kCountUnit = kCountMax * TW_PLAYERS_MAX;
-  const std::uint32_t last = slots_[slot].handle;
-  const std::uint64_t count = last == 0 ? random_() : last / kCountUnit + 1;
+  const std::uint64_t count = slots_[slot].handle / kCountUnit + 1;
   const std::uint64_t handle = count * kCountUnit + hello.player % TW_PLAYERS_MAX * kCountMax + slot;
   Welcome welcome{hello.tag, static_cast<std::uint32_t>(handle % kSpectatorBit) | handle_bit_};
   random_.fill(welcome.nonce);
