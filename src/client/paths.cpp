@@ -33,7 +33,7 @@ constexpr Duration kRestMax = 1s;
 /// A line that is merely slow delivers down a path after it was given up. Each time, patience doubles.
 constexpr Duration kAddedPatienceMin = 60ms;
 constexpr Duration kAddedPatienceMax = 1s;
-constexpr Duration kAddedPatienceHalfLife = 3s;
+constexpr Duration kAddedPatienceHalfLife = 1s;
 
 static_assert(3 * kKeepaliveGap < kLinkIdleMax);
 

@@ -43,6 +43,7 @@ class SizeLimit {
     ++step_;
     gaps_ = 0;
     carried_full_ = false;
+    largest_ = 0;
     return true;
   }
   /// Even the least size is too large, though the authority is sending.

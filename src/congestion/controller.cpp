@@ -12,6 +12,7 @@ constexpr Duration kProbeGapMin = 30ms;
 constexpr Duration kProbeGapMax = 250ms;
 constexpr int kSilencePerProbeGap = 4;
 /// They also stay below this share of what the path last carried, which matters if they are large.
+/// Early in a silence that is waived, since a large message is also the likeliest to have been lost.
 constexpr float kProbeShare = 0.4F;
 constexpr Duration kHeardGapMax = 1s;
 
@@ -70,7 +71,8 @@ Mark Controller::sent(std::size_t bytes, Instant now) {
 Instant Controller::probe_at() const {
   const Duration gap = std::clamp((sent_at_ - heard_at_) / kSilencePerProbeGap, kProbeGapMin, kProbeGapMax);
   const float rate = passed_ > 0 ? passed_ : static_cast<float>(window_) / seconds(kRound);
-  const Duration share = std::min(time_for(last_bytes_, rate * kProbeShare), tuning_->probe_gap_max);
+  const Duration share = std::min({time_for(last_bytes_, rate * kProbeShare), tuning_->probe_gap_max,
+                                   std::max(kRound, (sent_at_ - heard_at_) / 3)});
   // While confirmations keep coming, a full window opens by itself.
   return std::max(sent_at_ + std::max(gap, share),
                   heard_at_ + std::max<Duration>(2 * heard_gap_, kProbeGapMin));

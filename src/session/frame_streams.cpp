@@ -29,6 +29,7 @@ constexpr std::int64_t kAloneRateMax = 80'000;
 constexpr std::int64_t kAloneRateMin = 4'000;
 constexpr int kAloneBackoff = 3;
 constexpr Duration kAloneGapMin = 120ms;
+constexpr Duration kRerouteGap = 50ms;
 /// The last numbers are spent the more slowly, the more it would cost to run out.
 constexpr std::int64_t kLastNumbersRate = 8'000;
 constexpr Duration kLastNumbersGapMax = 700ms;
@@ -68,8 +69,9 @@ void FrameStreams::restart(PlayerIndex player) {
 }
 
 void FrameStreams::reroute(PlayerIndex player) {
-  // Only once, or a client that tries every path of a stalled line would fill it with whole views.
   Stream& stream = streams_[player];
+  stream.rerouted = true;
+  // Only once, or a client that tries every path of a stalled line would fill it with whole views.
   if (stream.alone_count == 0 && stream.acked.own == stream.first && stream.alone_bytes <= kDatagramBytesMax)
     stream.alone_at = kLongAgo;
 }
@@ -163,6 +165,10 @@ std::int64_t FrameStreams::stride_of(Stream& stream, Instant now) const {
 }
 
 bool FrameStreams::may_send(Stream& stream, Instant now) {
+  // The silence of one path says nothing of the next.
+  if (stream.rerouted && stream.controller.rate_limit() == 0 &&
+      stream.last.own - stream.baseline.own < kAgeBeforeProbing && now - stream.last_at >= kRerouteGap)
+    return true;
   const FrameNumber known = stream.proven ? stream.baseline.own : stream.acked.own;
   if (stream.last.own - known < kAgeBeforeProbing) return stream.controller.may_send(now);
   const Duration gap = std::min(time_for(stream.alone_bytes, kLastNumbersRate), kLastNumbersGapMax);
@@ -238,6 +244,7 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
   Stream& stream = streams_[player];
   stream.last = {shape.number, bodies_.number()};
   stream.last_at = now;
+  stream.rerouted = false;
   stream.last_head = bodies_.head();
   stream.corrected_from = bodies_.head() + 1;
   stream.last_bytes = static_cast<std::uint32_t>(bytes);

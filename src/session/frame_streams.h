@@ -76,6 +76,7 @@ class FrameStreams {
     std::uint32_t last_bytes = 0;
     std::uint32_t alone_bytes = 0;  ///< Of the last frame that stood alone.
     bool proven = false;
+    bool rerouted = false;           ///< Since the last frame.
     std::uint8_t baseline_slot = 0;  ///< Of its two kept views. The other is the candidate's.
     std::uint8_t alone_count = 0;    ///< Frames that stood alone since a baseline was proven.
     std::uint8_t wanted_stride = 1;
