@@ -28,7 +28,9 @@ constexpr double kInputsKeptMin = 0.35;
 constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;
 
-constexpr Duration kBeatFilled = 600us;
+/// Small, since an heir keeps its matches' beats: if every relay favoured the same few, a failure would pile
+/// two relays' matches on them.
+constexpr Duration kBeatFilled = 200us;
 
 double seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -132,7 +134,8 @@ void Governor::take_stock() {
          std::clamp(std::floor(tick_rate / kFramesPerSecondMin), kStrideMaxForTime, kStrideMax)});
     frames_.unthinned += link_claims_.back().cost;
     total += pace.time_per_tick();
-    beat_costs_[beat_in_cycle(match->next_tick())] += pace.time_per_tick();
+    // One that is cheap may only be waiting for its players.
+    beat_costs_[beat_in_cycle(match->next_tick())] += std::max(pace.time_per_tick(), typical_cost_);
   });
   if (!led_.empty()) typical_cost_ = total / std::ssize(led_);
 }

@@ -10,6 +10,9 @@ constexpr Duration kSliceMax = 300us;
 constexpr Duration kTickSliceMin = 3ms;
 /// Work that has waited this long for spare time shares the thread equally with the ticks.
 constexpr Duration kWaitMax = 50ms;
+/// After its tick was due. A long replay that starts later would not be done in time.
+constexpr Duration kStormStartMax = 3ms;
+constexpr Duration kHalfBeat = 1ms;
 /// A standby looks at the clock this often, so that a heavy game's batch does not hold up the next beat.
 constexpr std::int64_t kRecordsPerLook = 4;
 constexpr std::int64_t kRecordsPerSlice = 24;
@@ -56,6 +59,7 @@ void Scheduler::run_due(Duration reading) {
   agenda_.line_up(moment_.heard_until);
   look_ahead(agenda_.line());
   while (!agenda_.line().empty() && moment_.now < slice_end) {
+    if (!storms_.empty() && agenda_.line().front().when > storms_.front().when + kHalfBeat) run_storms();
     const Appointment appointment = agenda_.serve();
     look_ahead(agenda_.line());
     LocalMatch* const local = matches_.find(appointment.seat);
@@ -64,11 +68,23 @@ void Scheduler::run_due(Duration reading) {
     note_lag(appointment.when);
     const Authority* const authority = local->seat->authority();
     if (authority != nullptr && local->stormy) {
-      wait_for_spare_time(*local);
+      storms_.push_back(appointment);
     } else {
       run_seat(*local);
     }
   }
+  run_storms();
+}
+
+/// Those that can still be on time go before the next beat's matches, which have longer. The rest are late
+/// already, and make nobody else so.
+void Scheduler::run_storms() {
+  for (const Appointment& storm : storms_) {
+    LocalMatch* const local = matches_.find(storm.seat);
+    if (local == nullptr) continue;
+    moment_.now < storm.when + kStormStartMax ? run_seat(*local) : wait_for_spare_time(*local);
+  }
+  storms_.clear();
 }
 
 void Scheduler::run_waiting(Duration fair_share) {

@@ -9,8 +9,8 @@
 
 namespace tw {
 
-/// Each turn runs the calm matches whose ticks are due, in order of deadline. Matches that rewind a lot,
-/// and standbys' replays, share the time that is left.
+/// Each turn runs the matches whose ticks are due, in order of deadline, and within a beat the calm ones
+/// first. Matches that rewind a lot and are too late, and standbys' replays, share the time that is left.
 class Scheduler {
  public:
   /// It keeps `moment` up to date.
@@ -32,6 +32,7 @@ class Scheduler {
 
  private:
   void run_due(Duration reading);
+  void run_storms();
   void run_waiting(Duration fair_share);
   void look_ahead(const auto& line);
   void note_lag(Instant due);
@@ -54,6 +55,7 @@ class Scheduler {
     Instant flushed;
   };
   std::vector<Waiting> lingering_;
+  std::vector<Appointment> storms_;  ///< Of the beat that is being served.
   std::deque<Appointment> waiting_;
   RecentPeak lag_;
   Instant flushed_ = kLongAgo;
