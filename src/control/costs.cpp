@@ -7,6 +7,10 @@ namespace {
 
 /// How much of each average one round of reports replaces.
 constexpr double kSmoothing = 0.1;
+/// A mesh that is asked for too much takes matches whenever they seem cheap, and cannot give them back. So a
+/// cost falls by half the way in 20 s, unless it was so far above the present one that it was a stall.
+constexpr double kPeakFading = 0.0035;
+constexpr double kPeakMax = 1.2;
 
 /// Leading a game that nobody has measured. A thread tries four at first.
 constexpr double kUnknownGame = 0.1;
@@ -20,8 +24,10 @@ constexpr double kStandbyPackets = 0.1;
 constexpr double kUnjoinedTurn = 0.3;
 /// A standby's turns as a share of an authority's, until there is one to measure.
 constexpr double kStandbyTurn = 0.2;
-/// Below this load, a relay's own costs are too coarse to overrule a peer's.
-constexpr double kBusyWellMeasured = 0.3;
+/// Below this load, a relay's own costs are too high and too coarse to be remembered, or to overrule a
+/// peer's.
+constexpr double kBusyWellMeasured = 0.45;
+constexpr double kSeatsWellMeasured = 5;
 
 std::uint32_t microcores(double cores) {
   return static_cast<std::uint32_t>(std::clamp(1e6 * cores, 1.0, 1e7));
@@ -60,6 +66,13 @@ void Costs::note(const report::Load& load) {
   }
   packets_.note(untimed, seats, smoothing);
   mean_busy_ = std::lerp(mean_busy_, load.busy, smoothing);
+
+  for (auto& [version, costs] : games_) {
+    if (!costs.leading.known()) continue;
+    const double lately = costs.leading.value() + packets();
+    const double faded = std::lerp(costs.peak, lately, kPeakFading / threads_);
+    costs.peak = is_well_measured() ? std::clamp(faded, lately, kPeakMax * lately) : 0;
+  }
 }
 
 void Costs::hear(RelayId peer, std::span<const GameVersion> games, std::span<const SeatCosts> costs) {
@@ -84,6 +97,10 @@ void Costs::keep_only(const Mesh& mesh, const GameShelf& games) {
   }
 }
 
+bool Costs::is_well_measured() const {
+  return mean_busy_ > kBusyWellMeasured && packets_.seats > kSeatsWellMeasured;
+}
+
 double Costs::packets() const {
   return (std::max(0.0, packets_.time) + kGuessWeight * kGuessedPackets) / (packets_.seats + kGuessWeight);
 }
@@ -94,7 +111,7 @@ Cost Costs::cost_of(const GameCosts& game) const {
   if (const SeatCosts& told = game.least_of_peers; told.leading > 0)
     cost = {1e-6 * told.leading, 1e-6 * told.standing_by};
   if (game.leading.known()) {
-    cost.leading = game.leading.value() + each;
+    cost.leading = std::max(game.leading.value() + each, game.peak);
     cost.standing_by = kStandbyPackets * each + kStandbyTurn * game.leading.value();
   }
   if (game.standing_by.known()) cost.standing_by = game.standing_by.value() + kStandbyPackets * each;
@@ -115,7 +132,7 @@ double Costs::to_inherit(RelayId authority, const GameVersion& game) const {
   const auto told = costs.peers.find(authority);
   if (told == costs.peers.end()) return here;
   const double there = 1e-6 * told->second.leading;
-  return costs.leading.known() && mean_busy_ > kBusyWellMeasured ? std::max(here, there) : there;
+  return costs.leading.known() && is_well_measured() ? std::max(here, there) : there;
 }
 
 std::vector<SeatCosts> Costs::published(const GameShelf& games) const {

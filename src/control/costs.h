@@ -54,11 +54,13 @@ class Costs {
   struct GameCosts {
     Ratio leading;
     Ratio standing_by;
+    double peak = 0;  ///< The most that leading has lately cost, packets included.
     std::map<RelayId, SeatCosts> peers;
     RelayId cheapest_peer = kNoRelay;
     SeatCosts least_of_peers;
   };
 
+  [[nodiscard]] bool is_well_measured() const;
   [[nodiscard]] double packets() const;
   [[nodiscard]] Cost cost_of(const GameCosts& game) const;
 

@@ -7,7 +7,10 @@
 namespace tw::control {
 namespace {
 
+/// Each neighbour is probed this often, or in a larger mesh once in as many beats as there are neighbours.
+/// Datagrams are nearly all that an idle control plane costs.
 constexpr Duration kNeighbourPeriod = 100ms;
+constexpr Duration kTurnGap = 2 * kBeat;
 constexpr Duration kChoosingPeriod = 1s;
 constexpr Duration kTurnPeriodMin = 1s;
 constexpr std::size_t kChecksPerBeat = 50;
@@ -27,6 +30,9 @@ constexpr Duration kTripMax = 5s;
 constexpr std::size_t kHearsayMax = 8;
 constexpr std::size_t kRumoursMax = 8;
 constexpr Duration kRumourLife = 2s;
+/// News doubles the rate of probes, but no more often than this: in a large mesh some relay is always
+/// flapping.
+constexpr Duration kHurryRest = 20s;
 
 /// How long a relay must have been back before matches move to it. It grows for one that keeps failing.
 constexpr Duration kProbation = 2s;
@@ -150,7 +156,7 @@ void Watch::note_other_run(RelayId from, Record& record, std::uint64_t run) {
 bool Watch::has_twin(RelayId id) const {
   const auto found = records_.find(id);
   // It probes us at least once in each round of the mesh.
-  const Duration round = kBeat * static_cast<Duration::rep>(records_.size());
+  const Duration round = kTurnGap * static_cast<Duration::rep>(records_.size());
   return found != records_.end() && context_.now < found->second.twin_heard_at + kTripMax + 2 * round;
 }
 
@@ -259,6 +265,7 @@ void Watch::went_away(RelayId id, Record& record) {
 void Watch::spread_news_of(RelayId id) {
   if (rumours_.size() == kRumoursMax) rumours_.pop_front();
   rumours_.push_back({id, context_.now + kRumourLife});
+  if (context_.now >= hurry_until_ + kHurryRest) hurry_until_ = context_.now + kRumourLife;
 }
 
 void Watch::beat() {
@@ -285,7 +292,9 @@ void Watch::beat() {
     neighbours_chosen_at_ = now;
     neighbours_ = choose_neighbours(*view_);
   }
-  if (now >= neighbours_probed_at_ + kNeighbourPeriod - kBeat / 2) {
+  const Duration period =
+      now < hurry_until_ ? kNeighbourPeriod : std::max(kNeighbourPeriod, kBeat * std::ssize(neighbours_));
+  if (now >= neighbours_probed_at_ + period - kBeat / 2) {
     neighbours_probed_at_ = now;
     for (const RelayId id : neighbours_) probe(id, records_.at(id));
   }
@@ -313,7 +322,9 @@ void Watch::chase_unanswered() {
 }
 
 void Watch::probe_in_turn() {
-  if (records_.empty()) return;
+  const bool rested = context_.now >= turned_at_ + kTurnGap - kBeat / 2;
+  if (records_.empty() || !(rested || context_.now < hurry_until_)) return;
+  turned_at_ = context_.now;
   auto next = records_.upper_bound(turn_);
   if (next == records_.end()) next = records_.begin();
   turn_ = next->first;

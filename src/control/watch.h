@@ -1,6 +1,6 @@
 // Probes the other relays, at a cost that does not grow with the mesh.
 //
-// Eight neighbours are probed ten times a second, and the rest in turn. A relay that sees one come or
+// Eight neighbours are probed five times a second, and the rest in turn. A relay that sees one come or
 // go says so in its beacons; whoever thought otherwise probes that relay at once. So news spreads as an
 // epidemic, but nobody is declared down on hearsay. Loads do travel that way, a few of the sender's site in
 // each beacon, or those of a large site next door would be many seconds old.
@@ -111,6 +111,8 @@ class Watch {
   std::vector<RelayId> returned_;
   Instant beat_at_;
   Instant neighbours_probed_at_ = kLongAgo;
+  Instant hurry_until_ = kLongAgo;
+  Instant turned_at_ = kLongAgo;
   Instant neighbours_chosen_at_ = kLongAgo;
   Instant lost_checked_at_ = kLongAgo;
 

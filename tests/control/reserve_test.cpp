@@ -98,6 +98,16 @@ TEST(Reserve, AnOverAskedMeshTakesNearlyAllThatSurvivesAFailure) {
   EXPECT_GT(matches_held({}, 600), 135);
 }
 
+TEST(Reserve, ALullInTheCostLetsLittleMoreIn) {
+  FullHouse world({});
+  world.fill(300);
+  const std::size_t held = world.shards().matches().size();
+  world.shards().match_cost *= 0.85;
+  world.run_for(2s);
+  world.surge("london", 50);
+  EXPECT_LT(world.shards().matches().size(), held + 6);
+}
+
 TEST(Reserve, NothingIsRefusedWellShortOfThat) {
   FullHouse world({});
   world.fill(120);

@@ -85,6 +85,17 @@ TEST(Inquiry, PresumesASilentMatchLostUntilItIsHeardAgain) {
   EXPECT_TRUE(is<reply::Live>(world.ask(world.any(), request::LookUp{created.match})));
 }
 
+TEST(Inquiry, RefreshesThatACongestedLinkDropsLoseNoMatch) {
+  World world;
+  world.surge("london", 200);
+  world.loss = 0.7;
+  world.run_for(40s);
+  world.loss = 0;
+  world.run_for(5s);
+  EXPECT_THAT(std::get<reply::Endings>(world.ask(world.any(), request::Endings{})).endings,
+              testing::IsEmpty());
+}
+
 TEST(Inquiry, AMinorityOfHomesIsSlowToPresumeAndTellsNoPlayer) {
   World world;
   const reply::Created created = world.create("london");
