@@ -8,16 +8,11 @@
 namespace tw::control {
 namespace {
 
-/// What a thread's work may come to with a lost site's.
-constexpr double kBusyLimit = 0.8;
-/// What its own may come to: as a rule, and at its dearest of late. A shared host's speed can fall by a third
-/// for a second at a time.
+/// What a thread's own work may come to: as a rule, and at its dearest of late. A shared host's speed can
+/// fall by a third for a second at a time.
 constexpr double kBusyEveryday = 0.7;
 constexpr double kBusyEverydayAtPeak = 0.8;
 constexpr double kLinkLimit = 0.88;
-/// Below this a relay gives its reserve up for its own players' matches, if other relays can be heirs
-/// instead.
-constexpr double kBusyOpen = 0.5;
 
 /// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
 constexpr Duration kProvingTime = 500ms;

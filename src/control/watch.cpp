@@ -265,7 +265,9 @@ void Watch::went_away(RelayId id, Record& record) {
 void Watch::spread_news_of(RelayId id) {
   if (rumours_.size() == kRumoursMax) rumours_.pop_front();
   rumours_.push_back({id, context_.now + kRumourLife});
-  if (context_.now >= hurry_until_ + kHurryRest) hurry_until_ = context_.now + kRumourLife;
+  if (context_.now < hurry_until_ + kHurryRest) return;
+  hurry_until_ = context_.now + kRumourLife;
+  neighbours_probed_at_ = kLongAgo;
 }
 
 void Watch::beat() {

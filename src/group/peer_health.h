@@ -164,6 +164,7 @@ class PeerHealth {
   Instant echoed_ = kLongAgo;      ///< Our newest stamp that it has echoed.
   Instant excused_until_ = kLongAgo;
   Instant restarted_at_ = kLongAgo;
+  std::optional<decltype(Term::run)> replaced_run_;
   Instant lost_badly_at_ = kLongAgo;
   Instant peer_wanted_at_ = kLongAgo;
   Instant promised_until_ = kLongAgo;  ///< The furthest that any pulse of ours has said.

@@ -5,6 +5,8 @@ namespace {
 
 /// Beyond the sites that a group would choose if all had room. Placement goes this far to find an heir.
 constexpr int kFurtherMs = 20;
+/// Past this a thread cannot play its matches at their full rate at all.
+constexpr double kBusySaturated = 0.98;
 
 }  // namespace
 
@@ -56,7 +58,7 @@ int Cover::reach_ms(SiteIndex lost, const MatchSpec* spec) const {
 }
 
 Cover::Room Cover::room_after(SiteIndex lost, const MatchSpec* spec) const {
-  Room room{.threads = sites_[lost].threads};
+  Room room;
   const int reach = reach_ms(lost, spec);
   for (std::size_t index = 0; index < sites_.size(); ++index) {
     const auto site = static_cast<SiteIndex>(index);
@@ -68,6 +70,11 @@ Cover::Room Cover::room_after(SiteIndex lost, const MatchSpec* spec) const {
       room.threads += relay->threads;
     }
   }
+  if (view_->site_relays[lost].size() > 1) {
+    const double shortfall = kBusyOpen * sites_[lost].threads - (kBusyLimit - kBusyOpen) * room.threads;
+    room.cores += std::clamp(shortfall, 0.0, (kBusySaturated - kBusyLimit) * room.threads);
+  }
+  room.threads += sites_[lost].threads;
   return room;
 }
 

@@ -8,6 +8,12 @@
 
 namespace tw {
 
+/// What a thread's work may come to with a lost site's.
+inline constexpr double kBusyLimit = 0.72;
+/// Below this a relay gives its reserve up for its own players' matches, if other relays can be heirs
+/// instead.
+inline constexpr double kBusyOpen = 0.5;
+
 /// A site's *cover* is the relays of the sites near enough to hold its standbys.
 class Cover {
  public:
@@ -22,6 +28,11 @@ class Cover {
     double threads = 0;  ///< Theirs and the site's own: all that may be using that room up.
   };
   /// After the loss of a site. With a `spec`, only among the relays that could seat that match.
+  ///
+  /// A site of several relays may be so large that its cover would be past the limit with all of them just
+  /// kBusyOpen busy. Players would be turned away from idle relays for fear of losing several machines at
+  /// once. So then the cover may be booked further, as far as it could play every match with some frames
+  /// late.
   [[nodiscard]] Room room_after(SiteIndex lost, const MatchSpec* spec = nullptr) const;
 
   /// What each thread of the viewer would take on, in cores, as its share of the standbys that replace the

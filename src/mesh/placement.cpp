@@ -22,7 +22,7 @@ std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
 }
 
 std::optional<RelayId> choose_standby(const Placing& placing) {
-  return id_of(Placer(placing).standby_beside(kNoRelay, Placer::Need::kSeat));
+  return id_of(Placer(placing).new_standby());
 }
 
 std::vector<RelayId> rank_standbys(const Placing& placing) {

@@ -45,17 +45,18 @@ class Placer {
         hash_(std::hash<MatchId>{}(placing.match)),
         group_size_(group_size(mesh_, placing.spec)) {}
 
-  /// Why a group looks for a standby.
-  enum class Need : std::uint8_t { kSeat, kHeir, kBetterSeat };
-
-  /// To join the standbys but for `leaving`.
-  [[nodiscard]] const Relay* standby_beside(RelayId leaving, Need need) const;
+  [[nodiscard]] const Relay* new_standby() const;
   [[nodiscard]] std::vector<RelayId> ranking() const;
   [[nodiscard]] const Relay* better_authority() const;
   [[nodiscard]] const Relay* better_standby() const;
   [[nodiscard]] bool is_overbooked(RelayId heir) const;
 
  private:
+  /// Why a group looks for a standby.
+  enum class Need : std::uint8_t { kSeat, kHeir, kBetterSeat };
+
+  /// To join the standbys but for `leaving`.
+  [[nodiscard]] const Relay* standby_beside(RelayId leaving, Need need) const;
   [[nodiscard]] double spread(const SiteSet& standbys) const;
   [[nodiscard]] double crowding(const Relay& relay) const;
   [[nodiscard]] const Relay& partner_at(SiteIndex site) const;

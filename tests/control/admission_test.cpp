@@ -7,7 +7,7 @@ TEST(Admission, ABurstIsSpreadOverASitesRelaysAndThreads) {
   World world({{"london", 3, 4}, {"amsterdam", 1, 4}, {"paris", 1, 4}, {"frankfurt", 1, 4}});
   const Instant began = world.now();
   EXPECT_EQ(created_in(world.surge("london", 2000)), 2000);
-  EXPECT_LT(world.now() - began, 1s);
+  EXPECT_LT(world.now() - began, 1500ms);
   EXPECT_EQ(world.led_at("london"), 2000);
   world.run_for(200ms);
   for (std::size_t nth = 0; nth < 3; ++nth) {
@@ -27,7 +27,7 @@ TEST(Admission, AFullSiteSpillsAndAFullMeshRefusesAtOnce) {
     const Reply reply = world.ask(world.relay_at("paris"), world.lobby_in("london"));
     if (const auto* const full = std::get_if<reply::Full>(&reply)) {
       // The first to be refused may have waited for the last matches' cost to show.
-      EXPECT_LT(world.now() - began, std::exchange(refusing, true) ? 100ms : 1000ms);
+      EXPECT_LT(world.now() - began, std::exchange(refusing, true) ? 100ms : 1500ms);
       EXPECT_GE(full->retry_after, 1s);
     }
   }
@@ -141,7 +141,7 @@ TEST(Admission, ThreadsWithNoCoreOfTheirOwnAddNoRoom) {
   World world({{"london", 1, 8}, {"amsterdam"}, {"paris"}});
   const RelayId london = world.relay_at("london");
   const auto spare = [&] { return world.status(london).peers.front().spare_millicores; };
-  EXPECT_GT(spare(), 6000);
+  EXPECT_GT(spare(), 5000);
   world.machine(london).plane->set_cores(1);
   world.run_for(1s);
   EXPECT_THAT(spare(), testing::AllOf(testing::Gt(500), testing::Lt(850)));

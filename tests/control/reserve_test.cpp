@@ -1,12 +1,13 @@
 // Whatever a mesh lets in fits on the relays that are left when any one site is lost, and little more would.
 #include "games/skyline_brawl/brawl.h"
+#include "mesh/cover.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
 namespace {
 
-/// Admission aims at 0.8. Matches are whole, and reports are a little stale.
-constexpr double kDemandMax = 0.85;
+/// Matches are whole, and reports are a little stale.
+constexpr double kDemandMax = kBusyLimit + 0.05;
 
 struct House {
   Plan plan = europe(4);
@@ -92,10 +93,10 @@ std::size_t matches_held(const House& house, std::size_t wanted) {
   return held;
 }
 
-// Three threads of 0.78, at 0.016 for a match's three seats, can hold 146.
+// Three threads of 0.70, at 0.016 for a match's three seats, can hold 131.
 TEST(Reserve, AnOverAskedMeshTakesNearlyAllThatSurvivesAFailure) {
-  EXPECT_GT(matches_held({}, 300), 135);
-  EXPECT_GT(matches_held({}, 600), 135);
+  EXPECT_GT(matches_held({}, 300), 121);
+  EXPECT_GT(matches_held({}, 600), 121);
 }
 
 TEST(Reserve, ALullInTheCostLetsLittleMoreIn) {
@@ -110,12 +111,12 @@ TEST(Reserve, ALullInTheCostLetsLittleMoreIn) {
 
 TEST(Reserve, NothingIsRefusedWellShortOfThat) {
   FullHouse world({});
-  world.fill(120);
+  world.fill(108);
   EXPECT_EQ(world.refused, 0);
 }
 
 TEST(Reserve, ABurstOnAColdMeshWaitsForItsCostToShow) {
-  EXPECT_GT(matches_held({.ramp = 0s}, 600), 135);
+  EXPECT_GT(matches_held({.ramp = 0s}, 600), 121);
   EXPECT_GT(matches_held({.match_cost = 0.06, .standby_cost = 0.01, .ramp = 0s}, 600), 22);
 }
 
@@ -133,10 +134,22 @@ TEST(Reserve, EachGameHasItsOwnCost) {
 
 TEST(Reserve, HoldsOnMeshesOfOtherShapes) {
   EXPECT_GT(matches_held({.plan = europe(3)}, 300), 88);
-  EXPECT_GT(matches_held({.plan = europe(6)}, 500), 205);
-  EXPECT_GT(matches_held(
-                {.plan = {{"london", 3, 2}, {"amsterdam", 1, 2}, {"paris", 1, 2}, {"frankfurt", 1, 2}}}, 600),
-            245);
+  EXPECT_GT(matches_held({.plan = europe(6)}, 500), 185);
+  const Plan pairs{{"london", 2, 2}, {"amsterdam", 2, 2}, {"paris", 2, 2}, {"frankfurt", 2, 2}};
+  EXPECT_GT(matches_held({.plan = pairs}, 900), 420);
+}
+
+TEST(Reserve, ASiteAsLargeAsAllTheOthersIsUsedAsFarAsTheyCouldPlayItsMatchesAtAll) {
+  const House house{.plan = {{"london", 3, 2}, {"amsterdam", 1, 2}, {"paris", 1, 2}, {"frankfurt", 1, 2}}};
+  FullHouse world(house);
+  world.fill(600);
+  EXPECT_GT(world.shards().matches().size(), 310);
+  EXPECT_LT(world.demand_after_losing("london"), 1.05);
+
+  FullHouse again(house);
+  again.fill(600);
+  again.kill(again.relay_at("london"));
+  EXPECT_LT(again.demand_after_losing("nowhere"), kDemandMax);
 }
 
 TEST(Reserve, ALinkIsFilledAsACoreIs) {
