@@ -83,13 +83,4 @@ void Egress::finish(const MatchId& match) {
   }
 }
 
-bool Egress::deliver(const between::Down& down, Instant arrival) {
-  const Instant not_after =
-      down.lease_left > 0 ? arrival + down.lease_left * between::Down::kLeaseUnit : kNever;
-  return for_each_item(down, delivered_shared_, [&](std::uint32_t handle, ByteView shared, ByteView own) {
-    Link* const link = links.find(handle);
-    if (link != nullptr && link->hello.match == down.match) links.send(*link, shared, own, not_after);
-  });
-}
-
 }  // namespace tw

@@ -41,9 +41,6 @@ class Egress final : public Downlink {
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
 
-  /// The other end of finish(). False if it is malformed.
-  [[nodiscard]] bool deliver(const between::Down& down, Instant arrival);
-
   Links links;
   Trunks trunks;
   Budgets budgets;
@@ -65,7 +62,6 @@ class Egress final : public Downlink {
   std::vector<Bundle> bundles_;  ///< Those past bundle_count_ are spare.
   std::size_t bundle_count_ = 0;
   Instant bundles_not_after_ = kNever;
-  std::vector<ByteView> delivered_shared_;
   Encoder encoder_;
 };
 

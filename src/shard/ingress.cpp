@@ -52,6 +52,10 @@ bool is_copy(const up::Message& message) {
   return inputs != nullptr && !inputs->primary;
 }
 
+bool is_route(ByteView message) {
+  return !message.empty() && message[0] == down::Message{down::Route{}}.index();
+}
+
 }  // namespace
 
 Ingress::Ingress(ShardContext& context, MatchTable& matches, const Moment& moment, std::uint64_t salt)
@@ -178,7 +182,33 @@ void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arriva
   LocalMatch* const local = matches_.find(up.match);
   if (local == nullptr || !local->seat) return;
   empty_inbox(*local);
-  local->seat->receive({up.player, up.connection, {via, up.handle}, arrival, 0, up.ticket}, *message);
+  const Path path{via, up.handle};
+  if (!std::holds_alternative<up::Where>(*message))
+    return local->seat->receive({up.player, up.connection, path, arrival, 0, up.ticket}, *message);
+  if (local->seat->adrift(arrival)) return;
+  context_.egress.send(path, encode_into(encoded_, down::Message{local->seat->route()}), {}, kNever);
+  context_.egress.finish(up.match);
+}
+
+void Ingress::receive_down(RelayId from, const between::Down& down, Instant arrival) {
+  LocalMatch* const local = matches_.find(down.match);
+  if (local == nullptr) return;
+  const Instant not_after =
+      down.lease_left > 0 ? arrival + down.lease_left * between::Down::kLeaseUnit : kNever;
+  Links& links = context_.egress.links;
+  const auto deliver = [&](std::uint32_t handle, ByteView shared, ByteView own) {
+    Link* const link = links.find(handle);
+    if (link == nullptr || link->local != local) return;
+    if (!is_route(shared)) {
+      local->forwarding.note_sender(from, arrival);
+      return links.send(*link, shared, own, not_after);
+    }
+    const std::optional<down::Message> message = decode<down::Message>(shared);
+    if (!message) return void(++context_.counters.bad_datagrams);
+    local->forwarding.take_route(std::get<down::Route>(*message), arrival);
+    tell(*link, std::get<down::Route>(*message));
+  };
+  if (!for_each_item(down, shared_parts_, deliver)) ++context_.counters.bad_datagrams;
 }
 
 void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
@@ -188,7 +218,17 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
     link.claimed_authority = where.authority;
   }
   if (local.seat && !local.seat->adrift(now)) return tell(link, local.seat->route());
-  seek(local, now);
+  keep_track(link, false, now);
+  if (const down::Route* const route = local.forwarding.route(now)) tell(link, *route);
+}
+
+/// The seats are asked first, since that shares the trunks' datagrams and spares the control plane.
+void Ingress::keep_track(Link& link, bool urgently, Instant now) {
+  LocalMatch& local = *link.local;
+  if (local.seat || local.forwarding.route(now) == nullptr) seek(local, now);
+  if (!local.forwarding.should_ask_seats(urgently, now)) return;
+  for (const down::SeatAddress& seat : local.forwarding.seats())
+    send_up(seat.relay, link, Traffic::kLog, encode_into(encoded_, up::Message{up::Where{}}));
 }
 
 /// Players who are joining, or whose frames are late, send by every way that they have. If lateness is the
@@ -216,18 +256,41 @@ bool Ingress::may_pass_on(Link& link, RelayId authority, const up::Message& mess
 void Ingress::pass_on(Link& link, const up::Message& message, ByteView bytes, Instant now) {
   LocalMatch& local = *link.local;
   const bool informed = local.seat && !local.seat->adrift(now);
-  const bool claimed = link.claimed_authority != kNoRelay && link.claimed_epoch >= local.sighted_epoch;
+  Forwarding& forwarding = local.forwarding;
+  // A client that comes by entry relays takes the first for the authority, until it has had a Route.
+  const bool claimed = link.claimed_epoch > forwarding.epoch() ||
+                       (forwarding.authority() == kNoRelay && !context_.view->me().entry);
   const RelayId authority = informed  ? local.seat->leading_relay()
                             : claimed ? link.claimed_authority
-                                      : local.sighted_authority;
+                                      : forwarding.authority();
   if (authority == kNoRelay || authority == context_.view->self) {
     if (!informed) seek(local, now);
     return;
   }
-  if (!may_pass_on(link, authority, message, bytes.size(), now)) return;
+  if (may_pass_on(link, authority, message, bytes.size(), now))
+    send_up(authority, link, is_copy(message) ? Traffic::kSpare : Traffic::kLog, bytes);
+  if (local.seat || !forwarding.is_silent(now)) return;
+  keep_track(link, true, now);
+  if (context_.view->me().entry && std::holds_alternative<up::Inputs>(message))
+    copy_to_standbys(link, bytes, now);
+}
+
+void Ingress::copy_to_standbys(Link& link, ByteView inputs, Instant now) {
+  LocalMatch& local = *link.local;
+  if (!local.forwarding.should_copy_to_standbys(link.hello.player, now)) return;
+  for (const down::SeatAddress& seat : local.forwarding.seats()) {
+    if (seat.relay != local.forwarding.authority() &&
+        context_.egress.admits(seat.relay, local.match, Traffic::kFrames, inputs.size()))
+      send_up(seat.relay, link, Traffic::kFrames, inputs);
+  }
+}
+
+void Ingress::send_up(RelayId to, const Link& link, Traffic traffic, ByteView message) {
+  const MatchId& match = link.hello.match;
+  if (to == context_.view->self) return;
   context_.egress.send(
-      authority, local.match, is_copy(message) ? Traffic::kSpare : Traffic::kLog,
-      between::Up{local.match, link.hello.player, link.ticket, link.hello.connection, link.handle, bytes});
+      to, match, traffic,
+      between::Up{match, link.hello.player, link.ticket, link.hello.connection, link.handle, message});
 }
 
 void Ingress::seek(LocalMatch& local, Instant now) {
@@ -239,28 +302,28 @@ void Ingress::seek(LocalMatch& local, Instant now) {
 void Ingress::relay_sighting(const order::Sighting& sighting) {
   LocalMatch* const local = matches_.find(sighting.match);
   if (local == nullptr) return;
-  down::Message message;
   if (const auto* const found = std::get_if<Whereabouts>(&sighting.answer)) {
     if (found->seats.empty()) return;
-    if (found->epoch > local->sighted_epoch || local->sighted_authority == kNoRelay) {
-      local->sighted_epoch = found->epoch;
-      local->sighted_authority = found->seats.front();
-    }
-    message = context_.route(local->match, found->epoch, found->revision, found->seats.front(), found->seats);
-  } else {
-    const auto& closed = std::get<down::Closed>(sighting.answer);
-    // The homes only presume, and while a seat waits for its majority the match may yet go on.
-    if (local->seat && closed.why != down::Closed::Why::kSaved) return;
-    message = closed;
+    const down::Route route =
+        context_.route(local->match, found->epoch, found->revision, found->seats.front(), found->seats);
+    local->forwarding.take_route(route, moment_.now);
+    for (Link* const link : local->links) tell(*link, route);
+    return;
   }
-  const auto* const closed = std::get_if<down::Closed>(&message);
+  const auto& closed = std::get<down::Closed>(sighting.answer);
+  // The homes only presume, and while a seat waits for its majority the match may yet go on.
+  if (local->seat && closed.why != down::Closed::Why::kSaved) return;
   for (Link* const link : local->links) {
-    const bool revoked = closed != nullptr && closed->revokes(link->hello.player, link->ticket);
-    tell(*link, revoked ? down::Standing{.left = true} : message);
+    const bool revoked = closed.revokes(link->hello.player, link->ticket);
+    const down::Message message = revoked ? down::Standing{.left = true} : down::Message{closed};
+    context_.egress.links.send(*link, encode_into(encoded_, message));
   }
 }
 
-void Ingress::tell(Link& link, const down::Message& message) {
+/// Every Route that goes down one of our links passes here. An entry relay keeps the seats to itself.
+void Ingress::tell(Link& link, const down::Route& route) {
+  const down::Message message =
+      context_.view->me().entry ? down::Route{route.epoch, route.revision, route.authority} : route;
   context_.egress.links.send(link, encode_into(encoded_, message));
 }
 

@@ -16,6 +16,8 @@ class Ingress {
   void receive_up(const Received& datagram);
   /// The same from a link that ends at another relay.
   void receive_relayed(RelayId via, const between::Up& up, Instant arrival);
+  /// What another relay has for players whose links end here.
+  void receive_down(RelayId from, const between::Down& down, Instant arrival);
 
   /// Whether a standby's answer can wait in the inbox, and now does.
   [[nodiscard]] static bool put_aside(LocalMatch& local, RelayId from, const seat::Ack& ack, Instant arrival);
@@ -42,8 +44,11 @@ class Ingress {
   [[nodiscard]] bool may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
                                  Instant arrival);
   void pass_on(Link& link, const up::Message& message, ByteView bytes, Instant now);
+  void send_up(RelayId to, const Link& link, Traffic traffic, ByteView message);
+  void keep_track(Link& link, bool urgently, Instant now);
+  void copy_to_standbys(Link& link, ByteView inputs, Instant now);
   void seek(LocalMatch& local, Instant now);
-  void tell(Link& link, const down::Message& message);
+  void tell(Link& link, const down::Route& route);
 
   ShardContext& context_;
   MatchTable& matches_;
@@ -51,6 +56,7 @@ class Ingress {
   FairLimit handshakes_;
   FairLimit searches_;
   Bytes encoded_;
+  std::vector<ByteView> shared_parts_;
   std::vector<const LocalMatch*> expected_;
 };
 

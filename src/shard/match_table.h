@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "shard/forwarding.h"
 #include "shard/inbox.h"
 #include "shard/seat.h"
 #include "shard/seat_meter.h"
@@ -27,13 +28,11 @@ struct alignas(kCacheLineBytes) LocalMatch {
   std::vector<Link*> links;
   SeatMeter meter;
 
-  /// Where the homes last said that the authority was.
-  Epoch sighted_epoch;
-  RelayId sighted_authority = kNoRelay;
   Instant sought = kLongAgo;
 
   /// What the seat's next turn will touch, as of its last.
   Footprint footprint;
+  Forwarding forwarding;
 
   void trace(const Links& table) {
     footprint.clear();

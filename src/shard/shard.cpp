@@ -215,9 +215,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
                    local->seat->state().receive(from, message, moment_.now);
                    if (local->seat->is_behind()) scheduler_.tend(*local);
                  },
-                 [&](const between::Down& down) {
-                   context_.counters.bad_datagrams += context_.egress.deliver(down, arrival) ? 0 : 1;
-                 },
+                 [&](const between::Down& down) { ingress_.receive_down(from, down, arrival); },
              },
              letter.message);
 }

@@ -1,0 +1,66 @@
+#include "shard/forwarding.h"
+
+#include <algorithm>
+
+namespace tw {
+namespace {
+
+/// While frames pass, the authority tells of every change unasked.
+constexpr Duration kRouteFresh = 2s;
+constexpr Duration kAskPeriod = 200ms;
+/// After this the homes are asked too.
+constexpr Duration kAnswerWait = 500ms;
+/// The slowest game's tick.
+constexpr Duration kFrameGapMax = Duration{1s} / static_cast<int>(TW_TICK_RATE_MIN);
+constexpr Duration kFrameSlack = 20ms;
+/// A standby keeps an input as in time whenever it came, and each datagram repeats those before it.
+constexpr Duration kCopyPeriod = 30ms;
+
+}  // namespace
+
+void Forwarding::take_route(const down::Route& route, Instant now) {
+  if (route.authority == kNoRelay || route.seats.empty()) return;
+  const auto order = std::tie(route.epoch, route.revision) <=> std::tie(route_.epoch, route_.revision);
+  // One that no seat confirms may be that of a candidate that never won.
+  if (std::is_lt(order) && this->route(now) != nullptr) return;
+  if (std::is_neq(order) || route.authority != route_.authority || authority_ == kNoRelay) {
+    route_ = route;
+    authority_ = route.authority;
+  }
+  confirmed_at_ = now;
+  unanswered_since_ = kNever;
+}
+
+void Forwarding::note_sender(RelayId from, Instant now) {
+  const Duration gap = now - std::exchange(served_at_, now);
+  frame_gap_ -= frame_gap_ / 64;
+  if (gap <= kFrameGapMax + kFrameSlack) frame_gap_ = std::max(frame_gap_, gap);
+  authority_ = from;
+  confirmed_at_ = from == route_.authority ? now : kLongAgo;
+  if (from == route_.authority) unanswered_since_ = kNever;
+}
+
+const down::Route* Forwarding::route(Instant now) const {
+  return route_.seats.empty() || unanswered_since_ < now - kAnswerWait ? nullptr : &route_;
+}
+
+bool Forwarding::is_silent(Instant now) const {
+  return now >= served_at_ + frame_gap_ + kFrameSlack;
+}
+
+bool Forwarding::should_ask_seats(bool urgently, Instant now) {
+  const Instant stale_at = confirmed_at_ + (urgently ? kAskPeriod : kRouteFresh);
+  if (route_.seats.empty() || now < stale_at || now < asked_at_ + kAskPeriod) return false;
+  asked_at_ = now;
+  unanswered_since_ = std::min(unanswered_since_, now);
+  return true;
+}
+
+bool Forwarding::should_copy_to_standbys(PlayerIndex player, Instant now) {
+  if (player >= copied_at_.size()) copied_at_.resize(player + 1U, kLongAgo);
+  if (now < copied_at_[player] + kCopyPeriod) return false;
+  copied_at_[player] = now;
+  return true;
+}
+
+}  // namespace tw

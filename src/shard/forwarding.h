@@ -1,0 +1,44 @@
+// What a relay with no seat in a match knows of where that match is, so that it can pass players' datagrams
+// on. It believes only other relays: the homes, and what seats send down through it.
+#pragma once
+
+#include <vector>
+
+#include "protocol/down.h"
+
+namespace tw {
+
+class Forwarding {
+ public:
+  void take_route(const down::Route& route, Instant now);
+  /// Any other message for a player, which only an authority sends.
+  void note_sender(RelayId from, Instant now);
+
+  /// Null if it knows none, or the seats have stopped confirming it.
+  [[nodiscard]] const down::Route* route(Instant now) const;
+  /// kNoRelay if it knows none.
+  [[nodiscard]] RelayId authority() const { return authority_; }
+  [[nodiscard]] Epoch epoch() const { return route_.epoch; }
+  [[nodiscard]] const std::vector<down::SeatAddress>& seats() const { return route_.seats; }
+
+  /// Frames should be passing if a player is sending inputs, and are not.
+  [[nodiscard]] bool is_silent(Instant now) const;
+
+  /// Each of these says whether to do something now, and takes it as done.
+  [[nodiscard]] bool should_ask_seats(bool urgently, Instant now);
+  /// While frames stay away, the standbys get a player's inputs too, as they would from a client that had
+  /// links to them. Whichever takes over then has them, and a way to the player.
+  [[nodiscard]] bool should_copy_to_standbys(PlayerIndex player, Instant now);
+
+ private:
+  down::Route route_;
+  RelayId authority_ = kNoRelay;
+  Instant confirmed_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  Instant unanswered_since_ = kNever;
+  Instant served_at_ = kLongAgo;
+  Duration frame_gap_{};            ///< The longest lately.
+  std::vector<Instant> copied_at_;  ///< By player.
+};
+
+}  // namespace tw

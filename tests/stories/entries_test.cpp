@@ -1,0 +1,109 @@
+// Players who come in through entry relays.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr Node kNearEntry = 1;
+constexpr Node kFarEntry = 3;
+
+/// Sites "a" and "b" have an entry relay each, beside a relay that holds seats.
+Layout with_entries() {
+  Layout layout = region();
+  for (const std::size_t site : {0, 1}) {
+    layout.sites[site].relays = 2;
+    layout.sites[site].entries = 1;
+  }
+  return layout;
+}
+
+MatchPlan entering(std::size_t count) {
+  MatchPlan plan = wired(count);
+  plan.entries = {"a"};
+  return plan;
+}
+
+/// Fails the test if a datagram passes between a player and any relay but the entries.
+void forbid_direct_paths(Story& story) {
+  story.network.on_send = [&story, tap = story.network.on_send](const Datagram& datagram) {
+    const auto [low, high] = std::minmax({node_of(datagram.from), node_of(datagram.to)});
+    if (high >= story.machines.size()) {
+      EXPECT_THAT(low, testing::AnyOf(kNearEntry, kFarEntry));
+    }
+    tap(datagram);
+  };
+}
+
+TEST(Entries, HoldNoSeatAndTheMatchStaysPut) {
+  Story story(with_entries());
+  forbid_direct_paths(story);
+  Fixture& match = story.play(entering(4));
+  story.run_for(10s);
+  story.expect_smooth_play(*match.players[0]);
+  EXPECT_EQ(story.tally.handoffs, 0);
+  for (const RelayId seat : match.roll().newest().seats) EXPECT_FALSE(story.mesh->find(seat)->entry);
+  match.end();
+  EXPECT_TRUE(story.run_until([&] { return match.players[0]->experience().closed == TW_CLOSE_SAVED; }, 5s));
+}
+
+TEST(Entries, CarryPlayersThroughEachKindOfLossWithinASecond) {
+  enum class Loss : std::uint8_t { kAuthority, kDrain, kEntry, kSite };
+  for (const Loss loss : {Loss::kAuthority, Loss::kDrain, Loss::kEntry, Loss::kSite}) {
+    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+      SCOPED_TRACE(testing::Message() << "loss " << static_cast<int>(loss) << ", seed " << seed);
+      Story story(with_entries(), seed);
+      forbid_direct_paths(story);
+      Fixture& match = story.play(entering(3));
+      story.run_for(seed * 1300ms);
+      if (loss == Loss::kDrain) fault::drain(story, match.authority(), kForGood);
+      if (loss == Loss::kAuthority || loss == Loss::kSite) fault::isolate(story, match.authority(), kForGood);
+      if (loss == Loss::kEntry || loss == Loss::kSite) fault::isolate(story, kNearEntry, kForGood);
+      story.run_for(2s);
+      for (const auto& player : match.players) EXPECT_LT(player->experience().longest_gap, 500ms);
+      story.expect_smooth_play(*match.players[0]);
+    }
+  }
+}
+
+TEST(Entries, ThatSatIdleWhileEverySeatMovedStillFindTheMatch) {
+  Story story(with_entries());
+  forbid_direct_paths(story);
+  Fixture& match = story.play(entering(2));
+  for (const RelayId seat : std::vector(match.roll().newest().seats)) {
+    fault::drain(story, node_of(seat), 4s);
+    story.run_for(1500ms);
+  }
+  fault::crash(story, kNearEntry, kForGood);
+  story.run_for(2s);
+  EXPECT_LT(match.players[0]->experience().longest_gap, 1s);
+  story.expect_smooth_play(*match.players[0]);
+}
+
+TEST(Entries, FindASuccessorThatJoinedAfterTheyLastAsked) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story(with_entries(), seed);
+    Fixture& match = story.play(entering(3));
+    story.run_for(2900ms);
+    for (const RelayId standby : {match.roll().newest().seats[1], match.roll().newest().seats[2]})
+      fault::drain(story, node_of(standby), kForGood);
+    story.run_for(600ms + seed * 50ms);
+    fault::isolate(story, match.authority(), kForGood);
+    fault::isolate(story, kNearEntry, kForGood);
+    story.run_for(3s);
+    EXPECT_LT(match.players[0]->experience().longest_gap, 1s) << "seed " << seed;
+  }
+}
+
+TEST(Entries, ThatRestartedAreUsedAgain) {
+  Story story(with_entries());
+  Fixture& match = story.play(entering(2));
+  fault::crash(story, kNearEntry, 1s);
+  story.run_for(5s);
+  fault::crash(story, kFarEntry, kForGood);
+  story.run_for(2s);
+  EXPECT_LT(match.players[0]->experience().longest_gap, 1s);
+  story.expect_smooth_play(*match.players[0]);
+}
+
+}  // namespace
+}  // namespace tw::sim
