@@ -114,7 +114,7 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   EXPECT_GT(report.at("cost").at("cpu_seconds"), 0);
   EXPECT_GE(report.at("relays").at("paris-1").at("most_led"), 2);
   EXPECT_TRUE(std::ranges::any_of(report.at("seconds"),
-                                  [](const api::Json& second) { return second.at("ticks") > 0; }));
+                                  [](const api::Json& pulse) { return pulse.at("ticks") > 0; }));
   EXPECT_GT(report.at("frames").at("ticks"), 0);
   EXPECT_EQ(report.at("faults").at(0).at("relays").at(0), "london-1");
   EXPECT_EQ(report.at("placement").at("remote_players_pct"), 0);
