@@ -16,6 +16,7 @@ CarrierFigures& CarrierFigures::operator+=(const CarrierFigures& other) {
   late_ms += other.late_ms;
   dropped += other.dropped;
   bytes += other.bytes;
+  datagrams += other.datagrams;
   cpu_time += other.cpu_time;
   return *this;
 }

@@ -15,9 +15,10 @@ namespace tw::lab {
 
 /// How well the lab itself kept up while the trial was timed.
 struct CarrierFigures {
-  Distribution late_ms;       ///< From when each slot was due until its packets had left.
-  std::uint64_t dropped = 0;  ///< Datagrams lost to a full buffer of the lab's, at any time.
-  std::uint64_t bytes = 0;    ///< UDP payload taken from relays.
+  Distribution late_ms;         ///< From when each slot was due until its packets had left.
+  std::uint64_t dropped = 0;    ///< Datagrams lost to a full buffer of the lab's, at any time.
+  std::uint64_t bytes = 0;      ///< UDP payload taken from relays.
+  std::uint64_t datagrams = 0;  ///< Likewise.
   Duration cpu_time{};
 
   /// The slots from `first` up to `next` have just been done.

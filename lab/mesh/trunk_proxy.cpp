@@ -132,7 +132,10 @@ class TrunkProxy::Lane {
   void admit(std::size_t door, const net::Datagram& datagram) {
     const std::optional<RelayNumber> sender = sender_of(datagram);
     if (!sender) return;
-    if (outlook_.timed) figures_.bytes += datagram.bytes.size();
+    if (outlook_.timed) {
+      figures_.bytes += datagram.bytes.size();
+      ++figures_.datagrams;
+    }
     Trunk& trunk = trunks_[doors_[door].first_trunk + *sender];
     const std::size_t size = datagram.bytes.size();
     const std::optional<Instant> left = cross(weather_.line_from(*sender), datagram.arrival, size);

@@ -78,6 +78,9 @@ class Trial {
     const nlohmann::json findings = check::check_trial(options_.out);
     api::Json report = make_report(around_, archive_.figures(), totals_, findings);
     if (!scenario_.spectators.empty()) report["spectators"] = usher_.report();
+    const double match_seconds = in_seconds(archive_.figures().match_time);
+    report["cost"]["trunk_datagrams_per_match_s"] =
+        match_seconds > 0 ? static_cast<double>(trunks.datagrams) / match_seconds : 0;
     report["lab"] = lab_json(bots, trunks);
     report["lab"]["lapses"] = around_.lapses.size();
     if (!around_.lapses.empty()) report["lab"]["kept_up"] = false;
