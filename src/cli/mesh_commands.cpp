@@ -89,7 +89,7 @@ bool check_mesh(const Target& target, bool offline) {
   }
   std::vector<std::string> weaknesses =
       offline ? find_weaknesses(file, {}) : find_live_weaknesses(file, target);
-  if (const auto exposure = exposure_of(target.mesh)) weaknesses.push_back(*exposure);
+  std::ranges::copy(exposures_of(file, target.mesh), std::back_inserter(weaknesses));
   for (const std::string& weakness : weaknesses) fmt::print("problem: {}\n", weakness);
   if (weaknesses.empty()) fmt::print("no problem found\n");
   return weaknesses.empty();

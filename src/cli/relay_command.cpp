@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/exposure.h"
 #include "cli/games.h"
+#include "config/resolver.h"
 #include "net/clock.h"
 #include "relay/relay.h"
 #include "relay/watcher.h"
@@ -21,6 +22,8 @@ namespace {
 constexpr std::size_t kLogLinesQueuedMax = 4096;
 /// How soon the process notices that a drain has ended.
 constexpr Duration kSignalPatience = 50ms;
+/// How long a start waits for DNS. Later answers are taken up as they come.
+constexpr Duration kNamesPatience = 2s;
 
 /// While it lives, the log goes to standard error from a thread of its own. If nobody reads it, lines
 /// are dropped and nothing waits.
@@ -89,7 +92,7 @@ class RunningRelay {
       : path_(std::move(path)),
         name_(std::move(name)),
         file_(std::move(file)),
-        context_(context_of(file_)),
+        context_(context_of(file_, first_mesh())),
         hosted_(context_.games),
         relay_(settings_of(*file_.find(name_), watcher), std::make_shared<const Mesh>(context_.mesh),
                hosted_),
@@ -104,6 +107,7 @@ class RunningRelay {
     while (!relay_.wait_for(0s)) {
       const int signal = sigtimedwait(&signals, nullptr, &patience);
       if (signal == SIGHUP) reload();
+      take_up_addresses();
       if (signal != SIGTERM && signal != SIGINT) continue;
       if (std::exchange(asked_to_drain, true) && signal == SIGINT) {
         relay_.stop();
@@ -115,13 +119,36 @@ class RunningRelay {
   }
 
  private:
+  Mesh first_mesh() {
+    resolver_.follow(file_);
+    resolver_.await_first_answers(kNamesPatience);
+    return resolver_.locate(file_);
+  }
+
+  void take_up_addresses() {
+    const std::vector<Resolver::Change> changes = resolver_.take_changes();
+    if (changes.empty()) return;
+    for (const auto& [name, address, failure] : changes) {
+      std::string ip = address ? address->to_string() : "none";
+      ip = ip.substr(0, ip.rfind(':'));
+      if (failure.empty()) {
+        spdlog::info("name_resolved name={} address={}", name, ip);
+      } else {
+        spdlog::warn("name_unresolved name={} keeping={} cause={}", name, ip, api::to_text(failure));
+      }
+    }
+    context_.mesh = resolver_.locate(file_, context_.mesh);
+    relay_.use_addresses(std::make_shared<const Mesh>(context_.mesh), hosted_);
+    server_.use(std::make_shared<const api::Context>(context_));
+  }
+
   /// Loads all that the file names, so that nothing can fail once the relay has taken it.
-  [[nodiscard]] api::Context context_of(const MeshFile& file) const {
-    if (const auto exposure = exposure_of(path_))
-      spdlog::warn("mesh_file_exposed cause={}", api::to_text(*exposure));
+  [[nodiscard]] api::Context context_of(const MeshFile& file, Mesh mesh) const {
+    for (const std::string& exposure : exposures_of(file, path_))
+      spdlog::warn("mesh_file_exposed cause={}", api::to_text(exposure));
     const std::optional<TlsFiles>& tls = relay_named(file, name_, path_).tls;
     return {.keyring = api::Keyring(file),
-            .mesh = file.mesh(),
+            .mesh = std::move(mesh),
             .games = load_games(file),
             .run = run_,
             .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr,
@@ -146,7 +173,7 @@ class RunningRelay {
 
   /// All of the file, or else it throws and has changed nothing.
   void take_up(MeshFile file) {
-    api::Context context = context_of(file);
+    api::Context context = context_of(file, resolver_.locate(file, context_.mesh));
     if (const auto key = key_needing_restart(file_, file, name_)) {
       throw std::runtime_error(fmt::format("a change of {} needs a restart", *key));
     }
@@ -157,12 +184,14 @@ class RunningRelay {
     file_ = std::move(file);
     context_ = std::move(context);
     hosted_ = std::move(hosted);
+    resolver_.follow(file_);
   }
 
   std::filesystem::path path_;
   std::string name_;
   std::string run_ = to_hex(fresh_secret()).substr(0, 16);
   MeshFile file_;
+  Resolver resolver_;
   api::Context context_;
   GameShelf hosted_;
   RelayProcess relay_;

@@ -17,14 +17,26 @@ bool is_loopback(const Address& address) {
   return address.is_v4() ? address.ip[12] == 127 : address.ip == kLoopbackV6;
 }
 
+std::string address_text(const Address& address, const std::string& name) {
+  return name.empty() ? address.to_string() : name + ":" + std::to_string(address.port);
+}
+
 std::string RelayEntry::api_url() const {
   const Address reachable = api.is_wildcard() ? Address::from_v4({127, 0, 0, 1}, api.port) : api;
-  return (tls ? "https://" : "http://") + reachable.to_string();
+  return (tls ? "https://" : "http://") + address_text(reachable, api_name);
 }
 
 const RelayEntry* MeshFile::find(std::string_view relay_name) const {
   const auto found = std::ranges::find(relays, relay_name, &RelayEntry::name);
   return found == relays.end() ? nullptr : &*found;
+}
+
+std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesystem::path& own) const {
+  std::set files{secret_file, token_file};
+  if (other_secret) files.insert(other_secret_file);
+  for (const ScopedToken& entry : tokens) files.insert(entry.file);
+  if (files.erase(std::filesystem::path()) != 0) files.insert(own);
+  return files;
 }
 
 Mesh MeshFile::mesh() const {
@@ -59,6 +71,9 @@ std::string MeshFile::fingerprint() const {
     chain = derive(chain, "relay", relay.id, relay.name, sites[relay.site], relay.threads, relay.address,
                    relay.trunk_address);
     if (relay.entry || relay.is_private) chain = derive(chain, "role", relay.entry, relay.is_private);
+    const RelayEntry& entry = *std::ranges::find(relays, relay.id, &RelayEntry::id);
+    if (!entry.address_name.empty() || !entry.trunk_name.empty())
+      chain = derive(chain, "names", entry.address_name, entry.trunk_name);
   }
   return to_hex(ByteView{chain}.first(8));
 }

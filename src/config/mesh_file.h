@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,7 @@ struct ScopedToken {
   std::string name;
   Scope scope = Scope::kRead;
   std::string token;
+  std::filesystem::path file{};  ///< Where it was read from, if not from the mesh file.
 
   bool operator==(const ScopedToken&) const = default;
 };
@@ -71,9 +73,16 @@ struct RelayEntry {
   std::uint32_t recordings_mib = kRecordingsMibDefault;
   double egress_mbit_s = 0;
   std::string xdp_interface;  ///< Empty for ordinary sockets.
+  /// DNS names in lower case, where the file gives them. `address` and `trunk_address` then have only a port.
+  std::string address_name{};
+  std::string trunk_name{};
+  std::string api_name{};
 
   bool operator==(const RelayEntry&) const = default;
 
+  [[nodiscard]] bool has_own_trunk_address() const {
+    return trunk_address != address || trunk_name != address_name;
+  }
   /// Where a program on the relay's own machine finds its API: "http://127.0.0.1:7080".
   [[nodiscard]] std::string api_url() const;
 };
@@ -89,14 +98,20 @@ struct MeshFile {
   std::vector<std::string> sites;
   std::map<std::string, Place> places;  ///< Of those sites that have one.
   std::vector<RelayEntry> relays;
+  /// Where each was read from, if not from the mesh file.
+  std::filesystem::path secret_file{};
+  std::filesystem::path other_secret_file{};
+  std::filesystem::path token_file{};
 
   bool operator==(const MeshFile&) const = default;
 
   [[nodiscard]] const RelayEntry* find(std::string_view relay_name) const;
-  /// The part that relays must agree on.
+  /// Every file that holds a secret or a token. `own` is the mesh file's path.
+  [[nodiscard]] std::set<std::filesystem::path> files_with_secrets(const std::filesystem::path& own) const;
+  /// The part that relays must agree on. An address that is a DNS name has only its port: see locate().
   [[nodiscard]] Mesh mesh() const;
   /// A hash of what every copy must have alike: all but folders, and the keys that concern one relay alone.
-  /// It reveals no secret or token.
+  /// It reveals no secret or token, and has DNS names as written, whatever they resolve to.
   [[nodiscard]] std::string fingerprint() const;
 };
 
@@ -120,5 +135,8 @@ std::optional<std::string_view> key_needing_restart(const MeshFile& running, con
                                                     std::string_view name);
 
 bool is_loopback(const Address& address);
+
+/// As the mesh file spells it: with `name`, if that is not empty.
+std::string address_text(const Address& address, const std::string& name);
 
 }  // namespace tw

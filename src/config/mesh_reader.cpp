@@ -6,39 +6,21 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <set>
 
+#include "config/address_reader.h"
 #include "config/mesh_file.h"
+#include "config/secret_reader.h"
 #include "config/toml_reader.h"
 
 namespace tw {
 namespace {
 
 constexpr std::size_t kMeshNameBytesMax = 48;
-constexpr std::size_t kTokenBytesMin = 32;
-constexpr std::size_t kTokenBytesMax = 256;
 constexpr std::size_t kTokensMax = 64;
 constexpr std::size_t kGamesMax = 32;
 constexpr std::size_t kSitesMax = 255;
 constexpr std::int64_t kRecordingsMibMax = 4 << 20;
 constexpr double kRetentionDaysMax = 36'500;
-constexpr std::uint16_t kPortMax = 65535;
-constexpr std::string_view kHowToMakeOne = "make one with `openssl rand -hex 32`";
-
-/// Catches what people type in place of a random value: repeats, runs and short cycles, in all of which
-/// neighbours differ in few ways. Of random 32-digit tokens it refuses under one in a billion.
-bool looks_typed(ByteView value) {
-  constexpr std::size_t kDistinctStepsMin = 8;
-  std::set<int> steps;
-  for (std::size_t i = 1; i < value.size(); ++i) steps.insert(value[i] - value[i - 1]);
-  const auto repeats_every = [&](std::size_t period) {
-    return std::ranges::equal(value.subspan(period), value.first(value.size() - period));
-  };
-  for (std::size_t period = 1; period <= value.size() / 2; ++period) {
-    if (repeats_every(period)) return true;
-  }
-  return steps.size() < kDistinctStepsMin;
-}
 
 /// Remembers which line first had each value.
 template <class Value>
@@ -53,20 +35,21 @@ class Unique {
   std::map<Value, unsigned> lines_;
 };
 
-/// Refuses ranges of ports that meet on one IP address.
+/// Refuses ranges of ports that meet on one IP address or DNS name.
 class PortRanges {
  public:
-  void claim(const Address& first, unsigned count, const TomlTable& table, std::string_view key) {
+  void claim(const Endpoint& first, unsigned count, const TomlTable& table, std::string_view key) {
     for (unsigned offset = 0; offset < count; ++offset) {
-      const auto [holder, fresh] = lines_.emplace(first.plus_ports(offset), table.line(key));
+      const auto [holder, fresh] =
+          lines_.emplace(address_text(first.address.plus_ports(offset), first.name), table.line(key));
       if (fresh) continue;
       table.fail(key, fmt::format("overlaps line {} at {}; a relay uses threads + 1 ports", holder->second,
-                                  holder->first.to_string()));
+                                  holder->first));
     }
   }
 
  private:
-  std::map<Address, unsigned> lines_;
+  std::map<std::string, unsigned> lines_;
 };
 
 std::vector<TomlTable> tables_up_to(const TomlTable& top, std::string_view key, std::size_t most) {
@@ -90,76 +73,40 @@ std::string read_name(const TomlTable& table, std::string_view key) {
   return name;
 }
 
-Secret read_secret(const TomlTable& top, std::string_view key) {
-  if (!top.has(key)) top.fail(key, fmt::format("is missing; {}", kHowToMakeOne));
-  const std::optional<Bytes> bytes = from_hex(top.text(key));
-  Secret secret{};
-  if (!bytes || bytes->size() != secret.size()) {
-    top.fail(key, fmt::format("must be 64 hexadecimal digits; {}", kHowToMakeOne));
-  }
-  if (looks_typed(*bytes)) top.fail(key, fmt::format("is weak: it is not random; {}", kHowToMakeOne));
-  std::ranges::copy(*bytes, secret.begin());
-  return secret;
-}
-
-std::string read_token(const TomlTable& table, const MeshFile& file) {
-  if (!table.has("token")) table.fail("token", fmt::format("is missing; {}", kHowToMakeOne));
-  std::string token = table.text("token");
-  if (token.size() < kTokenBytesMin || token.size() > kTokenBytesMax ||
-      !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
-    table.fail("token", fmt::format("must be {} to {} printable characters without spaces; {}",
-                                    kTokenBytesMin, kTokenBytesMax, kHowToMakeOne));
-  }
-  if (looks_typed(bytes_of(token))) {
-    table.fail("token", fmt::format("is weak: it is not random; {}", kHowToMakeOne));
-  }
-  const auto reveals = [&](const Secret& secret) {
-    return from_hex(token) == Bytes(secret.begin(), secret.end());
-  };
-  if (reveals(file.secret) || (file.other_secret && reveals(*file.other_secret))) {
-    table.fail("token", "must differ from the secret, which never leaves the relays");
-  }
-  return token;
+void read_secrets(const TomlTable& top, MeshFile& file) {
+  const SecretSource secret(top, "secret");
+  file.secret = secret.as_secret();
+  file.secret_file = secret.file();
+  if (!top.has("other_secret") && !top.has("other_secret_file")) return;
+  const SecretSource other(top, "other_secret");
+  file.other_secret = other.as_secret();
+  file.other_secret_file = other.file();
 }
 
 void read_tokens(const TomlTable& top, MeshFile& file) {
   Unique<std::string> names;
   Unique<std::string> values;
-  file.token = read_token(top, file);
-  values.claim(file.token, top, "token");
+  const auto read = [&](const TomlTable& table, std::string& token, std::filesystem::path& path) {
+    const SecretSource source(table, "token");
+    token = source.as_token(file);
+    path = source.file();
+    values.claim(token, table, source.key());
+  };
+  read(top, file.token, file.token_file);
   for (const TomlTable& table : tables_up_to(top, "tokens", kTokensMax)) {
-    table.allow_only({"name", "scope", "token"});
-    file.tokens.push_back(
-        {.name = read_name(table, "name"),
-         .scope = static_cast<Scope>(table.choice("scope", {"read", "matchmake", "operate"})),
-         .token = read_token(table, file)});
-    names.claim(file.tokens.back().name, table, "name");
-    values.claim(file.tokens.back().token, table, "token");
+    table.allow_only({"name", "scope", "token", "token_file"});
+    ScopedToken& entry = file.tokens.emplace_back();
+    entry.name = read_name(table, "name");
+    entry.scope = static_cast<Scope>(table.choice("scope", {"read", "matchmake", "operate"}));
+    names.claim(entry.name, table, "name");
+    read(table, entry.token, entry.file);
   }
-}
-
-/// An address with room for `ports` ports.
-Address read_address(const TomlTable& table, std::string_view key, unsigned ports) {
-  const std::optional<Address> address = Address::parse(table.text(key));
-  if (!address || address->port == 0) {
-    table.fail(key,
-               R"(must be a numeric address and a port, such as "192.0.2.1:7000" or "[2001:db8::1]:7000")");
-  }
-  if (address->port + ports - 1 > kPortMax) {
-    table.fail(key, fmt::format("needs {} ports (threads + 1), which would pass {}", ports, kPortMax));
-  }
-  return *address;
-}
-
-Address read_destination(const TomlTable& table, std::string_view key, unsigned ports) {
-  const Address address = read_address(table, key, ports);
-  if (address.is_wildcard())
-    table.fail(key, "must be an address that others can send to; `bind` takes a wildcard");
-  return address;
 }
 
 void read_api(const TomlTable& table, RelayEntry& relay) {
-  relay.api = read_address(table, "api", 1);
+  const Endpoint api = read_endpoint(table, "api", 1);
+  relay.api = api.listening_address();
+  relay.api_name = api.name;
   relay.api_plain_http = table.flag("api_plain_http", false);
   if (table.has("tls_certificate") || table.has("tls_key")) {
     relay.tls = TlsFiles{.certificate = table.path("tls_certificate"), .key = table.path("tls_key")};
@@ -199,14 +146,18 @@ std::vector<int> read_cpus(const TomlTable& table, std::size_t threads) {
 void read_addresses(const TomlTable& table, RelayEntry& relay) {
   const unsigned ports = relay.threads + 1U;
   relay.is_private = !relay.entry && !table.has("address") && table.has("trunk_address");
-  relay.address = read_destination(table, relay.is_private ? "trunk_address" : "address", ports);
-  relay.trunk_address =
-      table.has("trunk_address") ? read_destination(table, "trunk_address", ports) : relay.address;
-  relay.bind = table.has("bind") ? read_address(table, "bind", ports) : relay.address;
+  const Endpoint players = read_destination(table, relay.is_private ? "trunk_address" : "address", ports);
+  const Endpoint peers =
+      table.has("trunk_address") ? read_destination(table, "trunk_address", ports) : players;
+  relay.address = players.address;
+  relay.address_name = players.name;
+  relay.trunk_address = peers.address;
+  relay.trunk_name = peers.name;
+  relay.bind = table.has("bind") ? read_address(table, "bind", ports) : players.listening_address();
   if (!table.has("trunk_bind")) return;
   if (relay.is_private)
     table.fail("trunk_bind", "is for a relay that players reach too; this one has only `bind`");
-  if (relay.trunk_address == relay.address)
+  if (!relay.has_own_trunk_address())
     table.fail("trunk_bind", "needs a trunk_address that differs from address");
   const Address trunks = relay.trunk_bind.emplace(read_address(table, "trunk_bind", ports));
   const bool same_ip = trunks.ip == relay.bind.ip || trunks.is_wildcard() || relay.bind.is_wildcard();
@@ -241,14 +192,15 @@ class Claims {
     const unsigned ports = relay.threads + 1U;
     ids_.claim(relay.id, table, "id");
     names_.claim(relay.name, table, "name");
-    destinations_.claim(relay.address, ports, table, relay.is_private ? "trunk_address" : "address");
-    if (relay.trunk_address != relay.address) {
-      destinations_.claim(relay.trunk_address, ports, table, "trunk_address");
+    destinations_.claim({relay.address, relay.address_name}, ports, table,
+                        relay.is_private ? "trunk_address" : "address");
+    if (relay.has_own_trunk_address()) {
+      destinations_.claim({relay.trunk_address, relay.trunk_name}, ports, table, "trunk_address");
     }
     // Only relays reached on loopback are known to share a machine. Others may all bind [::]:7000.
-    if (!is_loopback(relay.address)) return;
-    binds_.claim(relay.bind, ports, table, "bind");
-    if (relay.trunk_bind) binds_.claim(*relay.trunk_bind, ports, table, "trunk_bind");
+    if (!is_loopback(Endpoint{relay.address, relay.address_name}.listening_address())) return;
+    binds_.claim({relay.bind}, ports, table, "bind");
+    if (relay.trunk_bind) binds_.claim({*relay.trunk_bind}, ports, table, "trunk_bind");
     apis_.claim(relay.api, table, "api");
     folders_.claim(relay.data / "", table, "data");
   }
@@ -302,10 +254,10 @@ MeshFile read_mesh(const TomlTable& top) {
   if (top.integer("version", 1, 1'000'000, kMeshFileVersion) != kMeshFileVersion) {
     top.fail("version", fmt::format("is newer than {}, which this release reads", kMeshFileVersion));
   }
-  top.allow_only({"version", "secret", "other_secret", "token", "tokens", "seats", "retention_days", "games",
-                  "sites", "relays"});
-  MeshFile file{.secret = read_secret(top, "secret")};
-  if (top.has("other_secret")) file.other_secret = read_secret(top, "other_secret");
+  top.allow_only({"version", "secret", "secret_file", "other_secret", "other_secret_file", "token",
+                  "token_file", "tokens", "seats", "retention_days", "games", "sites", "relays"});
+  MeshFile file;
+  read_secrets(top, file);
   read_tokens(top, file);
   file.seats = static_cast<std::uint8_t>(top.integer("seats", 3, 5, 3));
   if (file.seats == 4)

@@ -26,6 +26,12 @@ class TomlText {
     out_ << key << " = " << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings) << '\n';
   }
 
+  /// One that came from a file of its own stays there.
+  void put_secret(std::string_view key, const std::string& value, const std::filesystem::path& file) {
+    if (file.empty()) return put(key, value);
+    put(fmt::format("{}_file", key), file.string());
+  }
+
   [[nodiscard]] std::string text() const { return out_.str(); }
 
  private:
@@ -40,12 +46,12 @@ void put_relay(TomlText& out, const RelayEntry& relay) {
   out.put("threads", std::int64_t{relay.threads});
   if (!relay.cpus.empty()) out.line(fmt::format("cpus = [{}]", fmt::join(relay.cpus, ", ")));
   if (relay.entry) out.put("entry", true);
-  if (!relay.is_private) out.put("address", relay.address.to_string());
-  if (relay.is_private || relay.trunk_address != relay.address)
-    out.put("trunk_address", relay.trunk_address.to_string());
-  if (relay.bind != relay.address) out.put("bind", relay.bind.to_string());
+  if (!relay.is_private) out.put("address", address_text(relay.address, relay.address_name));
+  if (relay.is_private || relay.has_own_trunk_address())
+    out.put("trunk_address", address_text(relay.trunk_address, relay.trunk_name));
+  if (relay.bind != relay.address || !relay.address_name.empty()) out.put("bind", relay.bind.to_string());
   if (relay.trunk_bind) out.put("trunk_bind", relay.trunk_bind->to_string());
-  out.put("api", relay.api.to_string());
+  out.put("api", address_text(relay.api, relay.api_name));
   if (relay.api_plain_http) out.put("api_plain_http", true);
   if (relay.tls) {
     out.put("tls_certificate", relay.tls->certificate.string());
@@ -72,18 +78,18 @@ bool write_and_close(int descriptor, std::string_view text) {
 
 std::string to_toml(const MeshFile& file) {
   TomlText out;
-  out.line("# A Tidewater mesh. Every relay gets the same copy. It holds secrets: keep it mode 0600.");
+  out.line("# A Tidewater mesh. Every relay gets the same copy. If it holds secrets, keep it mode 0600.");
   out.put("version", std::int64_t{kMeshFileVersion});
-  out.put("secret", to_hex(file.secret));
-  if (file.other_secret) out.put("other_secret", to_hex(*file.other_secret));
-  out.put("token", file.token);
+  out.put_secret("secret", to_hex(file.secret), file.secret_file);
+  if (file.other_secret) out.put_secret("other_secret", to_hex(*file.other_secret), file.other_secret_file);
+  out.put_secret("token", file.token, file.token_file);
   out.put("seats", std::int64_t{file.seats});
   if (file.retention_days) out.line(fmt::format("retention_days = {}", *file.retention_days));
   for (const ScopedToken& token : file.tokens) {
     out.begin("tokens");
     out.put("name", token.name);
     out.put("scope", std::string(to_string(token.scope)));
-    out.put("token", token.token);
+    out.put_secret("token", token.token, token.file);
   }
   for (const GameEntry& game : file.games) {
     out.begin("games");

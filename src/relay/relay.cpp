@@ -85,6 +85,11 @@ std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh
   return refusal;
 }
 
+void RelayProcess::use_addresses(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+  // Only a relay that has stopped refuses this.
+  static_cast<void>(parts_->control.reload(std::move(mesh), std::move(games)));
+}
+
 void RelayProcess::drain() {
   parts_->control.drain();
 }

@@ -50,6 +50,8 @@ class RelayProcess {
 
   /// Takes a new mesh file. Changes nothing, and returns why, if it cannot.
   [[nodiscard]] std::optional<std::string> reload(const std::shared_ptr<const Mesh>& mesh, GameShelf games);
+  /// Takes the mesh and games that it has, but with other addresses. It does not touch the disk.
+  void use_addresses(std::shared_ptr<const Mesh> mesh, GameShelf games);
 
   /// Hands every match over, then stops. Returns at once.
   void drain();

@@ -166,6 +166,14 @@ void Trunks::emit_last(Outbound& channel) {
 }
 
 void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
+  const Address to = mesh_->find(channel.to.relay)->trunk_address.plus_ports(channel.to.port);
+  // 0.0.0.0 stands for a name that has not resolved. The kernel would take it for this machine.
+  if (to.is_v4() && to.ip[12] == 0) {
+    batch.payload.clear();
+    batch.not_after = kNever;
+    channel.owed.reset();
+    return;
+  }
   if (channel.sealer.next_number() == kDatagramsPerRunMax) {
     channel.run = random_();
     channel.sealer = Sealer(channel_key(mesh_->secret, self_, channel.to, channel.run));
@@ -178,7 +186,6 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
     channel.owed->held = std::chrono::duration_cast<TrunkReceipt::Held>(held).count();
     Writer{header_}(*std::exchange(channel.owed, std::nullopt));
   }
-  const Address to = mesh_->find(channel.to.relay)->trunk_address.plus_ports(channel.to.port);
   const ByteSpan datagram = outlet_.datagram(to, header_.size() + batch.payload.size() + kTagBytes,
                                              std::exchange(batch.not_after, kNever));
   copy_bytes(batch.payload, copy_bytes(header_, datagram.data()));

@@ -21,5 +21,28 @@ TEST_F(Program, ServesIpv6PlayersAndIpv4TrunksWhileBoundToNeitherAddress) {
   EXPECT_TRUE(can_join(created));
 }
 
+TEST_F(Program, RelaysFindEachOtherByNameAndTakeSecretsFromFilesAtEachReload) {
+  for (RelayEntry& relay : file_.relays) relay.address_name = relay.trunk_name = relay.api_name = "localhost";
+  file_.secret_file = folder_ / "secret";
+  file_.token_file = folder_ / "token";
+  std::ofstream(file_.secret_file) << to_hex(file_.secret) << '\n';
+  std::ofstream(file_.token_file) << file_.token << '\n';
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  fs::permissions(path_, fs::perms{0644});
+  fs::permissions(file_.secret_file, fs::perms{0600});
+  fs::permissions(file_.token_file, fs::perms{0644});
+  EXPECT_THAT(
+      run({"mesh", "check", "--offline"}).output,
+      ::testing::AllOf(HasSubstr("token holds the mesh's secrets"), Not(HasSubstr("mesh.toml holds"))));
+  start_relays();
+  EXPECT_TRUE(can_join(client("london-1").create(lobby_near("paris"))));
+
+  std::ofstream(file_.token_file).flush();
+  EXPECT_THAT(reload("paris-1"), HasSubstr("token_file names a file that is empty"));
+  file_.token = to_hex(fresh_secret());
+  std::ofstream(file_.token_file) << file_.token;
+  reload_with_new_token("paris-1");
+}
+
 }  // namespace
 }  // namespace tw::cli

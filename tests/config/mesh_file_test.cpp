@@ -118,7 +118,7 @@ TEST(MeshFile, NamesEachMistakeAndItsLine) {
       {"name = \"paris\"", "name = \"paris\"\nlatitude = 49", ":3: sites.longitude is missing"},
       {"site = \"london\"", "site = \"londn\"", ":17: relays.site \"londn\" is not one of [[sites]]"},
       {"site = \"london\"", "site = \"paris\"", ":6: sites.name \"london\" has no relay"},
-      {"127.0.0.1:7003", "localhost:7003", ":18: relays.address must be a numeric address"},
+      {"127.0.0.1:7003", "127.0.0.256:7003", ":18: relays.address must be a numeric address"},
       {"127.0.0.1:7003", "0.0.0.0:7003", ":18: relays.address must be an address that others can send to"},
       {"127.0.0.1:7003", "127.0.0.1:65535", ":18: relays.address needs 2 ports"},
       {"127.0.0.1:7081", "127.0.0.1:7080", ":19: relays.api is the same as on line 13"},

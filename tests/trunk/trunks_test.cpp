@@ -63,6 +63,16 @@ struct Trunk : testing::Test {
   const std::vector<Bytes> greeting{{1, 2, 3}};
 };
 
+TEST_F(Trunk, HearsAPeerWithoutAnAddressButSendsItNothingUntilItHasOne) {
+  const auto unresolved = std::make_shared<Mesh>(*mesh_of(3));
+  unresolved->relays[1].trunk_address = Address::from_v4({}, 7000);
+  alice.trunks.set_mesh(unresolved);
+  EXPECT_EQ(alice.take(bob.post(kAlice, greeting)), greeting);
+  EXPECT_TRUE(alice.post(kBob, {{4}, Bytes(5000, 4)}).empty());
+  alice.trunks.set_mesh(mesh_of(3));
+  EXPECT_EQ(bob.take(alice.post(kBob, greeting)), greeting);
+}
+
 TEST_F(Trunk, SmallMessagesShareADatagramToThePeersPort) {
   const std::vector<Bytes> messages(20, Bytes(50, 7));
   const std::vector<Bytes> datagrams = alice.post(kBob, messages);
