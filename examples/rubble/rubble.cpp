@@ -23,7 +23,7 @@ constexpr std::uint32_t kChargeTicks = 2 * kTickRate;
 int body_count = 500;
 
 struct Driver {
-  rubble_input input{};
+  RubbleInput input{};
   std::uint32_t charged_at = 0;
 };
 
@@ -31,7 +31,7 @@ struct Driver {
 struct Match {
   b2World world{{0, 0}};
   std::vector<b2Body*> bodies;
-  std::array<Driver, RUBBLE_PLAYERS> drivers;
+  std::array<Driver, kRubblePlayers> drivers;
   std::uint32_t ticks_left = 0;
 };
 
@@ -72,7 +72,7 @@ void build_yard(Match& match, std::uint64_t seed) {
     const float nudge = static_cast<float>(seed >> 56) / 1024;
     const b2Vec2 place{kSpacing * static_cast<float>(cell % columns + 1) - half + nudge,
                        kSpacing * static_cast<float>(row + 1) - half - nudge};
-    body < RUBBLE_PLAYERS ? add_body(match, place, bulldozer, 6) : add_body(match, place, crate, 1);
+    body < kRubblePlayers ? add_body(match, place, bulldozer, 6) : add_body(match, place, crate, 1);
   }
 }
 
@@ -123,10 +123,10 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* /*events*/) 
   for (std::uint32_t i = 0; i < tick->presence_count; ++i) match.drivers[tick->presence[i].player].input = {};
   for (std::uint32_t i = 0; i < tick->input_count; ++i) {
     const tw_input& input = tick->inputs[i];
-    if (input.size == sizeof(rubble_input))
+    if (input.size == sizeof(RubbleInput))
       std::memcpy(&match.drivers[input.player].input, input.bytes, input.size);
   }
-  for (int player = 0; player < RUBBLE_PLAYERS; ++player)
+  for (int player = 0; player < kRubblePlayers; ++player)
     drive(match, match.drivers[player], *match.bodies[player], tick->number);
   match.world.Step(1.0F / kTickRate, 6, 2);
   return 0;
@@ -134,7 +134,7 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* /*events*/) 
 
 std::array<std::uint16_t, 2> scores_of(const Match& match) {
   std::array<std::uint16_t, 2> scores{};
-  for (int crate = RUBBLE_PLAYERS; crate < body_count; ++crate)
+  for (int crate = kRubblePlayers; crate < body_count; ++crate)
     ++scores[match.bodies[crate]->GetPosition().x > 0 ? 0 : 1];
   return scores;
 }
@@ -142,11 +142,11 @@ std::array<std::uint16_t, 2> scores_of(const Match& match) {
 void view(const void* state, tw_audience /*audience*/, void* out) {
   const Match& match = match_in(state);
   const auto scores = scores_of(match);
-  auto* const heading = static_cast<rubble_view*>(out);
+  auto* const heading = static_cast<RubbleView*>(out);
   *heading = {static_cast<std::uint16_t>(body_count), {scores[0], scores[1]}};
-  auto* pose = reinterpret_cast<rubble_pose*>(heading + 1);
+  auto* pose = reinterpret_cast<RubblePose*>(heading + 1);
   for (const b2Body* const body : match.bodies) {
-    const b2Vec2 place = static_cast<float>(RUBBLE_UNITS_PER_METRE) * body->GetPosition();
+    const b2Vec2 place = static_cast<float>(kRubbleUnitsPerMetre) * body->GetPosition();
     *pose++ = {static_cast<std::int16_t>(place.x), static_cast<std::int16_t>(place.y),
                static_cast<std::uint8_t>(static_cast<std::int64_t>(body->GetAngle() * 128 / b2_pi))};
   }
@@ -166,11 +166,11 @@ int result(const void* state, char* outcome, std::uint32_t* size) {
 /// Drives at one crate after another, and blasts whenever it can.
 std::uint32_t bot(const tw_bot_turn* turn, std::uint8_t* out) {
   const auto* const poses =
-      reinterpret_cast<const rubble_pose*>(static_cast<const rubble_view*>(turn->view) + 1);
+      reinterpret_cast<const RubblePose*>(static_cast<const RubbleView*>(turn->view) + 1);
   const std::uint64_t whim = (turn->seed + turn->input_tick / kChargeTicks) * 0x9e3779b97f4a7c15 >> 32;
-  const rubble_pose& crate = poses[whim % static_cast<std::uint64_t>(body_count)];
+  const RubblePose& crate = poses[whim % static_cast<std::uint64_t>(body_count)];
   const auto steer = [](int distance) { return static_cast<std::int8_t>(std::clamp(distance, -127, 127)); };
-  const rubble_input input{steer(crate.x - poses[turn->player].x), steer(crate.y - poses[turn->player].y), 1};
+  const RubbleInput input{steer(crate.x - poses[turn->player].x), steer(crate.y - poses[turn->player].y), 1};
   std::memcpy(out, &input, sizeof input);
   return sizeof input;
 }
@@ -179,15 +179,15 @@ std::uint32_t bot(const tw_bot_turn* turn, std::uint8_t* out) {
 
 const tw_game* tw_game_entry(const char* options) {
   if (*options != '\0') body_count = std::atoi(options);
-  if (body_count < RUBBLE_PLAYERS || body_count > kBodiesMax) return nullptr;
+  if (body_count < kRubblePlayers || body_count > kBodiesMax) return nullptr;
   static const tw_game game{
       .abi = TW_GAME_ABI,
       .struct_bytes = sizeof(tw_game),
       .name = "rubble",
-      .players_max = RUBBLE_PLAYERS,
+      .players_max = kRubblePlayers,
       .tick_rate = kTickRate,
-      .state_bytes = sizeof(Match*),
-      .view_bytes = static_cast<std::uint32_t>(sizeof(rubble_view) + body_count * sizeof(rubble_pose)),
+      .state_bytes = sizeof(void*),
+      .view_bytes = static_cast<std::uint32_t>(sizeof(RubbleView) + body_count * sizeof(RubblePose)),
       .view_scope = TW_SCOPE_EVERYONE,
       .init = init,
       .step = step,

@@ -5,22 +5,22 @@
 
 #include <stdint.h>
 
-enum { RUBBLE_PLAYERS = 10, RUBBLE_UNITS_PER_METRE = 64 };
+enum { kRubblePlayers = 10, kRubbleUnitsPerMetre = 64 };
 
-typedef struct rubble_input {
+typedef struct RubbleInput {
   int8_t x, y;   /* Where to drive. */
   uint8_t blast; /* If not 0, throws back whatever is near. It takes two seconds to charge. */
-} rubble_input;
+} RubbleInput;
 
-typedef struct rubble_pose {
+typedef struct RubblePose {
   int16_t x, y;
   uint16_t turn; /* In 256ths of a circle. */
-} rubble_pose;
+} RubblePose;
 
 /* The poses of all bodies follow it, the bulldozers first. */
-typedef struct rubble_view {
+typedef struct RubbleView {
   uint16_t body_count;
   uint16_t scores[2]; /* By team: the crates in the other team's half. */
-} rubble_view;
+} RubbleView;
 
 #endif

@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/platform/x86.h>
 
 #include <future>
 #include <thread>
@@ -13,6 +12,12 @@
 #include "game/check/apart.h"
 #include "game/check/cost.h"
 #include "game/module.h"
+
+// This header is written for C alone.
+#ifndef _Bool
+#define _Bool bool  // NOLINT(bugprone-reserved-identifier, readability-identifier-naming)
+#endif
+#include <sys/platform/x86.h>
 
 namespace tw {
 namespace {

@@ -29,10 +29,11 @@ constexpr std::size_t kStatesHeld = 8;
 constexpr double kRelayUsPerMatch = 18;
 constexpr double kSocketUsPerPlayer = 6;
 constexpr double kXdpUsPerPlayer = 3;
-/// For each microsecond of the authority's first run: its rewinds, and the standbys' checkpoints.
-constexpr double kGameUsPerUs = 1.5;
+/// For each microsecond of the authority's first run: its rewinds, the standbys' checkpoints, and the rest
+/// of the relay's work, which the game drives out of the caches.
+constexpr double kGameUsPerUs = 2.25;
 /// Of the cores of four sites: one site is lost, and admission keeps the rest this busy at most.
-constexpr double kUsableShare = 0.75 * 0.78;
+constexpr double kUsableShare = 0.75 * 0.7;
 
 /// Each tick keeps its best time, so that being preempted in one pass does not count.
 class Timings {
