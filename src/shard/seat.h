@@ -48,6 +48,7 @@ class Seat {
     return office != nullptr ? office->get() : nullptr;
   }
   [[nodiscard]] CommittedState& state() { return state_; }
+  [[nodiscard]] std::vector<KeptInputs>& kept() { return kept_; }
   [[nodiscard]] const Group& group() const { return group_; }
   /// Where players' inputs should go: to the authority, or to the seat that is about to be. Else kNoRelay.
   [[nodiscard]] RelayId leading_relay() const;
