@@ -10,6 +10,7 @@
 #include "control/home.h"
 #include "control/inquiries.h"
 #include "control/inspections.h"
+#include "control/link_prober.h"
 #include "control/lodge.h"
 #include "control/misfits.h"
 #include "control/recorder.h"
@@ -54,6 +55,7 @@ class Parts {
   [[nodiscard]] reply::Status status() const;
 
   Capacity capacity_{context, watch};
+  LinkProber link_prober_{context};
   Detours detours_{context, watch};
   Leads leads_{context, watch, detours_};
   Births births_{context, watch, capacity_, leads_};

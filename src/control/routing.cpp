@@ -86,7 +86,10 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Obeyed& obeyed) { detours_.answer(obeyed.asker, obeyed); },
-                 [&](report::Load& load) { capacity_.on(shard, std::move(load)); },
+                 [&](report::Load& load) {
+                   link_prober_.on(shard, load);
+                   capacity_.on(shard, std::move(load));
+                 },
                  [&](recording::Cut& cut) { recorder.outbox.add(std::move(cut)); },
                  [&](report::Activity& activity) { feed_.add(activity); },
              },

@@ -95,8 +95,9 @@ struct Obey {
 
 }  // namespace order
 
-using Order = std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved,
-                           order::Lodged, order::Sighting, order::Drain, order::Describe, order::Obey>;
+using Order =
+    std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved, order::Lodged,
+                 order::Sighting, order::Drain, order::Describe, order::Obey, order::ProbeLink>;
 
 /// Totals since the shard started.
 struct ShardCounters {

@@ -12,6 +12,8 @@ namespace {
 /// The link is full when such a queue has stood for a few reviews. Players' own controllers bear more, so
 /// frames are thinned evenly before any player's are singled out.
 constexpr Duration kQueueFull = 12ms;
+/// Or sooner, if it has grown to this.
+constexpr Duration kQueueFlooded = 30ms;
 constexpr Duration kQueueBegun = 5ms;
 constexpr std::size_t kReviewsToStand = 3;
 /// With a shallow buffer only loss shows. One burst stays in the evidence for four reviews.
@@ -82,7 +84,8 @@ void LinkLimit::review(const Reading& reading, Instant now) {
 
   if (probe_ && !seen) probe_.reset();
   if (probe_) return follow_probe(loss, now);
-  if (standing_queue() > kQueueFull || lossy_reviews_ >= kLossyReviewsToStand)
+  const bool flooded = std::min(at(0).queueing, at(1).queueing) > kQueueFull && queueing() > kQueueFlooded;
+  if (standing_queue() > kQueueFull || flooded || lossy_reviews_ >= kLossyReviewsToStand)
     return back_off(reading, loss, now);
   spell_.reset();
   gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;

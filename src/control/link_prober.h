@@ -1,0 +1,37 @@
+// Decides when a relay tries what its link can carry, so that admission knows the limit before matches meet
+// it.
+#pragma once
+
+#include <vector>
+
+#include "control/context.h"
+
+namespace tw::control {
+
+/// The shards share the link, so they must all probe at once: one alone would take all the room for its own.
+class LinkProber {
+ public:
+  explicit LinkProber(Context& context) : context_(context) {}
+
+  void on(PortIndex port, const report::Load& load);
+
+ private:
+  /// Of one shard or of all, in bytes a second.
+  struct Link {
+    double use = 0;
+    double proven = 0;
+    bool limited = false;
+    double busy = 0;
+  };
+
+  /// The rate to try, or 0 if there is no call for a probe.
+  [[nodiscard]] double target(const Link& link) const;
+
+  Context& context_;
+  std::vector<Link> shards_;  ///< By port, from 1.
+  Instant probed_at_ = kLongAgo;
+  Duration pause_{};
+  double proven_before_ = 0;
+};
+
+}  // namespace tw::control
