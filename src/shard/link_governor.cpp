@@ -95,7 +95,10 @@ std::optional<Evidence> LinkGovernor::gather_evidence(Instant now) {
   Evidence evidence = trunks ? trunks->evidence : Evidence{};
   if (trunks && !trunks->of_several_relays) evidence = {std::min(evidence.queueing, mean), 0};
   if (queued < kFewPlayers && evidence.queueing > kPlayersMargin) evidence.queueing = mean;
-  if (queued > kMostPlayers) evidence.queueing = std::max(evidence.queueing, mean - kPlayersMargin);
+  const Relay* const self = context_.mesh().find(context_.view->self);
+  const bool trunks_would_show_it = trunks && self != nullptr && self->address.ip == self->trunk_address.ip;
+  if (queued > kMostPlayers && !trunks_would_show_it)
+    evidence.queueing = std::max(evidence.queueing, mean - kPlayersMargin);
   return evidence;
 }
 
