@@ -6,20 +6,20 @@ namespace {
 /// Bytes a second. Any link carries this, so a relay that uses less has nothing to find out.
 constexpr double kUseWorthProbing = 250'000;
 /// As multiples of its use: a relay keeps the first proven, and tries for the second. So it probes once each
-/// time that its traffic doubles, and a steady one never does.
-constexpr double kProvenAhead = 2;
-constexpr double kTriedAhead = 4;
+/// time that its traffic has nearly doubled, and a steady one never does.
+constexpr double kProvenAhead = 1.7;
+constexpr double kTriedAhead = 3;
 /// A limit that was found is tried again, in case it has been lifted, by this much if it held last time.
 constexpr double kRetriedBy = 1.2;
 constexpr double kGrown = 1.1;
 /// Frames that are being thinned try the limit by themselves.
-constexpr double kUseWhenThinning = 0.98;
+constexpr double kUseWhenThinning = 0.97;
 /// Padding costs time, and a relay that is short of time will not reach its link's limit.
 constexpr double kBusyMax = 0.6;
 
 /// A probe is done and reported within this.
-constexpr Duration kPauseMin = 550ms;
-constexpr Duration kPauseMax = 30s;
+constexpr Duration kPauseMin = 650ms;
+constexpr Duration kPauseMax = 10s;
 
 }  // namespace
 

@@ -18,6 +18,9 @@ constexpr std::uint64_t kFramesToTestify = 45;
 /// prove only the queue that is longer than this.
 constexpr Duration kPlayersMargin = 25ms;
 constexpr double kMostPlayers = 0.8;
+/// Frames that players' own controllers hold back are demand too, beyond the share that their own lines
+/// explain.
+constexpr double kHeldAnyway = 0.08;
 constexpr double kFewPlayers = 0.4;
 
 constexpr double kSmoothing = 8;
@@ -68,7 +71,8 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
 
 double LinkGovernor::demand(const Frames& frames) const {
   const double reserved = std::min(can_wait_, kBulkShareMin * limit_.allowed());
-  return std::max(frames.unthinned * overhead_ + beside_frames_ + reserved, 0.0);
+  const double held = frames.unthinned * std::max(held_ - kHeldAnyway, 0.0);
+  return std::max((frames.unthinned + held) * overhead_ + beside_frames_ + reserved, 0.0);
 }
 
 double LinkGovernor::share(const Frames& frames) const {
@@ -87,6 +91,10 @@ std::optional<Evidence> LinkGovernor::gather_evidence(Instant now) {
   const std::optional<Trunks::Testimony> trunks = context_.egress.trunks.testify(now);
   const PathCensus before = std::exchange(census_, context_.egress.census);
   const std::uint64_t frames = census_.frames - before.frames;
+  const double held = frames < kFramesToTestify
+                          ? 0
+                          : static_cast<double>(census_.held - before.held) / static_cast<double>(frames);
+  held_ += (held - held_) / kSmoothing;
   if (frames < kFramesToTestify)
     return trunks && trunks->of_several_relays ? std::optional(trunks->evidence) : std::nullopt;
 

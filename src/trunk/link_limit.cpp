@@ -48,9 +48,11 @@ constexpr Duration kExhaustedMax = 300ms;
 constexpr double kProbeFrom = 0.7;
 constexpr double kProbeRangeMax = 8;
 constexpr Duration kProbeDoubling = 175ms;
-constexpr Duration kProbeHeld = 100ms;
+constexpr Duration kProbeHeld = 175ms;
 constexpr Duration kProbeSlack = 4ms;
-constexpr std::size_t kReviewsPerProbe = 12;
+constexpr std::size_t kReviewsPerProbe = 16;
+/// A shaper lets a burst through at any rate, so a shorter span proves nothing.
+constexpr std::size_t kReviewsToProve = 7;
 constexpr Duration kProbeAnswered = 100ms;
 /// A limit this many times the use is forgotten if a probe reaches it.
 constexpr double kAmple = 2.5;
@@ -78,9 +80,9 @@ void LinkLimit::review(const Reading& reading, Instant now) {
   const double loss = lossy ? (evidence.loss - own_loss_) / (1 - own_loss_) : 0;
   tight_ = standing_queue() > kQueueBegun || lossy_reviews_ >= kLossyReviewsToStand;
 
-  if (!probe_)
-    use_ = std::max(reading.demand, (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) /
-                                        seconds(now - at(kReviewsPerRate).at));
+  const double sent =
+      (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) / seconds(now - at(kReviewsPerRate).at);
+  if (!probe_) use_ = limit_ > 0 ? std::max(reading.demand, sent) : reading.demand;
 
   if (probe_ && !seen) probe_.reset();
   if (probe_) return follow_probe(loss, now);
@@ -185,7 +187,7 @@ std::size_t LinkLimit::padding_due(std::uint64_t bytes_sent, Instant now) {
 double LinkLimit::rate_that_queues(Duration queue, std::size_t reviews) const {
   double rate = 0;
   for (std::size_t last = 0; last < reviews; ++last) {
-    for (std::size_t first = last + kReviewsToStand; first <= reviews; ++first) {
+    for (std::size_t first = last + kReviewsToProve; first <= reviews; ++first) {
       rate = std::max(
           rate, (at(last).bytes_sent - at(first).bytes_sent) / seconds(at(last).at - at(first).at + queue));
     }

@@ -38,7 +38,7 @@ class LinkLimit {
   [[nodiscard]] double allowed() const { return limit_ * gain_; }
   /// The most that the link is known to carry.
   [[nodiscard]] double proven() const { return limit_ > 0 ? limit_ : proven_; }
-  /// The demand, or all that is sent if that is more. Padding does not count.
+  /// The demand. Under a limit, all that is sent if that is more. Padding does not count.
   [[nodiscard]] double use() const { return use_; }
   [[nodiscard]] Duration queueing() const { return at(0).queueing; }
   /// A queue has begun, so whatever can wait should.

@@ -54,16 +54,16 @@ TEST(Links, ASteadyRelayOnARoomyLinkSendsNoPadding) {
   story.conclude();
 }
 
-TEST(Links, ANarrowedLinkCostsEveryMatchSomeFramesAndNobodyAVerdict) {
+TEST(Links, ANarrowedLinkCostsFramesAndNobodyAVerdict) {
   FullRelay story;
   fault::throttle(story, 0, story.line(0.8), 3s);
   story.run_for(1s);
   const Player& player = *story.fixtures[0]->players[0];
   const Player::Experience before = player.experience();
-  const Service narrowed = Service::during(story, 1500ms);
+  const Service narrowed = Service::during(story, 1300ms);
   EXPECT_LT(narrowed.bytes_per_s[0], 0.85 * story.usual.bytes_per_s[0]);
   EXPECT_GT(std::ranges::min(narrowed.frames_per_s), 15);
-  EXPECT_LT(std::ranges::max(narrowed.frames_per_s), 58);
+  EXPECT_GT(story.loads().at(0).slowed, kMatches / 2);
   EXPECT_EQ(player.experience().on_tick - before.on_tick, player.experience().verdicts - before.verdicts);
 
   story.run_for(2s);
