@@ -1,5 +1,7 @@
 #include "control/link_prober.h"
 
+#include <utility>
+
 namespace tw::control {
 namespace {
 
@@ -17,6 +19,8 @@ constexpr double kUseWhenThinning = 0.97;
 /// Padding costs time, and a relay that is short of time will not reach its link's limit.
 constexpr double kBusyMax = 0.6;
 
+/// Padding would add to the work of heirs and standbys when they have most.
+constexpr Duration kRushOfTakeovers = 2s;
 /// A probe is done and reported within this.
 constexpr Duration kPauseMin = 650ms;
 constexpr Duration kPauseMax = 10s;
@@ -33,6 +37,10 @@ void LinkProber::on(PortIndex port, const report::Load& load) {
             std::max(link.busy, shard.busy)};
 
   const Instant now = context_.now;
+  takeovers_.resize(shards_.size());
+  if (std::exchange(takeovers_[port - 1U], load.counters.takeovers) != load.counters.takeovers)
+    calm_from_ = now + kRushOfTakeovers;
+  if (now < calm_from_) return;
   if (link.limited && link.use > kUseWhenThinning * link.proven) {
     probed_at_ = now;
     pause_ = {};

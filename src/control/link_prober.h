@@ -28,7 +28,9 @@ class LinkProber {
   [[nodiscard]] double target(const Link& link) const;
 
   Context& context_;
-  std::vector<Link> shards_;  ///< By port, from 1.
+  std::vector<Link> shards_;              ///< By port, from 1.
+  std::vector<std::uint64_t> takeovers_;  ///< Likewise.
+  Instant calm_from_ = kLongAgo;
   Instant probed_at_ = kLongAgo;
   Duration pause_{};
   double proven_before_ = 0;

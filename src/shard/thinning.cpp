@@ -10,6 +10,10 @@ namespace {
 /// As a share of the mean cost. A calm match among storms would pay for their rewinds and relieve next to
 /// nothing.
 constexpr double kCostWorthThinning = 0.25;
+/// Likewise. Matches within these count as costing the same. A thinned match's frames are larger, and it must
+/// not be thinned more for that.
+constexpr double kOrdinaryFrom = 0.66;
+constexpr double kOrdinaryTo = 2;
 constexpr int kBisections = 14;
 
 }  // namespace
@@ -28,9 +32,18 @@ bool Thinning::shed(const std::vector<Claim>& claims, double excess) {
   }
   if (total == 0) return false;
 
-  const double cheap = total / static_cast<double>(claims.size()) * kCostWorthThinning;
+  const double mean = total / static_cast<double>(claims.size());
+  const auto is_ordinary = [&](const Claim& claim) {
+    return claim.cost > mean * kOrdinaryFrom && claim.cost < mean * kOrdinaryTo;
+  };
+  double ordinary_total = 0;
+  for (const Claim& claim : claims) ordinary_total += is_ordinary(claim) ? claim.cost : 0;
+  const double ordinary =
+      ordinary_total / std::max(static_cast<double>(std::ranges::count_if(claims, is_ordinary)), 1.0);
   const auto stride_at = [&](const Claim& claim, double level) {
-    return claim.cost < cheap ? 1 : std::clamp(claim.cost / level, 1.0, claim.stride_max);
+    return claim.cost < mean * kCostWorthThinning
+               ? 1
+               : std::clamp((is_ordinary(claim) ? ordinary : claim.cost) / level, 1.0, claim.stride_max);
   };
   double low = 0;
   for (int step = 0; step < kBisections; ++step) {

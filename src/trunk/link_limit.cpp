@@ -51,7 +51,7 @@ constexpr Duration kProbeDoubling = 175ms;
 constexpr Duration kProbeHeld = 175ms;
 constexpr Duration kProbeSlack = 4ms;
 constexpr std::size_t kReviewsPerProbe = 16;
-/// A shaper lets a burst through at any rate, so a shorter span proves nothing.
+/// A shaper lets a burst through at any rate, so a shorter span without a queue proves nothing.
 constexpr std::size_t kReviewsToProve = 7;
 constexpr Duration kProbeAnswered = 100ms;
 /// A limit this many times the use is forgotten if a probe reaches it.
@@ -183,11 +183,12 @@ std::size_t LinkLimit::padding_due(std::uint64_t bytes_sent, Instant now) {
   return static_cast<std::size_t>(std::max(probe.bytes_due - sent, 0.0));
 }
 
-/// The rate at which the recent traffic would have made such a queue, and no longer one.
-double LinkLimit::rate_that_queues(Duration queue, std::size_t reviews) const {
+/// The rate at which the recent traffic would have made such a queue, and no longer one, in any `span`
+/// reviews or more.
+double LinkLimit::rate_that_queues(Duration queue, std::size_t span) const {
   double rate = 0;
-  for (std::size_t last = 0; last < reviews; ++last) {
-    for (std::size_t first = last + kReviewsToProve; first <= reviews; ++first) {
+  for (std::size_t last = 0; last < kReviewsPerProbe; ++last) {
+    for (std::size_t first = last + span; first <= kReviewsPerProbe; ++first) {
       rate = std::max(
           rate, (at(last).bytes_sent - at(first).bytes_sent) / seconds(at(last).at - at(first).at + queue));
     }
@@ -207,7 +208,8 @@ void LinkLimit::follow_probe(double loss, Instant now) {
 
   const bool filled = probe.worst_queueing > Duration{} || probe.worst_loss > 0;
   const double carried =
-      rate_that_queues(probe.worst_queueing + kQueueBegun, kReviewsPerProbe) * (1 - probe.worst_loss);
+      rate_that_queues(probe.worst_queueing + kQueueBegun, filled ? kReviewsPerRate : kReviewsToProve) *
+      (1 - probe.worst_loss);
   if (filled) {
     limit_ = std::max(carried, use_);
   } else {

@@ -78,7 +78,7 @@ class LinkLimit {
   void back_off(const Reading& reading, double loss, Instant now);
   [[nodiscard]] bool is_futile(const Reading& reading, double loss, Instant now);
   void advance(double demand, double loss);
-  [[nodiscard]] double rate_that_queues(Duration queue, std::size_t reviews) const;
+  [[nodiscard]] double rate_that_queues(Duration queue, std::size_t span) const;
   void follow_probe(double loss, Instant now);
 
   std::array<Sample, 32> samples_{};
