@@ -33,7 +33,9 @@ constexpr Duration kRestMax = 1s;
 /// A line that is merely slow delivers down a path after it was given up. Each time, patience doubles.
 constexpr Duration kAddedPatienceMin = 60ms;
 constexpr Duration kAddedPatienceMax = 1s;
-constexpr Duration kAddedPatienceHalfLife = 1s;
+constexpr Duration kAddedPatienceHalfLife = 5s;
+/// Each frame in its turn takes this off, so a line that is quick again soon has none.
+constexpr Duration kPatiencePerFrame = 8ms;
 
 static_assert(3 * kKeepaliveGap < kLinkIdleMax);
 
@@ -256,6 +258,7 @@ void Paths::take_frame(Path& path, Epoch epoch, Instant arrived) {
 
 void Paths::take_piece(Path& path, Instant arrived) {
   path.frame_at = std::max(path.frame_at, arrived);
+  added_patience_ = std::max(added_patience_ - kPatiencePerFrame, Duration{});
   if (!path.suspect || context_.network.interface_count() > 1) return;
   const Duration enough = 2 * std::max(added_patience(arrived), arrived - path.suspected_at);
   added_patience_ = std::clamp(enough, kAddedPatienceMin, kAddedPatienceMax);

@@ -40,6 +40,8 @@ constexpr std::uint8_t kDrainRounds = 3;
 constexpr int kForgivenTargets = 2;
 /// Each clear round in a row, beyond those that a drain explains, adds this to the growth of the next.
 constexpr float kGrowth = 0.1F;
+/// A slow sender takes seconds to judge its loss, and grows by this in each round meanwhile.
+constexpr float kCreep = 1.025F;
 constexpr int kClearRoundsMax = 16;
 /// A rate this many times what the sender uses is lifted.
 constexpr float kAmple = 2;
@@ -239,13 +241,17 @@ void Controller::steer(Loss loss, Instant now) {
   const auto rate_min = static_cast<float>(tuning_->rate_min);
   // A sender that has all it asks for is not what fills the path.
   if (queue_delay() < (is_limiting() ? tuning_->queue_target / 2 : tuning_->queue_target * 3 / 2)) {
-    if (lossy_ && loss == Loss::kUnjudged) return;
+    if (lossy_ && loss == Loss::kUnjudged) {
+      if (held_ && heavy_losses_ == 0) rate_ = std::min(rate_ * kCreep, kBytesMax);
+      return;
+    }
     drain_rounds_ = 0;
     clear_rounds_ = static_cast<std::uint8_t>(std::min(clear_rounds_ + 1, kClearRoundsMax));
     if (!is_limiting() && (lossy_ || rate_ > kAmple * passed_)) return lift();
     // What is sent now shows only a round trip later, so growth waits for what has passed to follow.
     const float grown =
-        passed_ * (1 + kGrowth * static_cast<float>(std::max(clear_rounds_ - kDrainRounds, 1))) +
+        passed_ *
+            (1 + kGrowth * static_cast<float>(std::max(clear_rounds_ - (lossy_ ? 0 : kDrainRounds), 1))) +
         rate_min / 8;
     rate_ = std::min(std::max(rate_, grown), kBytesMax);
     return;

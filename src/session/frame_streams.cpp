@@ -38,8 +38,8 @@ constexpr Duration kLastNumbersGapMax = 700ms;
 /// again.
 constexpr std::int64_t kLeaningStrideMax = 3;
 constexpr std::uint32_t kLossyFramesPerWholeView = 3;
-/// A client reports only notable loss, and at least twice this often while that lasts.
-constexpr std::uint8_t kAcksWithoutLoss = 2 * up::Report::kDatagramsCounted;
+/// A client reports only notable loss, and more often than this while that lasts.
+constexpr std::uint8_t kAcksWithoutLoss = 3 * up::Report::kDatagramsCounted / 2;
 
 std::uint32_t wrapped_us(Instant time) {
   return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
