@@ -40,7 +40,8 @@ constexpr std::uint8_t kDrainRounds = 3;
 constexpr int kForgivenTargets = 2;
 /// Each clear round in a row, beyond those that a drain explains, adds this to the growth of the next.
 constexpr float kGrowth = 0.1F;
-/// A slow sender takes seconds to judge its loss, and grows by this in each round meanwhile.
+/// A slow sender takes seconds to judge its loss, so after a while it grows a little in each round meanwhile.
+constexpr Duration kTrialHeld = 1s;
 constexpr float kCreep = 1.025F;
 constexpr int kClearRoundsMax = 16;
 /// A rate this many times what the sender uses is lifted.
@@ -229,7 +230,9 @@ void Controller::cut_for_loss(Instant now) {
 
 /// Under a rate: keeps the queue at its target, and feels for more room while there is none.
 void Controller::steer(Loss loss, Instant now) {
-  if (trial_loss_ > 0 && loss == Loss::kUnjudged && queue_delay() < tuning_->queue_target) return;
+  if (trial_loss_ > 0 && loss == Loss::kUnjudged && queue_delay() < tuning_->queue_target &&
+      now < trial_began_ + kTrialHeld)
+    return;
   if (trial_loss_ > 0 && loss != Loss::kUnjudged) {
     const float before = std::exchange(trial_loss_, 0);
     if (loss_ - own_loss_ > (before - own_loss_) * kFutileLoss && queue_delay() < tuning_->queue_target) {

@@ -17,6 +17,8 @@ constexpr std::int64_t kAgeBeforeProbing = 27;
 constexpr std::int64_t kNumbersPerRoundTrip = 24;
 /// Numbers are passed over, to catch up with the match's, only as far as this from the baseline.
 constexpr std::int64_t kAgeWhileCatchingUp = 14;
+/// A lossy path needs the rest to get a frame through.
+constexpr float kLossWhileCatchingUp = 0.1F;
 
 /// Deltas grow with their baseline's age, so each stretch of this much round trip halves or thirds the
 /// frames.
@@ -171,7 +173,8 @@ bool FrameStreams::may_send(Stream& stream, Instant now) {
     return true;
   const FrameNumber known = stream.proven ? stream.baseline.own : stream.acked.own;
   if (stream.last.own - known < kAgeBeforeProbing) return stream.controller.may_send(now);
-  const Duration gap = std::min(time_for(stream.alone_bytes, kLastNumbersRate), kLastNumbersGapMax);
+  const std::int64_t rate = std::max<std::int64_t>(kLastNumbersRate, stream.controller.delivery_rate() / 2);
+  const Duration gap = std::min(time_for(stream.alone_bytes, rate), kLastNumbersGapMax);
   return stream.controller.may_probe(now) && now - stream.last_at >= gap;
 }
 
@@ -199,7 +202,8 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   const std::int64_t rate = stream.controller.rate_limit();
   if (rate > 0) stride = std::max(stride, (std::int64_t{stream.last_bytes} * tick_rate_ + rate - 1) / rate);
   FrameNumber own = stream.last.own + 1;
-  if (stream.proven) own = std::clamp(stream.baseline.own + kAgeWhileCatchingUp, own, frame);
+  if (stream.proven && stream.controller.loss() < kLossWhileCatchingUp)
+    own = std::clamp(stream.baseline.own + kAgeWhileCatchingUp, own, frame);
   const bool in_reach = stream.baseline.own != FrameNumber{} && own - stream.baseline.own <= kAgeMax;
   const bool alone = !(in_reach && stream.proven) && may_stand_alone(stream, now);
   if (!alone && !in_reach) return std::nullopt;
