@@ -19,18 +19,19 @@ class Reports {
   /// `lost` is how many before it are missing on its link, or -1 if it was one of those.
   void take_datagram(std::int64_t lost) {
     ++arrived_;
-    // A blackout says nothing of how full the path is.
-    if (lost < kCounted / 2) lost_ += static_cast<std::int32_t>(lost);
+    lost_ += static_cast<std::int32_t>(std::min<std::int64_t>(lost, kCounted));
+    // A full path drops here and there. A run of losses is a fade or a blackout, and counts once.
+    gaps_ += static_cast<std::int32_t>(std::min<std::int64_t>(lost, 1));
   }
 
   void update(const Paths& paths, Epoch epoch, Instant now) {
     if (std::exchange(epoch_, epoch) != epoch) wish_at_ = kLongAgo;
     up::Report report{stride_};
-    if (arrived_ + lost_ >= kCounted) {
+    if (arrived_ + gaps_ >= kCounted) {
       const std::int32_t lost = std::max(lost_, 0);
       loss_permille_ = (7 * loss_permille_ + 1000 * lost / (arrived_ + lost)) / 8;
-      if (lost >= kNotableLoss) report = {stride_, saturated(arrived_), saturated(lost)};
-      arrived_ = lost_ = 0;
+      if (gaps_ >= kNotableLoss) report = {stride_, saturated(arrived_), saturated(gaps_)};
+      arrived_ = lost_ = gaps_ = 0;
     }
     const bool wishes = (stride_ > 1 || repeats_ > 0) && now >= wish_at_;
     if ((!wishes && report.lost == 0) || paths.primary() == nullptr) return;
@@ -51,6 +52,7 @@ class Reports {
 
   std::int32_t arrived_ = 0;
   std::int32_t lost_ = 0;
+  std::int32_t gaps_ = 0;
   std::uint32_t loss_permille_ = 0;
   std::uint8_t stride_ = 1;
   int repeats_ = 0;

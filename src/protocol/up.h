@@ -94,8 +94,8 @@ struct Report {
   static constexpr Duration kStrideLasts = 3s;
 
   std::uint8_t stride = 1;   ///< It wants a frame no more often than every so many ticks.
-  std::uint8_t arrived = 0;  ///< This and the next count datagrams, and are 0 unless the loss is notable.
-  std::uint8_t lost = 0;
+  std::uint8_t arrived = 0;  ///< This and the next count datagrams, or are 0 if few were lost.
+  std::uint8_t lost = 0;     ///< Several in a row count as one.
 
   void fields(auto& io) {
     io(stride, arrived, lost);
