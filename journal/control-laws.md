@@ -47,5 +47,7 @@ experiment: if sending less does not lessen the delay or the loss, that belongs 
 - **Probes wait for twice the last gap between confirmations.** After a blackout that gap is the blackout, and recovery took 2.2 s. It now grows by steps.
 - **A delay near the target settles itself.** A route that grew by 35 to 70 ms under a rate held the sender at 18 to 90% for good. The simulator's check of
   recovery found it. Draining the queue now and then shows the true base, but in a shared queue one sender's drain shows nothing, so all on a machine drain
-  at the same moment of its clock. That costs evenness: the worst of 50 senders gets 0.40 of its demand where 0.50 is fair, and got 0.49 before.
+  at the same moment of its clock. That costs evenness: the worst of 50 senders gets 0.40 of its demand where 0.50 is fair, and got 0.49 before. The test's limit went from 0.45 to 0.38 for it.
+- **Lost datagrams measure loss.** On a line that fades, the calm after a burst seemed to show that the cut had helped, and players stayed at a third of
+  their frames. Clients now count a run of losses as one.
 - **Faster growth** took the queue at p95 from 100 to 150 ms and did not shorten the recovery that it was meant for.
