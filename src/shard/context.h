@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "match/clock.h"
 #include "session/frame_bodies.h"
+#include "shard/beats.h"
 #include "shard/egress.h"
 #include "shard/exchange.h"
 #include "shard/packer.h"
@@ -13,24 +13,6 @@
 #include "shard/wills.h"
 
 namespace tw {
-
-/// A shard wakes on this grid, and puts its matches' ticks on it, so that one waking serves many. Eight
-/// beats make a tick at 60 Hz.
-inline constexpr MatchClock kBeats{.tick_rate = 480};
-inline constexpr std::size_t kBeatsPerCycle = 8;
-
-/// The first beat at or after an instant.
-inline Instant on_the_beat(Instant when) {
-  constexpr Duration kRepeat = 1s;  // Keeps the clock's arithmetic within a Tick.
-  const Duration whole = when.time_since_epoch() / kRepeat * kRepeat;
-  const Tick beat = kBeats.tick_at(when - whole);
-  return whole + kBeats.due(kBeats.due(beat) < when - whole ? beat + 1 : beat);
-}
-
-/// Which beat of the cycle an instant is nearest to.
-inline std::size_t beat_in_cycle(Instant when) {
-  return kBeats.tick_at(Instant{when.time_since_epoch() % 1s} + 1ms).value % kBeatsPerCycle;
-}
 
 struct ShardContext {
   ShardHost& host;
@@ -55,6 +37,7 @@ struct ShardContext {
 
   ReplayBudget replay_budget{};
   Packer packer{};
+  BeatLoads beat_loads{};
 
   void flush_trunks(Instant now) {
     transport.send_pulses(now);

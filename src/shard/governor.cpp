@@ -28,10 +28,6 @@ constexpr double kInputsKeptMin = 0.35;
 constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;
 
-/// Small, since an heir keeps its matches' beats: if every relay favoured the same few, a failure would pile
-/// two relays' matches on them.
-constexpr Duration kBeatFilled = 200us;
-
 double seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -119,9 +115,8 @@ void Governor::take_stock() {
   led_.clear();
   time_claims_.clear();
   link_claims_.clear();
-  beat_costs_ = {};
+  context_.beat_loads.recount();
   frames_.unthinned = 0;
-  Duration total{};
   matches_.for_each_seat([&](Seat& seat) {
     Authority* const match = seat.authority();
     if (match == nullptr) return;
@@ -133,23 +128,12 @@ void Governor::take_stock() {
         {pace.bytes_per_frame() * tick_rate,
          std::clamp(std::floor(tick_rate / kFramesPerSecondMin), kStrideMaxForTime, kStrideMax)});
     frames_.unthinned += link_claims_.back().cost;
-    total += pace.time_per_tick();
-    // One that is cheap may only be waiting for its players.
-    beat_costs_[beat_in_cycle(match->next_tick())] += std::max(pace.time_per_tick(), typical_cost_);
+    context_.beat_loads.add(match->next_tick(), pace.time_per_tick());
   });
-  if (!led_.empty()) typical_cost_ = total / std::ssize(led_);
 }
 
 MatchClock Governor::clock_for_new_match(std::int64_t tick_rate, Instant now) {
-  // Far apart first, so that one beat's work does not run into the next's.
-  constexpr std::array<std::size_t, kBeatsPerCycle> kFillingOrder{0, 4, 2, 6, 1, 5, 3, 7};
-  const std::size_t beat = std::ranges::min(
-      kFillingOrder, {}, [&](std::size_t at) { return std::max(beat_costs_[at] + 1ns, kBeatFilled); });
-  beat_costs_[beat] += typical_cost_;
-
-  Instant first_tick = on_the_beat(now + 1ns);
-  while (beat_in_cycle(first_tick) != beat) first_tick = on_the_beat(first_tick + 1ns);
-  return MatchClock::with(Tick{1}, first_tick, tick_rate);
+  return MatchClock::with(Tick{1}, context_.beat_loads.for_new_match(now + 1ns), tick_rate);
 }
 
 }  // namespace tw

@@ -30,8 +30,6 @@ class Governor {
 
   void probe_link(const order::ProbeLink& order) { link_.probe(order.extra_bytes_per_s); }
 
-  /// A clock for a new match. Light loads share few beats, which makes for fuller trunk datagrams, and
-  /// heavy ones spread over all.
   [[nodiscard]] MatchClock clock_for_new_match(std::int64_t tick_rate, Instant now);
 
  private:
@@ -62,8 +60,6 @@ class Governor {
   std::vector<Thinning::Claim> time_claims_;
   std::vector<Thinning::Claim> link_claims_;
   std::vector<std::uint8_t> strides_;
-  std::array<Duration, kBeatsPerCycle> beat_costs_{};
-  Duration typical_cost_ = Pace{}.time_per_tick();
 };
 
 }  // namespace tw

@@ -155,8 +155,8 @@ void Seat::take_office(const Moment& moment) {
   std::ranges::stable_sort(arrived, {}, &Referee::Offer::seq);
   // Any tick will do for the beat; the origin itself may be before this machine's clock began.
   const Tick lately = role.clock.tick_at(now_);
-  const MatchClock clock =
-      MatchClock::with(lately, on_the_beat(role.clock.due(lately) - 10us), role.clock.tick_rate);
+  const MatchClock clock = MatchClock::with(
+      lately, context_.beat_loads.for_inherited_match(role.clock.due(lately) - 10us), role.clock.tick_rate);
   role_ = std::make_unique<Authority>(
       context_, charter_, group_,
       Authority::Inheritance{*std::move(replica), clock, kept, arrived, role.follower.shortest_log()}, state_,
