@@ -70,6 +70,7 @@ class Host : public ControlHost {
       }
       if constexpr (requires { fields.layout; }) fields.layout += layout_;
       if constexpr (requires { fields.beacon; }) fields.beacon.layout += layout_;
+      if constexpr (requires { fields.probe_run; }) fields.probe_run ^= run_;
     };
     std::visit(fill, message);
   }
@@ -87,6 +88,7 @@ class Host : public ControlHost {
     const auto note = [&](const auto& fields) {
       if constexpr (requires { fields.question; }) questions_.push_back(fields.question);
       if constexpr (requires { fields.beacon; }) layout_ = fields.beacon.layout;
+      if constexpr (requires { fields.beacon; }) run_ = static_cast<std::uint16_t>(fields.beacon.run);
     };
     std::visit(note, decode<control::Message>(bytes.subspan(1)).value());
   }
@@ -110,6 +112,7 @@ class Host : public ControlHost {
   std::vector<std::pair<std::size_t, Bytes>> sent_;
   std::vector<control::Question> questions_;
   std::uint64_t layout_ = 0;
+  std::uint16_t run_ = 0;
   RequestId requests_ = 0;
   std::set<RequestId> unanswered_;
 };
