@@ -51,6 +51,19 @@ The scheduler had two faults of its own. A match that rewinds queued behind stan
 every relay filled the same few beats first, so that an heir had two relays' matches on them. The third row shows both together; the gain
 is within the noise of one run, but late ticks in Crates' steady state went from 64 to 6 in the two samples.
 
+So I had busy relays replace lost seats in turn, over 5.5 s (035e291). Within minutes the audit lost a match to it: a second seat died 5.1 s
+after the first, which had not been replaced. That trades matches for frames, and was taken out.
+
+An heir also kept its matches' beats as they came, and in some runs one survivor of three was 1 to 2% late while the others were not. An inherited match
+may now move up to three beats later, to the least loaded.
+
+## A site as large as its neighbours
+
+`burst.toml` asks for 2,200 matches on 24 threads, of which one site has 12. They fit, but not on the other 12 at 72%. So the scenario cannot both be
+admitted and hold through that site's loss. And the service level wants matches at their best site while it is under 50% busy. For a site of several
+relays, where those two conflict, the cover may be booked to 98%: the loss of one relay then holds, and the loss of the site costs frames. In the
+mock mesh the strict rule stops such a mesh at 262 matches by calculation, and this one at over 310.
+
 ## Smaller lessons
 
 - An over-asked mesh ratchets. On a noisy host Brawl crept from 124 to 141 matches a core in ten seconds, a few at each dip in the

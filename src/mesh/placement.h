@@ -18,14 +18,12 @@ struct Placing {
   std::span<const RelayId> standbys;  ///< Those that are well, and that mean to stay.
   std::span<const RelayId> avoid;     ///< Relays that lately refused or failed this match.
   Instant now;
-  Instant bereft_at = kLongAgo;  ///< When a seat that has yet to be replaced fell silent.
 };
 
 /// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.
 std::size_t group_size(const Mesh& mesh, const MatchSpec& spec);
 
-/// The relay for one more standby, on a site that neither we nor `standbys` use. Between busy relays,
-/// a seat that fell silent waits a few seconds for its turn to be replaced: ask again.
+/// The relay for one more standby, on a site that neither we nor `standbys` use.
 std::optional<RelayId> choose_standby(const Placing& placing);
 
 /// The standbys in the order in which they should succeed us. If there are more than a whole group

@@ -45,7 +45,7 @@ class Placer {
         hash_(std::hash<MatchId>{}(placing.match)),
         group_size_(group_size(mesh_, placing.spec)) {}
 
-  [[nodiscard]] const Relay* new_standby() const;
+  [[nodiscard]] const Relay* new_standby() const { return standby_beside(kNoRelay, Need::kSeat); }
   [[nodiscard]] std::vector<RelayId> ranking() const;
   [[nodiscard]] const Relay* better_authority() const;
   [[nodiscard]] const Relay* better_standby() const;

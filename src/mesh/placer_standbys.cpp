@@ -20,11 +20,6 @@ constexpr double kCrowdedPenalty = 40;
 constexpr double kAmpleMillicores = 150;
 /// What we give to have one standby that could: more than admission counts on, whatever else is crowded.
 constexpr double kNoHeirPenalty = 100;
-/// After a failure, busy relays first get over the takeovers, and then spread the new seats over this long.
-constexpr Duration kRegroupingDelay = 500ms;
-constexpr Duration kRegroupingTime = 5s;
-/// Of each thread, after the worst failure.
-constexpr double kLeisurelyMillicores = 250;
 /// A partner that can spare this share of what another relay of its site can is as good as that one.
 constexpr double kPartnerSpareMin = 0.6;
 
@@ -132,19 +127,6 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   };
   return fraction_of(scatter(hash_ + 2)) * kPartnerSpareMin * spare(*winner) < spare(partner) ? &partner
                                                                                               : winner;
-}
-
-/// A new seat takes a snapshot and a link from every player. All of a dead relay's at once would make frames
-/// late on relays that have just inherited its matches.
-const Relay* Placer::new_standby() const {
-  const Relay* const relay = standby_beside(kNoRelay, Need::kSeat);
-  const auto is_busy = [&](const Relay& each) {
-    return view_.of(each).load.spare_millicores() < kLeisurelyMillicores * each.threads;
-  };
-  const auto turn = kRegroupingDelay + kRegroupingTime * fraction_of(scatter(hash_ + 3));
-  const bool waits =
-      relay != nullptr && placing_.now < placing_.bereft_at + turn && (is_busy(me_) || is_busy(*relay));
-  return waits ? nullptr : relay;
 }
 
 /// The one that the group would miss least. The only one that could inherit comes next to last, and one that

@@ -37,11 +37,7 @@ Placing Membership::placing(Instant now) {
   std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
   avoiding_.clear();
   for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
-  const bool bereft = std::ranges::any_of(leader_.standbys(), [&](const Standby& standby) {
-    return Seating::is_in(lost_, standby.id) && !is_heard(standby);
-  });
-  return {
-      *context_.view, charter_.id, charter_.spec, staying_, avoiding_, now, bereft ? short_since_ : kLongAgo};
+  return {*context_.view, charter_.id, charter_.spec, staying_, avoiding_, now};
 }
 
 void Membership::review(const Moment& moment) {

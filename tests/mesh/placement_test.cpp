@@ -53,8 +53,7 @@ class Placement : public testing::Test {
       MatchId match;
       const std::uint64_t word = scatter(number);
       std::memcpy(match.bytes.data(), &word, sizeof word);
-      if (const std::optional<RelayId> answer =
-              question({view, match, spec, standbys, avoid, now, bereft_at}))
+      if (const std::optional<RelayId> answer = question({view, match, spec, standbys, avoid, now}))
         ++answers[*answer];
     }
     return answers;
@@ -67,7 +66,6 @@ class Placement : public testing::Test {
   MeshView view{make_mesh(), kUs};
   MatchSpec spec{.sites = {{"us", {10}}, {"east", {17}}, {"west", {17}}, {"middling", {28}}}};
   Instant now{1h};
-  Instant bereft_at = kLongAgo;
 };
 
 TEST_F(Placement, NearRelaysShareStandbysByWhatTheyCanSpare) {
@@ -133,18 +131,6 @@ TEST_F(Placement, AfterAFailureNoHerdGoesToASitesIdlestRelay) {
   view.foresee_influx(now);
   EXPECT_THAT(poll(choose_standby, {}),
               testing::AllOf(testing::SizeIs(10), testing::Each(Pair(testing::_, about(100)))));
-}
-
-TEST_F(Placement, LostSeatsAreReplacedAtOnceUnlessRelaysAreBusyAndThenInTurn) {
-  bereft_at = now;
-  condition(kMiddling).up = false;
-  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Pair(kWest, kMatches)));
-  condition(kUs).load.free_millicores = 100;
-  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre());
-  now += 3s;
-  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Pair(kWest, about(500))));
-  now += 3s;
-  EXPECT_THAT(poll(choose_standby, {kEast}), ElementsAre(Pair(kWest, kMatches)));
 }
 
 TEST_F(Placement, HeirsAreSpreadAndFavourThePlayers) {
