@@ -9,7 +9,7 @@ down::Closed closure_of(const MatchResult& result) {
   if (orders.count > orders.receipts.size()) closed.outcome.clear();
 
   closed.revoked_tickets.resize(result.players.size());
-  for (PlayerIndex player = 0; player < result.players.size(); ++player) {
+  for (PlayerIndex player = 0; player < static_cast<PlayerIndex>(result.players.size()); ++player) {
     auto revoked = static_cast<TicketNumber>(
         std::ranges::count(orders.former_players, player, &OrderHistory::Former::player));
     // A receipt names no player, but a reissue holds nothing else, so its content gives it away.

@@ -129,7 +129,7 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
 void FrameStreams::keep_views() {
   if (bodies_.number().value <= kAgeMax) return;
   const FrameNumber leaving = bodies_.number() - kAgeMax;
-  for (PlayerIndex player = 0; player < streams_.size(); ++player) {
+  for (PlayerIndex player = 0; player < static_cast<PlayerIndex>(streams_.size()); ++player) {
     Stream& stream = streams_[player];
     if (stream.baseline.frame == leaving) {
       std::ranges::copy(bodies_.head_view(player, leaving), kept_view(player, stream.baseline_slot).begin());

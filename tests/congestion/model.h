@@ -40,7 +40,7 @@ class Model {
   Model(const Law& law, const Traffic& traffic) : traffic_(traffic), senders_(traffic.senders, Sender{law}) {}
 
   /// Runs on for `length`, and measures that.
-  Outcome run(Duration length, const std::function<Conditions(Duration)>& conditions_at) {
+  Outcome run_varying(Duration length, const std::function<Conditions(Duration)>& conditions_at) {
     Tally tally{.arrived = std::vector<double>(senders_.size())};
     const Duration step = traffic_.period / std::ssize(senders_);
     for (const Instant end = now_ + length; now_ < end; now_ += step) {
@@ -55,7 +55,7 @@ class Model {
             tally.queues.empty() ? Duration{} : tally.queues[tally.queues.size() * 95 / 100]};
   }
   Outcome run(Duration length, const Conditions& conditions) {
-    return run(length, [&](Duration) { return conditions; });
+    return run_varying(length, [&](Duration) { return conditions; });
   }
 
   [[nodiscard]] const Law& law() const { return senders_.front().law; }

@@ -39,7 +39,7 @@ class Line {
   void limit(double bytes_per_s) { story.network.set_line(player().node(), {8 * bytes_per_s, 10s}); }
 
   void black_out(Duration span) {
-    for (Node relay = 0; relay < story.machines.size(); ++relay)
+    for (Node relay = 0; relay < static_cast<Node>(story.machines.size()); ++relay)
       fault::cut(story, player().node(), relay, span);
   }
 
@@ -127,7 +127,7 @@ TEST(PlayersLine, ThatSwallowsLargeDatagramsGetsSmallerOnes) {
 
 TEST(PlayersLine, ThatIsOnlyLossyKeepsItsLargeDatagramsThroughAnOutage) {
   Line line({.delay = 20ms, .loss_pct = 20}, {.ballast_bytes = 2000});
-  for (Node relay = 0; relay < line.story.machines.size(); ++relay)
+  for (Node relay = 0; relay < static_cast<Node>(line.story.machines.size()); ++relay)
     fault::isolate(line.story, relay, 4s, fault::From::kRelays, fault::Way::kOutOnly);
   line.story.run_for(8s);
   EXPECT_EQ(line.player().stats().datagram_bytes_max, kDatagramBytesMax);
