@@ -257,9 +257,9 @@ void Ingress::pass_on(Link& link, const up::Message& message, ByteView bytes, In
   LocalMatch& local = *link.local;
   const bool informed = local.seat && !local.seat->adrift(now);
   Forwarding& forwarding = local.forwarding;
-  // A client that comes by entry relays takes the first for the authority, until it has had a Route.
-  const bool claimed = link.claimed_epoch > forwarding.epoch() ||
-                       (forwarding.authority() == kNoRelay && !context_.view->me().entry);
+  // An entry relay goes by the seats alone: its client has no other way to learn that a candidate never won.
+  const bool claimed = !context_.view->me().entry &&
+                       (link.claimed_epoch > forwarding.epoch() || forwarding.authority() == kNoRelay);
   const RelayId authority = informed  ? local.seat->leading_relay()
                             : claimed ? link.claimed_authority
                                       : forwarding.authority();
