@@ -74,6 +74,17 @@ bool Watchdog::majority_can_talk(std::optional<Node> also) const {
   return false;
 }
 
+bool Watchdog::reaches_a_majority(std::size_t index) const {
+  const Player& player = *fixture_.players[index];
+  const NodeSet ways_in = relays_open_to(player.node()) & fixture_.ways_in(index);
+  if (fixture_.plan().entries.empty())
+    return (player.has_found_match() || ways_in != 0) && majority_can_talk(player.node());
+  for (Node entry = 0; ways_in >> entry != 0; ++entry) {
+    if ((ways_in >> entry & 1) != 0 && majority_can_talk(entry)) return true;
+  }
+  return false;
+}
+
 bool Watchdog::is_fit_for_promise() const {
   const Whereabouts& group = fixture_.roll().newest();
   for (const RelayId a : group.seats) {
@@ -103,10 +114,7 @@ void Watchdog::look() {
                     fixture_.auditor().saw_the_end() || world_.sites_that_stored(fixture_.id()) > 0;
   for (std::size_t i = 0; i < fixture_.players.size(); ++i) {
     const Player& player = *fixture_.players[i];
-    const bool has_way_in =
-        player.has_found_match() || (relays_open_to(player.node()) & fixture_.ways_in(i)) != 0;
-    look_at(i, !over && !may_have_expired_ && player.is_playing() && has_way_in &&
-                   majority_can_talk(player.node()));
+    look_at(i, !over && !may_have_expired_ && player.is_playing() && reaches_a_majority(i));
   }
   world_.timeline.after(kLookPeriod, [this] { look(); });
 }

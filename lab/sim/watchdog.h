@@ -35,6 +35,7 @@ class Watchdog {
   [[nodiscard]] bool majority_can_talk(std::optional<Node> also) const;
   /// Those that work, and that the player's node, if there is one, can talk to.
   [[nodiscard]] NodeSet relays_open_to(std::optional<Node> player) const;
+  [[nodiscard]] bool reaches_a_majority(std::size_t index) const;
   [[nodiscard]] bool is_fit_for_promise() const;
 
   World& world_;
