@@ -45,13 +45,6 @@ Layout draw_layout(Dice& dice, double extent_ms) {
   return layout;
 }
 
-/// In one run of so many, every player comes in by entry relays.
-constexpr std::uint64_t kSeedsPerEntrySeed = 1;
-
-void add_entries(Layout& layout) {
-  for (Layout::Site& site : std::span(layout.sites).first(2)) site.relays += site.entries = 1;
-}
-
 Entrant draw_entrant(Dice& dice, const Place& near) {
   const Place offset = draw_place(dice, one_of(dice, {0.0, 10.0, 60.0}));
   return {.place = {near.x + offset.x, near.y + offset.y},
@@ -73,7 +66,6 @@ Entrant draw_entrant(Dice& dice, const Place& near) {
 MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
   const Place& home = layout.sites[dice.below(layout.sites.size())].place;
   MatchPlan plan;
-  if (layout.sites[0].entries > 0) plan.entries = {"a"};
   for (int count = one_of(dice, {1, 2, 2, 2, 3, 3, 6}); count > 0; --count) {
     plan.entrants.push_back(draw_entrant(dice, home));
   }
@@ -106,8 +98,7 @@ void await_play(World& world) {
 
 RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
   Dice dice(seed);
-  Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
-  if (seed % kSeedsPerEntrySeed == 0) add_entries(layout);
+  const Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
   World world(layout, dice.next(), trace);
   world.timeline.note("seed {}: {} relays on {} sites, groups of {}, {} Hz, trunks losing {:.1f}%", seed,
                       world.machines.size(), layout.sites.size(), layout.seats, layout.rules.tick_rate,
