@@ -72,6 +72,37 @@ should on three with RSA.
 
 On the same machine when quiet, with 20 cores for four relays, all 2,000 were created in 1.0 s with P-256 and 1.2 s with RSA (one run each).
 
+## Total bounds
+
+0.2.1 bounded each request but not their sum. With a token, 4,000 stalled bodies took 2.4 GB and kept it, and 2,000 unread replies or
+8,300 idle connections made `/healthz` time out.
+
+The server now counts the bytes of unfinished bodies and unread responses against 64 MiB, and refuses with `unavailable` past that.
+Health checks are exempt. The kernel may hold only 64 KiB of a response unsent, or it would hide megabytes from the budget. Every 100 ms a sweep
+closes transfers that are over 30 s old, and when bytes or places run short, clients that have stalled for a second: those without a
+token first, then the longest waiting. A deadline alone would not do, since the library's starts again at every byte.
+
+One relay on loopback, plain HTTP, sharing three cores of a loaded machine with the client. The client opens its connections as fast as it
+can, holds them for 4 s and exits, while another asks `/healthz` on a new connection every 50 ms. Two runs: before and after the first fix below.
+
+| Load | Resident MiB at rest | Peak | Afterwards: first run (3 s), second (8 s) | `/healthz`: median, slowest |
+|---|---|---|---|---|
+| 4,000 bodies that stop just short of 256 KiB | 53-59 | 272-275 | 272, 60 | 1.5-1.6 ms, 744-795 ms |
+| 2,000 clients that each ask for `/metrics` 50 times and read nothing | 53-59 | 140-156 | 156, 60 | 1.1-1.2 ms, 368-897 ms |
+| 8,300 idle after one call with a token | 53-59 | 227 | 227, 64 | 1.6-2.1 ms, 235-396 ms |
+| 8,300 that never speak | 53-57 | 217-222 | 217, 63 | 1.6-2.1 ms, 265-689 ms |
+
+No health check or status call failed. The peak is well over the budget because each connection also costs about 20 KiB, and a growing
+string has spare capacity. So the ceiling is the budget plus 8,192 connections, some 300 MiB. TLS was not measured at this scale.
+
+Trying it at scale found two faults that the small tests had not:
+
+- **The memory was still kept.** The relay tells jemalloc never to return memory, to keep huge pages whole for ticks. The API's threads now
+  have an arena of their own that decays in 5 s, and the loop drives the decay, since jemalloc does so only while a thread allocates.
+- **A client that closed right after its last bytes was not noticed.** The test for the first fault took 34 s where 5 s were expected:
+  the bodies went only at the 30 s deadline. The likely cause is that libmicrohttpd's edge-triggered loop takes a short read for an empty
+  socket, and so misses the close behind it. The sweep now signals such a close again, and the test takes 4.7 s.
+
 ## Smaller decisions
 
 - **Connections without a token lose their place only when all places are taken.** A fixed deadline would cut

@@ -5,3 +5,10 @@ tidewater_component(api tw_config tw_control tw_game tw_net tw_protocol tw_recor
   nlohmann_json::nlohmann_json PkgConfig::http_server PkgConfig::http_client)
 target_compile_definitions(tw_api PUBLIC TIDEWATER_VERSION="${PROJECT_VERSION}")
 tidewater_embed_web(tw_api tw::api console_files console shared)
+
+# See heap.h and relay/shard_heap.cpp. The sanitizers bring allocators of their own.
+if(NOT TIDEWATER_SANITIZE)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
+  target_link_libraries(tw_api PUBLIC PkgConfig::jemalloc)
+  set_source_files_properties(heap.cpp PROPERTIES COMPILE_DEFINITIONS TW_JEMALLOC)
+endif()

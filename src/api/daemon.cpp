@@ -5,6 +5,7 @@
 #include <gnutls/abstract.h>
 #include <microhttpd.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -39,6 +40,16 @@ unsigned affordable_connections() {
   rlimit descriptors{};
   net::checked(getrlimit(RLIMIT_NOFILE, &descriptors), "getrlimit");
   return static_cast<unsigned>(std::min<rlim_t>(kConnectionsMax, descriptors.rlim_cur / 2));
+}
+
+int socket_of(MHD_Connection* connection) {
+  return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+}
+
+/// The library misses a client's close that arrives together with its last bytes. This signals it again.
+void repeat_hang_up(MHD_Connection* connection) {
+  pollfd watched{socket_of(connection), POLLRDHUP};
+  if (poll(&watched, 1, 0) > 0) shutdown(watched.fd, SHUT_RD);
 }
 
 HttpResponse too_full() {
@@ -279,12 +290,13 @@ void Daemon::close_stalled() {
   std::size_t places_wanted = connections_.size() >= connections_max_ ? connections_max_ / 8 + 1 : 0;
   std::size_t bytes_wanted = is_crowded() ? held_bytes_ - held_bytes_max_ / 2 : 0;
   for (const auto& [connection, state] : stalled) {
+    if (state->held_bytes != 0) repeat_hang_up(connection);
     const bool overdue = state->in_exchange && now - state->awaited_since > kTransferTimeout;
     if (!overdue && places_wanted == 0 && (bytes_wanted == 0 || state->held_bytes == 0)) continue;
     places_wanted -= std::min<std::size_t>(places_wanted, 1);
     bytes_wanted -= std::min(bytes_wanted, state->held_bytes);
     state->closing = true;
-    shutdown(MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd, SHUT_RDWR);
+    shutdown(socket_of(connection), SHUT_RDWR);
   }
 }
 

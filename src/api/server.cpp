@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "api/daemon.h"
+#include "api/heap.h"
 #include "api/routes.h"
 #include "net/clock.h"
 #include "net/descriptor.h"
@@ -89,7 +90,7 @@ class Server::Thread final : Daemon::Handler {
     pthread_setname_np(pthread_self(), "tw-api");
     if (context_->certificate)
       setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kTlsNiceness);
-    while (!stopping_) turn(daemon_.patience());
+    for (ReturningHeap heap; !stopping_; heap.give_back(net::now())) turn(daemon_.patience());
     for (const auto& [key, render] : std::exchange(waiting_, {}))
       daemon_.respond(key, render(reply::Unavailable{kStopping, 1s, true}, *context_));
     const Instant deadline = net::now() + kFarewell;

@@ -4,7 +4,6 @@ tidewater_component(relay tw_control tw_net tw_shard tw_store tw_xdp spdlog::spd
 
 # For its huge pages: see shard_heap.cpp. The sanitizers bring allocators of their own.
 if(NOT TIDEWATER_SANITIZE)
-  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
   target_link_libraries(tw_relay PUBLIC PkgConfig::jemalloc)
   target_compile_definitions(tw_relay PRIVATE TW_JEMALLOC)
 endif()

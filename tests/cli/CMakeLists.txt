@@ -2,3 +2,10 @@ tidewater_tests(cli LIVE tw_cli tw_client tw_lab_mesh)
 target_compile_definitions(cli_test PRIVATE
   TIDEWATER_PROGRAM="$<TARGET_FILE:tidewater>" HEAVY_BRAWL="$<TARGET_FILE:heavy_brawl>")
 add_dependencies(cli_test tidewater heavy_brawl)
+
+file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/released-0.2.1.tar.xz DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/released)
+set_source_files_properties(upgrade_test.cpp PROPERTIES COMPILE_DEFINITIONS RELEASED="${CMAKE_CURRENT_BINARY_DIR}/released")
+target_link_libraries(cli_test PRIVATE lantern_rules)
+if(NOT TIDEWATER_SANITIZE)
+  set_source_files_properties(memory_test.cpp PROPERTIES COMPILE_DEFINITIONS TW_JEMALLOC)
+endif()
