@@ -17,6 +17,21 @@ install(FILES deploy/tidewater@.service DESTINATION lib/systemd/system COMPONENT
 install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME tidewater.conf COMPONENT relay)
 install(FILES deploy/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-tidewater.conf COMPONENT relay)
 
+# The notices of the libraries whose code ends up in our files, from an archive or from their headers. They are
+# Debian's, read at each install, so that they are those of the versions used. Shared libraries bring their own.
+function(tidewater_notices component package)
+  if(NOT EXISTS /etc/debian_version)
+    return()
+  endif()
+  foreach(library IN LISTS ARGN)
+    install(FILES /usr/share/doc/${library}/copyright DESTINATION share/doc/${package}/notices RENAME ${library}
+      COMPONENT ${component})
+  endforeach()
+endfunction()
+tidewater_notices(relay tidewater libabsl-dev libbpf-dev libcli11-dev libcpp-httplib-dev libfmt-dev libipsec-mb-dev
+  libspdlog-dev libtomlplusplus-dev libxdp-dev libxxhash-dev nlohmann-json3-dev)
+tidewater_notices(sdk libtidewater-dev libfmt-dev)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Tidewater project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Hosts real-time matches on a mesh of relays")
