@@ -1,6 +1,6 @@
 # Trials across machines, and what limited them
 
-Today's figures are in docs/scale.md. Items 1 to 8 are from the first release (ee21a4e to about 37e914b), whose load runs
+The runs' figures are in [scale-runs.md](scale-runs.md). Items 1 to 8 are from the first release (ee21a4e to about 37e914b), whose load runs
 held the service level at 120 matches on three relays and ended at 3,045 on 47. The 256-machine runs were at aa4966b
 with the change of e616659, an earlier fault run at 479203f with the same, and the last 1,000-relay run at cd015d2.
 
