@@ -58,4 +58,6 @@ With a wildcard `bind`, replies took the kernel's choice of source, and a player
 | The local address in every call between port and link | 16 more bytes in each inbox label and link, and a change to every layer |
 | **One byte in `Address`**, which the port sets and reads back | The layers between do not know of it |
 
-The byte numbers the port's local addresses, and the one that has been silent for longest gives up its number. Only a wildcard `bind` pays for the extra control message.
+The byte numbers the port's local addresses, and the one that has been silent for longest gives up its number. Only a wildcard `bind` pays for the
+extra control messages. Echoing batches of 128 on loopback, in turn, a datagram in and out took 4,020 and 4,043 ns at one address, 4,193 and 4,224 at
+`0.0.0.0`, and 4,242 and 4,297 at `[::]`: 4 to 6% more.
