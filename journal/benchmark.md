@@ -116,3 +116,26 @@ on time and nothing was refused. A shard did not see the receiving thread's shar
 
 Twelve threads against one, over veth on the Zen 3, three rounds before that change and three after: 75, 90 and 79 to 87%; and 88 to 90, 83 to
 89 and 75 to 79%. Only the first two held the service level. In the others the bots' lead was over 20 ms, so the machine is too small for the test.
+
+## With any game, and the receiving threads
+
+`trial --io xdp` left out the kernel's receiving threads, which the benchmark added by itself. They are now part of a relay's CPU time in the trial, and the benchmark
+reads the trial's figure. With `--game`, the plain server steps the same module. It may be given other options, because a game that can be rewound often
+holds its state more dearly than a dedicated server would, and charging the baseline for that would flatter us.
+
+## After the redesign
+
+Against 0.2.1 in turn on a Zen 3, at fixed loads, two media at once on 16 cores each; matches per core.
+
+| | veth, 240 matches | ENet | Loopback, 115 asked | Floor |
+|---|---|---|---|---|
+| 0.2.1 | 233 (the host stalled), 415, 402 | 197, 192, 180 | 138 (likewise), 199, 196 | 306, 312, 302 |
+| d2e91af | 377, 397, 401 | 185, 201, 202 | 179, 189, 188 | 360, 347, 304 |
+
+So a match of a light game costs about 4% more than in 0.2.1. Earlier, with the new receive ring and the deadline for each flush but without the players'
+congestion controllers, the new gate and the new admission, one quiet pair on another host gave 448 against 397 over veth and 210 against 203 on loopback. Either
+those later changes cost some 15% over veth, or that one pair was luck; it was not separated. `tidewater-logic-cost` on a busy machine showed no difference
+across the controllers, within a noise of 30%. The next step is to bisect between 6886d02 and d2e91af on a quiet machine.
+
+The goal of 2.5 times ENet needs a fifth off. Of a relay's time over veth, 40% is the receiving thread, and most of that is the veth copying and freeing
+buffers that the players' cores made, which nothing in the relay can change. Admission now also stops a mesh of three sites near 55% busy, where a match costs more than at 70.
