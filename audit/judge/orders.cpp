@@ -81,6 +81,12 @@ void check_revocation(Case& c, const Order& order, const Answer& receipt) {
                          seconds(connection.opened), got_in ? "joined" : "got a frame that was made",
                          describe(receipt));
     });
+    const bool was_told = connection.closing.at != kNever && connection.closing.cause == TW_CLOSE_SAVED;
+    // A broken game may end the match before the order's tick.
+    c.require("revoked-gets-no-result", !was_told || c.cut_short, [&] {
+      return fmt::format("player {} was told the result at {:.3f} s, after {}", connection.player,
+                         seconds(connection.closing.at), describe(receipt));
+    });
   }
   const uint32_t tick = tick_in(receipt);
   for (const Mark& mark : c.marks_since(c.newest.node, 0)) {

@@ -27,7 +27,8 @@ class Player {
         opens_at_(now() + (index != 0 && dice_.one_in(4) ? dice_.between(0ms, 500ms) : 0ms)) {}
 
   bool is_done() const {
-    return opens_at_ == kNever && std::ranges::all_of(clients_, &Client::is_closed) &&
+    return opens_at_ == kNever && gatecrash_at_ == kNever &&
+           std::ranges::all_of(clients_, &Client::is_closed) &&
            std::ranges::all_of(gatecrashers_, &Client::is_closed);
   }
 
@@ -47,7 +48,8 @@ class Player {
   Time play(bool match_is_on, std::vector<int>& descriptors) {
     if (now() >= opens_at_) open();
     if (now() >= whim_at_ && clients_.back().has_joined() && !clients_.back().is_closed()) follow_whim();
-    if (now() >= gatecrash_at_ && match_is_on) gatecrash();
+    if (gatecrash_at_ != kNever && (now() >= gatecrash_at_ || !match_is_on)) gatecrash();
+    if (!match_is_on) gatecrash_at_ = kNever;  // The last try was for the result.
     Time next = opens_at_;
     for (auto* clients : {&clients_, &gatecrashers_}) {
       for (Client& client : *clients) {

@@ -289,6 +289,11 @@ Forgeries of_orders() {
          Connection& refused = first(m.connections, [](const Connection& c) { return c.opened > c.revoked; });
          refused.joined = refused.opened + 1ms;
        }},
+      {"revoked-gets-no-result",
+       [](Record&, Match& m) {
+         first(m.connections, [](const Connection& c) { return c.opened > c.revoked; }).closing =
+             steady(m).closing;
+       }},
       {"order-parts-the-tickets", [](Record&, Match& m) { revocation(m).answers[0].answered -= 200ms; }},
       {"result-follows-orders",
        [](Record&, Match& m) { rewrite_result(m, "former_players", json::array()); }},
