@@ -30,3 +30,25 @@ was due, and was refused, though the log had ended 14 ms after that tick.
 
 My own mistake: the cost of a step was first a module option. That changed the game's version, so no recording replayed. It is now
 part of a match's setup.
+
+## Runs, and what they found
+
+All ran on a crowded machine, with three or four cores each. No run broke promise 1, 2, 3 or 4, or lost or changed a saved result.
+
+| Commit | Seeds and options | Findings |
+|---|---|---|
+| 3d4605e | 71001 `--narrow --entries`, 71007 `--step-us` | The audit's own, as above. One match refused. Players of entry relays still addressed seats. |
+| 960c43d | 63002; 63250 on AF_XDP; 72003 `--narrow`, 0.2.1's client | None; a wait of 1,024 ms, and no wrong expiry; 121 matches refused |
+| 122b7fa | 73000 `--entries`, 73003 `--narrow`, 73004 `--step-us`, 73006, 73010 | Seats addressed; 173 refused; 36 refused; none; 3 refused |
+| c506547 | 74002 on AF_XDP, 74003, 74005 with 0.2.1's client | None |
+| 305448e | 75001 `--step-us`, 75004 `--entries`, 75006 `--narrow --entries` | A match lost and 70 refused; none; two waits of 1.1 s and one refused. A new check of mine took a client that never closed for one told the result. |
+| 2f47a5f | 76003 `--narrow`, 76004 `--entries`, 76007 `--step-us` | Four lost, one wait, 22 refused; 9 refused; two lost, nine waits, two results kept 2.4 s past a retention that was then lifted |
+
+**Matches were lost to two failures five seconds apart.** Busy relays had been made to wait up to 5.5 s before replacing a seat, to
+keep frames on time. That wait was taken out in 899cdc3.
+
+**Healthy meshes refused matches.** Relays found a limit of their link after a stall of the CPU or a peer's pause, with no link
+narrowed at all. It then bounded admission for tens of seconds, at a quarter of a core.
+
+**Players' lines came back slowly.** After a fault had ended, a client on a clean link sent no new input, or got no frame or no
+confirmed tick, for just over a second.
