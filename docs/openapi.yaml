@@ -550,6 +550,7 @@ components:
         mesh_file: {type: string}
         reloads: *count
         reload_refusal: {type: string}
+        unresolved_names: {type: array, items: {type: string}, description: The mesh file's DNS names whose last look-up failed.}
         leading: *count
         standing_by: *count
         slowed: *count

@@ -54,7 +54,8 @@ struct Context {
   std::string reload_refusal;                      ///< Why the last was not. Empty if it was.
   std::function<Network()> network = [] { return Network{}; };
   std::map<std::string, Place> places;
-  std::string mesh_file;  ///< The fingerprint of the one that is in force.
+  std::string mesh_file;                        ///< The fingerprint of the one that is in force.
+  std::vector<std::string> unresolved_names{};  ///< Its DNS names whose last look-up failed.
 };
 
 }  // namespace tw::api

@@ -158,6 +158,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"mesh_file", context.mesh_file},
           {"reloads", context.reloads},
           {"reload_refusal", context.reload_refusal},
+          {"unresolved_names", context.unresolved_names},
           {"leading", total(status, &report::Load::leading)},
           {"standing_by", total(status, &report::Load::standing_by)},
           {"slowed", total(status, &report::Load::slowed)},

@@ -93,6 +93,8 @@ void check_complaints(const Json& status, Findings& findings) {
     findings.insert(fmt::format("{} refused its mesh file: {}", name_of(status), refusal));
   if (const std::string why = status.value("io_refusal", ""); !why.empty())
     findings.insert(fmt::format("{} is not using AF_XDP: {}", name_of(status), why));
+  for (const std::string& name : status.value("unresolved_names", std::vector<std::string>{}))
+    findings.insert(fmt::format("{} cannot resolve {}", name_of(status), name));
   const auto trouble = status.at("results").at("trouble").get<std::string>();
   if (!trouble.empty()) findings.insert(fmt::format("{} cannot write results: {}", name_of(status), trouble));
   const Json& results = status.at("results");

@@ -119,6 +119,11 @@ class RunningRelay {
   }
 
  private:
+  void publish() {
+    context_.unresolved_names = resolver_.failing();
+    server_.use(std::make_shared<const api::Context>(context_));
+  }
+
   Mesh first_mesh() {
     resolver_.follow(file_);
     resolver_.await_first_answers(kNamesPatience);
@@ -139,7 +144,7 @@ class RunningRelay {
     }
     context_.mesh = resolver_.locate(file_, context_.mesh);
     relay_.use_addresses(std::make_shared<const Mesh>(context_.mesh), hosted_);
-    server_.use(std::make_shared<const api::Context>(context_));
+    publish();
   }
 
   /// Loads all that the file names, so that nothing can fail once the relay has taken it.
@@ -168,7 +173,7 @@ class RunningRelay {
       spdlog::error("reload_refused cause={}", api::to_text(context_.reload_refusal));
     }
     context_.reloads = reloads;
-    server_.use(std::make_shared<const api::Context>(context_));
+    publish();
   }
 
   /// All of the file, or else it throws and has changed nothing.

@@ -142,6 +142,15 @@ std::vector<Resolver::Change> Resolver::take_changes() {
   return changes;
 }
 
+std::vector<std::string> Resolver::failing() const {
+  const std::scoped_lock lock(shared_->mutex);
+  std::vector<std::string> names;
+  for (const auto& [name, state] : shared_->names) {
+    if (!state.failure.empty()) names.push_back(name);
+  }
+  return names;
+}
+
 Mesh Resolver::locate(const MeshFile& file, const Mesh& before) const {
   Mesh mesh = file.mesh();
   const std::scoped_lock lock(shared_->mutex);

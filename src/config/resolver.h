@@ -40,6 +40,8 @@ class Resolver {
   /// Until every name has had a first answer, good or bad, or for `patience`.
   void await_first_answers(Duration patience) const;
   std::vector<Change> take_changes();
+  /// The names whose last look-up failed.
+  [[nodiscard]] std::vector<std::string> failing() const;
 
   /// The file's mesh, with the last address that each name had. A relay whose name never had one keeps its
   /// IP address from `before`, or else has 0.0.0.0, to which no trunk sends.

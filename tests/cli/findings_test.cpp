@@ -72,6 +72,11 @@ TEST_F(FindingsTest, NamesRelaysThatDisagreeOrCannotWrite) {
                           HasSubstr("oslo-1 offers other game"), "rome-1 cannot write results: disk full"));
 }
 
+TEST_F(FindingsTest, NamesADnsNameThatFails) {
+  statuses_[1]["unresolved_names"].push_back("rome.test");
+  EXPECT_THAT(findings(), ElementsAre("oslo-1 cannot resolve rome.test"));
+}
+
 TEST_F(FindingsTest, CountsSitesWithoutAskingARelay) {
   file_.seats = 5;
   EXPECT_THAT(find_weaknesses(file_, {}), ElementsAre(HasSubstr("only 3 sites")));

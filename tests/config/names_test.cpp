@@ -116,6 +116,7 @@ TEST_F(Resolving, FollowsANameThatComesMovesAndFails) {
   answer("b.test", {});
   EXPECT_EQ(where(), "[2001:db8::2]:7000");
   EXPECT_EQ(resolver.take_changes().at(0).failure, "no such name");
+  EXPECT_THAT(resolver.failing(), testing::ElementsAre("a.test", "b.test"));
   answer("b.test", {"0.0.0.0"});
   EXPECT_EQ(where(), "[2001:db8::2]:7000");
   EXPECT_TRUE(resolver.take_changes().empty());
