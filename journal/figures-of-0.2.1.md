@@ -135,3 +135,75 @@ no violation, and players' figures met the service level, but frames were late o
 that has held the whole service level is 2,500 matches on one quiet machine, and 120 across machines. A core hosted 168 matches with 3
 relays, 161 with 48 and 193 with 256. The machines' links limited the load, so 120,000 has not been run.
 [scale.md](../docs/scale.md) has the runs and their method.
+
+## The simulated launch
+
+These figures are from a 32-core Xeon virtual machine that was busy with other work, with a table of measured round trips between cities.
+`mesh_scale` is built at `build/lab/mock_mesh/`. It runs real control planes on a fake network and clock. Its matches
+are entries in a table with a fixed cost, placed by the real rules.
+
+`mesh_scale launch --rtt-table FILE`, seeds 201 to 206, about 15 minutes and 5.5 GB each: 1,000 relays of one thread on 48
+sites take 120,000 matches in 5 s. Frankfurt has five times the mean load on four times the relays. It dies, and returns
+8 s later.
+
+| | |
+|---|---|
+| All relays ready; one relay caught up | 1.0 s; 4.9 s |
+| Sent by an idle relay | 277 datagrams and 62 kB a second |
+| A relay's control logic, probes and load reports included, without the kernel's time | 0.5 to 0.8% of a core |
+| Refused or spilled | None |
+| Most led by a Frankfurt relay, over their mean, though most choices are made on stale loads | 1.14 to 1.20 |
+| Busiest relay anywhere: before the failure, after it | 53 to 54%; 80 to 83% |
+| Sites that inherited matches; matches lost | 6; none |
+| Every group whole again; every relay knows | 1.5 s; 3.1 s |
+| Back in Frankfurt 10 s after its return | All, with one handoff each |
+
+The control thread of a real, idle relay among 48 takes 0.7% of a core, the kernel's time included. [scale.md](../docs/scale.md#size-1000-relays) has
+real relays among 1,000. Six seeds cannot rule out a rare peak over 100% after the failure.
+
+`mesh_scale store DIR --results 2000000`: 13,400 writes a second in groups of 200, 258 with a sync each, and 74,000
+reads from the page cache. The file opens in 1 ms.
+
+## Recordings
+
+A match that is not recorded costs one test of a pointer a tick. With every match recorded, for each second of a
+ten-player match of Skyline Brawl, summed over the mesh:
+
+| | Not recorded | Recorded |
+|---|---|---|
+| CPU of the control and recording threads | 0.20 ms | 0.38 ms |
+| CPU of the shards | 3.2 to 3.4 ms | 3.0 to 3.3 ms (the copying is 0.4% of a profile) |
+| Trunk traffic | 9.7 kB | 13.4 kB |
+| Stored, in two copies | | 4.4 kB |
+| Written to disks | 1.2 kB | 16.4 kB |
+
+That is `scenarios/failover.toml` without its faults, at 150 matches on five one-thread relays, with and without
+`matches.record`: two runs of each, on a shared 32-core Xeon.
+
+| Match | File | Download, through each of the five relays | Replay |
+|---|---|---|---|
+| 45 seconds | 98 kB | 0.01 to 0.43 s | 0.02 s, in 22 MB |
+| 45 minutes, with 5 takeovers and 9 handoffs | 5.8 MB | 0.06 to 2.0 s | 0.14 s, in 22 MB |
+
+Those are the times of `tidewater match recording` and `tidewater replay`, with the same five European sites' delays
+and 0.05% loss between them. A download is quickest through a relay that holds the recording.
+
+## Spectators
+
+`scenarios/spectators.toml` puts 1,000 spectators on one of 20 Skyline Brawl matches, at the relay that leads them all on one thread. These are
+the ranges of three runs each, on an AMD EPYC virtual machine over loopback sockets, with `per_match` changed.
+
+```
+build/bin/tidewater-lab trial scenarios/spectators.toml --out /tmp/spectators --rtt-table RTT_FILE
+```
+
+| Spectators | Players' frames on time | Service level | That relay's cores | Its memory, MiB | States a second |
+|---|---|---|---|---|---|
+| 0 | 100% | held | 0.11 | 64 to 65 | |
+| 1,000 | 100% | held | 0.27 to 0.29 | 70 to 72 | 29.8 |
+| 4,000 | 100% | held | 0.71 to 0.74 | 76 | 27.9 to 29.4 |
+| 10,000 | 100% | held | 0.63 to 0.76 | 74 to 80 | 28.9 to 29.7 |
+
+A spectator costs 160 to 180 µs of CPU a second, kernel included, about 3 KB of memory, and 4.7 KB a second down. Of the 10,000, the relay
+kept 3,000 to 4,100; it answered the rest later than its neighbours did, and they watched there. Each seat's spool grows by about 7 KB for each
+second of delay.
