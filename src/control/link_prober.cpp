@@ -41,7 +41,7 @@ void LinkProber::on(PortIndex port, const report::Load& load) {
   if (std::exchange(takeovers_[port - 1U], load.counters.takeovers) != load.counters.takeovers)
     calm_from_ = now + kRushOfTakeovers;
   if (now < calm_from_) return;
-  if (link.limited && link.use > kUseWhenThinning * link.proven) {
+  if (link.limited && (link.use > kUseWhenThinning * link.proven || load.link_share >= 1)) {
     probed_at_ = now;
     pause_ = {};
     return;

@@ -8,6 +8,8 @@ namespace {
 constexpr double kFullFrom = 0.9;
 constexpr double kBulkShareMin = 0.08;
 constexpr double kBulkMin = 16'000;
+/// How far above the truth the limit of a link that stays full may be.
+constexpr double kSwingMax = 1.3;
 /// Leaves room for the frames' sizes to waver.
 constexpr double kBudgetUsed = 0.95;
 
@@ -76,7 +78,8 @@ double LinkGovernor::demand(const Frames& frames) const {
 }
 
 double LinkGovernor::share(const Frames& frames) const {
-  return std::max(limit_.limit() > 0 ? demand(frames) / limit_.limit() : 0,
+  const double found = limit_.limit() > 0 ? demand(frames) / limit_.limit() : 0;
+  return std::max(limit_.was_full_lately() ? std::max(found, std::min(kSwingMax * found, 1.0)) : found,
                   budget_ > 0 ? (frames.unthinned + to_players_beside_frames_) / budget_ : 0);
 }
 

@@ -41,10 +41,14 @@ class LinkLimit {
   /// The demand. Under a limit, all that is sent if that is more. Padding does not count.
   [[nodiscard]] double use() const { return use_; }
   [[nodiscard]] Duration queueing() const { return at(0).queueing; }
+  /// The limit swings about the truth while the link stays full, so this is the steadier sign of that.
+  [[nodiscard]] bool was_full_lately() const { return limit_ > 0 && at(0).at - full_at_ < kSwing; }
   /// A queue has begun, so whatever can wait should.
   [[nodiscard]] bool is_tight() const { return tight_; }
 
  private:
+  static constexpr Duration kSwing = 1500ms;
+
   struct Sample {
     Instant at = kLongAgo;
     double bytes_sent = 0;
