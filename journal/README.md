@@ -11,6 +11,8 @@ on which they were taken. Today's are in [docs/](../docs).
 | [failover-time.md](failover-time.md) | Where a takeover's and a handoff's time goes, and what makes their tails |
 | [drains.md](drains.md) | When a draining seat may go |
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
+| [full-links.md](full-links.md) | How a relay finds its own link's limit, and where it still fails |
+| [one-client-and-another.md](one-client-and-another.md) | What one client can do to another, and forwarded frames' leases |
 
 ## The match and the game
 

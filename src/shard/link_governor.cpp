@@ -79,7 +79,7 @@ double LinkGovernor::demand(const Frames& frames) const {
 
 double LinkGovernor::share(const Frames& frames) const {
   const double found = limit_.limit() > 0 ? demand(frames) / limit_.limit() : 0;
-  return std::max(limit_.was_full_lately() ? std::max(found, std::min(kSwingMax * found, 1.0)) : found,
+  return std::max(limit_.was_full_lately() && kSwingMax * found > 1 ? std::max(found, 1.0) : found,
                   budget_ > 0 ? (frames.unthinned + to_players_beside_frames_) / budget_ : 0);
 }
 
