@@ -33,7 +33,8 @@ At a half, frames are thinned within 150 ms, but by then authorities have judged
 successor repeats up to 4 KB of log with every append until one commits, in the class that is never refused. One relay's appends went from 0.19 to
 9.7 MB a second, and its votes to 1.1. The sender of the trunk cannot cap that, because it cannot tell a repeat from a large record. We tried two
 changes in a scratch build: making those repeats ask as spare traffic, and not blaming a line while the relay knows that its link is full. Trunk bytes fell to
-a quarter and the handoffs ended, but every match was still taken over and stalled. So the elections themselves must bear a sudden queue, and that is open.
+a quarter and the handoffs ended, but every match was still taken over and stalled. The second also kept matches on a line that loses a fifth, so only
+the first was kept, with a successor's repeats counted as bulk. So the elections themselves must bear a sudden queue, and that is open.
 
 ## Choices
 

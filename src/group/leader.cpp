@@ -21,6 +21,11 @@ Duration answer_time(const Leader::Standby& standby) {
   return standby.peer->support_length() - timing::kMarginMin + timing::kRepeatMin;
 }
 
+/// Play waits for a successor's first commit, so its repeats have the share that even a full link leaves.
+Traffic class_of_repeats(bool established) {
+  return established ? Traffic::kSpare : Traffic::kBulk;
+}
+
 }  // namespace
 
 Leader::Leader(Group& group, LogIndex shortest_log, Instant now)
@@ -124,7 +129,7 @@ void Leader::replicate(Standby& standby, Instant now) {
               seat::Append{heading(standby),
                            static_cast<std::int32_t>(log_.committed() - previous),
                            {{log_.epoch_at(previous), previous}, run.bytes}},
-              now);
+              now, previous < standby.sent ? class_of_repeats(established()) : Traffic::kLog);
   standby.sent = run.last;
   standby.asked = std::min(standby.asked, now);
 }
@@ -136,7 +141,7 @@ LogIndex Leader::start_for(const Standby& standby, Instant now) {
   const LogIndex start = std::max({standby.held, standby.presumed, log_.base()});
   if (start >= standby.sent) return standby.sent;
   const Log::Run run = log_.run_from(start + 1, established() ? kRepeatBytesMax : Group::kRunBytesMax);
-  const bool affordable = !established() || group_.admits(standby, Traffic::kSpare, run.bytes.size());
+  const bool affordable = group_.admits(standby, class_of_repeats(established()), run.bytes.size());
   return run.last == log_.last() && affordable ? start : standby.sent;
 }
 

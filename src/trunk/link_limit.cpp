@@ -49,6 +49,7 @@ constexpr double kProbeFrom = 0.7;
 constexpr double kProbeRangeMax = 8;
 constexpr Duration kProbeDoubling = 175ms;
 constexpr Duration kProbeHeld = 175ms;
+constexpr double kLoweredByProbe = 0.95;
 constexpr Duration kProbeSlack = 4ms;
 constexpr std::size_t kReviewsPerProbe = 16;
 /// A shaper lets a burst through at any rate, so a shorter span without a queue proves nothing.
@@ -211,7 +212,8 @@ void LinkLimit::follow_probe(double loss, Instant now) {
       rate_that_queues(probe.worst_queueing + kQueueBegun, filled ? kReviewsPerRate : kReviewsToProve) *
       (1 - probe.worst_loss);
   if (filled) {
-    limit_ = std::max(carried, use_);
+    // Frames' own bursts can end a probe early, so one probe lowers a known limit only a little.
+    limit_ = std::max({carried, use_, limit_ * kLoweredByProbe});
   } else {
     proven_ = std::max(proven(), carried);
     limit_ = limit_ == 0 || carried > kAmple * use_ ? 0 : proven_;

@@ -63,7 +63,6 @@ TEST(Links, ANarrowedLinkCostsFramesAndNobodyAVerdict) {
   const Service narrowed = Service::during(story, 1300ms);
   EXPECT_LT(narrowed.bytes_per_s[0], 0.85 * story.usual.bytes_per_s[0]);
   EXPECT_GT(std::ranges::min(narrowed.frames_per_s), 9);
-  EXPECT_GE(story.loads().at(0).link_share, 1);
   EXPECT_EQ(player.experience().on_tick - before.on_tick, player.experience().verdicts - before.verdicts);
 
   story.run_for(2s);
