@@ -58,6 +58,10 @@ constexpr Duration kProbeAnswered = 100ms;
 /// A limit this many times the use is forgotten if a probe reaches it.
 constexpr double kAmple = 2.5;
 
+/// Probes meet a real limit more often than this. A shard with no trunk to probe on must not keep one for
+/// good.
+constexpr Duration kLimitKept = 15s;
+
 /// After a pause, what was sent and heard says nothing of the link for a while.
 constexpr Duration kPause = 100ms;
 
@@ -91,6 +95,8 @@ void LinkLimit::review(const Reading& reading, Instant now) {
   if (standing_queue() > kQueueFull || flooded || lossy_reviews_ >= kLossyReviewsToStand)
     return back_off(reading, loss, now);
   spell_.reset();
+  if (limit_ > 0 && now - std::max(full_at_, probe_filled_at_) > kLimitKept)
+    proven_ = std::exchange(limit_, 0);
   gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;
   advance(reading.demand, loss);
 }
@@ -212,6 +218,7 @@ void LinkLimit::follow_probe(double loss, Instant now) {
       rate_that_queues(probe.worst_queueing + kQueueBegun, filled ? kReviewsPerRate : kReviewsToProve) *
       (1 - probe.worst_loss);
   if (filled) {
+    probe_filled_at_ = now;
     // Frames' own bursts can end a probe early, so one probe lowers a known limit only a little.
     limit_ = std::max({carried, use_, limit_ * kLoweredByProbe});
   } else {

@@ -93,6 +93,7 @@ class LinkLimit {
   double proven_ = 0;
   double use_ = 0;
   Instant full_at_ = kLongAgo;
+  Instant probe_filled_at_ = kLongAgo;
   bool tight_ = false;
   int lossy_reviews_ = 0;  ///< In a row, and likewise the next.
   int clear_reviews_ = 0;

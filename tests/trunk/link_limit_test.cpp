@@ -132,6 +132,17 @@ TEST(LinkLimit, AProbeFindsTheLimitAtTheCostOfABriefQueueAndNoFrame) {
   }
 }
 
+TEST(LinkLimit, ALimitThatNothingMeetsAgainIsForgotten) {
+  Line line;
+  line.capacity = 0.9;
+  line.run_for(3s);
+  line.capacity = 100;
+  line.run_for(10s);
+  EXPECT_GT(line.limit.limit(), 0);
+  line.run_for(6s);
+  EXPECT_EQ(line.limit.limit(), 0);
+}
+
 TEST(LinkLimit, AProbeFindsThatALimitHasBeenLifted) {
   Line line;
   line.capacity = 0.9;
