@@ -2,8 +2,9 @@
 
 ## No machines
 
-Four requests for machines were refused over half an hour, for 40, 16, 8 and 4 of them. So none of the four planned steps ran, and neither
-did the repeat of the run in which a 2 s pause collapsed four relays on 105 Mbit/s links. The runs of earlier releases are in
+Five requests for machines were refused over 42 minutes, for 40, 16, 8, 4 and 24 of them. So none of the four planned steps ran, and neither
+did a count of unprovoked takeovers on 24 machines, or the repeat of the run in which a 2 s pause collapsed four relays on 105 Mbit/s links.
+The runs of earlier releases are in
 [scale-runs.md](scale-runs.md).
 
 ## What one machine showed instead
