@@ -57,12 +57,30 @@ after the first, which had not been replaced. That trades matches for frames, an
 An heir also kept its matches' beats as they came, and in some runs one survivor of three was 1 to 2% late while the others were not. An inherited match
 may now move up to three beats later, to the least loaded.
 
+With the limit at 72%, single runs again, on a day when the same machine gave only 137 to 169 matches of Brawl a busy core:
+
+| Asked | Crates: a core, on time | Skyline Brawl |
+|---|---|---|
+| Half of what fits | 21.5, 99.98%, held | 53.8, 99.99%, held |
+| Twice | 42.7, 98.6% | 87.4, 99.6% |
+| Twice, replacing seats in turn | 43.0, 99.6% | 89.9, 97.8% |
+| Twice, with a limit of 66% | 39.5, 99.2% | 84.7, 99.5% |
+| Four times | 43.2, 96.1% | 89.0, 98.6% |
+
+No run had a violation or an unprovoked takeover, and the gap was at most 286 ms at p99. Every miss was frames on time alone. The survivors were
+even, within three matches in most runs. For Crates, the two half seconds after the takeovers had 2,617 late ticks with seats replaced at once, and 28
+with seats replaced in turn. So regrouping is the largest cause, and it is still there: snapshots are packed inside the authority's tick. Making them,
+and the new standbys' handshakes, in spare time should get that gain without the wait. It was not built.
+
 ## A site as large as its neighbours
 
 `burst.toml` asks for 2,200 matches on 24 threads, of which one site has 12. They fit, but not on the other 12 at 72%. So the scenario cannot both be
 admitted and hold through that site's loss. And the service level wants matches at their best site while it is under 50% busy. For a site of several
 relays, where those two conflict, the cover may be booked to 98%: the loss of one relay then holds, and the loss of the site costs frames. In the
 mock mesh the strict rule stops such a mesh at 262 matches by calculation, and this one at over 310.
+
+The scenario itself still misses on a slow machine. At 138 matches a busy core, 2,200 matches need 16 cores, which the other 12 threads could not
+play at all. The mesh took 1,480 and refused 720, with 99.7% of frames on time. It takes about 190 matches a busy core for all to be admitted.
 
 ## Smaller lessons
 
