@@ -36,6 +36,10 @@ changes in a scratch build: making those repeats ask as spare traffic, and not b
 a quarter and the handoffs ended, but every match was still taken over and stalled. The second also kept matches on a line that loses a fifth, so only
 the first was kept, with a successor's repeats counted as bulk. So the elections themselves must bear a sudden queue, and that is open.
 
+On kernel-limited links with a quarter to spare, one relay was paused for 2 s or had its link cut to 40% for 2 s. In four runs of 426ce6e nothing collapsed,
+no promise was broken, and the longest stall was 0.5 to 1.1 s. But in three, wired players averaged 48 to 52 frames a second: the heirs' links stayed full,
+because few matches went back to the relay that had recovered.
+
 ## Choices
 
 | Question | Options | Why |
@@ -47,7 +51,7 @@ the first was kept, with a successor's repeats counted as bulk. So the elections
 | The probe's shape | A step; or a ramp | A step to three times the traffic queues for 90 ms, by our arithmetic, before it is heard. A ramp that doubles in 175 ms queues for under 30 in the tests |
 
 Probes are not free. `evening.toml` cost 9,494 trunk bytes a match-second before them, in a run of 18 s, and 11,761 after, in one of 30 s that also had
-30 handoffs. We did not separate the two. Before probes, appends were 6,200 of those bytes, answers 1,400, headers and receipts 800, forwarding 450 and pulses 140.
+30 handoffs. The one run in which the lab kept up gave 10,414, against a target of 10,000. Before probes, appends were 6,200 of those bytes, answers 1,400, headers and receipts 800, forwarding 450 and pulses 140.
 
 ## Wrong guesses
 

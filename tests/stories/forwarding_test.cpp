@@ -90,10 +90,20 @@ TEST(Forwarding, ARelayThatWakesPassesOnNoFrameWhoseLeaseHasRunOut) {
   Fixture& match = story.play(wired(3));
   const Node forwarder = forwarder_of_first_player(story, match);
   fault::isolate(story, match.players[0]->node(), 2s, fault::From::kAll, fault::Way::kOutOnly);
+  story.run_for(10ms);
   fault::pause(story, forwarder, 900ms);
   story.run_for(50ms);
   fault::isolate(story, forwarder, 1s, fault::From::kRelays);
-  EXPECT_EQ(story.during(950ms, *match.players[0]).frames, 0U);
+  int passed_on = 0;
+  const auto tap = story.network.on_send;
+  story.network.on_send = [&](const Datagram& datagram) {
+    tap(datagram);
+    passed_on +=
+        node_of(datagram.from) == forwarder && node_of(datagram.to) == match.players[0]->node() ? 1 : 0;
+  };
+  story.run_for(950ms);
+  story.network.on_send = tap;
+  EXPECT_EQ(passed_on, 0);
   story.conclude();
 }
 
