@@ -106,3 +106,24 @@ and not before, as it should have been. The new design passes every test named h
 | Frames stand alone on a poor line | Nothing, but the median wait on a bad line rises from 358 to 469 ms | Kept |
 | First signs of a bad line; the standbys must be a majority; patience after a stall of its own | Nothing, though stories were written for each | Kept |
 | A winner's first lease; doubling after a failed epoch; five leases without one; standing aside; a lagging standby's patience | Nothing | Gone |
+
+## What long sweeps found
+
+Three faults of the election showed only about once in 30,000 seeds, all around a change of seats that one seat had missed.
+
+| Fault | Cure |
+|---|---|
+| A recruit that had missed its own seating was dismissed as a stranger by the seats whose quorum needed it | Nobody in the newest seating is dismissed, committed or not |
+| A seat that had missed a whole change answered its new peer's doubts once, and that answer was lost | Doubts are repeated to whoever has written, member or not |
+| An authority that woke from a long pause let a draining seat go, counting on one that had died meanwhile | A standby is caught up only if what it last acknowledged is recent |
+
+A fourth lost an input its tick. It had reached a seat that was then dismissed, and the same relay's next seat took over. Kept inputs now
+outlast a seat. Only seed 2155321 at e85b774 shows this one; it has no story.
+
+## The two designs side by side
+
+| | 0.2.1 | Support and succession |
+|---|---|---|
+| Named durations | 84 | 20 |
+| Who judges a peer | Each match, with eight detectors | Each pair of shards, once |
+| Ways to pick an heir | Four | One |
