@@ -39,6 +39,7 @@ constexpr Duration kLastNumbersGapMax = 700ms;
 /// Where frames are fewer than this, a confirmed view that leaned on a lost one would be long in coming
 /// again.
 constexpr std::int64_t kLeaningStrideMax = 3;
+constexpr std::int64_t kOverdueFrames = 12;
 constexpr std::uint32_t kLossyFramesPerWholeView = 3;
 /// A client reports only notable loss, and more often than this while that lasts.
 constexpr std::uint8_t kAcksWithoutLoss = 3 * up::Report::kDatagramsCounted / 2;
@@ -239,7 +240,10 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
   const bool wary =
       terms.stride > 1 || shape.stride > kLeaningStrideMax ||
       (terms.lossy && frame.value % kLossyFramesPerWholeView == 0 && !stream.controller.is_worsening());
-  if (wary && reference->own != stream.acked.own) return;
+  // Frames that are not acknowledged in their usual time may be lost, or may have gone down a dead path.
+  const bool overdue = bodies_.number() - stream.acked.frame >
+                       kOverdueFrames + 2 * stream.controller.base_round_trip() * tick_rate_ / 1s;
+  if ((wary || overdue) && reference->own != stream.acked.own) return;
   shape.reference = reference->frame;
   shape.reference_age = static_cast<std::uint8_t>(shape.number - reference->own);
 }
