@@ -202,6 +202,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](const down::Standing& standing) { take_standing(standing, *path, arrived); },
                         [&](const down::Echo& echo) { paths_.take_echo(*path, echo, arrived); },
                         [&](const down::Challenge& challenge) { paths_.take_challenge(*path, challenge); },
+                        [&](const down::Filler& /*filler*/) { paths_.take_filler(datagram.size()); },
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
                         [](const auto& /*for spectators*/) {}},
              *message);

@@ -135,7 +135,7 @@ Instant Paths::keep_up(Path& path, Instant now) {
     path.challenge.reset();
   }
   if (now >= where_due(path)) {
-    if (size_limit_.is_lowered()) send(path, up::Shrink{size_limit_.bytes()}, now);
+    if (size_limit_.was_lowered()) send(path, up::Shrink{size_limit_.bytes()}, now);
     send(path, up::Where{route_.epoch, route_.authority}, now);
     path.link.expect_answer(now);
     path.asked_where_at = now;
@@ -149,6 +149,21 @@ Instant Paths::keep_up(Path& path, Instant now) {
 
 void Paths::send(Path& path, const up::Message& message, Instant now) {
   path.link.send(encode_into(scratch_, message), now);
+}
+
+void Paths::review_size(Instant now) {
+  if (size_limit_.review(now)) ask_everywhere();
+  if (primary_ == nullptr || !primary_->link.is_open()) return;
+  const std::uint16_t bytes = size_limit_.start_test(now);
+  if (bytes == 0) return;
+  up::Shrink test{size_limit_.bytes(), bytes};
+  const std::size_t unpadded = UpHeader::datagram_bytes(encode_into(scratch_, up::Message{test}).size());
+  test.padding = ByteView{down::kPadding}.first(bytes - unpadded);
+  send(*primary_, test, now);
+}
+
+void Paths::take_filler(std::size_t size) {
+  if (size_limit_.take_filler(size)) ask_everywhere();
 }
 
 void Paths::ask_everywhere() {

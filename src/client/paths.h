@@ -48,7 +48,7 @@ class Paths {
 
   /// Opens and closes links, and sends the upkeep that is due on each.
   void update(Instant now) {
-    if (size_limit_.review(now)) ask_everywhere();
+    review_size(now);
     if (now >= next_update_) run_upkeep(now);
   }
   [[nodiscard]] Instant next_update() const { return next_update_; }
@@ -66,6 +66,7 @@ class Paths {
   [[nodiscard]] bool is_route_stale() const { return frame_epoch_ > route_.epoch; }
   [[nodiscard]] Instant authority_changed_at() const { return authority_changed_at_; }
   [[nodiscard]] std::uint32_t changes() const { return changes_; }
+  void take_filler(std::size_t size);
   [[nodiscard]] SizeLimit& size_limit() { return size_limit_; }
   [[nodiscard]] const SizeLimit& size_limit() const { return size_limit_; }
   [[nodiscard]] std::size_t datagram_bytes_max() const { return size_limit_.bytes(); }
@@ -106,6 +107,7 @@ class Paths {
   [[nodiscard]] Instant probe_due(const Path& path, Instant now) const;
   [[nodiscard]] Instant where_due(const Path& path) const;
   void send(Path& path, const up::Message& message, Instant now);
+  void review_size(Instant now);
   void ask_everywhere();
   void doubt_route(Instant arrived);
   /// The least time between two rounds of upkeep on one link.

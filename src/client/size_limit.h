@@ -1,5 +1,6 @@
 // Finds out that a path swallows large datagrams: no frame can be decoded, while smaller ones keep coming
-// with gaps in their numbers.
+// with gaps in their numbers. A spell of heavy loss looks the same, so a lowered limit is tested again and
+// again.
 #pragma once
 
 #include <algorithm>
@@ -13,7 +14,27 @@ namespace tw::client {
 class SizeLimit {
  public:
   [[nodiscard]] std::uint16_t bytes() const { return kSteps[step_]; }
-  [[nodiscard]] bool is_lowered() const { return step_ > 0; }
+  /// Relays must be told the limit, even if it has gone back up.
+  [[nodiscard]] bool was_lowered() const { return test_gap_ > Duration{}; }
+
+  /// The size to test now, or 0.
+  [[nodiscard]] std::uint16_t start_test(Instant now) {
+    if (step_ == 0 || now < test_at_) return 0;
+    test_gap_ = std::min(test_gap_ * 3 / 2, kTestGapMax);
+    test_at_ = now + test_gap_;
+    return kSteps[step_ - 1U];
+  }
+  /// Whether that raised the limit.
+  bool take_filler(std::size_t size) {
+    if (step_ == 0 || size < kSteps[step_ - 1U]) return false;
+    --step_;
+    carried_full_ = true;
+    largest_ = size;
+    gaps_ = 0;
+    test_gap_ = kTestGapMin;
+    test_at_ = kLongAgo;
+    return true;
+  }
 
   /// `lost` is how many before it are missing on its link.
   void take_datagram(std::size_t size, std::int64_t lost, Instant arrived) {
@@ -24,8 +45,8 @@ class SizeLimit {
       after_gap_ = false;
       gaps_ = 0;
     }
-    // Any lossy line has gaps. By themselves they count only if nothing larger than the next step has ever
-    // come.
+    // Any lossy line has gaps. By themselves they count only if nothing larger than the next step has come
+    // since the last frame.
     if (step_ + 1U < kSteps.size() && largest_ <= kSteps[step_ + 1U]) count_gap(arrived);
   }
   /// That datagram held a frame, or a piece of some message, that was of no use by itself.
@@ -33,7 +54,7 @@ class SizeLimit {
     fragment_at_ = arrived;
     count_gap(arrived);
   }
-  void take_frame() { gaps_ = 0; }
+  void take_frame() { largest_ = gaps_ = 0; }
 
   /// Whether it has just been lowered.
   [[nodiscard]] bool review(Instant now) {
@@ -44,6 +65,8 @@ class SizeLimit {
     gaps_ = 0;
     carried_full_ = false;
     largest_ = 0;
+    test_gap_ = kTestGapMin;
+    test_at_ = now + test_gap_;
     return true;
   }
   /// Even the least size is too large, though the authority is sending.
@@ -57,11 +80,13 @@ class SizeLimit {
   static constexpr std::array<std::uint16_t, 3> kSteps{kDatagramBytesMax, 548, up::Shrink::kBytesMin};
   static constexpr std::size_t kFullWithin = 24;
   static constexpr unsigned kGaps = 3;
-  /// It is never raised again, so a path that has carried this size must show more.
+  /// A path that has carried this size must show more.
   static constexpr unsigned kGapsOnceCarried = 8;
   static constexpr Duration kPatience = 500ms;
   static constexpr Duration kLastPatience = 8s;
   static constexpr Duration kFragmentFresh = 2s;
+  static constexpr Duration kTestGapMin = 300ms;
+  static constexpr Duration kTestGapMax = 3s;
 
   void count_gap(Instant arrived) {
     if (std::exchange(after_gap_, false) && gaps_++ == 0) first_gap_at_ = arrived;
@@ -77,6 +102,8 @@ class SizeLimit {
   unsigned gaps_ = 0;  ///< Since the last frame, or the last datagram of about this size.
   Instant first_gap_at_ = kNever;
   Instant fragment_at_ = kLongAgo;
+  Instant test_at_ = kNever;
+  Duration test_gap_{};
 };
 
 }  // namespace tw::client

@@ -246,7 +246,18 @@ struct Scene {
   }
 };
 
+/// Shows that a datagram of its size gets through. Only a client that has asked with up::Shrink is sent one.
+struct Filler {
+  ByteView padding;
+
+  void fields(auto& io) { io(Rest{padding}); }
+};
+
+/// Enough zeros to pad any datagram.
+inline constexpr std::array<std::uint8_t, kDatagramBytesMax> kPadding{};
+
 /// One that is too large for a datagram is sent as Pieces.
-using Message = std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene>;
+using Message =
+    std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene, Filler>;
 
 }  // namespace tw::down

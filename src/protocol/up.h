@@ -103,15 +103,22 @@ struct Report {
   }
 };
 
-/// The path loses large datagrams. The relay that gets this sends none over `bytes` on the link from now on.
+/// The path loses large datagrams. The relay that gets this sends none over `bytes` on the link from now on,
+/// but for one Filler of `test_bytes`, if that is not 0. The request is about as large, so it amplifies
+/// nothing.
 struct Shrink {
   static constexpr std::uint16_t kBytesMin = 256;
+  static constexpr std::size_t kUnpaddedBytesMax = 48;
 
   std::uint16_t bytes = kDatagramBytesMax;
+  std::uint16_t test_bytes = 0;
+  ByteView padding;
 
   void fields(auto& io) {
-    io(bytes);
+    io(bytes, test_bytes, Rest{padding});
     io.require(bytes >= kBytesMin && bytes <= kDatagramBytesMax);
+    io.require(test_bytes == 0 || (test_bytes > bytes && test_bytes <= kDatagramBytesMax &&
+                                   test_bytes <= padding.size() + kUnpaddedBytesMax));
   }
 };
 

@@ -106,6 +106,14 @@ void Links::send(Link& link, ByteView first, ByteView second, Instant not_after)
                link.datagram_bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes)));
 }
 
+void Links::shrink(Link& link, const up::Shrink& request) {
+  link.datagram_bytes_max = request.bytes;
+  if (request.test_bytes == 0 || !link.proven) return;
+  const down::Filler filler{
+      ByteView{down::kPadding}.first(request.test_bytes - DownHeader::datagram_bytes(1))};
+  send_datagram(link, link.address, encode_into(piece_, down::Message{filler}), {}, kNever);
+}
+
 void Links::send_datagram(Link& link, const Address& to, ByteView first, ByteView second, Instant not_after) {
   if (link.sealer.next_number() >= kLinkDatagramsMax) return;
   const ByteSpan datagram =

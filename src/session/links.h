@@ -9,6 +9,7 @@
 #include "base/outlet.h"
 #include "base/token_bucket.h"
 #include "protocol/link.h"
+#include "protocol/up.h"
 
 namespace tw {
 
@@ -95,9 +96,7 @@ class Links {
   void challenge(Link& link, const Address& from, std::size_t received_bytes, Instant now);
   static void respond(Link& link, std::uint64_t token);
   /// Its path loses datagrams that are larger than this.
-  static void shrink(Link& link, std::uint16_t bytes) {
-    link.datagram_bytes_max = std::min(link.datagram_bytes_max, bytes);
-  }
+  void shrink(Link& link, const up::Shrink& request);
 
   /// Sends the message that is `first` followed by `second`.
   void send(Link& link, ByteView first, ByteView second = {}, Instant not_after = kNever);

@@ -163,7 +163,7 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   if (from != link->address && lost >= 0)
     context_.egress.links.challenge(*link, from, datagram.size(), arrival);
   if (const auto* const shrink = std::get_if<up::Shrink>(&*message))
-    return Links::shrink(*link, shrink->bytes);
+    return context_.egress.links.shrink(*link, *shrink);
   if (const auto* const where = std::get_if<up::Where>(&*message))
     return answer_where(*link, *where, arrival);
 
