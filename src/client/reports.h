@@ -31,7 +31,8 @@ class Reports {
       const std::int32_t lost = std::max(lost_, 0);
       loss_permille_ = (7 * loss_permille_ + 1000 * lost / (arrived_ + lost)) / 8;
       if (gaps_ >= kNotableLoss) report = {stride_, saturated(arrived_), saturated(gaps_)};
-      arrived_ = lost_ = gaps_ = 0;
+      arrived_ = lost_ = 0;
+      gaps_ = std::min(gaps_, 0);  // Stragglers make up for the gaps that they seemed to be.
     }
     const bool wishes = (stride_ > 1 || repeats_ > 0) && now >= wish_at_;
     if ((!wishes && report.lost == 0) || paths.primary() == nullptr) return;

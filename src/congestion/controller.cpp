@@ -178,7 +178,9 @@ Controller::Loss Controller::judge_loss() {
   loss_ = static_cast<float>(lost_) / static_cast<float>(total);
   arrived_ = lost_ = 0;
   const bool heavy = loss_ > own_loss_ + tuning_->loss_tolerance;
-  if (rate_ == 0 && queue_delay() < tuning_->queue_target) own_loss_ += (loss_ - own_loss_) / 16;
+  // One trial can mistake a full path for a lossy one, so heavy loss is put to the test again in time.
+  if (rate_ == 0 && queue_delay() < tuning_->queue_target)
+    own_loss_ += (std::min(loss_, tuning_->loss_tolerance) - own_loss_) / 16;
   heavy_losses_ = heavy ? heavy_losses_ + 1 : 0;
   return heavy ? Loss::kHeavy : Loss::kTolerable;
 }

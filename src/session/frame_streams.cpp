@@ -1,5 +1,7 @@
 #include "session/frame_streams.h"
 
+#include <cmath>
+
 namespace tw {
 namespace {
 
@@ -121,7 +123,13 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
   stream.wanted_stride = report.stride;
   stream.wanted_at = arrival;
   if (report.lost == 0) return;
-  stream.controller.count(report.arrived, report.lost);
+  // A frame in several datagrams is lost with any of them, so a little loss can leave nothing.
+  const int datagrams = report.arrived + report.lost;
+  const double whole =
+      std::pow(static_cast<double>(report.arrived) / datagrams,
+               1 + stream.last_bytes / (kDatagramBytesMax + congestion::kPacketHeaderBytes + 1));
+  const auto useful = static_cast<std::uint32_t>(std::lround(whole * datagrams));
+  stream.controller.count(useful, datagrams - useful);
   stream.unreported = 0;
   // A frame that stood alone was more likely lost than queued, so waiting longer will not help.
   stream.alone_count = 0;
