@@ -48,3 +48,15 @@ with padding would find the exact limit, at a cost to every player for the sake 
 
 A whole view leaves in one burst, so a buffer smaller than the view never passes it. A 16 KiB view on 48 kbit/s, which takes 3 s to arrive, does not settle.
 A command that is larger than the path allows is repeated for ever. Spectators do not ask for smaller datagrams.
+
+## What a sweep of 20,000 seeds then found
+
+| Fault | Cure |
+|---|---|
+| A spell of heavy loss looked like a path that drops large datagrams, and the limit was never raised again | The client tests a larger size with a padded request, every 0.3 to 3 s |
+| A thin line with a small buffer dropped a fifth of the datagrams, just under the tolerance. Frames were in six pieces, so 8 of 128 arrived whole | Loss is counted in frames |
+| One cut that did not seem to help made heavy loss "the path's own" for good | Only loss up to the tolerance is remembered |
+
+I first took the second for a wrong check, since such a line seemed unable to do better. The pattern of the losses was periodic, and so of our own
+making. The failed seeds went from 8 to 6 in 20,000. Five of those left are players who are still short of frames 8 s after the last fault. The
+sixth has a relay whose buffer is smaller than one frame.
