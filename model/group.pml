@@ -170,9 +170,12 @@ inline append(s) {
 
 #define has_seats_of(a, b) (a.members == b.members && a.former == b.former)
 
-/* Seats take effect as soon as they are logged, so each step of a change waits for the one before it. */
-#ifdef CHANGES_OVERLAP
+/* Seats take effect as soon as they are logged, so each step of a change waits for the one before it. A
+ * successor also waits for a record of its own, which rules out any step that its predecessor logged alone. */
+#if defined(CHANGES_OVERLAP)
 #define may_change_seats(s) is_serving(s)
+#elif defined(CHANGE_BEFORE_SERVING)
+#define may_change_seats(s) has_seats_of(own_record(s, min(agreed_length, seats[s].length)), last_record(s))
 #else
 #define may_change_seats(s) (is_serving(s) && has_seats_of(own_record(s, own_office(s).committed), last_record(s)))
 #endif
@@ -181,7 +184,8 @@ hidden byte newcomers;
 hidden byte change_needs_no_more;
 
 /* The next step of a change. The first brings in every seat that has never been in the group, in place of
- * `other` if the group is whole. The second keeps the half that the authority is in. */
+ * `other` if the group is whole, or else drops `other` from a group of more than three. The second keeps the
+ * half that the authority is in. */
 inline change_seats(s, other) {
   newcomers = bit_of(SEATS) - 1;
   for (i : 1 .. seats[s].length) { newcomers = newcomers & ~own_record(s, i).members }
@@ -192,7 +196,7 @@ inline change_seats(s, other) {
     append(s);
     last_record(s).members = (has(set, s) -> set : last_record(s).former);
     last_record(s).former = 0
-  :: last_record(s).former == 0 && newcomers != 0 && has(set, other) ->
+  :: last_record(s).former == 0 && (newcomers != 0 || size(set) > 3) && has(set, other) ->
     changes_left--;
     append(s);
 #ifdef ADD_THEN_REMOVE

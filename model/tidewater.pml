@@ -12,6 +12,7 @@
 #define THIRD_AUTHORITY_ACKNOWLEDGES (agreed_epoch == 3 && office(2).length > 0 && acknowledged != NONE)
 #define HEIR_REWINDS (agreed_epoch == 2 && record(2, 2).head > 0 && record(2, 2).input == NONE && acknowledged == 1)
 #define NEW_SEAT_LEADS (leads(3) && is_serving(3) && !has(last_committed(3).members | last_committed(3).former, 0))
+#define SMALLER_GROUP_SERVES (leads(1) && is_serving(1) && size(last_committed(1).members | last_committed(1).former) == 3)
 
 /* Each option is one indivisible step. A seat that is dead, paused or cut off is one that is not chosen. */
 proctype seat(byte me) {
