@@ -26,10 +26,11 @@ struct OrderBook {
   struct Replacement {
     PlayerIndex player = 0;
     Tick tick;
+    InputSeq first_seq;  ///< The newcomer's.
     std::string newcomer;
     PlayerFigures figures;  ///< Of the one who went.
 
-    void fields(auto& io) { io(player, tick, newcomer, figures); }
+    void fields(auto& io) { io(player, tick, first_seq, newcomer, figures); }
   };
 
   std::vector<Receipt> receipts;  ///< In the order logged, which is that of their ticks.

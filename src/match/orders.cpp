@@ -61,8 +61,10 @@ bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
     entrant.pass.kicked = order.kind == Kind::kKick;
   }
   if (order.issues_ticket()) ++entrant.pass.ticket;
-  if (order.kind == Kind::kReplace)
-    orders_.replacements.push_back({player, tick, order.name, std::exchange(entrant.figures, {})});
+  if (order.kind == Kind::kReplace) {
+    orders_.replacements.push_back(
+        {player, tick, entrant.next_seq, order.name, std::exchange(entrant.figures, {})});
+  }
 
   orders_.receipts.push_back({order.key, content_of(order), tick, entrant.pass.ticket});
   orders_.open.push_back(game_order(order.kind, player, order.bytes));

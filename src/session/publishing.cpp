@@ -23,7 +23,7 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
   std::size_t bytes = 0;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
-    if (!session.streaming || (committed.sealed < held_from(player) && !committed.concluded)) continue;
+    if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
     const std::optional<FrameBodies::Shape> shape = streams_.plan(player, terms, now);
     if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
     if (!shape) continue;
@@ -42,11 +42,11 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
   return bytes;
 }
 
-Tick Sessions::held_from(PlayerIndex player) const {
+Sessions::Start Sessions::held_from(PlayerIndex player) const {
   if (entrant(player).pass.empty()) return {};
-  Tick from;
+  Start from;
   for (const OrderBook::Replacement& replacement : referee_.ledger().orders().replacements) {
-    if (replacement.player == player) from = replacement.tick;
+    if (replacement.player == player) from = {replacement.tick, replacement.first_seq};
   }
   return from;
 }
@@ -80,7 +80,7 @@ std::optional<down::EventBatch> Sessions::events_for(PlayerIndex player, Instant
   if (now - sessions_[player].events_sent < gap && !referee_.gate().committed().concluded)
     return std::nullopt;
   sessions_[player].events_sent = now;
-  const Tick holder_since = held_from(player);
+  const Tick holder_since = held_from(player).tick;
 
   const std::span<const Ledger::Event> kept = referee_.ledger().events();
   const EventNumber oldest = referee_.ledger().next_event() - std::ssize(kept);

@@ -146,7 +146,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   }
   if (origin.path.direct()) session.meter.count_datagram(origin.lost);
 
-  session.first_open = std::max(session.first_open, message.first_open);
+  session.first_open = std::max({session.first_open, message.first_open, held_from(origin.player).seq});
   session.next_event =
       std::max(session.next_event, std::min(message.next_event, referee_.ledger().next_event()));
   if (message.epoch == epoch_ &&
@@ -232,14 +232,11 @@ void Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) 
                           .due_for_us = static_cast<std::uint32_t>(
                               std::max<std::int64_t>(0, to_us(now - referee_.clock().due(due))))};
   standing.next_command = who.next_command;
-  const Tick holder_since = held_from(player);
-  if (who.command_tick >= holder_since) standing.command_tick = who.command_tick;
-  for (InputSeq seq = who.next_seq - std::int64_t{kOpenInputsMax}; seq < standing.next_seq; ++seq) {
-    const Ledger::Ruling ruling = referee_.ledger().ruling(player, seq);
-    standing.earlier_verdicts.push_back(ruling.verdict);
-    if (is_accepted(ruling.verdict.fate) && ruling.applied_at < holder_since)
-      standing.earlier_verdicts.clear();
-  }
+  const Start start = held_from(player);
+  if (who.command_tick >= start.tick) standing.command_tick = who.command_tick;
+  const InputSeq oldest = std::max(start.seq, who.next_seq - std::int64_t{kOpenInputsMax});
+  for (InputSeq seq = oldest; seq < standing.next_seq; ++seq)
+    standing.earlier_verdicts.push_back(referee_.ledger().ruling(player, seq).verdict);
   tell(path, standing);
 }
 

@@ -87,8 +87,12 @@ class Sessions {
 
   [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, Instant now);
   [[nodiscard]] std::optional<down::EventBatch> events_for(PlayerIndex player, Instant now);
-  /// The tick from which the place has been its present holder's. What was private before is not theirs.
-  [[nodiscard]] Tick held_from(PlayerIndex player) const;
+  struct Start {
+    Tick tick;
+    InputSeq seq;
+  };
+  /// Since when the place has been its present holder's. What was private before is not theirs.
+  [[nodiscard]] Start held_from(PlayerIndex player) const;
   [[nodiscard]] const Ledger::Player& entrant(PlayerIndex player) const {
     return referee_.ledger().players()[player];
   }

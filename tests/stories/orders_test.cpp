@@ -31,7 +31,11 @@ class Holder : public Host {
   }
   [[nodiscard]] Node node() const { return node_; }
 
+  /// While it is empty, the client submits nothing.
+  std::optional<tw_if_late> if_late = TW_IF_LATE_MOVE;
+
   bool joined = false;
+  tw_verdict last_verdict{};
   Witness confirmed;
   std::uint32_t first_confirmed = 0;
   std::size_t earlier_verdicts = 0;
@@ -49,13 +53,14 @@ class Holder : public Host {
       if (event.kind == TW_EVENT_CONFIRMED && first_confirmed == 0) first_confirmed = event.confirmed.tick;
       if (event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_GAME_EVENT)
         game_events.emplace_back(event.match.tick, event.match.number);
+      if (event.kind == TW_EVENT_VERDICT) last_verdict = event.verdict;
       if (event.kind == TW_EVENT_CLOSED) close_cause = event.closed.cause;
       if (event.kind == TW_EVENT_CONFIRMED) std::memcpy(&confirmed, event.confirmed.view, sizeof confirmed);
     }
     const std::uint8_t input = 1;
     while (const std::uint32_t tick = tw_client_tick_to_stamp(client_.get(), now_ns())) {
-      if (tw_client_submit(client_.get(), now_ns(), tick, &input, 1, TW_IF_LATE_MOVE, nullptr) !=
-          TW_SUBMITTED)
+      if (!if_late ||
+          tw_client_submit(client_.get(), now_ns(), tick, &input, 1, *if_late, nullptr) != TW_SUBMITTED)
         break;
     }
     if (!close_cause) story_.timeline.after(8ms, [this] { frame(); });
@@ -202,6 +207,30 @@ TEST(Orders, AReplacementGetsNothingThatWasItsPredecessorsAlone) {
   EXPECT_FALSE(std::ranges::all_of(second.game_events, is_public));
   for (const auto& event : second.game_events)
     EXPECT_TRUE(event.first >= applied.tick.value || is_public(event));
+}
+
+TEST(Orders, TheLastRefusalsGoToTheSamePlayerOnANewTicketButNotToAReplacement) {
+  for (const Kind kind : {Kind::kReissue, Kind::kReplace}) {
+    for (const bool fails_over : {false, true}) {
+      Story story;
+      Backend backend(story);
+      Holder first(story, backend.created.tickets[0]);
+      first.if_late = TW_IF_LATE_REFUSE;
+      story.run_for(2s);
+      fault::isolate(story, first.node(), 600ms);
+      story.run_for(100ms);
+      first.if_late.reset();
+      story.run_for(2s);
+      ASSERT_EQ(first.last_verdict.fate, TW_FATE_TOO_LATE);
+
+      const Ticket ticket = backend.give(backend.next(kind)).ticket.value();
+      if (fails_over) fault::crash(story, backend.authority(), kForGood);
+      const Holder second(story, ticket);
+      story.run_for(3s);
+      EXPECT_GT(second.last_verdict.seq, first.last_verdict.seq);
+      EXPECT_EQ(second.earlier_verdicts > 0, kind == Kind::kReissue);
+    }
+  }
 }
 
 TEST(Orders, ARevokedTicketIsNotToldTheOutcome) {
