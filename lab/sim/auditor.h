@@ -39,6 +39,9 @@ class Auditor {
 
   /// The earliest that a frame which a client has just got can have been published.
   [[nodiscard]] Instant published_since(Epoch epoch, Tick head) const;
+  [[nodiscard]] bool has_published(Epoch epoch) const {
+    return reigns_.contains(epoch) && reigns_.at(epoch).first_frame != kNever;
+  }
   [[nodiscard]] bool saw_the_end() const { return saw_the_end_; }
   [[nodiscard]] std::uint64_t frames_checked() const { return frames_checked_; }
   [[nodiscard]] std::uint64_t arrivals_checked() const { return arrivals_checked_; }

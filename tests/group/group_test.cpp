@@ -247,6 +247,18 @@ TEST(Seats, AChangeNeedsNeitherTheSeatThatGoesNorTheOneThatComes) {
   EXPECT_FALSE(table[2].log().seating().has(Table::id(3)));
 }
 
+TEST(Seats, ASuccessorChangesNoneUntilARecordOfItsOwnHasCommitted) {
+  Table table(3);
+  table[1].running = table[2].ticking = false;
+  for (int waited = 0; waited < 1000 && table[2].leader() == nullptr; ++waited) table.run(1ms);
+  ASSERT_NE(table[2].leader(), nullptr);
+  ASSERT_LE(table[2].log().seating().revision, table[2].log().committed());
+  EXPECT_FALSE(table[2].leader()->may_change_seats());
+  table[2].ticking = true;
+  table.run(50ms);
+  EXPECT_TRUE(table[2].leader()->may_change_seats());
+}
+
 TEST(Seats, ARecruitThatMissedItsSeatingStillVotes) {
   Table table(3);
   const std::vector<SeatId> seats{Table::id(1), Table::id(2), table.recruit(1, 4)};

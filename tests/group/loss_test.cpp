@@ -95,9 +95,13 @@ TEST(Loss, AVoterWhoseLogGrowsAfterItsDoubtCostsNoSecondElection) {
   const Position held = table[3].log().end();
   const Log::Run late = table[1].log().run_from(held.index + 1, Group::kRunBytesMax);
   table[3].receive(RelayId{1}, seat::Append{{.epoch = Epoch{1}}, 0, {held, late.bytes}}, table.now);
-  ASSERT_GT(table[3].log().last(), table[2].log().last());
+  const Position grown = table[3].log().end();
+  ASSERT_GT(grown, held);
+  ASSERT_FALSE(table[2].log().contains(grown));
   EXPECT_LE(table.run_until_replaced(1), kWaitMax);
-  EXPECT_EQ(table[table.serving().at(0)].group.epoch(), Epoch{2});
+  ASSERT_THAT(table.serving(), ElementsAre(2));
+  EXPECT_EQ(table[2].group.epoch(), Epoch{2});
+  EXPECT_TRUE(table[2].log().contains(grown));
 }
 
 }  // namespace

@@ -232,6 +232,35 @@ TEST(Unfit, ASeatWithTheLongestLogPassesItOnEvenToADrainingRelay) {
   }
 }
 
+/// A notice of death names the first heir, and so it wins though it has just found that its state is wrong.
+TEST(Unfit, ASeatThatWinsPublishesNothingAndPassesTheMatchOnEvenToADrainingRelay) {
+  for (const bool drains : {false, true}) {
+    Story story(sites_for(3));
+    Fixture& match = story.play(wired(2));
+    const Node authority = match.authority();
+    const Node heir = node_of(match.roll().newest().seats.at(1));
+    const Node fit = node_of(match.roll().newest().seats.at(2));
+    upon_glitch(story, 1, [&](Node unfit) {
+      EXPECT_EQ(unfit, heir);
+      // It gets no snapshot, and the longest log.
+      fault::cut(story, heir, authority, kForGood, fault::Way::kOutOnly);
+      fault::cut(story, authority, fit, kForGood, fault::Way::kOutOnly);
+      story.timeline.after(40ms, [&] {
+        fault::crash_aloud(story, authority, kForGood);
+        if (drains) fault::drain(story, fit, kForGood);
+      });
+    });
+    story.run_for(3s);
+    EXPECT_THAT(match.roll().authorities(),
+                testing::IsSupersetOf({std::pair{Epoch{2}, heir}, std::pair{Epoch{3}, fit}}));
+    EXPECT_FALSE(match.auditor().has_published(Epoch{2}));
+    EXPECT_TRUE(match.auditor().has_published(Epoch{3}));
+    story.expect_smooth_play(*match.players[0]);
+    story.conclude();
+    EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
+  }
+}
+
 TEST(Unfit, ADrainDoesNotPassAMatchThatKeepsDivergingBackAndForth) {
   Story story;
   Fixture& match = story.play(wired(2));
