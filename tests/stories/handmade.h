@@ -50,11 +50,19 @@ class Handmade : public Host {
   void arrive(Datagram datagram) override {
     received[datagram.to.port] += datagram.bytes.size();
     ++datagrams_received;
-    if (const std::optional<Welcome> welcome = read_welcome(datagram.bytes, hello_, key_))
+    if (const std::optional<Welcome> welcome = read_welcome(datagram.bytes, hello_, key_)) {
       links_.emplace(port_, std::pair{welcome->handle, Sealer(up_key(key_, hello_, *welcome))});
+      opener_.emplace(down_key(key_, hello_, *welcome));
+    }
+    const std::optional<DownHeader> header = DownHeader::peek(datagram.bytes);
+    if (!on_message || !header || !opener_) return;
+    if (const std::optional<ByteView> payload =
+            opener_->open(header->number, datagram.bytes, DownHeader::kBytes))
+      on_message(decode<down::Message>(*payload).value());
   }
 
-  std::map<std::uint16_t, std::size_t> sent;  ///< Bytes, by port.
+  std::function<void(const down::Message&)> on_message;  ///< For those on its newest link.
+  std::map<std::uint16_t, std::size_t> sent;             ///< Bytes, by port.
   std::map<std::uint16_t, std::size_t> received;
   int datagrams_received = 0;
 
@@ -71,6 +79,7 @@ class Handmade : public Host {
   Address relay_;
   std::uint16_t port_ = 0;
   std::map<std::uint16_t, std::pair<std::uint32_t, Sealer>> links_;
+  std::optional<Opener> opener_;
 };
 
 }  // namespace tw::sim

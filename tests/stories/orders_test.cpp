@@ -1,5 +1,5 @@
 // The backend's orders and site limits, judged by what the game and the players' clients saw.
-#include "tests/stories/story.h"
+#include "tests/stories/handmade.h"
 
 namespace tw::sim {
 namespace {
@@ -231,6 +231,29 @@ TEST(Orders, TheLastRefusalsGoToTheSamePlayerOnANewTicketButNotToAReplacement) {
       EXPECT_EQ(second.earlier_verdicts > 0, kind == Kind::kReissue);
     }
   }
+}
+
+TEST(Orders, AReplacementThatAsksForOlderVerdictsGetsNoneInItsFrames) {
+  Story story;
+  Backend backend(story);
+  const Holder first(story, backend.created.tickets[0]);
+  story.run_for(3s);
+  const Ticket ticket = backend.give(backend.next(Kind::kReplace)).ticket.value();
+  Handmade second(story, {ticket.match, ticket.player, ConnectionId{7}}, ticket.key, backend.authority());
+  InputSeq next_seq;
+  std::vector<int> verdict_counts;
+  second.on_message = [&](const down::Message& message) {
+    if (const auto* const standing = std::get_if<down::Standing>(&message)) next_seq = standing->next_seq;
+    if (const auto* const frame = std::get_if<down::Frame>(&message))
+      verdict_counts.push_back(frame->tail.verdict_count);
+  };
+  second.greet(1);
+  second.say(encode(up::Message{up::Join{.replaces = 1}}));
+  story.run_for(200ms);
+  ASSERT_GT(next_seq, InputSeq{10});
+  second.say(encode(up::Message{up::Inputs{.primary = true, .first_open = next_seq - 10}}));
+  story.run_for(500ms);
+  EXPECT_THAT(verdict_counts, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(0)));
 }
 
 TEST(Orders, ARevokedTicketIsNotToldTheOutcome) {
