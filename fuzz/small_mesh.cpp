@@ -39,9 +39,9 @@ const std::shared_ptr<const Mesh>& three_relays() {
   return shared;
 }
 
-const GameShelf& games() {
-  static const GameShelf shelf{adopt_game(brawl::table()).game};
-  return shelf;
+const GameList& games() {
+  static const GameList recording_store{adopt_game(brawl::table()).game};
+  return recording_store;
 }
 
 class SmallMesh::Host : public ShardHost {

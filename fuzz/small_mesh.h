@@ -14,7 +14,7 @@ inline constexpr std::uint8_t kRelayCount = 3;
 /// Relays 1 to 3, each on a site of its own, with one thread.
 const std::shared_ptr<const Mesh>& three_relays();
 /// Skyline Brawl.
-const GameShelf& games();
+const GameList& games();
 
 class SmallMesh {
  public:

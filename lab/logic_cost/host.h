@@ -8,8 +8,7 @@ namespace tw::lab::logic_cost {
 
 class Host final : public ShardHost {
  public:
-  Host(Network& network, std::size_t endpoint, const std::shared_ptr<const Mesh>& mesh,
-       const GameShelf& games)
+  Host(Network& network, std::size_t endpoint, const std::shared_ptr<const Mesh>& mesh, const GameList& games)
       : network_(network),
         endpoint_(endpoint),
         trunk_(kTrunk, endpoint, network.now),

@@ -129,7 +129,7 @@ class Rig {
  private:
   Network network_;
   std::shared_ptr<Mesh> mesh_ = std::make_shared<Mesh>();
-  GameShelf games_{std::make_shared<Game>(brawl::table(), GameVersion{})};
+  GameList games_{std::make_shared<Game>(brawl::table(), GameVersion{})};
   std::deque<Host> hosts_;
   std::deque<Player> players_;
 };

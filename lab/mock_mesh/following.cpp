@@ -1,6 +1,6 @@
 #include "lab/mock_mesh/following.h"
 
-#include "control/chronicle.h"
+#include "control/endings_feed.h"
 
 namespace tw::lab {
 namespace {

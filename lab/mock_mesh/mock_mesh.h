@@ -35,7 +35,7 @@ class MockMesh {
   struct Machine {
     std::unique_ptr<ControlPlane> plane;  ///< Null while it is down.
     std::shared_ptr<const Mesh> mesh;
-    GameShelf games;
+    GameList games;
     MemoryStore disk;
     Duration disk_delay = 2ms;
     Duration calendar_error{};
@@ -112,7 +112,7 @@ class MockMesh {
   Dice dice_;
   Instant now_{1h};
   std::shared_ptr<const Mesh> mesh_;
-  GameShelf games_;
+  GameList games_;
   std::map<std::string, RelayId> ids_;
   std::map<RelayId, std::unique_ptr<Host>> hosts_;
   std::vector<Event> events_;  ///< A heap, the earliest first.

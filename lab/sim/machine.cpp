@@ -183,14 +183,13 @@ class Machine::ControlThread : public Thread, public ControlHost {
     });
   }
 
-  void shelve(recording::Task task) override {
-    shelving_.push_back(std::move(task));
-    if (shelving_.size() > 1) return;
-    timeline_.after(machine_.disk_latency + machine_.shelf.extra_latency, [this] {
+  void start_task(recording::Task task) override {
+    storing_.push_back(std::move(task));
+    if (storing_.size() > 1) return;
+    timeline_.after(machine_.disk_latency + machine_.recording_store.extra_latency, [this] {
       if (process_.ended) return;
-      post([done = machine_.shelf.execute(std::exchange(shelving_, {}))](ControlPlane& plane, Instant now) {
-        plane.shelved(done, now);
-      });
+      post([done = machine_.recording_store.execute(std::exchange(storing_, {}))](
+               ControlPlane& plane, Instant now) { plane.task_done(done, now); });
     });
   }
 
@@ -212,7 +211,7 @@ class Machine::ControlThread : public Thread, public ControlHost {
   std::vector<std::function<void(ControlPlane&, Instant)>> errands_;
   std::vector<std::function<void(const Reply&)>> answers_;  ///< By RequestId.
   std::vector<store::Job> writing_;
-  std::vector<recording::Task> shelving_;
+  std::vector<recording::Task> storing_;
 };
 
 class Machine::ShardThread : public Thread, public ShardHost {

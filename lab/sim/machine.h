@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "control/control_plane.h"
-#include "lab/sim/memory_shelf.h"
+#include "lab/sim/memory_recordings.h"
 #include "lab/sim/network.h"
 #include "store/memory_store.h"
 
@@ -48,7 +48,7 @@ class Machine : public Host {
     Network& network;
     MachineObserver& observer;
     std::shared_ptr<const Mesh> mesh;
-    GameShelf games;
+    GameList games;
     std::uint64_t egress_bytes_per_s = 0;
   };
 
@@ -91,7 +91,7 @@ class Machine : public Host {
 
   LocalClock clock;
   MemoryStore disk;
-  MemoryShelf shelf;
+  MemoryRecordings recording_store;
   Duration disk_latency = kUsualDiskLatency;
   /// How long a shard works, on average, between one reading of the clock and the next.
   Duration work_per_reading{};

@@ -47,7 +47,7 @@ struct Network {
 struct Context {
   Keyring keyring;
   Mesh mesh;
-  GameShelf games;                                 ///< At least one.
+  GameList games;                                  ///< At least one.
   std::string run;                                 ///< Names this run of the process.
   std::shared_ptr<const Certificate> certificate;  ///< None for plain HTTP.
   std::uint64_t reloads = 0;                       ///< Tried, whether or not they were taken.

@@ -63,7 +63,7 @@ std::vector<std::string> nearest_first(const std::map<std::string, std::uint16_t
   return sites;
 }
 
-std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameShelf& games) {
+std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameList& games) {
   const std::string wanted = match.text("game", kNameBytesMax);
   std::set<std::string_view> names;
   for (const auto& game : games) {

@@ -37,7 +37,7 @@ Json link_json(const LinkFigures& link) {
           {"queueing_ms", to_ms(link.queueing)}};
 }
 
-Json games_json(const GameShelf& games) {
+Json games_json(const GameList& games) {
   Json list = Json::array();
   for (const auto& game : games) {
     list.push_back({{"name", game->table().name},

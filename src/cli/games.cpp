@@ -17,8 +17,8 @@ std::filesystem::path find_skyline_brawl() {
 
 }  // namespace
 
-GameShelf load_games(const MeshFile& file) {
-  GameShelf games;
+GameList load_games(const MeshFile& file) {
+  GameList games;
   for (const GameEntry& entry :
        file.games.empty() ? std::vector<GameEntry>{{find_skyline_brawl()}} : file.games) {
     LoadedGame loaded = load_game(entry.path, entry.options);
@@ -28,7 +28,7 @@ GameShelf load_games(const MeshFile& file) {
   return games;
 }
 
-GameShelf with_retired(GameShelf offered, const GameShelf& hosted) {
+GameList with_retired(GameList offered, const GameList& hosted) {
   const std::size_t most = offered.size() + kRetiredGamesMax;
   for (const auto& game : hosted) {
     if (offered.size() < most && std::ranges::find(offered, game) == offered.end()) offered.push_back(game);

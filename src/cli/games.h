@@ -7,10 +7,10 @@
 namespace tw::cli {
 
 /// Those of the file, or else Skyline Brawl. Throws if any cannot be loaded.
-GameShelf load_games(const MeshFile& file);
+GameList load_games(const MeshFile& file);
 
 /// `offered`, and then the latest of `hosted` that it dropped. Running matches keep their version, and
 /// still need relays that can seat them.
-GameShelf with_retired(GameShelf offered, const GameShelf& hosted);
+GameList with_retired(GameList offered, const GameList& hosted);
 
 }  // namespace tw::cli

@@ -182,7 +182,7 @@ class RunningRelay {
     if (const auto key = key_needing_restart(file_, file, name_)) {
       throw std::runtime_error(fmt::format("a change of {} needs a restart", *key));
     }
-    GameShelf hosted = with_retired(context.games, hosted_);
+    GameList hosted = with_retired(context.games, hosted_);
     if (const auto refusal = relay_.reload(std::make_shared<const Mesh>(context.mesh), hosted)) {
       throw std::runtime_error(*refusal);
     }
@@ -198,7 +198,7 @@ class RunningRelay {
   MeshFile file_;
   Resolver resolver_;
   api::Context context_;
-  GameShelf hosted_;
+  GameList hosted_;
   RelayProcess relay_;
   api::Server server_;
 };

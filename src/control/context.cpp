@@ -13,7 +13,7 @@ constexpr Duration kTroubleLogPeriod = 10s;
 }  // namespace
 
 Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> first_mesh,
-                 GameShelf first_games, ControlHost& its_host, Instant start)
+                 GameList first_games, ControlHost& its_host, Instant start)
     : self(settings.self),
       host(its_host),
       mesh(std::move(first_mesh)),

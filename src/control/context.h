@@ -22,7 +22,7 @@ class Context {
   using Then = std::function<void(store::Answer)>;
 
   Context(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> first_mesh,
-          GameShelf first_games, ControlHost& its_host, Instant start);
+          GameList first_games, ControlHost& its_host, Instant start);
 
   /// One for ourselves waits in `to_self`.
   void send(RelayId to, const Message& message);
@@ -41,7 +41,7 @@ class Context {
   const RelayId self;
   ControlHost& host;
   std::shared_ptr<const Mesh> mesh;
-  GameShelf games;
+  GameList games;
   Homes homes;
   Calendar calendar;
   Disks disks;

@@ -8,7 +8,7 @@ namespace tw {
 
 using namespace control;
 
-ControlPlane::ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games,
+ControlPlane::ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games,
                            ControlHost& host, Instant now)
     : parts_(std::make_unique<Parts>(settings, std::move(mesh), std::move(games), host, now)) {}
 
@@ -27,7 +27,7 @@ void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now) {
   Parts& parts = at(now);
   const std::optional<Trunks::Delivery> delivery = parts.context.trunks.receive(datagram, arrival);
   if (!delivery || delivery->from.port != kControlPort) {
-    parts.misfits.examine(datagram);
+    parts.foreign_versions.examine(datagram);
     ++parts.context.counters.bad_datagrams;
     return;
   }
@@ -35,7 +35,7 @@ void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now) {
     std::optional<Message> message;
     if (!bytes.empty() && bytes[0] == kMessageVersion) message = decode<Message>(bytes.subspan(1));
     if (!bytes.empty() && bytes[0] != kMessageVersion)
-      parts.misfits.note_messages(delivery->from.relay, bytes[0]);
+      parts.foreign_versions.note_messages(delivery->from.relay, bytes[0]);
     if (message) {
       parts.deliver(delivery->from.relay, *message, arrival);
     } else {
@@ -54,8 +54,8 @@ void ControlPlane::stored(store::Outcome outcome, Instant now) {
   parts.context.finish(std::move(outcome));
 }
 
-void ControlPlane::shelved(recording::Shelved shelved, Instant now) {
-  at(now).recorder.keeper.shelved(std::move(shelved));
+void ControlPlane::task_done(recording::TaskDone task_done, Instant now) {
+  at(now).recorder.keeper.task_done(std::move(task_done));
 }
 
 void ControlPlane::ask(RequestId id, Request request, Instant now) {
@@ -66,7 +66,7 @@ Instant ControlPlane::run(Instant now) {
   return at(now).run();
 }
 
-std::optional<std::string> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, GameShelf games,
+std::optional<std::string> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, GameList games,
                                                 Instant now) {
   const Relay& before = parts_->context.me();
   const Relay* const after = mesh->find(before.id);

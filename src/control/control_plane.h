@@ -27,8 +27,8 @@ class ControlHost : public Outlet {
   virtual void order(PortIndex shard, Order order) = 0;
   /// Queue it for Store::execute(), and pass each outcome, in order, to ControlPlane::stored().
   virtual void store(store::Job job) = 0;
-  /// Likewise for Shelf::execute() and ControlPlane::shelved(). A host with no shelf may ignore it.
-  virtual void shelve(recording::Task /*task*/) {}  // NOLINT(performance-unnecessary-value-param)
+  /// Likewise for RecordingStore::execute() and ControlPlane::shelved(). A host with no store may ignore it.
+  virtual void start_task(recording::Task /*task*/) {}  // NOLINT(performance-unnecessary-value-param)
   /// May come before ask() has returned.
   virtual void reply(RequestId id, Reply reply) = 0;
   /// For the operator's log: a peer came or went, the disk failed.
@@ -49,7 +49,7 @@ class ControlPlane {
   };
 
   /// Makes no call to the host.
-  ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games, ControlHost& host,
+  ControlPlane(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games, ControlHost& host,
                Instant now);
   ~ControlPlane();
 
@@ -60,7 +60,7 @@ class ControlPlane {
   void receive(ByteSpan datagram, Instant arrival, Instant now);
   void hear(PortIndex shard, Report report, Instant now);
   void stored(store::Outcome outcome, Instant now);
-  void shelved(recording::Shelved shelved, Instant now);
+  void task_done(recording::TaskDone task_done, Instant now);
   void ask(RequestId id, Request request, Instant now);
 
   /// Does what is due, flushes, and says when to come back.
@@ -68,7 +68,7 @@ class ControlPlane {
 
   /// Takes a new mesh file, and passes it on to the shards. Changes nothing, and returns why, if the
   /// file drops this relay or changes its threads.
-  [[nodiscard]] std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameShelf games,
+  [[nodiscard]] std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameList games,
                                                   Instant now);
 
   /// How many cores the process can use. Until it is told, it assumes one for each thread.

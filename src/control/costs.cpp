@@ -88,7 +88,7 @@ void Costs::hear(RelayId peer, std::span<const GameVersion> games, std::span<con
   }
 }
 
-void Costs::keep_only(const Mesh& mesh, const GameShelf& games) {
+void Costs::keep_only(const Mesh& mesh, const GameList& games) {
   std::erase_if(
       games_, [&](const auto& entry) { return std::ranges::count(games, entry.first, &Game::version) == 0; });
   for (const auto& game : games) {
@@ -135,7 +135,7 @@ double Costs::to_inherit(RelayId authority, const GameVersion& game) const {
   return costs.leading.known() && is_well_measured() ? std::max(here, there) : there;
 }
 
-std::vector<SeatCosts> Costs::published(const GameShelf& games) const {
+std::vector<SeatCosts> Costs::published(const GameList& games) const {
   std::vector<SeatCosts> costs;
   costs.reserve(games.size());
   for (const auto& game : games) {

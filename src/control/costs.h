@@ -32,14 +32,14 @@ class Costs {
   /// `costs` are in the order of `games`.
   void hear(RelayId peer, std::span<const GameVersion> games, std::span<const SeatCosts> costs);
   /// Forgets the relays and games that have left the mesh file.
-  void keep_only(const Mesh& mesh, const GameShelf& games);
+  void keep_only(const Mesh& mesh, const GameList& games);
 
   /// As measured here, or else by a peer, or else so dear that only a few are tried.
   [[nodiscard]] Cost of(const GameVersion& game) const;
   /// What it would cost here to lead one of the matches that `authority` leads now.
   [[nodiscard]] double to_inherit(RelayId authority, const GameVersion& game) const;
   /// For our beacons, in the order of `games`.
-  [[nodiscard]] std::vector<SeatCosts> published(const GameShelf& games) const;
+  [[nodiscard]] std::vector<SeatCosts> published(const GameList& games) const;
 
  private:
   /// Both are smoothed alike, and stand still while there is nothing to measure.

@@ -1,6 +1,6 @@
 #include "control/feed_readers.h"
 
-#include "control/chronicle.h"
+#include "control/endings_feed.h"
 
 namespace tw::control {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "control/feed.h"
+#include "control/activity_log.h"
 #include "control/leads.h"
 
 namespace tw::control {
@@ -14,7 +14,7 @@ class Inspections {
   static constexpr std::size_t kPendingMax = 1024;
   static constexpr Duration kPatience = 2s;
 
-  Inspections(Context& context, const Watch& watch, const Leads& leads, const Feed& feed)
+  Inspections(Context& context, const Watch& watch, const Leads& leads, const ActivityLog& feed)
       : context_(context), watch_(watch), leads_(leads), feed_(feed), run_(context.new_question()) {}
 
   void start(RequestId id, const request::Inspect& request);
@@ -39,7 +39,7 @@ class Inspections {
   Context& context_;
   const Watch& watch_;
   const Leads& leads_;
-  const Feed& feed_;
+  const ActivityLog& feed_;
   std::uint64_t run_;
   std::map<Question, Pending> pending_;
 };

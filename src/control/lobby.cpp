@@ -15,7 +15,7 @@ constexpr std::size_t kDetoursMax = 2;
 constexpr int kDetourGainMs = 5;
 constexpr int kRttMsMax = 0xffff;
 
-std::shared_ptr<const Game> find_game(const GameShelf& games, const std::string& name) {
+std::shared_ptr<const Game> find_game(const GameList& games, const std::string& name) {
   const auto found = std::ranges::find_if(games, [&](const auto& game) {
     return name.empty() || name == game->table().name || name == to_hex(game->version());
   });
@@ -124,7 +124,7 @@ std::vector<const Relay*> detours_for(std::size_t player, const Lobby& lobby, co
 
 }  // namespace
 
-std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameShelf& games,
+std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameList& games,
                                             const MeshView& view, Random& random) {
   Lobby lobby{.game = find_game(games, request.game), .preferred_relay = request.prefer};
   if (!lobby.game) return fmt::format("game: the mesh file has none named \"{}\"", request.game);

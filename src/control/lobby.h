@@ -21,7 +21,7 @@ struct Lobby {
 };
 
 /// The lobby, or what is wrong with the request.
-std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameShelf& games,
+std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameList& games,
                                             const MeshView& view, Random& random);
 
 reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,

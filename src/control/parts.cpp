@@ -34,14 +34,14 @@ void Parts::beat() {
   births_.beat();
   leads_.beat();
   saver_.beat();
-  lodge_.beat();
+  seat_copies_.beat();
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();
   upkeep_.beat();
   home_.beat();
-  vigil_.beat();
-  chronicle_.beat();
+  silent_matches_.beat();
+  endings_feed_.beat();
   feed_readers_.beat();
   recorder.beat();
   if (context.draining) review_drain();
@@ -58,7 +58,7 @@ void Parts::order_all(const Order& order) {
     context.host.order(static_cast<PortIndex>(port), order);
 }
 
-void Parts::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   const std::uint64_t old_layout = context.homes.layout();
   context.mesh = std::move(mesh);
   context.games = std::move(games);
@@ -123,7 +123,7 @@ reply::Status Parts::status() const {
                             .busy = condition.load.busy_permille / 1000.0,
                             .room = condition.load.room,
                             .spare_millicores = condition.load.spare_millicores(),
-                            .mismatch = misfits.mismatch_of(relay)});
+                            .mismatch = foreign_versions.mismatch_of(relay)});
   }
   return status;
 }

@@ -1,28 +1,28 @@
 // The parts of the control plane, and how they are wired together.
 #pragma once
 
+#include "control/activity_log.h"
 #include "control/archive.h"
 #include "control/births.h"
-#include "control/chronicle.h"
 #include "control/creations.h"
-#include "control/feed.h"
+#include "control/endings_feed.h"
 #include "control/feed_readers.h"
+#include "control/foreign_versions.h"
 #include "control/home.h"
 #include "control/inquiries.h"
 #include "control/inspections.h"
 #include "control/link_prober.h"
-#include "control/lodge.h"
-#include "control/misfits.h"
 #include "control/recorder.h"
+#include "control/seat_copies.h"
+#include "control/silent_matches.h"
 #include "control/upkeep.h"
-#include "control/vigil.h"
 
 namespace tw::control {
 
 /// Only routes: each event goes to the part whose job it is.
 class Parts {
  public:
-  Parts(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games,
+  Parts(const ControlPlane::Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games,
         ControlHost& host, Instant now)
       : context(settings, std::move(mesh), std::move(games), host, now), started_at_(now), beat_at_(now) {
     watch.set_own(capacity_.load(), capacity_.costs());
@@ -33,13 +33,13 @@ class Parts {
   void ask(RequestId id, Request& request);
   void damaged();
   Instant run();
-  void reload(std::shared_ptr<const Mesh> mesh, GameShelf games);
+  void reload(std::shared_ptr<const Mesh> mesh, GameList games);
   void drain();
   void set_cores(double cores) { capacity_.set_cores(cores); }
 
   Context context;
   Watch watch{context};
-  Misfits misfits{context, watch};
+  ForeignVersions foreign_versions{context, watch};
   Recorder recorder{context, watch};
   bool drained = false;
   bool ready = false;
@@ -61,16 +61,16 @@ class Parts {
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
   Saver saver_{context, watch, detours_, [this](const MatchId& match) { saved(match); }};
-  Lodge lodge_{context, detours_};
+  SeatCopies seat_copies_{context, detours_};
   Inquiries inquiries_{context, watch, detours_, saver_};
   Repair repair_{context, watch};
   Archive archive_{context};
   Upkeep upkeep_{context, watch, repair_};
   Home home_{context, detours_, repair_};
-  Vigil vigil_{context, home_, inquiries_};
-  Chronicle chronicle_{context, watch};
+  SilentMatches silent_matches_{context, home_, inquiries_};
+  EndingsFeed endings_feed_{context, watch};
   FeedReaders feed_readers_{context, watch};
-  Feed feed_;
+  ActivityLog feed_;
   Inspections inspections_{context, watch, leads_, feed_};
 
   Instant started_at_;

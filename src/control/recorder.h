@@ -36,7 +36,7 @@ class Recorder final : private recording::Host {
   [[nodiscard]] Duration patience_with(RelayId relay) const override { return watch_.patience_with(relay); }
   Question new_question() override { return context_.new_question(); }
   void send(RelayId to, recording::Message message) override { context_.send(to, std::move(message)); }
-  void shelve(recording::Task task) override { context_.host.shelve(std::move(task)); }
+  void start_task(recording::Task task) override { context_.host.start_task(std::move(task)); }
   void reply(std::uint64_t request, recording::Reply reply) override;
 
   Context& context_;

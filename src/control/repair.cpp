@@ -268,7 +268,7 @@ void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
     passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out)});
   const bool other_site = context_.mesh->find(from)->site != context_.me().site;
   for (store::Copy& copy : fetched.copies) {
-    // A copy that a seat lodged does not count: an inquiry asks only homes, and must not miss both.
+    // A copy that a seat kept does not count: an inquiry asks only homes, and must not miss both.
     copy.settled |= other_site && context_.homes.includes(slot_of(copy.match), from);
     batch_.bytes += copy.result.size() + kBytesPerCopy;
     batch_.copies.push_back(std::move(copy));

@@ -23,16 +23,16 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Settled& settled) { home_.on(from, settled); },
                  [&](Ask& ask) { home_.on(from, ask); },
                  [&](Tell& tell) {
-                   if (!lodge_.take(tell)) inquiries_.on(from, std::move(tell));
+                   if (!seat_copies_.take(tell)) inquiries_.on(from, std::move(tell));
                  },
                  [&](Vouch& vouch) { inquiries_.on(from, vouch); },
                  [&](Visit& visit) { leads_.on(from, visit); },
                  [&](Visited& visited) { inquiries_.on(from, std::move(visited)); },
                  [&](Deliver& delivery) { leads_.on(from, std::move(delivery)); },
                  [&](report::Obeyed& obeyed) { inquiries_.on(obeyed); },
-                 [&](ReadLog& read) { chronicle_.on(from, read); },
+                 [&](ReadLog& read) { endings_feed_.on(from, read); },
                  [&](LogRead& read) {
-                   if (!feed_readers_.take(read)) chronicle_.on(from, std::move(read));
+                   if (!feed_readers_.take(read)) endings_feed_.on(from, std::move(read));
                  },
                  [&](Survey& survey) { archive_.on(from, survey, arrival); },
                  [&](Surveyed& surveyed) { repair_.on(from, std::move(surveyed), arrival); },
@@ -81,7 +81,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  },
                  [&](report::Stillborn& stillborn) { births_.on(stillborn); },
                  [&](report::Finished& finished) { saver_.save(finished.result); },
-                 [&](report::Unsaved& unsaved) { lodge_.on(unsaved); },
+                 [&](report::Unsaved& unsaved) { seat_copies_.on(unsaved); },
                  [&](report::Orphaned& orphaned) { home_.on(orphaned); },
                  [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
@@ -132,7 +132,7 @@ void Parts::damaged() {
   context.host.log(ControlHost::Severity::kWarning, "store_damaged action=repairing");
   saver_.distrust(context.self);
   home_.distrust_disk();
-  chronicle_.start_over();
+  endings_feed_.start_over();
   repair_.start_over();
 }
 

@@ -49,7 +49,7 @@ std::int64_t clock_us(Instant instant) {
 Watch::Watch(Context& context)
     : context_(context),
       run_(context.random()),
-      atlas_(context.mesh),
+      round_trips_(context.mesh),
       turn_(context.self),
       checked_(context.self),
       beat_at_(context.now) {
@@ -68,7 +68,7 @@ void Watch::mesh_changed() {
     if (relay.id != context_.self) records_.try_emplace(relay.id);
   }
   undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
-  atlas_.set_mesh(context_.mesh);
+  round_trips_.set_mesh(context_.mesh);
 
   std::vector<GameVersion> games;
   for (const auto& game : context_.games) games.push_back(game->version());
@@ -117,7 +117,7 @@ Beacon Watch::beacon() {
 void Watch::probe(RelayId id, Record& record) {
   record.probed_at = context_.now;
   const SiteIndex site = context_.mesh->find(id)->site;
-  context_.send(id, Probe{beacon(), site != context_.me().site && atlas_.is_stale(site, context_.now)});
+  context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now)});
   // One that is down gets this probe alone, unless we were asked to check it.
   if (record.condition.up) unanswered_.try_emplace(id, context_.now);
 }
@@ -171,7 +171,8 @@ bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   absorb(from, record, echo.beacon);
   unanswered_.erase(from);
   record.answered_at = context_.now;
-  if (!echo.distances.empty()) atlas_.learn(context_.mesh->find(from)->site, echo.distances, context_.now);
+  if (!echo.distances.empty())
+    round_trips_.learn(context_.mesh->find(from)->site, echo.distances, context_.now);
 
   // The least of the last few: a queue or a stall only ever adds to a round trip.
   const std::int64_t trip_us = std::max<std::int64_t>(0, arrival_us - echo.probe_clock_us - echo.held_us);
@@ -350,8 +351,8 @@ void Watch::publish(const Shedding& shedding) {
   view->shedding = shedding;
   view_ = view;
   distances_ = distances_from_here(*view);
-  atlas_.learn(context_.me().site, distances_, context_.now);
-  atlas_.fill(*view, context_.me().site);
+  round_trips_.learn(context_.me().site, distances_, context_.now);
+  round_trips_.fill(*view, context_.me().site);
   view->foresee_influx(context_.now);
   outdated_ = false;
 }

@@ -11,8 +11,8 @@
 #include <set>
 
 #include "base/recent_peak.h"
-#include "control/atlas.h"
 #include "control/context.h"
+#include "control/round_trip_table.h"
 
 namespace tw::control {
 
@@ -98,7 +98,7 @@ class Watch {
   std::vector<SeatCosts> own_costs_;
   std::map<RelayId, Record> records_;  ///< Everybody but us.
   std::size_t undecided_ = 0;
-  Atlas atlas_;
+  RoundTripTable round_trips_;
   std::vector<Distance> distances_;  ///< From here, as of the last view.
 
   std::vector<RelayId> neighbours_;

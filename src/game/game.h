@@ -70,6 +70,6 @@ class Game {
 };
 
 /// The games that a relay hosts, in the mesh file's order.
-using GameShelf = std::vector<std::shared_ptr<const Game>>;
+using GameList = std::vector<std::shared_ptr<const Game>>;
 
 }  // namespace tw

@@ -40,7 +40,7 @@ std::uint8_t* write_stretches(ByteView baseline, ByteView view, std::uint8_t* at
     }
     *at++ = static_cast<std::uint8_t>(blocks);
     for (; blocks != 0; blocks &= blocks - 1) {
-      const unsigned block = std::countr_zero(blocks) % changed.size();
+      const std::size_t block = std::countr_zero(blocks) % changed.size();
       end = at = steps::write_block(&view[stretch + block * kDeltaBlockBytes], changed[block], at);
     }
   }

@@ -26,7 +26,7 @@ class Host {
 
   /// To any relay, this one too.
   virtual void send(RelayId to, Message message) = 0;
-  virtual void shelve(Task task) = 0;
+  virtual void start_task(Task task) = 0;
   virtual void reply(std::uint64_t request, Reply reply) = 0;
 
   /// On how many sites each piece should be.

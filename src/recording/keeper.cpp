@@ -25,13 +25,13 @@ void Keeper::on(RelayId from, Task task) {
   if (queued_bytes_ + job.cost_bytes > kQueuedBytesMax) return answer(job, refusal_of(task));
   queued_bytes_ += job.cost_bytes;
   jobs_.push_back(job);
-  host_.shelve(std::move(task));
+  host_.start_task(std::move(task));
 }
 
-void Keeper::shelved(Shelved shelved) {
-  TW_CHECK(shelved.answers.size() <= jobs_.size());
-  figures_.usage = std::move(shelved.usage);
-  for (Answer& given : shelved.answers) {
+void Keeper::task_done(TaskDone task_done) {
+  TW_CHECK(task_done.answers.size() <= jobs_.size());
+  figures_.usage = std::move(task_done.usage);
+  for (Answer& given : task_done.answers) {
     queued_bytes_ -= jobs_.front().cost_bytes;
     answer(jobs_.front(), std::move(given));
     jobs_.pop_front();

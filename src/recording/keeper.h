@@ -16,7 +16,7 @@ class Keeper {
   Keeper(Host& host, Figures& figures) : host_(host), figures_(figures) {}
 
   void on(RelayId from, Task task);
-  void shelved(Shelved shelved);
+  void task_done(TaskDone task_done);
   void beat();
 
  private:

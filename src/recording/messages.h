@@ -124,7 +124,7 @@ inline Answer refusal_of(const Task& task) {
 }
 
 /// One answer for each task, in their order.
-struct Shelved {
+struct TaskDone {
   std::vector<Answer> answers;
   Usage usage;
 };

@@ -33,7 +33,7 @@ ControlThread::ControlThread(Setup setup)
     : port_(std::move(setup.control_port)),
       plane_({setup.self, fresh_secret()}, setup.mesh, setup.games, *this, net::now()),
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
-      shelf_(std::make_unique<ShelfThread>(std::move(setup.shelf), doorbell_)),
+      recording_store_(std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)),
       cpus_(std::move(setup.cpus)),
       port_counters_(setup.shard_ports.size()) {
   const std::uint64_t threads = setup.shard_ports.size();
@@ -63,7 +63,7 @@ void ControlThread::ask(Request request, std::function<void(Reply)> done) {
   });
 }
 
-std::optional<std::string> ControlThread::reload(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+std::optional<std::string> ControlThread::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   const auto refusal = std::make_shared<std::promise<std::optional<std::string>>>();
   auto answer = refusal->get_future();
   post([this, refusal, mesh = std::move(mesh), games = std::move(games)](bool running) {
@@ -119,7 +119,8 @@ void ControlThread::turn() {
   meter_sleep(net::now());
   count_cores(net::now());
   for (store::Outcome& outcome : disk_->take_outcomes()) plane_.stored(std::move(outcome), net::now());
-  if (auto shelved = shelf_->take_shelved()) plane_.shelved(std::move(*shelved), net::now());
+  if (auto task_done = recording_store_->take_task_done())
+    plane_.task_done(std::move(*task_done), net::now());
   run_tasks(true);
 
   const Instant now = net::now();
@@ -186,7 +187,7 @@ void ControlThread::finish() {
   log_.write(port_counters());
   shards_.clear();
   disk_.reset();
-  shelf_.reset();
+  recording_store_.reset();
   port_.reset();
   finishing_.set_value();
 }

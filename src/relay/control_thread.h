@@ -7,9 +7,9 @@
 
 #include "control/control_plane.h"
 #include "relay/disk_thread.h"
+#include "relay/recording_thread.h"
 #include "relay/relay_log.h"
 #include "relay/shard_thread.h"
-#include "relay/shelf_thread.h"
 
 namespace tw {
 
@@ -20,11 +20,11 @@ class ControlThread final : private ControlHost {
   struct Setup {
     RelayId self{};
     std::shared_ptr<const Mesh> mesh;
-    GameShelf games;
+    GameList games;
     std::uint64_t egress_bytes_per_s = 0;
     std::vector<int> cpus;
     std::unique_ptr<Store> store;
-    std::unique_ptr<Shelf> shelf;
+    std::unique_ptr<RecordingStore> recording_store;
     std::unique_ptr<net::Port> control_port;
     std::vector<std::unique_ptr<net::Port>> shard_ports;
     Watcher* watcher = nullptr;
@@ -34,7 +34,7 @@ class ControlThread final : private ControlHost {
   ~ControlThread() override { stop(); }
 
   void ask(Request request, std::function<void(Reply)> done);
-  std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameShelf games);
+  std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameList games);
   void drain();
   void stop();
   bool wait_for(Duration patience) const;
@@ -48,7 +48,7 @@ class ControlThread final : private ControlHost {
   void flush() override;
   void order(PortIndex shard, Order order) override;
   void store(store::Job job) override;
-  void shelve(recording::Task task) override { shelf_->submit(std::move(task)); }
+  void start_task(recording::Task task) override { recording_store_->submit(std::move(task)); }
   void reply(RequestId id, Reply reply) override;
   void log(Severity severity, std::string_view line) override;
 
@@ -65,7 +65,7 @@ class ControlThread final : private ControlHost {
   std::unique_ptr<net::Port> port_;
   ControlPlane plane_;
   std::unique_ptr<DiskThread> disk_;
-  std::unique_ptr<ShelfThread> shelf_;
+  std::unique_ptr<RecordingThread> recording_store_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   std::vector<int> cpus_;  ///< One for each shard, or none.
   Instant next_count_ = kLongAgo;

@@ -30,7 +30,7 @@ struct RelayProcess::Parts {
   ControlThread control;
 };
 
-RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games) {
+RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games) {
   const Relay* const self = mesh->find(settings.self);
   TW_CHECK(self != nullptr);
   // The control port comes first: a second copy of a running relay then fails before it touches anything.
@@ -55,7 +55,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   LayoutRecord layout(settings.data);
   if (const auto refusal = layout.refusal_of(*setup.mesh, false)) throw std::runtime_error(*refusal);
   layout.record(*setup.mesh);
-  setup.shelf = std::make_unique<Shelf>(settings.data, settings.recordings_bytes);
+  setup.recording_store = std::make_unique<RecordingStore>(settings.data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
   parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(layout), std::move(setup));
@@ -74,7 +74,7 @@ Reply RelayProcess::ask(Request request) {
   return answer.get();
 }
 
-std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh>& mesh, GameShelf games) {
+std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh>& mesh, GameList games) {
   const std::scoped_lock lock(parts_->reloading);
   const Reply reply = ask(request::Status{});
   const auto* const status = std::get_if<reply::Status>(&reply);
@@ -85,7 +85,7 @@ std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh
   return refusal;
 }
 
-void RelayProcess::use_addresses(std::shared_ptr<const Mesh> mesh, GameShelf games) {
+void RelayProcess::use_addresses(std::shared_ptr<const Mesh> mesh, GameList games) {
   // Only a relay that has stopped refuses this.
   static_cast<void>(parts_->control.reload(std::move(mesh), std::move(games)));
 }

@@ -38,7 +38,7 @@ class RelayProcess {
   };
 
   /// Throws std::runtime_error, with a message for the operator, if a port or the disk cannot be had.
-  RelayProcess(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameShelf games);
+  RelayProcess(const Settings& settings, std::shared_ptr<const Mesh> mesh, GameList games);
   /// Stops, and waits for the threads.
   ~RelayProcess();
 
@@ -49,9 +49,9 @@ class RelayProcess {
   Reply ask(Request request);
 
   /// Takes a new mesh file. Changes nothing, and returns why, if it cannot.
-  [[nodiscard]] std::optional<std::string> reload(const std::shared_ptr<const Mesh>& mesh, GameShelf games);
+  [[nodiscard]] std::optional<std::string> reload(const std::shared_ptr<const Mesh>& mesh, GameList games);
   /// Takes the mesh and games that it has, but with other addresses. It does not touch the disk.
-  void use_addresses(std::shared_ptr<const Mesh> mesh, GameShelf games);
+  void use_addresses(std::shared_ptr<const Mesh> mesh, GameList games);
 
   /// Hands every match over, then stops. Returns at once.
   void drain();

@@ -19,7 +19,7 @@ constexpr std::uint64_t kThrongedPerPeriod = 24'000;
 }  // namespace
 
 ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view,
-                         GameShelf games, std::unique_ptr<net::Port> port, net::Doorbell& control,
+                         GameList games, std::unique_ptr<net::Port> port, net::Doorbell& control,
                          Watcher* watcher)
     : port_(std::move(port)), control_(control) {
   thread_ = std::jthread([this, settings, watcher, view = std::move(view),

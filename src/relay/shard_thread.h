@@ -20,7 +20,7 @@ class ShardThread final : private ShardHost {
   using News = std::variant<Report, net::PortCounters>;
 
   /// Rings `control` when it has news that should not wait for the control plane's next turn.
-  ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view, GameShelf games,
+  ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view, GameList games,
               std::unique_ptr<net::Port> port, net::Doorbell& control, Watcher* watcher);
 
   /// Throws std::system_error if the process may not use that core.

@@ -17,7 +17,7 @@ namespace tw {
 struct ShardContext {
   ShardHost& host;
   std::shared_ptr<const MeshView> view;
-  GameShelf games;
+  GameList games;
   Egress egress;
   ShardTransport transport;
   Wills wills;

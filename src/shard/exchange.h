@@ -40,7 +40,7 @@ struct UseView {
 };
 
 struct UseGames {
-  GameShelf games;
+  GameList games;
 };
 
 /// Lead a new match. The id must be fresh, and its lane this shard's. Answered by report::Leading once
@@ -61,7 +61,7 @@ struct Saved {
 };
 
 /// Answers report::Unsaved: the result is on this relay's disk, and on another site's.
-struct Lodged {
+struct SeatCopy {
   MatchId match;
 };
 
@@ -96,7 +96,7 @@ struct Obey {
 }  // namespace order
 
 using Order =
-    std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved, order::Lodged,
+    std::variant<order::UseView, order::UseGames, order::Found, order::End, order::Saved, order::SeatCopy,
                  order::Sighting, order::Drain, order::Describe, order::Obey, order::ProbeLink>;
 
 /// Totals since the shard started.
@@ -151,7 +151,7 @@ struct Finished {
 };
 
 /// From any seat: the end was committed seconds ago, and the result is still not saved. Repeated every second
-/// until it is, or until order::Lodged.
+/// until it is, or until order::SeatCopy.
 struct Unsaved {
   MatchResult result;
   std::vector<RelayId> seats;

@@ -8,7 +8,7 @@
 #include "group/follower.h"
 #include "recording/tape.h"
 #include "shard/authority.h"
-#include "spectate/venue.h"
+#include "spectate/host.h"
 
 namespace tw {
 
@@ -76,7 +76,7 @@ class Seat {
   /// It has no further use, and should be destroyed.
   [[nodiscard]] bool finished(Instant now) const;
   /// Its result is on this relay's disk and another site's, so a drain need not wait for the homes.
-  void lodged() { lodged_ = true; }
+  void copy() { copies_ = true; }
 
   /// What its next tick or append will touch.
   void trace(Footprint& footprint);
@@ -126,7 +126,7 @@ class Seat {
   bool reconsidering_ = false;
   bool all_joined_ = false;  ///< Spares each report of load a trip to the ledger.
   bool orphaned_ = false;
-  bool lodged_ = false;
+  bool copies_ = false;
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
   std::vector<KeptInputs> kept_;

@@ -34,7 +34,7 @@ bool Seat::holds_up_drain(Instant now) const {
 }
 
 bool Seat::finished(Instant now) const {
-  if (state_.broken() || (lodged_ && context_.draining)) return true;
+  if (state_.broken() || (copies_ && context_.draining)) return true;
   if (authority() != nullptr) return authority()->done();
   if (standby()->follower.dismissed()) return true;
   if (silence(now) <= kClosedWait) return false;
@@ -44,7 +44,7 @@ bool Seat::finished(Instant now) const {
 
 void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
-  if (!state_.seeded() || lodged_ || group_.log().closed()) return;
+  if (!state_.seeded() || copies_ || group_.log().closed()) return;
 
   if (adrift(now_) && standby() != nullptr) {  // No batch will fill now, and no checkpoint will come.
     state_.catch_up_fully(now_);

@@ -1,16 +1,16 @@
 #include "shard/shard.h"
 
 #include "shard/governor.h"
-#include "shard/grandstand.h"
 #include "shard/ingress.h"
 #include "shard/scheduler.h"
+#include "shard/spectators.h"
 
 namespace tw {
 
 /// Hands each order and datagram to the part that it is for.
 class Shard::Parts {
  public:
-  Parts(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
+  Parts(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameList games,
         ShardHost& host)
       : context_{host,
                  view,
@@ -24,7 +24,7 @@ class Shard::Parts {
         ingress_(context_, matches_, moment_, Random(derive(settings.seed, "ingress"))()),
         scheduler_(context_, matches_, ingress_, moment_),
         governor_(context_, matches_, settings.egress_bytes_per_s, moment_.now),
-        grandstand_(context_, matches_, settings.seed, settings.egress_bytes_per_s) {
+        spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s) {
     context_.wills.set_secret(context_.mesh().secret);
   }
 
@@ -55,7 +55,7 @@ class Shard::Parts {
   Ingress ingress_;
   Scheduler scheduler_;
   Governor governor_;
-  Grandstand grandstand_;
+  ShardSpectators spectators_;
   std::vector<Letter> letters_;
   Instant turn_ended_ = kNever;
 };
@@ -79,12 +79,12 @@ void Shard::Parts::obey(Order order) {
                  [&](const order::Saved& saved) {
                    if (Authority* const authority = authority_of(saved.match)) authority->saved(moment_.now);
                  },
-                 [&](const order::Lodged& lodged) {
-                   if (Seat* const seat = seat_of(lodged.match)) seat->lodged();
+                 [&](const order::SeatCopy& copy) {
+                   if (Seat* const seat = seat_of(copy.match)) seat->copy();
                  },
                  [&](const order::Sighting& sighting) {
                    ingress_.relay_sighting(sighting);
-                   grandstand_.hear(sighting);
+                   spectators_.hear(sighting);
                  },
                  [&](const order::ProbeLink& probe) { governor_.probe_link(probe); },
                  [&](const order::Drain& /*drain*/) { context_.draining = true; },
@@ -134,8 +134,8 @@ void Shard::Parts::found(order::Found order) {
 void Shard::Parts::receive(std::span<const Received> batch) {
   ingress_.expect(batch);
   for (const Received& datagram : batch) {
-    if (Grandstand::is_for_spectators(datagram.bytes)) [[unlikely]] {
-      grandstand_.gallery.receive(datagram.bytes, datagram.from, datagram.arrival);
+    if (ShardSpectators::is_for_spectators(datagram.bytes)) [[unlikely]] {
+      spectators_.service.receive(datagram.bytes, datagram.from, datagram.arrival);
       continue;
     }
     switch (static_cast<DatagramType>(datagram.bytes.empty() ? 0 : datagram.bytes[0])) {
@@ -207,7 +207,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
                  },
                  [&](const between::Up& up) { ingress_.receive_relayed(from, up, arrival); },
                  [&](const between::Spectating& spectating) {
-                   grandstand_.gallery.receive(from, spectating.letter);
+                   spectators_.service.receive(from, spectating.letter);
                  },
                  [&](const checkpoint::Message& message) {
                    LocalMatch* const local = matches_.find(message.to);
@@ -251,8 +251,8 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.run(heard_until, reading);
   ingress_.sweep(moment_.heard_until);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());
-  const spectate::Gallery::Worked spare =
-      grandstand_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);
+  const spectate::Service::Worked spare =
+      spectators_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);
   if (spare.time > Duration{}) scheduler_.read_clock();
   governor_.account({slept + spare.time, reading, behind}, moment_.now);
   context_.replay_budget.account(slept + spare.time, context_.counters.late_ticks, moment_.now);
@@ -263,7 +263,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   return std::min(beat, scheduler_.next_due());
 }
 
-Shard::Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
+Shard::Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameList games,
              ShardHost& host)
     : parts_(std::make_unique<Parts>(settings, view, std::move(games), host)) {}
 

@@ -21,7 +21,7 @@ class Shard {
     std::uint64_t egress_bytes_per_s = 0;  ///< This shard's budget toward players; 0 for none.
   };
 
-  Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameShelf games,
+  Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameList games,
         ShardHost& host);
   ~Shard();
 

@@ -20,7 +20,7 @@ constexpr Duration kDownloadStallMax = 1s;
 void Intake::learn(std::span<const RelayId> relays, bool from_spectator, Instant now) {
   const Instant named = from_spectator ? now - kSourceSilenceMax / 2 : now;
   for (const RelayId relay : relays) {
-    if (venue_.view().mesh->find(relay) == nullptr) continue;
+    if (host_.view().mesh->find(relay) == nullptr) continue;
     if (const auto known = std::ranges::find(sources_, relay, &Source::relay); known != sources_.end()) {
       known->named = std::max(known->named, named);
     } else {

@@ -15,7 +15,7 @@ class Intake {
   /// Beyond this, records are left with the source until the replay has caught up.
   static constexpr std::size_t kWaitingBytesMax = 256 << 10;
 
-  Intake(Venue& venue, Mail& mail, const Showing& showing) : venue_(venue), mail_(mail), showing_(showing) {}
+  Intake(Host& host, Mail& mail, const Showing& showing) : host_(host), mail_(mail), showing_(showing) {}
 
   /// Relays that may have a spool. None displaces another, so a spectator that names the wrong ones keeps
   /// nobody from the right ones. One that does not answer is soon forgotten.
@@ -74,7 +74,7 @@ class Intake {
     return offer.key_bytes > 0 && offer.key >= least_key_;
   }
 
-  Venue& venue_;
+  Host& host_;
   Mail& mail_;
   Showing showing_;
   std::vector<Source> sources_;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "spectate/venue.h"
+#include "spectate/host.h"
 
 namespace tw::spectate {
 
@@ -17,16 +17,16 @@ class Mail {
     Bytes letter;
   };
 
-  explicit Mail(Venue& venue) : venue_(venue) {}
+  explicit Mail(Host& host) : host_(host) {}
 
   void send(RelayId to, const Letter& letter) {
-    if (to != venue_.view().self) return venue_.send(to, letter.showing.match, encoder_(letter));
+    if (to != host_.view().self) return host_.send(to, letter.showing.match, encoder_(letter));
     (void)put(to, encoder_(letter));
   }
 
   /// Asked before keys, and before records beyond one reel a visit.
   [[nodiscard]] bool admits(RelayId to, const MatchId& match, std::size_t bytes) {
-    return to == venue_.view().self ? bytes_ < kBytesMax / 2 : venue_.admits(to, match, bytes);
+    return to == host_.view().self ? bytes_ < kBytesMax / 2 : host_.admits(to, match, bytes);
   }
 
   /// False if there is no room.
@@ -46,7 +46,7 @@ class Mail {
   }
 
  private:
-  Venue& venue_;
+  Host& host_;
   Encoder encoder_;
   std::deque<Delivery> waiting_;
   std::size_t bytes_ = 0;

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "spectate/venue.h"
+#include "spectate/host.h"
 
 namespace tw::spectate {
 

@@ -15,7 +15,7 @@ constexpr std::int64_t kUnackedRecordsMax = 512;
 }  // namespace
 
 void Supplier::hear(RelayId from, const Showing& showing, const Want& want, Instant now) {
-  const std::optional<SeatView> seat = venue_.seat(showing.match);
+  const std::optional<SeatView> seat = host_.seat(showing.match);
   if (!decks_.contains(showing.match) && (!seat || decks_.size() == kSpoolsMax)) return;
   Deck& deck = decks_[showing.match];
   if (seat) deck.allowed_sites = seat->spec.allowed_sites;
@@ -58,7 +58,7 @@ void Supplier::hear(RelayId from, const Showing& showing, const Fetch& fetch, In
 
 /// A replay holds the whole state, as a seat does, so it is held to the same sites.
 bool Supplier::is_barred(RelayId relay, const Deck& deck) const {
-  const Mesh& mesh = *venue_.view().mesh;
+  const Mesh& mesh = *host_.view().mesh;
   const Relay* const known = mesh.find(relay);
   return known == nullptr || (!deck.allowed_sites.empty() &&
                               std::ranges::count(deck.allowed_sites, mesh.sites[known->site].name) == 0);
@@ -76,7 +76,7 @@ void Supplier::follow(Deck& deck, const SeatView& seat, Instant now) {
 }
 
 bool Supplier::tend(const MatchId& match, Deck& deck, Instant now) {
-  if (const std::optional<SeatView> seat = venue_.seat(match)) follow(deck, *seat, now);
+  if (const std::optional<SeatView> seat = host_.seat(match)) follow(deck, *seat, now);
   bytes_ -= deck.spool.bytes();
   if (now > std::min(deck.wanted, deck.seated + deck.span) + kSpoolUnwantedMax) return false;
   deck.spool.trim(deck.span, now);

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "spectate/mail.h"
-#include "spectate/rota.h"
+#include "spectate/round_robin.h"
 #include "spectate/spool.h"
 
 namespace tw::spectate {
@@ -18,7 +18,7 @@ class Supplier {
   static constexpr std::size_t kSpoolBytesMax = 64 << 20;
   static constexpr std::size_t kBytesMax = 256 << 20;
 
-  Supplier(Venue& venue, Mail& mail) : venue_(venue), mail_(mail) {}
+  Supplier(Host& host, Mail& mail) : host_(host), mail_(mail) {}
 
   void hear(RelayId from, const Showing& showing, const Want& want, Instant now);
   void hear(RelayId from, const Showing& showing, const Fetch& fetch, Instant now);
@@ -53,10 +53,10 @@ class Supplier {
   bool tend(const MatchId& match, Deck& deck, Instant now);
   void send_reels(const MatchId& match, const Spool& spool, Stream& stream, Instant now);
 
-  Venue& venue_;
+  Host& host_;
   Mail& mail_;
   std::map<MatchId, Deck> decks_;
-  Rota<MatchId> rota_;
+  RoundRobin<MatchId> rota_;
   std::size_t bytes_ = 0;
   Bytes payloads_;
 };

@@ -59,7 +59,7 @@ class Recorded : public Story {
 
   void lose_with_its_disk(Node relay, Duration span) {
     fault::crash(*this, relay, span, fault::Disk::kEmpty);
-    machines[relay]->shelf.wipe();
+    machines[relay]->recording_store.wipe();
   }
 
   recording::Figures figures(Node relay) {
@@ -190,7 +190,7 @@ TEST(Recordings, AreUnavailableWhileBothCopiesAreAwayAndIncompleteOnceBothAreGon
   story.heal();
   story.run_for(2s);
   EXPECT_EQ(story.verify(match, reader), std::nullopt);
-  for (const std::size_t rank : {0, 1}) story.machines[story.home(match, rank)]->shelf.wipe();
+  for (const std::size_t rank : {0, 1}) story.machines[story.home(match, rank)]->recording_store.wipe();
   EXPECT_EQ(story.verify(match, reader), Why::kIncomplete);
 }
 
@@ -235,9 +235,9 @@ TEST(Recordings, AreCopiedAgainWhenARunningRelayFindsThatItHasLostThem) {
   story.run_for(10s);
   story.finish(match);
   story.run_for(40s);
-  MemoryShelf& shelf = story.machines[story.home(match, 0)]->shelf;
-  shelf.wipe();
-  ++shelf.usage.losses;
+  MemoryRecordings& recording_store = story.machines[story.home(match, 0)]->recording_store;
+  recording_store.wipe();
+  ++recording_store.usage.losses;
   EXPECT_EQ(story.verify(match, story.home(match, 0)), std::nullopt);
   story.run_for(10s);
   story.lose_with_its_disk(story.home(match, 1), kForGood);
@@ -252,10 +252,10 @@ TEST(Recordings, AreNotCopiedForARestartThatKeptItsDiskNorAfterAnEviction) {
   const Node first = story.home(match, 0);
   for (const bool evicts : {false, true}) {
     if (evicts) {
-      MemoryShelf& shelf = story.machines[first]->shelf;
-      const std::uint64_t usual = std::exchange(shelf.usage.allowed_bytes, 0);
-      ASSERT_EQ(shelf.execute({}).usage.evictions, 1U);
-      shelf.usage.allowed_bytes = usual;
+      MemoryRecordings& recording_store = story.machines[first]->recording_store;
+      const std::uint64_t usual = std::exchange(recording_store.usage.allowed_bytes, 0);
+      ASSERT_EQ(recording_store.execute({}).usage.evictions, 1U);
+      recording_store.usage.allowed_bytes = usual;
     }
     fault::crash(story, first, 5s);
     story.run_for(15s);
@@ -289,7 +289,7 @@ TEST(Recordings, AreFoundAfterTheirHomesHaveMovedAndThenFollowThem) {
 TEST(Recordings, GoToOtherHomesWhileADiskIsFullAndCostNoResultIfAllAre) {
   Recorded story;
   Fixture& match = story.play_recorded();
-  for (const auto& machine : story.machines) machine->shelf.usage.allowed_bytes = 0;
+  for (const auto& machine : story.machines) machine->recording_store.usage.allowed_bytes = 0;
   story.run_for(6s);
   story.expect_smooth_play(*match.players[0]);
   story.finish(match);
@@ -301,7 +301,7 @@ TEST(Recordings, GoToOtherHomesWhileADiskIsFullAndCostNoResultIfAllAre) {
   EXPECT_EQ(story.verify(refused, 0), Why::kIncomplete);
   EXPECT_GT(story.figures(refused.authority()).pieces_short, 0U);
 
-  story.machines[4]->shelf.usage.allowed_bytes = 1 << 20;
+  story.machines[4]->recording_store.usage.allowed_bytes = 1 << 20;
   Fixture& lucky = story.play_recorded();
   story.finish(lucky);
   EXPECT_EQ(story.verify(lucky, 0), std::nullopt);
@@ -309,13 +309,13 @@ TEST(Recordings, GoToOtherHomesWhileADiskIsFullAndCostNoResultIfAllAre) {
 
 TEST(Recordings, StepRoundStuckDisksAndCostNoResultIfAllAre) {
   Recorded story;
-  for (Node relay = 0; relay < 4; ++relay) story.machines[relay]->shelf.extra_latency = kForGood;
+  for (Node relay = 0; relay < 4; ++relay) story.machines[relay]->recording_store.extra_latency = kForGood;
   Fixture& lucky = story.play_recorded();
   story.finish(lucky);
   story.run_for(10s);
   EXPECT_EQ(story.verify(lucky, 0), std::nullopt);
 
-  story.machines[4]->shelf.extra_latency = kForGood;
+  story.machines[4]->recording_store.extra_latency = kForGood;
   Fixture& match = story.play_recorded();
   story.expect_smooth_play(*match.players[0]);
   story.finish(match);

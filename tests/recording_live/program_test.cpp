@@ -3,7 +3,7 @@
 
 #include "control/context.h"
 #include "game/module.h"
-#include "store/shelf.h"
+#include "store/recording_store.h"
 #include "store/sqlite_store.h"
 #include "tests/recording/studio.h"
 
@@ -77,7 +77,7 @@ class Recordings : public Program {
         if (piece / 50 % 3 == relay || piece == lost_piece) continue;
         tasks.emplace_back(recording::Offer{0, studio.cuts[piece].label, frame_of(studio.cuts[piece])});
       }
-      Shelf(data, 1U << 30).execute(tasks);
+      RecordingStore(data, 1U << 30).execute(tasks);
     }
     return to_string(result.match);
   }

@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "relay/shelf_thread.h"
+#include "relay/recording_thread.h"
 
 namespace tw {
 namespace {
@@ -74,11 +74,11 @@ TEST(DiskThread, ADiskThatHangsDoesNotKeepItFromStopping) {
   EXPECT_EQ(batch_sizes.size(), 1U);
 }
 
-TEST(ShelfThread, ADiskThatHangsDoesNotKeepItFromStopping) {
+TEST(RecordingThread, ADiskThatHangsDoesNotKeepItFromStopping) {
   std::promise<void> released;
   auto entering = std::make_shared<std::promise<void>>();
   const std::future<void> entered = entering->get_future();
-  // The shelf holds the only share of this promise, so its end breaks it.
+  // The store holds the only share of this promise, so its end breaks it.
   auto open = std::make_shared<std::promise<void>>();
   const std::future<void> closed = open->get_future();
   MeasureDisk hang = [entering, open = std::move(open), woken = released.get_future().share()](const auto&) {
@@ -88,7 +88,8 @@ TEST(ShelfThread, ADiskThatHangsDoesNotKeepItFromStopping) {
   };
   {
     net::Doorbell doorbell;
-    const ShelfThread shelf(std::make_unique<Shelf>("absent", 0, std::move(hang)), doorbell);
+    const RecordingThread recording_store(std::make_unique<RecordingStore>("absent", 0, std::move(hang)),
+                                          doorbell);
     entered.wait();
   }
   EXPECT_EQ(closed.wait_for(0s), std::future_status::timeout);

@@ -96,7 +96,7 @@ class Relays : public ::testing::Test {
   std::filesystem::path folder =
       std::filesystem::temp_directory_path() / ("tidewater-" + to_hex(fresh_secret()));
   std::shared_ptr<Mesh> mesh = std::make_shared<Mesh>();
-  GameShelf games{adopt_game(brawl::table()).game};
+  GameList games{adopt_game(brawl::table()).game};
   std::vector<std::unique_ptr<RelayProcess>> relays;
 };
 

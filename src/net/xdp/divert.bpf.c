@@ -41,8 +41,8 @@ struct {
   __uint(map_flags, BPF_F_MMAPABLE);
   __uint(max_entries, 1);  // The loader makes it one for each shard.
   __uint(key_size, sizeof(__u32));
-  __uint(value_size, sizeof(struct tw_quay));
-} quays SEC(".maps");
+  __uint(value_size, sizeof(struct tw_exchange));
+} exchanges SEC(".maps");
 
 static __always_inline const struct udphdr* udp_in_ipv4(const struct iphdr* ip, const void* end,
                                                         const struct tw_addresses* ours) {
@@ -113,12 +113,12 @@ static __always_inline int load(struct xdp_md* packet, __u64 in_bytes, const str
   return bpf_xdp_store_bytes(packet, 0, (void*)berth->packet, bytes) == 0;
 }
 
-static __always_inline int exchange(struct xdp_md* packet, __u64 in_bytes, struct tw_quay* quay,
+static __always_inline int exchange(struct xdp_md* packet, __u64 in_bytes, struct tw_exchange* frame_exchange,
                                     __s64 now_ns) {
-  const __u64 number = *(volatile __u64*)&quay->claimed;
-  if (number == *(volatile __u64*)&quay->posted) return XDP_DROP;
-  if (__sync_val_compare_and_swap(&quay->claimed, number, number + 1) != number) return XDP_DROP;
-  struct tw_berth* berth = &quay->berths[number % TW_BERTHS];
+  const __u64 number = *(volatile __u64*)&frame_exchange->claimed;
+  if (number == *(volatile __u64*)&frame_exchange->posted) return XDP_DROP;
+  if (__sync_val_compare_and_swap(&frame_exchange->claimed, number, number + 1) != number) return XDP_DROP;
+  struct tw_berth* berth = &frame_exchange->berths[number % TW_BERTHS];
   const int loaded = berth->not_after_ns >= now_ns && load(packet, in_bytes, berth);
   asm volatile("" : : : "memory");  // x86 keeps stores in order, so this releases the berth.
   *(volatile __s64*)&berth->left_ns = loaded ? now_ns : TW_BERTH_REFUSED;
@@ -129,19 +129,19 @@ static __always_inline int exchange(struct xdp_md* packet, __u64 in_bytes, struc
 SEC("xdp.frags")
 int tidewater(struct xdp_md* packet) {
   const __u32 shard = shard_of(packet);
-  struct tw_quay* quay = bpf_map_lookup_elem(&quays, &shard);
-  if (!quay) return XDP_PASS;
+  struct tw_exchange* frame_exchange = bpf_map_lookup_elem(&exchanges, &shard);
+  if (!frame_exchange) return XDP_PASS;
   void* ring = bpf_map_lookup_elem(&rings, &shard);
   const __u64 bytes = bpf_xdp_get_buff_len(packet);
   if (!ring || bytes > TW_PACKET_BYTES_MAX) return XDP_PASS;
 
   // With the ring's own 8 bytes, each size is whole cache lines.
-  const __u64 flags = quay->ring_flags;
+  const __u64 flags = frame_exchange->ring_flags;
   const __s64 now_ns = bytes <= 120   ? record(packet, bytes, ring, flags, 120)
                        : bytes <= 248 ? record(packet, bytes, ring, flags, 248)
                        : bytes <= 696 ? record(packet, bytes, ring, flags, 696)
                                       : record(packet, bytes, ring, flags, 1528);
-  if (now_ns != 0) return exchange(packet, bytes, quay, now_ns);
-  __sync_fetch_and_add(&quay->overflowed, 1);
+  if (now_ns != 0) return exchange(packet, bytes, frame_exchange, now_ns);
+  __sync_fetch_and_add(&frame_exchange->overflowed, 1);
   return XDP_DROP;
 }

@@ -41,7 +41,7 @@ struct tw_berth {
 };
 
 /// One shard's berths. They are numbered for ever, and used in order.
-struct tw_quay {
+struct tw_exchange {
   __u64 posted;      ///< The process moves it on, past berths that it has filled.
   __u64 claimed;     ///< Whoever will send a berth's packet moves it on, by compare-and-swap.
   __u64 overflowed;  ///< Packets for which the receive ring had no room.

@@ -22,10 +22,10 @@ void clear(Options& options) {
 Diverter::Diverter(std::uint16_t first_port, unsigned shards)
     : object_(load_bpf(divert_object(), std::as_bytes(std::span(&first_port, 1)),
                        [&](bpf_object* object) {
-                         bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "quays"), shards);
+                         bpf_map__set_max_entries(bpf_object__find_map_by_name(object, "exchanges"), shards);
                        })),
-      quays_(map_memory<tw_quay>(shards * sizeof(tw_quay), map("quays"))) {
-  for (unsigned shard = 0; shard < shards; ++shard) quays_[shard].ring_flags = BPF_RB_NO_WAKEUP;
+      exchanges_(map_memory<tw_exchange>(shards * sizeof(tw_exchange), map("exchanges"))) {
+  for (unsigned shard = 0; shard < shards; ++shard) exchanges_[shard].ring_flags = BPF_RB_NO_WAKEUP;
 }
 
 void Diverter::set_addresses(std::span<const Address> addresses) {

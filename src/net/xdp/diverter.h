@@ -16,7 +16,7 @@ class Diverter {
   /// It diverts datagrams for the first TW_DIVERT_ADDRESSES_MAX of each family. Safe from any thread.
   void set_addresses(std::span<const Address> addresses);
   void add_ring(std::uint32_t shard, int ring);
-  tw_quay& quay(std::uint32_t shard) { return quays_[shard]; }
+  tw_exchange& frame_exchange(std::uint32_t shard) { return exchanges_[shard]; }
 
   /// Has the kernel run the program on a packet, as if it had arrived.
   void feed(ByteView packet);
@@ -29,7 +29,7 @@ class Diverter {
   [[nodiscard]] int program() const;
 
   BpfObject object_;
-  Mapping<tw_quay> quays_;
+  Mapping<tw_exchange> exchanges_;
   Descriptor link_;
 };
 

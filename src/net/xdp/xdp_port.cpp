@@ -7,8 +7,8 @@
 #include "net/clock.h"
 #include "net/socket_port.h"
 #include "net/xdp/diverter.h"
+#include "net/xdp/frame_exchange.h"
 #include "net/xdp/packet.h"
-#include "net/xdp/quay.h"
 #include "net/xdp/receive_ring.h"
 #include "net/xdp/route_watcher.h"
 #include "net/xdp/send_queue.h"
@@ -51,8 +51,8 @@ class XdpPort final : public Port {
         shard_(shard),
         watched_kind_(watched_kind),
         kernel_(open_socket_port(bind, {.local_addresses = locals_})),
-        quay_(attachment_->diverter.quay(shard),
-              [this](ByteView packet, Instant not_after) { queue_->add_copy(packet, not_after); }),
+        frame_exchange_(attachment_->diverter.frame_exchange(shard),
+                        [this](ByteView packet, Instant not_after) { queue_->add_copy(packet, not_after); }),
         ring_heard_until_(now()) {
     attachment_->diverter.add_ring(shard, ring_.descriptor());
     datagrams_.reserve(ReceiveRing::kBatch);
@@ -101,31 +101,33 @@ class XdpPort final : public Port {
 
   void flush() override {
     exchanging_ = false;
-    quay_.recall_all();
+    frame_exchange_.recall_all();
     flush_the_rest();
   }
 
   Lingering flush_by(Instant latest) override {
     exchanging_ = may_exchange_ && routing_.sends_xdp_frames;
-    const Lingering group = quay_.close_group(latest);
-    quay_.settle(now());
+    const Lingering group = frame_exchange_.close_group(latest);
+    frame_exchange_.settle(now());
     flush_the_rest();
     return group;
   }
 
   void hurry(Instant next_call) override {
-    if (quay_.idle()) return;
-    quay_.settle(next_call);
+    if (frame_exchange_.idle()) return;
+    frame_exchange_.settle(next_call);
     flush_the_rest();
   }
 
-  [[nodiscard]] Instant left_at(Lingering datagrams) const override { return quay_.left_at(datagrams); }
+  [[nodiscard]] Instant left_at(Lingering datagrams) const override {
+    return frame_exchange_.left_at(datagrams);
+  }
 
   /// In order of arrival, or a late copy of an input could be judged before the one that came in time. So a
   /// source waits while the other has an older backlog, and a flood on one neither starves it nor stops time.
   Batch receive() override {
-    if (!quay_.idle()) quay_.settle(now());
-    if (quay_.has_taken_back()) flush_the_rest();
+    if (!frame_exchange_.idle()) frame_exchange_.settle(now());
+    if (frame_exchange_.has_taken_back()) flush_the_rest();
     // One that is not read now has had time to gather more.
     slow_.more = fast_.more = true;
     if (slow_.datagrams.empty()) {
@@ -150,7 +152,7 @@ class XdpPort final : public Port {
   /// Made on demand: a watched ring costs the kernel a wake-up call for each batch.
   [[nodiscard]] int descriptor() const override {
     if (either_.get() >= 0) return either_.get();
-    attachment_->diverter.quay(shard_).ring_flags = 0;
+    attachment_->diverter.frame_exchange(shard_).ring_flags = 0;
     either_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
     for (const int socket : {ring_.descriptor(), kernel_->descriptor()}) {
       epoll_event readable{.events = EPOLLIN};
@@ -165,9 +167,10 @@ class XdpPort final : public Port {
     total.sent_by_kernel = total.sent;
     if (queue_) total += queue_->counters();
     total += counters_;
-    total += {.sent = quay_.sent(),
-              .overflowed = __atomic_load_n(&attachment_->diverter.quay(shard_).overflowed, __ATOMIC_RELAXED),
-              .sent_by_exchange = quay_.sent(),
+    total += {.sent = frame_exchange_.sent(),
+              .overflowed =
+                  __atomic_load_n(&attachment_->diverter.frame_exchange(shard_).overflowed, __ATOMIC_RELAXED),
+              .sent_by_exchange = frame_exchange_.sent(),
               .bypassed = bypassing_ >= kBypassingMin};
     return total;
   }
@@ -179,14 +182,15 @@ class XdpPort final : public Port {
   static constexpr std::uint64_t kBypassingMin = 600;
 
   ByteSpan room_for(std::size_t size, Instant not_after) {
-    const ByteSpan berth = exchanging_ && not_after != kNever ? quay_.add(size, not_after) : ByteSpan{};
+    const ByteSpan berth =
+        exchanging_ && not_after != kNever ? frame_exchange_.add(size, not_after) : ByteSpan{};
     return berth.empty() ? queue_->add(size, not_after) : berth;
   }
 
   void flush_the_rest() {
     if (queue_) queue_->flush();
     kernel_->flush();
-    if (quay_.has_taken_back()) quay_.sent_the_rest(now());
+    if (frame_exchange_.has_taken_back()) frame_exchange_.sent_the_rest(now());
     attachment_->routes.update(routing_, routing_version_);
   }
 
@@ -222,7 +226,7 @@ class XdpPort final : public Port {
   std::unique_ptr<Port> kernel_;
   ReceiveRing ring_;
   std::optional<SendQueue> queue_;
-  Quay quay_;
+  FrameExchange frame_exchange_;
   bool may_exchange_ = false;
   bool exchanging_ = false;  ///< Only for a caller whose last flush could wait.
   mutable Descriptor either_;

@@ -1,4 +1,4 @@
-#include "spectate/turnstile.h"
+#include "spectate/spectator_links.h"
 
 #include "protocol/ticket.h"
 
@@ -14,13 +14,13 @@ constexpr std::size_t kHelloNameBytes = 1 + sizeof(MatchId) + sizeof(PlayerIndex
 
 }  // namespace
 
-Turnstile::Turnstile(const Secret& seed, Outlet& outlet, Venue& venue, Figures& figures)
+SpectatorLinks::SpectatorLinks(const Secret& seed, Outlet& outlet, Host& host, Figures& figures)
     : links(seed, outlet, Links::kSpectatorBit),
-      venue_(venue),
+      host_(host),
       figures_(figures),
       senders_(kSenderRate, Random(derive(seed, "senders"))()) {}
 
-void Turnstile::put(ByteView datagram, const Address& from, Instant arrival) {
+void SpectatorLinks::put(ByteView datagram, const Address& from, Instant arrival) {
   const bool is_up = UpHeader::peek(datagram).has_value();
   std::deque<Waiting>& queue = is_up ? ups_ : hellos_;
   // A link is named by its handle, and a ticket by its match and its grant.
@@ -30,16 +30,16 @@ void Turnstile::put(ByteView datagram, const Address& from, Instant arrival) {
   std::ranges::copy(datagram, queue.emplace_back(Waiting{from, arrival, datagram.size()}).bytes.begin());
 }
 
-bool Turnstile::greet(bool admitting) {
+bool SpectatorLinks::greet(bool admitting) {
   if (hellos_.empty()) return false;
   greet(hellos_.front(), admitting && link_count_ < kLinksMax);
   hellos_.pop_front();
   return true;
 }
 
-void Turnstile::greet(Waiting& waiting, bool admitting) {
+void SpectatorLinks::greet(Waiting& waiting, bool admitting) {
   const std::optional<Hello> hello = peek_hello(waiting.datagram());
-  const Mesh& mesh = *venue_.view().mesh;
+  const Mesh& mesh = *host_.view().mesh;
   for (const std::optional<Secret>& secret : {std::optional(mesh.secret), mesh.other_secret}) {
     if (!hello || !secret || !admitting) continue;
     const Secret key = watch::spectator_key(*secret, hello->match, hello->connection);
@@ -55,7 +55,7 @@ void Turnstile::greet(Waiting& waiting, bool admitting) {
   ++figures_.dropped;
 }
 
-std::optional<Turnstile::Call> Turnstile::take_call() {
+std::optional<SpectatorLinks::Call> SpectatorLinks::take_call() {
   Waiting waiting = ups_.front();
   ups_.pop_front();
   const UpHeader header = *UpHeader::peek(waiting.datagram());
@@ -79,7 +79,7 @@ std::optional<Turnstile::Call> Turnstile::take_call() {
   return Call{*link, std::get<watch::Watch>(*std::move(message))};
 }
 
-void Turnstile::sweep(Instant now) {
+void SpectatorLinks::sweep(Instant now) {
   while (Link* const link = links.next_idle(now)) {
     const auto ticket = tickets_.find({link->hello.match, link->hello.connection});
     links.close(*link, ticket->second);

@@ -1,16 +1,17 @@
-// Where a shard keeps its spectators: the Gallery, and the little of the shard that it may touch.
+// Where a shard keeps its spectators: the Service, and the little of the shard that it may touch.
 #pragma once
 
 #include "protocol/ticket.h"
 #include "shard/match_table.h"
-#include "spectate/gallery.h"
+#include "spectate/service.h"
 
 namespace tw {
 
-class Grandstand final : spectate::Venue {
+class ShardSpectators final : spectate::Host {
  public:
-  Grandstand(ShardContext& context, MatchTable& matches, const Secret& seed, std::uint64_t egress_bytes_per_s)
-      : gallery(*this, context.host, context.counters.spectating, derive(seed, "spectators"),
+  ShardSpectators(ShardContext& context, MatchTable& matches, const Secret& seed,
+                  std::uint64_t egress_bytes_per_s)
+      : service(*this, context.host, context.counters.spectating, derive(seed, "spectators"),
                 egress_bytes_per_s),
         context_(context),
         matches_(matches) {}
@@ -27,18 +28,18 @@ class Grandstand final : spectate::Venue {
 
   void hear(const order::Sighting& sighting) {
     const auto* const found = std::get_if<Whereabouts>(&sighting.answer);
-    gallery.hear_homes(sighting.match, found != nullptr ? found->seats : std::span<const RelayId>{},
+    service.hear_homes(sighting.match, found != nullptr ? found->seats : std::span<const RelayId>{},
                        std::get_if<down::Closed>(&sighting.answer));
   }
 
   /// Works until `deadline` at the latest. Its time is not load: the shard can have it back at any moment.
-  spectate::Gallery::Worked run(Instant deadline, Duration slept) {
-    if (gallery.idle()) return {};
-    return gallery.run({deadline, slept, context_.egress.links.bytes_sent(),
+  spectate::Service::Worked run(Instant deadline, Duration slept) {
+    if (service.idle()) return {};
+    return service.run({deadline, slept, context_.egress.links.bytes_sent(),
                         context_.egress.budgets.for_spectators() * kPayloadShare});
   }
 
-  spectate::Gallery gallery;
+  spectate::Service service;
 
  private:
   /// Of a typical scene's packet.

@@ -1,4 +1,4 @@
-#include "control/chronicle.h"
+#include "control/endings_feed.h"
 
 namespace tw::control {
 namespace {
@@ -36,7 +36,7 @@ std::span<const RelayId> keepers_of(const Homes& homes) {
   return relays.first(std::min(relays.size(), kKeepersMax));
 }
 
-void Chronicle::on(RelayId from, const ReadLog& read) {
+void EndingsFeed::on(RelayId from, const ReadLog& read) {
   store::ReadEndings task{.after = read.after, .limit = read.limit};
   if (read.for_backend) {
     // A keeper that cannot write falls behind, and its readers with it. So it leaves them to one that can.
@@ -53,14 +53,14 @@ void Chronicle::on(RelayId from, const ReadLog& read) {
   });
 }
 
-void Chronicle::pull(RelayId source) {
+void EndingsFeed::pull(RelayId source) {
   const Pull begun{context_.new_question(), marks_.try_emplace(source, LogMark{source}).first->second,
                    context_.now + kPullTimeMax};
   pulls_[source] = begun;
   context_.send(source, ReadLog{begun.question, begun.after, page_size(context_, source)});
 }
 
-void Chronicle::on(RelayId from, LogRead read) {
+void EndingsFeed::on(RelayId from, LogRead read) {
   const auto entry = pulls_.find(from);
   if (entry == pulls_.end() || entry->second.question != read.question || entry->second.give_up_at == kNever)
     return;
@@ -79,7 +79,7 @@ void Chronicle::on(RelayId from, LogRead read) {
                    });
 }
 
-void Chronicle::beat() {
+void EndingsFeed::beat() {
   std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
   if (std::ranges::count(keepers_of(context_.homes), context_.self) == 0 || is_refilling()) return;
 

@@ -1,4 +1,4 @@
-#include "control/vigil.h"
+#include "control/silent_matches.h"
 
 namespace tw::control {
 namespace {
@@ -7,7 +7,7 @@ constexpr Duration kListPeriod = 2s;
 
 }  // namespace
 
-void Vigil::beat() {
+void SilentMatches::beat() {
   if (waiting_.empty() && context_.now >= listed_at_ + kListPeriod) {
     listed_at_ = context_.now;
     waiting_ = home_.overdue();
@@ -19,7 +19,7 @@ void Vigil::beat() {
   }
 }
 
-void Vigil::conclude(const MatchId& match, const Reply& reply) {
+void SilentMatches::conclude(const MatchId& match, const Reply& reply) {
   // We know that it was born, so if its present homes have never heard of it, it is lost.
   if (std::holds_alternative<reply::PresumedLost>(reply) ||
       std::holds_alternative<reply::NoSuchMatch>(reply)) {

@@ -1,4 +1,4 @@
-#include "spectate/gallery.h"
+#include "spectate/service.h"
 
 namespace tw::spectate {
 namespace {
@@ -29,17 +29,17 @@ constexpr Duration kFullAfterShedding = 5s;
 
 }  // namespace
 
-void Gallery::receive(ByteView datagram, const Address& from, Instant arrival) {
+void Service::receive(ByteView datagram, const Address& from, Instant arrival) {
   idle_ = false;
-  turnstile_.put(datagram, from, arrival);
+  links_.put(datagram, from, arrival);
 }
 
-void Gallery::receive(RelayId from, ByteView letter) {
+void Service::receive(RelayId from, ByteView letter) {
   idle_ = false;
   if (!mail_.put(from, letter)) ++figures_.dropped;
 }
 
-void Gallery::hear_homes(const MatchId& match, std::span<const RelayId> seats, const down::Closed* closed) {
+void Service::hear_homes(const MatchId& match, std::span<const RelayId> seats, const down::Closed* closed) {
   for (auto entry = feeds_.lower_bound({match}); entry != feeds_.end() && entry->first.match == match;
        ++entry) {
     entry->second.intake.learn(seats, false, steady_);
@@ -48,53 +48,54 @@ void Gallery::hear_homes(const MatchId& match, std::span<const RelayId> seats, c
 }
 
 /// A clock that jumps must not shorten a delay, so time passes only while the thread is seen to run.
-Instant Gallery::steady(Instant reading) {
+Instant Service::steady(Instant reading) {
   const Duration step = reading - std::exchange(last_reading_, reading);
   return steady_ += step < kClockStepMax ? step : Duration{};
 }
 
-Gallery::Worked Gallery::run(const Turn& turn) {
-  const Instant start = venue_.now();
+Service::Worked Service::run(const Turn& turn) {
+  const Instant start = host_.now();
   allowance_.refill(turn.slept, turn.player_bytes, turn.link_room, start);
   if (steady(start) - reviewed_ >= kReviewPeriod) review(steady_);
 
   const Instant deadline = std::min(turn.deadline, start + kSliceMax);
   Instant now = start;
   bool more = allowance_.has_time();
-  for (; more && now < deadline; now = venue_.now()) {
-    const std::uint64_t sent = turnstile_.links.datagrams_sent();
+  for (; more && now < deadline; now = host_.now()) {
+    const std::uint64_t sent = links_.links.datagrams_sent();
     more = step(steady(now), deadline);
-    if (turnstile_.links.datagrams_sent() != sent) venue_.flush();
+    if (links_.links.datagrams_sent() != sent) host_.flush();
   }
   // While datagrams wait, a link's silence may be ours.
-  if (!turnstile_.has_calls()) turnstile_.sweep(now);
+  if (!links_.has_calls()) links_.sweep(now);
 
   allowance_.spend(now - start);
   busy_ += now - start;
   figures_.showings = feeds_.size();
   figures_.spool_bytes = supplier_.bytes();
-  figures_.datagrams_out = turnstile_.links.datagrams_sent();
-  figures_.bytes_out = turnstile_.links.bytes_sent();
+  figures_.datagrams_out = links_.links.datagrams_sent();
+  figures_.bytes_out = links_.links.bytes_sent();
   figures_.busy_us = static_cast<std::uint64_t>(to_us(busy_));
-  idle_ = feeds_.empty() && rounds_.empty() && supplier_.empty() && turnstile_.empty() && mail_.empty();
+  idle_ = feeds_.empty() && rounds_.empty() && supplier_.empty() && links_.empty() && mail_.empty();
   return {now - start, more && allowance_.has_time()};
 }
 
-bool Gallery::step(Instant now, Instant deadline) {
-  bool worked = !mail_.empty() || turnstile_.has_calls();
+bool Service::step(Instant now, Instant deadline) {
+  bool worked = !mail_.empty() || links_.has_calls();
   if (!mail_.empty()) read_letter(now);
-  for (int calls = 0; calls < kCallsPerStep && turnstile_.has_calls(); ++calls) {
-    if (const std::optional<Turnstile::Call> call = turnstile_.take_call())
+  for (int calls = 0; calls < kCallsPerStep && links_.has_calls(); ++calls) {
+    if (const std::optional<SpectatorLinks::Call> call = links_.take_call())
       answer(call->link, call->watch, now);
   }
-  worked |= turnstile_.greet(is_admitting(now));
+  worked |= links_.greet(is_admitting(now));
   worked |= supplier_.step(now);
-  worked |= rota_.step(
-      feeds_, now, [&](const Showing& showing, Feed& feed) { return tend(showing, feed, now, deadline); });
+  worked |= rota_.step(feeds_, now, [&](const Showing& showing, Broadcast& feed) {
+    return tend(showing, feed, now, deadline);
+  });
   return go_round(now) || worked;
 }
 
-void Gallery::read_letter(Instant now) {
+void Service::read_letter(Instant now) {
   const Mail::Delivery delivery = mail_.take();
   const std::optional<Letter> letter = decode<Letter>(delivery.letter);
   if (!letter) return void(++figures_.dropped);
@@ -108,7 +109,7 @@ void Gallery::read_letter(Instant now) {
       letter->body);
 }
 
-void Gallery::answer(Link& link, const watch::Watch& watch, Instant now) {
+void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
   // All that decides what a spectator sees comes from its Hello, which the ticket's key vouches for.
   const auto grant = watch::Grant::of(link.hello.connection);
   const Showing showing{link.hello.match, grant.delay_s};
@@ -126,7 +127,7 @@ void Gallery::answer(Link& link, const watch::Watch& watch, Instant now) {
   spectator.has_final = watch.has_final;
   spectator.heard = now;
 
-  Feed& feed = feeds_.at(showing);
+  Broadcast& feed = feeds_.at(showing);
   if (!watch.sources.empty() && now - spectator.named_at >= kNamingPeriod) {
     spectator.named_at = now;
     feed.intake.learn(watch.sources, true, now);
@@ -138,22 +139,22 @@ void Gallery::answer(Link& link, const watch::Watch& watch, Instant now) {
   tell(link, feed.programme(*stand, now));
 }
 
-Stand* Gallery::admit(const Showing& showing, Audience audience, Instant now) {
-  if (venue_.draining()) return nullptr;
+Stand* Service::admit(const Showing& showing, Audience audience, Instant now) {
+  if (host_.draining()) return nullptr;
   if (const auto feed = feeds_.find(showing); feed != feeds_.end()) {
     if (const auto stand = feed->second.stands.find(audience); stand != feed->second.stands.end())
       return &stand->second;
   }
   if (stand_count_ == kStandsMax || !is_admitting(now)) return nullptr;
   ++stand_count_;
-  return &feeds_.try_emplace(showing, venue_, mail_, showing).first->second.add_stand(audience);
+  return &feeds_.try_emplace(showing, host_, mail_, showing).first->second.add_stand(audience);
 }
 
-void Gallery::tell(Link& link, const down::Message& message) {
-  turnstile_.links.send(link, encode_into(encoded_, message));
+void Service::tell(Link& link, const down::Message& message) {
+  links_.links.send(link, encode_into(encoded_, message));
 }
 
-bool Gallery::tend(const Showing& showing, Feed& feed, Instant now, Instant deadline) {
+bool Service::tend(const Showing& showing, Broadcast& feed, Instant now, Instant deadline) {
   stand_count_ -= std::erase_if(feed.stands, [](const auto& entry) {
     return entry.second.spectators.empty() && !entry.second.in_round;
   });
@@ -172,12 +173,12 @@ bool Gallery::tend(const Showing& showing, Feed& feed, Instant now, Instant dead
   return true;
 }
 
-bool Gallery::go_round(Instant now) {
+bool Service::go_round(Instant now) {
   if (rounds_.empty() || !allowance_.has_bytes()) return false;
   Round& round = rounds_.front();
-  Feed& feed = feeds_.at(round.showing);
+  Broadcast& feed = feeds_.at(round.showing);
   Stand& stand = feed.stands.at(round.audience);
-  const Links& links = turnstile_.links;
+  const Links& links = links_.links;
   const std::uint64_t enough = links.datagrams_sent() + kDatagramsPerStep;
 
   auto entry = stand.spectators.lower_bound(round.next_handle);
@@ -202,7 +203,7 @@ bool Gallery::go_round(Instant now) {
   return true;
 }
 
-void Gallery::serve(Link& link, Channel& channel, Spectator& spectator, Instant now) {
+void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now) {
   const FrameNumber scene = channel.shown();
   const bool lacks =
       scene > spectator.held || (scene == spectator.held && (spectator.next_event < channel.events_end() ||
@@ -211,14 +212,14 @@ void Gallery::serve(Link& link, Channel& channel, Spectator& spectator, Instant 
   if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
   const ByteView message = channel.scene_for(spectator.held, spectator.next_event, figures_);
   if (message.empty()) return;
-  turnstile_.links.send(link, message);
+  links_.links.send(link, message);
   allowance_.spend(DownHeader::datagram_bytes(message.size()));
   spectator.sent = scene;
   spectator.sent_at = now;
 }
 
 /// Sheds if most rounds are slow. Those who are shed learn of it in answer to their next Watch.
-void Gallery::review(Instant now) {
+void Service::review(Instant now) {
   const bool stuck = !rounds_.empty() && now - rounds_.front().queued > kReviewPeriod;
   const bool slow = std::exchange(served_late_, 0) > std::exchange(served_in_time_, 0);
   reviewed_ = now;

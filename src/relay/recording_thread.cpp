@@ -1,4 +1,4 @@
-#include "relay/shelf_thread.h"
+#include "relay/recording_thread.h"
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
@@ -20,27 +20,27 @@ constexpr Duration kTroubleLogPeriod = 10s;
 
 }  // namespace
 
-void ShelfThread::submit(recording::Task task) {
+void RecordingThread::submit(recording::Task task) {
   const std::scoped_lock lock(worker_->mutex);
   worker_->has_reads |= !std::holds_alternative<recording::Offer>(task);
   if (worker_->tasks.empty() || worker_->has_reads) worker_->submitted.notify_one();
   worker_->tasks.push_back(std::move(task));
 }
 
-std::optional<recording::Shelved> ShelfThread::take_shelved() {
+std::optional<recording::TaskDone> RecordingThread::take_task_done() {
   const std::scoped_lock lock(worker_->mutex);
-  recording::Shelved& shelved = worker_->shelved;
+  recording::TaskDone& task_done = worker_->task_done;
   if (net::now() >= worker_->hung_at) {
     worker_->hung_at = kNever;
-    shelved.usage.trouble = "the disk does not answer";
-    spdlog::warn("recordings_failed why=\"{}\"", shelved.usage.trouble);
+    task_done.usage.trouble = "the disk does not answer";
+    spdlog::warn("recordings_failed why=\"{}\"", task_done.usage.trouble);
   } else if (!std::exchange(worker_->has_news, false)) {
     return std::nullopt;
   }
-  return recording::Shelved{std::exchange(shelved.answers, {}), shelved.usage};
+  return recording::TaskDone{std::exchange(task_done.answers, {}), task_done.usage};
 }
 
-void ShelfThread::run(DiskWorker<State>::Shared& state, const std::stop_token& stop) {
+void RecordingThread::run(DiskWorker<State>::Shared& state, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-shelf");
   Instant quiet_until = kLongAgo;
   std::uint64_t last_bytes = std::numeric_limits<std::uint64_t>::max();
@@ -51,7 +51,7 @@ void ShelfThread::run(DiskWorker<State>::Shared& state, const std::stop_token& s
     state.has_reads = false;
     state.hung_at = start + store::kHungAfter;
     lock.unlock();
-    recording::Shelved done = state.shelf->execute(tasks);
+    recording::TaskDone done = state.recording_store->execute(tasks);
     const Duration took = net::now() - start;
     const bool shrinking = done.usage.bytes < std::exchange(last_bytes, done.usage.bytes) &&
                            done.usage.bytes > done.usage.allowed_bytes;
@@ -62,8 +62,8 @@ void ShelfThread::run(DiskWorker<State>::Shared& state, const std::stop_token& s
       spdlog::warn("recordings_failed why=\"{}\"", done.usage.trouble);
       quiet_until = start + kTroubleLogPeriod;
     }
-    std::ranges::move(done.answers, std::back_inserter(state.shelved.answers));
-    state.shelved.usage = std::move(done.usage);
+    std::ranges::move(done.answers, std::back_inserter(state.task_done.answers));
+    state.task_done.usage = std::move(done.usage);
     state.has_news = true;
     state.hung_at = kNever;
     if (!tasks.empty()) state.control.ring();

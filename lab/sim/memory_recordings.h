@@ -6,9 +6,9 @@
 namespace tw::sim {
 
 /// A simulated machine's recordings: the production tables, in memory.
-class MemoryShelf {
+class MemoryRecordings {
  public:
-  recording::Shelved execute(std::span<const recording::Task> tasks) {
+  recording::TaskDone execute(std::span<const recording::Task> tasks) {
     if (!file_) file_.emplace(":memory:", usage);
     return {file_->execute(tasks), usage};
   }

@@ -8,16 +8,16 @@ namespace tw {
 
 /// Used by one thread, which may block for as long as the disk takes. It never throws: when the disk fails,
 /// tasks are refused. There is no file until the first piece comes.
-class Shelf {
+class RecordingStore {
  public:
   /// Recordings shrink to keep this much of the disk free, or a quarter of a small one.
   static constexpr std::uint64_t kReserveBytes = 2ULL << 30;
 
-  Shelf(const std::filesystem::path& directory, std::uint64_t budget_bytes,
-        MeasureDisk measure = measure_disk);
+  RecordingStore(const std::filesystem::path& directory, std::uint64_t budget_bytes,
+                 MeasureDisk measure = measure_disk);
 
   /// With no tasks, it still gives back room that the disk has come to need.
-  recording::Shelved execute(std::span<const recording::Task> tasks);
+  recording::TaskDone execute(std::span<const recording::Task> tasks);
 
  private:
   std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks);

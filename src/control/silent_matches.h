@@ -9,11 +9,11 @@
 
 namespace tw::control {
 
-class Vigil {
+class SilentMatches {
  public:
   static constexpr std::size_t kOpenMax = 256;
 
-  Vigil(Context& context, Home& home, Inquiries& inquiries)
+  SilentMatches(Context& context, Home& home, Inquiries& inquiries)
       : context_(context), home_(home), inquiries_(inquiries) {}
 
   void beat();

@@ -1,4 +1,4 @@
-#include "spectate/feed.h"
+#include "spectate/broadcast.h"
 
 namespace tw::spectate {
 namespace {
@@ -13,27 +13,27 @@ constexpr Duration kClosedStands = 3s;
 
 }  // namespace
 
-Stand& Feed::add_stand(Audience audience) {
+Stand& Broadcast::add_stand(Audience audience) {
   Stand& stand = stands[audience];
   tune(audience, stand);
   return stand;
 }
 
-void Feed::tune(Audience audience, Stand& stand) {
+void Broadcast::tune(Audience audience, Stand& stand) {
   if (!key_) return;
-  stand.channel = Channel::open(*game_, *key_, {audience.first, audience.second});
+  stand.channel = SceneEncoder::open(*game_, *key_, {audience.first, audience.second});
   if (stand.channel) stand.channel->reveal();
 }
 
-void Feed::hear_homes(std::optional<down::Closed> closed, Instant now) {
+void Broadcast::hear_homes(std::optional<down::Closed> closed, Instant now) {
   if (closed_ && closed_->why == down::Closed::Why::kSaved) return;
   if (closed && (!closed_ || closed_->why != closed->why)) closed_at_ = now;
   closed_ = std::move(closed);
 }
 
-void Feed::tend(Instant now, Instant deadline) {
+void Broadcast::tend(Instant now, Instant deadline) {
   if (const std::optional<Bytes> key = intake.take_key()) start(*key);
-  for (int records = 0; records < kRecordsPerVisitMax && (records == 0 || venue_.now() < deadline);
+  for (int records = 0; records < kRecordsPerVisitMax && (records == 0 || host_.now() < deadline);
        ++records) {
     const std::optional<Bytes> payload = intake.take_record();
     if (!payload) break;
@@ -44,13 +44,13 @@ void Feed::tend(Instant now, Instant deadline) {
   if (now - sought_ < kSeekPeriod || (closed_ && closed_->why == down::Closed::Why::kSaved)) return;
   sought_ = now;
   const bool lost = key_ ? intake.stalled_for(kSeekAfter, now) : !intake.outlook(now).more();
-  if (lost || is_concluded()) venue_.seek(showing_.match);
+  if (lost || is_concluded()) host_.seek(showing_.match);
 }
 
-void Feed::start(ByteView key) {
+void Broadcast::start(ByteView key) {
   for (auto& [audience, stand] : stands) stand.channel.reset();
   key_ = Key::unpack(key);
-  game_ = key_ ? venue_.game(key_->game) : nullptr;
+  game_ = key_ ? host_.game(key_->game) : nullptr;
   if (!game_ || key_->replica.state.size() != game_->table().state_bytes ||
       key_->teams.size() != key_->replica.ledger.players().size() ||
       key_->teams.size() > game_->table().players_max) {
@@ -60,33 +60,33 @@ void Feed::start(ByteView key) {
   for (auto& [audience, stand] : stands) tune(audience, stand);
 }
 
-void Feed::replay(ByteView payload) {
-  const auto for_each_channel = [this](void (Channel::*act)()) {
+void Broadcast::replay(ByteView payload) {
+  const auto for_each_channel = [this](void (SceneEncoder::*act)()) {
     for (auto& [audience, stand] : stands) {
       if (stand.channel) (*stand.channel.*act)();
     }
   };
   Replica& replica = key_->replica;
-  if (!replica.replay(*game_, payload, [&] { for_each_channel(&Channel::capture); }) || !replica.fit) {
+  if (!replica.replay(*game_, payload, [&] { for_each_channel(&SceneEncoder::capture); }) || !replica.fit) {
     ++failures_;
     return stop();
   }
   if (intake.caught_up()) failures_ = 0;
-  for_each_channel(&Channel::reveal);
+  for_each_channel(&SceneEncoder::reveal);
 }
 
-void Feed::stop() {
+void Broadcast::stop() {
   for (auto& [audience, stand] : stands) stand.channel.reset();
   key_.reset();
   intake.start_over();
 }
 
-Instant Feed::closed_ripens_at() const {
+Instant Broadcast::closed_ripens_at() const {
   const bool secret = closed_->why != down::Closed::Why::kNoSuchMatch;
   return closed_at_ + std::max(secret ? showing_.delay() : Duration{}, kClosedStands);
 }
 
-down::Programme Feed::programme(const Stand& stand, Instant now) const {
+down::Programme Broadcast::programme(const Stand& stand, Instant now) const {
   using Status = down::Programme::Status;
   Intake::Outlook outlook = intake.outlook(now);
   down::Programme programme{Status::kWaiting, outlook.wait_ms};
@@ -105,7 +105,7 @@ down::Programme Feed::programme(const Stand& stand, Instant now) const {
   return programme;
 }
 
-const down::Closed* Feed::end_for(const Stand& stand, const Spectator& spectator, Instant now) const {
+const down::Closed* Broadcast::end_for(const Stand& stand, const Spectator& spectator, Instant now) const {
   if (!closed_) return nullptr;
   if (!is_concluded()) {
     // The homes only presume a loss. But a seat that outlasts a saved result missed the end, and will never

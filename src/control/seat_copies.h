@@ -8,13 +8,13 @@
 
 namespace tw::control {
 
-class Lodge {
+class SeatCopies {
  public:
   /// So that a slow disk still serves as a home. Past this, a result waits in its seat, which offers it
   /// again.
   static constexpr std::size_t kOpenMax = 512;
 
-  Lodge(Context& context, Detours& detours) : context_(context), detours_(detours) {}
+  SeatCopies(Context& context, Detours& detours) : context_(context), detours_(detours) {}
 
   void on(const report::Unsaved& unsaved);
   /// Returns whether the question was ours.

@@ -13,12 +13,12 @@ namespace tw::net {
 /// An AF_XDP socket that copies has the kernel allocate, clear and free a buffer for all that it sends. But a
 /// relay receives about as many packets as it sends. So a packet waits in a berth, and the XDP program puts
 /// it in the buffer of the next one that comes in and turns that round, at no allocation and no system call.
-class Quay {
+class FrameExchange {
  public:
   /// Takes a finished packet that must leave some other way, and its deadline.
   using Send = std::function<void(ByteView, Instant)>;
 
-  Quay(tw_quay& shared, Send send) : shared_(shared), send_(std::move(send)) {}
+  FrameExchange(tw_exchange& shared, Send send) : shared_(shared), send_(std::move(send)) {}
 
   /// Room for a packet, to be filled but for finish_checksum(). Empty if it is too big or no berth is free.
   ByteSpan add(std::size_t size, Instant not_after);
@@ -51,7 +51,7 @@ class Quay {
   void recall_until(std::uint64_t end);
   void note_departures();
 
-  tw_quay& shared_;
+  tw_exchange& shared_;
   Send send_;
   // In this order: berths that are free again, that the program may have, and that are being filled.
   std::uint64_t settled_ = 0;

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "spectate/channel.h"
 #include "spectate/intake.h"
+#include "spectate/scene_encoder.h"
 
 namespace tw::spectate {
 
@@ -24,7 +24,7 @@ struct Spectator {
 
 /// The spectators of one audience.
 struct Stand {
-  std::optional<Channel> channel;  ///< Absent without a replay, or if the game has no such view.
+  std::optional<SceneEncoder> channel;  ///< Absent without a replay, or if the game has no such view.
   std::map<std::uint32_t, Spectator> spectators;  ///< By their links' handles.
   bool in_round = false;
   Instant round_at = kLongAgo;
@@ -34,12 +34,12 @@ struct Stand {
 /// A tw_audience's scope and index.
 using Audience = std::pair<std::uint8_t, std::uint8_t>;
 
-class Feed {
+class Broadcast {
  public:
-  Feed(Venue& venue, Mail& mail, const Showing& showing)
-      : intake(venue, mail, showing), venue_(venue), showing_(showing) {}
-  Feed(const Feed&) = delete;
-  Feed& operator=(const Feed&) = delete;
+  Broadcast(Host& host, Mail& mail, const Showing& showing)
+      : intake(host, mail, showing), host_(host), showing_(showing) {}
+  Broadcast(const Broadcast&) = delete;
+  Broadcast& operator=(const Broadcast&) = delete;
 
   Stand& add_stand(Audience audience);
   /// The homes' word that the match is no more, or nothing if they say that it lives.
@@ -66,7 +66,7 @@ class Feed {
   /// When the homes' word may be passed on although the replay has not reached the end.
   [[nodiscard]] Instant closed_ripens_at() const;
 
-  Venue& venue_;
+  Host& host_;
   Showing showing_;
   std::shared_ptr<const Game> game_;
   std::optional<Key> key_;  ///< Its replica is the replay.

@@ -8,7 +8,7 @@ namespace tw::spectate {
 
 /// Visits every entry of a std::map once a period, one entry a call, so that a pass can stop anywhere.
 template <class Key>
-class Rota {
+class RoundRobin {
  public:
   static constexpr Duration kPeriod = 10ms;
 

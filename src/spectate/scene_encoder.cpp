@@ -1,4 +1,4 @@
-#include "spectate/channel.h"
+#include "spectate/scene_encoder.h"
 
 #include "protocol/delta.h"
 
@@ -9,14 +9,14 @@ constexpr std::size_t kEventsPerSceneMax = 64;
 
 }  // namespace
 
-Channel::Channel(const Game& game, const Key& key)
+SceneEncoder::SceneEncoder(const Game& game, const Key& key)
     : game_(&game),
       replica_(&key.replica),
       stride_(watch::scene_stride(game.table().tick_rate)),
       zeros_(padded_view_bytes(game.table().view_bytes)) {}
 
-std::optional<Channel> Channel::open(const Game& game, const Key& key, tw_audience audience) {
-  Channel channel(game, key);
+std::optional<SceneEncoder> SceneEncoder::open(const Game& game, const Key& key, tw_audience audience) {
+  SceneEncoder channel(game, key);
   if (audience.scope == TW_SCOPE_PLAYER && audience.index < key.teams.size()) {
     channel.player_ = audience.index;
     channel.team_ = key.teams[audience.index];
@@ -41,12 +41,12 @@ std::optional<Channel> Channel::open(const Game& game, const Key& key, tw_audien
   return channel;
 }
 
-void Channel::capture() {
+void SceneEncoder::capture() {
   if (replica_->ledger.sealed().value % stride_ == 0) take_shot();
 }
 
 /// A tick that is off the stride borrows the next one's number, so it is kept only if there is no next.
-void Channel::take_shot() {
+void SceneEncoder::take_shot() {
   const Ledger& ledger = replica_->ledger;
   if (ledger.sealed().value % stride_ != 0 && !ledger.outcome()) return;
   const FrameNumber number = watch::scene_number(ledger.sealed(), stride_);
@@ -59,14 +59,14 @@ void Channel::take_shot() {
   shot.tick = ledger.sealed();
 }
 
-const Channel::Shot* Channel::shot(FrameNumber number) const {
+const SceneEncoder::Shot* SceneEncoder::shot(FrameNumber number) const {
   const Shot& shot = shots_[number.value % kViewsKept];
   return number != FrameNumber{} && shot.number == number ? &shot : nullptr;
 }
 
 /// The seal moves in fits, as the slowest player's inputs come, but is never more than a window behind the
 /// head. Scenes keep that distance, so they are evenly spaced.
-void Channel::reveal() {
+void SceneEncoder::reveal() {
   const Ledger& ledger = replica_->ledger;
   Tick tick = ledger.sealed();
   if (ledger.outcome()) {
@@ -87,7 +87,7 @@ void Channel::reveal() {
   events_end_ = ledger.next_event() - (kept.end() - later);
 }
 
-ByteView Channel::scene_for(FrameNumber held, EventNumber next_event, Figures& figures) {
+ByteView SceneEncoder::scene_for(FrameNumber held, EventNumber next_event, Figures& figures) {
   const Shot* const showing = shot(shown_);
   if (showing == nullptr) return {};
   const Shot* const baseline = held < shown_ && shown_ - held < kFramesRemembered ? shot(held) : nullptr;
@@ -106,12 +106,12 @@ ByteView Channel::scene_for(FrameNumber held, EventNumber next_event, Figures& f
                                                            events_from(next_event)}});
 }
 
-bool Channel::may_hear(tw_audience audience) const {
+bool SceneEncoder::may_hear(tw_audience audience) const {
   return audience.scope == TW_SCOPE_EVERYONE ||
          audience.index == (audience.scope == TW_SCOPE_TEAM ? team_ : player_);
 }
 
-std::optional<down::EventBatch> Channel::events_from(EventNumber wanted) const {
+std::optional<down::EventBatch> SceneEncoder::events_from(EventNumber wanted) const {
   if (wanted >= events_end_) return std::nullopt;
   const std::span<const Ledger::Event> kept = replica_->ledger.events();
   const EventNumber oldest = replica_->ledger.next_event() - std::ssize(kept);

@@ -7,9 +7,9 @@
 
 namespace tw::control {
 
-class Atlas {
+class RoundTripTable {
  public:
-  explicit Atlas(std::shared_ptr<const Mesh> mesh);
+  explicit RoundTripTable(std::shared_ptr<const Mesh> mesh);
 
   /// Keeps what it knows of the sites that stay.
   void set_mesh(std::shared_ptr<const Mesh> mesh);

@@ -1,4 +1,4 @@
-#include "store/shelf.h"
+#include "store/recording_store.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -24,7 +24,7 @@ class OnDisk : public testing::Test {
 
   /// On a disk of 100 GiB, which holds `others_bytes` besides our file.
   void reopen(std::uint64_t budget_bytes = 2 * kMib) {
-    shelf.emplace(folder, budget_bytes, [this](const fs::path& /*directory*/) {
+    recording_store.emplace(folder, budget_bytes, [this](const fs::path& /*directory*/) {
       const std::uint64_t free = kCapacity - others_bytes - (fs::exists(file) ? fs::file_size(file) : 0);
       return fs::space_info{kCapacity, free, free};
     });
@@ -32,9 +32,9 @@ class OnDisk : public testing::Test {
 
   template <class Kind>
   Kind ask(const Task& task) {
-    Shelved shelved = shelf->execute({&task, 1});
-    usage = shelved.usage;
-    return std::get<Kind>(shelved.answers.at(0));
+    TaskDone task_done = recording_store->execute({&task, 1});
+    usage = task_done.usage;
+    return std::get<Kind>(task_done.answers.at(0));
   }
   State put(std::uint8_t match, Span span, std::size_t bytes = 100, bool last = false) {
     return ask<Offered>(Offer{0, {recorded_id(match), span, last}, Bytes(bytes, match)}).state;
@@ -49,7 +49,7 @@ class OnDisk : public testing::Test {
       ASSERT_EQ(put(match, {first, first + 1}, 50'000), State::kHeld);
   }
   void tamper(const std::string& sql) {
-    shelf.reset();
+    recording_store.reset();
     sqlite::Database(file, SQLITE_OPEN_READWRITE).run_script(sql);
     reopen();
   }
@@ -60,7 +60,7 @@ class OnDisk : public testing::Test {
   fs::path file = folder / "recordings.db";
   fs::path wreck = folder / "recordings-corrupt-1.db";
   std::uint64_t others_bytes = 0;
-  std::optional<Shelf> shelf;
+  std::optional<RecordingStore> recording_store;
   Usage usage;
 };
 
@@ -104,8 +104,8 @@ TEST_F(OnDisk, TheOldestGoFirstAndAMatchInPlayLast) {
 TEST_F(OnDisk, RecordingsShrinkUnaskedAsSomethingElseFillsTheDisk) {
   reopen(100 * kMib);
   for (std::uint8_t match = 1; match <= 20; ++match) fill(match);
-  others_bytes = kCapacity - Shelf::kReserveBytes - kMib;
-  shelf->execute({});
+  others_bytes = kCapacity - RecordingStore::kReserveBytes - kMib;
+  recording_store->execute({});
   EXPECT_LE(fs::file_size(file), kMib);
   EXPECT_TRUE(seek(18).evicted);
   EXPECT_FALSE(seek(19).evicted);
@@ -121,10 +121,10 @@ TEST_F(OnDisk, ALargeShrinkIsMadeInStepsThatNeedLittleRoom) {
   reopen(100 * kMib);
   for (std::uint8_t match = 1; match <= 60; ++match) put(match, {0, 1}, kMib);
   reopen(20 * kMib);
-  EXPECT_GT(shelf->execute({}).usage.bytes, 40 * kMib);
+  EXPECT_GT(recording_store->execute({}).usage.bytes, 40 * kMib);
   EXPECT_LT(fs::file_size(file), 50 * kMib);
-  shelf->execute({});
-  EXPECT_LE(shelf->execute({}).usage.bytes, 20 * kMib);
+  recording_store->execute({});
+  EXPECT_LE(recording_store->execute({}).usage.bytes, 20 * kMib);
   EXPECT_FALSE(seek(60).evicted);
 }
 
@@ -187,7 +187,7 @@ TEST_F(OnDisk, AWreckGivesWayBeforeAnyRecording) {
   std::ofstream(wreck) << "junk";
   fill(1);
   EXPECT_TRUE(fs::exists(wreck));
-  others_bytes = kCapacity - Shelf::kReserveBytes - 2 * kMib;
+  others_bytes = kCapacity - RecordingStore::kReserveBytes - 2 * kMib;
   EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
   EXPECT_FALSE(fs::exists(wreck));
 }
@@ -215,7 +215,7 @@ TEST_F(OnDisk, AWriteThatFindsNoRoomCostsTheFileOnlyIfTheDiskIsStillFull) {
   EXPECT_THAT(usage.trouble, HasSubstr("full"));
   EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 8}));
 
-  shelf.emplace(folder, 2 * kMib, [free = kCapacity](const fs::path& /*directory*/) mutable {
+  recording_store.emplace(folder, 2 * kMib, [free = kCapacity](const fs::path& /*directory*/) mutable {
     return fs::space_info{.capacity = kCapacity, .available = std::exchange(free, 0)};
   });
   EXPECT_EQ(put(1, {8, 9}, 50'000), State::kRefused);
@@ -240,7 +240,7 @@ TEST_F(OnDisk, AFileWithADamagedHeaderIsBegunAgain) {
   constexpr std::streamoff kApplicationIdAt = 68;
   for (const std::streamoff offset : {kSchemaFormatAt, kApplicationIdAt}) {
     put(1, {0, 1});
-    shelf.reset();
+    recording_store.reset();
     std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(offset).put('c');
     reopen();
     EXPECT_FALSE(seek(1).readable) << offset;

@@ -2,26 +2,25 @@
 #pragma once
 
 #include "spectate/allowance.h"
-#include "spectate/feed.h"
+#include "spectate/broadcast.h"
+#include "spectate/spectator_links.h"
 #include "spectate/supplier.h"
-#include "spectate/turnstile.h"
 
 namespace tw::spectate {
 
 /// What arrives is only queued. Everything else happens in run(), in short slices of the time that players
 /// leave. When that is not enough, scenes come less often, and then spectators are sent to other relays.
-class Gallery {
+class Service {
  public:
   /// Showings times their audiences.
   static constexpr std::size_t kStandsMax = 1024;
 
-  Gallery(Venue& venue, Outlet& outlet, Figures& figures, const Secret& seed,
-          std::uint64_t egress_bytes_per_s)
-      : venue_(venue),
+  Service(Host& host, Outlet& outlet, Figures& figures, const Secret& seed, std::uint64_t egress_bytes_per_s)
+      : host_(host),
         figures_(figures),
-        mail_(venue),
-        supplier_(venue, mail_),
-        turnstile_(seed, outlet, venue, figures),
+        mail_(host),
+        supplier_(host, mail_),
+        links_(seed, outlet, host, figures),
         allowance_(egress_bytes_per_s) {}
 
   /// A spectator's Hello or Up.
@@ -54,7 +53,7 @@ class Gallery {
     std::uint32_t next_handle = 0;
   };
 
-  /// Every `now` below is on this clock, and every deadline on the venue's.
+  /// Every `now` below is on this clock, and every deadline on the host's.
   Instant steady(Instant reading);
   /// A little of each kind of work. False if there was none.
   bool step(Instant now, Instant deadline);
@@ -62,21 +61,21 @@ class Gallery {
   void answer(Link& link, const watch::Watch& watch, Instant now);
   Stand* admit(const Showing& showing, Audience audience, Instant now);
   void tell(Link& link, const down::Message& message);
-  bool tend(const Showing& showing, Feed& feed, Instant now, Instant deadline);
+  bool tend(const Showing& showing, Broadcast& feed, Instant now, Instant deadline);
   bool go_round(Instant now);
-  void serve(Link& link, Channel& channel, Spectator& spectator, Instant now);
+  void serve(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now);
   void review(Instant now);
-  [[nodiscard]] bool is_admitting(Instant now) const { return now >= full_until_ && !venue_.draining(); }
+  [[nodiscard]] bool is_admitting(Instant now) const { return now >= full_until_ && !host_.draining(); }
 
   bool idle_ = true;
-  Venue& venue_;
+  Host& host_;
   Figures& figures_;
   Mail mail_;
   Supplier supplier_;
-  Turnstile turnstile_;
+  SpectatorLinks links_;
   Allowance allowance_;
-  std::map<Showing, Feed> feeds_;
-  Rota<Showing> rota_;
+  std::map<Showing, Broadcast> feeds_;
+  RoundRobin<Showing> rota_;
   std::size_t stand_count_ = 0;
   std::deque<Round> rounds_;  ///< At most one for each stand.
   Instant reviewed_;

@@ -1,4 +1,4 @@
-#include "store/shelf.h"
+#include "store/recording_store.h"
 
 #include <fmt/format.h>
 
@@ -15,10 +15,10 @@ namespace {
 constexpr std::uint64_t kWorkingBytes = 64U << 20;
 
 std::uint64_t reserve_of(const fs::space_info& disk) {
-  return std::min<std::uint64_t>(Shelf::kReserveBytes, disk.capacity / 4);
+  return std::min<std::uint64_t>(RecordingStore::kReserveBytes, disk.capacity / 4);
 }
 
-/// What a shelf with no file answers.
+/// What a store with no file answers.
 Answer answer_when_bare(const Task& task, bool has_room) {
   if (const auto* const seek = std::get_if<Seek>(&task)) return Holdings{seek->question, true};
   if (const auto* const list = std::get_if<List>(&task)) return Listed{list->question, true};
@@ -33,10 +33,10 @@ bool brings_a_piece(const Task& task) {
 
 }  // namespace
 
-Shelf::Shelf(const fs::path& directory, std::uint64_t budget_bytes, MeasureDisk measure)
+RecordingStore::RecordingStore(const fs::path& directory, std::uint64_t budget_bytes, MeasureDisk measure)
     : path_(directory / "recordings.db"), budget_bytes_(budget_bytes), measure_(std::move(measure)) {}
 
-Shelved Shelf::execute(std::span<const Task> tasks) {
+TaskDone RecordingStore::execute(std::span<const Task> tasks) {
   try {
     std::vector<Answer> answers = attempt(tasks);
     if (!tasks.empty()) usage_.trouble.clear();
@@ -47,12 +47,12 @@ Shelved Shelf::execute(std::span<const Task> tasks) {
   } catch (const fs::filesystem_error& error) {
     usage_.trouble = error.what();
   }
-  Shelved refused{.usage = usage_};
+  TaskDone refused{.usage = usage_};
   std::ranges::transform(tasks, std::back_inserter(refused.answers), refusal_of);
   return refused;
 }
 
-std::vector<Answer> Shelf::attempt(std::span<const Task> tasks) {
+std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
   if (file_ && file_->has_moved()) {
     file_.reset();
     count_as_lost();
@@ -78,7 +78,7 @@ std::vector<Answer> Shelf::attempt(std::span<const Task> tasks) {
   return answers;
 }
 
-void Shelf::recover_from(const sqlite::Error& error) {
+void RecordingStore::recover_from(const sqlite::Error& error) {
   file_.reset();
   try {
     if (error.is_corruption()) {
@@ -98,7 +98,7 @@ void Shelf::recover_from(const sqlite::Error& error) {
 }
 
 /// The other relays then make second copies again.
-void Shelf::count_as_lost() {
+void RecordingStore::count_as_lost() {
   ++usage_.losses;
   usage_.recordings = 0;
   usage_.bytes = 0;

@@ -14,9 +14,9 @@ namespace tw::control {
 /// One relay on each of three sites. Every relay with the same mesh file agrees.
 std::span<const RelayId> keepers_of(const Homes& homes);
 
-class Chronicle {
+class EndingsFeed {
  public:
-  Chronicle(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
+  EndingsFeed(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
 
   void on(RelayId from, const ReadLog& read);
   void on(RelayId from, LogRead read);

@@ -7,9 +7,9 @@
 
 namespace tw::control {
 
-class Misfits {
+class ForeignVersions {
  public:
-  Misfits(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
+  ForeignVersions(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
 
   /// For a datagram that the trunks refused.
   void examine(ByteView datagram);
@@ -20,7 +20,7 @@ class Misfits {
   [[nodiscard]] std::string mismatch_of(const Relay& relay) const;
 
  private:
-  struct Misfit {
+  struct ForeignVersion {
     std::string why;
     Instant heard_at = kLongAgo;
     Instant logged_at = kLongAgo;
@@ -30,7 +30,7 @@ class Misfits {
 
   Context& context_;
   const Watch& watch_;
-  std::map<RelayId, Misfit> misfits_;  ///< Only relays of the mesh.
+  std::map<RelayId, ForeignVersion> foreign_versions_;  ///< Only relays of the mesh.
 };
 
 }  // namespace tw::control

@@ -8,17 +8,17 @@
 #include "base/fair_share.h"
 #include "session/links.h"
 #include "spectate/figures.h"
-#include "spectate/venue.h"
+#include "spectate/host.h"
 
 namespace tw::spectate {
 
-class Turnstile {
+class SpectatorLinks {
  public:
   static constexpr std::size_t kLinksMax = 16'384;
   /// Of Hellos, and of other datagrams, so that a flood of one cannot crowd out the other.
   static constexpr std::size_t kWaitingMax = 4096;
 
-  Turnstile(const Secret& seed, Outlet& outlet, Venue& venue, Figures& figures);
+  SpectatorLinks(const Secret& seed, Outlet& outlet, Host& host, Figures& figures);
 
   void put(ByteView datagram, const Address& from, Instant arrival);
 
@@ -54,7 +54,7 @@ class Turnstile {
 
   void greet(Waiting& waiting, bool admitting);
 
-  Venue& venue_;
+  Host& host_;
   Figures& figures_;
   FairShare senders_;
   std::deque<Waiting> hellos_;

@@ -15,9 +15,9 @@ struct SeatView {
   const Log& log;
 };
 
-class Venue {
+class Host {
  public:
-  virtual ~Venue() = default;
+  virtual ~Host() = default;
 
   virtual Instant now() = 0;
   /// Sends what the outlet holds.

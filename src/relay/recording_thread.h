@@ -2,32 +2,32 @@
 
 #include "net/doorbell.h"
 #include "relay/disk_worker.h"
-#include "store/shelf.h"
+#include "store/recording_store.h"
 
 namespace tw {
 
 /// Waits for the disk on behalf of recordings, so that results never queue behind them.
-class ShelfThread {
+class RecordingThread {
  public:
   /// Rings `control` when there are answers.
-  ShelfThread(std::unique_ptr<Shelf> shelf, net::Doorbell& control)
-      : worker_(run, std::move(shelf), control) {}
+  RecordingThread(std::unique_ptr<RecordingStore> recording_store, net::Doorbell& control)
+      : worker_(run, std::move(recording_store), control) {}
 
   /// The control plane bounds how many wait.
   void submit(recording::Task task);
   /// Nothing if there is no news since the last call. A disk that hangs is news.
-  std::optional<recording::Shelved> take_shelved();
+  std::optional<recording::TaskDone> take_task_done();
 
  private:
   struct State {
-    State(std::unique_ptr<Shelf> its_shelf, net::Doorbell& bell)
-        : shelf(std::move(its_shelf)), control(bell) {}
+    State(std::unique_ptr<RecordingStore> its_store, net::Doorbell& bell)
+        : recording_store(std::move(its_store)), control(bell) {}
 
-    std::unique_ptr<Shelf> shelf;
+    std::unique_ptr<RecordingStore> recording_store;
     net::Doorbell& control;
     std::vector<recording::Task> tasks;
     bool has_reads = false;
-    recording::Shelved shelved;
+    recording::TaskDone task_done;
     bool has_news = false;
     Instant hung_at = kNever;  ///< If the disk has not answered by then.
   };

@@ -1,4 +1,4 @@
-#include "net/xdp/quay.h"
+#include "net/xdp/frame_exchange.h"
 
 #include <atomic>
 #include <utility>
@@ -9,7 +9,7 @@
 namespace tw::net {
 namespace {
 
-static_assert(sizeof(tw_berth) % kCacheLineBytes == 0 && sizeof(tw_quay) % kCacheLineBytes == 0);
+static_assert(sizeof(tw_berth) % kCacheLineBytes == 0 && sizeof(tw_exchange) % kCacheLineBytes == 0);
 
 constexpr std::uint64_t kBerthsAhead = 4;
 /// Few, because a packet that arrives while none is posted is a buffer wasted.
@@ -23,7 +23,7 @@ ByteSpan packet_in(tw_berth& berth) {
 
 }  // namespace
 
-ByteSpan Quay::add(std::size_t size, Instant not_after) {
+ByteSpan FrameExchange::add(std::size_t size, Instant not_after) {
   if (size > TW_BERTH_BYTES || added_ - settled_ == TW_BERTHS) return {};
   if (added_ - posted_ == kPostBatch) post();
   // Ciphers read what they have just written, so a cold berth would hold them up for a whole miss.
@@ -35,12 +35,12 @@ ByteSpan Quay::add(std::size_t size, Instant not_after) {
   return {free.packet, size};
 }
 
-void Quay::post() {
+void FrameExchange::post() {
   for (; posted_ != added_; ++posted_) finish_checksum(packet_in(berth(posted_)));
   std::atomic_ref(shared_.posted).store(posted_, std::memory_order_release);
 }
 
-Lingering Quay::close_group(Instant latest) {
+Lingering FrameExchange::close_group(Instant latest) {
   if (std::exchange(grouped_, added_) == added_) return {};
   post();
   if (closed_ - dated_ < kGroupsMax / 2) group(closed_++) = {.latest = latest};
@@ -49,7 +49,7 @@ Lingering Quay::close_group(Instant latest) {
   return Lingering{closed_ - 1};
 }
 
-void Quay::settle(Instant until) {
+void FrameExchange::settle(Instant until) {
   std::uint64_t overdue = 0;
   for (std::uint64_t number = vacated_; number != closed_; ++number) {
     if (group(number).latest <= until) overdue = group(number).end;
@@ -57,12 +57,12 @@ void Quay::settle(Instant until) {
   recall_until(overdue);
 }
 
-void Quay::recall_all() {
+void FrameExchange::recall_all() {
   post();
   recall_until(grouped_ = added_);
 }
 
-void Quay::recall_until(std::uint64_t end) {
+void FrameExchange::recall_until(std::uint64_t end) {
   const std::atomic_ref claimed(shared_.claimed);
   __u64 first = claimed.load(std::memory_order_relaxed);
   while (first < end && !claimed.compare_exchange_weak(first, end)) {
@@ -74,7 +74,7 @@ void Quay::recall_until(std::uint64_t end) {
   note_departures();
 }
 
-void Quay::note_departures() {
+void FrameExchange::note_departures() {
   while (settled_ != posted_) {
     tw_berth& next = berth(settled_);
     const __s64 left_ns = std::atomic_ref(next.left_ns).load(std::memory_order_acquire);
@@ -90,13 +90,13 @@ void Quay::note_departures() {
   }
 }
 
-void Quay::sent_the_rest(Instant now) {
+void FrameExchange::sent_the_rest(Instant now) {
   if (!std::exchange(taken_back_, false)) return;
   last_left_ = now;
   while (dated_ != vacated_) group(dated_++).left = now;
 }
 
-Instant Quay::left_at(Lingering group) const {
+Instant FrameExchange::left_at(Lingering group) const {
   const auto number = static_cast<std::uint64_t>(group);
   return closed_ - number <= kGroupsMax ? groups_[number % kGroupsMax].left : last_left_;
 }

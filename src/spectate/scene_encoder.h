@@ -9,11 +9,11 @@
 
 namespace tw::spectate {
 
-class Channel {
+class SceneEncoder {
  public:
   /// Nothing if the game has no view for the audience. `key` is kept up to date by the caller, and it and
   /// `game` outlive the channel.
-  static std::optional<Channel> open(const Game& game, const Key& key, tw_audience audience);
+  static std::optional<SceneEncoder> open(const Game& game, const Key& key, tw_audience audience);
 
   /// Keeps the view of the tick just stepped, if it is one that spectators get.
   void capture();
@@ -48,7 +48,7 @@ class Channel {
     Bytes bytes;
   };
 
-  Channel(const Game& game, const Key& key);
+  SceneEncoder(const Game& game, const Key& key);
 
   [[nodiscard]] const Shot* shot(FrameNumber number) const;
   void take_shot();

@@ -1,4 +1,4 @@
-#include "control/atlas.h"
+#include "control/round_trip_table.h"
 
 namespace tw::control {
 namespace {
@@ -8,13 +8,13 @@ constexpr Duration kPartialRowLife = 400ms;
 
 }  // namespace
 
-Atlas::Atlas(std::shared_ptr<const Mesh> mesh)
+RoundTripTable::RoundTripTable(std::shared_ptr<const Mesh> mesh)
     : mesh_(std::move(mesh)),
       stale_at_(mesh_->sites.size(), kLongAgo),
       rtt_ms_(mesh_->sites.size() * mesh_->sites.size(), kUnknown) {}
 
-void Atlas::set_mesh(std::shared_ptr<const Mesh> mesh) {
-  Atlas next(std::move(mesh));
+void RoundTripTable::set_mesh(std::shared_ptr<const Mesh> mesh) {
+  RoundTripTable next(std::move(mesh));
   std::vector<std::pair<std::size_t, std::size_t>> kept;
   for (std::size_t site = 0; site < mesh_->sites.size(); ++site) {
     if (const auto moved = next.mesh_->find_site(mesh_->sites[site].name)) kept.emplace_back(site, *moved);
@@ -25,14 +25,14 @@ void Atlas::set_mesh(std::shared_ptr<const Mesh> mesh) {
   *this = std::move(next);
 }
 
-void Atlas::learn(SiteIndex from, const std::vector<Distance>& row, Instant now) {
+void RoundTripTable::learn(SiteIndex from, const std::vector<Distance>& row, Instant now) {
   for (const Distance& distance : row) {
     if (const Relay* to = mesh_->find(distance.relay)) rtt_ms_[cell(from, to->site)] = distance.rtt_ms;
   }
   stale_at_[from] = now + (row.size() + 1 >= stale_at_.size() ? kWholeRowLife : kPartialRowLife);
 }
 
-void Atlas::fill(MeshView& view, SiteIndex here) const {
+void RoundTripTable::fill(MeshView& view, SiteIndex here) const {
   const auto measured = [&](std::size_t a, std::size_t b) -> int {
     if (a == b) return 0;
     // Our own figure is the fresher one.

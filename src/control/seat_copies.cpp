@@ -1,4 +1,4 @@
-#include "control/lodge.h"
+#include "control/seat_copies.h"
 
 #include <set>
 
@@ -10,7 +10,7 @@ constexpr Duration kWaitForOthers = 1500ms;
 
 }  // namespace
 
-void Lodge::on(const report::Unsaved& unsaved) {
+void SeatCopies::on(const report::Unsaved& unsaved) {
   if (open_.size() >= kOpenMax) return;
   const MatchId& match = unsaved.result.match;
   const Question question = context_.new_question();
@@ -23,7 +23,7 @@ void Lodge::on(const report::Unsaved& unsaved) {
                    });
 }
 
-void Lodge::ask_other_sites(Question question, const MatchId& match, const std::vector<RelayId>& seats) {
+void SeatCopies::ask_other_sites(Question question, const MatchId& match, const std::vector<RelayId>& seats) {
   std::set<RelayId> holders(seats.begin(), seats.end());
   holders.insert(context_.homes.of(match).begin(), context_.homes.of(match).end());
   for (const RelayId id : holders) {
@@ -33,17 +33,17 @@ void Lodge::ask_other_sites(Question question, const MatchId& match, const std::
   }
 }
 
-bool Lodge::take(const Tell& tell) {
+bool SeatCopies::take(const Tell& tell) {
   const auto guest = open_.find(tell.question);
   if (guest == open_.end()) return false;
   if (tell.disk == Tell::Disk::kHeld) {
     const MatchId match = open_.extract(guest).mapped().match;
-    context_.host.order(context_.me().port_for(match), order::Lodged{match});
+    context_.host.order(context_.me().port_for(match), order::SeatCopy{match});
   }
   return true;
 }
 
-void Lodge::beat() {
+void SeatCopies::beat() {
   std::erase_if(open_, [&](const auto& guest) { return context_.now >= guest.second.forget_at; });
 }
 

@@ -7,7 +7,7 @@
 
 namespace tw::control {
 
-class Feed {
+class ActivityLog {
  public:
   static constexpr std::size_t kEntriesMax = 128 * 1024;
   static constexpr std::size_t kNotableMax = 8 * 1024;
