@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "control/homes.h"
+#include "control/results/homes.h"
 #include "lab/fleet/doors.h"
 #include "lab/trial/backend.h"
 

@@ -1,6 +1,6 @@
 #include "lab/mock_mesh/following.h"
 
-#include "control/endings_feed.h"
+#include "control/endings/endings_feed.h"
 
 namespace tw::lab {
 namespace {

@@ -1,6 +1,6 @@
 #include "lab/sim/fixture.h"
 
-#include "control/entries.h"
+#include "control/admission/entries.h"
 #include "lab/check/check.h"
 
 namespace tw::sim {

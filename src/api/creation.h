@@ -4,7 +4,7 @@
 #include <set>
 
 #include "api/context.h"
-#include "control/entries.h"
+#include "control/admission/entries.h"
 #include "control/requests.h"
 
 namespace tw::api {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/json_reader.h"
-#include "control/entries.h"
+#include "control/admission/entries.h"
 
 namespace tw::api {
 

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "api/counters.h"
-#include "control/link_figures.h"
+#include "control/peers/link_figures.h"
 
 namespace tw::api {
 namespace {

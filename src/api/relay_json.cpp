@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "api/counters.h"
-#include "control/link_figures.h"
+#include "control/peers/link_figures.h"
 
 namespace tw::api {
 namespace {

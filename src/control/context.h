@@ -5,8 +5,8 @@
 #include <functional>
 
 #include "control/control_plane.h"
-#include "control/homes.h"
 #include "control/messages.h"
+#include "control/results/homes.h"
 #include "trunk/trunks.h"
 
 namespace tw::control {

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "control/requests.h"
-#include "control/store.h"
+#include "control/results/store.h"
 #include "recording/messages.h"
 #include "shard/exchange.h"
 

@@ -6,10 +6,10 @@
 #include <variant>
 #include <vector>
 
-#include "control/calendar.h"
-#include "control/disks.h"
-#include "control/inspection.h"
-#include "control/store.h"
+#include "control/peers/inspection.h"
+#include "control/results/calendar.h"
+#include "control/results/disks.h"
+#include "control/results/store.h"
 #include "recording/messages.h"
 #include "shard/exchange.h"
 

@@ -1,21 +1,21 @@
 // The parts of the control plane, and how they are wired together.
 #pragma once
 
-#include "control/activity_log.h"
-#include "control/archive.h"
-#include "control/births.h"
-#include "control/creations.h"
-#include "control/endings_feed.h"
-#include "control/feed_readers.h"
-#include "control/foreign_versions.h"
-#include "control/home.h"
-#include "control/inquiries.h"
-#include "control/inspections.h"
+#include "control/admission/births.h"
+#include "control/admission/creations.h"
+#include "control/endings/endings_feed.h"
+#include "control/endings/feed_readers.h"
 #include "control/link_prober.h"
+#include "control/peers/activity_log.h"
+#include "control/peers/foreign_versions.h"
+#include "control/peers/inspections.h"
 #include "control/recorder.h"
-#include "control/seat_copies.h"
-#include "control/silent_matches.h"
-#include "control/upkeep.h"
+#include "control/repair/archive.h"
+#include "control/results/home.h"
+#include "control/results/inquiries.h"
+#include "control/results/seat_copies.h"
+#include "control/results/silent_matches.h"
+#include "control/results/upkeep.h"
 
 namespace tw::control {
 

@@ -1,7 +1,7 @@
 // Gives the parts of src/recording their place in the control plane.
 #pragma once
 
-#include "control/watch.h"
+#include "control/peers/watch.h"
 #include "recording/keeper.h"
 #include "recording/mender.h"
 #include "recording/reads.h"

@@ -7,8 +7,8 @@
 #include <variant>
 #include <vector>
 
-#include "control/endings.h"
-#include "control/inspection.h"
+#include "control/endings/endings.h"
+#include "control/peers/inspection.h"
 #include "protocol/ticket.h"
 #include "recording/requests.h"
 #include "shard/exchange.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/store.h"
+#include "control/results/store.h"
 #include "net/doorbell.h"
 #include "relay/disk_worker.h"
 

@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "control/homes.h"
+#include "control/results/homes.h"
 
 namespace tw {
 namespace {

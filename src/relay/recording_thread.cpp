@@ -3,7 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include "control/store.h"
+#include "control/results/store.h"
 #include "net/clock.h"
 
 namespace tw {

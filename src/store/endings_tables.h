@@ -1,8 +1,8 @@
-// The tables of results.db that hold the log of endings (see control/endings.h). They share the file so that
-// a result and its ending commit together. Every call may throw sqlite::Error.
+// The tables of results.db that hold the log of endings (see control/endings/endings.h). They share the file
+// so that a result and its ending commit together. Every call may throw sqlite::Error.
 #pragma once
 
-#include "control/store.h"
+#include "control/results/store.h"
 #include "store/sqlite.h"
 
 namespace tw {

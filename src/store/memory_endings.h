@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "control/store.h"
+#include "control/results/store.h"
 
 namespace tw {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "control/store.h"
+#include "control/results/store.h"
 #include "store/memory_endings.h"
 
 namespace tw {

@@ -1,7 +1,7 @@
 // How results.db is laid out: its schema in each version, and its rows.
 #pragma once
 
-#include "control/store.h"
+#include "control/results/store.h"
 #include "store/sqlite.h"
 
 namespace tw::results_format {

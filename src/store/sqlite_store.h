@@ -7,7 +7,7 @@
 #include <string>
 #include <variant>
 
-#include "control/store.h"
+#include "control/results/store.h"
 #include "store/reserve.h"
 
 namespace tw {

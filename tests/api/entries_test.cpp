@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "api/creation.h"
-#include "control/homes.h"
+#include "control/results/homes.h"
 #include "spectate/tickets.h"
 #include "tests/api/fixtures.h"
 

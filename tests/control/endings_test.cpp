@@ -1,5 +1,5 @@
 // The feed of endings and the retention of results, on a mock mesh.
-#include "control/endings_feed.h"
+#include "control/endings/endings_feed.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {

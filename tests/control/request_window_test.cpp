@@ -1,4 +1,4 @@
-#include "control/request_window.h"
+#include "control/repair/request_window.h"
 
 #include <gtest/gtest.h>
 

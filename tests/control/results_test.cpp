@@ -1,4 +1,4 @@
-#include "control/home.h"
+#include "control/results/home.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {

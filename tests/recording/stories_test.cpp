@@ -1,5 +1,5 @@
 // Recordings in the simulator: the production shards, control plane and tables, under faults.
-#include "control/homes.h"
+#include "control/results/homes.h"
 #include "lab/sim/storm.h"
 #include "tests/recording/studio.h"
 #include "tests/stories/story.h"

@@ -1,5 +1,5 @@
 // Matches whose homes are away, or never heard of them.
-#include "control/homes.h"
+#include "control/results/homes.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {

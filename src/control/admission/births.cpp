@@ -1,0 +1,134 @@
+#include "control/admission/births.h"
+
+#include "mesh/placement.h"
+
+namespace tw::control {
+namespace {
+
+/// Enough to seat standbys across an ocean, after trying one that had just died.
+constexpr Duration kBirthTimeMax = 4s;
+/// Tickets wait this long for homes to note the match. Once two have, nobody can be told that there is no
+/// such match.
+constexpr Duration kWaitForHomes = 1s;
+
+/// An offer that waited through a pause of ours has gone elsewhere by now. If not, it will come again.
+constexpr Duration kOfferLife = 300ms;
+
+}  // namespace
+
+std::size_t Births::sites_able_to_host(const MatchSpec& spec) const {
+  const MeshView& view = *watch_.view();
+  return std::ranges::count_if(view.site_relays, [&](const std::vector<const Relay*>& relays) {
+    return std::ranges::any_of(relays, [&](const Relay* relay) {
+      return view.of(*relay).can_host(spec.game) && spec.allows(view.mesh->sites[relay->site].name);
+    });
+  });
+}
+
+/// A relay that is alone may be the one that is cut off. It could neither save a result nor be replaced.
+std::size_t Births::seats_needed(const MatchSpec& spec) const {
+  return std::min<std::size_t>(2, group_size(*context_.mesh, spec));
+}
+
+std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
+  if (context_.draining) return "the relay is draining";
+  if (context_.me().entry) return "the relay holds no seats";
+  if (!spec.allows(context_.mesh->sites[context_.me().site].name))
+    return "the relay is not on an allowed site";
+  if (!watch_.view()->of(watch_.view()->me()).can_host(spec.game))
+    return "the relay does not have this version of the game";
+  if (sites_able_to_host(spec) < seats_needed(spec)) return "no other site that has the game can be reached";
+  return std::nullopt;
+}
+
+/// Random among the lanes that are this port's, so that relays with other numbers of threads spread them too.
+MatchId Births::mint(PortIndex port) {
+  const unsigned threads = context_.me().threads;
+  const unsigned first = port - 1U;
+  MatchId match;
+  context_.random.fill(match.bytes);
+  match.bytes.back() =
+      static_cast<std::uint8_t>(first + threads * (context_.random() % ((255 - first) / threads + 1)));
+  return match;
+}
+
+void Births::on(RelayId from, Found found, Instant arrival) {
+  if (context_.now >= arrival + kOfferLife) return;
+  const Offer offer{from, found.question};
+  if (const auto known = answers_.find(offer); known != answers_.end())
+    return context_.send(from, known->second);
+
+  Founding answer{.question = found.question};
+  if (auto why = excuse(found.spec)) {
+    // Just started, it has yet to hear from the others. The offer will come again.
+    if (watch_.has_tried_everyone() || context_.draining) answer.state = Founding::State::kUnable;
+    answer.why = std::move(*why);
+    return context_.send(from, answer);
+  }
+  const bool pinned = found.spec.pinned_site == context_.mesh->sites[context_.me().site].name;
+  const auto [port, soon] =
+      answers_.size() < kRememberedMax ? capacity_.admit(found.spec, pinned) : Capacity::Verdict{};
+  if (!port) {
+    // An offer that is left under way comes again.
+    if (!soon || !found.patient) answer.state = Founding::State::kNoRoom;
+    return context_.send(from, answer);
+  }
+  const MatchId match = recording::marked(mint(*port), found.record);
+  under_way_.emplace(
+      match,
+      Birth{
+          offer, *port, {.game = found.spec.game, .allowed_sites = found.spec.allowed_sites}, context_.now});
+  answers_.emplace(offer, answer);
+  forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
+  context_.host.order(*port, order::Found{match, std::move(found.spec)});
+  context_.send(from, answer);
+}
+
+void Births::on(const report::Stillborn& stillborn) {
+  const auto state = stillborn.by_game ? Founding::State::kRejected : Founding::State::kUnable;
+  conclude(stillborn.match, {.state = state, .why = stillborn.why});
+}
+
+void Births::on(const report::NotLeading& gone) {
+  conclude(gone.match, {.state = Founding::State::kUnable, .why = "the match moved as it was born"});
+}
+
+void Births::review(const MatchId& match) {
+  const auto found = under_way_.find(match);
+  if (found == under_way_.end()) return;
+  const Birth& birth = found->second;
+  const Duration age = context_.now - birth.started_at;
+
+  const Whereabouts* const whereabouts = leads_.whereabouts_of(match);
+  if (whereabouts != nullptr && whereabouts->seats.size() >= seats_needed(birth.needs)) {
+    const auto as_large_as_can_be = [&] {
+      const std::size_t able = sites_able_to_host(birth.needs);
+      return able < group_size(*context_.mesh, birth.needs) && whereabouts->seats.size() >= able;
+    };
+    if ((leads_.is_noted(match) || age >= kWaitForHomes) &&
+        (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())) {
+      conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
+    }
+  } else if (age >= kBirthTimeMax) {
+    context_.host.order(birth.port, order::End{match});
+    conclude(match, {.state = Founding::State::kUnable, .why = "no standby could be seated"});
+  }
+}
+
+void Births::conclude(MatchId match, Founding answer) {
+  const auto birth = under_way_.extract(match);
+  if (birth.empty()) return;
+  const Offer& offer = birth.mapped().offer;
+  answer.question = offer.second;
+  context_.send(offer.first, answer);
+  if (const auto known = answers_.find(offer); known != answers_.end()) known->second = std::move(answer);
+}
+
+void Births::beat() {
+  for (auto birth = under_way_.begin(); birth != under_way_.end();) review((birth++)->first);
+  for (; !forget_at_.empty() && forget_at_.front().first <= context_.now; forget_at_.pop_front()) {
+    answers_.erase(forget_at_.front().second);
+  }
+}
+
+}  // namespace tw::control

@@ -1,0 +1,55 @@
+// Offers of a match, at the relay chosen to lead it. That relay has the last word.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/admission/capacity.h"
+#include "control/peers/watch.h"
+#include "control/results/leads.h"
+
+namespace tw::control {
+
+class Births {
+ public:
+  /// Births remembered so that a repeated offer gets the same match. Past this, the relay has no room.
+  static constexpr std::size_t kRememberedMax = 50'000;
+
+  Births(Context& context, const Watch& watch, Capacity& capacity, const Leads& leads)
+      : context_(context), watch_(watch), capacity_(capacity), leads_(leads) {}
+
+  void on(RelayId from, Found found, Instant arrival);
+  void on(const report::Stillborn& stillborn);
+  void on(const report::NotLeading& gone);
+  /// Call when the match's whereabouts change, or a home notes them.
+  void review(const MatchId& match);
+  void beat();
+
+  [[nodiscard]] bool idle() const { return under_way_.empty(); }
+
+ private:
+  using Offer = std::pair<RelayId, Question>;
+
+  struct Birth {
+    Offer offer;
+    PortIndex port = 0;
+    MatchSpec needs;  ///< Only its game and its allowed sites.
+    Instant started_at;
+  };
+
+  [[nodiscard]] std::size_t sites_able_to_host(const MatchSpec& spec) const;
+  [[nodiscard]] std::size_t seats_needed(const MatchSpec& spec) const;
+  [[nodiscard]] std::optional<std::string> excuse(const MatchSpec& spec) const;
+  [[nodiscard]] MatchId mint(PortIndex port);
+  void conclude(MatchId match, Founding answer);
+
+  Context& context_;
+  const Watch& watch_;
+  Capacity& capacity_;
+  const Leads& leads_;
+  std::map<MatchId, Birth> under_way_;
+  std::map<Offer, Founding> answers_;
+  std::deque<std::pair<Instant, Offer>> forget_at_;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,251 @@
+#include "control/admission/capacity.h"
+
+#include <cmath>
+#include <set>
+
+#include "mesh/placement.h"
+
+namespace tw::control {
+namespace {
+
+/// What a thread's own work may come to: as a rule, and at its dearest of late. A shared host's speed can
+/// fall by a third for a second at a time.
+constexpr double kBusyEveryday = 0.7;
+constexpr double kBusyEverydayAtPeak = 0.8;
+constexpr double kLinkLimit = 0.88;
+
+/// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
+constexpr Duration kProvingTime = 500ms;
+/// How much cheaper than reckoned such matches may turn out, as a share of their cost.
+constexpr double kHope = 0.3;
+
+// How much of each average one report replaces.
+constexpr double kBusySmoothing = 0.3;
+constexpr double kPeakFading = 0.005;
+/// Times the present load. A higher peak was a stall or a flood, and would take minutes to fade.
+constexpr double kPeakMax = 2;
+
+std::uint32_t millicores(double cores) {
+  return static_cast<std::uint32_t>(std::clamp(1000 * cores, 0.0, 1e9));
+}
+
+}  // namespace
+
+Capacity::Capacity(const Context& context, const Watch& watch)
+    : context_(context),
+      watch_(watch),
+      costs_(context.me().threads),
+      strain_(context.me().threads),
+      cover_(watch.view()),
+      cores_(context.me().threads),
+      lanes_(context.me().threads),
+      faded_at_(context.now) {
+  mesh_changed();
+  for (Lane& lane : lanes_) assess(lane);
+}
+
+double Capacity::Lane::open() const {
+  const double everyday = std::min(kBusyEveryday - used, kBusyEverydayAtPeak - peak);
+  return std::max(
+      {0.0, std::min(spare(), everyday - ordered_cost), std::min(left(), kBusyOpen - used - ordered_cost)});
+}
+
+void Capacity::on(PortIndex port, report::Load load) {
+  Lane& lane = lanes_.at(port - 1);
+  costs_.note(load);
+  lane.busy = std::lerp(lane.busy, std::clamp(load.busy, 0.0, 1.0), kBusySmoothing);
+  lane.essential = std::lerp(lane.essential, Costs::essential_busy(load), kBusySmoothing);
+  lane.link_share = std::lerp(lane.link_share, load.link_share, kBusySmoothing);
+  const Booked seats = booked(load);
+  lane.joined = std::lerp(lane.joined, seats.joined, kBusySmoothing);
+  // The peak goes up and down with the seats, so that only their cost is remembered.
+  lane.peak = std::lerp(lane.peak + seats.all - booked(lane.last).all, lane.essential, kPeakFading);
+  lane.peak = std::min(lane.peak, kPeakMax * lane.essential);
+  if (lane.essential > kBusyOpen) lane.peak = std::max(lane.peak, lane.essential);
+  strain_.note(port - 1U, std::max(lane.essential, lane.link_share), load, context_.now);
+  lane.last = std::move(load);
+  lane.reported_at = context_.now;
+  lane.ordered = 0;
+  lane.ordered_cost = 0;
+  assess(lane);
+}
+
+Capacity::Booked Capacity::booked(const report::Load& load) const {
+  Booked sum;
+  for (const report::GameLoad& game : load.games) {
+    const Cost cost = costs_.of(game.game);
+    sum.all += cost.leading * game.leading.size + cost.standing_by * game.standing_by.size;
+    sum.joined += cost.leading * game.leading.joined + cost.standing_by * game.standing_by.joined;
+  }
+  return sum;
+}
+
+void Capacity::follow_view() {
+  if (cover_.view() == watch_.view()) return;
+  cover_ = Cover(watch_.view());
+  for (Lane& lane : lanes_) assess(lane);
+}
+
+void Capacity::assess(Lane& lane) const {
+  const Booked seats = booked(lane.last);
+  const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
+  lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
+  lane.free = core * kBusyLimit - lane.used;
+  if (lane.link_share > 0) {
+    // More matches would use the link and the core in the same proportion as the present ones.
+    const double carried = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share;
+    lane.free = std::min(lane.free, carried - seats.all);
+  }
+
+  const Mesh& mesh = *cover_.view()->mesh;
+  lane.reserves.clear();
+  for (std::size_t index = 0; index < mesh.sites.size(); ++index) {
+    const auto site = static_cast<SiteIndex>(index);
+    if (const double added = cover_.new_seats_after(site); added > 0) lane.reserves[site] = added;
+  }
+  for (const report::GameLoad& game : lane.last.games) {
+    const double paid = costs_.of(game.game).standing_by;
+    for (const auto& [id, size] : game.heir_to) {
+      const Relay* const authority = mesh.find(id);
+      if (authority != nullptr && (cover_.is_possible() || !cover_.is_up(authority->site)))
+        lane.reserves[authority->site] += size * std::max(0.0, costs_.to_inherit(id, game.game) - paid);
+    }
+  }
+  lane.worst_reserve = 0;
+  for (const auto& [site, reserve] : lane.reserves)
+    lane.worst_reserve = std::max(lane.worst_reserve, reserve);
+}
+
+/// The match must fit here through the loss of any other site, and in the cover of ours. It also adds to the
+/// work that each neighbour's cover must share. Every relay there is filling the same room on the same
+/// reports, so only our part of it is ours to give, unless the question is whether the `whole_cover` has any.
+double Capacity::slack(const Cost& cost, const MatchSpec* spec, bool whole_cover) const {
+  double open = 0;
+  double most = 0;
+  std::set<SiteIndex> sites{cover_.view()->me().site};
+  for (const Lane& lane : lanes_) {
+    open += lane.open();
+    most = std::max(most, lane.open());
+    for (const auto& [site, reserve] : lane.reserves) sites.insert(site);
+  }
+  double slack = (most >= cost.leading ? open : most) - cost.leading;
+  const std::size_t seats = spec != nullptr ? group_size(*context_.mesh, *spec) : context_.mesh->group_size();
+  if (!cover_.is_possible() || seats < 3) return slack;
+
+  const double whole = cost.leading + static_cast<double>(seats - 1) * cost.standing_by;
+  for (const SiteIndex site : sites) {
+    const Cover::Room room = cover_.room_after(site, site == cover_.view()->me().site ? spec : nullptr);
+    const double ours = whole_cover ? 1 : static_cast<double>(lanes_.size()) / std::max(room.threads, 1.0);
+    slack = std::min(slack, ours * (room.cores - whole) * cost.leading / whole);
+  }
+  return slack;
+}
+
+double Capacity::unproven() {
+  const double kept = std::exp(-std::chrono::duration<double>(context_.now - faded_at_) / kProvingTime);
+  faded_at_ = context_.now;
+  double cost = 0;
+  for (auto& [game, size] : fresh_) cost += (size *= kept) * costs_.of(game).leading;
+  std::erase_if(fresh_, [](const auto& entry) { return entry.second < 0.05; });
+  return cost;
+}
+
+/// A burst is let in by waves, each of which takes about half of the room that is left.
+Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
+  follow_view();
+  const double size = report::GameLoad::size_of(spec.setup.players.size());
+  Cost cost = costs_.of(spec.game);
+  cost = {size * cost.leading, size * cost.standing_by};
+  const double doubt = unproven();
+  // However dear the last matches were, an empty relay can try another.
+  const bool empty = std::ranges::all_of(lanes_, [](const Lane& lane) {
+    return lane.last.leading + lane.last.standing_by + lane.ordered == 0 && lane.busy < kBusyOpen &&
+           lane.link_share < kBusyOpen;
+  });
+  if (!pinned && (!empty || doubt > 0)) {
+    const double left = slack(cost, &spec, false);
+    if (left < doubt) return {.soon = left + kHope * doubt >= 0};
+  }
+
+  // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.
+  const auto lane = std::ranges::min_element(lanes_, {}, [&](const Lane& each) {
+    return std::max(each.essential - kBusyOpen / 2, booked(each.last).all) + each.ordered_cost +
+           each.worst_reserve;
+  });
+  ++lane->ordered;
+  lane->ordered_cost += cost.leading;
+  fresh_[spec.game] += size;
+  return {.port = static_cast<PortIndex>(1 + (lane - lanes_.begin()))};
+}
+
+Cost Capacity::mean_cost() const {
+  Cost sum;
+  double seats = 0;
+  for (const Lane& lane : lanes_) {
+    for (const report::GameLoad& game : lane.last.games) {
+      const Cost cost = costs_.of(game.game);
+      const double size = game.leading.size + game.standing_by.size;
+      sum = {sum.leading + size * cost.leading, sum.standing_by + size * cost.standing_by};
+    }
+    seats += lane.last.leading + lane.last.standing_by;
+  }
+  if (sum.leading > 0 && seats > 0) return {sum.leading / seats, sum.standing_by / seats};
+  return costs_.of(context_.games.empty() ? GameVersion{} : context_.games.front()->version());
+}
+
+/// Others cannot choose the thread on which their matches fall, so the worst thread speaks for all.
+void Capacity::fill_reserves(RelayLoad& load) const {
+  const auto threads = static_cast<double>(lanes_.size());
+  const double free = std::ranges::min_element(lanes_, {}, &Lane::left)->left();
+  std::map<SiteIndex, double> least_left;
+  for (const Lane& lane : lanes_) {
+    for (const auto& [site, reserve] : lane.reserves) {
+      double& least = least_left.try_emplace(site, free).first->second;
+      least = std::min(least, lane.left() - reserve);
+    }
+  }
+  load.free_millicores = millicores(threads * free);
+  for (const auto& [site, left] : least_left) {
+    SiteReserve reserve{cover_.view()->first_at(site), millicores(threads * (free - left))};
+    for (SiteReserve& listed : load.reserves) {
+      if (reserve.millicores > listed.millicores) std::swap(reserve, listed);
+    }
+  }
+}
+
+RelayLoad Capacity::load() {
+  follow_view();
+  const Cost cost = mean_cost();
+  RelayLoad load{.costs = cost.published(), .pressed = strain_.is_pressed(context_.now)};
+  double busy = 0;
+  for (const Lane& lane : lanes_) {
+    load.leading += lane.last.leading + lane.ordered;
+    load.standing_by += lane.last.standing_by;
+    busy += lane.busy / static_cast<double>(lanes_.size());
+  }
+  load.busy_permille = static_cast<std::uint16_t>(millicores(busy));
+  if (context_.draining) return load;
+
+  fill_reserves(load);
+  if (context_.me().entry) return load;
+  const double left = slack(cost, nullptr, true);
+  if (left + kHope * unproven() >= 0 || (load.leading + load.standing_by == 0 && busy < kBusyOpen))
+    load.room = 1 + static_cast<std::uint32_t>(std::clamp(left / cost.leading, 0.0, 1e6));
+  return load;
+}
+
+bool Capacity::is_empty(Instant since) const {
+  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
+    return lane.reported_at > since + report::kLoadPeriod &&
+           lane.last.leading + lane.last.standing_by + lane.ordered == 0;
+  });
+}
+
+std::vector<report::Load> Capacity::reports() const {
+  std::vector<report::Load> loads;
+  loads.reserve(lanes_.size());
+  for (const Lane& lane : lanes_) loads.push_back(lane.last);
+  return loads;
+}
+
+}  // namespace tw::control

@@ -1,0 +1,93 @@
+// How much more this relay can take, so that it and its neighbours keep time through the loss of any one
+// site.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "control/admission/costs.h"
+#include "control/admission/strain.h"
+#include "control/peers/watch.h"
+#include "mesh/cover.h"
+
+namespace tw::control {
+
+class Capacity {
+ public:
+  struct Verdict {
+    std::optional<PortIndex> port;  ///< The thread that takes the match, and is charged for it at once.
+    bool soon = false;  ///< If none does: it may yet fit, once the latest matches have shown what they cost.
+  };
+
+  Capacity(const Context& context, const Watch& watch);
+
+  void on(PortIndex port, report::Load load);
+  void on(RelayId from, const Beacon& beacon) { costs_.hear(from, beacon.games, beacon.costs); }
+  void mesh_changed() { costs_.keep_only(*context_.mesh, context_.games); }
+  /// How many cores the process may use.
+  void set_cores(double cores) { cores_ = cores; }
+
+  /// A match that is pinned here is always taken.
+  [[nodiscard]] Verdict admit(const MatchSpec& spec, bool pinned);
+
+  [[nodiscard]] RelayLoad load();
+  [[nodiscard]] std::vector<SeatCosts> costs() const { return costs_.published(context_.games); }
+  [[nodiscard]] Shedding shedding() const { return strain_.shedding(context_.now); }
+  /// Every thread has reported, well after `since`, that it holds no seat.
+  [[nodiscard]] bool is_empty(Instant since) const;
+  [[nodiscard]] std::vector<report::Load> reports() const;
+
+ private:
+  /// Loads are shares of one thread's time.
+  struct Lane {
+    report::Load last;
+    Instant reported_at = kLongAgo;
+    double busy = 0;  ///< This and the next three are smoothed over a few reports.
+    double essential = 0;
+    double link_share = 0;
+    double joined = 0;          ///< What the seats that made that traffic cost.
+    double peak = 0;            ///< What its seats would come to at their dearest of late.
+    std::uint32_t ordered = 0;  ///< Matches founded since its report.
+    double ordered_cost = 0;
+
+    // As of its report, or of the view.
+    double used = 0;
+    double free = 0;                       ///< Negative past the limit.
+    std::map<SiteIndex, double> reserves;  ///< What the loss of a site would add.
+    double worst_reserve = 0;
+
+    [[nodiscard]] double left() const { return free - ordered_cost; }
+    [[nodiscard]] double spare() const { return left() - worst_reserve; }
+    /// What it offers to its own site's matches.
+    [[nodiscard]] double open() const;
+  };
+
+  /// What its seats cost by the books: all of them, and those whose players are there to be measured.
+  struct Booked {
+    double all = 0;
+    double joined = 0;
+  };
+
+  [[nodiscard]] Booked booked(const report::Load& load) const;
+  void follow_view();
+  void assess(Lane& lane) const;
+  /// The cores that could still be given to new matches after one that costs this. Negative if it does not
+  /// fit.
+  [[nodiscard]] double slack(const Cost& cost, const MatchSpec* spec, bool whole_cover) const;
+  /// The cost of the matches that were founded too lately to show in all measurements and reports.
+  [[nodiscard]] double unproven();
+  [[nodiscard]] Cost mean_cost() const;
+  void fill_reserves(RelayLoad& load) const;
+
+  const Context& context_;
+  const Watch& watch_;
+  Costs costs_;
+  Strain strain_;
+  Cover cover_;
+  double cores_;
+  std::vector<Lane> lanes_;              ///< By port, from 1.
+  std::map<GameVersion, double> fresh_;  ///< Matches lately founded, fading.
+  Instant faded_at_;
+};
+
+}  // namespace tw::control

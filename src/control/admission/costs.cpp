@@ -1,0 +1,149 @@
+#include "control/admission/costs.h"
+
+#include <cmath>
+
+namespace tw::control {
+namespace {
+
+/// How much of each average one round of reports replaces.
+constexpr double kSmoothing = 0.1;
+/// A mesh that is asked for too much takes matches whenever they seem cheap, and cannot give them back. So a
+/// cost falls by half the way in 20 s, unless it was so far above the present one that it was a stall.
+constexpr double kPeakFading = 0.0035;
+constexpr double kPeakMax = 1.2;
+
+/// Leading a game that nobody has measured. A thread tries four at first.
+constexpr double kUnknownGame = 0.1;
+/// A match's packets on sockets, until there are players to measure. It weighs as much as a few matches a
+/// thread.
+constexpr double kGuessedPackets = 0.004;
+constexpr double kGuessWeight = 2;
+/// A standby's packets, as a share of an authority's.
+constexpr double kStandbyPackets = 0.1;
+/// Until its players come, a match is stepped once a tick, and neither rewinds nor makes frames.
+constexpr double kUnjoinedTurn = 0.3;
+/// A standby's turns as a share of an authority's, until there is one to measure.
+constexpr double kStandbyTurn = 0.2;
+/// Below this load, a relay's own costs are too high and too coarse to be remembered, or to overrule a
+/// peer's.
+constexpr double kBusyWellMeasured = 0.45;
+constexpr double kSeatsWellMeasured = 5;
+
+std::uint32_t microcores(double cores) {
+  return static_cast<std::uint32_t>(std::clamp(1e6 * cores, 1.0, 1e7));
+}
+
+}  // namespace
+
+SeatCosts Cost::published() const {
+  return {microcores(leading), microcores(standing_by)};
+}
+
+void Costs::Ratio::note(double more_time, double more_seats, double smoothing) {
+  time = std::lerp(time, more_time, smoothing);
+  seats = std::lerp(seats, more_seats, smoothing);
+}
+
+double Costs::essential_busy(const report::Load& load) {
+  double busy = load.busy;
+  for (const report::GameLoad& game : load.games) busy -= game.replaying;
+  return std::clamp(busy, 0.0, 1.0);
+}
+
+void Costs::note(const report::Load& load) {
+  const double smoothing = kSmoothing / threads_;
+  double untimed = load.busy - kIdleBusy;
+  double seats = 0;
+  for (const report::GameLoad& game : load.games) {
+    const report::GameLoad::Role& led = game.leading;
+    const report::GameLoad::Role& followed = game.standing_by;
+    untimed -= led.time + followed.time + game.replaying;
+    seats += led.joined + kStandbyPackets * followed.joined;
+    GameCosts& costs = games_[game.game];
+    if (led.timed > 0)
+      costs.leading.note(led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), smoothing);
+    if (followed.timed > 0) costs.standing_by.note(followed.time, followed.timed, smoothing);
+  }
+  packets_.note(untimed, seats, smoothing);
+  mean_busy_ = std::lerp(mean_busy_, load.busy, smoothing);
+
+  for (auto& [version, costs] : games_) {
+    if (!costs.leading.known()) continue;
+    const double lately = costs.leading.value() + packets();
+    const double faded = std::lerp(costs.peak, lately, kPeakFading / threads_);
+    costs.peak = is_well_measured() ? std::clamp(faded, lately, kPeakMax * lately) : 0;
+  }
+}
+
+void Costs::hear(RelayId peer, std::span<const GameVersion> games, std::span<const SeatCosts> costs) {
+  for (std::size_t index = 0; index < std::min(games.size(), costs.size()); ++index) {
+    const auto game = games_.find(games[index]);
+    if (game == games_.end() || costs[index].leading == 0) continue;
+    game->second.peers[peer] = costs[index];
+    // The cheapest is the one whose fixed costs are spread over the most matches.
+    SeatCosts& least = game->second.least_of_peers;
+    RelayId& cheapest = game->second.cheapest_peer;
+    if (cheapest == kNoRelay || cheapest == peer || costs[index].leading < least.leading)
+      std::tie(cheapest, least) = std::pair(peer, costs[index]);
+  }
+}
+
+void Costs::keep_only(const Mesh& mesh, const GameList& games) {
+  std::erase_if(
+      games_, [&](const auto& entry) { return std::ranges::count(games, entry.first, &Game::version) == 0; });
+  for (const auto& game : games) {
+    std::erase_if(games_[game->version()].peers,
+                  [&](const auto& entry) { return mesh.find(entry.first) == nullptr; });
+  }
+}
+
+bool Costs::is_well_measured() const {
+  return mean_busy_ > kBusyWellMeasured && packets_.seats > kSeatsWellMeasured;
+}
+
+double Costs::packets() const {
+  return (std::max(0.0, packets_.time) + kGuessWeight * kGuessedPackets) / (packets_.seats + kGuessWeight);
+}
+
+Cost Costs::cost_of(const GameCosts& game) const {
+  const double each = packets();
+  Cost cost{kUnknownGame, kStandbyPackets * kUnknownGame};
+  if (const SeatCosts& told = game.least_of_peers; told.leading > 0)
+    cost = {1e-6 * told.leading, 1e-6 * told.standing_by};
+  if (game.leading.known()) {
+    cost.leading = std::max(game.leading.value() + each, game.peak);
+    cost.standing_by = kStandbyPackets * each + kStandbyTurn * game.leading.value();
+  }
+  if (game.standing_by.known()) cost.standing_by = game.standing_by.value() + kStandbyPackets * each;
+  return cost;
+}
+
+Cost Costs::of(const GameVersion& game) const {
+  const auto found = games_.find(game);
+  return found != games_.end() ? cost_of(found->second) : cost_of({});
+}
+
+/// Its own players' lines decide how much its matches rewind. But this machine may be the slower.
+double Costs::to_inherit(RelayId authority, const GameVersion& game) const {
+  const auto found = games_.find(game);
+  if (found == games_.end()) return kUnknownGame;
+  const GameCosts& costs = found->second;
+  const double here = cost_of(costs).leading;
+  const auto told = costs.peers.find(authority);
+  if (told == costs.peers.end()) return here;
+  const double there = 1e-6 * told->second.leading;
+  return costs.leading.known() && is_well_measured() ? std::max(here, there) : there;
+}
+
+std::vector<SeatCosts> Costs::published(const GameList& games) const {
+  std::vector<SeatCosts> costs;
+  costs.reserve(games.size());
+  for (const auto& game : games) {
+    const auto found = games_.find(game->version());
+    const bool measured = found != games_.end() && found->second.leading.known();
+    costs.push_back(measured ? cost_of(found->second).published() : SeatCosts{});
+  }
+  return costs;
+}
+
+}  // namespace tw::control

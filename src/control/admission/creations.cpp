@@ -1,0 +1,178 @@
+#include "control/admission/creations.h"
+
+#include <fmt/format.h>
+
+namespace tw::control {
+namespace {
+
+/// A founder that answers probes but not us is given this long.
+constexpr Duration kFounderSilenceMax = 1500ms;
+/// If no relay is able, the mesh may be starting or we may be cut off for a moment.
+constexpr Duration kWaitForAnyone = 3s;
+/// A burst is let in by waves, as its cost shows. This leaves time for a birth within the request's limit.
+constexpr Duration kWaitForRoom = 5s;
+constexpr Duration kSecondLookPeriod = 200ms;
+constexpr Duration kRefusalLife = 250ms;
+/// A far relay's load may be seconds old, so it is worth asking. But a full mesh must refuse at once.
+constexpr int kLongShotsMax = 2;
+constexpr Duration kRetryAfter = 1s;
+
+}  // namespace
+
+void Creations::start(RequestId id, request::Create request) {
+  if (open_.size() + held_.size() >= kOpenMax) {
+    ++context_.counters.matches_refused;
+    context_.host.reply(id,
+                        reply::Unavailable{"this relay is creating too many matches at once", kRetryAfter});
+    return;
+  }
+  if (!started_) {
+    held_.push_back({id, std::move(request)});
+    return;
+  }
+  if (const RelayId home = context_.disks.blocking(context_.homes); home != kNoRelay) {
+    ++context_.counters.matches_refused;
+    const std::string why = fmt::format(
+        "its result could not be saved: too many disks are nearly full or failing, among them that of {}",
+        context_.name_of(home));
+    return context_.host.reply(id, reply::Unavailable{why, kRetryAfter});
+  }
+  auto lobby = read_lobby(request, context_.games, *watch_.view(), context_.random);
+  if (auto* const fault = std::get_if<std::string>(&lobby)) {
+    context_.host.reply(id, reply::Invalid{std::move(*fault)});
+    return;
+  }
+  Creation creation{.id = id, .lobby = std::get<Lobby>(std::move(lobby)), .started_at = context_.now};
+  offer_to_next(open_.emplace(context_.new_question(), std::move(creation)).first);
+}
+
+/// At random, in proportion to their room: every relay that takes requests sees the same stale loads.
+const Relay* Creations::choose_at(const std::string& site_name, Creation& creation) {
+  const MeshView& view = *watch_.view();
+  const std::optional<SiteIndex> site = view.mesh->find_site(site_name);
+  if (!site) return nullptr;
+  const bool pinned = site_name == creation.lobby.spec.pinned_site;
+
+  const Relay* winner = nullptr;
+  std::pair<bool, double> best;
+  for (const Relay* relay : view.site_relays[*site]) {
+    const RelayCondition& condition = view.of(*relay);
+    if (!condition.can_host(creation.lobby.spec.game) || creation.tried.contains(relay->id)) continue;
+    const bool full = !pinned && condition.load.room == 0;
+    if (!pinned && (full_until_.contains(relay->id) || (full && creation.long_shots == kLongShotsMax))) {
+      creation.met_full = true;
+      continue;
+    }
+    if (!full && relay->name == creation.lobby.preferred_relay) return relay;
+    const std::pair rank(full,
+                         race_time(context_.random(), pinned ? relay->threads : condition.load.room + 1.0));
+    if (winner == nullptr || rank < best) std::tie(winner, best) = std::pair(relay, rank);
+  }
+  if (winner != nullptr && best.first) ++creation.long_shots;
+  return winner;
+}
+
+const Relay* Creations::choose(Creation& creation) {
+  if (const Relay* pinned = choose_at(creation.lobby.spec.pinned_site, creation)) return pinned;
+  for (const SiteLag& lag : creation.lobby.sites) {
+    if (const Relay* relay = choose_at(lag.site, creation)) return relay;
+    creation.spilled |= creation.met_full;
+  }
+  return nullptr;
+}
+
+void Creations::offer(Open::iterator entry) {
+  const Creation& creation = entry->second;
+  const bool patient = context_.now < creation.started_at + kWaitForRoom;
+  context_.send(creation.founder, Found{entry->first, creation.lobby.spec, creation.lobby.record, patient});
+}
+
+void Creations::offer_to_next(Open::iterator entry) {
+  Creation& creation = entry->second;
+  const Instant now = context_.now;
+  if (const Relay* const founder = choose(creation)) {
+    creation.founder = founder->id;
+    creation.tried.insert(founder->id);
+    creation.heard_at = now;
+    creation.offer_at = now + watch_.patience_with(founder->id);
+    offer(entry);
+  } else if (creation.met_full) {
+    // Scattered, so that the refused do not all come back together.
+    finish(entry, reply::Full{kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100});
+  } else if (now < creation.started_at + kWaitForAnyone) {
+    creation.founder = kNoRelay;
+    creation.offer_at = now + kSecondLookPeriod;
+  } else {
+    const std::string& why = creation.last_excuse;
+    finish(entry, reply::Unavailable{why.empty() ? "no relay with this game is up and taking matches" : why,
+                                     kRetryAfter});
+  }
+}
+
+void Creations::on(RelayId from, const Founding& founding) {
+  const auto entry = open_.find(founding.question);
+  if (entry == open_.end() || entry->second.founder != from) return;
+  Creation& creation = entry->second;
+  creation.heard_at = context_.now;
+  switch (founding.state) {
+    case Founding::State::kUnderWay:
+      return;
+    case Founding::State::kBorn:
+      if (founding.whereabouts.seats.empty()) return;
+      return finish(entry, issue_tickets(creation.lobby, founding.whereabouts, *watch_.view(), context_));
+    case Founding::State::kRejected:
+      return finish(entry, reply::Invalid{founding.why, true});
+    case Founding::State::kNoRoom:
+      full_until_[from] = context_.now + kRefusalLife;
+      creation.met_full = true;
+      break;
+    case Founding::State::kUnable:
+      creation.last_excuse = fmt::format("{}: {}", context_.name_of(from), founding.why);
+      break;
+  }
+  creation.spilled = true;
+  offer_to_next(entry);
+}
+
+void Creations::beat() {
+  std::erase_if(full_until_, [&](const auto& entry) { return entry.second <= context_.now; });
+  if (!started_ && watch_.has_tried_everyone() && !watch_.view_is_outdated()) {
+    started_ = true;
+    for (Held& held : std::exchange(held_, {})) start(held.id, std::move(held.request));
+  }
+  for (auto entry = open_.begin(); entry != open_.end();) tend(entry++);
+}
+
+void Creations::tend(Open::iterator entry) {
+  Creation& creation = entry->second;
+  const Instant now = context_.now;
+  if (now >= creation.started_at + kRequestTimeout - 2s) {
+    finish(entry, reply::Unavailable{"no relay founded the match in time", kRetryAfter});
+  } else if (creation.founder == kNoRelay) {
+    if (now < creation.offer_at) return;
+    creation.tried.clear();
+    offer_to_next(entry);
+  } else if (watch_.is_lost(creation.founder) || now >= creation.heard_at + kFounderSilenceMax) {
+    // If it founded the match after all, nobody has the tickets, and the match expires.
+    creation.spilled = true;
+    offer_to_next(entry);
+  } else if (now >= creation.offer_at) {
+    const Duration patience = watch_.patience_with(creation.founder);
+    if (now >= creation.heard_at + patience) watch_.check(creation.founder);
+    creation.offer_at = now + patience;
+    offer(entry);
+  }
+}
+
+void Creations::finish(Open::iterator entry, Reply reply) {
+  if (std::holds_alternative<reply::Created>(reply)) {
+    ++context_.counters.matches_created;
+    if (entry->second.spilled) ++context_.counters.matches_spilled;
+  } else if (!std::holds_alternative<reply::Invalid>(reply)) {
+    ++context_.counters.matches_refused;
+  }
+  context_.host.reply(entry->second.id, std::move(reply));
+  open_.erase(entry);
+}
+
+}  // namespace tw::control

@@ -1,0 +1,61 @@
+// Requests for a match, at the relay that took them. It offers each to one relay after another, the best
+// site first, until one founds it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/admission/lobby.h"
+#include "control/peers/watch.h"
+
+namespace tw::control {
+
+class Creations {
+ public:
+  static constexpr std::size_t kOpenMax = 10'000;
+
+  Creations(Context& context, Watch& watch) : context_(context), watch_(watch) {}
+
+  void start(RequestId id, request::Create request);
+  void on(RelayId from, const Founding& founding);
+  void beat();
+
+  [[nodiscard]] bool idle() const { return open_.empty() && held_.empty(); }
+
+ private:
+  struct Creation {
+    RequestId id = 0;
+    Lobby lobby;
+    Instant started_at;
+    RelayId founder = kNoRelay;  ///< None while it waits for some relay to become able.
+    Instant heard_at;            ///< From the founder; at first, when it was chosen.
+    Instant offer_at;
+    std::set<RelayId> tried;
+    int long_shots = 0;  ///< Offers to relays that last said they were full.
+    bool met_full = false;
+    bool spilled = false;
+    std::string last_excuse;
+  };
+  using Open = std::map<Question, Creation>;
+
+  struct Held {
+    RequestId id = 0;
+    request::Create request;
+  };
+
+  void offer(Open::iterator entry);
+  void offer_to_next(Open::iterator entry);
+  [[nodiscard]] const Relay* choose(Creation& creation);
+  [[nodiscard]] const Relay* choose_at(const std::string& site_name, Creation& creation);
+  void tend(Open::iterator entry);
+  void finish(Open::iterator entry, Reply reply);
+
+  Context& context_;
+  Watch& watch_;
+  Open open_;
+  std::vector<Held> held_;  ///< Until we have first heard from the mesh.
+  bool started_ = false;
+  std::map<RelayId, Instant> full_until_;  ///< Their own word, which is newer than any beacon.
+};
+
+}  // namespace tw::control

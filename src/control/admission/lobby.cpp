@@ -1,0 +1,208 @@
+#include "control/admission/lobby.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "control/admission/entries.h"
+#include "mesh/placement.h"
+
+namespace tw::control {
+namespace {
+
+constexpr std::size_t kDetoursMax = 2;
+/// A detour costs a relay some work, so it must save the player at least this.
+constexpr int kDetourGainMs = 5;
+constexpr int kRttMsMax = 0xffff;
+
+std::shared_ptr<const Game> find_game(const GameList& games, const std::string& name) {
+  const auto found = std::ranges::find_if(games, [&](const auto& game) {
+    return name.empty() || name == game->table().name || name == to_hex(game->version());
+  });
+  return found != games.end() ? *found : nullptr;
+}
+
+std::optional<std::string> fault_in(const request::Create& request, const Game& game, const Mesh& mesh) {
+  const auto too_long = [](std::string_view what, std::size_t limit) {
+    return fmt::format("{} is longer than {} bytes", what, limit);
+  };
+  if (request.reference.size() > kNameBytesMax) return too_long("reference", kNameBytesMax);
+  if (request.setup.size() > TW_MATCH_SETUP_BYTES_MAX) return too_long("setup", TW_MATCH_SETUP_BYTES_MAX);
+  if (request.players.empty() || request.players.size() > game.table().players_max) {
+    return fmt::format("{} takes 1 to {} players, not {}", game.table().name, game.table().players_max,
+                       request.players.size());
+  }
+  if (!request.pin.empty() && !mesh.find_site(request.pin)) {
+    return fmt::format("pin: the mesh has no site named \"{}\"", request.pin);
+  }
+  for (const std::string& site : request.sites) {
+    if (!mesh.find_site(site)) return fmt::format("sites: the mesh has no site named \"{}\"", site);
+    if (std::ranges::count(request.sites, site) > 1) return fmt::format("sites: \"{}\" is repeated", site);
+  }
+  if (!request.pin.empty() && !request.sites.empty() && std::ranges::count(request.sites, request.pin) == 0)
+    return "pin must be one of sites";
+  for (std::size_t index = 0; index < request.players.size(); ++index) {
+    const request::Create::Player& player = request.players[index];
+    const auto field = [&](std::string_view name) { return fmt::format("players[{}].{}", index, name); };
+    if (player.name.size() > kNameBytesMax) return too_long(field("name"), kNameBytesMax);
+    if (player.setup.size() > TW_PLAYER_SETUP_BYTES_MAX)
+      return too_long(field("setup"), TW_PLAYER_SETUP_BYTES_MAX);
+    if (player.team >= TW_PLAYERS_MAX)
+      return fmt::format("{} must be under {}", field("team"), int{TW_PLAYERS_MAX});
+    if (std::ranges::none_of(mesh.sites,
+                             [&](const Site& site) { return player.rtt_ms.contains(site.name); })) {
+      return fmt::format("{} names no site of the mesh", field("rtt_ms"));
+    }
+  }
+  return std::nullopt;
+}
+
+/// By site. One that the player did not measure is reckoned by the best way through one that it did.
+std::vector<std::uint16_t> trips_of(const request::Create::Player& player, const MeshView& view) {
+  const std::vector<Site>& sites = view.mesh->sites;
+  std::vector<std::uint16_t> trips(sites.size());
+  std::vector<SiteIndex> measured;
+  std::vector<SiteIndex> missing;
+  for (std::size_t site = 0; site < sites.size(); ++site) {
+    const auto found = player.rtt_ms.find(sites[site].name);
+    if (found != player.rtt_ms.end()) trips[site] = found->second;
+    (found != player.rtt_ms.end() ? measured : missing).push_back(static_cast<SiteIndex>(site));
+  }
+  for (const SiteIndex site : missing) {
+    int least = kRttMsMax;
+    for (const SiteIndex via : measured) least = std::min(least, trips[via] + view.rtt_ms(via, site) + 1);
+    trips[site] = static_cast<std::uint16_t>(least);
+  }
+  return trips;
+}
+
+std::vector<SiteLag> rank_sites(const request::Create& request, const MeshView& view) {
+  std::vector<SiteLag> lags;
+  for (const Site& site : view.mesh->sites) lags.push_back({site.name});
+  for (const request::Create::Player& player : request.players) {
+    const std::vector<std::uint16_t> trips = trips_of(player, view);
+    for (std::size_t site = 0; site < lags.size(); ++site) lags[site].rtt_ms.push_back(trips[site]);
+  }
+  std::ranges::stable_sort(lags, {}, [](const SiteLag& lag) {
+    return std::pair(std::ranges::max(lag.rtt_ms), std::accumulate(lag.rtt_ms.begin(), lag.rtt_ms.end(), 0));
+  });
+  return lags;
+}
+
+TicketRelay entry_for(const Relay& relay, const MatchId& match, const Mesh& mesh) {
+  return {relay.id, mesh.sites[relay.site].name, relay.address.plus_ports(relay.port_for(match))};
+}
+
+/// The same relay for all of a match's players, so that a frame crosses the trunk once.
+const Relay* way_in(const MeshView& view, SiteIndex site, const MatchId& match) {
+  const std::vector<const Relay*>& relays = view.site_relays[site];
+  for (std::size_t step = 0; step < relays.size(); ++step) {
+    const Relay* const relay = relays[(digest_of(match) % relays.size() + step) % relays.size()];
+    if (view.of(*relay).well()) return relay;
+  }
+  return nullptr;
+}
+
+/// Relays through which a player would reach the authority sooner than directly, the best first.
+std::vector<const Relay*> detours_for(std::size_t player, const Lobby& lobby, const SiteLag& direct,
+                                      const MatchId& match, const MeshView& view) {
+  const SiteIndex authority = *view.mesh->find_site(direct.site);
+  std::vector<std::pair<int, const Relay*>> ways;
+  for (const SiteLag& lag : lobby.sites) {
+    if (lag.rtt_ms[player] + kDetourGainMs > direct.rtt_ms[player]) continue;
+    const std::optional<SiteIndex> site = view.mesh->find_site(lag.site);
+    const Relay* const relay = site ? way_in(view, *site, match) : nullptr;
+    if (relay == nullptr) continue;
+    const int rtt_ms = lag.rtt_ms[player] + view.rtt_ms(*site, authority);
+    if (rtt_ms + kDetourGainMs <= direct.rtt_ms[player]) ways.emplace_back(rtt_ms, relay);
+  }
+  std::ranges::sort(ways);
+  std::vector<const Relay*> best;
+  for (std::size_t i = 0; i < std::min(ways.size(), kDetoursMax); ++i) best.push_back(ways[i].second);
+  return best;
+}
+
+}  // namespace
+
+std::variant<Lobby, std::string> read_lobby(const request::Create& request, const GameList& games,
+                                            const MeshView& view, Random& random) {
+  Lobby lobby{.game = find_game(games, request.game), .preferred_relay = request.prefer};
+  if (!lobby.game) return fmt::format("game: the mesh file has none named \"{}\"", request.game);
+  if (auto fault = fault_in(request, *lobby.game, *view.mesh)) return std::move(*fault);
+
+  lobby.record = request.record;
+  lobby.sites = rank_sites(request, view);
+  MatchSpec& spec = lobby.spec;
+  spec.allowed_sites = request.sites;
+  std::erase_if(lobby.sites, [&](const SiteLag& lag) {
+    return !spec.allows(lag.site) || !view.mesh->sites[*view.mesh->find_site(lag.site)].holds_seats;
+  });
+  spec.reference = request.reference;
+  spec.game = lobby.game->version();
+  // Of 53 bits, which any JSON reader keeps exactly.
+  spec.setup = {request.seed ? *request.seed : random() >> 11, request.setup};
+  for (const request::Create::Player& player : request.players) {
+    spec.setup.players.push_back({player.team, player.setup});
+    spec.player_names.push_back(player.name);
+  }
+  for (const SiteLag& lag : lobby.sites) {
+    if (spec.sites.size() < Lobby::kSpecSitesMax || lag.site == request.pin) spec.sites.push_back(lag);
+  }
+  spec.pinned_site = request.pin;
+  return lobby;
+}
+
+void list_in(Ticket& ticket, const Relay* relay, const Mesh& mesh) {
+  if (relay == nullptr || std::ranges::count(ticket.relays, relay->id, &TicketRelay::relay) != 0) return;
+  ticket.relays.push_back(entry_for(*relay, ticket.match, mesh));
+}
+
+reply::Created issue_tickets(const Lobby& lobby, const Whereabouts& born, const MeshView& view,
+                             const Context& context) {
+  const Mesh& mesh = *view.mesh;
+  const tw_game& game = lobby.game->table();
+  reply::Created created{.match = born.match, .seats = context.seats_of(born.seats), .whole = born.whole};
+  created.far_flung = is_far_flung(view, born.seats);
+  const auto direct = std::ranges::find(lobby.sites, created.seats.front().site, &SiteLag::site);
+  if (direct != lobby.sites.end()) created.worst_rtt_ms = std::ranges::max(direct->rtt_ms);
+
+  const std::vector<GameSetup::Player>& players = lobby.spec.setup.players;
+  for (std::size_t index = 0; index < players.size(); ++index) {
+    const auto player = static_cast<PlayerIndex>(index);
+    Ticket ticket{.match = born.match,
+                  .player = player,
+                  .key = player_key(mesh.secret, born.match, player),
+                  .team = players[index].team,
+                  .player_count = static_cast<std::uint8_t>(players.size()),
+                  .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
+                  .view_bytes = static_cast<std::uint16_t>(game.view_bytes)};
+    const auto list = [&](const Relay* relay) { list_in(ticket, relay, mesh); };
+    for (const RelayId seat : born.seats) list(mesh.find(seat));
+    ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
+    if (direct != lobby.sites.end()) {
+      for (const Relay* detour : detours_for(index, lobby, *direct, born.match, view)) list(detour);
+    }
+    ticket.detour_count = static_cast<std::uint8_t>(ticket.relays.size() - ticket.seat_count);
+    for (const RelayId home : context.homes.of(born.match)) list(mesh.find(home));
+    created.tickets.push_back(std::move(ticket));
+  }
+  return created;
+}
+
+Ticket issue_ping_ticket(const MeshView& view, Random& random) {
+  Ticket ticket{.player = kPingPlayer};
+  random.fill(ticket.match.bytes);
+  ticket.key = player_key(view.mesh->secret, ticket.match, kPingPlayer);
+  for (std::size_t site = 0; site < view.site_relays.size(); ++site) {
+    const Relay* relay = way_in(view, static_cast<SiteIndex>(site), ticket.match);
+    // The ticket may outlast the site's trouble.
+    if (relay == nullptr && !view.site_relays[site].empty()) relay = view.site_relays[site].front();
+    if (const Relay* const entry = find_entry(*view.mesh, view.mesh->sites[site].name, ticket.match))
+      relay = entry;
+    if (relay != nullptr && !relay->is_private)
+      ticket.relays.push_back(entry_for(*relay, ticket.match, *view.mesh));
+  }
+  return ticket;
+}
+
+}  // namespace tw::control

@@ -1,0 +1,102 @@
+#include "control/endings/endings_feed.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Slot kKeepersSlot = 0;
+constexpr std::size_t kKeepersMax = 3;
+
+constexpr Duration kRoundPeriodMin = 250ms;
+/// A round of 1,000 relays takes two seconds. Each ending is at five of them, so it comes much sooner.
+constexpr std::size_t kPullsPerBeat = 12;
+constexpr std::size_t kPullsMax = 128;
+constexpr Duration kPullTimeMax = 1s;
+
+constexpr std::size_t kPageMin = 32;
+constexpr std::size_t kPageMax = 400;
+constexpr std::size_t kEndingsUnderWay = kPullsMax * kPageMin;
+
+/// All the pages under way at once fit a socket's buffer. Another keeper's log grows with the whole mesh's
+/// endings, so a small page each round trip would fall ever further behind it.
+std::uint16_t page_size(const Context& context, RelayId source) {
+  if (std::ranges::count(keepers_of(context.homes), source) != 0) return kPageMax;
+  return static_cast<std::uint16_t>(
+      std::clamp(kEndingsUnderWay / context.mesh->relays.size(), kPageMin, kPageMax));
+}
+
+bool lags(const Context& context, RelayId keeper) {
+  const Disks::State state = context.disks.of(keeper);
+  return state == Disks::State::kRefilling || state == Disks::State::kFailing;
+}
+
+}  // namespace
+
+std::span<const RelayId> keepers_of(const Homes& homes) {
+  const std::span<const RelayId> relays = homes.of(kKeepersSlot);
+  return relays.first(std::min(relays.size(), kKeepersMax));
+}
+
+void EndingsFeed::on(RelayId from, const ReadLog& read) {
+  store::ReadEndings task{.after = read.after, .limit = read.limit};
+  if (read.for_backend) {
+    // A keeper that cannot write falls behind, and its readers with it. So it leaves them to one that can.
+    const std::span<const RelayId> keepers = keepers_of(context_.homes);
+    const auto is_better = [&](RelayId keeper) { return !lags(context_, keeper) && !watch_.is_lost(keeper); };
+    if (lags(context_, context_.self) && std::ranges::any_of(keepers, is_better)) return;
+    task.others.assign(keepers.begin(), keepers.end());
+  }
+  context_.on_disk(std::move(task), [this, from, question = read.question](store::Answer answer) {
+    auto* const page = std::get_if<EndingsPage>(&answer);
+    if (page == nullptr) return;
+    page->end.relay = context_.self;
+    context_.send(from, LogRead{question, std::move(*page)});
+  });
+}
+
+void EndingsFeed::pull(RelayId source) {
+  const Pull begun{context_.new_question(), marks_.try_emplace(source, LogMark{source}).first->second,
+                   context_.now + kPullTimeMax};
+  pulls_[source] = begun;
+  context_.send(source, ReadLog{begun.question, begun.after, page_size(context_, source)});
+}
+
+void EndingsFeed::on(RelayId from, LogRead read) {
+  const auto entry = pulls_.find(from);
+  if (entry == pulls_.end() || entry->second.question != read.question || entry->second.give_up_at == kNever)
+    return;
+  const LogMark after = entry->second.after;
+  EndingsPage& page = read.page;
+  if (page.end == after) return void(pulls_.erase(entry));
+
+  entry->second.give_up_at = kNever;
+  context_.on_disk(store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end}},
+                   [this, from, again = page.more, end = page.end](const store::Answer& answer) {
+                     pulls_.erase(from);
+                     const auto* const mark = std::get_if<LogMark>(&answer);
+                     if (mark == nullptr) return;
+                     marks_[from] = *mark;
+                     if ((again || *mark != end) && !is_refilling()) pull(from);
+                   });
+}
+
+void EndingsFeed::beat() {
+  std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
+  if (std::ranges::count(keepers_of(context_.homes), context_.self) == 0 || is_refilling()) return;
+
+  const std::vector<Relay>& relays = context_.mesh->relays;
+  if (turn_ >= relays.size()) {
+    if (context_.now < round_at_ + kRoundPeriodMin) return;
+    round_at_ = context_.now;
+    turn_ = 0;
+  }
+  for (std::size_t begun = 0; turn_ < relays.size() && begun < kPullsPerBeat && pulls_.size() < kPullsMax;
+       ++turn_) {
+    const Relay& relay = relays[turn_];
+    const RelayCondition& condition = watch_.view()->of(relay);
+    if (relay.id == context_.self || !condition.up || pulls_.contains(relay.id)) continue;
+    pull(relay.id);
+    ++begun;
+  }
+}
+
+}  // namespace tw::control

@@ -1,0 +1,49 @@
+// The mesh's feed of endings, at the relays that make it.
+//
+// A home logs an ending in the same transaction as the result. A few relays on different sites, the keepers,
+// pull every relay's log into their own, where repeats fall away. Nothing waits for a keeper, and any one
+// of them can be rebuilt from the homes.
+#pragma once
+
+#include <map>
+
+#include "control/peers/watch.h"
+
+namespace tw::control {
+
+/// One relay on each of three sites. Every relay with the same mesh file agrees.
+std::span<const RelayId> keepers_of(const Homes& homes);
+
+class EndingsFeed {
+ public:
+  EndingsFeed(Context& context, const Watch& watch) : context_(context), watch_(watch) {}
+
+  void on(RelayId from, const ReadLog& read);
+  void on(RelayId from, LogRead read);
+  /// The disk may no longer hold what we pulled.
+  void start_over() { marks_.clear(); }
+  void beat();
+
+ private:
+  struct Pull {
+    Question question = 0;
+    LogMark after;
+    Instant give_up_at;  ///< kNever once it is with our disk.
+  };
+
+  void pull(RelayId source);
+  /// Repair is then logging endings in the order of their ids, at a small part of what pulling them would
+  /// write.
+  [[nodiscard]] bool is_refilling() const {
+    return context_.disks.of(context_.self) == Disks::State::kRefilling;
+  }
+
+  Context& context_;
+  const Watch& watch_;
+  std::map<RelayId, LogMark> marks_;  ///< As our disk last gave them. It refuses a page from any other.
+  std::map<RelayId, Pull> pulls_;
+  std::size_t turn_ = 0;  ///< In the mesh's relays.
+  Instant round_at_ = kLongAgo;
+};
+
+}  // namespace tw::control

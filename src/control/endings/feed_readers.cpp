@@ -1,0 +1,100 @@
+#include "control/endings/feed_readers.h"
+
+#include "control/endings/endings_feed.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kWaitForKeeper = 2s;
+constexpr Duration kRetryAfter = 1s;
+
+const LogMark* mark_in(const FeedCursor& cursor, RelayId keeper) {
+  const auto found = std::ranges::find(cursor.marks, keeper, &LogMark::relay);
+  return found != cursor.marks.end() ? &*found : nullptr;
+}
+
+}  // namespace
+
+void FeedReaders::start(RequestId id, request::Endings request) {
+  if (open_.size() >= kOpenMax)
+    return context_.host.reply(
+        id, reply::Unavailable{"this relay has too many readers of the feed", kRetryAfter});
+  const std::span<const RelayId> keepers = keepers_of(context_.homes);
+  Reading reading{.id = id,
+                  .request = std::move(request),
+                  .keepers = {keepers.begin(), keepers.end()},
+                  .next_keeper_at = context_.now + kWaitForKeeper};
+  const std::vector<LogMark>& marks = reading.request.cursor.marks;
+  std::ranges::stable_sort(reading.keepers, {}, [&](RelayId keeper) {
+    return std::ranges::find(marks, keeper, &LogMark::relay) - marks.begin();
+  });
+  ask(open_.emplace(context_.new_question(), std::move(reading)).first);
+}
+
+void FeedReaders::ask(Open::iterator entry) {
+  Reading& reading = entry->second;
+  const RelayId keeper = reading.keepers.front();
+  ReadLog read{.question = entry->first, .limit = reading.request.limit, .for_backend = true};
+  if (!reading.request.from_now) {
+    const LogMark* const mark = mark_in(reading.request.cursor, keeper);
+    read.after = mark != nullptr ? *mark : LogMark{keeper};
+  }
+  reading.ask_at = context_.now + 2 * watch_.patience_with(keeper);
+  context_.send(keeper, read);
+}
+
+bool FeedReaders::take(LogRead& read) {
+  const auto entry = open_.find(read.question);
+  if (entry == open_.end() || read.page.end.relay != entry->second.keepers.front()) return false;
+  Reading& reading = entry->second;
+  const FeedCursor& cursor = reading.request.cursor;
+  read.page.rewound |= !cursor.marks.empty() && mark_in(cursor, read.page.end.relay) == nullptr;
+  if (read.page.rewound) {
+    if (!reading.rewound) reading.rewound = std::move(read.page);
+    try_next_keeper(entry);
+  } else {
+    finish(entry, std::move(read.page));
+  }
+  return true;
+}
+
+void FeedReaders::try_next_keeper(Open::iterator entry) {
+  Reading& reading = entry->second;
+  reading.keepers.erase(reading.keepers.begin());
+  reading.next_keeper_at = context_.now + kWaitForKeeper;
+  if (!reading.keepers.empty()) return ask(entry);
+  if (reading.rewound) return finish(entry, *std::move(reading.rewound));
+  context_.host.reply(reading.id, reply::Unavailable{"none of the feed's keepers answers", kRetryAfter});
+  open_.erase(entry);
+}
+
+void FeedReaders::finish(Open::iterator entry, EndingsPage page) {
+  const FeedCursor& before = entry->second.request.cursor;
+  reply::Endings endings{.endings = std::move(page.endings),
+                         .next = {{page.end}},
+                         .more = page.more,
+                         .rewound = page.rewound,
+                         .missed = page.trimmed && !before.marks.empty()};
+  // A mark stays true once it is, so an old one serves until there is a newer.
+  for (const RelayId keeper : keepers_of(context_.homes)) {
+    const auto covered = std::ranges::find(page.covered, keeper, &LogMark::relay);
+    const LogMark* const mark = covered != page.covered.end() ? &*covered : mark_in(before, keeper);
+    if (keeper != page.end.relay && mark != nullptr) endings.next.marks.push_back(*mark);
+  }
+  context_.host.reply(entry->second.id, std::move(endings));
+  open_.erase(entry);
+}
+
+void FeedReaders::beat() {
+  for (auto next = open_.begin(); next != open_.end();) {
+    const auto entry = next++;
+    const Reading& reading = entry->second;
+    if (context_.now >= reading.next_keeper_at || watch_.is_lost(reading.keepers.front())) {
+      try_next_keeper(entry);
+    } else if (context_.now >= reading.ask_at) {
+      ask(entry);
+    }
+  }
+}
+
+}  // namespace tw::control

@@ -1,0 +1,375 @@
+#include "control/peers/watch.h"
+
+#include <fmt/format.h>
+
+#include "control/peers/surroundings.h"
+
+namespace tw::control {
+namespace {
+
+/// Each neighbour is probed this often, or in a larger mesh once in as many beats as there are neighbours.
+/// Datagrams are nearly all that an idle control plane costs.
+constexpr Duration kNeighbourPeriod = 100ms;
+constexpr Duration kTurnGap = 2 * kBeat;
+constexpr Duration kChoosingPeriod = 1s;
+constexpr Duration kTurnPeriodMin = 1s;
+constexpr std::size_t kChecksPerBeat = 50;
+/// On a congested network relays flap, news of each has everybody probe it, and that congests it further. So
+/// checks come out of a budget, which holds one for every relay and these few more, and refills slowly.
+constexpr double kChecksSpare = 200;
+constexpr double kChecksPerSecond = 50;
+
+constexpr Duration kRetryPeriod = 50ms;
+/// Time for five more probes, beyond one round trip to miss the first echo and another to hear theirs.
+constexpr Duration kSilenceFatal = 250ms;
+/// One whose echoes have been late is starved or behind a queue, and gets up to this much longer.
+constexpr Duration kIndulgenceMax = 1s;
+constexpr Duration kUnmeasuredTrip = 400ms;
+constexpr Duration kTripMax = 5s;
+
+constexpr std::size_t kHearsayMax = 8;
+constexpr std::size_t kRumoursMax = 8;
+constexpr Duration kRumourLife = 2s;
+/// News doubles the rate of probes, but no more often than this: in a large mesh some relay is always
+/// flapping.
+constexpr Duration kHurryRest = 20s;
+
+/// How long a relay must have been back before matches move to it. It grows for one that keeps failing.
+constexpr Duration kProbation = 2s;
+constexpr Duration kProbationStep = 1s;
+constexpr int kProbationStepsMax = 3;
+constexpr Duration kReturnsRemembered = 60s;
+
+std::int64_t clock_us(Instant instant) {
+  return to_us(instant.time_since_epoch());
+}
+
+}  // namespace
+
+Watch::Watch(Context& context)
+    : context_(context),
+      run_(context.random()),
+      round_trips_(context.mesh),
+      turn_(context.self),
+      checked_(context.self),
+      beat_at_(context.now) {
+  mesh_changed();
+  publish({});
+}
+
+void Watch::mesh_changed() {
+  const Mesh& mesh = *context_.mesh;
+  const auto gone = [&](RelayId id) { return mesh.find(id) == nullptr; };
+  std::erase_if(records_, [&](const auto& entry) { return gone(entry.first); });
+  std::erase_if(unanswered_, [&](const auto& entry) { return gone(entry.first); });
+  std::erase_if(rumours_, [&](const Rumour& rumour) { return gone(rumour.relay); });
+  std::erase_if(to_check_, gone);
+  for (const Relay& relay : mesh.relays) {
+    if (relay.id != context_.self) records_.try_emplace(relay.id);
+  }
+  undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
+  round_trips_.set_mesh(context_.mesh);
+
+  std::vector<GameVersion> games;
+  for (const auto& game : context_.games) games.push_back(game->version());
+  own_.games = std::make_shared<const std::vector<GameVersion>>(std::move(games));
+  own_.rtt = Duration{};
+  neighbours_.clear();
+  neighbours_chosen_at_ = kLongAgo;
+  tell_all();
+}
+
+void Watch::tell_all() {
+  for (const auto& [id, record] : records_) to_check_.insert(id);
+  checks_left_ = static_cast<double>(records_.size()) + kChecksSpare;
+  outdated_ = true;
+}
+
+void Watch::check(RelayId id) {
+  if (records_.contains(id) && !unanswered_.contains(id)) to_check_.insert(id);
+}
+
+Beacon Watch::beacon() {
+  Beacon beacon{.run = run_,
+                .layout = context_.homes.layout(),
+                .clock_us = clock_us(context_.now),
+                .draining = context_.draining,
+                .load = own_.load,
+                .games = *own_.games,
+                .costs = own_costs_,
+                .calendar = context_.calendar.own(context_.now),
+                .disk = context_.disks.of(context_.self)};
+  for (const Rumour& rumour : rumours_)
+    beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
+
+  const std::vector<const Relay*>& mates = view_->site_relays[view_->me().site];
+  const std::size_t first = mates.size() > kHearsayMax ? context_.random() % mates.size() : 0;
+  for (std::size_t step = 0; step < std::min(mates.size(), kHearsayMax); ++step) {
+    const auto mate = records_.find(mates[(first + step) % mates.size()]->id);
+    if (mate == records_.end() || !mate->second.condition.up) continue;
+    const Record& record = mate->second;
+    beacon.mates.push_back(
+        {mate->first, static_cast<std::uint16_t>(record.run), record.load_clock_us, record.condition.load});
+  }
+  return beacon;
+}
+
+void Watch::probe(RelayId id, Record& record) {
+  record.probed_at = context_.now;
+  const SiteIndex site = context_.mesh->find(id)->site;
+  context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now)});
+  // One that is down gets this probe alone, unless we were asked to check it.
+  if (record.condition.up) unanswered_.try_emplace(id, context_.now);
+}
+
+bool Watch::on(RelayId from, const Probe& probe, Instant arrival) {
+  const auto record = records_.find(from);
+  if (record == records_.end()) return false;
+  const bool known = probe.beacon.run == record->second.run;
+  if (known) {
+    absorb(from, record->second, probe.beacon);
+  } else {
+    note_other_run(from, record->second, probe.beacon.run);
+  }
+  const auto held_us =
+      static_cast<std::uint32_t>(to_us(std::clamp<Duration>(context_.now - arrival, 0s, 1h)));
+  context_.send(from, Echo{beacon(), static_cast<std::uint16_t>(probe.beacon.run), probe.beacon.clock_us,
+                           held_us, probe.wants_distances ? distances_ : std::vector<Distance>{}});
+  // That we hear it does not show that it hears us.
+  if (!record->second.condition.up) check(from);
+  return known;
+}
+
+/// The relay has restarted, and will soon answer as this run. Or it has a twin, and goes on answering as
+/// before.
+void Watch::note_other_run(RelayId from, Record& record, std::uint64_t run) {
+  if (std::exchange(record.other_run, run) != run) record.other_since = context_.now;
+  if (record.answered_at < record.other_since + kTripMax) return check(from);
+  if (!has_twin(from)) {
+    context_.host.log(
+        ControlHost::Severity::kWarning,
+        fmt::format("twin relay={} why=\"a second process runs under its name\"", context_.name_of(from)));
+  }
+  record.twin_heard_at = context_.now;
+}
+
+bool Watch::has_twin(RelayId id) const {
+  const auto found = records_.find(id);
+  // It probes us at least once in each round of the mesh.
+  const Duration round = kTurnGap * static_cast<Duration::rep>(records_.size());
+  return found != records_.end() && context_.now < found->second.twin_heard_at + kTripMax + 2 * round;
+}
+
+bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
+  const auto found = records_.find(from);
+  const std::int64_t arrival_us = clock_us(arrival);
+  if (found == records_.end() || echo.probe_run != static_cast<std::uint16_t>(run_) ||
+      echo.probe_clock_us > clock_us(context_.now) || echo.probe_clock_us < arrival_us - to_us(kTripMax)) {
+    return false;
+  }
+  Record& record = found->second;
+  absorb(from, record, echo.beacon);
+  unanswered_.erase(from);
+  record.answered_at = context_.now;
+  if (!echo.distances.empty())
+    round_trips_.learn(context_.mesh->find(from)->site, echo.distances, context_.now);
+
+  // The least of the last few: a queue or a stall only ever adds to a round trip.
+  const std::int64_t trip_us = std::max<std::int64_t>(0, arrival_us - echo.probe_clock_us - echo.held_us);
+  record.trips[record.trip_count++ % record.trips.size()] = std::chrono::microseconds(trip_us);
+  record.condition.rtt =
+      std::ranges::min(std::span(record.trips).first(std::min(record.trip_count, record.trips.size())));
+  const Duration late = std::chrono::microseconds(arrival_us - echo.probe_clock_us) - *record.condition.rtt;
+  if (late > kRetryPeriod && late < kIndulgenceMax) record.lateness.note(late, context_.now);
+  if (!record.condition.up) came_back(from, record);
+  return true;
+}
+
+void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
+  if (beacon.run == record.run && beacon.clock_us < record.clock_us) return;
+  RelayCondition& condition = record.condition;
+  if (std::exchange(record.run, beacon.run) != beacon.run) {
+    record.load_clock_us = std::numeric_limits<std::int64_t>::min();
+    if (condition.up) came_back(from, record);
+  }
+  record.clock_us = beacon.clock_us;
+  if (std::exchange(record.layout, beacon.layout) != beacon.layout && condition.up) {
+    returned_.push_back(from);
+    outdated_ = true;
+  }
+  if (std::exchange(condition.draining, beacon.draining) != beacon.draining) {
+    condition.since = context_.now;
+    outdated_ = true;
+  }
+  take_load(record, beacon.load, beacon.clock_us);
+  if (!condition.games || *condition.games != beacon.games) {
+    condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);
+  }
+  for (const News& news : beacon.news) {
+    const auto subject = records_.find(news.relay);
+    if (subject != records_.end() && subject->second.condition.up != news.up) check(news.relay);
+  }
+  for (const Hearsay& hearsay : beacon.mates) {
+    const auto mate = records_.find(hearsay.relay);
+    if (mate == records_.end() || static_cast<std::uint16_t>(mate->second.run) != hearsay.run) continue;
+    take_load(mate->second, hearsay.load, hearsay.clock_us);
+  }
+}
+
+void Watch::take_load(Record& record, const RelayLoad& load, std::int64_t clock_us) const {
+  if (clock_us <= record.load_clock_us) return;
+  record.load_clock_us = clock_us;
+  record.condition.load = load;
+  if (load.pressed && !record.condition.draining) record.condition.pressed_at = context_.now;
+}
+
+void Watch::came_back(RelayId id, Record& record) {
+  const Instant now = context_.now;
+  record.condition.up = true;
+  record.condition.since = now;
+  returned_.push_back(id);
+  outdated_ = true;
+  if (!std::exchange(record.decided, true)) {
+    --undecided_;
+    return;
+  }
+  record.recent_returns = now < record.returned_at + kReturnsRemembered ? record.recent_returns + 1 : 0;
+  record.returned_at = now;
+  record.condition.steady_at =
+      now + kProbation + kProbationStep * std::min(record.recent_returns, kProbationStepsMax);
+  spread_news_of(id);
+  context_.host.log(ControlHost::Severity::kInfo, fmt::format("peer_up relay={}", context_.name_of(id)));
+
+  // It may be we who were cut off.
+  if (now < lost_checked_at_ + kRumourLife) return;
+  lost_checked_at_ = now;
+  for (const auto& [other, its] : records_) {
+    if (!its.condition.up) check(other);
+  }
+}
+
+void Watch::went_away(RelayId id, Record& record) {
+  if (!std::exchange(record.decided, true)) --undecided_;
+  if (!std::exchange(record.condition.up, false)) return;
+  record.condition.since = context_.now;
+  outdated_ = true;
+  spread_news_of(id);
+  context_.host.log(ControlHost::Severity::kWarning, fmt::format("peer_down relay={}", context_.name_of(id)));
+
+  // It may be the whole site, which is more than the news can list.
+  const SiteIndex site = context_.mesh->find(id)->site;
+  for (const Relay& mate : context_.mesh->relays) {
+    if (mate.site == site && !is_lost(mate.id)) check(mate.id);
+  }
+}
+
+void Watch::spread_news_of(RelayId id) {
+  if (rumours_.size() == kRumoursMax) rumours_.pop_front();
+  rumours_.push_back({id, context_.now + kRumourLife});
+  if (context_.now < hurry_until_ + kHurryRest) return;
+  hurry_until_ = context_.now + kRumourLife;
+  neighbours_probed_at_ = kLongAgo;
+}
+
+void Watch::beat() {
+  const Instant now = context_.now;
+  // Time for which we were paused or starved is nobody else's silence.
+  if (const Duration stalled = now - std::exchange(beat_at_, now) - 2 * kBeat; stalled > 0s) {
+    for (auto& [id, since] : unanswered_) since += stalled;
+  }
+  while (!rumours_.empty() && rumours_.front().until <= now) rumours_.pop_front();
+  chase_unanswered();
+
+  checks_left_ = std::min(checks_left_ + kChecksPerSecond * std::chrono::duration<double>(kBeat).count(),
+                          static_cast<double>(records_.size()) + kChecksSpare);
+  for (std::size_t count = 0; count < kChecksPerBeat && checks_left_ >= 1 && !to_check_.empty(); ++count) {
+    --checks_left_;
+    // In turn, from our own id on, or a whole mesh that starts at once would all probe the same relay.
+    const auto next = to_check_.upper_bound(checked_);
+    const RelayId id = checked_ =
+        to_check_.extract(next != to_check_.end() ? next : to_check_.begin()).value();
+    probe(id, records_.at(id));
+    unanswered_.try_emplace(id, now);
+  }
+  if (now >= neighbours_chosen_at_ + kChoosingPeriod) {
+    neighbours_chosen_at_ = now;
+    neighbours_ = choose_neighbours(*view_);
+  }
+  const Duration period =
+      now < hurry_until_ ? kNeighbourPeriod : std::max(kNeighbourPeriod, kBeat * std::ssize(neighbours_));
+  if (now >= neighbours_probed_at_ + period - kBeat / 2) {
+    neighbours_probed_at_ = now;
+    for (const RelayId id : neighbours_) probe(id, records_.at(id));
+  }
+  probe_in_turn();
+}
+
+void Watch::chase_unanswered() {
+  std::vector<RelayId> silent;
+  for (const auto& [id, since] : unanswered_) {
+    Record& record = records_.at(id);
+    const Duration waited = context_.now - since;
+    const Duration trips = record.condition.rtt ? 2 * *record.condition.rtt : kUnmeasuredTrip;
+    const Duration indulgence = std::min(2 * record.lateness.at(context_.now), kIndulgenceMax);
+    if (waited >= trips + kSilenceFatal + indulgence) {
+      silent.push_back(id);
+    } else if (waited >= record.condition.rtt.value_or(kRetryPeriod) + kBeat &&
+               context_.now >= record.probed_at + kRetryPeriod) {
+      probe(id, record);
+    }
+  }
+  for (const RelayId id : silent) {
+    unanswered_.erase(id);
+    went_away(id, records_.at(id));
+  }
+}
+
+void Watch::probe_in_turn() {
+  const bool rested = context_.now >= turned_at_ + kTurnGap - kBeat / 2;
+  if (records_.empty() || !(rested || context_.now < hurry_until_)) return;
+  turned_at_ = context_.now;
+  auto next = records_.upper_bound(turn_);
+  if (next == records_.end()) next = records_.begin();
+  turn_ = next->first;
+  if (context_.now >= next->second.probed_at + kTurnPeriodMin) probe(turn_, next->second);
+}
+
+void Watch::publish(const Shedding& shedding) {
+  auto view = std::make_shared<MeshView>(context_.mesh, context_.self);
+  own_.draining = context_.draining;
+  layouts_differ_ = false;
+  auto record = records_.begin();  // Both are in rising order of id.
+  for (std::size_t index = 0; index < view->relays.size(); ++index) {
+    if (context_.mesh->relays[index].id == context_.self) {
+      view->relays[index] = own_;
+      continue;
+    }
+    const Record& its = (record++)->second;
+    view->relays[index] = its.condition;
+    layouts_differ_ |= its.condition.up && its.layout != context_.homes.layout();
+  }
+  view->shedding = shedding;
+  view_ = view;
+  distances_ = distances_from_here(*view);
+  round_trips_.learn(context_.me().site, distances_, context_.now);
+  round_trips_.fill(*view, context_.me().site);
+  view->foresee_influx(context_.now);
+  outdated_ = false;
+}
+
+bool Watch::is_lost(RelayId id) const {
+  const auto found = records_.find(id);
+  return found != records_.end() ? found->second.decided && !found->second.condition.up : id != context_.self;
+}
+
+bool Watch::shares_layout(RelayId id) const {
+  const auto found = records_.find(id);
+  return found != records_.end() ? found->second.layout == context_.homes.layout() : id == context_.self;
+}
+
+Duration Watch::patience_with(RelayId id) const {
+  const auto found = records_.find(id);
+  return 100ms + (found != records_.end() ? found->second.condition.rtt.value_or(100ms) : 0ms);
+}
+
+}  // namespace tw::control

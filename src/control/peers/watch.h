@@ -1,0 +1,124 @@
+// Probes the other relays, at a cost that does not grow with the mesh.
+//
+// Eight neighbours are probed five times a second, and the rest in turn. A relay that sees one come or
+// go says so in its beacons; whoever thought otherwise probes that relay at once. So news spreads as an
+// epidemic, but nobody is declared down on hearsay. Loads do travel that way, a few of the sender's site in
+// each beacon, or those of a large site next door would be many seconds old.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/recent_peak.h"
+#include "control/context.h"
+#include "control/peers/round_trip_table.h"
+
+namespace tw::control {
+
+class Watch {
+ public:
+  explicit Watch(Context& context);
+
+  void mesh_changed();
+  /// What our beacons say from now on.
+  void set_own(const RelayLoad& load, std::vector<SeatCosts> costs) {
+    own_.load = load;
+    own_costs_ = std::move(costs);
+  }
+  /// Probes everybody soon, so that all hear of a change in us.
+  void tell_all();
+  /// Finds out whether a relay is still there.
+  void check(RelayId id);
+
+  /// Each says whether the beacon is that of the process which answers at the relay's address.
+  bool on(RelayId from, const Probe& probe, Instant arrival);
+  bool on(RelayId from, const Echo& echo, Instant arrival);
+  void beat();
+
+  /// The same object until the next call of publish().
+  [[nodiscard]] const std::shared_ptr<const MeshView>& view() const { return view_; }
+  void publish(const Shedding& shedding);
+  /// A relay has come, gone or begun to drain since then.
+  [[nodiscard]] bool view_is_outdated() const { return outdated_; }
+
+  /// The relays that have come back or restarted since the last call. They may have missed anything.
+  std::vector<RelayId> take_returned() { return std::exchange(returned_, {}); }
+
+  /// It has had its chance to answer, and is down. Or it is not in the mesh.
+  [[nodiscard]] bool is_lost(RelayId id) const;
+  /// A second process has lately been probing us in its name.
+  [[nodiscard]] bool has_twin(RelayId id) const;
+  [[nodiscard]] bool shares_layout(RelayId id) const;
+  /// Some relay that is up gives matches other homes than we do.
+  [[nodiscard]] bool layouts_differ() const { return layouts_differ_; }
+  [[nodiscard]] bool has_tried_everyone() const { return undecided_ == 0; }
+  /// How long to wait for an answer before asking again.
+  [[nodiscard]] Duration patience_with(RelayId id) const;
+
+ private:
+  struct Record {
+    RelayCondition condition{.up = false, .load = {}};
+    bool decided = false;   ///< Whether `condition.up` is more than a default.
+    std::uint64_t run = 0;  ///< Of the process that answers us. Another's probes only have us ask again.
+    Instant answered_at = kLongAgo;
+    std::uint64_t other_run = 0;
+    Instant other_since;
+    Instant twin_heard_at = kLongAgo;
+    std::uint64_t layout = 0;
+    std::int64_t clock_us = 0;       ///< Of its newest beacon.
+    std::int64_t load_clock_us = 0;  ///< Of the beacon that its load came from, perhaps by hearsay.
+    Instant probed_at = kLongAgo;
+    std::array<Duration, 4> trips{};
+    std::size_t trip_count = 0;
+    RecentPeak lateness;  ///< Of its echoes, beyond the round trip.
+    int recent_returns = 0;
+    Instant returned_at = kLongAgo;
+  };
+
+  struct Rumour {
+    RelayId relay{};
+    Instant until;
+  };
+
+  [[nodiscard]] Beacon beacon();
+  void probe(RelayId id, Record& record);
+  void note_other_run(RelayId from, Record& record, std::uint64_t run);
+  void absorb(RelayId from, Record& record, const Beacon& beacon);
+  void take_load(Record& record, const RelayLoad& load, std::int64_t clock_us) const;
+  void came_back(RelayId id, Record& record);
+  void went_away(RelayId id, Record& record);
+  void spread_news_of(RelayId id);
+  void chase_unanswered();
+  void probe_in_turn();
+
+  Context& context_;
+  std::uint64_t run_;
+  RelayCondition own_;
+  std::vector<SeatCosts> own_costs_;
+  std::map<RelayId, Record> records_;  ///< Everybody but us.
+  std::size_t undecided_ = 0;
+  RoundTripTable round_trips_;
+  std::vector<Distance> distances_;  ///< From here, as of the last view.
+
+  std::vector<RelayId> neighbours_;
+  RelayId turn_;     ///< The last that was probed in turn.
+  RelayId checked_;  ///< The last that was checked.
+  double checks_left_ = 0;
+  std::set<RelayId> to_check_;             ///< Waiting for the pace to allow it.
+  std::map<RelayId, Instant> unanswered_;  ///< When each was first probed.
+  std::deque<Rumour> rumours_;
+  std::vector<RelayId> returned_;
+  Instant beat_at_;
+  Instant neighbours_probed_at_ = kLongAgo;
+  Instant hurry_until_ = kLongAgo;
+  Instant turned_at_ = kLongAgo;
+  Instant neighbours_chosen_at_ = kLongAgo;
+  Instant lost_checked_at_ = kLongAgo;
+
+  std::shared_ptr<const MeshView> view_;
+  bool outdated_ = false;
+  bool layouts_differ_ = false;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,99 @@
+#include "control/repair/archive.h"
+
+#include "control/repair/repair.h"
+
+namespace tw::control {
+namespace {
+
+/// An answer fits a few datagrams.
+constexpr std::size_t kListedIdsMax = 256;
+constexpr std::size_t kFetchedBytesMax = 8 * 1024;
+
+}  // namespace
+
+void Archive::answer_with(RelayId asker, auto answer, Instant asked_at) {
+  answer.held_us = static_cast<std::uint32_t>(to_us(std::clamp<Duration>(context_.now - asked_at, 0s, 1h)));
+  context_.send(asker, std::move(answer));
+}
+
+Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summary& summary) const {
+  Surveyed page{.question = survey.question, .covered = survey.span};
+  const std::vector<store::SlotDigest>& slots = summary.slots;
+  const std::size_t start =
+      std::ranges::lower_bound(slots, survey.first, {}, &store::SlotDigest::slot) - slots.begin();
+  for (std::size_t step = 0; step < slots.size(); ++step) {
+    const store::SlotDigest& held = slots[(start + step) % slots.size()];
+    const auto offset = static_cast<std::uint16_t>((held.slot + kSlotCount - survey.first) % kSlotCount);
+    if (offset >= survey.span) break;
+    if (page.slots.size() == kPageSlotsMax) {
+      page.covered = offset;
+      break;
+    }
+    if (context_.homes.includes(held.slot, home)) page.slots.push_back(held);
+  }
+  return page;
+}
+
+void Archive::on(RelayId from, const Survey& survey, Instant arrival) {
+  // Under another mesh file we might yet take a result that this home will think it has seen the last of.
+  if (survey.layout != context_.homes.layout()) return;
+  context_.on_disk(store::Summarize{}, [this, from, survey, arrival](const store::Answer& answer) {
+    const auto* const summary = std::get_if<store::Summary>(&answer);
+    if (summary == nullptr || survey.layout != context_.homes.layout()) return;
+    answer_with(from, page_for(from, survey, *summary), arrival);
+  });
+}
+
+void Archive::on(RelayId from, const Compare& compare, Instant arrival) {
+  context_.on_disk(store::List{compare.range}, [this, from, compare, arrival](const store::Answer& answer) {
+    const auto* const held = std::get_if<store::Ids>(&answer);
+    if (held == nullptr) return;
+    const PartDigests ours = digests_of_parts(compare.range, held->ids);
+    Compared compared{.question = compare.question};
+    for (std::uint8_t part = 0; part < IdRange::kParts; ++part) {
+      if (ours[part] == compare.digests[part]) continue;
+      const auto first = std::ranges::lower_bound(held->ids, compare.range.part(part).first());
+      const auto end = std::ranges::upper_bound(held->ids, compare.range.part(part).last());
+      if (compared.ids.size() + static_cast<std::size_t>(end - first) <= kListedIdsMax) {
+        compared.ids.insert(compared.ids.end(), first, end);
+      } else {
+        compared.crowded_parts.push_back(part);
+      }
+    }
+    answer_with(from, std::move(compared), arrival);
+  });
+}
+
+void Archive::on(RelayId from, const Fetch& fetch, Instant arrival) {
+  context_.on_disk(store::Get{fetch.ids},
+                   [this, from, arrival, question = fetch.question](store::Answer answer) {
+                     auto* const found = std::get_if<store::Copies>(&answer);
+                     if (found == nullptr) return;
+                     Fetched fetched{.question = question};
+                     std::size_t bytes = 0;
+                     for (store::Copy& copy : found->copies) {
+                       bytes += copy.result.size();
+                       if (fetched.copies.empty() || bytes <= kFetchedBytesMax) {
+                         fetched.copies.push_back(std::move(copy));
+                       } else {
+                         fetched.left_out.push_back(copy.match);
+                       }
+                     }
+                     answer_with(from, std::move(fetched), arrival);
+                   });
+}
+
+void Archive::on(RelayId from, const Absorbed& absorbed) {
+  if (absorbed.layout != context_.homes.layout()) return;
+  for (const auto& [slot, digest, count] : absorbed.slots) {
+    if (context_.homes.includes(slot, context_.self) || !context_.homes.includes(slot, from)) continue;
+    Stray& stray = strays_[slot];
+    if (stray.digest != digest) stray = {digest};
+    stray.absorbed_by.insert(from);
+    if (stray.absorbed_by.size() < context_.homes.of(slot).size()) continue;
+    strays_.erase(slot);
+    context_.on_disk(store::Drop{slot, digest}, [](const store::Answer&) {});
+  }
+}
+
+}  // namespace tw::control

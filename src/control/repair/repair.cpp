@@ -1,0 +1,365 @@
+#include "control/repair/repair.h"
+
+namespace tw::control {
+namespace {
+
+constexpr std::size_t kPassesMax = 32;
+/// Their answers fit a socket's buffer.
+constexpr std::size_t kErrandsMax = 256;
+/// A pass works this far ahead, since our disk lists a slot only between two batches.
+constexpr std::uint64_t kClaimedResultsMax = 24'000;
+constexpr std::size_t kClaimsMin = 3;
+constexpr std::size_t kChoresAheadMax = 1024;
+constexpr std::size_t kListingMax = 128;
+
+/// Large enough to make light of a commit's own pages, and under a tenth of a second for the disk.
+constexpr std::size_t kBatchBytes = 4U << 20;
+constexpr std::size_t kBytesPerCopy = 100;
+constexpr Duration kBatchWait = 200ms;
+constexpr Duration kBatchWaitInBulk = 2s;
+constexpr std::uint64_t kBulkResults = 1000;
+
+constexpr int kTriesMax = 8;
+
+constexpr Duration kSchedulingPeriod = 100ms;
+constexpr Duration kRetryPeriod = 2s;
+/// Routine passes make up for lost writes. In a large mesh each peer's turn comes less often.
+constexpr Duration kRoutinePeriodMin = 10s;
+constexpr Duration kRoutineGap = 200ms;
+
+/// Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere, and then on five
+/// sites. So a few such relays, or those of one site, need not be heard from.
+constexpr std::size_t kStragglersPerHundred = 5;
+
+std::vector<MatchId> ids_within(const IdRange& range, const std::vector<MatchId>& ids) {
+  return {std::ranges::lower_bound(ids, range.first()), std::ranges::upper_bound(ids, range.last())};
+}
+
+}  // namespace
+
+PartDigests digests_of_parts(const IdRange& range, const std::vector<MatchId>& ids) {
+  PartDigests digests{};
+  for (const MatchId& id : ids) digests[range.part_holding(id)] ^= digest_of(id);
+  return digests;
+}
+
+Repair::Repair(Context& context, const Watch& watch) : context_(context), watch_(watch) {
+  start_over();
+}
+
+void Repair::start_over() {
+  passes_.clear();
+  errands_.clear();
+  claimed_.clear();
+  due_at_.clear();
+  behind_.clear();
+  for (const Relay& relay : context_.mesh->relays) {
+    if (relay.id == context_.self) continue;
+    due_at_[relay.id] = context_.now;
+    behind_.insert(relay.id);
+  }
+  fellow_homes_.clear();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const std::span<const RelayId> homes = context_.homes.of(slot);
+    if (context_.homes.includes(slot, context_.self)) fellow_homes_.insert(homes.begin(), homes.end());
+  }
+  said_caught_up_ = false;
+  count_stragglers();
+}
+
+void Repair::hurry(RelayId peer) {
+  if (const auto due = due_at_.find(peer); due != due_at_.end()) due->second = context_.now;
+  scheduled_at_ = kLongAgo;
+}
+
+bool Repair::is_caught_up(Slot slot) const {
+  return lacks_only_what_homes_hold() &&
+         std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return behind_.contains(home); });
+}
+
+bool Repair::is_refilling() const {
+  return std::ranges::any_of(passes_, [](const auto& entry) { return entry.second.lacking >= kBulkResults; });
+}
+
+bool Repair::has_done_what_it_can() const {
+  return !watch_.layouts_differ() &&
+         std::ranges::all_of(behind_, [&](RelayId peer) { return watch_.is_lost(peer); });
+}
+
+bool Repair::is_caught_up() const {
+  return has_done_what_it_can() && awaited().empty();
+}
+
+std::vector<RelayId> Repair::awaited() const {
+  std::vector<RelayId> relays;
+  if (!has_done_what_it_can()) return relays;
+  std::ranges::copy_if(behind_, std::back_inserter(relays),
+                       [&](RelayId peer) { return !few_behind_ || fellow_homes_.contains(peer); });
+  return relays;
+}
+
+void Repair::count_stragglers() {
+  const Mesh& mesh = *context_.mesh;
+  few_behind_ = behind_.size() * 100 <= mesh.relays.size() * kStragglersPerHundred ||
+                std::ranges::all_of(behind_, [&](RelayId id) {
+                  return mesh.find(id)->site == mesh.find(*behind_.begin())->site;
+                });
+}
+
+void Repair::beat() {
+  const Instant now = context_.now;
+  std::set<RelayId> failed;
+  for (auto& [question, errand] : errands_) {
+    if (!errand.request || now < errand.retry_at) continue;
+    if (errand.tries == kTriesMax || watch_.is_lost(errand.peer)) {
+      failed.insert(errand.peer);
+    } else {
+      passes_.at(errand.peer).window.lost(errand.sent_at, now);
+      send(errand, *errand.request);
+    }
+  }
+  for (const RelayId peer : failed) end_pass(peer, false);
+  advance_all();
+
+  if (now < scheduled_at_ + kSchedulingPeriod) return;
+  scheduled_at_ = now;
+  if (!said_caught_up_ && is_caught_up()) {
+    said_caught_up_ = true;
+    context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
+  }
+  // From our own id on, or a whole mesh that starts at once would all begin with the same peer.
+  auto due = due_at_.upper_bound(context_.self);
+  for (std::size_t count = 0; count < due_at_.size() && passes_.size() < kPassesMax; ++count, ++due) {
+    if (due == due_at_.end()) due = due_at_.begin();
+    const RelayId peer = due->first;
+    if (now < due->second || watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
+    if (passes_.contains(peer)) continue;
+    const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
+    passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount)});
+    advance(peer);
+  }
+}
+
+void Repair::advance_all() {
+  for (auto pass = passes_.begin(); pass != passes_.end();) advance((pass++)->first);
+  write_batch();
+}
+
+void Repair::advance(RelayId peer) {
+  // A disk that is too far behind fails a job at once, and that ends the pass.
+  for (auto found = passes_.find(peer); found != passes_.end(); found = passes_.find(peer)) {
+    Pass& pass = found->second;
+    const bool may_ask = pass.window.admits(pass.errands, context_.now) &&
+                         (pass.errands == 0 || errands_.size() < kErrandsMax);
+    if (may_ask && !pass.surveying && pass.span > 0 && pass.differing.size() < kPageSlotsMax) {
+      pass.surveying = true;
+      const Question question = open_errand(peer, {});
+      send(errands_.at(question), Survey{question, context_.homes.layout(), pass.first, pass.span});
+    } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
+      Chore chore = std::move(pass.chores.front());
+      pass.chores.pop_front();
+      begin(peer, std::move(chore));
+    } else if (!open_slot(peer, pass)) {
+      if (pass.span == 0 && pass.errands == 0 && pass.differing.empty() && pass.claims.empty())
+        end_pass(peer, true);
+      return;
+    }
+  }
+}
+
+void Repair::release_claims(Pass& pass) {
+  std::erase_if(pass.claims, [&](const Claim& claim) {
+    return claim.use_count() == 1 && claimed_.erase(claim->slot) != 0;
+  });
+}
+
+/// Begins on the next slot that differs, unless there is enough to do. Returns whether it did.
+bool Repair::open_slot(RelayId peer, Pass& pass) {
+  release_claims(pass);
+  std::uint64_t results = 0;
+  for (const Claim& claim : pass.claims) results += claim->count;
+  if (listing_ >= kListingMax || pass.chores.size() >= kChoresAheadMax ||
+      (results >= kClaimedResultsMax && pass.claims.size() >= kClaimsMin)) {
+    return false;
+  }
+  const auto next = std::ranges::find_if(
+      pass.differing, [&](const store::SlotDigest& theirs) { return !claimed_.contains(theirs.slot); });
+  if (next == pass.differing.end()) return false;
+  const Claim claim = pass.claims.emplace_back(std::make_shared<const store::SlotDigest>(*next));
+  pass.differing.erase(next);
+  claimed_.insert(claim->slot);
+
+  ++listing_;
+  context_.on_disk(store::List{{claim->slot}}, [this, peer, claim](store::Answer answer) {
+    --listing_;
+    const auto same = passes_.find(peer);
+    if (same == passes_.end() || std::ranges::count(same->second.claims, claim) == 0) return;
+    auto* const held = std::get_if<store::Ids>(&answer);
+    if (held == nullptr) return end_pass(peer, false);
+    // Another pass may have brought it all since the survey.
+    Digest ours = 0;
+    for (const MatchId& id : held->ids) ours ^= digest_of(id);
+    if (ours != claim->digest)
+      same->second.chores.push_back({claim, IdRange{claim->slot}, std::move(held->ids)});
+    advance(peer);
+  });
+  return true;
+}
+
+void Repair::begin(RelayId peer, Chore chore) {
+  const Question question = open_errand(peer, std::move(chore));
+  Errand& errand = errands_.at(question);
+  if (const std::optional<IdRange>& range = errand.chore.range)
+    return send(errand, Compare{question, *range, digests_of_parts(*range, errand.chore.ids)});
+  send(errand, Fetch{question, std::move(errand.chore.ids)});
+}
+
+void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
+  const std::optional<Survey> survey = answered<Survey>(from, surveyed, arrival);
+  if (!survey) return;
+  if (surveyed.covered == 0 || surveyed.covered > survey->span) return end_pass(from, false);
+  Pass& pass = passes_.at(from);
+  pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
+  pass.span -= surveyed.covered;
+  const Question question = surveyed.question;
+  pass.surveying = false;
+  if (surveyed.slots.empty()) return close_errand(question);
+
+  consult<store::Summary>(
+      question, store::Summarize{},
+      [this, question, slots = std::move(surveyed.slots)](Errand& errand, store::Summary& ours) {
+        Pass& same = passes_.at(errand.peer);
+        for (const store::SlotDigest& theirs : slots) {
+          const auto held = std::ranges::lower_bound(ours.slots, theirs.slot, {}, &store::SlotDigest::slot);
+          const store::SlotDigest own =
+              held != ours.slots.end() && held->slot == theirs.slot ? *held : store::SlotDigest{};
+          if (own.digest != theirs.digest) same.differing.push_back(theirs);
+          same.lacking += theirs.count - std::min(own.count, theirs.count);
+          if (!context_.homes.includes(theirs.slot, errand.peer)) same.strays.push_back(theirs);
+        }
+        close_errand(question);
+      });
+}
+
+void Repair::on(RelayId from, const Compared& compared, Instant arrival) {
+  const std::optional<Compare> compare = answered<Compare>(from, compared, arrival);
+  if (!compare) return;
+  const Chore& done = errands_.at(compared.question).chore;
+  std::vector<Chore> next;
+  for (const MatchId& id : compared.ids) {
+    if (std::ranges::binary_search(done.ids, id)) continue;
+    if (next.empty() || next.back().ids.size() == Fetch::kIdsMax) next.push_back({done.claim});
+    next.back().ids.push_back(id);
+  }
+  for (const std::uint8_t part : compared.crowded_parts) {
+    const IdRange range = compare->range.part(part % IdRange::kParts);
+    if (range.splits()) next.push_back({done.claim, range, ids_within(range, done.ids)});
+  }
+  // Before all else, so that one range is finished before the next is begun.
+  std::deque<Chore>& chores = passes_.at(from).chores;
+  chores.insert(chores.begin(), std::make_move_iterator(next.begin()), std::make_move_iterator(next.end()));
+  close_errand(compared.question);
+}
+
+void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
+  if (!answered<Fetch>(from, fetched, arrival)) return;
+  Claim claim = errands_.at(fetched.question).chore.claim;
+  if (!fetched.copies.empty() && !fetched.left_out.empty())
+    passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out)});
+  const bool other_site = context_.mesh->find(from)->site != context_.me().site;
+  for (store::Copy& copy : fetched.copies) {
+    // A copy that a seat kept does not count: an inquiry asks only homes, and must not miss both.
+    copy.settled |= other_site && context_.homes.includes(slot_of(copy.match), from);
+    batch_.bytes += copy.result.size() + kBytesPerCopy;
+    batch_.copies.push_back(std::move(copy));
+  }
+  batch_.claims.push_back(std::move(claim));
+  batch_.due_at = std::min(batch_.due_at, context_.now + (is_refilling() ? kBatchWaitInBulk : kBatchWait));
+  close_errand(fetched.question);
+}
+
+void Repair::write_batch() {
+  const bool more_is_coming =
+      !errands_.empty() || listing_ > 0 ||
+      std::ranges::any_of(passes_, [](const auto& entry) { return !entry.second.chores.empty(); });
+  if (writing_ || batch_.claims.empty() ||
+      (more_is_coming && batch_.bytes < kBatchBytes && context_.now < batch_.due_at)) {
+    return;
+  }
+  Batch batch = std::exchange(batch_, {});
+  std::ranges::sort(batch.copies, {}, &store::Copy::match);
+  const std::size_t count = batch.copies.size();
+  writing_ = true;
+  context_.on_disk(store::PutAll{std::move(batch.copies)},
+                   [this, count, claims = std::move(batch.claims)](const store::Answer& answer) mutable {
+                     writing_ = false;
+                     claims.clear();
+                     if (std::holds_alternative<store::Done>(answer)) {
+                       context_.counters.results_repaired += count;
+                     } else {
+                       while (!passes_.empty()) end_pass(passes_.begin()->first, false);
+                     }
+                     advance_all();
+                   });
+}
+
+template <class Expected>
+void Repair::consult(Question question, store::Task&& task, std::function<void(Errand&, Expected&)> then) {
+  context_.on_disk(std::move(task), [this, question, then = std::move(then)](store::Answer answer) {
+    const auto errand = errands_.find(question);
+    if (errand == errands_.end()) return;
+    if (auto* const expected = std::get_if<Expected>(&answer)) return then(errand->second, *expected);
+    end_pass(errand->second.peer, false);
+  });
+}
+
+/// The request that an answer belongs to, the first time that it is answered.
+template <class Sent>
+std::optional<Sent> Repair::answered(RelayId from, const auto& answer, Instant arrival) {
+  const auto found = errands_.find(answer.question);
+  if (found == errands_.end()) return std::nullopt;
+  Errand& errand = found->second;
+  if (errand.peer != from || !errand.request || !std::holds_alternative<Sent>(*errand.request))
+    return std::nullopt;
+  if (errand.tries == 1)
+    passes_.at(from).window.answered(errand.sent_at, std::chrono::microseconds(answer.held_us), arrival);
+  return std::get<Sent>(*std::exchange(errand.request, std::nullopt));
+}
+
+Question Repair::open_errand(RelayId peer, Chore chore) {
+  ++passes_.at(peer).errands;
+  return errands_.emplace(context_.new_question(), Errand{peer, std::move(chore)}).first->first;
+}
+
+void Repair::send(Errand& errand, Message request) {
+  context_.send(errand.peer, request);
+  errand.request = std::move(request);
+  errand.sent_at = context_.now;
+  errand.retry_at = context_.now + watch_.patience_with(errand.peer) * ++errand.tries;
+}
+
+void Repair::close_errand(Question question) {
+  const RelayId peer = errands_.extract(question).mapped().peer;
+  --passes_.at(peer).errands;
+  advance(peer);
+  write_batch();
+}
+
+void Repair::end_pass(RelayId peer, bool complete) {
+  std::erase_if(errands_, [&](const auto& entry) { return entry.second.peer == peer; });
+  const Pass pass = std::move(passes_.extract(peer).mapped());
+  for (const Claim& claim : pass.claims) claimed_.erase(claim->slot);
+  for (std::span left(pass.strays); complete && !left.empty();) {
+    const std::span page = left.first(std::min(left.size(), kPageSlotsMax));
+    context_.send(peer, Absorbed{context_.homes.layout(), {page.begin(), page.end()}});
+    left = left.subspan(page.size());
+  }
+  const Duration routine = std::max(kRoutinePeriodMin, kRoutineGap * static_cast<int>(due_at_.size()));
+  const Duration wait = complete ? routine : kRetryPeriod;
+  due_at_.at(peer) = context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000;
+  if (!complete || behind_.erase(peer) == 0) return;
+  scheduled_at_ = kLongAgo;
+  count_stragglers();
+}
+
+}  // namespace tw::control

@@ -1,0 +1,126 @@
+// Pulls from the other relays every result that belongs here and is missing.
+//
+// A pass over one peer compares digests: of slots first, then of ever smaller ranges, so its cost follows
+// what is missing and not what is stored. It keeps no state on disk, and so treats an empty disk, an old
+// one, a damaged one and a changed mesh file alike.
+//
+// One pass at a time works on a slot, from its first id to its last, and what comes is written in large
+// sorted batches. So no result is fetched twice, and each page of an index is written about once.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "control/peers/watch.h"
+#include "control/repair/request_window.h"
+
+namespace tw::control {
+
+/// `ids` are in the range.
+PartDigests digests_of_parts(const IdRange& range, const std::vector<MatchId>& ids);
+/// So that a message about them fits one datagram.
+inline constexpr std::size_t kPageSlotsMax = 80;
+
+class Repair {
+ public:
+  Repair(Context& context, const Watch& watch);
+
+  /// We can no longer vouch for what we hold: the homes have changed, or the disk was damaged.
+  void start_over();
+  /// The peer was away, and either of us may have missed something.
+  void hurry(RelayId peer);
+
+  void on(RelayId from, Surveyed surveyed, Instant arrival);
+  void on(RelayId from, const Compared& compared, Instant arrival);
+  void on(RelayId from, Fetched fetched, Instant arrival);
+  void beat();
+
+  /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
+  [[nodiscard]] bool is_caught_up(Slot slot) const;
+  /// Whether whatever we lack of any slot is with that slot's other homes.
+  [[nodiscard]] bool lacks_only_what_homes_hold() const { return few_behind_ && !watch_.layouts_differ(); }
+  /// For all our slots, and with every relay that is up.
+  [[nodiscard]] bool is_caught_up() const;
+  /// If there is nothing left to do but wait for some relays that are down: those. Otherwise none.
+  [[nodiscard]] std::vector<RelayId> awaited() const;
+  /// Results are coming in bulk.
+  [[nodiscard]] bool is_refilling() const;
+
+ private:
+  /// A slot that a pass is working on. Whatever is left to do for it holds a share, until that is durable.
+  using Claim = std::shared_ptr<const store::SlotDigest>;
+
+  struct Chore {
+    Claim claim;
+    std::optional<IdRange>
+        range;  ///< To compare, with `ids` as ours in it. If none, `ids` are to be fetched.
+    std::vector<MatchId> ids;
+  };
+
+  struct Pass {
+    RequestWindow window;
+    Slot first = 0;  ///< Of the slots left to survey. Passes start at different ones.
+    std::uint16_t span = kSlotCount;
+    bool surveying = false;
+    std::deque<store::SlotDigest> differing;  ///< The peer's, and not yet claimed.
+    std::uint64_t lacking = 0;                ///< At least so many results, in the slots surveyed so far.
+    std::vector<Claim> claims;
+    std::deque<Chore> chores;
+    std::size_t errands = 0;
+    std::vector<store::SlotDigest> strays;  ///< Slots that the peer holds but is no home of.
+  };
+
+  /// One step of a pass. It waits for the peer while `request` is set, and otherwise for our disk.
+  struct Errand {
+    RelayId peer{};
+    Chore chore;
+    std::optional<Message> request;
+    int tries = 0;
+    Instant sent_at;
+    Instant retry_at;
+  };
+
+  /// Fetched, and not yet with the disk.
+  struct Batch {
+    std::vector<store::Copy> copies;
+    std::vector<Claim> claims;
+    std::size_t bytes = 0;
+    Instant due_at = kNever;
+  };
+
+  template <class Expected>
+  void consult(Question question, store::Task&& task, std::function<void(Errand&, Expected&)> then);
+  template <class Sent>
+  std::optional<Sent> answered(RelayId from, const auto& answer, Instant arrival);
+
+  void advance_all();
+  void advance(RelayId peer);
+  void release_claims(Pass& pass);
+  bool open_slot(RelayId peer, Pass& pass);
+  void begin(RelayId peer, Chore chore);
+  void write_batch();
+  Question open_errand(RelayId peer, Chore chore);
+  void send(Errand& errand, Message request);
+  void close_errand(Question question);
+  void end_pass(RelayId peer, bool complete);
+  void count_stragglers();
+  [[nodiscard]] bool has_done_what_it_can() const;
+
+  Context& context_;
+  const Watch& watch_;
+  std::map<RelayId, Instant> due_at_;  ///< Every peer's next pass.
+  std::set<RelayId> behind_;           ///< Peers with no complete pass since we started over.
+  std::set<RelayId> fellow_homes_;     ///< Of our slots.
+  bool few_behind_ = false;
+  bool said_caught_up_ = false;
+  std::map<RelayId, Pass> passes_;
+  std::map<Question, Errand> errands_;
+  std::set<Slot> claimed_;
+  std::size_t listing_ = 0;  ///< Slots whose ids our disk is reading.
+  Batch batch_;
+  bool writing_ = false;
+  Instant scheduled_at_ = kLongAgo;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,119 @@
+#include "control/results/calendar.h"
+
+#include <limits>
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kReviewPeriod = 1s;
+/// For the others to notice what we have.
+constexpr Duration kDoubtTime = 2s;
+/// A beacon's journey is in its reading, so within this our own calendar is the more exact.
+constexpr std::int64_t kCloseMs = 2000;
+constexpr std::int64_t kJumpMs = 60'000;
+/// Of an even number, the two in the middle must be this close. Results are then kept longer by the
+/// difference.
+constexpr std::int64_t kSpreadMaxMs = 3'600'000;
+constexpr std::int64_t kCalendarMaxMs = std::int64_t{1} << 42;
+constexpr std::int64_t kForEver = std::numeric_limits<std::uint32_t>::max();
+
+std::int64_t clock_ms(Instant instant) {
+  return to_ms(instant.time_since_epoch());
+}
+
+bool is_readable(const Calendar::Reading& reading) {
+  return reading.calendar_ms > 0 && reading.calendar_ms < kCalendarMaxMs;
+}
+
+std::int64_t length_of(std::uint32_t retention_s) {
+  return retention_s == 0 ? kForEver : retention_s;
+}
+
+}  // namespace
+
+bool Calendar::Vote::is_like(const Vote& other) const {
+  return retention_s == other.retention_s && std::abs(offset_ms - other.offset_ms) < kJumpMs;
+}
+
+Calendar::Vote Calendar::vote_of(const Reading& reading, Instant at) {
+  return {reading.calendar_ms - clock_ms(at), reading.retention_s};
+}
+
+void Calendar::set_own(const Reading& reading, Instant now) {
+  if (!is_readable(reading)) return;
+  const Vote vote = vote_of(reading, now);
+  const std::optional<Vote> before = std::exchange(own_, vote);
+  if (before && before->is_like(vote)) return;
+  review_at_ = kLongAgo;
+  doubted_until_ = now + kDoubtTime;
+  if (!before) return;
+  votes_.clear();
+  agreed_.reset();
+  jumped_ = true;
+}
+
+Calendar::Reading Calendar::own(Instant now) const {
+  return own_ ? Reading{own_->offset_ms + clock_ms(now), own_->retention_s} : Reading{};
+}
+
+void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
+  if (!is_readable(reading)) return;
+  const Vote vote = vote_of(reading, arrival);
+  const auto [known, fresh] = votes_.try_emplace(from, vote);
+  if (fresh ? !agreed_ || !agreed_->is_like(vote) : !known->second.is_like(vote)) review_at_ = kLongAgo;
+  known->second = vote;
+}
+
+bool Calendar::review(const MeshView& view, Instant now) {
+  if (now >= review_at_) {
+    agreed_ = agree(view);
+    review_at_ = now + (agreed_ || votes_.empty() ? kReviewPeriod : kReviewPeriod / 10);
+  }
+  return std::exchange(jumped_, false);
+}
+
+std::optional<Calendar::Vote> Calendar::agree(const MeshView& view) const {
+  if (!own_) return std::nullopt;
+  // A site's machines share their source of time, so it has one vote. Those of a lone site have one each.
+  const auto has_relays = [](const auto& relays) { return !relays.empty(); };
+  const bool lone = std::ranges::count_if(view.site_relays, has_relays) == 1;
+  std::vector<std::int64_t> offsets_ms{own_->offset_ms};
+  std::vector<std::int64_t> retentions_s{length_of(own_->retention_s)};
+  for (const std::vector<const Relay*>& relays : view.site_relays) {
+    for (const Relay* const relay : relays) {
+      if (!lone && relay->site == view.me().site) break;
+      const auto vote = votes_.find(relay->id);
+      if (vote == votes_.end() || !view.of(*relay).up) continue;
+      offsets_ms.push_back(vote->second.offset_ms);
+      retentions_s.push_back(length_of(vote->second.retention_s));
+      if (!lone) break;
+    }
+  }
+  const std::size_t count = offsets_ms.size();
+  if (count < std::min<std::size_t>(2, view.mesh->relays.size())) return std::nullopt;
+  std::ranges::sort(offsets_ms);
+  std::ranges::sort(retentions_s);
+  std::int64_t early = offsets_ms[(count - 1) / 2];
+  std::int64_t late = offsets_ms[count / 2];
+  if (late - early > kSpreadMaxMs) return std::nullopt;
+  if (own_->offset_ms - early < kCloseMs && late - own_->offset_ms < kCloseMs) early = late = own_->offset_ms;
+  const std::int64_t retention_s =
+      std::max(retentions_s[count / 2], length_of(own_->retention_s)) + (late - early) / 1000;
+  return Vote{late, static_cast<std::uint32_t>(retention_s < kForEver ? retention_s : 0)};
+}
+
+std::int64_t Calendar::date_s(Instant now) const {
+  return agreed_ ? (agreed_->offset_ms + clock_ms(now)) / 1000 : store::kUndated;
+}
+
+bool Calendar::may_have_expired(const store::Copy& copy, Instant now) const {
+  const Reading ours = own(now);
+  return (!agreed_ || now < doubted_until_) &&
+         copy.is_due(store::horizon_of(ours.calendar_ms / 1000, ours.retention_s));
+}
+
+Duration Calendar::error() const {
+  return std::chrono::milliseconds(agreed_ && own_ ? own_->offset_ms - agreed_->offset_ms : 0);
+}
+
+}  // namespace tw::control

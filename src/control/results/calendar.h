@@ -1,0 +1,61 @@
+// The date and the retention that results go by. Both are medians over the sites, so no one relay's clock or
+// mesh file can expire a result, or give it a date that would.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "control/results/store.h"
+#include "mesh/mesh.h"
+
+namespace tw::control {
+
+class Calendar {
+ public:
+  /// One relay's own view, as its beacons carry it.
+  struct Reading {
+    std::int64_t calendar_ms = 0;  ///< Since 1970. 0 if it has yet to read one.
+    std::uint32_t retention_s = 0;
+
+    void fields(auto& io) { io(calendar_ms, retention_s); }
+  };
+
+  /// If ours has jumped, the others' may have too, so there is no agreement until they are heard again.
+  void set_own(const Reading& reading, Instant now);
+  [[nodiscard]] Reading own(Instant now) const;
+  void hear(RelayId from, const Reading& reading, Instant arrival);
+  /// Returns whether the others are to be asked afresh.
+  bool review(const MeshView& view, Instant now);
+
+  /// store::kUndated while there is no agreement.
+  [[nodiscard]] std::int64_t date_s(Instant now) const;
+  /// 0 is for ever. Never less than our own.
+  [[nodiscard]] std::uint32_t retention_s() const { return agreed_ ? agreed_->retention_s : 0; }
+  [[nodiscard]] bool has_expired(const store::Copy& copy, Instant now) const {
+    return copy.is_due(store::horizon_of(date_s(now), retention_s()));
+  }
+  /// It has by our own view, and there is no agreement to say otherwise, or it may be out of date.
+  [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
+  /// How far ours is ahead of the agreed one.
+  [[nodiscard]] Duration error() const;
+
+ private:
+  struct Vote {
+    std::int64_t offset_ms = 0;  ///< From our monotonic clock to the calendar.
+    std::uint32_t retention_s = 0;
+
+    [[nodiscard]] bool is_like(const Vote& other) const;
+  };
+
+  [[nodiscard]] static Vote vote_of(const Reading& reading, Instant at);
+  [[nodiscard]] std::optional<Vote> agree(const MeshView& view) const;
+
+  std::optional<Vote> own_;
+  std::map<RelayId, Vote> votes_;
+  std::optional<Vote> agreed_;
+  Instant review_at_ = kLongAgo;
+  Instant doubted_until_ = kLongAgo;
+  bool jumped_ = false;
+};
+
+}  // namespace tw::control

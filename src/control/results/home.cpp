@@ -1,0 +1,171 @@
+#include "control/results/home.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kLostRemembered = 24h;
+constexpr Duration kSweepPeriod = 30s;
+constexpr Duration kRecallRetryPeriod = 1s;
+/// So that a sweep does not fill the disk's queue.
+constexpr std::size_t kForgottenPerSweepMax = Context::kJobsMax / 2;
+
+}  // namespace
+
+bool Home::is_home_of(const MatchId& match) const {
+  return context_.homes.includes(slot_of(match), context_.self);
+}
+
+void Home::on(RelayId from, const Announce& announce) {
+  const Whereabouts& fresh = announce.whereabouts;
+  if (entries_.size() >= kEntriesMax && !entries_.contains(fresh.match)) return;
+  Entry& entry = entries_[fresh.match];
+  if (std::tie(fresh.epoch, fresh.revision) >=
+      std::tie(entry.whereabouts.epoch, entry.whereabouts.revision)) {
+    entry = {fresh, context_.now, entry.on_disk};
+  }
+  // Tickets wait for the note. So even if every relay dies, some disk knows of a match that was played.
+  note_birth(
+      entry, fresh.match,
+      [this, from, wanted = announce.wants_note, noted = Noted{fresh.match, fresh.epoch, fresh.revision}] {
+        if (wanted) detours_.answer(from, noted);
+      });
+}
+
+void Home::on(const report::Orphaned& orphaned) {
+  if (entries_.size() >= kEntriesMax) return;
+  Entry& entry = entries_.try_emplace(orphaned.match, Entry{{orphaned.match}, orphaned.since}).first->second;
+  note_birth(entry, orphaned.match, [] {});
+}
+
+void Home::note_birth(Entry& entry, const MatchId& match, std::function<void()> then) {
+  if (entry.on_disk == Entry::OnDisk::kYes) return then();
+  if (std::exchange(entry.on_disk, Entry::OnDisk::kWriting) == Entry::OnDisk::kWriting) return;
+  context_.on_disk(
+      store::MarkUnfinished{match}, [this, match, then = std::move(then)](const store::Answer& answer) {
+        if (const auto known = entries_.find(match); known != entries_.end())
+          known->second.on_disk =
+              std::holds_alternative<store::Done>(answer) ? Entry::OnDisk::kYes : Entry::OnDisk::kNo;
+        then();
+      });
+}
+
+void Home::recall_unfinished() {
+  recall_at_ = kNever;
+  context_.on_disk(store::ListUnfinished{}, [this](const store::Answer& answer) {
+    const auto* const unfinished = std::get_if<store::Ids>(&answer);
+    if (unfinished == nullptr) return void(recall_at_ = context_.now + kRecallRetryPeriod);
+    for (const MatchId& match : unfinished->ids) {
+      if (entries_.size() < kEntriesMax)
+        entries_.try_emplace(match, Entry{{match}, context_.now, Entry::OnDisk::kYes});
+    }
+  });
+}
+
+void Home::distrust_disk() {
+  for (auto& [match, entry] : entries_) entry = {std::move(entry.whereabouts), entry.refreshed_at};
+}
+
+std::vector<MatchId> Home::overdue() const {
+  std::vector<MatchId> matches;
+  for (const auto& [match, entry] : entries_) {
+    if (!entry.mourned && is_overdue(entry)) matches.push_back(match);
+  }
+  return matches;
+}
+
+void Home::mourned(const MatchId& match) {
+  if (const auto entry = entries_.find(match); entry != entries_.end()) entry->second.mourned = true;
+}
+
+void Home::forget(const MatchId& match) {
+  entries_.erase(match);
+  context_.on_disk(store::MarkUnfinished{match, false}, [](const store::Answer&) {});
+}
+
+void Home::on(RelayId from, Keep keep) {
+  const MatchId match = keep.copy.match;
+  // A copy taken under a mesh file that we have left behind would be where no home has yet to look.
+  if (!is_home_of(match) || !writing_.emplace(match, from).second) return;
+  context_.on_disk(store::Put{std::move(keep.copy)}, [this, match, from](const store::Answer& answer) {
+    writing_.erase({match, from});
+    if (!std::holds_alternative<store::Done>(answer)) return;
+    entries_.erase(match);
+    detours_.answer(from, Kept{match});
+  });
+}
+
+void Home::on(RelayId /*from*/, const Settled& settled) {
+  context_.on_disk(store::Settle{settled.match}, [](const store::Answer&) {});
+}
+
+Tell Home::recall(const Ask& ask) const {
+  Tell tell{.question = ask.question};
+  const auto entry = entries_.find(ask.match);
+  // Of a match that is only from the disk we know nothing, until it has stayed silent.
+  if (entry != entries_.end() && (!entry->second.whereabouts.seats.empty() || is_overdue(entry->second))) {
+    tell.whereabouts = entry->second.whereabouts;
+    tell.silent_ms = static_cast<std::uint32_t>(to_ms(context_.now - entry->second.refreshed_at));
+  }
+  return tell;
+}
+
+void Home::on(RelayId from, const Ask& ask) {
+  if (const Tell early = recall(ask); early.whereabouts) detours_.answer(from, early);
+
+  // Before the read, or it could miss a copy that repair is just bringing. And after, for the read may find
+  // damage.
+  context_.on_disk(store::Get{{ask.match}}, [this, from, ask, before = certainty(ask)](store::Answer answer) {
+    const Certainty sure = std::min(before, certainty(ask));
+    Tell tell = recall(ask);
+    auto* const found = std::get_if<store::Copies>(&answer);
+    if (found != nullptr && !found->copies.empty()) {
+      tell.disk = Tell::Disk::kHeld;
+      tell.copy = std::move(found->copies.front());
+      if (context_.calendar.has_expired(tell.copy, context_.now))
+        return expire_and_tell(from, std::move(tell));
+      // Others may have called it expired while we were away. It will be asked for again.
+      if (context_.calendar.may_have_expired(tell.copy, context_.now)) return;
+    } else if (found == nullptr) {
+      tell.disk = Tell::Disk::kFailed;
+    } else {
+      tell.disk = sure == Certainty::kFull ? Tell::Disk::kAbsent : Tell::Disk::kUnsure;
+    }
+    detours_.answer(from, tell);
+    if (tell.disk == Tell::Disk::kUnsure && sure == Certainty::kButForHomes)
+      detours_.answer(from, Vouch{ask.question, ask.layout});
+  });
+}
+
+/// Only once it is gone from the disk, or a longer retention could bring back what was called expired.
+void Home::expire_and_tell(RelayId asker, Tell tell) {
+  const MatchId match = tell.copy.match;
+  tell.copy = {match, {}, true};
+  context_.on_disk(store::Expire{match},
+                   [this, asker, tell = std::move(tell)](const store::Answer& answer) mutable {
+                     if (!std::holds_alternative<store::Done>(answer)) tell.disk = Tell::Disk::kFailed;
+                     detours_.answer(asker, tell);
+                   });
+}
+
+Home::Certainty Home::certainty(const Ask& ask) const {
+  const auto entry = entries_.find(ask.match);
+  if (entry != entries_.end() && entry->second.whereabouts.seats.empty()) return Certainty::kNone;
+  if (ask.layout != context_.homes.layout() || !repair_.lacks_only_what_homes_hold()) return Certainty::kNone;
+  return repair_.is_caught_up(slot_of(ask.match)) ? Certainty::kFull : Certainty::kButForHomes;
+}
+
+void Home::beat() {
+  if (context_.now >= recall_at_) recall_unfinished();
+  if (context_.now < swept_at_ + kSweepPeriod) return;
+  swept_at_ = context_.now;
+  const Duration life = entries_.size() > kEntriesMax / 2 ? 2 * kLostAfter : kLostRemembered;
+  std::size_t forgotten = 0;
+  for (auto next = entries_.begin(); next != entries_.end() && forgotten < kForgottenPerSweepMax;) {
+    const auto& [match, entry] = *next++;
+    if (!entry.mourned || context_.now < entry.refreshed_at + life) continue;
+    forget(MatchId{match});
+    ++forgotten;
+  }
+}
+
+}  // namespace tw::control

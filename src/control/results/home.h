@@ -1,0 +1,70 @@
+// This relay as a home: it remembers where matches are, keeps their results, and tells those who ask.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/peers/detours.h"
+#include "control/repair/repair.h"
+
+namespace tw::control {
+
+/// A match whose homes have heard nothing for this long is presumed lost.
+inline constexpr Duration kLostAfter = 3 * report::kRefreshPeriod;
+
+class Home {
+ public:
+  /// Near this many, the matches that are presumed lost are forgotten early.
+  static constexpr std::size_t kEntriesMax = 500'000;
+
+  Home(Context& context, Detours& detours, const Repair& repair)
+      : context_(context), detours_(detours), repair_(repair) {}
+
+  void on(RelayId from, const Announce& announce);
+  void on(RelayId from, Keep keep);
+  void on(RelayId from, const Settled& settled);
+  void on(RelayId from, const Ask& ask);
+  /// Its homes may never have heard of the match, so we watch over it too, home or not.
+  void on(const report::Orphaned& orphaned);
+  /// The disk may have lost its record of the matches that we know.
+  void distrust_disk();
+  void beat();
+
+  /// The matches that have been silent for long enough to be presumed lost, and are not yet logged as that.
+  [[nodiscard]] std::vector<MatchId> overdue() const;
+  void mourned(const MatchId& match);
+  void forget(const MatchId& match);
+
+ private:
+  struct Entry {
+    Whereabouts whereabouts;  ///< Without seats if it is only from the disk, or from an orphan.
+    Instant refreshed_at;
+    enum class OnDisk : std::uint8_t { kNo, kWriting, kYes } on_disk = OnDisk::kNo;
+    bool mourned = false;
+  };
+
+  /// That a result which is not on our disk was never meant to be. In rising order.
+  enum class Certainty : std::uint8_t { kNone, kButForHomes, kFull };
+
+  [[nodiscard]] Certainty certainty(const Ask& ask) const;
+  [[nodiscard]] bool is_overdue(const Entry& entry) const {
+    return context_.now >= entry.refreshed_at + kLostAfter;
+  }
+  /// Calls `then` once the disk has been tried, unless a write is under way already.
+  void note_birth(Entry& entry, const MatchId& match, std::function<void()> then);
+  void recall_unfinished();
+  void expire_and_tell(RelayId asker, Tell tell);
+  [[nodiscard]] bool is_home_of(const MatchId& match) const;
+  [[nodiscard]] Tell recall(const Ask& ask) const;
+
+  Context& context_;
+  Detours& detours_;
+  const Repair& repair_;
+  std::map<MatchId, Entry>
+      entries_;  ///< One leaves only when its result is on the disk, or long after it was lost.
+  std::set<std::pair<MatchId, RelayId>> writing_;  ///< So that repeats do not bury a slow disk.
+  Instant swept_at_ = kLongAgo;
+  Instant recall_at_ = kLongAgo;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,35 @@
+#include "control/results/homes.h"
+
+namespace tw {
+
+Homes::Homes(const Mesh& mesh) : table_(kSlotCount) {
+  for (const Site& site : mesh.sites) sites_.push_back({scatter_text(site.name)});
+  for (const Relay& relay : mesh.relays) {
+    if (relay.entry) continue;
+    sites_[relay.site].relays.push_back(relay.id);
+    layout_ ^= scatter(sites_[relay.site].key, static_cast<std::uint64_t>(relay.id));
+  }
+  std::erase_if(sites_, [](const Candidate& site) { return site.relays.empty(); });
+  count_ = std::min(kHomesMax, sites_.size());
+}
+
+std::span<const RelayId> Homes::of(Slot slot) const {
+  auto& row = table_[slot];
+  if (row[0] == kNoRelay) {
+    std::vector<std::pair<std::uint64_t, const Candidate*>> ranks;
+    ranks.reserve(sites_.size());
+    for (const Candidate& site : sites_) ranks.emplace_back(scatter(site.key, slot), &site);
+    std::ranges::partial_sort(ranks, ranks.begin() + static_cast<std::ptrdiff_t>(count_));
+    for (std::size_t i = 0; i < count_; ++i) {
+      row[i] = std::ranges::min(ranks[i].second->relays, {},
+                                [&](RelayId id) { return scatter(static_cast<std::uint64_t>(id), slot); });
+    }
+  }
+  return {row.data(), count_};
+}
+
+bool Homes::includes(Slot slot, RelayId relay) const {
+  return std::ranges::count(of(slot), relay) != 0;
+}
+
+}  // namespace tw

@@ -1,0 +1,45 @@
+// Which relays remember a match and keep its result. Every relay with the same mesh file agrees.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "control/repair/id_range.h"
+#include "mesh/mesh.h"
+
+namespace tw {
+
+inline constexpr std::size_t kHomesMax = 5;
+
+/// Rendezvous hashing: a slot ranks the sites by their names, and then each site's relays by their ids.
+/// Adding or removing either moves only the slots that it wins or loses.
+class Homes {
+ public:
+  explicit Homes(const Mesh& mesh);
+
+  /// One relay on each of five sites, or on every site if there are fewer.
+  [[nodiscard]] std::span<const RelayId> of(Slot slot) const;
+  [[nodiscard]] std::span<const RelayId> of(const MatchId& match) const { return of(slot_of(match)); }
+  [[nodiscard]] bool includes(Slot slot, RelayId relay) const;
+
+  /// On how many homes a result must be durable to count as saved: two, unless there is only one site.
+  [[nodiscard]] std::size_t copies_needed() const { return std::min<std::size_t>(2, count_); }
+  /// Equal for two mesh files if they give every match the same homes.
+  [[nodiscard]] std::uint64_t layout() const { return layout_; }
+
+ private:
+  struct Candidate {
+    std::uint64_t key = 0;
+    std::vector<RelayId> relays;
+  };
+
+  std::vector<Candidate> sites_;
+  std::size_t count_ = 0;
+  std::uint64_t layout_ = 0;
+  mutable std::vector<std::array<RelayId, kHomesMax>>
+      table_;  ///< A row is filled when it is first asked for.
+};
+
+}  // namespace tw

@@ -1,0 +1,284 @@
+#include "control/results/inquiries.h"
+
+#include "control/results/closure.h"
+
+#include "control/results/home.h"
+#include "control/results/order_replies.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kRepeatPeriod = 200ms;
+/// For a home that answers probes but not questions: its disk may be slow.
+constexpr Duration kWaitForEveryHome = 1s;
+/// Outlasts a takeover, and a restarted home's catching up if it missed little.
+constexpr Duration kInquiryTimeMax = 3s;
+constexpr Duration kRetryAfter = 1s;
+
+std::optional<down::Closed> closure_in(const Reply& reply) {
+  using Why = down::Closed::Why;
+  if (const auto* const saved = std::get_if<reply::Saved>(&reply)) {
+    return closure_of(saved->result);
+  }
+  if (std::holds_alternative<reply::PresumedLost>(reply)) return down::Closed{Why::kPresumedLost};
+  if (std::holds_alternative<reply::NoSuchMatch>(reply) || std::holds_alternative<reply::Expired>(reply))
+    return down::Closed{Why::kNoSuchMatch};
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Inquiries::start(RequestId id, Purpose purpose, const MatchId& match) {
+  admit({.id = id, .purpose = purpose, .match = match});
+}
+
+void Inquiries::order(RequestId id, request::Order order) {
+  admit({.id = id, .purpose = Purpose::kOrder, .match = order.match, .order = std::move(order.order)});
+}
+
+void Inquiries::look_up(const MatchId& match, std::function<void(const Reply&)> then) {
+  open({.match = match, .then = std::move(then)});
+}
+
+void Inquiries::admit(Inquiry inquiry) {
+  if (open_.size() >= kOpenMax) {
+    return context_.host.reply(inquiry.id,
+                               reply::Unavailable{"this relay has too many requests open", kRetryAfter});
+  }
+  open(std::move(inquiry));
+}
+
+void Inquiries::seek(const MatchId& match) {
+  if (seeking_.size() < kSeekingMax && seeking_.insert(match).second)
+    open({.purpose = Purpose::kSeek, .match = match});
+}
+
+void Inquiries::open(Inquiry inquiry) {
+  inquiry.started_at = context_.now;
+  ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
+}
+
+/// What a home said of the old set of homes proves nothing of the new, so each question gets a new number.
+void Inquiries::mesh_changed() {
+  for (auto& [question, inquiry] : std::exchange(open_, {})) {
+    inquiry.told.clear();
+    inquiry.vouched.clear();
+    ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
+  }
+}
+
+void Inquiries::ask(Open::iterator entry) {
+  Inquiry& inquiry = entry->second;
+  inquiry.ask_at = context_.now + kRepeatPeriod;
+  for (const RelayId home : context_.homes.of(inquiry.match)) {
+    detours_.ask(home, Ask{entry->first, inquiry.match, context_.homes.layout()}, is_slow(inquiry));
+  }
+}
+
+void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat) {
+  Inquiry& inquiry = entry->second;
+  inquiry.visited = whereabouts.epoch;
+  for (const RelayId seat : whereabouts.seats) {
+    if (inquiry.purpose == Purpose::kOrder) {
+      inquiry.sent = true;
+      detours_.ask(seat, Deliver{entry->first, inquiry.match, inquiry.order}, is_slow(inquiry));
+    } else {
+      detours_.ask(seat, Visit{entry->first, inquiry.match, inquiry.purpose == Purpose::kEnd},
+                   is_slow(inquiry));
+    }
+    if (!every_seat) return;
+  }
+}
+
+void Inquiries::on(RelayId from, Tell tell) {
+  const auto entry = open_.find(tell.question);
+  if (entry == open_.end() || !context_.homes.includes(slot_of(entry->second.match), from)) return;
+  Tell& known = entry->second.told[from];
+  if (tell.disk == Tell::Disk::kReading) {
+    known.whereabouts = std::move(tell.whereabouts);
+    known.silent_ms = tell.silent_ms;
+  } else {
+    known = std::move(tell);
+  }
+  judge(entry);
+}
+
+void Inquiries::on(RelayId from, const Vouch& vouch) {
+  const auto entry = open_.find(vouch.question);
+  if (entry == open_.end() || vouch.layout != context_.homes.layout()) return;
+  entry->second.vouched.insert(from);
+  judge(entry);
+}
+
+void Inquiries::on(RelayId /*from*/, Visited visited) {
+  const auto entry = open_.find(visited.question);
+  if (entry == open_.end()) return;
+  Inquiry& inquiry = entry->second;
+  if (inquiry.purpose == Purpose::kEnd) {
+    if (visited.live.whereabouts.ending) return finish(entry, reply::Ending{});
+    // The order takes effect at the next tick.
+    inquiry.ask_at = std::min(inquiry.ask_at, context_.now + kBeat);
+  } else if (inquiry.purpose == Purpose::kReadResult) {
+    // An authority may have a successor that it does not know of, or a result that it has not heard is saved.
+    // Not so if it confirms a tick that it began after we asked, and is not ending.
+    const Whereabouts& now = visited.live.whereabouts;
+    if (!inquiry.first_seen || inquiry.first_seen->epoch != now.epoch) inquiry.first_seen = now;
+    if (!now.ending && visited.live.confirmed > inquiry.first_seen->head)
+      return finish(entry, reply::Running{});
+    inquiry.ask_at = std::min(inquiry.ask_at, context_.now + 2 * kBeat);
+    judge(entry);
+  } else {
+    std::vector<reply::Seat> seats = context_.seats_of(visited.live.whereabouts.seats);
+    finish(entry, reply::Live{std::move(visited.live), std::move(seats)});
+  }
+}
+
+void Inquiries::on(const report::Obeyed& obeyed) {
+  const auto entry = open_.find(obeyed.question);
+  if (entry != open_.end() && entry->second.purpose == Purpose::kOrder)
+    finish(entry, reply_to(entry->second.order, entry->second.match, obeyed, context_));
+}
+
+Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
+  Evidence evidence;
+  std::size_t copies = 0;
+  std::size_t vouched = 0;
+  const bool patient = context_.now < inquiry.started_at + kWaitForEveryHome;
+  for (const RelayId home : context_.homes.of(inquiry.match)) {
+    const auto found = inquiry.told.find(home);
+    const bool read = found != inquiry.told.end() && found->second.disk != Tell::Disk::kReading;
+    if (!read && patient && !watch_.is_lost(home)) evidence.complete = false;
+    if (found == inquiry.told.end()) continue;
+
+    const Tell& tell = found->second;
+    evidence.read += read ? 1 : 0;
+    evidence.unreadable |= tell.disk == Tell::Disk::kFailed;
+    evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
+    vouched += tell.disk == Tell::Disk::kUnsure && inquiry.vouched.contains(home) ? 1 : 0;
+    if (tell.disk == Tell::Disk::kHeld && tell.copy.expired()) {
+      ++evidence.expired;
+    } else if (tell.disk == Tell::Disk::kHeld) {
+      evidence.copy = &tell.copy;
+      evidence.saved |= tell.copy.settled || ++copies >= context_.homes.copies_needed();
+    }
+    if (!tell.whereabouts) continue;
+    evidence.silent_for = std::min<Duration>(evidence.silent_for, std::chrono::milliseconds(tell.silent_ms));
+    const Whereabouts* const newest = evidence.whereabouts;
+    if (newest == nullptr || std::tie(tell.whereabouts->epoch, tell.whereabouts->revision) >
+                                 std::tie(newest->epoch, newest->revision)) {
+      evidence.whereabouts = &*tell.whereabouts;
+    }
+  }
+  const bool all_read = evidence.read == context_.homes.of(inquiry.match).size() && !evidence.unreadable;
+  if (all_read && evidence.copy == nullptr) evidence.absent += vouched;
+  evidence.unsaved =
+      evidence.absent + context_.homes.copies_needed() > context_.homes.of(inquiry.match).size();
+  evidence.saved |= evidence.copy != nullptr && evidence.expired > 0;
+  return evidence;
+}
+
+bool Inquiries::Evidence::is_live() const {
+  return whereabouts != nullptr && silent_for < kLostAfter;
+}
+
+/// If it is ending and no authority answers, it may as well have been saved on disks that are gone.
+bool Inquiries::is_running(const Inquiry& inquiry, const Evidence& evidence) {
+  return inquiry.purpose == Purpose::kReadResult && evidence.is_live() && evidence.unsaved &&
+         (!evidence.whereabouts->ending || inquiry.first_seen);
+}
+
+void Inquiries::judge(Open::iterator entry) {
+  Inquiry& inquiry = entry->second;
+  const Evidence evidence = weigh(inquiry);
+  const std::size_t needed = context_.homes.copies_needed();
+
+  if (evidence.saved) {
+    std::optional<MatchResult> result = unpack_result(evidence.copy->result);
+    if (result && inquiry.purpose == Purpose::kOrder) return finish(entry, reply_to(inquiry.order, *result));
+    if (result) return finish(entry, reply::Saved{std::move(*result)});
+    return finish(entry,
+                  reply::Unavailable{"the result is in a newer format than this relay reads", kRetryAfter});
+  }
+  if (context_.now >= inquiry.started_at + kInquiryTimeMax) return give_up(entry, evidence);
+  if (evidence.expired > 0) {
+    // One home's calendar may be wrong.
+    if (evidence.complete && evidence.expired >= needed) finish(entry, reply::Expired{});
+    return;
+  }
+
+  const bool live = evidence.is_live();
+  if (live && inquiry.purpose == Purpose::kSeek) {
+    // One home alone may have missed a takeover.
+    if (inquiry.told.size() < needed && !evidence.complete) return;
+    context_.host.order(context_.me().port_for(inquiry.match),
+                        order::Sighting{inquiry.match, *evidence.whereabouts});
+    return close(entry);
+  }
+  if (evidence.copy == nullptr && is_running(inquiry, evidence)) return finish(entry, reply::Running{});
+  if (live) {
+    if (inquiry.visited < evidence.whereabouts->epoch) visit(entry, *evidence.whereabouts, false);
+    return;
+  }
+  if (evidence.copy != nullptr || !evidence.complete) return;
+  if (evidence.whereabouts != nullptr) {
+    // A minority may be the side that is cut off. It waits longer, and never tells a player, who would go for
+    // good.
+    const bool majority = 2 * evidence.read > context_.homes.of(inquiry.match).size();
+    const bool overdue = evidence.read >= needed && evidence.silent_for >= 2 * kLostAfter;
+    // A home that missed the result still remembers the match, and the copies may be on the disks that
+    // failed.
+    if (evidence.unreadable) return;
+    if (majority || (overdue && inquiry.purpose != Purpose::kSeek))
+      finish(entry, reply::PresumedLost{evidence.silent_for});
+  } else if (evidence.unsaved) {
+    finish(entry, reply::NoSuchMatch{});
+  }
+}
+
+void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
+  const bool live = evidence.is_live();
+  if (is_running(entry->second, evidence)) return finish(entry, reply::Running{});
+  const char* const why = evidence.copy != nullptr
+                              ? "the result is on one site, and no second one has taken it yet"
+                          : live ? "the match's authority does not answer"
+                                 : "too few of the match's homes are up and caught up to be sure";
+  finish(entry, reply::Unavailable{why, kRetryAfter});
+}
+
+void Inquiries::beat() {
+  for (auto next = open_.begin(); next != open_.end();) {
+    const auto entry = next++;
+    if (context_.now >= entry->second.ask_at) {
+      ask(entry);
+      const Evidence evidence = weigh(entry->second);
+      if (evidence.copy != nullptr) saver_.complete(*evidence.copy);
+      if (evidence.whereabouts != nullptr && entry->second.purpose != Purpose::kSeek) {
+        visit(entry, *evidence.whereabouts, true);
+      }
+    }
+    judge(entry);
+  }
+}
+
+void Inquiries::finish(Open::iterator entry, Reply reply) {
+  const Inquiry& inquiry = entry->second;
+  const bool undecided =
+      std::holds_alternative<reply::Unavailable>(reply) || std::holds_alternative<reply::PresumedLost>(reply);
+  if (inquiry.purpose == Purpose::kOrder && inquiry.sent && undecided) reply = reply::OutcomeUnknown{};
+  if (inquiry.then) {
+    inquiry.then(reply);
+  } else if (inquiry.purpose != Purpose::kSeek) {
+    context_.host.reply(inquiry.id, std::move(reply));
+  } else if (std::optional<down::Closed> closed = closure_in(reply)) {
+    context_.host.order(context_.me().port_for(inquiry.match),
+                        order::Sighting{inquiry.match, std::move(*closed)});
+  }
+  close(entry);
+}
+
+void Inquiries::close(Open::iterator entry) {
+  if (entry->second.purpose == Purpose::kSeek) seeking_.erase(entry->second.match);
+  open_.erase(entry);
+}
+
+}  // namespace tw::control

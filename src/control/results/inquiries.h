@@ -1,0 +1,93 @@
+// Finds out what became of a match, for a backend or for a player: asks its homes, then its authority.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/results/saver.h"
+
+namespace tw::control {
+
+class Inquiries {
+ public:
+  static constexpr std::size_t kOpenMax = 10'000;
+  /// Players get a share of their own, so that a crowd of them cannot lock the backend out.
+  static constexpr std::size_t kSeekingMax = 5'000;
+
+  enum class Purpose : std::uint8_t { kLookUp, kEnd, kReadResult, kSeek, kOrder };
+
+  Inquiries(Context& context, const Watch& watch, Detours& detours, Saver& saver)
+      : context_(context), watch_(watch), detours_(detours), saver_(saver) {}
+
+  void start(RequestId id, Purpose purpose, const MatchId& match);
+  void order(RequestId id, request::Order order);
+  /// For the control plane itself, which bounds how many it has open.
+  void look_up(const MatchId& match, std::function<void(const Reply&)> then);
+  /// Answered to the shard, by order::Sighting.
+  void seek(const MatchId& match);
+
+  void on(RelayId from, Tell tell);
+  void on(RelayId from, const Vouch& vouch);
+  void on(RelayId from, Visited visited);
+  void on(const report::Obeyed& obeyed);
+  void mesh_changed();
+  void beat();
+
+  [[nodiscard]] bool idle() const { return open_.size() == seeking_.size(); }
+
+ private:
+  struct Inquiry {
+    RequestId id = 0;
+    Purpose purpose = Purpose::kLookUp;
+    MatchId match;
+    Instant started_at;
+    Instant ask_at;
+    std::map<RelayId, Tell> told;
+    std::set<RelayId> vouched;
+    std::optional<Epoch> visited;           ///< The epoch whose seats were last visited.
+    std::optional<Whereabouts> first_seen;  ///< As the latest authority to answer first gave them.
+    BackendOrder order;
+    bool sent = false;  ///< The order has left for a seat, so it may be applied whatever we hear.
+    std::function<void(const Reply&)> then;  ///< In place of a reply to the host.
+  };
+  using Open = std::map<Question, Inquiry>;
+
+  /// What the homes have said so far, taken together.
+  struct Evidence {
+    const store::Copy* copy = nullptr;
+    bool saved = false;
+    bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
+    bool unreadable = false;                   ///< Some home is up, and its disk is not.
+    const Whereabouts* whereabouts = nullptr;  ///< The newest.
+    Duration silent_for = Duration::max();     ///< The least.
+    std::size_t read = 0;                      ///< Homes whose disks have answered.
+    std::size_t absent = 0;
+    std::size_t expired = 0;  ///< Homes whose copies have.
+    bool complete = true;     ///< No home that may yet answer is worth waiting for.
+
+    [[nodiscard]] bool is_live() const;
+  };
+
+  void admit(Inquiry inquiry);
+  void open(Inquiry inquiry);
+  void ask(Open::iterator entry);
+  void visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat);
+  [[nodiscard]] bool is_slow(const Inquiry& inquiry) const {
+    return context_.now >= inquiry.started_at + Detours::kPatience;
+  }
+  [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
+  [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence& evidence);
+  void judge(Open::iterator entry);
+  void give_up(Open::iterator entry, const Evidence& evidence);
+  void finish(Open::iterator entry, Reply reply);
+  void close(Open::iterator entry);
+
+  Context& context_;
+  const Watch& watch_;
+  Detours& detours_;
+  Saver& saver_;
+  Open open_;
+  std::set<MatchId> seeking_;
+};
+
+}  // namespace tw::control

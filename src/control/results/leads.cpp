@@ -1,0 +1,124 @@
+#include "control/results/leads.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kRepeatPeriod = 350ms;
+/// A report that crossed the order to stop reporting must not leave a lead behind.
+constexpr Duration kLeadLife = 4 * report::kRefreshPeriod;
+
+}  // namespace
+
+void Leads::on(const report::Leading& leading) {
+  const Whereabouts& fresh = leading.whereabouts;
+  Lead& lead = leads_[fresh.match];
+  if (lead.whereabouts.epoch != fresh.epoch || lead.whereabouts.revision != fresh.revision)
+    lead.informed.clear();
+  lead.whereabouts = fresh;
+  lead.reported_at = context_.now;
+  announce(lead, true);
+}
+
+void Leads::announce(const Lead& lead, bool refresh) {
+  const MatchId& match = lead.whereabouts.match;
+  bool awaited = false;
+  for (const RelayId home : context_.homes.of(match)) {
+    const bool wanted = !lead.informed.contains(home) && !watch_.is_lost(home);
+    // A refresh goes to a home that seems down too: the fault may be in our link to it.
+    const bool round = wanted ? context_.now >= lead.reported_at + Detours::kPatience : watch_.is_lost(home);
+    if (wanted || refresh) detours_.ask(home, Announce{lead.whereabouts, wanted}, round);
+    awaited |= wanted;
+  }
+  // Failing two homes, the seats' relays keep the note, so that some disk knows of the match if it is lost.
+  const bool unnoted = !is_noted(match);
+  if (unnoted && !refresh) {
+    for (const RelayId seat : lead.whereabouts.seats) {
+      if (!context_.homes.includes(slot_of(match), seat)) context_.send(seat, Announce{lead.whereabouts});
+    }
+  }
+  if (awaited || unnoted) {
+    announce_at_[match] = context_.now + kRepeatPeriod;
+  } else {
+    announce_at_.erase(match);
+  }
+}
+
+void Leads::forget(const MatchId& match) {
+  announce_at_.erase(match);
+  leads_.erase(match);
+}
+
+void Leads::on(RelayId from, const Noted& noted) {
+  const auto found = leads_.find(noted.match);
+  if (found == leads_.end()) return;
+  Lead& lead = found->second;
+  lead.aware.insert(from);
+  if (noted.epoch == lead.whereabouts.epoch && noted.revision == lead.whereabouts.revision)
+    lead.informed.insert(from);
+}
+
+void Leads::on(RelayId from, const Visit& visit) {
+  if (!leads_.contains(visit.match) || visits_.size() >= kVisitsMax) return;
+  const PortIndex port = context_.me().port_for(visit.match);
+  if (visit.end) context_.host.order(port, order::End{visit.match});
+  visits_.emplace(next_visit_, std::pair(from, visit.question));
+  context_.host.order(port, order::Describe{next_visit_++, visit.match});
+}
+
+void Leads::on(report::Details details) {
+  const auto visit = visits_.extract(details.request);
+  // If its result was saved meanwhile, that is for the homes to say.
+  if (visit.empty() || !details.live || !leads_.contains(details.live->whereabouts.match)) return;
+  detours_.answer(visit.mapped().first, Visited{visit.mapped().second, std::move(*details.live)});
+}
+
+void Leads::on(RelayId from, Deliver deliver) {
+  if (!leads_.contains(deliver.match)) return;
+  context_.host.order(context_.me().port_for(deliver.match),
+                      order::Obey{from, deliver.question, deliver.match, std::move(deliver.order)});
+}
+
+void Leads::remind(RelayId home) {
+  for (auto& [match, lead] : leads_) {
+    if (!context_.homes.includes(slot_of(match), home)) continue;
+    lead.informed.erase(home);
+    announce(lead, false);
+  }
+}
+
+void Leads::mesh_changed() {
+  for (const auto& [match, lead] : leads_) announce(lead, false);
+}
+
+void Leads::beat() {
+  const Instant now = context_.now;
+  for (auto entry = announce_at_.begin(); entry != announce_at_.end();) {
+    const auto [match, due] = *entry++;
+    if (now >= due) announce(leads_.at(match), false);
+  }
+  if (now < swept_at_ + kLeadLife) return;
+  swept_at_ = now;
+  for (auto entry = leads_.begin(); entry != leads_.end();) {
+    const auto& [match, lead] = *entry++;
+    if (now >= lead.reported_at + kLeadLife) forget(MatchId{match});
+  }
+}
+
+const Whereabouts* Leads::whereabouts_of(const MatchId& match) const {
+  const auto found = leads_.find(match);
+  return found != leads_.end() ? &found->second.whereabouts : nullptr;
+}
+
+std::vector<Whereabouts> Leads::list(const std::optional<MatchId>& after, std::size_t limit) const {
+  std::vector<Whereabouts> page;
+  auto lead = after ? leads_.upper_bound(*after) : leads_.begin();
+  for (; lead != leads_.end() && page.size() < limit; ++lead) page.push_back(lead->second.whereabouts);
+  return page;
+}
+
+bool Leads::is_noted(const MatchId& match) const {
+  const auto found = leads_.find(match);
+  return found != leads_.end() && found->second.aware.size() >= context_.homes.copies_needed();
+}
+
+}  // namespace tw::control

@@ -1,0 +1,57 @@
+// The matches that this relay leads. It keeps their homes informed, and answers those who visit them.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/peers/detours.h"
+
+namespace tw::control {
+
+class Leads {
+ public:
+  static constexpr std::size_t kVisitsMax = 10'000;
+
+  Leads(Context& context, const Watch& watch, Detours& detours)
+      : context_(context), watch_(watch), detours_(detours) {}
+
+  void on(const report::Leading& leading);
+  /// It has gone elsewhere, or its result is saved.
+  void forget(const MatchId& match);
+  void on(RelayId from, const Noted& noted);
+  void on(RelayId from, const Visit& visit);
+  void on(report::Details details);
+  void on(RelayId from, Deliver deliver);
+
+  /// A home keeps whereabouts in memory, so one that was away needs them again.
+  void remind(RelayId home);
+  void mesh_changed();
+  void beat();
+
+  [[nodiscard]] const Whereabouts* whereabouts_of(const MatchId& match) const;
+  /// In order of id.
+  [[nodiscard]] std::vector<Whereabouts> list(const std::optional<MatchId>& after, std::size_t limit) const;
+  /// Enough homes know of the match that no inquiry can miss it.
+  [[nodiscard]] bool is_noted(const MatchId& match) const;
+
+ private:
+  struct Lead {
+    Whereabouts whereabouts;
+    Instant reported_at;
+    std::set<RelayId> informed;  ///< Homes that have noted these whereabouts.
+    std::set<RelayId> aware;     ///< Homes that have noted any.
+  };
+
+  void announce(const Lead& lead, bool refresh);
+
+  Context& context_;
+  const Watch& watch_;
+  Detours& detours_;
+  std::map<MatchId, Lead> leads_;
+  std::map<MatchId, Instant> announce_at_;  ///< Of those that some home has yet to note.
+  std::map<std::uint64_t, std::pair<RelayId, Question>> visits_;
+  std::uint64_t next_visit_ = 0;
+  Instant swept_at_ = kLongAgo;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,91 @@
+#include "control/results/saver.h"
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kBackoffFirst = 150ms;
+constexpr Duration kBackoffMax = 1s;
+/// Two homes must hold the result at one time, so an old word does not count. Until it is saved, homes
+/// that have it are asked again.
+constexpr Duration kKeptLife = 3s;
+/// After it was saved, repair takes over. If it was not, whoever still cares will have asked again.
+constexpr Duration kPersistence = 5s;
+
+}  // namespace
+
+Saver::Saving* Saver::open(const store::Copy& copy) {
+  if (open_.size() >= kOpenMax && !open_.contains(copy.match)) return nullptr;
+  const auto [entry, fresh] = open_.try_emplace(
+      copy.match,
+      Saving{.copy = copy, .backoff = kBackoffFirst, .go_round_at = context_.now + Detours::kPatience});
+  Saving& saving = entry->second;
+  saving.give_up_at = context_.now + kPersistence;
+  if (fresh) send(saving);
+  return &saving;
+}
+
+void Saver::save(const MatchResult& result) {
+  Saving* const saving = open({result.match, pack_result(result)});
+  if (saving == nullptr) return;
+  saving->ours = true;
+  if (saving->copy.settled) on_saved_(result.match);
+}
+
+void Saver::complete(const store::Copy& copy) {
+  open(copy);
+}
+
+bool Saver::send(Saving& saving) {
+  bool sent = false;
+  for (const RelayId home : context_.homes.of(saving.copy.match)) {
+    if (saving.copy.settled && (saving.kept_at.contains(home) || watch_.is_lost(home))) continue;
+    detours_.ask(home, Keep{saving.copy}, context_.now >= saving.go_round_at);
+    sent = true;
+  }
+  saving.send_at = context_.now + saving.backoff;
+  saving.backoff = std::min(2 * saving.backoff, kBackoffMax);
+  return sent;
+}
+
+void Saver::on(RelayId from, const Kept& kept) {
+  const auto entry = open_.find(kept.match);
+  if (entry == open_.end()) return;
+  Saving& saving = entry->second;
+  saving.kept_at[from] = context_.now;
+  if (saving.copy.settled) return;
+
+  // Homes are on different sites.
+  const std::span<const RelayId> homes = context_.homes.of(kept.match);
+  const std::size_t copies = std::ranges::count_if(homes, [&](RelayId home) {
+    const auto word = saving.kept_at.find(home);
+    return word != saving.kept_at.end() && context_.now < word->second + kKeptLife;
+  });
+  if (copies < context_.homes.copies_needed()) return;
+
+  saving.copy.settled = true;
+  saving.give_up_at = context_.now + kPersistence;
+  for (const RelayId home : homes)
+    detours_.ask(home, Settled{kept.match}, context_.now >= saving.go_round_at);
+  if (!saving.ours) return;
+  ++context_.counters.results_saved;
+  on_saved_(kept.match);
+}
+
+void Saver::distrust(RelayId home) {
+  for (auto& [match, saving] : open_) saving.kept_at.erase(home);
+}
+
+void Saver::beat() {
+  for (auto entry = open_.begin(); entry != open_.end();) {
+    Saving& saving = entry->second;
+    const bool over = context_.now >= saving.give_up_at || (context_.now >= saving.send_at && !send(saving));
+    entry = over ? open_.erase(entry) : std::next(entry);
+  }
+}
+
+std::size_t Saver::unsaved() const {
+  return std::ranges::count_if(
+      open_, [](const auto& entry) { return entry.second.ours && !entry.second.copy.settled; });
+}
+
+}  // namespace tw::control

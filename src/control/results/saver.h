@@ -1,0 +1,53 @@
+// Writes results to their homes, and says when one is durable on two sites.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/peers/detours.h"
+
+namespace tw::control {
+
+class Saver {
+ public:
+  /// Past this, a result waits in its match, which offers it again every second.
+  static constexpr std::size_t kOpenMax = 20'000;
+
+  /// `on_saved` is called for results that a shard of ours finished, perhaps more than once.
+  Saver(Context& context, const Watch& watch, Detours& detours, std::function<void(const MatchId&)> on_saved)
+      : context_(context), watch_(watch), detours_(detours), on_saved_(std::move(on_saved)) {}
+
+  void save(const MatchResult& result);
+  /// Completes a write that reached only one home.
+  void complete(const store::Copy& copy);
+
+  void on(RelayId from, const Kept& kept);
+  /// What it said before may not be on the disk that it has now.
+  void distrust(RelayId home);
+  void beat();
+
+  [[nodiscard]] std::size_t unsaved() const;
+
+ private:
+  struct Saving {
+    store::Copy copy;   ///< Settled once it is saved.
+    bool ours = false;  ///< A shard is waiting.
+    std::map<RelayId, Instant> kept_at;
+    Duration backoff{};
+    Instant go_round_at;  ///< From then on, homes are also written to by detours.
+    Instant send_at;
+    Instant give_up_at;
+  };
+
+  Saving* open(const store::Copy& copy);
+  /// Returns whether any home was still worth sending to.
+  bool send(Saving& saving);
+
+  Context& context_;
+  const Watch& watch_;
+  Detours& detours_;
+  std::function<void(const MatchId&)> on_saved_;
+  std::map<MatchId, Saving> open_;
+};
+
+}  // namespace tw::control

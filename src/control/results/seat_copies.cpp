@@ -1,0 +1,50 @@
+#include "control/results/seat_copies.h"
+
+#include <set>
+
+namespace tw::control {
+namespace {
+
+/// By then the seat has offered it again.
+constexpr Duration kWaitForOthers = 1500ms;
+
+}  // namespace
+
+void SeatCopies::on(const report::Unsaved& unsaved) {
+  if (open_.size() >= kOpenMax) return;
+  const MatchId& match = unsaved.result.match;
+  const Question question = context_.new_question();
+  open_.emplace(question, Guest{match});
+  context_.on_disk(store::Put{{match, pack_result(unsaved.result)}},
+                   [this, question, match, seats = unsaved.seats](const store::Answer& answer) {
+                     if (!std::holds_alternative<store::Done>(answer)) return void(open_.erase(question));
+                     open_.at(question).forget_at = context_.now + kWaitForOthers;
+                     ask_other_sites(question, match, seats);
+                   });
+}
+
+void SeatCopies::ask_other_sites(Question question, const MatchId& match, const std::vector<RelayId>& seats) {
+  std::set<RelayId> holders(seats.begin(), seats.end());
+  holders.insert(context_.homes.of(match).begin(), context_.homes.of(match).end());
+  for (const RelayId id : holders) {
+    const Relay* const relay = context_.mesh->find(id);
+    if (relay != nullptr && relay->site != context_.me().site)
+      detours_.ask(id, Ask{question, match, context_.homes.layout()}, true);
+  }
+}
+
+bool SeatCopies::take(const Tell& tell) {
+  const auto guest = open_.find(tell.question);
+  if (guest == open_.end()) return false;
+  if (tell.disk == Tell::Disk::kHeld) {
+    const MatchId match = open_.extract(guest).mapped().match;
+    context_.host.order(context_.me().port_for(match), order::SeatCopy{match});
+  }
+  return true;
+}
+
+void SeatCopies::beat() {
+  std::erase_if(open_, [&](const auto& guest) { return context_.now >= guest.second.forget_at; });
+}
+
+}  // namespace tw::control

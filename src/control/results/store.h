@@ -1,0 +1,211 @@
+// What the control plane asks of its disk. A host only carries jobs to a Store, and outcomes back.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "control/endings/endings.h"
+#include "control/repair/id_range.h"
+
+namespace tw::store {
+
+/// Dates are in seconds since 1970, by the calendar that the mesh agrees on (see control/results/calendar.h).
+inline constexpr std::int64_t kUndated = 0;
+
+/// The latest date that has outlived the retention, where 0 is for ever.
+constexpr std::int64_t horizon_of(std::int64_t now_s, std::uint32_t retention_s) {
+  return retention_s == 0 ? kUndated : std::max(kUndated, now_s - retention_s);
+}
+
+/// One copy of a result. Once it has expired it stays, empty, so that repair does not fetch it again.
+struct Copy {
+  MatchId match;
+  Bytes result;
+  bool settled = false;                 ///< It is known to have been durable on two sites.
+  std::int64_t stored_at_s = kUndated;  ///< When a home first stored it.
+
+  [[nodiscard]] bool expired() const { return result.empty(); }
+  /// It has outlived the retention, and the store has yet to empty it.
+  [[nodiscard]] bool is_due(std::int64_t horizon_s) const {
+    return !expired() && stored_at_s != kUndated && stored_at_s <= horizon_s;
+  }
+
+  void fields(auto& io) { io(match, result, settled, stored_at_s); }
+};
+
+/// The date that a store gives a new copy.
+inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
+  if (copy.expired()) return kUndated;
+  return copy.stored_at_s != kUndated ? copy.stored_at_s : now_s;
+}
+
+/// Done. A result never changes: if there is a copy already, it can only become settled. Its ending is
+/// logged with it, and the match is no longer unfinished.
+struct Put {
+  Copy copy;
+};
+
+/// Done. As a Put of each. In rising order of id, they rewrite the fewest pages.
+struct PutAll {
+  std::vector<Copy> copies;
+};
+
+/// Done, whether or not there is a copy.
+struct Settle {
+  MatchId match;
+};
+
+/// Copies: those that it holds.
+struct Get {
+  std::vector<MatchId> matches;
+};
+
+/// Summary.
+struct Summarize {};
+
+/// Ids: all that it holds in the range, in rising order.
+struct List {
+  IdRange range;
+};
+
+/// Done. Reads the whole slot, and throws out what is damaged.
+struct Scrub {
+  Slot slot = 0;
+};
+
+/// Done. Deletes the slot's copies, if its digest is still this one.
+struct Drop {
+  Slot slot = 0;
+  Digest digest = 0;
+};
+
+/// Done. Remembers that a match was born, or forgets it, so that its loss is noticed even after a restart.
+struct MarkUnfinished {
+  MatchId match;
+  bool unfinished = true;  ///< Ignored if there is a copy.
+};
+
+/// Ids, in rising order.
+struct ListUnfinished {};
+
+/// LogMark: how far we now have the log that they came from. Endings that are known are skipped, and so is
+/// the presumed loss of a match whose ending is known.
+struct LogEndings {
+  /// Of another relay's log. Nothing is logged unless we have that log exactly up to `after`.
+  struct Stretch {
+    LogMark after;
+    LogMark end;
+  };
+
+  std::vector<MatchEnding> endings;
+  std::optional<Stretch> stretch;
+};
+
+/// EndingsPage, whose `end.relay` is left to the caller.
+struct ReadEndings {
+  std::optional<LogMark> after;  ///< If none, the newest.
+  std::uint16_t limit = 0;
+  std::vector<RelayId> others;  ///< For `covered`.
+};
+
+/// Done, whether or not there is a copy. Empties it.
+struct Expire {
+  MatchId match;
+};
+
+/// Tidied. Does a little of the work that can wait: dates the copies that have no date, empties those that
+/// are older than the period, trims the log, and logs the endings of results from before there was one.
+struct Tidy {
+  std::uint32_t retention_s = 0;  ///< 0 is for ever.
+  bool probe = false;             ///< Write something in any case, to show whether the disk can.
+};
+
+struct Tidied {
+  bool more = false;
+};
+
+struct Done {};
+
+struct Copies {
+  std::vector<Copy> copies;
+};
+
+struct SlotDigest {
+  Slot slot = 0;
+  Digest digest = 0;
+  std::uint64_t count = 0;
+
+  void fields(auto& io) {
+    io(slot, Fixed<8>(digest), count);
+    io.require(slot < kSlotCount);
+  }
+};
+
+struct Space {
+  std::uint64_t used_bytes = 0;
+  std::uint64_t free_bytes = 0;  ///< On the disk, and inside the store's own file.
+  bool low = false;              ///< What is left is for the matches that are running.
+};
+
+struct Summary {
+  std::uint64_t count = 0;
+  std::vector<SlotDigest> slots;  ///< Those that are not empty, in rising order.
+  Space space;
+};
+
+struct Ids {
+  std::vector<MatchId> ids;
+};
+
+/// Any job may end so. A write that failed may yet have happened.
+struct Failed {
+  std::string why;
+};
+
+using Task = std::variant<Put, PutAll, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished,
+                          ListUnfinished, LogEndings, ReadEndings, Expire, Tidy>;
+using Answer = std::variant<Failed, Done, Copies, Summary, Ids, LogMark, EndingsPage, Tidied>;
+
+/// Whether it may need more room than it frees. A full disk refuses these, and does the rest.
+inline bool grows(const Task& task) {
+  const auto* const mark = std::get_if<MarkUnfinished>(&task);
+  return std::holds_alternative<Put>(task) || std::holds_alternative<PutAll>(task) ||
+         std::holds_alternative<LogEndings>(task) || (mark != nullptr && mark->unfinished);
+}
+
+/// A disk that has answered nothing for this long counts as failing.
+inline constexpr Duration kHungAfter = 10s;
+
+struct Job {
+  std::uint64_t number = 0;
+  Task task;
+  std::int64_t now_s = kUndated;  ///< A store goes by no other date. Without one, nothing expires.
+};
+
+struct Outcome {
+  std::uint64_t number = 0;
+  Answer answer;
+  /// Copies were found corrupt, and are gone. Set no later than on the first answer that lacks them.
+  bool damaged = false;
+  std::int64_t calendar_ms = 0;  ///< The machine's own, since 1970, when the job was done.
+};
+
+}  // namespace tw::store
+
+namespace tw {
+
+/// Used by one thread, which may block for as long as the disk takes.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  /// Does the jobs in order, with one sync for them all, and returns an outcome for each. Whatever an
+  /// outcome says is durable by then. Pass every job that is waiting: the control plane bounds them.
+  virtual std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs) = 0;
+};
+
+}  // namespace tw

@@ -1,0 +1,100 @@
+#include "control/results/upkeep.h"
+
+#include <fmt/format.h>
+
+namespace tw::control {
+namespace {
+
+constexpr Duration kCountPeriod = 1s;
+constexpr Duration kTidyPeriod = 1s;
+/// So that a disk is known to have failed before a result needs it.
+constexpr Duration kProbePeriod = 30s;
+/// The first round begins at the start, when damage is likeliest.
+constexpr Duration kScrubRoundPeriod = 1h;
+constexpr Duration kScrubTimePerResult = 200us;
+
+}  // namespace
+
+void Upkeep::on(RelayId from, const Beacon& beacon, Instant arrival) {
+  context_.calendar.hear(from, beacon.calendar, arrival);
+  context_.disks.hear(from, beacon.disk);
+}
+
+void Upkeep::mesh_changed() {
+  context_.disks.mesh_changed();
+  context_.calendar.set_own({context_.calendar.own(context_.now).calendar_ms, context_.mesh->retention_s},
+                            context_.now);
+}
+
+Disks::State Upkeep::state() const {
+  if (!context_.store_trouble().empty()) return Disks::State::kFailing;
+  if (space_.low) return Disks::State::kLow;
+  return repair_.is_refilling() ? Disks::State::kRefilling : Disks::State::kWell;
+}
+
+void Upkeep::beat() {
+  context_.time_disk();
+  const bool jumped = context_.calendar.review(*watch_.view(), context_.now);
+  if (context_.disks.hear(context_.self, state()) || jumped) watch_.tell_all();
+  if (context_.now >= tidy_at_) tidy();
+  if (busy_) return;
+  if (context_.now >= count_at_) return take_stock();
+  if (!to_scrub_.empty() && context_.now >= scrub_at_) scrub();
+}
+
+void Upkeep::take_stock() {
+  count_at_ = context_.now + kCountPeriod;
+  busy_ = true;
+  context_.on_disk(store::Summarize{}, [this](const store::Answer& answer) {
+    busy_ = false;
+    const auto* const summary = std::get_if<store::Summary>(&answer);
+    if (summary == nullptr) return;
+    count_ = summary->count;
+    if (summary->space.low && !space_.low) {
+      context_.host.log(ControlHost::Severity::kWarning,
+                        fmt::format("disk_low free_bytes={}", summary->space.free_bytes));
+    }
+    space_ = summary->space;
+    if (repair_.is_refilling()) growth_.restart();
+    growth_.note(space_.used_bytes, context_.now);
+    if (!to_scrub_.empty() || context_.now < scrub_round_at_) return;
+    scrub_round_at_ = context_.now + kScrubRoundPeriod;
+    for (const store::SlotDigest& held : summary->slots) to_scrub_.push_back(held.slot);
+    scrub_gap_ =
+        kScrubTimePerResult * static_cast<std::int64_t>(count_ / std::max<std::size_t>(1, to_scrub_.size()));
+  });
+}
+
+void Upkeep::tidy() {
+  tidy_at_ = kNever;
+  // A mesh that refuses matches writes nothing else, and would never see a disk recover. A full disk takes a
+  // probe, but no result.
+  const bool full = space_.low && space_.free_bytes == 0;
+  const bool probe = !full && (!context_.store_trouble().empty() || context_.now >= probe_at_);
+  if (probe) probe_at_ = context_.now + kProbePeriod;
+  context_.on_disk(store::Tidy{context_.calendar.retention_s(), probe}, [this](const store::Answer& answer) {
+    const auto* const tidied = std::get_if<store::Tidied>(&answer);
+    tidy_at_ = context_.now + (tidied != nullptr && tidied->more ? Duration{} : kTidyPeriod);
+  });
+}
+
+void Upkeep::scrub() {
+  busy_ = true;
+  const Slot slot = to_scrub_.back();
+  to_scrub_.pop_back();
+  context_.on_disk(store::Scrub{slot}, [this](const store::Answer&) {
+    busy_ = false;
+    scrub_at_ = context_.now + scrub_gap_;
+  });
+}
+
+void Upkeep::describe(reply::Status& status) const {
+  status.results_stored = count_;
+  status.disk_free_bytes = space_.free_bytes + status.recordings.usage.bytes;
+  status.disk_low = space_.low;
+  if (const double rate = growth_.bytes_per_day(); rate > 0)
+    status.disk_days_left = static_cast<double>(status.disk_free_bytes) / rate;
+  status.calendar_error = context_.calendar.error();
+}
+
+}  // namespace tw::control
