@@ -9,12 +9,13 @@ if(TIDEWATER_SDK_ONLY)
   return()
 endif()
 
-# Logic: no sockets, disks, threads or clocks. Lowest layer first.
+# Lowest layer first. But for loading games, these use no sockets, disks, threads or clocks.
 add_subdirectory(src/base)
 add_subdirectory(src/crypto)
 add_subdirectory(src/congestion)
 add_subdirectory(src/protocol)
 add_subdirectory(src/game)
+add_subdirectory(src/spec)
 add_subdirectory(src/trunk)
 add_subdirectory(src/mesh)
 add_subdirectory(src/group)
@@ -22,6 +23,7 @@ add_subdirectory(src/match)
 add_subdirectory(src/recording)
 add_subdirectory(src/session)
 add_subdirectory(src/spectate)
+add_subdirectory(src/exchange)
 add_subdirectory(src/shard)
 add_subdirectory(src/control)
 
@@ -36,6 +38,10 @@ add_subdirectory(src/cli)
 # The client library and the games.
 add_subdirectory(src/client)
 add_subdirectory(games/skyline_brawl)
+
+include(cmake/Layers.cmake)
+tidewater_check_layers(LOGIC
+  base crypto congestion protocol spec trunk mesh group match recording session spectate exchange shard control client)
 
 # The lab.
 add_subdirectory(lab/api_burst)

@@ -7,7 +7,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "shard/exchange.h"
+#include "exchange/exchange.h"
 
 namespace tw::lab {
 

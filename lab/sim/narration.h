@@ -1,9 +1,9 @@
 // The lines of a trace that tell what relays report and what crosses links and trunks.
 #pragma once
 
+#include "exchange/exchange.h"
 #include "lab/sim/timeline.h"
 #include "protocol/up.h"
-#include "shard/exchange.h"
 #include "shard/messages.h"
 
 namespace tw::sim {

@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-tidewater_component(config tw_crypto tw_net tomlplusplus::tomlplusplus)
+tidewater_component(config tw_mesh tw_net tomlplusplus::tomlplusplus)

@@ -7,8 +7,8 @@
 
 #include "control/requests.h"
 #include "control/results/store.h"
+#include "exchange/exchange.h"
 #include "recording/messages.h"
-#include "shard/exchange.h"
 
 namespace tw {
 

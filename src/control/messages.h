@@ -10,8 +10,8 @@
 #include "control/results/calendar.h"
 #include "control/results/disks.h"
 #include "control/results/store.h"
+#include "exchange/exchange.h"
 #include "recording/messages.h"
-#include "shard/exchange.h"
 
 namespace tw::control {
 

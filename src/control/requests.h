@@ -9,9 +9,9 @@
 
 #include "control/endings/endings.h"
 #include "control/peers/inspection.h"
+#include "exchange/exchange.h"
 #include "protocol/ticket.h"
 #include "recording/requests.h"
-#include "shard/exchange.h"
 
 namespace tw {
 

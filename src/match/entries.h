@@ -5,9 +5,9 @@
 #include <string>
 #include <variant>
 
-#include "mesh/backend_order.h"
 #include "protocol/link.h"
 #include "protocol/terms.h"
+#include "spec/backend_order.h"
 
 namespace tw {
 

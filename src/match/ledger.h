@@ -10,7 +10,7 @@
 #include "base/recycler.h"
 #include "match/entries.h"
 #include "match/order_book.h"
-#include "mesh/match_spec.h"
+#include "spec/match_spec.h"
 
 namespace tw {
 

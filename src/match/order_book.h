@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "mesh/match_spec.h"
+#include "spec/match_spec.h"
 
 namespace tw {
 

@@ -1,1 +1,1 @@
-tidewater_component(mesh tw_protocol tw_game)
+tidewater_component(mesh tw_spec)

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "mesh/match_spec.h"
 #include "mesh/mesh.h"
+#include "spec/match_spec.h"
 
 namespace tw {
 

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "mesh/match_spec.h"
 #include "mesh/mesh.h"
+#include "spec/match_spec.h"
 
 namespace tw {
 

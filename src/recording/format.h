@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
-#include "mesh/match_spec.h"
 #include "recording/terms.h"
+#include "spec/match_spec.h"
 
 struct ZSTD_CCtx_s;
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
+#include "exchange/exchange.h"
 #include "net/port.h"
-#include "shard/exchange.h"
 
 namespace tw {
 

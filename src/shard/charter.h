@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "game/game.h"
-#include "mesh/match_spec.h"
+#include "spec/match_spec.h"
 
 namespace tw {
 

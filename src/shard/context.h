@@ -3,10 +3,10 @@
 
 #include <vector>
 
+#include "exchange/exchange.h"
 #include "session/frame_bodies.h"
 #include "shard/beats.h"
 #include "shard/egress.h"
-#include "shard/exchange.h"
 #include "shard/packer.h"
 #include "shard/replay_budget.h"
 #include "shard/transport.h"

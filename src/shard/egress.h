@@ -3,9 +3,9 @@
 
 #include <vector>
 
+#include "exchange/exchange.h"
 #include "session/links.h"
 #include "session/path.h"
-#include "shard/exchange.h"
 #include "shard/messages.h"
 #include "trunk/budgets.h"
 #include "trunk/trunks.h"

@@ -1,8 +1,8 @@
 // Packs the states of a shard's matches for snapshots and checkpoints, within a share of the shard's time.
 #pragma once
 
+#include "exchange/exchange.h"
 #include "match/state_codec.h"
-#include "shard/exchange.h"
 
 namespace tw {
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/received.h"
-#include "shard/exchange.h"
+#include "exchange/exchange.h"
 
 namespace tw {
 

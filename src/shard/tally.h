@@ -1,7 +1,7 @@
 // How punctual one match's frames are, for the shard's counters and the activity feed.
 #pragma once
 
-#include "shard/exchange.h"
+#include "exchange/exchange.h"
 
 namespace tw {
 

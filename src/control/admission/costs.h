@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "shard/exchange.h"
+#include "exchange/exchange.h"
 
 namespace tw::control {
 

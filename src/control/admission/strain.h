@@ -5,7 +5,7 @@
 #include <bitset>
 #include <vector>
 
-#include "shard/exchange.h"
+#include "exchange/exchange.h"
 
 namespace tw::control {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "shard/exchange.h"
+#include "exchange/exchange.h"
 
 namespace tw {
 

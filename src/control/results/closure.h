@@ -1,8 +1,8 @@
 // What players are told of a match that is no more.
 #pragma once
 
-#include "mesh/match_spec.h"
 #include "protocol/down.h"
+#include "spec/match_spec.h"
 
 namespace tw::control {
 

@@ -11,10 +11,10 @@
 
 #include "base/outlet.h"
 #include "game/game.h"
-#include "mesh/match_spec.h"
 #include "mesh/mesh.h"
 #include "protocol/down.h"
 #include "recording/terms.h"
+#include "spec/match_spec.h"
 #include "spectate/figures.h"
 
 namespace tw {

@@ -1,4 +1,4 @@
-#include "mesh/backend_order.h"
+#include "spec/backend_order.h"
 
 #include "crypto/keys.h"
 

@@ -6,8 +6,8 @@
 
 #include "base/wire.h"
 #include "game/game.h"
-#include "mesh/backend_order.h"
 #include "protocol/terms.h"
+#include "spec/backend_order.h"
 
 namespace tw {
 

@@ -1,0 +1,2 @@
+add_library(tw_exchange INTERFACE)
+target_link_libraries(tw_exchange INTERFACE tw_mesh tw_recording tw_spectate)

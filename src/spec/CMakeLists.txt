@@ -1,0 +1,1 @@
+tidewater_component(spec tw_game tw_protocol)
