@@ -27,7 +27,8 @@ class ControlHost : public Outlet {
   virtual void order(PortIndex shard, Order order) = 0;
   /// Queue it for Store::execute(), and pass each outcome, in order, to ControlPlane::stored().
   virtual void store(store::Job job) = 0;
-  /// Likewise for RecordingStore::execute() and ControlPlane::shelved(). A host with no store may ignore it.
+  /// Likewise for RecordingStore::execute() and ControlPlane::task_done(). A host with no store may ignore
+  /// it.
   virtual void start_task(recording::Task /*task*/) {}  // NOLINT(performance-unnecessary-value-param)
   /// May come before ask() has returned.
   virtual void reply(RequestId id, Reply reply) = 0;
