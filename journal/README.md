@@ -8,6 +8,8 @@ on which they were taken. Today's are in [docs/](../docs).
 | File | Decision |
 |---|---|
 | [authority-state.md](authority-state.md) | How an authority holds both the decided and the committed match, and what an unfit seat may do |
+| [support-and-succession.md](support-and-succession.md) | One judge of health for each pair of shards, a fixed succession, and a notice of death |
+| [gate.md](gate.md) | Which gate lets a successor keep the window |
 | [failover-time.md](failover-time.md) | Where a takeover's and a handoff's time goes, and what makes their tails |
 | [drains.md](drains.md) | When a draining seat may go |
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
@@ -19,6 +21,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | File | Decision |
 |---|---|
 | [rewind-storms.md](rewind-storms.md) | Replaying once a frame, and who waits when a core is short |
+| [deferred-replay.md](deferred-replay.md) | Replaying late inputs only every few frames |
 | [commands.md](commands.md) | Reliable commands from players |
 | [backend-orders.md](backend-orders.md) | Kicks, replacements and commands from the backend, each applied once |
 | [game-isolation.md](game-isolation.md) | Containing a game that crashes or hangs |
@@ -32,6 +35,10 @@ on which they were taken. Today's are in [docs/](../docs).
 |---|---|
 | [input-clock.md](input-clock.md) | When a client sends its inputs |
 | [multipath.md](multipath.md) | Which paths a client uses, and when |
+| [control-laws.md](control-laws.md) | One congestion controller, by delay and by loss |
+| [players-lines.md](players-lines.md) | Frames and inputs on a line that is full, stalled, long or narrow |
+| [entries.md](entries.md) | Entry relays |
+| [client-ports.md](client-ports.md) | The client on Windows and ARM64, and in C# |
 | [frame-encoding.md](frame-encoding.md) | Getting the head and the confirmed view into one frame |
 | [links-and-forwarding.md](links-and-forwarding.md) | Where a player's encryption ends |
 | [cipher.md](cipher.md) | Which cipher, from which library |
@@ -43,7 +50,12 @@ on which they were taken. Today's are in [docs/](../docs).
 | File | Decision |
 |---|---|
 | [placement.md](placement.md) | Placing matches on stale loads |
+| [admission.md](admission.md) | Admitting only what survives a failure |
+| [watching.md](watching.md) | A cheaper watch, and two processes with one name |
+| [names-and-secrets.md](names-and-secrets.md) | DNS names, and secrets in files of their own |
 | [results.md](results.md) | Where results live, and how lost copies come back |
+| [disks-and-dates.md](disks-and-dates.md) | Wrong dates, full disks and hung disks |
+| [linear-repair.md](linear-repair.md) | Refilling a disk at the cost of its bytes |
 | [endings-feed.md](endings-feed.md) | One feed of endings without a coordinator, and retention |
 | [recordings.md](recordings.md) | Who writes a recording, and where it is kept |
 | [http-server.md](http-server.md) | The API's HTTP server |
@@ -56,6 +68,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | [baseline.md](baseline.md) | The first version that ran, against which the others are measured |
 | [relay-threads.md](relay-threads.md) | A relay's threads, and what passes between them |
 | [packet-io.md](packet-io.md) | Sockets and AF_XDP |
+| [xdp-on-real-hosts.md](xdp-on-real-hosts.md) | Making AF_XDP start where people run it |
 | [frames-by-exchange.md](frames-by-exchange.md) | Sending frames in the buffers of arriving packets |
 | [touching-a-match-once.md](touching-a-match-once.md) | An inbox, so that a match's memory is visited once a tick |
 | [fetching-ahead.md](fetching-ahead.md) | Fetching the next match's memory during this one |
@@ -71,7 +84,12 @@ on which they were taken. Today's are in [docs/](../docs).
 | [model.md](model.md) | Making the model small enough to search completely |
 | [checker.md](checker.md) | Checking provisional states from hashes |
 | [audit.md](audit.md) | A second checker that knows only the promises |
+| [independent-check.md](independent-check.md) | Checking 0.3 from outside |
+| [reading-the-docs.md](reading-the-docs.md) | What a newcomer got wrong from the docs alone |
 | [measuring-trials.md](measuring-trials.md) | Measuring a trial without blaming the relays for the lab |
 | [cheap-bots.md](cheap-bots.md) | Running 25,000 bots beside the relays |
 | [benchmark.md](benchmark.md) | Making the benchmark fair |
 | [scale.md](scale.md) | Trials across machines, and what limited them |
+| [launch.md](launch.md) | Preparing the launch, and why it did not run |
+| [scale-runs.md](scale-runs.md) | Runs across machines with releases 0.1 and 0.2 |
+| [figures-of-0.2.1.md](figures-of-0.2.1.md) | What release 0.2.1 measured |
