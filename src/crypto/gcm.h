@@ -23,7 +23,8 @@ struct Key {
 /// The structure that lies in a key. One that does not fit does not compile.
 template <class Structure>
 const Structure* structure_in(const Key& key) {
-  static_assert(sizeof(Structure) <= sizeof(Key), "this version of the cipher library needs a larger gcm::Key");
+  static_assert(sizeof(Structure) <= sizeof(Key),
+                "this version of the cipher library needs a larger gcm::Key");
   static_assert(alignof(Key) % alignof(Structure) == 0);
   return reinterpret_cast<const Structure*>(key.bytes.data());
 }

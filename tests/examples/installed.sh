@@ -34,6 +34,7 @@ expect() {
 # start NAME COMMAND... Even if this script is killed, the command ends with it.
 start() {
   setpriv --pdeathsig KILL "${@:2}" >"$1.log" 2>&1 &
+  # shellcheck disable=SC2034  # The tests read it.
   pids[$1]=$!
 }
 
