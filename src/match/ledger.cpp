@@ -74,7 +74,9 @@ void Ledger::write(PlayerIndex player, Verdict verdict, const Input& input, Byte
     entries.push_back(static_cast<std::uint8_t>(verdict.late_ticks << entry::kFormBits | *prefix));
   }
   for (std::size_t at = 0; at < *prefix; ++at) entries.push_back(input.bytes.data[at]);
-  entrant.last_bytes = input.bytes;
+  // Apart, because the data is read back at once, and a load that spans two stores waits for all before them.
+  entrant.last_bytes.data = input.bytes.data;
+  entrant.last_bytes.size = input.bytes.size;
   TW_CHECK(apply_input(player, verdict, input.stamp));
 }
 

@@ -277,7 +277,10 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
 }
 
 void FrameStreams::trace(Footprint& footprint) const {
-  footprint.add_elements(streams_);
+  // Ten players' are more than one stretch may hold.
+  const std::span streams(streams_);
+  footprint.add_elements(streams.first(streams.size() / 2));
+  footprint.add_elements(streams.subspan(streams.size() / 2));
   footprint.add(&sent_[place_of(0, bodies_.number() + 1)], streams_.size() * sizeof(Sent));
   std::uint32_t rows = 0;
   for (const Stream& stream : streams_) rows |= 1U << (stream.acked.own.value + 1) % kFramesRemembered;

@@ -120,6 +120,8 @@ void Ingress::receive_up(const Received& datagram) {
   if (datagram.bytes.size() > UpHeader::datagram_bytes(kUrgentBytesMax) &&
       slot->local->inbox.put(slot->player, datagram))
     return;
+  // No turn has fetched this link, and opening would miss its lines one after another.
+  for (const ByteView part : slot->link->opener.hot_parts(slot->link.get())) prefetch_elements(part);
   empty_inbox(*slot->local);
   open_up(datagram.bytes, datagram.from, datagram.arrival);
 }
