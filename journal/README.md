@@ -72,6 +72,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | [frames-by-exchange.md](frames-by-exchange.md) | Sending frames in the buffers of arriving packets |
 | [touching-a-match-once.md](touching-a-match-once.md) | An inbox, so that a match's memory is visited once a tick |
 | [fetching-ahead.md](fetching-ahead.md) | Fetching the next match's memory during this one |
+| [cost-since-the-controllers.md](cost-since-the-controllers.md) | What the players' controllers and admission add to a match's cost |
 | [huge-pages.md](huge-pages.md) | The heap on huge pages |
 | [warm-standbys.md](warm-standbys.md) | Standbys that give up replay for checkpoints when time is short |
 | [engines-with-a-heap.md](engines-with-a-heap.md) | How a game with a heap, or a large state, is held |

@@ -135,7 +135,7 @@ Against 0.2.1 in turn on a Zen 3, at fixed loads, two media at once on 16 cores 
 So a match of a light game costs about 4% more than in 0.2.1. Earlier, with the new receive ring and the deadline for each flush but without the players'
 congestion controllers, the new gate and the new admission, one quiet pair on another host gave 448 against 397 over veth and 210 against 203 on loopback. Either
 those later changes cost some 15% over veth, or that one pair was luck; it was not separated. `tidewater-logic-cost` on a busy machine showed no difference
-across the controllers, within a noise of 30%. The next step is to bisect between 6886d02 and d2e91af on a quiet machine.
+across the controllers, within a noise of 30%. [A later comparison](cost-since-the-controllers.md) on one host did not see 448 again.
 
 The goal of 2.5 times ENet needs a fifth off. Of a relay's time over veth, 40% is the receiving thread, and most of that is the veth copying and freeing
 buffers that the players' cores made, which nothing in the relay can change. Admission now also stops a mesh of three sites near 55% busy, where a match costs more than at 70.
