@@ -121,8 +121,14 @@ TEST_F(Hosts, RepliesLeaveFromTheAddressThatWasAskedAsAddressesComeAndGo) {
                                host().interface));
   const Address renumbered = *Address::parse("10.91.1.50:7001");
   expect_fast_echo(port, renumbered);
-  send_now(port, player->address(), pattern(5));
-  EXPECT_EQ(receive(*player, 1)[0].from, renumbered);
+  // What answers nothing follows once the route watcher's thread has seen the change.
+  Address source;
+  for (const Instant give_up = net::now() + kPatience; source != renumbered && net::now() < give_up;) {
+    expect_fast_echo(port, renumbered);
+    send_now(port, player->address(), pattern(5));
+    source = receive(*player, 1)[0].from;
+  }
+  EXPECT_EQ(source, renumbered);
 }
 
 TEST_F(Hosts, WhatTheRingHasNoRoomForIsCounted) {
