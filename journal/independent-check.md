@@ -52,3 +52,44 @@ narrowed at all. It then bounded admission for tens of seconds, at a quarter of 
 
 **Players' lines came back slowly.** After a fault had ended, a client on a clean link sent no new input, or got no frame or no
 confirmed tick, for just over a second.
+
+## The last sweep
+
+`audit/sweep OUT 80000` ran once on 88c1e89, with four cores to each seed. The simulator ran beside it at idle priority, and a
+sanitized test ran beside its start. Six seeds passed and two failed. Over 3,470 matches and 3.76 million acknowledged inputs,
+no run broke promise 1, 2, 3 or 4, or lost or changed a saved result. The window was judged across a takeover 25,951 times.
+
+| Seed and options | Matches | Longest wait after a single fault | Findings |
+|---|---|---|---|
+| 80000 | 309 | 596 ms | None |
+| 80001 `--step-us 200` | 468 | 1,012 ms | That wait, which breaks promise 5 |
+| 80002 `--io xdp --throng` | 348 | 370 ms | None |
+| 80003 `--narrow` | 458 | 447 ms | 32 matches refused |
+| 80004 `--entries` | 433 | 622 ms | None |
+| 80005 `--relays-per-site 2` | 400 | 633 ms | None |
+| 80006 `--io xdp --narrow --entries` | 526 | 454 ms | None |
+| 80007 `--io xdp --step-us 200` | 528 | 725 ms | None |
+
+Neither finding is the audit's mistake, and neither has been mended. Their causes are inferred, and were not traced.
+
+**One takeover took a whole second.** An authority was deafened 2.5 s after all relays had shared one core for 4 s. Its seats were
+5 ms apart. The match's players got no frame for 995 ms, and one waited 1,012 ms for a verdict. The stalls had probably raised the
+margin of support to its cap of 600 ms, which halves only every 10 s. That leaves about 400 ms unexplained, so the cap may leave
+too little room when the authority is deaf and not dead.
+
+**A mesh still refused matches after its links had returned.** Every relay's link had been cut to 45%, and later to 66%. It answered
+`no_room` 30 times from 2.3 to 2.8 s after the first cut, and twice 2.0 s after the second. The audit allows 2 s. The next fault
+began at 2.8 s, so the first spell may have been longer. Admission probably still went by the limit found during the cut.
+
+The audit never makes a trunk lose or delay a share of its datagrams, except by narrowing it. So it does not check the second
+for an authority whose link loses 20% or adds 50 ms. It also does not check the order in which a full relay gives things up.
+
+## Tests that were changed late
+
+| Test | In 0.2.1 | As strict? |
+|---|---|---|
+| `hosts_test`, a new default source | No | Nearly. It still requires the right address, and replies at once. What answers nothing now has 20 s to follow, where the old check raced a thread. |
+| `link_limit_test`, an overfilled link | No | No. It has twelve cases for one, but allows 1.6 times the least traffic, where it allowed 1.05. |
+| `link_limit_test`, the paths' own trouble | No | No. The case of 50 ms with 20% loss was taken out, and nothing replaced it. |
+| `links_test`, a narrowed link | No | No. The floor fell from 15 frames a second to 9, which fits the documented 10. It looks for 1.3 s, not 1.5. It no longer checks that every match is thinned, or that the relay reports a full link. `thinning_test` checks evenness, but only of that one class. |
+| `fleet_test`, ticks | Yes | Slightly less. Some second must have ticks, where the first had to. It also checks the total now. It is no check of a promise. |
