@@ -10,6 +10,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | [authority-state.md](authority-state.md) | How an authority holds both the decided and the committed match, and what an unfit seat may do |
 | [support-and-succession.md](support-and-succession.md) | One judge of health for each pair of shards, a fixed succession, and a notice of death |
 | [gate.md](gate.md) | Which gate lets a successor keep the window |
+| [a-hang-outlasts-support.md](a-hang-outlasts-support.md) | Why a hung game can cost its neighbours a takeover |
 | [failover-time.md](failover-time.md) | Where a takeover's and a handoff's time goes, and what makes their tails |
 | [drains.md](drains.md) | When a draining seat may go |
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |

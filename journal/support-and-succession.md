@@ -127,3 +127,13 @@ outlast a seat. Only seed 2155321 at e85b774 shows this one; it has no story.
 | Named durations | 84 | 20 |
 | Who judges a peer | Each match, with eight detectors | Each pair of shards, once |
 | Ways to pick an heir | Four | One |
+| Frames after a crash, p99 | Not measured; a crash was a silent death | 67 to 68 ms |
+| Verdicts after a silent death, p99 | 204 to 214 ms | 147 to 158 ms |
+| Gap after a silent death, p99 | 249 to 268 ms | 210 to 226 ms |
+| Gap at a handoff, p99 | 84 to 117 ms | 79 to 90 ms |
+| Trunk bytes a match-second in that trial | 12.5 to 12.9 kB | 14.7 to 17.2 kB |
+
+The times are from `failover.toml` and `crashes.toml` on a quiet machine, three seeds each, at 8fa1c15. The trunk bytes include the
+congestion controller's receipts and probes. Short support has one cost that I did not foresee: [a hung game](a-hang-outlasts-support.md)
+now outlasts it. False takeovers were to be counted on 24 real machines beside 0.2.1, but no machines could be had. No trial on one machine
+had any, but for one in which a relay was squeezed for a second, which had 13.
