@@ -95,3 +95,4 @@ on which they were taken. Today's are in [docs/](../docs).
 | [launch.md](launch.md) | Preparing the launch, and why it did not run |
 | [scale-runs.md](scale-runs.md) | Runs across machines with releases 0.1 and 0.2 |
 | [figures-of-0.2.1.md](figures-of-0.2.1.md) | What release 0.2.1 measured |
+| [figures-of-0.3.0.md](figures-of-0.3.0.md) | What release 0.3.0 measured, beside 0.2.1 and the baseline |

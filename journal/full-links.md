@@ -64,3 +64,16 @@ Probes are not free. `evening.toml` cost 9,494 trunk bytes a match-second before
   of a link that stays full swings about once a second. Ordinary matches are now thinned alike, and such a link is reported full throughout. Keeping the two sizes
   apart would end the swing. Our one try thinned the match under an `egress_mbit_s` further than its story allows, and was dropped.
 - **That a short probe proves a rate.** A token bucket with a burst of 70 KB passed 18% more than its rate for 75 ms. A success must now last 175 ms.
+
+## On the released code
+
+Four relays on links with 25% to spare, limited by the kernel, six seeds for each fault at 88c1e89, on a machine that was also sweeping seeds at idle
+priority. No run collapsed, broke a promise or lost a result. A run passes if players then miss at most 4 frames a second, and stalls are under a second and
+over within 3 s.
+
+| Fault | Passed | Frames a second missing | Longest stall |
+|---|---|---|---|
+| One relay paused for 2 s | 2 of 6 | 1.2 to 11.7 | 1,974 ms |
+| A dip to 40% of the traffic | 5 of 6 | 0.7 to 11.3 | 872 ms |
+
+The runs that miss frames mostly have the fewest moves, so the likely cause is that matches stay on survivors whose links are full.
