@@ -139,3 +139,20 @@ and zero in the other runs of 0.3.
 | 0.2.1 | restarts | 201 |  | 197/217/224 | 198/294/300 |  | 38/61/66 | 39/70/170 |
 | 0.2.1 | restarts | 202 |  | 196/216/224 | 198/286/312 |  | 38/54/61 | 39/85/152 |
 | 0.2.1 | restarts | 203 |  | 197/217/224 | 199/301/350 |  | 41/60/232 | 42/100/232 |
+
+## A mesh that is three quarters full, beside 0.2.1
+
+Four sites with a core each, asked for 32 matches of the Box2D game a core or 75 of Skyline Brawl, and the busiest killed. The two games ran at once on 16 cores
+each, and the releases in turn, 0.3.0 at 969e7c2. The host kept the machine waiting in the first pair, for 25 and 70 core-seconds, and for 14 in the last run.
+
+| Game | Seed | 0.2.1: admitted, a busy core, on time, gap p99 | 0.3.0 |
+|---|---|---|---|
+| Box2D | 401 | 32, 49.9, 58.36%, 404 ms | 28, 57.8, 99.12%, 226 ms |
+| | 402 | 32, 65.1, 99.85%, 249 ms | 32, 65.1, 99.84%, 217 ms |
+| | 403 | 32, 56.0, 93.23%, 328 ms | 32, 65.2, 99.85%, 250 ms |
+| Skyline Brawl | 401 | 75, 152.1, 97.79%, 218 ms | 60.2, 133.0, 99.46%, 152 ms |
+| | 402 | 75, 218.3, 99.92%, 283 ms | 75, 178.5, 99.67%, 196 ms |
+| | 403 | 75, 183.1, 99.83%, 310 ms | 74.7, 171.7, 99.81%, 188 ms |
+
+With the real game the new release bends where the old one broke, but it held 99.9% in none of the six runs, and 0.2.1 did in one. So the goal of twice
+0.2.1's held load is not shown. The light game is dearer in every pair.
