@@ -36,6 +36,8 @@ pid_t spawn(char* const* argv, int log_fd, int netns_fd) {
   const pid_t parent = getpid();
   const pid_t pid = vfork();                             // NOLINT(*vfork)
   if (pid == 0) become(argv, parent, log_fd, netns_fd);  // NOLINT(*Vfork)
+  // Under the thread sanitizer vfork is fork, and the group could be signalled before the child has made it.
+  if (pid > 0) setpgid(pid, pid);
   return pid;
 }
 
