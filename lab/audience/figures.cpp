@@ -53,7 +53,7 @@ api::Json AudienceFigures::to_json(const Scenario& scenario) const {
   for (const SpectatorKind& plan : scenario.spectators) {
     const auto found = kinds_.find(plan.name);
     const Kind& kind = found != kinds_.end() ? found->second : Kind{};
-    const double seconds = in_seconds(kind.totals.watched);
+    const double seconds = to_seconds(kind.totals.watched);
     const auto rate = [&](std::uint64_t count) {
       return seconds > 0 ? static_cast<double>(count) / seconds : 0;
     };

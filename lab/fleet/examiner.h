@@ -28,7 +28,7 @@ class Examiner final : public Filing {
   void find_stalls(const MatchRecord& record, std::span<const Experience> wired, Tally& tally) const;
   [[nodiscard]] Unsaved describe(const MatchRecord& record) const;
   [[nodiscard]] std::vector<std::string> first_seats(const MatchRecord& record) const;
-  [[nodiscard]] double unix_s(Instant at) const { return in_seconds(at.time_since_epoch() + unix_offset_); }
+  [[nodiscard]] double unix_s(Instant at) const { return to_seconds(at.time_since_epoch() + unix_offset_); }
 
   const Circumstances& around_;
   const Game& game_;

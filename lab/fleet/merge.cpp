@@ -33,7 +33,7 @@ Tally add_up(const Scenario& scenario, const std::vector<std::filesystem::path>&
 void check_times(const Circumstances& around, const std::filesystem::path& faults) {
   for (const Strike& strike : around.strikes) {
     if (strike.overlaps(around.timed.from - around.scenario.warmup, around.timed.until + 1min)) continue;
-    const auto unix_s = [](Instant at) { return in_seconds(at.time_since_epoch()); };
+    const auto unix_s = [](Instant at) { return to_seconds(at.time_since_epoch()); };
     throw std::runtime_error(
         fmt::format("{} has a {} at {:.1f}, but the parts were timed from {:.1f} to {:.1f}", faults.string(),
                     name_of(strike.fault->kind), unix_s(strike.from), unix_s(around.timed.from),
@@ -109,7 +109,7 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
   report["lab"] = {{"parts", all.parts.size()},
                    {"late_ms", lab::to_json(all.bots.late_ms)},
                    {"dropped", all.bots.dropped},
-                   {"cpu_seconds", in_seconds(all.bots.cpu_time)}};
+                   {"cpu_seconds", to_seconds(all.bots.cpu_time)}};
   std::filesystem::create_directories(out);
   write_whole_file(out / "report.json", api::to_text(report, 2) + "\n");
   write_whole_file(out / "report.html", report_page(report));

@@ -158,7 +158,7 @@ class Part {
   void show_progress(Instant now) {
     next_progress_ = now + kProgressPeriod;
     *options_.log << fmt::format("{:6.1f} s  {} live, {} saved, {} refused, {} violations\n",
-                                 in_seconds(now - around_.timed.from), matchmaker_.progress().live,
+                                 to_seconds(now - around_.timed.from), matchmaker_.progress().live,
                                  matchmaker_.progress().saved, tally_.totals.refused,
                                  tally_.violations.size())
                   << std::flush;

@@ -54,7 +54,7 @@ void Rig::await_readiness() {
     }
     if (latest[relay].ready) continue;
     throw std::runtime_error(fmt::format("{} was not ready after {} s; see {}",
-                                         mesh.file().relays[relay].name, in_seconds(kStartMax),
+                                         mesh.file().relays[relay].name, to_seconds(kStartMax),
                                          mesh.log_of(relay).string()));
   }
 }

@@ -67,8 +67,8 @@ FollowingFigures follow_feed(const std::vector<MockMesh::SitePlan>& plan, std::s
   const auto [bytes_before, cpu_before] = std::pair(machine.bytes_sent, machine.cpu);
   phase(results_per_s);
   FollowingFigures figures{
-      .keeper_bytes_per_s = static_cast<double>(machine.bytes_sent - bytes_before) / in_seconds(kPhase),
-      .keeper_cpu_share = in_seconds(machine.cpu - cpu_before) / in_seconds(kPhase)};
+      .keeper_bytes_per_s = static_cast<double>(machine.bytes_sent - bytes_before) / to_seconds(kPhase),
+      .keeper_cpu_share = to_seconds(machine.cpu - cpu_before) / to_seconds(kPhase)};
   for (const Relay& relay : world.mesh().relays) {
     if (world.site_of(relay.id) == world.site_of(keeper)) world.kill(relay.id);
   }

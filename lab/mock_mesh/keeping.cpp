@@ -75,7 +75,7 @@ StoreFigures measure_store(std::size_t results, const std::filesystem::path& dir
       for (const std::size_t end = stored + count; stored < end; stored += group)
         execute(puts(stored, group));
     });
-    return static_cast<double>(count) / in_seconds(took);
+    return static_cast<double>(count) / to_seconds(took);
   };
 
   open();
@@ -86,7 +86,7 @@ StoreFigures measure_store(std::size_t results, const std::filesystem::path& dir
   figures.bytes_per_result = std::filesystem::file_size(directory / "results.db") / stored;
   figures.reopening = time_of(open);
   constexpr std::size_t kGets = 10'000;
-  figures.gets_per_s = kGets / in_seconds(time_of([&] {
+  figures.gets_per_s = kGets / to_seconds(time_of([&] {
                          for (std::size_t number = 0; number < kGets; ++number)
                            execute({{0, store::Get{{numbered_match(scatter(number) % stored)}}}});
                        }));

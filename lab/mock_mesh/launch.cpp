@@ -88,13 +88,13 @@ std::map<RelayId, std::string> Rehearsal::holdings() {
 
 Rehearsal::Costs Rehearsal::costs_over(Duration duration) {
   Costs costs;
-  const double scale = 1 / in_seconds(duration) / static_cast<double>(world_.mesh().relays.size());
+  const double scale = 1 / to_seconds(duration) / static_cast<double>(world_.mesh().relays.size());
   const auto add = [&](double sign) {
     for (const Relay& relay : world_.mesh().relays) {
       const MockMesh::Machine& machine = world_.machine(relay.id);
       costs.datagrams += sign * scale * static_cast<double>(machine.datagrams_sent);
       costs.bytes += sign * scale * static_cast<double>(machine.bytes_sent);
-      costs.cpu_share += sign * scale * in_seconds(machine.cpu);
+      costs.cpu_share += sign * scale * to_seconds(machine.cpu);
     }
   };
   add(-1);
@@ -165,7 +165,7 @@ void Rehearsal::lose_the_hot_site() {
         if (const RelayId id = busiest(); world_.shards().demand(id) > figures_.demand_peak) {
           figures_.demand_peak = world_.shards().demand(id);
           figures_.peak_story = fmt::format("{} {}; after {:.1f} s it {}", world_.mesh().find(id)->name,
-                                            held_before.at(id), in_seconds(elapsed), holdings().at(id));
+                                            held_before.at(id), to_seconds(elapsed), holdings().at(id));
         }
         if (greatest_demand() > 1) figures_.overloaded_for += 100ms;
         if (!std::ranges::all_of(others_, noticed)) figures_.noticed_by_all = elapsed;

@@ -11,8 +11,8 @@ namespace tw::lab {
 namespace {
 
 void print(const LaunchFigures& got) {
-  fmt::print("start    ready after {:.1f} s, caught up after {:.1f} s\n", in_seconds(got.ready_after),
-             in_seconds(got.caught_up_after));
+  fmt::print("start    ready after {:.1f} s, caught up after {:.1f} s\n", to_seconds(got.ready_after),
+             to_seconds(got.caught_up_after));
   fmt::print("idle     {:.0f} datagrams and {:.0f} bytes sent a second, {:.2f}% of a core\n",
              got.idle_datagrams, got.idle_bytes, 100 * got.idle_cpu_share);
   fmt::print("loaded   {:.2f}% of a core; {} refused, {} spilled; imbalance {:.2f}; busiest {:.0f}%\n",
@@ -20,8 +20,8 @@ void print(const LaunchFigures& got) {
   fmt::print(
       "failure  known to all in {:.1f} s; {} heir sites; {} lost; whole in {:.1f} s; busiest {:.0f}%, over "
       "100% for {:.1f} s\n",
-      in_seconds(got.noticed_by_all), got.heir_sites, got.lost, in_seconds(got.whole_after),
-      100 * got.demand_peak, in_seconds(got.overloaded_for));
+      to_seconds(got.noticed_by_all), got.heir_sites, got.lost, to_seconds(got.whole_after),
+      100 * got.demand_peak, to_seconds(got.overloaded_for));
   fmt::print("busiest  {}\n", got.peak_story);
   fmt::print("return   {:.1f}% back in 10 s, with {:.2f} handoffs each; busiest {:.0f}%\n",
              100 * got.share_back, got.handoffs_each, 100 * got.demand_peak_on_return);
@@ -30,7 +30,7 @@ void print(const LaunchFigures& got) {
 void print(const RepairFigures& got) {
   for (const auto& [disk, refill] :
        {std::pair("intact", got.intact), {"behind", got.behind}, {"empty", got.empty}}) {
-    fmt::print("{:8} caught up after {:.1f} s and {:.1f} MB\n", disk, in_seconds(refill.took),
+    fmt::print("{:8} caught up after {:.1f} s and {:.1f} MB\n", disk, to_seconds(refill.took),
                static_cast<double>(refill.bytes) / 1e6);
   }
 }
@@ -43,7 +43,7 @@ void print(const StoreFigures& got) {
 
 void print(const FollowingFigures& got) {
   fmt::print("{} saved, {} missed, {} repeated; read after {:.2f} s at the median, {:.2f} s at most\n",
-             got.saved, got.missed, got.repeated, in_seconds(got.delay_p50), in_seconds(got.delay_max));
+             got.saved, got.missed, got.repeated, to_seconds(got.delay_p50), to_seconds(got.delay_max));
   fmt::print("a keeper sends {:.0f} bytes a second, with {:.1f}% of a core\n", got.keeper_bytes_per_s,
              100 * got.keeper_cpu_share);
 }

@@ -61,7 +61,7 @@ api::Json Arcade::exchange(brawl::Controls controls, const Link& link, Instant n
   if (strike_) {
     state["fault"] = {{"kind", name_of(fault_.kind)},
                       {"relay", scenario_.relays[strike_->targets.front()].name},
-                      {"left_s", in_seconds(strike_->until - now)}};
+                      {"left_s", to_seconds(strike_->until - now)}};
   }
   return state;
 }

@@ -47,7 +47,7 @@ Duration Recovery::time_after(std::size_t strike, const Circumstances& circumsta
   Duration last{};
   for (auto next = seconds.lower_bound({strike, 0, 0}); next != end; ++next) {
     const auto& [frames, player_time] = next->second;
-    if (player_time >= kPlayerTimeMin && static_cast<double>(frames) < rate_min * in_seconds(player_time))
+    if (player_time >= kPlayerTimeMin && static_cast<double>(frames) < rate_min * to_seconds(player_time))
       last = std::get<1>(next->first) * 1s;
   }
   return last;

@@ -8,7 +8,7 @@ namespace {
 using api::Json;
 
 double per_second(std::uint64_t count, Duration time) {
-  return time > 0s ? static_cast<double>(count) / in_seconds(time) : 0;
+  return time > 0s ? static_cast<double>(count) / to_seconds(time) : 0;
 }
 
 double ratio(Duration part, Duration whole) {
@@ -67,7 +67,7 @@ Json worst_json(const Circumstances& circumstances, const Waits& waits) {
   for (const Incident& incident : waits.worst) {
     worst.push_back({{"ms", incident.ms},
                      {"match", to_string(incident.match)},
-                     {"at_s", in_seconds(incident.at - circumstances.timed.from)},
+                     {"at_s", to_seconds(incident.at - circumstances.timed.from)},
                      {"authority", circumstances.scenario.relays[incident.authority].name}});
   }
   return worst;
@@ -110,8 +110,8 @@ Json cost_json(const Figures& figures, const TrialTotals& totals) {
           {"rss_mib_max", all.peak_rss_mib},
           {"trunk_bytes_per_match_s", per_second(totals.trunk_bytes, figures.match_time)},
           {"most_led", all.most_led},
-          {"match_seconds", in_seconds(figures.match_time)},
-          {"cpu_seconds", in_seconds(all.cpu_time)}};
+          {"match_seconds", to_seconds(figures.match_time)},
+          {"cpu_seconds", to_seconds(all.cpu_time)}};
 }
 
 Json relays_json(const Scenario& scenario, const Figures& figures, const TrialTotals& totals) {
@@ -121,7 +121,7 @@ Json relays_json(const Scenario& scenario, const Figures& figures, const TrialTo
     const auto frames = figures.frames.find(number);
     relays[scenario.relays[number].name] = {
         {"on_time_pct", frames == figures.frames.end() ? 100 : frames->second.on_time.pct(100)},
-        {"cpu_seconds", in_seconds(relay.cpu_time)},
+        {"cpu_seconds", to_seconds(relay.cpu_time)},
         {"rss_mib_max", relay.peak_rss_mib},
         {"most_led", relay.most_led},
         {"counters", relay.counters}};
@@ -139,10 +139,10 @@ Json faults_json(const Circumstances& circumstances, const Recovery& recovery) {
   for (const Strike& strike : circumstances.strikes) {
     const Duration recovered = recovery.time_after(faults.size(), circumstances);
     Json& fault = faults.emplace_back(Json{{"kind", name_of(strike.fault->kind)},
-                                           {"at_s", in_seconds(strike.from - circumstances.timed.from)},
+                                           {"at_s", to_seconds(strike.from - circumstances.timed.from)},
                                            {"recovery_ms", in_ms(recovered)},
                                            {"relays", Json::array()}});
-    if (strike.until != kNever) fault["until_s"] = in_seconds(strike.until - circumstances.timed.from);
+    if (strike.until != kNever) fault["until_s"] = to_seconds(strike.until - circumstances.timed.from);
     for (const RelayNumber relay : strike.targets)
       fault["relays"].push_back(circumstances.scenario.relays[relay].name);
   }

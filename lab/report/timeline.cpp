@@ -18,7 +18,7 @@ double to_hundredths(double value) {
 Json waits_json(const Waits& waits, const Interval& timed) {
   Json points = Json::array();
   for (const auto& [second, incident] : waits.longest_by_second)
-    points.push_back({to_hundredths(in_seconds(incident.at - timed.from)), to_hundredths(incident.ms)});
+    points.push_back({to_hundredths(to_seconds(incident.at - timed.from)), to_hundredths(incident.ms)});
   return points;
 }
 
@@ -51,8 +51,8 @@ Json Timeline::to_json(const Circumstances& circumstances, const FailoverFigures
       series["busy_pct"].push_back(step ? Json(to_hundredths(100 * step->busy)) : Json());
     }
   }
-  return {{"duration_s", in_seconds(circumstances.timed.length())},
-          {"step_s", in_seconds(step_of(circumstances.timed))},
+  return {{"duration_s", to_seconds(circumstances.timed.length())},
+          {"step_s", to_seconds(step_of(circumstances.timed))},
           {"gaps", waits_json(failover.gaps, circumstances.timed)},
           {"handoff_gaps", waits_json(failover.handoff_gaps, circumstances.timed)},
           {"relays", std::move(relays)}};

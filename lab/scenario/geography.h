@@ -48,8 +48,4 @@ constexpr double in_ms(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
-constexpr double in_seconds(Duration duration) {
-  return in_ms(duration) / 1000;
-}
-
 }  // namespace tw::lab

@@ -5,11 +5,9 @@
 #include <optional>
 
 #include "base/time.h"
+#include "base/traffic.h"
 
 namespace tw::lab {
-
-/// What IPv4 and UDP add to a datagram's payload.
-inline constexpr std::size_t kPacketHeaderBytes = 28;
 
 /// A rate, behind a queue that drops at its tail. The queue's whole state is the time at which it will be
 /// empty, which the caller keeps.

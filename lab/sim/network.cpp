@@ -26,7 +26,7 @@ void Network::send(Datagram datagram) {
   on_send(datagram);
   const std::size_t size = datagram.bytes.size();
   Line& line = lines_[node_of(datagram.from)];
-  line.bytes_sent += size + lab::kPacketHeaderBytes;
+  line.bytes_sent += size + kPacketHeaderBytes;
   const std::optional<Instant> left = line.pass(line.outward_empty_at, timeline_.now(), size);
   Path& way = path(node_of(datagram.from), node_of(datagram.to));
   if (!left || way.cuts > 0) return;

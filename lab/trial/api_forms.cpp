@@ -43,7 +43,7 @@ GameSetup setup_for(const Scenario& scenario, const Lineup& lineup) {
   if (ends_by_itself(scenario)) {
     // No trial sees the end of a match that outlasts it, and a limit of 0 would be none.
     const Duration length = std::min(lineup.length, scenario.warmup + scenario.duration + 1min);
-    text = fmt::format("time_limit_s={:.2f} score_limit=0", in_seconds(std::max<Duration>(length, 50ms)));
+    text = fmt::format("time_limit_s={:.2f} score_limit=0", to_seconds(std::max<Duration>(length, 50ms)));
   }
   GameSetup setup{.seed = lineup.seed, .blob = {text.begin(), text.end()}};
   for (std::size_t player = 0; player < lineup.players.size(); ++player) {

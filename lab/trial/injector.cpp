@@ -100,7 +100,7 @@ void Injector::watch_closely(Instant now) {
 }
 
 void Injector::announce(const Strike& strike, Instant now, std::string_view what) {
-  std::string line = fmt::format("{:6.1f} s  ** {}{}", in_seconds(now - around_.timed.from), what,
+  std::string line = fmt::format("{:6.1f} s  ** {}{}", to_seconds(now - around_.timed.from), what,
                                  name_of(strike.fault->kind));
   if (strike.fault->target.kind != Target::Kind::kEveryRelay) {
     for (const RelayNumber relay : strike.targets) line += " " + scenario_.relays[relay].name;

@@ -34,7 +34,7 @@ api::Json lab_json(const CarrierFigures& bots, const CarrierFigures& trunks) {
   for (const auto& [name, figures] : {std::pair{"bots", &bots}, {"trunks", &trunks}}) {
     lab[name] = {{"late_ms", to_json(figures->late_ms)},
                  {"dropped", figures->dropped},
-                 {"cpu_seconds", in_seconds(figures->cpu_time)}};
+                 {"cpu_seconds", to_seconds(figures->cpu_time)}};
     if (figures->dropped > 0 || figures->late_ms.quantile(0.99) > kLabLateMsMax) lab["kept_up"] = false;
   }
   return lab;
@@ -78,7 +78,7 @@ class Trial {
     const nlohmann::json findings = check::check_trial(options_.out);
     api::Json report = make_report(around_, archive_.figures(), totals_, findings);
     if (!scenario_.spectators.empty()) report["spectators"] = usher_.report();
-    const double match_seconds = in_seconds(archive_.figures().match_time);
+    const double match_seconds = to_seconds(archive_.figures().match_time);
     report["cost"]["trunk_datagrams_per_match_s"] =
         match_seconds > 0 ? static_cast<double>(trunks.datagrams) / match_seconds : 0;
     report["lab"] = lab_json(bots, trunks);
@@ -149,7 +149,7 @@ class Trial {
 
     const Matchmaker::Progress& progress = matchmaker_.progress();
     std::string line =
-        fmt::format("{:6.1f} s  {} live, {} saved, {} taken over, {} handed off |", in_seconds(elapsed),
+        fmt::format("{:6.1f} s  {} live, {} saved, {} taken over, {} handed off |", to_seconds(elapsed),
                     progress.live, progress.saved, progress.takeovers, progress.handoffs);
     std::vector<std::size_t> led = matchmaker_.led_by_relay();
     for (std::size_t shown = 0; shown < kRelaysShownMax; ++shown) {

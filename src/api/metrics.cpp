@@ -40,10 +40,6 @@ class Exposition {
   std::string text_;
 };
 
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 void put_identity(Exposition& out, const reply::Status& status, const GameList& games) {
   out.family("relay_info", "gauge", "Which relay this is.");
   out.sample(fmt::format(R"({{relay="{}",site="{}",version="{}"}})", status.self.relay, status.self.site,

@@ -20,6 +20,10 @@ using Instant = std::chrono::time_point<BootClock>;
 inline constexpr Instant kNever{Duration::max() / 4};
 inline constexpr Instant kLongAgo{Duration::min() / 4};
 
+constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 constexpr std::int64_t to_ms(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }

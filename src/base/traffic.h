@@ -5,6 +5,9 @@
 
 namespace tw {
 
+/// What IPv4 and UDP add to each datagram. Rates of links and lines count it.
+inline constexpr std::size_t kPacketHeaderBytes = 28;
+
 /// What bytes are for. A relay that is short of CPU or of link gives these up from the last to the first.
 enum class Traffic : std::uint8_t {
   kLiveness,  ///< Never waits, and is always admitted.

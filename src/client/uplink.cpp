@@ -233,7 +233,7 @@ std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
     inputs.run = run;
     const ByteView payload = encoder(up::Message{inputs});
     path.link.send(payload, now);
-    bytes += UpHeader::datagram_bytes(payload.size()) + congestion::kPacketHeaderBytes;
+    bytes += UpHeader::datagram_bytes(payload.size()) + kPacketHeaderBytes;
   } while (from < open.end());
   return bytes;
 }

@@ -49,8 +49,9 @@ constexpr float kAmple = 2;
 constexpr std::uint32_t kDatagramsToJudgeLoss = 24;
 constexpr float kBytesMax = 1 << 30;
 
-float seconds(Duration duration) {
-  return std::chrono::duration<float>(duration).count();
+/// Bytes a second.
+float rate_of(std::uint64_t bytes, Duration time) {
+  return static_cast<float>(static_cast<double>(bytes) / to_seconds(time));
 }
 
 Duration time_for(std::size_t bytes, float rate) {
@@ -73,7 +74,7 @@ Mark Controller::sent(std::size_t bytes, Instant now) {
 
 Instant Controller::probe_at() const {
   const Duration gap = std::clamp((sent_at_ - heard_at_) / kSilencePerProbeGap, kProbeGapMin, kProbeGapMax);
-  const float rate = passed_ > 0 ? passed_ : static_cast<float>(window_) / seconds(kRound);
+  const float rate = passed_ > 0 ? passed_ : rate_of(window_, kRound);
   const Duration share = std::min({time_for(last_bytes_, rate * kProbeShare), tuning_->probe_gap_max,
                                    std::max(kRound, (sent_at_ - heard_at_) / 3)});
   // While confirmations keep coming, a full window opens by itself.
@@ -113,7 +114,8 @@ void Controller::confirmed(Mark mark, Duration held, Instant now) {
 }
 
 std::uint32_t Controller::window_for(float rate, Duration span) const {
-  return tuning_->window_min_bytes + static_cast<std::uint32_t>(std::min(rate * seconds(span), kBytesMax));
+  return tuning_->window_min_bytes +
+         static_cast<std::uint32_t>(std::min<double>(rate * to_seconds(span), kBytesMax));
 }
 
 void Controller::time_round_trip(Micros sample) {
@@ -130,8 +132,8 @@ void Controller::time_round_trip(Micros sample) {
 }
 
 void Controller::end_round(Mark mark, Instant now) {
-  const float passed = static_cast<float>(confirmed_ - std::exchange(round_from_, confirmed_)) /
-                       seconds(now - std::exchange(round_began_, now));
+  const float passed =
+      rate_of(confirmed_ - std::exchange(round_from_, confirmed_), now - std::exchange(round_began_, now));
   passed_ = passed_ == 0 ? passed : (passed_ + passed) / 2;
   recent_ = std::max(recent_, least_);
 
@@ -264,7 +266,8 @@ void Controller::steer(Loss loss, Instant now) {
   // A round trip tells of the queue as it was. What is in flight shows whether it has drained since.
   const Duration queue =
       std::min(queue_delay(), time_for(in_flight(), passed_) - base_ + tuning_->queue_target);
-  float gain = 1 - seconds(queue - tuning_->queue_target) / seconds(kDrainTime + base_);
+  float gain =
+      static_cast<float>(1 - to_seconds(queue - tuning_->queue_target) / to_seconds(kDrainTime + base_));
   if (lossy_ && gain > 1 && loss == Loss::kUnjudged) return;
   lossy_ = false;
   trial_loss_ = 0;

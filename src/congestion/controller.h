@@ -10,11 +10,9 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "base/traffic.h"
 
 namespace tw::congestion {
-
-/// What IPv4 and UDP add to each datagram.
-inline constexpr std::size_t kPacketHeaderBytes = 28;
 
 /// What suits one kind of traffic. Where two kinds share a queue, the lower target gives way first.
 struct Tuning {

@@ -125,9 +125,8 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
   if (report.lost == 0) return;
   // A frame in several datagrams is lost with any of them, so a little loss can leave nothing.
   const int datagrams = report.arrived + report.lost;
-  const double whole =
-      std::pow(static_cast<double>(report.arrived) / datagrams,
-               1 + stream.last_bytes / (kDatagramBytesMax + congestion::kPacketHeaderBytes + 1));
+  const double whole = std::pow(static_cast<double>(report.arrived) / datagrams,
+                                1 + stream.last_bytes / (kDatagramBytesMax + kPacketHeaderBytes + 1));
   const auto useful = static_cast<std::uint32_t>(std::lround(whole * datagrams));
   stream.controller.count(useful, datagrams - useful);
   stream.unreported = 0;

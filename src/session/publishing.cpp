@@ -35,7 +35,7 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
     const ByteView tail = encode_tail(player, terms.head, now);
     downlink_.send(session.path, *body, tail, terms.lease_end);
     const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
-    streams_.sent(player, *shape, size + congestion::kPacketHeaderBytes, now);
+    streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
     bytes += size;
   }
   downlink_.finish(match_);

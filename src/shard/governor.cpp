@@ -28,14 +28,11 @@ constexpr double kInputsKeptMin = 0.35;
 constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;
 
-double seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 }  // namespace
 
 void Governor::thin_inputs(Duration period) {
-  const bool swamped = least_behind_ > kBehindMax && seconds(reading_) > kReadingHeavy * seconds(period);
+  const bool swamped =
+      least_behind_ > kBehindMax && to_seconds(reading_) > kReadingHeavy * to_seconds(period);
   const double change = swamped                          ? inputs_kept_ * (kThinningFactor - 1)
                         : least_behind_ < kBehindMax / 2 ? kThickeningStep
                                                          : 0;
@@ -70,7 +67,7 @@ void Governor::review(Instant now) {
   load.longest_wait = std::exchange(longest_wait_, {});
   take_census(matches_, context_.replay_budget, period, now, load);
   take_stock();
-  weigh_time(std::clamp(1 - seconds(std::exchange(slept_, {})) / seconds(period), 0.0, 1.0), period);
+  weigh_time(std::clamp(1 - to_seconds(std::exchange(slept_, {})) / to_seconds(period), 0.0, 1.0), period);
   ++round_;
   give_up_what_does_not_fit();
 
@@ -123,7 +120,7 @@ void Governor::take_stock() {
     led_.push_back(match);
     const Pace& pace = match->pace;
     const auto tick_rate = static_cast<double>(match->clock().tick_rate);
-    time_claims_.push_back({seconds(pace.time_per_frame()) * tick_rate, kStrideMaxForTime});
+    time_claims_.push_back({to_seconds(pace.time_per_frame()) * tick_rate, kStrideMaxForTime});
     link_claims_.push_back(
         {pace.bytes_per_frame() * tick_rate,
          std::clamp(std::floor(tick_rate / kFramesPerSecondMin), kStrideMaxForTime, kStrideMax)});

@@ -32,7 +32,7 @@ constexpr double kSmoothing = 8;
 LinkGovernor::Totals LinkGovernor::totals() const {
   const Egress& egress = context_.egress;
   const auto on_the_wire = [](std::uint64_t bytes, std::uint64_t datagrams) {
-    return bytes + kIpAndUdpBytes * datagrams;
+    return bytes + kPacketHeaderBytes * datagrams;
   };
   const std::uint64_t players = on_the_wire(egress.links.bytes_sent(), egress.links.datagrams_sent());
   const std::uint64_t trunks = on_the_wire(egress.trunks.bytes_sent(), egress.trunks.datagrams_sent());

@@ -26,23 +26,25 @@ class Allowance {
     const bool unbroken = elapsed < kBreak;
     refilled_ = now;
     free_ += slept;
-    if (const double period = seconds(now - period_start_); !unbroken || period >= seconds(kPeriod)) {
+    if (const double period = to_seconds(now - period_start_); !unbroken || period >= to_seconds(kPeriod)) {
       if (unbroken) {
         const double players_rate = static_cast<double>(player_bytes - player_bytes_) / period;
-        time_share_ += (std::max(kBusyMax - (1 - seconds(free_) / period), kTimeShareMin) - time_share_) / 2;
+        time_share_ +=
+            (std::max(kBusyMax - (1 - to_seconds(free_) / period), kTimeShareMin) - time_share_) / 2;
         byte_rate_ = std::max(budget_ * kEgressMax - players_rate, 0.0);
       }
       period_start_ = now;
       player_bytes_ = player_bytes;
       free_ = {};
     }
-    seconds_left_ = std::min(seconds_left_ + time_share_ * seconds(elapsed), time_share_ * seconds(kBurst));
+    seconds_left_ =
+        std::min(seconds_left_ + time_share_ * to_seconds(elapsed), time_share_ * to_seconds(kBurst));
     const double byte_rate = budget_ > 0 ? std::min(byte_rate_, link_room) : link_room;
-    bytes_left_ = std::min(bytes_left_ + byte_rate * seconds(elapsed), byte_rate * seconds(kBurst));
+    bytes_left_ = std::min(bytes_left_ + byte_rate * to_seconds(elapsed), byte_rate * to_seconds(kBurst));
   }
 
   void spend(Duration time) {
-    seconds_left_ -= seconds(time);
+    seconds_left_ -= to_seconds(time);
     free_ += time;
   }
   void spend(std::size_t bytes) { bytes_left_ -= static_cast<double>(bytes); }
@@ -55,8 +57,6 @@ class Allowance {
   static constexpr Duration kBreak = 300ms;
   /// What is not used is saved for about one scene.
   static constexpr Duration kBurst = 35ms;
-
-  static double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
   double budget_;
   Instant refilled_ = kLongAgo;

@@ -65,10 +65,6 @@ constexpr Duration kLimitKept = 15s;
 /// After a pause, what was sent and heard says nothing of the link for a while.
 constexpr Duration kPause = 100ms;
 
-double seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 }  // namespace
 
 void LinkLimit::review(const Reading& reading, Instant now) {
@@ -86,7 +82,7 @@ void LinkLimit::review(const Reading& reading, Instant now) {
   tight_ = standing_queue() > kQueueBegun || lossy_reviews_ >= kLossyReviewsToStand;
 
   const double sent =
-      (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) / seconds(now - at(kReviewsPerRate).at);
+      (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) / to_seconds(now - at(kReviewsPerRate).at);
   if (!probe_) use_ = limit_ > 0 ? std::max(reading.demand, sent) : reading.demand;
 
   if (probe_ && !seen) probe_.reset();
@@ -112,7 +108,7 @@ double LinkLimit::bytes_sent_by(Instant when) const {
   while (age + 1 < samples_.size() && at(age).at > when) ++age;
   const Sample& before = at(age);
   const Sample& after = at(age - 1);
-  const double share = std::clamp(seconds(when - before.at) / seconds(after.at - before.at), 0.0, 1.0);
+  const double share = std::clamp(to_seconds(when - before.at) / to_seconds(after.at - before.at), 0.0, 1.0);
   return before.bytes_sent + share * (after.bytes_sent - before.bytes_sent);
 }
 
@@ -122,7 +118,8 @@ double LinkLimit::delivery_rate(double loss) const {
     return bytes_sent_by(sample.at - kEvidenceAge - sample.queueing);
   };
   const Sample& first = at(kReviewsPerRate);
-  return std::max(delivered_by(at(0)) - delivered_by(first), 0.0) / seconds(at(0).at - first.at) * (1 - loss);
+  return std::max(delivered_by(at(0)) - delivered_by(first), 0.0) / to_seconds(at(0).at - first.at) *
+         (1 - loss);
 }
 
 void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
@@ -131,7 +128,7 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
   // A link that fills at once hides its rate behind the leap in delay, so the limit falls by steps.
   const double before = limit_ > 0 ? limit_ : std::min(reading.demand, kFirstGuessMax * delivered);
   limit_ = std::max(before + (delivered - before) / 3, 1.0);
-  gain_ = std::clamp(1 - seconds(queueing() - kQueueBegun) / seconds(kDrainTime), kGainMin,
+  gain_ = std::clamp(1 - to_seconds(queueing() - kQueueBegun) / to_seconds(kDrainTime), kGainMin,
                      loss > 0 ? kGainInLoss : 1);
   clear_reviews_ = 0;
   full_at_ = now;
@@ -179,12 +176,12 @@ void LinkLimit::probe(double extra, Instant now) {
 std::size_t LinkLimit::padding_due(std::uint64_t bytes_sent, Instant now) {
   if (!probe_ || probe_->ended != kNever) return 0;
   Probe& probe = *probe_;
-  const double elapsed = seconds(now - std::exchange(probe.paced_at, now));
-  probe.rate = std::min(probe.rate * std::exp2(elapsed / seconds(kProbeDoubling)), probe.top);
+  const double elapsed = to_seconds(now - std::exchange(probe.paced_at, now));
+  probe.rate = std::min(probe.rate * std::exp2(elapsed / to_seconds(kProbeDoubling)), probe.top);
   if (probe.rate == probe.top) probe.topped = std::min(probe.topped, now);
   // What could not go in its time is not made up, since a burst would be a queue of its own.
   const auto sent = static_cast<double>(bytes_sent);
-  const double slack = std::max(probe.rate * seconds(kProbeSlack), 2.0 * kDatagramBytesMax);
+  const double slack = std::max(probe.rate * to_seconds(kProbeSlack), 2.0 * kDatagramBytesMax);
   probe.bytes_due =
       std::min((probe.bytes_due > 0 ? probe.bytes_due : sent) + probe.rate * elapsed, sent + slack);
   return static_cast<std::size_t>(std::max(probe.bytes_due - sent, 0.0));
@@ -196,8 +193,8 @@ double LinkLimit::rate_that_queues(Duration queue, std::size_t span) const {
   double rate = 0;
   for (std::size_t last = 0; last < kReviewsPerProbe; ++last) {
     for (std::size_t first = last + span; first <= kReviewsPerProbe; ++first) {
-      rate = std::max(
-          rate, (at(last).bytes_sent - at(first).bytes_sent) / seconds(at(last).at - at(first).at + queue));
+      rate = std::max(rate, (at(last).bytes_sent - at(first).bytes_sent) /
+                                to_seconds(at(last).at - at(first).at + queue));
     }
   }
   return rate;

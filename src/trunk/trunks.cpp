@@ -193,7 +193,7 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
   batch.payload.clear();
   bytes_sent_ += datagram.size();
   ++datagrams_sent_;
-  channel.flow.charge(datagram.size() + kIpAndUdpBytes, now_);
+  channel.flow.charge(datagram.size() + kPacketHeaderBytes, now_);
   if (flags.asks) channel.flow.request(header.number, now_);
 }
 

@@ -7,14 +7,12 @@
 #include <vector>
 
 #include "base/outlet.h"
+#include "base/traffic.h"
 #include "crypto/cipher.h"
 #include "mesh/mesh.h"
 #include "trunk/flow.h"
 
 namespace tw {
-
-/// What IPv4 and UDP add to a datagram. Rates of links count it.
-inline constexpr std::size_t kIpAndUdpBytes = 28;
 
 struct Peer {
   RelayId relay{};

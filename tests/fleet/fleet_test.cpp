@@ -99,7 +99,7 @@ TEST_F(FleetTest, TwoPartsPlayThroughTheLossOfARelay) {
   auto second = std::async(std::launch::async, [&] { return run_part(scenario, part(1)); });
   net::sleep_until(net::now() + 4s);
   std::ofstream(dir / "faults.csv") << fmt::format("kind,target,unix_s\nkill,london,{:.3f}\n",
-                                                   in_seconds(net::now().time_since_epoch() + unix_offset()));
+                                                   to_seconds(net::now().time_since_epoch() + unix_offset()));
   relays.front().kill();
   const std::uint64_t created = first.get().totals.created + second.get().totals.created;
 

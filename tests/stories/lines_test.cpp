@@ -30,9 +30,9 @@ class Line {
     const auto mean = [&](std::uint64_t count) { return static_cast<double>(count) / seconds; };
     return {mean(had.frames), mean(had.on_tick),
             mean(after.bytes_received - before.bytes_received +
-                 lab::kPacketHeaderBytes * (after.datagrams_received - before.datagrams_received)),
+                 kPacketHeaderBytes * (after.datagrams_received - before.datagrams_received)),
             mean(after.bytes_sent - before.bytes_sent +
-                 lab::kPacketHeaderBytes * (after.datagrams_sent - before.datagrams_sent))};
+                 kPacketHeaderBytes * (after.datagrams_sent - before.datagrams_sent))};
   }
 
   /// Each way, behind a buffer of ten seconds.
@@ -121,7 +121,7 @@ TEST(PlayersLine, ThatSwallowsLargeDatagramsGetsSmallerOnes) {
     SCOPED_TRACE(mtu);
     Line line({.delay = 20ms, .mtu = mtu}, {.ballast_bytes = 2000});
     line.story.expect_smooth_play(line.player());
-    EXPECT_LE(line.player().stats().datagram_bytes_max + lab::kPacketHeaderBytes, mtu);
+    EXPECT_LE(line.player().stats().datagram_bytes_max + kPacketHeaderBytes, mtu);
   }
 }
 

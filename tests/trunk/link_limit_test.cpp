@@ -18,7 +18,7 @@ class Line {
     longest_queue = {};
     const std::uint64_t before = useful_;
     for (const Instant end = now_ + span; now_ < end; now_ += kStep) step();
-    sent_share = static_cast<double>(useful_ - before) / seconds(span) / kDemand;
+    sent_share = static_cast<double>(useful_ - before) / to_seconds(span) / kDemand;
   }
   void probe(double extra) { limit.probe(extra * kDemand, now_); }
 
@@ -33,18 +33,16 @@ class Line {
 
  private:
   static constexpr Duration kStep = 1ms;
-  static double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
-
   void step() {
     const double allowed = limit.limit() > 0 ? limit.allowed() : kDemand;
     const auto useful =
-        static_cast<std::uint64_t>(std::clamp(allowed, kThinnedMax * kDemand, kDemand) * seconds(kStep));
+        static_cast<std::uint64_t>(std::clamp(allowed, kThinnedMax * kDemand, kDemand) * to_seconds(kStep));
     useful_ += useful;
     const std::uint64_t bytes = useful + limit.padding_due(sent_ + useful, now_);
     sent_ += bytes;
     const double load = static_cast<double>(bytes) / (capacity * kDemand);
-    const double uncut = std::max(queue_ + load - seconds(kStep), 0.0);
-    queue_ = std::min(uncut, seconds(buffer));
+    const double uncut = std::max(queue_ + load - to_seconds(kStep), 0.0);
+    queue_ = std::min(uncut, to_seconds(buffer));
     const Duration queue{static_cast<std::int64_t>(queue_ * 1e9)};
     longest_queue = std::max(longest_queue, queue);
     in_flight_.push_back(
