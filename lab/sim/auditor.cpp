@@ -59,12 +59,12 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
   player.inputs.push_back({input, connection, timeline_.now()});
 }
 
-void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs, bool seated) {
+void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
   Successions::Run run{inputs.first_open + inputs.skipped, inputs.first_open + inputs.skipped, post.clock,
                        &link};
   Input input;
   for (Reader reader(inputs.run); !reader.empty(); ++run.end) read_input(reader, input);
-  if (seated) successions_.came_up(post.relay, run);
+  successions_.came_up(post.relay, run);
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
   std::vector<Submission>& submissions = players_[link.player].inputs;
@@ -72,11 +72,13 @@ void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inp
   for (std::size_t seq = run.from.value; seq < end; ++seq)
     submissions[seq].first_seen_at = std::min(submissions[seq].first_seen_at, timeline_.now());
   if (reign.authority != post.relay || reign.first_frame == kNever || run.from.value > end) return;
+  for (std::size_t seq = run.from.value; seq < end && submissions[seq].connection == link.connection; ++seq)
+    submissions[seq].reached = epoch;
   if (inputs.skipped > 0 && submissions[run.from.value - 1].arrival.value_or(Arrival{}).epoch != epoch)
     return;
-  for (std::size_t seq = run.from.value; seq < end; ++seq) {
+  for (std::size_t seq = run.from.value; seq < submissions.size(); ++seq) {
     Submission& submission = submissions[seq];
-    if (submission.connection != link.connection) return;
+    if (submission.connection != link.connection || submission.reached != epoch) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
       submission.arrival = {epoch, post.clock, &link, timeline_.now() - submission.first_seen_at};
   }

@@ -28,8 +28,7 @@ class Auditor {
   /// `clock` is the sender's. A record tells that its head was due, even while the gate holds frames back.
   void replicated(Instant clock, const seat::Append& append);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
-  /// A relay that is not `seated` only passes them on.
-  void came_up(const Post& post, const Hello& link, const up::Inputs& inputs, bool seated);
+  void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
   void sent_down(const Hello& link, const down::Standing& standing);
 
@@ -84,6 +83,7 @@ class Auditor {
     Instant at;
 
     std::optional<Arrival> arrival{};
+    Epoch reached{};                 ///< The newest whose authority has had it, in order or not.
     Instant first_seen_at = kNever;  ///< At any relay, in order or not.
   };
 

@@ -43,12 +43,6 @@ NodeSet Roll::nodes() const {
   return nodes;
 }
 
-bool Rolls::has_seated(const MatchId& match, const Machine& relay) const {
-  const Roll::Seat seat{relay.node(), relay.started_at()};
-  return std::ranges::any_of(
-      holders_, [&](const auto& held) { return held.second.seat == seat && held.second.match == match; });
-}
-
 void Rolls::hear(const Machine& authority, const Whereabouts& whereabouts) {
   Roll& roll = rolls_[whereabouts.match];
   roll.authorities_.emplace(whereabouts.epoch, authority.node());

@@ -61,8 +61,6 @@ class Rolls {
   void overhear(const Machine& sender, const between::Message& message, Instant now);
 
   [[nodiscard]] const MatchId& match_of(SeatToken seat) const { return holders_.at(seat).match; }
-  /// Whether the relay's present process has been given a seat in the match.
-  [[nodiscard]] bool has_seated(const MatchId& match, const Machine& relay) const;
   const Roll& of(const MatchId& match) { return rolls_[match]; }
 
  private:

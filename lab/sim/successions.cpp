@@ -1,5 +1,7 @@
 #include "lab/sim/successions.h"
 
+#include <set>
+
 #include "match/entries.h"
 
 namespace tw::sim {
@@ -65,9 +67,11 @@ const Successions::Run* Successions::completing(Node relay, PlayerIndex player, 
                                                 InputSeq first, InputSeq last) const {
   const auto runs = runs_.find({relay, player});
   if (runs == runs_.end()) return nullptr;
+  std::set<InputSeq> had;
   for (const Run& run : runs->second) {
-    if (run.link->connection != connection || run.from > first) continue;
-    first = std::max(first, run.end);
+    if (run.link->connection != connection) continue;
+    for (InputSeq seq = std::max(first, run.from); seq < run.end; ++seq) had.insert(seq);
+    while (had.contains(first)) ++first;
     if (first > last) return &run;
   }
   return nullptr;

@@ -38,7 +38,7 @@ class Successions {
   /// Nothing if the verdict is not for lateness, or no successor's record was overheard to hold it.
   [[nodiscard]] std::optional<Loss> find_loss(PlayerIndex player, InputSeq seq, Tick stamp,
                                               const Verdict& verdict, Epoch told_by) const;
-  /// The run that gave a relay the last of a connection's inputs from `first` through `last`, in order.
+  /// The run that gave a relay the last of a connection's inputs from `first` through `last`.
   [[nodiscard]] const Run* completing(Node relay, PlayerIndex player, ConnectionId connection, InputSeq first,
                                       InputSeq last) const;
 

@@ -234,8 +234,7 @@ void World::came_up(Node relay, const Hello& link, const up::Message& message) {
   const auto* inputs = std::get_if<up::Inputs>(&message);
   Fixture* fixture = fixture_of(link.match);
   if (inputs != nullptr && fixture != nullptr)
-    fixture->auditor().came_up({relay, machines[relay]->now()}, link, *inputs,
-                               rolls_.has_seated(link.match, *machines[relay]));
+    fixture->auditor().came_up({relay, machines[relay]->now()}, link, *inputs);
 }
 
 }  // namespace tw::sim
