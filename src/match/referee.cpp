@@ -54,9 +54,10 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       closed_(ledger_.closed()),
       due_(std::clamp(clock.tick_at(now), ledger_.head(), ledger_.head() + kOutageTicksMax)),
       sealed_hash_(rollback_.hash(ledger_.sealed())) {
-  if (due_ != clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
+  if (due_ < clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
 
   for (const Offer& offer : succession.arrived) {
+    if (offer.player >= ledger_.players().size()) continue;
     const Ledger::Player& entrant = ledger_.players()[offer.player];
     if (entrant.presence == Ledger::Presence::kPresent && entrant.connection == offer.connection &&
         entrant.pass.admits(offer.ticket) && entrant.next_seq == offer.seq && has_room()) {

@@ -28,7 +28,7 @@ class Referee {
   struct Succession {
     /// No earlier authority has published a head past both this one and the log's own, if that is known.
     std::optional<Tick> published_max{};
-    /// Inputs that have reached this seat and may not be in the log, by seq.
+    /// Inputs that have reached this seat and may not be in the log, each player's by seq.
     std::span<const Offer> arrived{};
 
     static const Succession kOrderly;   ///< After a handoff, or at birth.

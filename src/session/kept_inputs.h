@@ -1,8 +1,8 @@
-// The inputs that reach a seat which cannot judge them, as when the authority seems to be gone. If the seat
-// takes over, they have arrived, and the outage is played with them.
+// The inputs that have reached this relay, and that it could not judge or whose verdicts may yet be lost.
+// They have arrived, whenever it comes to judge them, so only their client's word that it has their verdicts
+// lets them go.
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 #include "match/referee.h"
@@ -22,32 +22,32 @@ void for_each_input(const up::Inputs& message, const auto& visit) {
   }
 }
 
-/// One player's.
-struct KeptInputs {
-  Origin origin;    ///< Of the last message.
-  up::Inputs acks;  ///< That message, without its run.
-  /// In order, from `acks.first_open` on. There may be gaps, since a client leaves out what the authority has
-  /// heard.
-  std::vector<Referee::Offer> inputs;
+class KeptInputs {
+ public:
+  struct Player {
+    Origin origin;    ///< Of the last message.
+    up::Inputs acks;  ///< That message, without its run.
+    /// In order, from `acks.first_open` on. There may be gaps, since datagrams overtake each other and a
+    /// client leaves out what the authority has heard.
+    std::vector<Referee::Offer> inputs;
+  };
 
-  void keep(const Origin& from, const up::Inputs& message) {
-    if (from.ticket < origin.ticket) return;
-    if (from.ticket == origin.ticket && message.first_open < acks.first_open) return;
-    if (from.connection != origin.connection || from.ticket != origin.ticket) *this = {};
-    inputs.erase(inputs.begin(),
-                 std::ranges::lower_bound(inputs, message.first_open, {}, &Referee::Offer::seq));
-    // Of the two copies that a client sends, the direct one is the better way back.
-    if (from.path.direct() || !origin.path.direct() || from.arrival > origin.arrival + 50ms) origin = from;
-    origin.connection = from.connection;
-    acks = message;
-    acks.run = {};
-    for_each_input(message, [&](InputSeq seq, const Input& input) {
-      const auto place = std::ranges::lower_bound(inputs, seq, {}, &Referee::Offer::seq);
-      if (place == inputs.end() || place->seq != seq)
-        inputs.insert(place, {from.player, from.ticket, from.connection, seq, input, from.arrival});
-      return true;
-    });
-  }
+  void keep(const Origin& from, const up::Inputs& message);
+  /// What an authority had judged, as it leaves office.
+  void keep(std::span<const Referee::Offer> uncommitted);
+  /// The player's client has every verdict before `first_open`. Says whether any input is left.
+  bool forget_before(PlayerIndex player, InputSeq first_open);
+
+  /// Null unless the sender's own input with that number is here.
+  [[nodiscard]] const Input* find(const Origin& sender, InputSeq seq) const;
+  [[nodiscard]] std::span<const Player> players() const { return players_; }
+  /// Player by player, and each one's in order.
+  [[nodiscard]] std::vector<Referee::Offer> all() const;
+
+ private:
+  [[nodiscard]] Player& of(PlayerIndex player);
+
+  std::vector<Player> players_;
 };
 
 }  // namespace tw

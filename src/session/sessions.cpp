@@ -17,9 +17,10 @@ constexpr Duration kStampSlack = 500ms;
 
 }  // namespace
 
-Sessions::Sessions(Referee& referee, const MatchId& match, const GameSetup& setup, Epoch epoch,
-                   Downlink& downlink, FrameBodies::Scratch& scratch, Instant now)
+Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, const GameSetup& setup,
+                   Epoch epoch, Downlink& downlink, FrameBodies::Scratch& scratch, Instant now)
     : referee_(referee),
+      kept_(kept),
       match_(match),
       setup_(setup),
       epoch_(epoch),
@@ -35,11 +36,21 @@ Sessions::Sessions(Referee& referee, const MatchId& match, const GameSetup& setu
     const Duration silence = clock.due(referee.ledger().head()) - clock.due(last_sign) - kStampSlack;
     sessions_[player].heard = now - std::clamp(silence, Duration{}, kPlayerTimeout - kGraceAfterMove);
   }
+  for (const KeptInputs::Player& each : kept.players()) {
+    const Origin& origin = each.origin;
+    if (origin.connection == ConnectionId{} || origin.player >= player_count()) continue;
+    const Ledger::Player& player = entrant(origin.player);
+    if (player.presence == Presence::kPresent && player.pass.admits(origin.ticket))
+      take_acks(origin, each.acks);
+  }
 }
 
 void Sessions::receive(const Origin& origin, const up::Message& message) {
   if (origin.player >= player_count() || origin.connection == ConnectionId{}) return;
-  if (!entrant(origin.player).pass.admits(origin.ticket)) return turn_away(origin);
+  if (!entrant(origin.player).pass.admits(origin.ticket)) {
+    if (const auto* const inputs = std::get_if<up::Inputs>(&message)) keep(origin, *inputs);
+    return turn_away(origin);
+  }
   std::visit(Overloaded{
                  [&](const up::Inputs& inputs) { take_inputs(origin, inputs); },
                  [&](const up::Join& request) { join(origin, request); },
@@ -163,27 +174,42 @@ bool Sessions::may_admit(PlayerIndex player, Instant now) {
 }
 
 void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
-  if (!take_acks(origin, message)) return;
+  // What it cannot judge may follow a gap, or a join or a verdict of a successor that it has not heard of.
+  // And until a record of its own commits, the verdicts that it inherited may yet be lost.
+  if (!take_acks(origin, message) || !admit_run(origin, message) || !referee_.gate().open())
+    return keep(origin, message);
+  bool& has_kept = sessions_[origin.player].has_kept;
+  has_kept = has_kept && kept_.forget_before(origin.player, message.first_open);
+}
+
+void Sessions::keep(const Origin& origin, const up::Inputs& message) {
+  kept_.keep(origin, message);
+  sessions_[origin.player].has_kept = true;
+}
+
+bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {
   const Ledger::Player& player = entrant(origin.player);
+  Session& session = sessions_[origin.player];
   std::optional<Tick> newest;
-  for_each_input(message, [&](InputSeq seq, const Input& input) {
-    if (seq < player.next_seq) return true;
-    if (seq > player.next_seq || !may_admit(origin.player, origin.arrival)) return false;
+  const auto admit = [&](const Input& input) {
+    if (!may_admit(origin.player, origin.arrival)) return false;
     referee_.admit(origin.player, input, origin.arrival);
     newest = input.stamp;
     return true;
+  };
+  bool whole = true;
+  for_each_input(message, [&](InputSeq seq, const Input& input) {
+    return whole = seq < player.next_seq || (seq == player.next_seq && admit(input));
   });
-  if (!newest) return;
+  while (session.has_kept) {
+    const Input* const waiting = kept_.find(origin, player.next_seq);
+    if (waiting == nullptr || !admit(*waiting)) break;
+  }
+  if (!newest) return whole;
   using Limits = std::numeric_limits<std::int16_t>;
   const std::int64_t lead = (referee_.clock().due(*newest) - origin.arrival) / down::kLeadUnit;
-  sessions_[origin.player].lead =
-      static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Limits::min(), Limits::max()));
-}
-
-void Sessions::adopt(const KeptInputs& kept) {
-  const Origin& origin = kept.origin;
-  if (origin.player >= player_count() || entrant(origin.player).presence != Presence::kPresent) return;
-  if (entrant(origin.player).pass.admits(origin.ticket)) take_acks(origin, kept.acks);
+  session.lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Limits::min(), Limits::max()));
+  return whole;
 }
 
 void Sessions::time_out(Instant heard_until) {

@@ -13,13 +13,12 @@ namespace tw {
 
 class Sessions {
  public:
-  Sessions(Referee& referee, const MatchId& match, const GameSetup& setup, Epoch epoch, Downlink& downlink,
-           FrameBodies::Scratch& scratch, Instant now);
+  /// The referee has been offered what is in `kept`, and frames can go to its senders at once.
+  Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, const GameSetup& setup, Epoch epoch,
+           Downlink& downlink, FrameBodies::Scratch& scratch, Instant now);
 
   // sessions.cpp: from players.
   void receive(const Origin& origin, const up::Message& message);
-  /// Frames can go to that player at once. The referee has had its inputs.
-  void adopt(const KeptInputs& kept);
   /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
   OrderOutcome obey(const BackendOrder& order);
   void time_out(Instant heard_until);
@@ -60,6 +59,7 @@ class Sessions {
   struct Session {
     bool streaming = false;  ///< Its client has said what it holds, so frames can be made for it.
     bool awaits_standing = false;
+    bool has_kept = true;  ///< Some of its inputs may be in `kept_`.
     Path path;
     Instant heard;
     Instant primary_heard = kLongAgo;
@@ -78,6 +78,9 @@ class Sessions {
   void leave(const Origin& origin);
   void take_command(const Origin& origin, const up::Command& command);
   void take_inputs(const Origin& origin, const up::Inputs& message);
+  /// Whether it left out none of them.
+  bool admit_run(const Origin& origin, const up::Inputs& message);
+  void keep(const Origin& origin, const up::Inputs& message);
   /// Whether the sender's inputs may be admitted.
   bool take_acks(const Origin& origin, const up::Inputs& message);
   [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
@@ -99,6 +102,7 @@ class Sessions {
   [[nodiscard]] PlayerIndex player_count() const { return static_cast<PlayerIndex>(sessions_.size()); }
 
   Referee& referee_;
+  KeptInputs& kept_;
   const MatchId& match_;
   const GameSetup& setup_;
   Epoch epoch_;

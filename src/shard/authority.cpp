@@ -31,20 +31,19 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       epoch_(group.epoch()),
       accession_(accession_of(group)),
       predecessor_(group.last_authority().id.relay),
-      referee_(*charter.game, std::move(inheritance.replica), succession_of(group, inheritance.arrived),
+      referee_(*charter.game, std::move(inheritance.replica), succession_of(group, inheritance.kept.all()),
                inheritance.clock, moment.heard_until),
       leader_(group, inheritance.shortest_log, moment.now),
-      sessions_(referee_, charter.id, charter.spec.setup, epoch_, context.egress, context.scratch,
-                moment.now),
+      sessions_(referee_, inheritance.kept, charter.id, charter.spec.setup, epoch_, context.egress,
+                context.scratch, moment.now),
       tally_(context.counters, charter.id, epoch_, moment.now),
       will_(context.wills, charter.id, epoch_, published_max()),
-      last_due_(referee_.clock().tick_at(moment.heard_until)),
+      last_due_(std::max(referee_.clock().tick_at(moment.heard_until), referee_.ledger().head())),
       last_frame_(last_due_),
       state_(state),
       membership_(context, charter, group, leader_, moment.now),
       handoff_(context, leader_, membership_, referee_, sessions_),
       next_measurements_(moment.now) {
-  for (const KeptInputs& kept : inheritance.kept) sessions_.adopt(kept);
   write_record(moment);
   take_commits(moment.now);
   revise_will();

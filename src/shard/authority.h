@@ -14,9 +14,8 @@ class Authority {
   struct Inheritance {
     Replica replica;  ///< With every record in the log.
     MatchClock clock;
-    std::span<const KeptInputs> kept;
-    std::span<const Referee::Offer> arrived;  ///< See Referee::Succession.
-    LogIndex shortest_log;                    ///< That another seat is known to have.
+    KeptInputs& kept;         ///< It outlives the office.
+    LogIndex shortest_log{};  ///< That another seat is known to have.
   };
 
   /// Writes the epoch's first record. It keeps `state` close behind the log's commits.

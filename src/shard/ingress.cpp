@@ -169,13 +169,17 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   if (const auto* const where = std::get_if<up::Where>(&*message))
     return answer_where(*link, *where, arrival);
 
-  Seat* const seat = link->local->seat.get();
-  if (seat != nullptr) {
-    seat->receive(
-        {link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost, link->ticket},
-        *message);
-  }
-  if (seat == nullptr || seat->authority() == nullptr) pass_on(*link, *message, *payload, arrival);
+  take(*link->local,
+       {link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost, link->ticket},
+       *message);
+  if (link->local->authority() == nullptr) pass_on(*link, *message, *payload, arrival);
+}
+
+/// Any relay but an entry may come to lead the match, even if it has no seat yet.
+void Ingress::take(LocalMatch& local, const Origin& origin, const up::Message& message) const {
+  if (Authority* const authority = local.authority()) return authority->receive(origin, message);
+  const auto* const inputs = std::get_if<up::Inputs>(&message);
+  if (inputs != nullptr && (local.seat || !context_.view->me().entry)) local.kept.keep(origin, *inputs);
 }
 
 void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arrival) {
@@ -186,7 +190,7 @@ void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arriva
   empty_inbox(*local);
   const Path path{via, up.handle};
   if (!std::holds_alternative<up::Where>(*message))
-    return local->seat->receive({up.player, up.connection, path, arrival, 0, up.ticket}, *message);
+    return take(*local, {up.player, up.connection, path, arrival, 0, up.ticket}, *message);
   if (local->seat->adrift(arrival)) return;
   context_.egress.send(path, encode_into(encoded_, down::Message{local->seat->route()}), {}, kNever);
   context_.egress.finish(up.match);

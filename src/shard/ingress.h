@@ -40,6 +40,7 @@ class Ingress {
   [[nodiscard]] std::optional<Proof> prove(const Hello& hello, ByteView datagram, const Address& from,
                                            Instant now);
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
+  void take(LocalMatch& local, const Origin& origin, const up::Message& message) const;
   void answer_where(Link& link, const up::Where& where, Instant now);
   [[nodiscard]] bool may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
                                  Instant arrival);

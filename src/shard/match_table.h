@@ -33,8 +33,9 @@ struct alignas(kCacheLineBytes) LocalMatch {
   /// What the seat's next turn will touch, as of its last.
   Footprint footprint;
   Forwarding forwarding;
-  /// What the last seat had kept. Those inputs have arrived, if a later seat here comes to lead.
-  std::vector<KeptInputs> kept_between_seats;
+  KeptInputs kept;
+
+  [[nodiscard]] Authority* authority() const { return seat ? seat->authority() : nullptr; }
 
   void trace(const Links& table) {
     footprint.clear();
@@ -74,15 +75,14 @@ class MatchTable {
       token = SeatToken{random() >> (64 - 8 * kSeatTokenBytes)};
     by_token_[token] = &local;
     local.meter = {.game = game.get()};
-    local.seat = std::make_unique<Seat>(context, local.match, local.links, std::move(game), token, now);
-    local.seat->kept().swap(local.kept_between_seats);
+    local.seat =
+        std::make_unique<Seat>(context, local.match, local.links, local.kept, std::move(game), token, now);
     return *local.seat;
   }
 
   /// `local` may be gone afterwards.
   void remove_seat(LocalMatch& local) {
     by_token_.erase(local.seat->group().self().token);
-    local.kept_between_seats.swap(local.seat->kept());
     local.seat.reset();
     local.inbox = {};
     local.scheduled = kNever;

@@ -8,13 +8,14 @@ constexpr Duration kClockCreep = 20us;
 
 }  // namespace
 
-Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>& links,
+Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>& links, KeptInputs& kept,
            std::shared_ptr<const Game> game, SeatToken token, Instant now)
     : context_(context),
       group_({context.view->self, token}, match, context.transport),
       now_(now),
       role_(std::in_place_type<Standby>, group_, MatchClock{now, game->table().tick_rate}, Epoch{}, now),
       state_(context, charter_, group_),
+      kept_(kept),
       links_(links),
       charter_{.id = match, .game = std::move(game)} {}
 
@@ -25,7 +26,7 @@ void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& mo
   group_.found();
   note_condition();
   role_ = std::make_unique<Authority>(context_, charter_, group_,
-                                      Authority::Inheritance{state_.replica(), clock}, state_, moment);
+                                      Authority::Inheritance{state_.replica(), clock, kept_}, state_, moment);
   start_tape();
 }
 
@@ -47,21 +48,6 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   }
   if (std::holds_alternative<seat::Append>(message) && group_.log().last() != last) follow_clock(arrival);
   if (received.wants_poll && !state_.broken()) poll(moment);
-}
-
-void Seat::receive(const Origin& origin, const up::Message& message) {
-  Authority* const office = authority();
-  if (office != nullptr) office->receive(origin, message);
-  const auto* const inputs = std::get_if<up::Inputs>(&message);
-  if (inputs == nullptr || origin.player >= ledger().players().size()) return;
-  // One that has been deposed unawares cannot judge what follows a join or a verdict of its successor's.
-  const Ledger::Player& player = ledger().players()[origin.player];
-  const bool follows = origin.connection == player.connection &&
-                       player.presence == Ledger::Presence::kPresent &&
-                       inputs->first_open + inputs->skipped <= player.next_seq;
-  if (office != nullptr && follows && !office->aborted()) return;
-  kept_.resize(ledger().players().size());
-  kept_[origin.player].keep(origin, *inputs);
 }
 
 void Seat::note_condition() {
@@ -86,7 +72,10 @@ void Seat::trim_log() {
 }
 
 void Seat::leave(Instant now) {
-  if (Authority* const office = authority()) static_cast<void>(office->leave_office({}, now));
+  if (Authority* const office = authority()) {
+    kept_.keep(office->uncommitted());
+    static_cast<void>(office->leave_office({}, now));
+  }
   if (tape_) tape_->finish(group_.log());
 }
 
@@ -144,22 +133,23 @@ void Seat::announce_candidacy() {
   }
 }
 
+/// The log's head was due before this moment, though perhaps not before the shard last read its socket.
+MatchClock Seat::inherit_clock(Tick head) {
+  const MatchClock& known = standby()->clock;
+  // Any tick will do for the beat; the origin itself may be before this machine's clock began.
+  const Tick lately = std::max(known.tick_at(now_), head);
+  const Instant due = std::min(known.due(lately), now_);
+  return MatchClock::with(lately, context_.beat_loads.for_inherited_match(due - 10us), known.tick_rate);
+}
+
 void Seat::take_office(const Moment& moment) {
   std::optional<Replica> replica = state_.inherit(now_);
   if (!replica) return;
   note_condition();
-  Standby& role = *standby();
-  const std::vector<KeptInputs> kept = std::exchange(kept_, {});
-  std::vector<Referee::Offer> arrived = std::move(role.uncommitted);
-  for (const KeptInputs& each : kept) std::ranges::copy(each.inputs, std::back_inserter(arrived));
-  std::ranges::stable_sort(arrived, {}, &Referee::Offer::seq);
-  // Any tick will do for the beat; the origin itself may be before this machine's clock began.
-  const Tick lately = role.clock.tick_at(now_);
-  const MatchClock clock = MatchClock::with(
-      lately, context_.beat_loads.for_inherited_match(role.clock.due(lately) - 10us), role.clock.tick_rate);
+  const MatchClock clock = inherit_clock(replica->ledger.head());
   role_ = std::make_unique<Authority>(
       context_, charter_, group_,
-      Authority::Inheritance{*std::move(replica), clock, kept, arrived, role.follower.shortest_log()}, state_,
+      Authority::Inheritance{*std::move(replica), clock, kept_, standby()->follower.shortest_log()}, state_,
       moment);
   trim_log();
 }
@@ -169,10 +159,9 @@ void Seat::step_down(const StepDown& decision) {
   const Leader::Standby* const heir = decision.heir ? office.leader().find(*decision.heir) : nullptr;
   const LogIndex heir_holds = heir != nullptr ? heir->held : LogIndex{};
   const MatchClock clock = office.clock();
-  std::vector<Referee::Offer> uncommitted(office.uncommitted().begin(), office.uncommitted().end());
+  kept_.keep(office.uncommitted());
   group_.note(office.leave_office(decision, now_));
   Standby& role = role_.emplace<Standby>(group_, clock, group_.epoch(), now_);
-  role.uncommitted = std::move(uncommitted);
   if (decision.heir) role.follower.hand_over(*decision.heir, heir_holds, now_);
 }
 

@@ -14,16 +14,15 @@ namespace tw {
 
 class Seat {
  public:
-  /// A seat that waits for its first snapshot. `links` are the match's at this shard, and outlive it.
-  Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>& links,
+  /// A seat that waits for its first snapshot. `links` and `kept` are the match's at this shard, and outlive
+  /// it.
+  Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>& links, KeptInputs& kept,
        std::shared_ptr<const Game> game, SeatToken token, Instant now);
 
   /// Makes this the first authority of a new match.
   void found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment);
 
   void receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment);
-  /// An authority acts on it, and a standby keeps any inputs in it.
-  void receive(const Origin& origin, const up::Message& message);
 
   /// Does what is due.
   void run(const Moment& moment);
@@ -48,7 +47,6 @@ class Seat {
     return office != nullptr ? office->get() : nullptr;
   }
   [[nodiscard]] CommittedState& state() { return state_; }
-  [[nodiscard]] std::vector<KeptInputs>& kept() { return kept_; }
   [[nodiscard]] const Group& group() const { return group_; }
   /// Where players' inputs should go: to the authority, or to the seat that is about to be. Else kNoRelay.
   [[nodiscard]] RelayId leading_relay() const;
@@ -93,7 +91,6 @@ class Seat {
     Epoch clock_epoch;
     Epoch announced;  ///< The last that it has told its players it stands in.
     Follower follower;
-    std::vector<Referee::Offer> uncommitted;  ///< From when it last led.
   };
 
   [[nodiscard]] Standby* standby() { return std::get_if<Standby>(&role_); }
@@ -115,6 +112,7 @@ class Seat {
   void follow_clock(Instant arrival);
   void poll(const Moment& moment);
   void announce_candidacy();
+  [[nodiscard]] MatchClock inherit_clock(Tick head);
   void take_office(const Moment& moment);
   void step_down(const StepDown& decision);
 
@@ -129,7 +127,7 @@ class Seat {
   bool copies_ = false;
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
-  std::vector<KeptInputs> kept_;
+  KeptInputs& kept_;
   Instant concluded_at_ = kNever;  ///< When state_ was first seen to have an outcome.
   const std::vector<Link*>& links_;
   Charter charter_;

@@ -24,7 +24,7 @@ class Kept : public testing::Test {
 
   [[nodiscard]] std::vector<std::uint32_t> seqs() const {
     std::vector<std::uint32_t> all;
-    for (const Referee::Offer& offer : kept_.inputs) {
+    for (const Referee::Offer& offer : kept_.all()) {
       EXPECT_EQ(offer.input.stamp, Tick{100 + offer.seq.value});
       all.push_back(offer.seq.value);
     }
@@ -41,6 +41,23 @@ TEST_F(Kept, RunsThatSkipWhatTheAuthorityHasHeardAreKeptInOrder) {
   EXPECT_THAT(seqs(), ElementsAre(5, 6, 7, 8));
   receive(7, 0, 10);
   EXPECT_THAT(seqs(), ElementsAre(7, 8, 9));
+}
+
+TEST_F(Kept, ARunThatWasOvertakenStillFillsItsGap) {
+  receive(4, 3, 9);
+  receive(3, 0, 7);
+  EXPECT_THAT(seqs(), ElementsAre(4, 5, 6, 7, 8));
+}
+
+TEST_F(Kept, WhatAnOfficeLeftUncommittedStaysUntilItsClientHasTheVerdicts) {
+  const std::vector<Referee::Offer> uncommitted{
+      {.connection = ConnectionId{1}, .seq = {3}, .input = {Tick{103}}},
+      {.connection = ConnectionId{1}, .seq = {4}, .input = {Tick{104}}}};
+  kept_.keep(uncommitted);
+  receive(3, 1, 6);
+  EXPECT_THAT(seqs(), ElementsAre(3, 4, 5));
+  EXPECT_TRUE(kept_.forget_before(0, InputSeq{5}));
+  EXPECT_FALSE(kept_.forget_before(0, InputSeq{6}));
 }
 
 TEST_F(Kept, AStragglerFromAnEarlierClientDropsNothing) {

@@ -1,0 +1,89 @@
+#include "session/kept_inputs.h"
+
+#include <algorithm>
+
+namespace tw {
+namespace {
+
+using Offers = std::vector<Referee::Offer>;
+
+/// Of the two copies that a client sends, the direct one is the better way back.
+constexpr Duration kDirectPreferred = 50ms;
+
+auto place_of(auto& inputs, InputSeq seq) {
+  return std::ranges::lower_bound(inputs, seq, {}, &Referee::Offer::seq);
+}
+
+const Referee::Offer* find_in(const Offers& inputs, TicketNumber ticket, ConnectionId connection,
+                              InputSeq seq) {
+  for (auto each = place_of(inputs, seq); each != inputs.end() && each->seq == seq; ++each) {
+    if (each->ticket == ticket && each->connection == connection) return &*each;
+  }
+  return nullptr;
+}
+
+/// The first copy is the one that arrived.
+void add(Offers& inputs, const Referee::Offer& offer) {
+  if (find_in(inputs, offer.ticket, offer.connection, offer.seq) == nullptr)
+    inputs.insert(place_of(inputs, offer.seq), offer);
+}
+
+}  // namespace
+
+KeptInputs::Player& KeptInputs::of(PlayerIndex player) {
+  if (player >= players_.size()) players_.resize(player + 1U);
+  return players_[player];
+}
+
+void KeptInputs::keep(const Origin& from, const up::Inputs& message) {
+  if (from.player >= TW_PLAYERS_MAX) return;
+  Player& kept = of(from.player);
+  const bool is_old =
+      std::tie(from.ticket, message.first_open) < std::tie(kept.origin.ticket, kept.acks.first_open);
+  if (from.connection != kept.origin.connection || from.ticket != kept.origin.ticket) {
+    if (is_old) return;
+    std::erase_if(kept.inputs, [&](const Referee::Offer& offer) {
+      return offer.connection != from.connection || offer.ticket != from.ticket;
+    });
+    kept.origin = from;
+  }
+  if (!is_old) {
+    kept.inputs.erase(kept.inputs.begin(), place_of(kept.inputs, message.first_open));
+    if (from.path.direct() || !kept.origin.path.direct() ||
+        from.arrival > kept.origin.arrival + kDirectPreferred)
+      kept.origin = from;
+    kept.acks = message;
+    kept.acks.run = {};
+  }
+  for_each_input(message, [&](InputSeq seq, const Input& input) {
+    if (seq >= kept.acks.first_open)
+      add(kept.inputs, {from.player, from.ticket, from.connection, seq, input, from.arrival});
+    return true;
+  });
+}
+
+void KeptInputs::keep(std::span<const Referee::Offer> uncommitted) {
+  for (const Referee::Offer& offer : uncommitted) add(of(offer.player).inputs, offer);
+}
+
+bool KeptInputs::forget_before(PlayerIndex player, InputSeq first_open) {
+  Player& kept = of(player);
+  kept.inputs.erase(kept.inputs.begin(), place_of(kept.inputs, first_open));
+  if (kept.inputs.empty()) kept = {};
+  return !kept.inputs.empty();
+}
+
+const Input* KeptInputs::find(const Origin& sender, InputSeq seq) const {
+  if (sender.player >= players_.size()) return nullptr;
+  const Referee::Offer* const offer =
+      find_in(players_[sender.player].inputs, sender.ticket, sender.connection, seq);
+  return offer != nullptr ? &offer->input : nullptr;
+}
+
+Offers KeptInputs::all() const {
+  Offers all;
+  for (const Player& kept : players_) all.insert(all.end(), kept.inputs.begin(), kept.inputs.end());
+  return all;
+}
+
+}  // namespace tw
