@@ -38,3 +38,11 @@ page takes 4.3 ms, since the host has to find the memory too. That is two late b
 Each shard now has a thread that keeps two chunks of 2 MiB faulted in, and jemalloc takes them through an extent hook
 (88c469e). The same trace then showed no fault. Allocating and freeing from the other thread would have needed no hook, but
 while it held the free memory the shard would have been the one to grow. An allocation over 2 MiB still faults on the shard.
+
+## The hook could deadlock
+
+The hook was first set on whichever arena a shard's thread had been dealt. With more threads than arenas, which is four for each
+CPU, that can be jemalloc's first. A thread whose first act is to free a large block then calls a hook while it holds that arena's lock. The
+hook has jemalloc set the thread up, which allocates from the first arena, and the thread waits for itself. `relay_test` hung once, and this is
+the only cause found: the watcher forks before any thread starts, and the guard's signal handler allocates nothing. Each shard now makes an
+arena of its own. `ShardHeap.AThreadWhoseFirstActIsToFree` hung every time before that.

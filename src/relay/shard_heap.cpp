@@ -73,8 +73,8 @@ void write_setting(const std::string& name, Value value) {
 }
 
 /// jemalloc's own ways of managing memory, but for where it gets a chunk.
-extent_hooks_t* stocked_hooks(const std::string& setting) {
-  static auto* const usual = read_setting<extent_hooks_t*>(setting);
+extent_hooks_t* stocked_hooks() {
+  static auto* const usual = read_setting<extent_hooks_t*>("arena.0.extent_hooks");
   static extent_hooks_t hooks = [] {
     extent_hooks_t own = *usual;
     own.alloc = [](extent_hooks_t*, void* at, std::size_t size, std::size_t alignment, bool* zero,
@@ -111,8 +111,12 @@ void ShardHeap::adopt() {
   node_ = this_node();
 #ifdef TW_JEMALLOC
   adopted = this;
-  const std::string arena = fmt::format("arena.{}.", read_setting<unsigned>("thread.arena"));
-  write_setting(arena + "extent_hooks", stocked_hooks(arena + "extent_hooks"));
+  // Never one that threads share. jemalloc sets a new thread up in its first arena, and if that has hooks it
+  // may do so while it holds the arena's lock.
+  const auto index = read_setting<unsigned>("arenas.create");
+  write_setting("thread.arena", index);
+  const std::string arena = fmt::format("arena.{}.", index);
+  write_setting(arena + "extent_hooks", stocked_hooks());
   // Or else it would ask for more each time.
   if (read_setting<bool>("opt.retain")) write_setting(arena + "retain_grow_limit", kChunkBytes);
 #endif

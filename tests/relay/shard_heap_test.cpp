@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <vector>
@@ -47,6 +48,21 @@ TEST(ShardHeap, AThreadMayOutgrowItsStockAndLeaveItsMemoryToOthers) {
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     EXPECT_EQ(std::ranges::count(blocks[index], index), std::ssize(blocks[index]));
   }
+}
+
+/// The main thread has jemalloc's first arena, as some shard does once there are more threads than arenas.
+[[noreturn]] void free_on_a_fresh_thread_after_adopting() {
+  alarm(30);
+  ShardHeap heap;
+  heap.adopt();
+  std::vector<std::vector<char>> blocks(4, std::vector<char>(100'000));
+  std::jthread([&] { blocks.clear(); }).join();
+  _exit(0);
+}
+
+TEST(ShardHeap, AThreadWhoseFirstActIsToFreeDoesNotDeadlock) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(free_on_a_fresh_thread_after_adopting(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
