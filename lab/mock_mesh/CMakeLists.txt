@@ -1,4 +1,4 @@
-tidewater_component(mock_mesh tw_store tw_scenario tw_skyline_brawl)
+tidewater_component(mock_mesh tw_timeline tw_store tw_scenario tw_skyline_brawl)
 add_executable(mesh_scale main.cpp)
 target_link_libraries(mesh_scale PRIVATE tw_mock_mesh)
 set_target_properties(mesh_scale PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

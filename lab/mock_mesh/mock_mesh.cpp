@@ -22,7 +22,7 @@ class MockMesh::Host : public ControlHost {
   }
 
   void order(PortIndex shard, Order order) override {
-    world_.at(world_.now_, [this, shard, its_run = run, order = std::move(order)] {
+    world_.timeline_.after({}, [this, shard, its_run = run, order = std::move(order)] {
       if (run == its_run) world_.shards_.obey(id, shard, order);
     });
   }
@@ -30,10 +30,10 @@ class MockMesh::Host : public ControlHost {
   void store(store::Job job) override {
     jobs_.push_back(std::move(job));
     if (jobs_.size() > 1) return;
-    world_.visit(*this, world_.now_ + machine.disk_delay, [this](ControlPlane& plane) {
-      machine.disk.set_time(to_ms(world_.now_.time_since_epoch() + machine.calendar_error) / 1000);
+    world_.visit(*this, world_.now() + machine.disk_delay, [this](ControlPlane& plane) {
+      machine.disk.set_time(to_ms(world_.now().time_since_epoch() + machine.calendar_error) / 1000);
       for (store::Outcome& outcome : machine.disk.execute(std::exchange(jobs_, {}))) {
-        plane.stored(std::move(outcome), world_.now_);
+        plane.stored(std::move(outcome), world_.now());
       }
     });
   }
@@ -41,7 +41,7 @@ class MockMesh::Host : public ControlHost {
   void reply(RequestId request, Reply reply) override {
     const auto waiting = world_.waiting_.extract(request);
     TW_CHECK(!waiting.empty());
-    world_.at(world_.now_, [then = waiting.mapped(), reply = std::move(reply)] { then(reply); });
+    world_.timeline_.after({}, [then = waiting.mapped(), reply = std::move(reply)] { then(reply); });
   }
 
   void log(Severity /*severity*/, std::string_view /*line*/) override {}
@@ -68,6 +68,9 @@ class MockMesh::Host : public ControlHost {
 
 MockMesh::MockMesh(const std::vector<SitePlan>& plan, std::uint64_t seed, Geography geography)
     : geography_(std::move(geography)), dice_(seed), games_{adopt_game(brawl::table()).game} {
+  // Clocks have been running for a while, as on a real machine.
+  timeline_.run_until(Instant{1h});
+  timeline_.after({}, [this] { run_shards(); });
   rewrite_mesh(plan);
 }
 
@@ -108,7 +111,7 @@ RelayId MockMesh::relay_at(std::string_view city, std::size_t nth) const {
 
 bool MockMesh::in_touch(RelayId a, RelayId b) {
   const auto open = [&](const Machine& each) {
-    return each.plane && now_ >= each.paused_until && (a == b || (!each.cut_off && !each.mute));
+    return each.plane && now() >= each.paused_until && (a == b || (!each.cut_off && !each.mute));
   };
   return open(machine(a)) && open(machine(b));
 }
@@ -126,9 +129,9 @@ void MockMesh::start(RelayId id) {
   const ControlPlane::Settings settings{id, derive({}, "mock", dice_.next())};
   // Each on a beat of its own.
   its.plane =
-      std::make_unique<ControlPlane>(settings, mesh_, its.games, host, now_ - dice_.between(0ms, 25ms));
+      std::make_unique<ControlPlane>(settings, mesh_, its.games, host, now() - dice_.between(0ms, 25ms));
   shards_.obey(id, 1, order::UseView{its.plane->view()});
-  visit(host, now_, [](ControlPlane&) {});
+  visit(host, now(), [](ControlPlane&) {});
 }
 
 void MockMesh::rewrite_retention(std::uint32_t retention_s) {
@@ -140,7 +143,7 @@ void MockMesh::rewrite_retention(std::uint32_t retention_s) {
 void MockMesh::reload(RelayId id) {
   Machine& its = machine(id);
   its.mesh = mesh_;
-  TW_CHECK(!its.plane->reload(mesh_, its.games, now_));
+  TW_CHECK(!its.plane->reload(mesh_, its.games, now()));
 }
 
 std::uint64_t MockMesh::bytes_sent() const {
@@ -149,19 +152,14 @@ std::uint64_t MockMesh::bytes_sent() const {
   return total;
 }
 
-void MockMesh::at(Instant when, std::function<void()> event) {
-  events_.push_back({when, events_made_++, std::move(event)});
-  std::push_heap(events_.begin(), events_.end());
-}
-
 void MockMesh::visit(Host& host, Instant when, std::function<void(ControlPlane&)> call) {
-  at(when, [this, &host, run = host.run, call = std::move(call)] {
+  timeline_.at(when, [this, &host, run = host.run, call = std::move(call)] {
     Machine& its = host.machine;
     if (host.run != run || !its.plane) return;
-    if (now_ < its.paused_until) return visit(host, its.paused_until, call);
+    if (now() < its.paused_until) return visit(host, its.paused_until, call);
     const auto began = std::chrono::steady_clock::now();
     call(*its.plane);
-    const Instant next = its.plane->run(now_);
+    const Instant next = its.plane->run(now());
     its.cpu += std::chrono::steady_clock::now() - began;
     if (std::exchange(host.wake_at, next) != next) visit(host, next, [](ControlPlane&) {});
   });
@@ -173,50 +171,36 @@ void MockMesh::carry(Host& from, const Address& to, Bytes datagram) {
   Host& host = *hosts_.at(static_cast<RelayId>(to.port));
   if (from.machine.cut_off || from.machine.mute || host.machine.cut_off || dice_.chance(loss)) return;
   if (from.machine.out_of_reach.contains(static_cast<RelayId>(to.port))) return;
-  const Instant arrival = now_ + geography_.round_trip(from.city, host.city) / 2 + dice_.between(0ms, jitter);
+  const Instant arrival =
+      now() + geography_.round_trip(from.city, host.city) / 2 + dice_.between(0ms, jitter);
   visit(host, arrival, [this, arrival, datagram = std::move(datagram)](ControlPlane& plane) mutable {
-    plane.receive(datagram, arrival, now_);
+    plane.receive(datagram, arrival, now());
   });
 }
 
 void MockMesh::report(RelayId id, PortIndex port, Report report) {
-  visit(*hosts_.at(id), now_,
-        [this, port, report = std::move(report)](ControlPlane& plane) { plane.hear(port, report, now_); });
+  visit(*hosts_.at(id), now(),
+        [this, port, report = std::move(report)](ControlPlane& plane) { plane.hear(port, report, now()); });
 }
 
-void MockMesh::run_for(Duration duration) {
-  const Instant end = now_ + duration;
-  while (true) {
-    const bool event_first = !events_.empty() && events_.front().when < shards_due_;
-    const Instant next = event_first ? events_.front().when : shards_due_;
-    if (next > end) break;
-    now_ = std::max(now_, next);
-    if (event_first) {
-      std::pop_heap(events_.begin(), events_.end());
-      const std::function<void()> happen = std::move(events_.back().happen);
-      events_.pop_back();
-      happen();
-    } else {
-      shards_due_ = shards_.run();
-    }
-  }
-  now_ = end;
+void MockMesh::run_shards() {
+  timeline_.at(shards_.run(), [this] { run_shards(); });
 }
 
 std::optional<Duration> MockMesh::run_until(const std::function<bool()>& done, Duration limit) {
-  const Instant began = now_;
+  const Instant began = now();
   while (!done()) {
-    if (now_ >= began + limit) return std::nullopt;
+    if (now() >= began + limit) return std::nullopt;
     run_for(5ms);
   }
-  return now_ - began;
+  return now() - began;
 }
 
 void MockMesh::ask(RelayId via, Request request, std::function<void(Reply)> then) {
   const RequestId id = next_request_++;
   waiting_[id] = std::move(then);
-  visit(*hosts_.at(via), now_,
-        [this, id, request = std::move(request)](ControlPlane& plane) { plane.ask(id, request, now_); });
+  visit(*hosts_.at(via), now(),
+        [this, id, request = std::move(request)](ControlPlane& plane) { plane.ask(id, request, now()); });
 }
 
 Reply MockMesh::ask(RelayId via, Request request) {

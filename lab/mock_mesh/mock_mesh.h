@@ -1,5 +1,5 @@
-// Real control planes on a fake network, disk and clock. Matches are only entries in a table (see
-// MockShards), so a thousand relays at launch load fit on one core.
+// Real control planes on the simulator's timeline, with a fake network and disks. Matches are only entries in
+// a table (see MockShards), so a thousand relays at launch load fit on one core.
 #pragma once
 
 #include <functional>
@@ -11,6 +11,7 @@
 #include "lab/mock_mesh/mock_shards.h"
 #include "lab/scenario/geography.h"
 #include "lab/shaping/dice.h"
+#include "lab/sim/time/timeline.h"
 #include "store/memory_store.h"
 
 namespace tw::lab {
@@ -54,7 +55,7 @@ class MockMesh {
                     Geography geography = Geography::modelled());
   ~MockMesh();
 
-  [[nodiscard]] Instant now() const { return now_; }
+  [[nodiscard]] Instant now() const { return timeline_.now(); }
   [[nodiscard]] const Mesh& mesh() const { return *mesh_; }
   [[nodiscard]] Machine& machine(RelayId id);
   [[nodiscard]] MockShards& shards() { return shards_; }
@@ -65,7 +66,7 @@ class MockMesh {
   /// Whether both are running and each can hear the other.
   [[nodiscard]] bool in_touch(RelayId a, RelayId b);
 
-  void run_for(Duration duration);
+  void run_for(Duration duration) { timeline_.run_until(now() + duration); }
   /// Returns how long it took for `done` to hold, or nothing if it did not within `limit`.
   std::optional<Duration> run_until(const std::function<bool()>& done, Duration limit);
 
@@ -93,34 +94,21 @@ class MockMesh {
  private:
   class Host;
 
-  struct Event {
-    Instant when;
-    std::uint64_t number = 0;
-    std::function<void()> happen;
-
-    bool operator<(const Event& other) const {
-      return std::tie(other.when, other.number) < std::tie(when, number);
-    }
-  };
-
-  void at(Instant when, std::function<void()> event);
   /// Calls the relay's control plane at that time, unless this run of it has ended.
   void visit(Host& host, Instant when, std::function<void(ControlPlane&)> call);
   void carry(Host& from, const Address& to, Bytes datagram);
+  void run_shards();
 
   Geography geography_;
   Dice dice_;
-  Instant now_{1h};
+  sim::Timeline timeline_{nullptr};
   std::shared_ptr<const Mesh> mesh_;
   GameList games_;
   std::map<std::string, RelayId> ids_;
   std::map<RelayId, std::unique_ptr<Host>> hosts_;
-  std::vector<Event> events_;  ///< A heap, the earliest first.
-  std::uint64_t events_made_ = 0;
   std::map<RequestId, std::function<void(Reply)>> waiting_;
   RequestId next_request_ = 1;
   MockShards shards_{*this};
-  Instant shards_due_ = now_;
 };
 
 }  // namespace tw::lab

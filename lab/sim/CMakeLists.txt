@@ -1,1 +1,1 @@
-tidewater_component(sim tw_witness tw_check tw_shaping tw_shard tw_control tw_store tw_client)
+tidewater_component(sim tw_timeline tw_witness tw_check tw_shaping tw_shard tw_control tw_store tw_client)

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "lab/check/findings.h"
-#include "lab/sim/timeline.h"
+#include "lab/sim/time/timeline.h"
 
 namespace tw::sim {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "exchange/exchange.h"
-#include "lab/sim/timeline.h"
+#include "lab/sim/time/timeline.h"
 #include "protocol/up.h"
 #include "shard/messages.h"
 

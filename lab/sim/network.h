@@ -8,7 +8,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "lab/shaping/shaper.h"
-#include "lab/sim/timeline.h"
+#include "lab/sim/time/timeline.h"
 
 namespace tw::sim {
 

@@ -1,4 +1,4 @@
-#include "lab/sim/timeline.h"
+#include "lab/sim/time/timeline.h"
 
 #include <algorithm>
 #include <utility>

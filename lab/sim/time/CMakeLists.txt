@@ -1,0 +1,1 @@
+tidewater_component(timeline tw_base)
