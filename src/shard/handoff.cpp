@@ -109,12 +109,14 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
   // Players also try other ways in when frames are late, which says nothing about their paths.
   const Sessions::Attendance attendance = sessions_.attendance(now_ - timing::kHarmAfter);
   const std::size_t enough = std::min<std::size_t>(2, referee_.ledger().players().size());
-  const Relay* const way_in = context_.mesh().find(attendance.commonest);
+  // Only the relay by which they come is known to be better off. Any other heir might pass the match on
+  // again.
+  const Standby* const way_in =
+      attendance.count >= enough && attendance.direct == 0 ? heir(attendance.commonest) : nullptr;
   const bool shunned =
-      attendance.count >= enough && attendance.direct == 0 && (way_in == nullptr || !way_in->entry);
-  const Duration indirect = all_indirect_.note(shunned, now_);
-  if (indirect >= timing::kHarmAfter && moment.lag == Duration{})
-    return to(heir(attendance.commonest), Cause::kTrouble);
+      way_in != nullptr && way_in->id.relay == attendance.commonest && !is_pressed(*way_in, now_);
+  if (all_indirect_.note(shunned, now_) >= timing::kHarmAfter && moment.lag == Duration{})
+    return to(way_in, Cause::kTrouble);
 
   if (tenure < timing::kTenureMin || referee_.ledger().ending()) return std::nullopt;
   if (now_ >= next_placement_) {

@@ -105,5 +105,17 @@ TEST(Entries, ThatRestartedAreUsedAgain) {
   story.expect_smooth_play(*match.players[0]);
 }
 
+TEST(Entries, AMatchWhosePlayersAllTakeADetourStaysPut) {
+  Story story;
+  Fixture& match = story.play(wired(3));
+  for (const RelayId seat : match.roll().newest().seats)
+    fault::isolate(story, node_of(seat), kForGood, fault::From::kPlayers);
+  story.run_for(3s);
+  const auto handoffs = story.tally.handoffs;
+  story.run_for(10s);
+  EXPECT_EQ(story.tally.handoffs, handoffs);
+  story.expect_smooth_play(*match.players[0]);
+}
+
 }  // namespace
 }  // namespace tw::sim
