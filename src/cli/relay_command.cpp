@@ -6,6 +6,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <future>
 
 #include "api/server.h"
 #include "cli/commands.h"
@@ -22,6 +23,8 @@ namespace {
 constexpr std::size_t kLogLinesQueuedMax = 4096;
 /// How soon the process notices that a drain has ended.
 constexpr Duration kSignalPatience = 50ms;
+/// How long a start or a reload may hold up a stop.
+constexpr Duration kDiskPatience = 1s;
 /// How long a start waits for DNS. Later answers are taken up as they come.
 constexpr Duration kNamesPatience = 2s;
 
@@ -51,6 +54,24 @@ sigset_t take_over_signals() {
   // A log's reader that went away, or a file at its size limit, is an error to handle where it happens.
   for (const int signal : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal, SIG_IGN));
   return signals;
+}
+
+/// Leaves `work` behind, with what it was writing as after a crash, if it does not end soon.
+void finish_or_exit(const auto& work) {
+  if (work.wait_for(kDiskPatience) == std::future_status::ready) return;
+  fmt::print(stderr, "tidewater: stopping while a file is still being read or written\n");
+  std::_Exit(EXIT_SUCCESS);
+}
+
+/// Runs a step of the start on another thread, since a disk may hang. Signals stay pending for the relay.
+auto unless_stopped(auto step) {
+  auto work = std::async(std::launch::async, std::move(step));
+  while (work.wait_for(kSignalPatience) != std::future_status::ready) {
+    sigset_t pending;
+    sigpending(&pending);
+    if (sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1) finish_or_exit(work);
+  }
+  return work.get();
 }
 
 /// The usual soft limit of 1,024 is for programs that use select().
@@ -104,10 +125,16 @@ class RunningRelay {
   void run_until_stopped(const sigset_t& signals) {
     const timespec patience = net::to_timespec(kSignalPatience);
     bool asked_to_drain = false;
+    bool asked_to_reload = false;
+    std::future<void> reloading;  // It reads files. Until it ends, we touch nothing but `relay_`.
     while (!relay_.wait_for(0s)) {
       const int signal = sigtimedwait(&signals, nullptr, &patience);
-      if (signal == SIGHUP) reload();
-      take_up_addresses();
+      asked_to_reload |= signal == SIGHUP;
+      if (!reloading.valid() || reloading.wait_for(0s) == std::future_status::ready) {
+        take_up_addresses();
+        if (std::exchange(asked_to_reload, false))
+          reloading = std::async(std::launch::async, [this] { reload(); });
+      }
       if (signal != SIGTERM && signal != SIGINT) continue;
       if (std::exchange(asked_to_drain, true) && signal == SIGINT) {
         relay_.stop();
@@ -116,6 +143,7 @@ class RunningRelay {
         relay_.drain();
       }
     }
+    if (reloading.valid()) finish_or_exit(reloading);
   }
 
  private:
@@ -208,13 +236,14 @@ class RunningRelay {
 void run_relay(const std::filesystem::path& mesh, const std::string& name) {
   const sigset_t signals = take_over_signals();
   allow_many_connections();
-  MeshFile file = read_mesh_file(mesh);
+  MeshFile file = unless_stopped([&] { return read_mesh_file(mesh); });
   const RelayEntry& self = relay_named(file, name, mesh);
   Watcher watcher(self.trunk_bind.value_or(self.bind), self.threads);
   const Log log(name);
-  RunningRelay relay(mesh, name, std::move(file), watcher);
+  const auto relay =
+      unless_stopped([&] { return std::make_unique<RunningRelay>(mesh, name, std::move(file), watcher); });
   tell_systemd_ready();
-  relay.run_until_stopped(signals);
+  relay->run_until_stopped(signals);
 }
 
 }  // namespace tw::cli

@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -20,6 +22,39 @@ TEST_F(Program, AMeshFileThatLeavesOutEveryHomeOfSomeResultsIsRefused) {
 
   fs::remove(file_.find("paris-1")->data / "layout");
   EXPECT_EQ(reload("paris-1"), "");
+}
+
+/// Opening it waits for a writer, who never comes.
+void make_it_hang(const fs::path& file) {
+  fs::create_directories(file.parent_path());
+  fs::remove(file);
+  ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
+}
+
+TEST_F(Program, ADiskThatHangsDuringTheStartDoesNotKeepItFromStopping) {
+  const fs::path data = file_.find("paris-1")->data;
+  for (const int signal : {SIGTERM, SIGINT}) {
+    fs::remove_all(data);
+    make_it_hang(data / "layout");
+    lab::Child relay({TIDEWATER_PROGRAM, "relay", "--mesh", path_, "--name", "paris-1"}, folder_ / "log");
+    ASSERT_TRUE(eventually([&] { return fs::exists(data / "results.db"); }));
+    relay.signal(signal);
+    ASSERT_TRUE(eventually([&] { return relay.ending().has_value(); }));
+    EXPECT_EQ(relay.ending(), kSuccess);
+  }
+}
+
+TEST_F(Program, ADiskThatHangsDuringAReloadDoesNotKeepItFromDraining) {
+  start_relays();
+  const std::string match = create();
+  make_it_hang(file_.find("paris-1")->data / "layout");
+  lab::Child& relay = relays_.at("paris-1");
+  relay.signal(SIGHUP);
+  relay.signal(SIGTERM);
+  ASSERT_TRUE(eventually([&] { return relay.ending().has_value(); }));
+  EXPECT_EQ(relay.ending(), kSuccess);
+  EXPECT_THAT(contents(folder_ / "paris-1"), HasSubstr("stopping drained=true"));
+  EXPECT_EQ(finish(match)["reason"], "ended_by_backend");
 }
 
 TEST_F(Program, AMeshFileThatEveryoneCanReadIsNamed) {
