@@ -78,6 +78,25 @@ reassembles. One piece at a time would have cost a round trip for each of a long
 killed or drained ten times, came to 5.8 MB and replayed in 0.14 s. It downloaded in 0.06 s through one relay, and in 1.5 to 2.0 s through the other four. A lost datagram costs its
 whole piece and holds up that stretch for over 250 ms, which probably explains those, and the 0.43 s worst case for a 98 kB file. A window that slid would hide it.
 
+## A relay that leaves for good
+
+Merging a new mesh with an old one, and then removing the old relays one at a time, lost all 24 of the old recordings. The operator's
+sign, "catching up", covers only results. The mender begins 2 s after a change, copies nothing while a home is down, and stopped during a drain. Three
+removals took a second, so it never ran.
+
+| Option | |
+|---|---|
+| Tell the operator to wait for `tidewater_recordings_mending` as well | The docs did. It does not help when two relays are drained before the file is edited, since nothing is copied while a home is down |
+| Count mending as "catching up" | The same, and it still depends on someone looking |
+| Every drain checks every recording | A page of 32 takes a round trip, which would add up to minutes to each restart |
+| **A drain checks those in doubt or shared with a relay that is away, and copies what no home that stays has** (built) | None of the 24 is lost, however hasty the removals. A drain in a settled mesh does nothing more |
+
+It makes one copy, not two, since the relay usually returns. The price is a longer drain while another relay is away: up to the recordings that
+the two share, at 4 MB/s.
+
+Results had a like hole, by reading. A relay refuses a file that drops every home of the layout in which it was last caught up, but the old relays of a merge were not
+in that layout, and waiting for a drained relay counted as caught up. It now checks every layout since, and only having caught up counts.
+
 ## What went wrong
 
 - The first version had no repair, since only one site's loss was asked for. But results outlive disks being replaced one at a time, an operator would

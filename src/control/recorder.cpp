@@ -26,20 +26,29 @@ void Recorder::on(RelayId from, recording::Message message) {
 }
 
 void Recorder::beat() {
-  if (context_.draining) outbox.hurry();
+  if (context_.draining) {
+    outbox.hurry();
+    mender.hand_over();
+  }
   outbox.beat();
   keeper.beat();
-  if (!context_.draining) mender.beat();
+  mender.beat();
   searches.beat();
   reads.beat();
 }
 
 bool Recorder::may_exit(Instant emptied_at) const {
-  return outbox.empty() || context_.now >= emptied_at + kExitWaitMax;
+  return mender.has_handed_over() && (outbox.empty() || context_.now >= emptied_at + kExitWaitMax);
 }
 
 bool Recorder::is_lost(RelayId relay) const {
   return watch_.is_lost(relay);
+}
+
+bool Recorder::stays(RelayId relay) const {
+  if (relay == context_.self) return !context_.draining;
+  const MeshView& view = *watch_.view();
+  return !watch_.is_lost(relay) && !view.of(*view.mesh->find(relay)).draining;
 }
 
 void Recorder::reply(std::uint64_t request, recording::Reply reply) {

@@ -33,6 +33,7 @@ class Recorder final : private recording::Host {
     return context_.homes.of(match);
   }
   [[nodiscard]] bool is_lost(RelayId relay) const override;
+  [[nodiscard]] bool stays(RelayId relay) const override;
   [[nodiscard]] Duration patience_with(RelayId relay) const override { return watch_.patience_with(relay); }
   Question new_question() override { return context_.new_question(); }
   void send(RelayId to, recording::Message message) override { context_.send(to, std::move(message)); }

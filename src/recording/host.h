@@ -20,6 +20,8 @@ class Host {
   /// In order of rank, each on a different site.
   [[nodiscard]] virtual std::span<const RelayId> homes(const MatchId& match) const = 0;
   [[nodiscard]] virtual bool is_lost(RelayId relay) const = 0;
+  /// It is up, and not draining.
+  [[nodiscard]] virtual bool stays(RelayId relay) const = 0;
   /// How long to wait for an answer that needs no disk.
   [[nodiscard]] virtual Duration patience_with(RelayId relay) const = 0;
   virtual Question new_question() = 0;

@@ -9,6 +9,7 @@ constexpr Duration kSweepDelay = 2s;
 constexpr Duration kSweepAgainAfter = 1min;
 constexpr Duration kRepeatPeriod = 500ms;
 constexpr Duration kCheckTimeMax = 3s;
+constexpr Duration kHandOverStallMax = 10s;
 /// A relay that misses them all was out of touch, and doubts the sender when it is back.
 constexpr int kConfessions = 8;
 /// Well below what a home's disk must take from matches in play.
@@ -46,6 +47,40 @@ void Mender::doubt(RelayId relay) {
   sweep_at_ = std::min(sweep_at_, host_.now() + kSweepDelay);
 }
 
+void Mender::hand_over() {
+  if (!std::exchange(leaving_, true)) {
+    progressed_at_ = host_.now();
+    // What is under way counts on our own copy, so it starts again.
+    if (outbox_.mending()) doubt_all();
+    doubted_.merge(std::exchange(sweeping_, {}));
+    checks_.clear();
+    shortages_.clear();
+    question_ = 0;
+    ask_at_ = kLongAgo;
+  }
+  for (const Relay& relay : host_.mesh().relays) {
+    if (relay.id != host_.self() && !host_.stays(relay.id) && written_off_.insert(relay.id).second)
+      doubt(relay.id);
+  }
+  if (!doubted_.empty()) sweep_at_ = host_.now();
+}
+
+bool Mender::has_handed_over() const {
+  return leaving_ && (!has_work() || host_.now() >= progressed_at_ + kHandOverStallMax);
+}
+
+bool Mender::has_work() const {
+  return outbox_.mending() || (figures_.usage.recordings > 0 && !(sweeping_.empty() && doubted_.empty()));
+}
+
+std::vector<RelayId> Mender::keepers_of(const MatchId& match) const {
+  const std::span<const RelayId> homes = host_.homes(match);
+  std::vector<RelayId> keepers(homes.begin(), homes.end());
+  if (leaving_)
+    std::erase_if(keepers, [&](RelayId home) { return !host_.stays(home) || written_off_.contains(home); });
+  return keepers;
+}
+
 void Mender::on(RelayId from, Lost lost) {
   if (std::exchange(losses_heard_[from], lost.number) != lost.number) doubt(from);
 }
@@ -67,14 +102,14 @@ void Mender::beat() {
   confess();
   if (sweeping_.empty() && host_.now() >= sweep_at_ && figures_.usage.recordings > 0) begin_sweep();
   if (!sweeping_.empty()) advance();
-  figures_.mending = confessions_owed_ > 0 || outbox_.mending() ||
-                     (figures_.usage.recordings > 0 && !(sweeping_.empty() && doubted_.empty()));
+  figures_.mending = confessions_owed_ > 0 || has_work();
 }
 
 void Mender::begin_sweep() {
   sweeping_ = std::exchange(doubted_, {});
   sweep_at_ = kNever;
   next_page_ = 0;
+  progressed_at_ = host_.now();
 }
 
 void Mender::advance() {
@@ -100,13 +135,14 @@ void Mender::ask_own_disk(Task task) {
 void Mender::on(const Listed& listed) {
   if (listed.question != question_ || !listed.readable) return;
   question_ = 0;
+  progressed_at_ = host_.now();
   next_page_ = listed.matches.empty() ? std::nullopt : std::optional(listed.next);
   const auto is_doubted = [&](RelayId relay) { return sweeping_.contains(relay); };
   const auto is_lost = [&](RelayId relay) { return host_.is_lost(relay); };
   for (const MatchId& match : listed.matches) {
     const std::span<const RelayId> homes = host_.homes(match);
-    if ((is_doubted(host_.self()) || std::ranges::any_of(homes, is_doubted)) &&
-        std::ranges::none_of(homes, is_lost))
+    const bool can_copy = leaving_ ? !keepers_of(match).empty() : std::ranges::none_of(homes, is_lost);
+    if (can_copy && (is_doubted(host_.self()) || std::ranges::any_of(homes, is_doubted)))
       checks_.emplace(host_.new_question(), Check{match});
   }
   checks_end_ = host_.now() + kCheckTimeMax;
@@ -114,9 +150,8 @@ void Mender::on(const Listed& listed) {
 }
 
 std::vector<RelayId> Mender::silent_in(const Check& check) const {
-  const std::span<const RelayId> homes = host_.homes(check.match);
-  std::vector<RelayId> silent(homes.begin(), homes.end());
-  if (std::ranges::count(homes, host_.self()) == 0) silent.push_back(host_.self());
+  std::vector<RelayId> silent = keepers_of(check.match);
+  if (std::ranges::count(silent, host_.self()) == 0) silent.push_back(host_.self());
   std::erase_if(silent, [&](RelayId relay) { return check.heard.contains(relay); });
   return silent;
 }
@@ -125,12 +160,13 @@ void Mender::ask_about_checks() {
   const bool overdue = host_.now() >= checks_end_;
   for (const auto& [question, check] : checks_) {
     for (const RelayId relay : silent_in(check)) {
-      if (overdue) {
-        doubted_.insert(relay);
-      } else {
+      if (!overdue) {
         host_.send(relay, {Task{Seek{question, check.match}}});
+      } else if (!leaving_ || written_off_.insert(relay).second) {
+        doubted_.insert(relay);
       }
     }
+    if (overdue && leaving_ && silent_in(check).empty()) conclude(check);
   }
   ask_at_ = host_.now() + kRepeatPeriod;
   if (!overdue) return;
@@ -151,7 +187,7 @@ void Mender::on(RelayId from, const Holdings& holdings) {
 void Mender::conclude(const Check& check) {
   std::vector<Span> theirs;
   std::size_t lengths = 0;
-  for (const RelayId home : host_.homes(check.match)) {
+  for (const RelayId home : keepers_of(check.match)) {
     const Holdings& holdings = check.heard.at(home);
     if (holdings.evicted) return;  // Ours is about as old, and must not bring it back.
     theirs.insert(theirs.end(), holdings.spans.begin(), holdings.spans.end());
@@ -162,7 +198,7 @@ void Mender::conclude(const Check& check) {
     theirs.push_back({std::max(last, *holdings.length), std::numeric_limits<Position>::max()});
   }
   const Holdings& ours = check.heard.at(host_.self());
-  const std::size_t wanted = host_.copies_wanted(check.match);
+  const std::size_t wanted = leaving_ ? 1 : host_.copies_wanted(check.match);
   for (const Span& span : short_of(ours.spans, theirs, wanted)) shortages_.push_back({check.match, span});
   if (ours.length && lengths < wanted) outbox_.mend({check.match, {*ours.length, *ours.length}, true}, {});
 }
@@ -171,6 +207,7 @@ void Mender::on(Pulled pulled) {
   if (pulled.question != question_ || shortages_.empty()) return;
   question_ = 0;
   ask_at_ = kLongAgo;
+  progressed_at_ = host_.now();
   Shortage& shortage = shortages_.front();
   const bool found = pulled.span.end > shortage.span.first;
   const auto bytes = static_cast<std::int64_t>(pulled.frame.size());

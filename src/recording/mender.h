@@ -3,6 +3,9 @@
 // When a relay comes back, or says that it has lost pieces, every other goes through the recordings that it
 // holds and that relay is a home of, asks the homes what they have, and offers whatever fewer than two have.
 // While a home is down nothing is copied, since it will probably return with its disk.
+//
+// A relay that drains may never return. It goes through whatever is in doubt or shared with a relay that is
+// away, and leaves only when each piece is on a home that stays.
 #pragma once
 
 #include <deque>
@@ -19,6 +22,11 @@ class Mender {
   void doubt(RelayId relay);
   /// So may we, or the homes have moved.
   void doubt_all() { doubt(host_.self()); }
+
+  /// Before each beat, once the relay drains.
+  void hand_over();
+  /// Or it has tried for long enough with a disk that does not answer.
+  [[nodiscard]] bool has_handed_over() const;
 
   void on(RelayId from, Lost lost);
   void on(const Listed& listed);
@@ -40,6 +48,9 @@ class Mender {
   void advance();
   void begin_sweep();
   void ask_about_checks();
+  /// The homes whose copies count.
+  [[nodiscard]] std::vector<RelayId> keepers_of(const MatchId& match) const;
+  [[nodiscard]] bool has_work() const;
   [[nodiscard]] std::vector<RelayId> silent_in(const Check& check) const;
   void conclude(const Check& check);
   void ask_own_disk(Task task);
@@ -49,6 +60,10 @@ class Mender {
   Figures& figures_;
   std::set<RelayId> doubted_;  ///< For the next sweep.
   Instant sweep_at_ = kNever;
+
+  bool leaving_ = false;
+  std::set<RelayId> written_off_;  ///< Since then: relays that were away, draining or silent.
+  Instant progressed_at_;
 
   std::map<RelayId, Question> losses_heard_;
 

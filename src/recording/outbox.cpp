@@ -55,9 +55,11 @@ void Outbox::on(RelayId from, const Offered& offered) {
 void Outbox::pursue(Parcels::iterator entry) {
   Parcel& parcel = entry->second;
   const MatchId& match = parcel.cut.label.match;
-  const std::size_t wanted = host_.copies_wanted(match);
-  const std::size_t copies = std::ranges::count_if(parcel.attempts, [](const auto& home) {
-    return home.second.heard == State::kHeld || home.second.heard == State::kEvicted;
+  const bool hands_over = parcel.mends && hurried_;
+  const auto counts = [&](RelayId home) { return !hands_over || host_.stays(home); };
+  const std::size_t wanted = hands_over ? 1 : host_.copies_wanted(match);
+  const std::size_t copies = std::ranges::count_if(parcel.attempts, [&](const auto& home) {
+    return (home.second.heard == State::kHeld || home.second.heard == State::kEvicted) && counts(home.first);
   });
   if (copies >= wanted) return close(entry, true);
 
@@ -67,6 +69,7 @@ void Outbox::pursue(Parcels::iterator entry) {
   Instant due = kNever;
   for (const RelayId home : host_.homes(match)) {
     if (copies + open == wanted) break;
+    if (!counts(home)) continue;
     Attempt& attempt = parcel.attempts[home];
     if (attempt.heard && attempt.heard != State::kLacking) continue;
     hope = true;

@@ -28,7 +28,8 @@ class Outbox {
   void on(RelayId from, const Offered& offered);
   void beat();
 
-  /// The relay is about to exit: standbys' pieces wait no longer.
+  /// The relay is about to exit: standbys' pieces wait no longer, and those from its disk need only reach one
+  /// home that stays.
   void hurry();
   [[nodiscard]] bool empty() const { return parcels_.empty(); }
 

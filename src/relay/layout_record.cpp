@@ -40,8 +40,10 @@ std::optional<Mesh> LayoutRecord::read() const {
 
 std::optional<std::string> LayoutRecord::refusal_of(const Mesh& next, bool caught_up) {
   const std::optional<Mesh> last = read();
-  if (caught_up || !settled_ || !last) settled_ = last;
+  if (caught_up || !last) unsettled_.clear();
   if (!last) return std::nullopt;
+  if (unsettled_.empty() || Homes(unsettled_.back()).layout() != Homes(*last).layout())
+    unsettled_.push_back(*last);
   if (const std::vector<std::string> names = homes_left_out(*last, next); !names.empty()) {
     return fmt::format(
         "the mesh file leaves out every relay that holds some results ({}). {}, and remove the rest once the "
@@ -49,12 +51,14 @@ std::optional<std::string> LayoutRecord::refusal_of(const Mesh& next, bool caugh
         fmt::join(names, ", "), names.size() > 1 ? "Keep one of them" : "Add a relay at another site",
         file_.string());
   }
-  if (const std::vector<std::string> names = homes_left_out(*settled_, next); !names.empty()) {
-    return fmt::format(
-        "some results may still be only on relays that the mesh file leaves out ({}). Reload once this one "
-        "has "
-        "caught up with the last change",
-        fmt::join(names, ", "));
+  for (const Mesh& earlier : unsettled_) {
+    if (const std::vector<std::string> names = homes_left_out(earlier, next); !names.empty()) {
+      return fmt::format(
+          "some results may still be only on relays that the mesh file leaves out ({}). Start any of them "
+          "that this relay waits for, and reload once it has caught up. To give those results up instead, "
+          "delete {}",
+          fmt::join(names, ", "), file_.string());
+    }
   }
   return std::nullopt;
 }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "mesh/mesh.h"
 
@@ -17,7 +18,7 @@ class LayoutRecord {
   explicit LayoutRecord(const std::filesystem::path& directory) : file_(directory / "layout") {}
 
   /// `caught_up`: repair has brought all that it can under the mesh last recorded. Until it has, results may
-  /// still be only where the one before put them.
+  /// still be only where an earlier one put them, or on relays that have only just joined.
   [[nodiscard]] std::optional<std::string> refusal_of(const Mesh& next, bool caught_up);
   void record(const Mesh& mesh);
 
@@ -25,7 +26,8 @@ class LayoutRecord {
   [[nodiscard]] std::optional<Mesh> read() const;
 
   std::filesystem::path file_;
-  std::optional<Mesh> settled_;
+  std::vector<Mesh>
+      unsettled_;  ///< Those recorded since it was last caught up, and the one that it had then.
 };
 
 }  // namespace tw

@@ -78,7 +78,7 @@ std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh
   const std::scoped_lock lock(parts_->reloading);
   const Reply reply = ask(request::Status{});
   const auto* const status = std::get_if<reply::Status>(&reply);
-  const bool caught_up = status != nullptr && (status->caught_up || !status->awaited.empty());
+  const bool caught_up = status != nullptr && status->caught_up;
   std::optional<std::string> refusal = parts_->layout.refusal_of(*mesh, caught_up);
   if (!refusal) refusal = parts_->control.reload(mesh, std::move(games));
   if (!refusal) parts_->layout.record(*mesh);

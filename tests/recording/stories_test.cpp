@@ -62,6 +62,23 @@ class Recorded : public Story {
     machines[relay]->recording_store.wipe();
   }
 
+  /// As an operator takes relays away: each is drained, and its disk goes once it has exited.
+  void retire(const std::vector<Node>& relays) {
+    for (const Node relay : relays) machines[relay]->drain();
+    for (const Node relay : relays) {
+      ASSERT_TRUE(run_until([&] { return !machines[relay]->is_running(); }, 15s));
+      machines[relay]->recording_store.wipe();
+    }
+  }
+
+  Fixture& play_to_the_end() {
+    Fixture& match = play_recorded();
+    run_for(10s);
+    finish(match);
+    run_for(40s);
+    return match;
+  }
+
   recording::Figures figures(Node relay) {
     return std::get<reply::Status>(ask(relay, request::Status{})).recordings;
   }
@@ -284,6 +301,46 @@ TEST(Recordings, AreFoundAfterTheirHomesHaveMovedAndThenFollowThem) {
   story.run_for(6s);
   for (const std::size_t rank : {0, 1}) story.lose_with_its_disk(story.home(match, rank), kForGood);
   EXPECT_EQ(story.verify(match, story.home(match, 3)), std::nullopt);
+}
+
+TEST(Recordings, OutliveRelaysThatAreDrainedAndWipedWithNoPause) {
+  for (const bool together : {false, true}) {
+    Recorded story;
+    const Fixture& match = story.play_to_the_end();
+    if (together) story.retire({story.home(match, 0), story.home(match, 1)});
+    for (std::size_t rank = together ? 2 : 0; rank < 4; ++rank) story.retire({story.home(match, rank)});
+    EXPECT_EQ(story.verify(match, story.home(match, 4)), std::nullopt) << together;
+  }
+}
+
+TEST(Recordings, OutliveADrainRightAfterTheirOtherHolderLeftTheMeshFile) {
+  Recorded story;
+  const Fixture& match = story.play_to_the_end();
+  const Node first = story.home(match, 0);
+  story.retire({first});
+  auto smaller = std::make_shared<Mesh>(*story.mesh);
+  smaller->relays.erase(smaller->relays.begin() + first);
+  for (const auto& machine : story.machines) {
+    if (machine->is_running()) machine->reload(smaller);
+  }
+  story.retire({story.home(match, 1)});
+  EXPECT_EQ(story.verify(match, story.home(match, 2)), std::nullopt);
+}
+
+TEST(Recordings, HoldUpNoDrainThatLeavesACopyBehindOrCouldNotMakeOne) {
+  for (const bool own_disk_hangs : {false, true}) {
+    Recorded story;
+    const Fixture& match = story.play_to_the_end();
+    const Instant began = story.timeline.now();
+    story.retire({story.home(match, 0)});
+    EXPECT_LT(story.timeline.now() - began, 1s);
+    EXPECT_EQ(story.figures(story.home(match, 2)).usage.recordings, 0U);
+    for (const auto& machine : story.machines) {
+      if ((machine->node() == story.home(match, 1)) == own_disk_hangs)
+        machine->recording_store.extra_latency = kForGood;
+    }
+    story.retire({story.home(match, 1)});
+  }
 }
 
 TEST(Recordings, GoToOtherHomesWhileADiskIsFullAndCostNoResultIfAllAre) {

@@ -39,5 +39,17 @@ TEST(LayoutRecord, TheLastHomeCannotLeaveBeforeRepairIsDone) {
   EXPECT_EQ(record.refusal_of(sites_from(6), true), std::nullopt);
 }
 
+TEST(LayoutRecord, RelaysThatCameWithResultsCannotAllLeaveBeforeRepairIsDone) {
+  const ScratchFolder scratch;
+  LayoutRecord record(scratch.path);
+  record.record(sites_from(6));
+  for (const int first : {1, 3, 5}) {
+    ASSERT_EQ(record.refusal_of(sites_from(first), first == 1), std::nullopt);
+    record.record(sites_from(first));
+  }
+  EXPECT_NE(record.refusal_of(sites_from(6), false), std::nullopt);
+  EXPECT_EQ(record.refusal_of(sites_from(6), true), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tw
