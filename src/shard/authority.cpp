@@ -71,7 +71,6 @@ std::optional<StepDown> Authority::tick(const Moment& moment) {
   last_due_ = due;
   if (due - last_frame_ >= pace.stride) make_frame(moment);
   tally_.report_if_due(context_.host, moment.now);
-  supply_snapshot(moment.now);
   return serving_since_ && moment.now >= next_duties_ ? attend_to_duties(moment) : std::nullopt;
 }
 
@@ -125,7 +124,6 @@ void Authority::receive(RelayId from, const seat::Message& message, const Moment
     membership_.review(moment);
     report_whereabouts(moment.now);
   }
-  supply_snapshot(moment.now);
 }
 
 bool Authority::at_ease() const {
@@ -156,10 +154,22 @@ void Authority::publish(bool again) {
   pace.sent(sessions_.publish({head, pace.stride, context_.one_path, lease_end, line_is_poor_}, now));
 }
 
-void Authority::supply_snapshot(Instant now) {
-  if (!leader_.wants_snapshot() || !context_.packer.is_free(now) ||
-      !context_.egress.budgets.admits(Traffic::kBulk))
-    return;
+bool Authority::has_its_seats() const {
+  const auto is_silent = [](const Leader::Standby& standby) { return standby.peer->is_silent(); };
+  return membership_.whole() && !membership_.busy() && std::ranges::none_of(leader_.standbys(), is_silent);
+}
+
+bool Authority::wants_snapshot() const {
+  return leader_.wants_snapshot() && context_.egress.budgets.admits(Traffic::kBulk);
+}
+
+bool Authority::wants_packing(Instant now) const {
+  return context_.packer.is_free(now) && (state_.owes_checkpoint() || wants_snapshot());
+}
+
+void Authority::pack(Instant now) {
+  if (!wants_packing(now)) return;
+  if (!wants_snapshot()) return state_.send_checkpoint(referee_);
   ++context_.counters.snapshots_sent;
   leader_.send_snapshot(state_.snapshot(leader_.saw_divergence()), now);
 }

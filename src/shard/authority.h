@@ -30,7 +30,6 @@ class Authority {
   void receive(RelayId from, const seat::Message& message, const Moment& moment);
   void hear_reply(RelayId from, const between::Reply& reply, Instant now) {
     membership_.hear_reply(from, reply, now);
-    supply_snapshot(now);
   }
 
   /// Does what a due tick asks, and says if it should now leave office.
@@ -39,6 +38,13 @@ class Authority {
   /// The frames of the tick that was due then have left, too late.
   void left_late(Instant due) { tally_.late(1, due); }
 
+  /// A standby is waiting for a snapshot or a checkpoint, and the shard has room to make one.
+  [[nodiscard]] bool wants_packing(Instant now) const;
+  /// Makes one of those, between ticks.
+  void pack(Instant now);
+
+  /// The group is whole, none of it is silent, and it is not changing.
+  [[nodiscard]] bool has_its_seats() const;
   /// Nothing that a player or a standby can say would make it act before its next tick.
   [[nodiscard]] bool at_ease() const;
   void trace(Footprint& footprint) const {
@@ -75,7 +81,7 @@ class Authority {
   [[nodiscard]] Tick published_max() const {
     return std::max(sessions_.published(), referee_.gate().least_head());
   }
-  void supply_snapshot(Instant now);
+  [[nodiscard]] bool wants_snapshot() const;
 
   // duties.cpp: the slower business of office.
   void begin_serving(Instant now);

@@ -36,21 +36,34 @@ void CheckpointSource::receive(SeatId from, const checkpoint::Ask& ask, Instant 
 void CheckpointSource::written(const Referee& referee, Epoch epoch, LogIndex index) {
   const Instant now = context_.host.now();
   std::erase_if(standbys_, [&](const Standby& standby) { return now - standby.asked_at > kForgottenAfter; });
-  for (Standby& standby : standbys_) {
-    if (standby.wants_new && !referee.aborted() && context_.packer.is_free(now) && trunk_admits(standby))
-      make(standby, referee, epoch, index);
-    send(standby);
-  }
+  for (Standby& standby : standbys_) send(standby);
+  ledger_.clear();
+  if (referee.aborted() || std::ranges::none_of(standbys_, &Standby::wants_new)) return;
+  epoch_ = epoch;
+  index_ = index;
+  Writer{ledger_}(referee.ledger());
 }
 
-void CheckpointSource::make(Standby& standby, const Referee& referee, Epoch epoch, LogIndex index) {
-  standby.name = {epoch, index, standby.state.empty() ? LogIndex{} : standby.name.index};
+bool CheckpointSource::owes_one() const {
+  return std::ranges::any_of(standbys_, [&](const Standby& standby) { return is_owed_one(standby); });
+}
+
+bool CheckpointSource::is_owed_one(const Standby& standby) const {
+  return standby.wants_new && !ledger_.empty() && standby.name.index < index_ && trunk_admits(standby);
+}
+
+void CheckpointSource::send_one(const Referee& referee) {
+  if (referee.aborted()) return ledger_.clear();
+  Standby& standby = *std::ranges::find_if(standbys_, [&](const Standby& each) { return is_owed_one(each); });
+  standby.name = {epoch_, index_, standby.state.empty() ? LogIndex{} : standby.name.index};
+  ByteView ledger = ledger_;
   const ByteView frame = context_.packer.pack(context_.host, standby.state,
-                                              referee.state(referee.ledger().sealed()), referee.ledger());
+                                              referee.state(referee.ledger().sealed()), Rest{ledger});
   standby.frame.assign(frame.begin(), frame.end());
   standby.wants_new = false;
   owe(standby, {});
   ++context_.counters.checkpoints_sent;
+  send(standby);
 }
 
 void CheckpointSource::owe(Standby& standby, ByteView parts_held) {

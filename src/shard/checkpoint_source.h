@@ -15,8 +15,13 @@ class CheckpointSource {
       : context_(context), match_(match), self_(self) {}
 
   void receive(SeatId from, const checkpoint::Ask& ask, Instant now);
-  /// The referee's record has just been logged. A checkpoint leaves at once, and is used once it commits.
+  /// The referee's record has just been logged.
   void written(const Referee& referee, Epoch epoch, LogIndex index);
+
+  /// A standby wants a checkpoint of that record, and its trunk has room.
+  [[nodiscard]] bool owes_one() const;
+  /// Makes it. It leaves at once, and is used once the record commits.
+  void send_one(const Referee& referee);
 
   /// Nobody has asked for a long time.
   [[nodiscard]] bool is_unused() const { return standbys_.empty(); }
@@ -32,7 +37,7 @@ class CheckpointSource {
     std::vector<std::uint16_t> owed{};  ///< Parts of it, the next to go last.
   };
 
-  void make(Standby& standby, const Referee& referee, Epoch epoch, LogIndex index);
+  [[nodiscard]] bool is_owed_one(const Standby& standby) const;
   static void owe(Standby& standby, ByteView parts_held);
   void send(Standby& standby);
   [[nodiscard]] bool trunk_admits(const Standby& standby) const;
@@ -41,6 +46,10 @@ class CheckpointSource {
   MatchId match_;
   SeatToken self_;
   std::vector<Standby> standbys_;
+  /// As of the last record, if a standby was waiting then. Inputs change it before the next, but not the sealed state.
+  Bytes ledger_;
+  Epoch epoch_;
+  LogIndex index_;
 };
 
 }  // namespace tw

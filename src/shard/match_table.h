@@ -21,8 +21,10 @@ struct alignas(kCacheLineBytes) LocalMatch {
   Inbox inbox;
   std::unique_ptr<Seat> seat;
   Instant scheduled = kNever;  ///< When the seat is on the agenda for.
+  Instant deadline = kNever;   ///< While it waits for spare time.
   bool stormy = false;         ///< As its authority last was.
-  bool queued = false;         ///< It is waiting for spare time.
+  bool passed_over = false;    ///< A due frame is what waits.
+  Instant unsettled_until = kLongAgo;  ///< It has lately been short of a seat, or changed one.
   Instant links_counted = kLongAgo;
   MatchId match;
   std::vector<Link*> links;
@@ -86,7 +88,8 @@ class MatchTable {
     local.seat.reset();
     local.inbox = {};
     local.scheduled = kNever;
-    local.queued = false;
+    local.deadline = kNever;
+    local.passed_over = false;
     remove_if_empty(local);
   }
 

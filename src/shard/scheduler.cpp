@@ -10,8 +10,14 @@ constexpr Duration kSliceMax = 300us;
 constexpr Duration kTickSliceMin = 3ms;
 /// Work that has waited this long for spare time shares the thread equally with the ticks.
 constexpr Duration kWaitMax = 50ms;
-/// After its tick was due. A long replay that starts later would not be done in time.
-constexpr Duration kStormStartMax = 3ms;
+/// A frame that has waited this long goes before those that yield, though they could be on time.
+constexpr Duration kFrameWait = 10ms;
+/// After its tick was due. A frame that starts later would not leave in time.
+constexpr Duration kStartMax = 3700us;
+/// The same for one that yields. It may have a long replay to do, and the next beat must not wait for it.
+constexpr Duration kYieldingStartMax = 3ms;
+/// When a group has changed its seats, its players go on meeting the new ones for this long.
+constexpr Duration kSettlingTime = 250ms;
 constexpr Duration kHalfBeat = 1ms;
 /// A standby looks at the clock this often, so that a heavy game's batch does not hold up the next beat.
 constexpr std::int64_t kRecordsPerLook = 4;
@@ -47,7 +53,7 @@ void Scheduler::look_ahead(const auto& line) {
   Lookahead& lookahead = context_.egress.lookahead;
   lookahead.finish();
   const LocalMatch* const next = !line.empty() ? matches_.find(line[0].seat) : nullptr;
-  if (next != nullptr && (next->queued || !next->stormy))
+  if (next != nullptr && (next->passed_over || !next->stormy))
     lookahead.aim(next->footprint, next->inbox.contents());
   if (const LocalMatch* const after = line.size() > 1 ? matches_.find(line[1].seat) : nullptr)
     prefetch_object(*after);
@@ -59,61 +65,89 @@ void Scheduler::run_due(Duration reading) {
   agenda_.line_up(moment_.heard_until);
   look_ahead(agenda_.line());
   while (!agenda_.line().empty() && moment_.now < slice_end) {
-    if (!storms_.empty() && agenda_.line().front().when > storms_.front().when + kHalfBeat) run_storms();
+    if (!yielding_.empty() && agenda_.line().front().when > yielding_.front().when + kHalfBeat)
+      run_yielding(reading);
     const Appointment appointment = agenda_.serve();
     look_ahead(agenda_.line());
     LocalMatch* const local = matches_.find(appointment.seat);
     if (local == nullptr || local->scheduled != appointment.when) continue;
     local->scheduled = kNever;
     note_lag(appointment.when);
-    const Authority* const authority = local->seat->authority();
-    if (authority != nullptr && local->stormy) {
-      storms_.push_back(appointment);
-    } else {
-      run_seat(*local);
-    }
+    keep(appointment, *local);
   }
-  run_storms();
+  run_yielding(reading);
 }
 
-/// Those that can still be on time go before the next beat's matches, which have longer. The rest are late
-/// already, and make nobody else so.
-void Scheduler::run_storms() {
-  for (const Appointment& storm : storms_) {
-    LocalMatch* const local = matches_.find(storm.seat);
-    if (local == nullptr) continue;
-    moment_.now < storm.when + kStormStartMax ? run_seat(*local) : wait_for_spare_time(*local);
+void Scheduler::keep(const Appointment& appointment, LocalMatch& local) {
+  const Authority* const authority = local.seat->authority();
+  if (authority == nullptr) {
+    // Taking office is long work, and a death brings many at once.
+    return local.seat->is_candidate() ? wait_for_spare_time(local, {}) : run_seat(local);
   }
-  storms_.clear();
+  if (local.stormy || moment_.now < local.unsettled_until) return yielding_.push_back(appointment);
+  if (local.passed_over || moment_.now < appointment.when + kStartMax) return run_seat(local);
+  // It is late already, and need not make others so. At worst its next tick's frame serves for both.
+  pass_over(local);
+  schedule(local, authority->clock().due(authority->clock().tick_at(appointment.when) + 1));
+}
+
+/// Those that can still be on time go before the next beat's matches, which have longer, but which must also
+/// wait for the next reading.
+void Scheduler::run_yielding(Duration reading) {
+  const Duration start_max = std::min(kYieldingStartMax, kStartMax - reading);
+  for (const Appointment& appointment : yielding_) {
+    LocalMatch* const local = matches_.find(appointment.seat);
+    if (local == nullptr) continue;
+    const bool in_time = moment_.now < appointment.when + start_max;
+    in_time && (local->stormy || !is_waiting_overdue()) ? run_seat(*local) : pass_over(*local);
+  }
+  yielding_.clear();
 }
 
 void Scheduler::run_waiting(Duration fair_share) {
-  if (waiting_.empty()) return;
-  const bool crowded_out = on_the_beat(moment_.heard_until) < moment_.now - kSliceMax &&
-                           moment_.now - waiting_.front().when > kWaitMax;
+  const Instant beat = on_the_beat(moment_.heard_until);
+  if (waiting_.empty() || (beat < moment_.now && !is_waiting_overdue())) return;
+  const bool crowded_out = beat < moment_.now - kSliceMax && moment_.now - waiting_.front().since > kWaitMax;
   const Instant slice_end =
       crowded_out ? moment_.now + fair_share : std::min(moment_.now + kSliceMax, on_the_beat(moment_.now));
   look_ahead(waiting_);
   do {
-    const Appointment waiter = waiting_.front();
+    const Waiter waiter = waiting_.front();
     waiting_.pop_front();
     look_ahead(waiting_);
     LocalMatch* const local = matches_.find(waiter.seat);
-    if (local == nullptr) continue;
-    local->queued = false;
-    const bool leads = local->seat->authority() != nullptr;
-    if (leads) note_lag(waiter.when);
-    const Instant start = moment_.now;
-    for (std::int64_t records = 0; records < kRecordsPerSlice && local->seat->catch_up(kRecordsPerLook);
-         records += kRecordsPerLook) {
-      read_clock();
-      if (moment_.now >= slice_end) break;
+    if (local == nullptr || local->deadline != waiter.deadline) continue;
+    local->deadline = kNever;
+    if (local->seat->authority() == nullptr) {
+      replay(*local, slice_end);
+    } else if (local->passed_over) {
+      note_lag(waiter.since);
+      run_seat(*local);
+    } else {
+      pack(*local);
     }
-    if (!leads) read_clock();
-    local->meter.replay += moment_.now - start;
-    run_seat(*local);
   } while (!waiting_.empty() && moment_.now < slice_end);
   flush();
+}
+
+void Scheduler::replay(LocalMatch& local, Instant until) {
+  const Instant start = moment_.now;
+  for (std::int64_t records = 0; records < kRecordsPerSlice && local.seat->catch_up(kRecordsPerLook);
+       records += kRecordsPerLook) {
+    read_clock();
+    if (moment_.now >= until) break;
+  }
+  read_clock();
+  local.meter.replay += moment_.now - start;
+  run_seat(local);
+}
+
+void Scheduler::pack(LocalMatch& local) {
+  const Instant start = moment_.now;
+  local.seat->authority()->pack(start);
+  read_clock();
+  local.meter.turns += moment_.now - start;
+  tend(local);
 }
 
 /// A pause of over a second was no load, and says nothing of the next few.
@@ -126,6 +160,7 @@ void Scheduler::note_lag(Instant due) {
 
 void Scheduler::run_seat(LocalMatch& local) {
   const Instant start = moment_.now;
+  if (std::exchange(local.passed_over, false)) local.deadline = kNever;
   ingress_.empty_inbox(local);
   local.seat->run(moment_);
   read_clock();
@@ -133,6 +168,7 @@ void Scheduler::run_seat(LocalMatch& local) {
   if (Authority* const authority = local.seat->authority()) {
     authority->pace.charge(moment_.now - start);
     local.stormy = authority->pace.stormy();
+    if (!authority->has_its_seats()) local.unsettled_until = moment_.now + kSettlingTime;
   } else {
     Ingress::count_linked_players(local, moment_.now);
   }
@@ -148,16 +184,29 @@ void Scheduler::tend(LocalMatch& local) {
   }
   local.trace(context_.egress.links);
   local.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
-  if (seat.is_behind()) wait_for_spare_time(local);
-  // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
-  const Instant when = std::max(seat.next_run(), moment_.heard_until + 1ns);
-  if (when >= local.scheduled || (local.queued && seat.authority() != nullptr)) return;
-  local.scheduled = when;
-  agenda_.add({when, seat.group().self().token, seat.authority() != nullptr});
+  if (seat.authority() != nullptr ? seat.authority()->wants_packing(moment_.now) : seat.is_behind())
+    wait_for_spare_time(local, kWaitMax);
+  if (!local.passed_over || seat.authority() == nullptr) schedule(local, seat.next_run());
 }
 
-void Scheduler::wait_for_spare_time(LocalMatch& local) {
-  if (!std::exchange(local.queued, true)) waiting_.push_back({moment_.now, local.seat->group().self().token});
+void Scheduler::schedule(LocalMatch& local, Instant when) {
+  // Never in the past, or a seat that can do nothing yet would keep the turn from ending.
+  when = std::max(when, moment_.heard_until + 1ns);
+  if (when >= local.scheduled) return;
+  local.scheduled = when;
+  agenda_.add({when, local.seat->group().self().token, local.seat->authority() != nullptr});
+}
+
+void Scheduler::pass_over(LocalMatch& local) {
+  local.passed_over = true;
+  wait_for_spare_time(local, local.stormy ? kWaitMax : kFrameWait);
+}
+
+void Scheduler::wait_for_spare_time(LocalMatch& local, Duration patience) {
+  if (moment_.now + patience >= local.deadline) return;
+  local.deadline = moment_.now + patience;
+  waiting_.insert(std::ranges::upper_bound(waiting_, local.deadline, {}, &Waiter::deadline),
+                  {local.deadline, moment_.now, local.seat->group().self().token});
 }
 
 /// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.

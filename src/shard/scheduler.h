@@ -9,8 +9,10 @@
 
 namespace tw {
 
-/// Each turn runs the matches whose ticks are due, in order of deadline, and within a beat the calm ones
-/// first. Matches that rewind a lot and are too late, and standbys' replays, share the time that is left.
+/// Each turn runs the matches whose ticks are due, in order of deadline. Within a beat, those that rewind a
+/// lot or are short of a seat *yield* to the rest, so that one match's trouble is not another's. All else
+/// waits for spare time, again by deadline: taking office, frames that are late already, packing states, and
+/// standbys' replays.
 class Scheduler {
  public:
   /// It keeps `moment` up to date.
@@ -32,12 +34,20 @@ class Scheduler {
 
  private:
   void run_due(Duration reading);
-  void run_storms();
+  void keep(const Appointment& appointment, LocalMatch& local);
+  void run_yielding(Duration reading);
   void run_waiting(Duration fair_share);
+  void replay(LocalMatch& local, Instant until);
+  void pack(LocalMatch& local);
   void look_ahead(const auto& line);
   void note_lag(Instant due);
   void run_seat(LocalMatch& local);
-  void wait_for_spare_time(LocalMatch& local);
+  void schedule(LocalMatch& local, Instant when);
+  void pass_over(LocalMatch& local);
+  void wait_for_spare_time(LocalMatch& local, Duration patience);
+  [[nodiscard]] bool is_waiting_overdue() const {
+    return !waiting_.empty() && waiting_.front().deadline <= moment_.now;
+  }
   void flush();
   void flush_frames();
   void judge(const ShardContext::Departure& departure, Instant left);
@@ -55,8 +65,14 @@ class Scheduler {
     Instant flushed;
   };
   std::vector<Waiting> lingering_;
-  std::vector<Appointment> storms_;  ///< Of the beat that is being served.
-  std::deque<Appointment> waiting_;
+  std::vector<Appointment> yielding_;  ///< Of the beat that is being served.
+  /// It counts only if its seat's match still has that deadline.
+  struct Waiter {
+    Instant deadline;
+    Instant since;
+    SeatToken seat;
+  };
+  std::deque<Waiter> waiting_;  ///< For spare time, by deadline.
   RecentPeak lag_;
   Instant flushed_ = kLongAgo;
   Instant trunks_flushed_ = kLongAgo;

@@ -47,7 +47,9 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
     start_tape();
   }
   if (std::holds_alternative<seat::Append>(message) && group_.log().last() != last) follow_clock(arrival);
-  if (received.wants_poll && !state_.broken()) poll(moment);
+  if (!received.wants_poll || state_.broken()) return;
+  reconsidering_ = is_candidate();  // It may have won, and taking office is too long to do while reading.
+  if (!reconsidering_) poll(moment);
 }
 
 void Seat::note_condition() {
@@ -96,7 +98,7 @@ Instant Seat::next_run() const {
 }
 
 bool Seat::reconsider() {
-  reconsidering_ = standby() != nullptr && standby()->follower.wants_poll();
+  reconsidering_ = standby() != nullptr && (reconsidering_ || standby()->follower.wants_poll());
   return reconsidering_;
 }
 

@@ -31,6 +31,8 @@ class Seat {
   /// Its shard has changed its mind about some other shard. Says whether that brought next_run() forward.
   bool reconsider();
 
+  /// Its next run() may take office.
+  [[nodiscard]] bool is_candidate() const { return standby() != nullptr && standby()->follower.is_candidate(); }
   /// A standby replays in batches, when its shard has nothing more urgent.
   [[nodiscard]] bool is_behind() const { return standby() != nullptr && state_.is_behind(); }
   /// Says whether there is more to replay.
