@@ -24,6 +24,11 @@ namespace {
 
 constexpr std::size_t kChunkBytes = ShardHeap::kChunkBytes;
 constexpr std::size_t kSmallPageBytes = 4096;
+/// A shard that is busier than this cannot lend its core for as long as a huge page takes.
+constexpr double kBusyForHugePages = 0.45;
+/// Small pages are touched so many bytes at a time, with a pause for whoever else wants the core.
+constexpr std::size_t kPieceBytes = 64 << 10;
+constexpr Duration kPause = 100us;
 /// How soon to try again when the kernel has no memory to give.
 constexpr Duration kRetryPeriod = 10s;
 
@@ -34,7 +39,7 @@ unsigned this_node() {
 }
 
 /// Null if there is no memory. Huge pages and the node are only wishes.
-void* fault_in_chunk(unsigned node) {
+void* fault_in_chunk(unsigned node, bool huge) {
   void* const mapped =
       mmap(nullptr, 2 * kChunkBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapped == MAP_FAILED) return nullptr;
@@ -43,11 +48,12 @@ void* fault_in_chunk(unsigned node) {
   if (misaligned != 0) munmap(mapped, misaligned);
   munmap(chunk + kChunkBytes, kChunkBytes - misaligned);
 
-  madvise(chunk, kChunkBytes, MADV_HUGEPAGE);
+  madvise(chunk, kChunkBytes, huge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   const std::uint64_t nodes = std::uint64_t{1} << node % 64;
   syscall(SYS_mbind, chunk, kChunkBytes, MPOL_PREFERRED, &nodes, 64 + 1, 0);
   for (std::size_t offset = 0; offset < kChunkBytes; offset += kSmallPageBytes) {
     static_cast<volatile char*>(chunk)[offset] = 0;
+    if (!huge && offset % kPieceBytes == 0) net::sleep_until(net::now() + kPause);
   }
   return chunk;
 }
@@ -100,11 +106,9 @@ ShardHeap::ShardHeap()
 
 ShardHeap::~ShardHeap() {
   thread_.request_stop();
-  taken_.ring();
+  wanted_.ring();
   thread_.join();
-  for (void* const chunk : ready_) {
-    if (chunk != nullptr) munmap(chunk, kChunkBytes);
-  }
+  while (void* const chunk = take()) munmap(chunk, kChunkBytes);
 }
 
 void ShardHeap::adopt() {
@@ -122,24 +126,30 @@ void ShardHeap::adopt() {
 #endif
 }
 
+void ShardHeap::note_load(double busy) {
+  busy_ = busy > kBusyForHugePages;
+}
+
 void* ShardHeap::take() {
-  for (std::atomic<void*>& slot : ready_) {
-    void* const chunk = slot.exchange(nullptr);
-    if (chunk == nullptr) continue;
-    node_ = this_node();
-    taken_.ring();
-    return chunk;
-  }
-  return nullptr;
+  if (taken_ == made_) return nullptr;
+  void* const chunk = stock_[taken_ % stock_.size()];
+  ++taken_;
+  node_ = this_node();
+  wanted_.ring();
+  return chunk;
 }
 
 void ShardHeap::restock(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-memory");
   while (!stop.stop_requested()) {
-    for (std::atomic<void*>& slot : ready_) {
-      if (slot == nullptr) slot = fault_in_chunk(node_);
+    const std::size_t taken = taken_;
+    const bool is_short = made_ - taken < std::min(2 + taken / 2, stock_.size());
+    if (void* const chunk = is_short ? fault_in_chunk(node_, !busy_) : nullptr) {
+      stock_[made_ % stock_.size()] = chunk;
+      ++made_;
+    } else {
+      wanted_.wait(net::now() + kRetryPeriod);
     }
-    taken_.wait(net::now() + kRetryPeriod);
   }
 }
 

@@ -120,6 +120,7 @@ void ShardThread::thin_inputs(double share) {
 }
 
 void ShardThread::report(Report report) {
+  if (const auto* const load = std::get_if<report::Load>(&report)) heap_.note_load(load->busy);
   urgent_news_ |= !std::holds_alternative<report::Load>(report) &&
                   !std::holds_alternative<report::Activity>(report) &&
                   !std::holds_alternative<recording::Cut>(report);

@@ -46,7 +46,8 @@ class CheckpointSource {
   MatchId match_;
   SeatToken self_;
   std::vector<Standby> standbys_;
-  /// As of the last record, if a standby was waiting then. Inputs change it before the next, but not the sealed state.
+  /// As of the last record, if a standby was waiting then. Inputs change it before the next, but not the
+  /// sealed state.
   Bytes ledger_;
   Epoch epoch_;
   LogIndex index_;

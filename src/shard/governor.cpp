@@ -14,6 +14,10 @@ constexpr double kBusyMaxIfPunctual = 0.98;
 /// Above this it withdraws second paths, and once it slows matches it slows them down to this.
 constexpr double kBusyRelieved = 0.81;
 
+/// It slows none until it has been too busy for this long. The scheduler rides out a shorter
+/// rush, which would be over before slowing helped.
+constexpr Duration kRushMax = 500ms;
+
 /// Beyond this a stride saves little time, since every tick is still stepped. It goes on saving bytes.
 constexpr double kStrideMaxForTime = 3;
 constexpr double kFramesPerSecondMin = 10;
@@ -87,11 +91,13 @@ void Governor::weigh_time(double busy, Duration period) {
     for (std::size_t match = 0; match < led_.size(); ++match)
       busy += time_claims_[match].cost * (1 - 1.0 / led_[match]->pace.stride);
     time_demand_ += (busy - time_demand_) / 2;
+    time_too_busy_ = busy > kBusyMax ? time_too_busy_ + period : Duration{};
   }
   const std::uint64_t late = context_.counters.late_ticks;
   const bool punctual = std::exchange(late_before_, late) == late;
   const double tolerated = punctual && time_excess_ == 0 ? kBusyMaxIfPunctual : kBusyMax;
-  time_excess_ = time_demand_ > tolerated ? time_demand_ - kBusyRelieved : 0;
+  const bool lasts = time_excess_ > 0 || time_too_busy_ >= kRushMax;
+  time_excess_ = lasts && time_demand_ > tolerated ? time_demand_ - kBusyRelieved : 0;
 }
 
 void Governor::give_up_what_does_not_fit() {

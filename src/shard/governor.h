@@ -54,6 +54,7 @@ class Governor {
   double busy_ = 0;
   double time_demand_ = 0;  ///< How busy it would be if no match were slowed.
   double time_excess_ = 0;
+  Duration time_too_busy_{};  ///< Without a break, until now.
   std::uint32_t round_ = 0;
   Thinning thinning_;
   std::vector<Authority*> led_;  ///< Good until the turn ends. The next three are in the same order.

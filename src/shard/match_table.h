@@ -20,10 +20,10 @@ struct alignas(kCacheLineBytes) LocalMatch {
   static constexpr std::size_t kStandbyBytes = 3 * kCacheLineBytes;
   Inbox inbox;
   std::unique_ptr<Seat> seat;
-  Instant scheduled = kNever;  ///< When the seat is on the agenda for.
-  Instant deadline = kNever;   ///< While it waits for spare time.
-  bool stormy = false;         ///< As its authority last was.
-  bool passed_over = false;    ///< A due frame is what waits.
+  Instant scheduled = kNever;          ///< When the seat is on the agenda for.
+  Instant deadline = kNever;           ///< While it waits for spare time.
+  bool stormy = false;                 ///< As its authority last was.
+  bool passed_over = false;            ///< A due frame is what waits.
   Instant unsettled_until = kLongAgo;  ///< It has lately been short of a seat, or changed one.
   Instant links_counted = kLongAgo;
   MatchId match;

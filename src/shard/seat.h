@@ -32,7 +32,9 @@ class Seat {
   bool reconsider();
 
   /// Its next run() may take office.
-  [[nodiscard]] bool is_candidate() const { return standby() != nullptr && standby()->follower.is_candidate(); }
+  [[nodiscard]] bool is_candidate() const {
+    return standby() != nullptr && standby()->follower.is_candidate();
+  }
   /// A standby replays in batches, when its shard has nothing more urgent.
   [[nodiscard]] bool is_behind() const { return standby() != nullptr && state_.is_behind(); }
   /// Says whether there is more to replay.

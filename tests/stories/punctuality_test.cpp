@@ -1,0 +1,58 @@
+// A busy shard's other work makes as few frames late as it can.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+class Punctuality : public testing::Test {
+ protected:
+  /// Led at the first of these sites, with standbys at the others. One by one, so that they spread over the
+  /// beats.
+  std::set<MatchId> host(int count, const std::vector<std::string>& sites) {
+    std::set<MatchId> ids;
+    while (std::ssize(ids) < count) {
+      const Fixture& match =
+          story_.host({.entrants = wired(2).entrants, .pin = sites.front(), .sites = sites});
+      story_.run_for(300ms);
+      ids.insert(match.id());
+    }
+    return ids;
+  }
+
+  /// Once `blow` has struck.
+  std::uint32_t late_ticks(const std::set<MatchId>& matches, const auto& blow) {
+    story_.run_for(3s);
+    std::uint32_t late = 0;
+    story_.on_report = [&](Node /*relay*/, const Report& report) {
+      const auto* const activity = std::get_if<report::Activity>(&report);
+      if (activity != nullptr && matches.contains(activity->match)) late += activity->late_ticks;
+    };
+    blow();
+    story_.run_for(2s);
+    story_.on_report = nullptr;
+    return late;
+  }
+
+  Story story_;
+};
+
+TEST_F(Punctuality, ATakeoverMakesNoOtherMatchLate) {
+  const std::set<MatchId> bystanders = host(8, {"b", "d", "e"});
+  host(24, {"a", "b", "c"});
+  story_.machines[1]->step_cost = 60us;
+  EXPECT_EQ(late_ticks(bystanders, [&] { fault::crash(story_, 0, kForGood); }), 0U);
+  EXPECT_EQ(story_.tally.takeovers, 24);
+  story_.conclude();
+}
+
+TEST_F(Punctuality, AStallCostsOnlyTheFramesThatFellDueInIt) {
+  story_.machines[0]->starvation.per_datagram = 60us;
+  const std::set<MatchId> matches = host(24, {"a", "b", "c"});
+  ASSERT_GT(story_.loads().at(0).busy, 0.7);
+  // Four beats of eight.
+  EXPECT_LE(late_ticks(matches, [&] { fault::pause(story_, 0, 8ms); }), 12U);
+  story_.conclude();
+}
+
+}  // namespace
+}  // namespace tw::sim
