@@ -191,7 +191,8 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   reports_.take_datagram(lost);
   paths_.size_limit().take_datagram(datagram.size(), lost, arrived);
   std::visit(Overloaded{[&](const down::Frame& frame) { take_frame(frame, *path, arrived); },
-                        [&](const Piece& /*piece*/) {
+                        [&](const Piece& piece) {
+                          reports_.take_piece(piece.count);
                           paths_.take_piece(*path, arrived);
                           paths_.size_limit().take_fragment(arrived);
                         },

@@ -18,21 +18,26 @@ class Reports {
 
   /// `lost` is how many before it are missing on its link, or -1 if it was one of those.
   void take_datagram(std::int64_t lost) {
-    ++arrived_;
-    lost_ += static_cast<std::int32_t>(std::min<std::int64_t>(lost, kCounted));
-    // A full path drops here and there. A run of losses is a fade or a blackout, and counts once.
-    gaps_ += static_cast<std::int32_t>(std::min<std::int64_t>(lost, 1));
+    missing_ += static_cast<std::int32_t>(std::min<std::int64_t>(lost, kCounted));
+    // A straggler is missing only for a moment, so what is really lost is the least that was missing lately.
+    lost_ = ++arrived_ <= kCounted - kStragglersWithin ? missing_ : std::min(lost_, missing_);
+    // A full path drops the ends of frames. A longer run is a fade or a blackout, and counts as one frame.
+    in_runs_ += static_cast<std::int32_t>(std::clamp<std::int64_t>(lost, 0, pieces_));
   }
+  /// That datagram was one of `count` that make a message.
+  void take_piece(std::uint8_t count) { pieces_ = std::max(pieces_, count); }
 
   void update(const Paths& paths, Epoch epoch, Instant now) {
     if (std::exchange(epoch_, epoch) != epoch) wish_at_ = kLongAgo;
     up::Report report{stride_};
-    if (arrived_ + gaps_ >= kCounted) {
+    if (arrived_ >= kCounted) {
       const std::int32_t lost = std::max(lost_, 0);
       loss_permille_ = (7 * loss_permille_ + 1000 * lost / (arrived_ + lost)) / 8;
-      if (gaps_ >= kNotableLoss) report = {stride_, saturated(arrived_), saturated(gaps_)};
-      arrived_ = lost_ = 0;
-      gaps_ = std::min(gaps_, 0);  // Stragglers make up for the gaps that they seemed to be.
+      if (const std::int32_t told = std::min(lost, in_runs_); told * pieces_ >= kNotableLoss)
+        report = {stride_, saturated(arrived_), saturated(told)};
+      missing_ -= lost;
+      arrived_ = lost_ = in_runs_ = 0;
+      pieces_ = 1;
     }
     const bool wishes = (stride_ > 1 || repeats_ > 0) && now >= wish_at_;
     if ((!wishes && report.lost == 0) || paths.primary() == nullptr) return;
@@ -43,6 +48,7 @@ class Reports {
 
  private:
   static constexpr std::int32_t kCounted = up::Report::kDatagramsCounted;
+  static constexpr std::int32_t kStragglersWithin = 6;
   static constexpr std::int32_t kNotableLoss = 3;
   static constexpr int kRepeatsOfChange = 3;
   static constexpr Duration kRepeatGap = 100ms;
@@ -53,8 +59,10 @@ class Reports {
 
   std::int32_t arrived_ = 0;
   std::int32_t lost_ = 0;
-  std::int32_t gaps_ = 0;
+  std::int32_t missing_ = 0;
+  std::int32_t in_runs_ = 0;
   std::uint32_t loss_permille_ = 0;
+  std::uint8_t pieces_ = 1;
   std::uint8_t stride_ = 1;
   int repeats_ = 0;
   Epoch epoch_;

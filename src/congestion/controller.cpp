@@ -22,31 +22,33 @@ constexpr std::chrono::milliseconds kSwingMax = 100ms;
 constexpr int kLongQueueTargets = 4;
 /// One stall or one burst of loss can spoil one round, but not two.
 constexpr int kRoundsToLimit = 2;
-/// Delay that outlasts this much slowing is not of the sender's making, nor is loss that a cut leaves so
-/// high.
-constexpr float kFutileSlowing = 0.45F;
-constexpr float kFutileLoss = 0.45F;
 constexpr Duration kShrinkage = 4ms;
+
+/// Loss is judged over this many messages, or sooner once this many datagrams are gone.
+constexpr std::uint32_t kMessagesToJudgeLoss = 24;
+constexpr std::uint32_t kLossesToJudge = 8;
+/// One trial can mistake a full path for a lossy one, so what it found fades over this many judgements.
+constexpr float kOwnLossMemory = 32;
+constexpr float kArrivingMin = 0.25F;
+
+/// A trial sends this share of what arrived, and less while there is a queue to work off.
 constexpr float kCut = 0.9F;
 constexpr float kDeepestCut = 0.5F;
-constexpr float kDeepestCutForLoss = 0.25F;
-/// An excess of queue is worked off over this long, and a base round trip.
 constexpr Duration kDrainTime = 200ms;
-/// Under a rate the base is out of sight, and may have moved either way. So the queue is let run out in each
-/// period of the clock, by all of a machine's senders at once, since they may share it.
-constexpr Duration kDrainPeriod = 2s;
-constexpr std::uint8_t kDrainRounds = 3;
-/// Senders on other machines may keep a queue up through that, so only this many targets of it are forgiven.
-constexpr int kForgivenTargets = 2;
-/// Each clear round in a row, beyond those that a drain explains, adds this to the growth of the next.
-constexpr float kGrowth = 0.1F;
-/// A slow sender takes seconds to judge its loss, so after a while it grows a little in each round meanwhile.
-constexpr Duration kTrialHeld = 1s;
-constexpr float kCreep = 1.025F;
-constexpr int kClearRoundsMax = 16;
-/// A rate this many times what the sender uses is lifted.
-constexpr float kAmple = 2;
-constexpr std::uint32_t kDatagramsToJudgeLoss = 24;
+/// A queue that stands through cuts which multiply to this is not the sender's, nor is loss of which this
+/// much is left.
+constexpr float kFutileCuts = 0.1F;
+constexpr float kFutileLoss = 0.35F;
+constexpr Duration kLossTrialMax = 1s;
+
+/// After a trial the rate starts at this share of what arrived before it. It grows gently while the limit
+/// that was found is near, and by this share in a round after a second, by four times that after two.
+constexpr float kResumption = 0.95F;
+constexpr float kGrowth = 0.3F;
+constexpr Duration kGrowthTimeMax = 2s;
+/// It also grows by this many least rates a second, which evens out the shares of senders in one queue.
+constexpr float kEvenGrowth = 2.5F;
+constexpr Duration kClearToLift = 1s;
 constexpr float kBytesMax = 1 << 30;
 
 /// Bytes a second.
@@ -132,22 +134,20 @@ void Controller::time_round_trip(Micros sample) {
 }
 
 void Controller::end_round(Mark mark, Instant now) {
-  const float passed =
-      rate_of(confirmed_ - std::exchange(round_from_, confirmed_), now - std::exchange(round_began_, now));
+  const Duration length = now - std::exchange(round_began_, now);
+  const float passed = rate_of(confirmed_ - std::exchange(round_from_, confirmed_), length);
   passed_ = passed_ == 0 ? passed : (passed_ + passed) / 2;
   recent_ = std::max(recent_, least_);
 
-  review_base(now);
-
-  const bool shows_trial = mark.sent >= trial_began_;
-  if (lossy_ && !shows_trial) arrived_ = lost_ = 0;
-  if (rate_ == 0) {
-    watch(judge_loss(), now);
-  } else if (!lossy_ && shows_trial && is_queue_futile()) {
-    base_ = least_;
-    lift();
+  const bool shows_trial = mark.sent >= phase_began_;
+  if (phase_ == Phase::kTryingLoss && !shows_trial) arrived_ = lost_ = 0;
+  const bool judged = judge_loss();
+  if (phase_ == Phase::kTryingQueue) {
+    try_queue(shows_trial, now);
+  } else if (phase_ == Phase::kTryingLoss) {
+    try_loss(judged, now);
   } else {
-    steer(judge_loss(), now);
+    watch(length, now);
   }
 
   window_ = std::max(window_for(std::max(passed, passed_), base_ * 5 / 4 + tuning_->stall_allowance),
@@ -156,141 +156,109 @@ void Controller::end_round(Mark mark, Instant now) {
   was_held_ = std::exchange(held_, false);
 }
 
-void Controller::review_base(Instant now) {
-  period_least_ = std::min(period_least_, least_);
-  const auto period = static_cast<std::uint8_t>(now.time_since_epoch() / kDrainPeriod);
-  const bool over = std::exchange(period_, period) != period;
-  if (rate_ == 0) {
-    period_least_ = forgiven_ = {};
-  } else if (over) {
-    const Micros most =
-        std::chrono::duration_cast<Micros>(kForgivenTargets * tuning_->queue_target) - forgiven_;
-    const Micros rise = std::exchange(period_least_, kUnknown) - base_;
-    if (rise > tuning_->queue_target / 2 && rise <= most) {
-      base_ += rise;
-      forgiven_ += rise;
-    }
-    drain_rounds_ = kDrainRounds;
-  }
-}
-
-Controller::Loss Controller::judge_loss() {
+bool Controller::judge_loss() {
   const std::uint32_t total = arrived_ + lost_;
-  if (total < kDatagramsToJudgeLoss) return Loss::kUnjudged;
+  const bool may_be_early = lost_ >= kLossesToJudge && phase_ != Phase::kTryingLoss;
+  if (total < kMessagesToJudgeLoss * (may_be_early ? 1 : pieces_)) return false;
   loss_ = static_cast<float>(lost_) / static_cast<float>(total);
   arrived_ = lost_ = 0;
-  const bool heavy = loss_ > own_loss_ + tuning_->loss_tolerance;
-  // One trial can mistake a full path for a lossy one, so heavy loss is put to the test again in time.
-  if (rate_ == 0 && queue_delay() < tuning_->queue_target)
-    own_loss_ += (std::min(loss_, tuning_->loss_tolerance) - own_loss_) / 16;
-  heavy_losses_ = heavy ? heavy_losses_ + 1 : 0;
-  return heavy ? Loss::kHeavy : Loss::kTolerable;
+  lossy_rounds_ = loss_ > own_loss_ + tolerance() ? lossy_rounds_ + 1 : 0;
+  if (phase_ == Phase::kFree && queue_delay() < tuning_->queue_target)
+    own_loss_ += (std::min(loss_, tolerance()) - own_loss_) / kOwnLossMemory;
+  return true;
 }
 
-/// With no rate: looks for the signs of a full path.
-void Controller::watch(Loss loss, Instant now) {
-  const bool queued = least_ - base_ > tuning_->queue_target * 3 / 2 + kJitterAllowed * jitter_;
+/// Looks for the signs of a full path. One that was full lately needs less to be so again.
+void Controller::watch(Duration length, Instant now) {
+  const bool free = phase_ == Phase::kFree;
+  // A sender that has all it asks for is not what fills the path.
+  const Duration bearable = tuning_->queue_target * 3 / (!free && is_limiting() ? 4 : 2);
+  const bool queued = least_ - base_ > bearable + kJitterAllowed * jitter_;
   const bool draining = least_ < std::exchange(last_least_, least_) - kShrinkage;
   queued_rounds_ = !queued ? 0 : draining ? 1 : queued_rounds_ + 1;
-  // A route that is a little longer than it was does not count as a queue for ever.
-  if (!queued) base_ += (least_ - base_) / 128;
 
-  if (queued_rounds_ >= kRoundsToLimit) {
-    rate_ = std::max(passed_ * kCut, static_cast<float>(tuning_->rate_min));
-    trial_began_ = now;
-    last_least_ = kUnknown;
-    queued_rounds_ = clear_rounds_ = 0;
-  } else if (loss == Loss::kHeavy && heavy_losses_ >= kRoundsToLimit) {
-    rate_ = passed_;
-    cut_for_loss(now);
+  const int enough = free ? kRoundsToLimit : 1;
+  if (queued_rounds_ >= enough) {
+    begin_trial(Phase::kTryingQueue, now);
+    try_queue(false, now);
+  } else if (lossy_rounds_ >= enough) {
+    // The queue that overflowed is still full when the cut begins.
+    begin_trial(Phase::kTryingLoss, now + kRound);
+    trial_loss_ = loss_;
+  } else if (!free) {
+    grow(length, now);
+  } else if (!queued) {
+    // A route that is a little longer than it was does not count as a queue for ever.
+    base_ += (least_ - base_) / 128;
   }
 }
 
-/// A queue of the sender's own moves when the sender slows. A longer route, or a stranger's queue, does not.
-bool Controller::is_queue_futile() {
+void Controller::begin_trial(Phase phase, Instant from) {
+  level_ = passed_;
+  if (lossy_rounds_ > 0) level_ *= std::max((1 - loss_) / (1 - own_loss_), kArrivingMin);
+  enter(phase, level_ * kCut, from);
+}
+
+/// A queue of the sender's own goes when the sender slows. A longer route, or a stranger's queue, does not.
+void Controller::try_queue(bool shows_trial, Instant now) {
   const Duration target = tuning_->queue_target;
-  const bool stands =
-      least_ - base_ > target * 5 / 4 && least_ > last_least_ - target / 2 && least_ < last_least_ + target;
-  if (!stands) {
+  if (queue_delay() < target * 2 / 5 + kJitterAllowed * jitter_)
+    return enter(Phase::kGrowing, level_ * kResumption, now);
+  if (!shows_trial || least_ < last_least_ - target / 4 || least_ > last_least_ + target) {
     last_least_ = least_;
-    trial_rate_ = passed_;
-    queued_rounds_ = 0;
-    return false;
-  }
-  queued_rounds_ = static_cast<std::uint8_t>(std::min(queued_rounds_ + 1, kRoundsToLimit));
-  const bool slowed =
-      passed_ < trial_rate_ * kFutileSlowing || rate_ <= static_cast<float>(tuning_->rate_min);
-  return slowed && queued_rounds_ == kRoundsToLimit;
-}
-
-void Controller::cut_for_loss(Instant now) {
-  const float kept = std::max((1 - loss_) / (1 - own_loss_) * kCut, kDeepestCutForLoss);
-  rate_ = std::max(std::min(rate_, passed_) * kept, static_cast<float>(tuning_->rate_min));
-  lossy_ = true;
-  trial_loss_ = loss_;
-  trial_began_ = now;
-  queued_rounds_ = clear_rounds_ = 0;
-}
-
-/// Under a rate: keeps the queue at its target, and feels for more room while there is none.
-void Controller::steer(Loss loss, Instant now) {
-  if (trial_loss_ > 0 && loss == Loss::kUnjudged && queue_delay() < tuning_->queue_target &&
-      now < trial_began_ + kTrialHeld)
-    return;
-  if (trial_loss_ > 0 && loss != Loss::kUnjudged) {
-    const float before = std::exchange(trial_loss_, 0);
-    if (loss_ - own_loss_ > (before - own_loss_) * kFutileLoss && queue_delay() < tuning_->queue_target) {
-      own_loss_ = std::min((before + loss_) / 2, kCut);
-      return lift();
-    }
-  }
-  if (loss == Loss::kHeavy) return cut_for_loss(now);
-  const auto rate_min = static_cast<float>(tuning_->rate_min);
-  // A sender that has all it asks for is not what fills the path.
-  if (queue_delay() < (is_limiting() ? tuning_->queue_target / 2 : tuning_->queue_target * 3 / 2)) {
-    if (lossy_ && loss == Loss::kUnjudged) {
-      if (held_ && heavy_losses_ == 0) rate_ = std::min(rate_ * kCreep, kBytesMax);
-      return;
-    }
-    drain_rounds_ = 0;
-    clear_rounds_ = static_cast<std::uint8_t>(std::min(clear_rounds_ + 1, kClearRoundsMax));
-    if (!is_limiting() && (lossy_ || rate_ > kAmple * passed_)) return lift();
-    // What is sent now shows only a round trip later, so growth waits for what has passed to follow.
-    const float grown =
-        passed_ *
-            (1 + kGrowth * static_cast<float>(std::max(clear_rounds_ - (lossy_ ? 0 : kDrainRounds), 1))) +
-        rate_min / 8;
-    rate_ = std::min(std::max(rate_, grown), kBytesMax);
-    return;
+    cuts_ = 1;
+  } else if (cuts_ < kFutileCuts) {
+    base_ = least_;
+    return lift();
   }
   // A round trip tells of the queue as it was. What is in flight shows whether it has drained since.
-  const Duration queue =
-      std::min(queue_delay(), time_for(in_flight(), passed_) - base_ + tuning_->queue_target);
-  float gain =
-      static_cast<float>(1 - to_seconds(queue - tuning_->queue_target) / to_seconds(kDrainTime + base_));
-  if (lossy_ && gain > 1 && loss == Loss::kUnjudged) return;
-  lossy_ = false;
-  trial_loss_ = 0;
-  clear_rounds_ = 0;
-  if (drain_rounds_ > 0) {
-    --drain_rounds_;
-    gain = 0;
+  const Duration queue = std::min(queue_delay(), time_for(in_flight(), passed_) - base_ + target);
+  const auto share = static_cast<float>(to_seconds(queue) / to_seconds(kDrainTime + base_));
+  const float cut = std::clamp(1 - share, kDeepestCut, kCut);
+  cuts_ *= cut;
+  set_rate(std::min(passed_, level_) * cut);
+}
+
+/// A full path loses nothing once it is sent less than arrived. A lossy one loses as much as before.
+void Controller::try_loss(bool judged, Instant now) {
+  if (!judged && now < phase_began_ + kLossTrialMax) return;
+  if (judged && loss_ - own_loss_ > (trial_loss_ - own_loss_) * kFutileLoss) {
+    own_loss_ = std::min((trial_loss_ + loss_) / 2, kCut);
+    return lift();
   }
-  // The constant term evens out the shares of senders in one queue.
-  rate_ = std::max(passed_ * std::max(gain, kDeepestCut) + rate_min / 4, rate_min);
+  own_loss_ = std::min(own_loss_, loss_);
+  enter(Phase::kGrowing, level_ * kResumption, now);
+}
+
+void Controller::grow(Duration length, Instant now) {
+  if (!is_limiting() && now >= phase_began_ + kClearToLift) return lift();
+  const auto clear = static_cast<float>(to_seconds(std::min(now - phase_began_, kGrowthTimeMax)));
+  // What is sent now shows only a round trip later, so growth waits for what has passed to follow.
+  set_rate(std::max(rate_, passed_ * (1 + kGrowth * clear * clear)) +
+           kEvenGrowth * static_cast<float>(tuning_->rate_min * to_seconds(length)));
+}
+
+void Controller::enter(Phase phase, float rate, Instant from) {
+  phase_ = phase;
+  phase_began_ = from;
+  queued_rounds_ = lossy_rounds_ = 0;
+  set_rate(rate);
+}
+
+void Controller::set_rate(float rate) {
+  rate_ = std::clamp(rate, static_cast<float>(tuning_->rate_min), kBytesMax);
 }
 
 void Controller::lift() {
+  phase_ = Phase::kFree;
+  queued_rounds_ = lossy_rounds_ = 0;
   rate_ = 0;
   paced_at_ = kLongAgo;
-  lossy_ = false;
-  trial_loss_ = 0;
-  queued_rounds_ = heavy_losses_ = 0;
 }
 
 bool Controller::is_worsening() const {
   return rate_ > 0 || is_stalled() || queue_delay() > tuning_->queue_target / 2 + kJitterAllowed * jitter_ ||
-         loss_ > own_loss_ + tuning_->loss_tolerance / 2;
+         loss_ > own_loss_ + tolerance() / 2;
 }
 
 }  // namespace tw::congestion

@@ -2,8 +2,10 @@
 // the authority's frames for a player, and a trunk.
 //
 // Two things can hold a sender back. A *window* bounds the bytes in flight, so a stalled path is sent only
-// probes. A *rate* applies only while the path is known to be full: it shows a standing queue or heavy loss,
-// and sending less helps. Delay or loss that sending less does not cure is taken as the path's own.
+// probes. A *rate* applies only while the path may be full. A standing queue or heavy loss begins a *trial*,
+// in which less is sent than arrived. If the sign goes, the rate grows again from about what arrived, until
+// the sign is back or the sender has all it wants. If the sign stays, it is the path's own, and the rate is
+// lifted.
 #pragma once
 
 #include <algorithm>
@@ -16,11 +18,11 @@ namespace tw::congestion {
 
 /// What suits one kind of traffic. Where two kinds share a queue, the lower target gives way first.
 struct Tuning {
-  /// The queue to keep on a full path. The path counts as full once one and a half times this stands.
+  /// About the mean queue on a full path. The path counts as full once one and a half times this stands.
   Duration queue_target = 40ms;
   /// How much of the usual traffic may be unconfirmed beyond its round trip, before only probes go.
   Duration stall_allowance = 200ms;
-  /// Loss, beyond the path's own, that may mean a full path even though no queue shows.
+  /// Loss of messages, beyond the path's own, that may mean a full path even though no queue shows.
   float loss_tolerance = 0.15F;
   std::uint32_t window_min_bytes = 2400;
   std::uint32_t rate_min = 1000;  ///< Bytes a second.
@@ -68,7 +70,9 @@ class Controller {
   /// The receiver has got further, though not to any mark that the sender still knows. Probes wait for it.
   void progressed(Instant now);
   /// What became of some datagrams, for a receiver that tells. Without it only delay is heeded.
-  void count(std::uint32_t arrived, std::uint32_t lost) {
+  /// Where a message is lost with any of its `pieces` datagrams, that much less loss is borne.
+  void count(std::uint32_t arrived, std::uint32_t lost, std::uint8_t pieces = 1) {
+    pieces_ = pieces;
     arrived_ += arrived;
     lost_ += lost;
   }
@@ -99,18 +103,22 @@ class Controller {
   using Micros = std::chrono::duration<std::int32_t, std::micro>;
   static constexpr Micros kUnknown = 60s;
 
-  enum class Loss : std::uint8_t { kUnjudged, kTolerable, kHeavy };
+  enum class Phase : std::uint8_t { kFree, kTryingQueue, kTryingLoss, kGrowing };
 
   [[nodiscard]] Instant probe_at() const;
   [[nodiscard]] std::uint32_t window_for(float rate, Duration span) const;
+  [[nodiscard]] float tolerance() const { return tuning_->loss_tolerance / static_cast<float>(pieces_); }
   void time_round_trip(Micros sample);
   void end_round(Mark mark, Instant now);
-  void review_base(Instant now);
-  Loss judge_loss();
-  void watch(Loss loss, Instant now);
-  void steer(Loss loss, Instant now);
-  [[nodiscard]] bool is_queue_futile();
-  void cut_for_loss(Instant now);
+  /// Whether enough had been counted.
+  bool judge_loss();
+  void watch(Duration length, Instant now);
+  void begin_trial(Phase phase, Instant from);
+  void try_queue(bool shows_trial, Instant now);
+  void try_loss(bool judged, Instant now);
+  void grow(Duration length, Instant now);
+  void enter(Phase phase, float rate, Instant from);
+  void set_rate(float rate);
   void lift();
 
   const Tuning* tuning_;
@@ -134,24 +142,21 @@ class Controller {
   bool held_ = false;
   bool was_held_ = false;
 
-  bool lossy_ = false;              ///< The rate was set by loss.
-  std::uint8_t queued_rounds_ = 0;  ///< In a row. Under a rate, those in which the queue stood still.
-  std::uint8_t heavy_losses_ = 0;   ///< In a row.
-  std::uint8_t clear_rounds_ = 0;   ///< In a row, under a rate.
-  std::uint8_t drain_rounds_ = 0;   ///< Still to come.
-  std::uint8_t period_ = 0;
-  Micros period_least_{};           ///< Zero unless the whole period has been under a rate.
-  Micros forgiven_{};               ///< What the base has been raised by under this rate.
-  Micros last_least_ = kUnknown;    ///< In the last round, or under a rate, when it was `trial_rate_`.
-  Instant trial_began_ = kLongAgo;  ///< Only what was sent after a cut shows whether it helped.
-  std::uint32_t round_from_ = 0;    ///< `confirmed_` when the round began.
-  std::uint32_t arrived_ = 0;       ///< This and the next, since loss was last judged.
-  std::uint32_t lost_ = 0;
-  float passed_ = 0;  ///< Bytes a second that arrived or were lost.
-  float trial_rate_ = 0;
-  float trial_loss_ = 0;  ///< What led to a cut that is still to be judged, or 0.
+  Phase phase_ = Phase::kFree;
+  std::uint8_t pieces_ = 1;
+  std::uint8_t queued_rounds_ = 0;  ///< This and the next, in a row.
+  std::uint8_t lossy_rounds_ = 0;
   float loss_ = 0;
-  float own_loss_ = 0;  ///< What the path loses however little is sent.
+  float own_loss_ = 0;            ///< What the path loses however little is sent.
+  float passed_ = 0;              ///< Bytes a second that arrived or were lost.
+  Micros last_least_ = kUnknown;  ///< In the last round, or in a trial, when the queue last moved.
+  std::uint32_t round_from_ = 0;  ///< `confirmed_` when the round began.
+  std::uint32_t arrived_ = 0;     ///< This and the next, since loss was last judged.
+  std::uint32_t lost_ = 0;
+  Instant phase_began_ = kLongAgo;  ///< Only what was sent since shows whether a trial helps.
+  float level_ = 0;                 ///< Bytes a second that arrived before the trial.
+  float cuts_ = 1;                  ///< The product of those since the queue last moved.
+  float trial_loss_ = 0;            ///< What led to the trial.
 };
 
 }  // namespace tw::congestion

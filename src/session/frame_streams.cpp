@@ -1,7 +1,5 @@
 #include "session/frame_streams.h"
 
-#include <cmath>
-
 namespace tw {
 namespace {
 
@@ -44,7 +42,11 @@ constexpr std::int64_t kLeaningStrideMax = 3;
 constexpr std::int64_t kOverdueFrames = 12;
 constexpr std::uint32_t kLossyFramesPerWholeView = 3;
 /// A client reports only notable loss, and more often than this while that lasts.
-constexpr std::uint8_t kAcksWithoutLoss = 3 * up::Report::kDatagramsCounted / 2;
+constexpr std::uint8_t kDatagramsWithoutLoss = 3 * up::Report::kDatagramsCounted / 2;
+
+std::uint8_t pieces_of(std::uint32_t bytes) {
+  return static_cast<std::uint8_t>(1 + bytes / (kDatagramBytesMax + kPacketHeaderBytes + 1));
+}
 
 std::uint32_t wrapped_us(Instant time) {
   return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
@@ -94,8 +96,10 @@ bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration 
   }
   stream.acked = sent.numbers;
 
-  if (++stream.unreported >= kAcksWithoutLoss)
-    stream.controller.count(std::exchange(stream.unreported, 0), 0);
+  const std::uint8_t pieces = pieces_of(stream.last_bytes);
+  for (stream.unreported += pieces; stream.unreported >= kDatagramsWithoutLoss;
+       stream.unreported -= up::Report::kDatagramsCounted)
+    stream.controller.count(up::Report::kDatagramsCounted, 0, pieces);
   const std::chrono::microseconds age{static_cast<std::int32_t>(wrapped_us(arrival) - sent.at_us)};
   stream.controller.confirmed({sent.bytes, arrival - age}, held, arrival);
   if (stream.alone_took == Duration{}) stream.alone_took = age;
@@ -123,12 +127,7 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
   stream.wanted_stride = report.stride;
   stream.wanted_at = arrival;
   if (report.lost == 0) return;
-  // A frame in several datagrams is lost with any of them, so a little loss can leave nothing.
-  const int datagrams = report.arrived + report.lost;
-  const double whole = std::pow(static_cast<double>(report.arrived) / datagrams,
-                                1 + stream.last_bytes / (kDatagramBytesMax + kPacketHeaderBytes + 1));
-  const auto useful = static_cast<std::uint32_t>(std::lround(whole * datagrams));
-  stream.controller.count(useful, datagrams - useful);
+  stream.controller.count(report.arrived, report.lost, pieces_of(stream.last_bytes));
   stream.unreported = 0;
   // A frame that stood alone was more likely lost than queued, so waiting longer will not help.
   stream.alone_count = 0;
@@ -194,6 +193,15 @@ bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) {
          std::min(gap, std::max(time_for(stream.alone_bytes, kAloneRateMin), kAloneGapMin));
 }
 
+/// Deltas grow with their baseline's age. So where frames are few and seldom lost, every second one leans on
+/// the one before. A loss then costs two frames at most, and not a round trip of them.
+bool FrameStreams::may_follow(const Stream& stream) const {
+  const FrameNumber frame = bodies_.number();
+  return stream.proven && !stream.followed && !stream.rerouted && bodies_.remembers(stream.last.frame) &&
+         frame - stream.baseline.frame >= 2 * (frame - stream.last.frame) && stream.controller.loss() == 0 &&
+         !stream.controller.is_stalled();
+}
+
 std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now) {
   Stream& stream = streams_[player];
   const FrameNumber frame = bodies_.number();
@@ -225,10 +233,10 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
       .stride = static_cast<std::uint8_t>(std::clamp<std::int64_t>(stride, terms.stride, down::kStrideMax)),
       .one_path = terms.one_path || rate > 0};
   if (alone) return shape;
-  shape.baseline_age = static_cast<std::uint8_t>(own - stream.baseline.own);
-  shape.baseline = bodies_.remembers(stream.baseline.frame)
-                       ? bodies_.head_view(player, stream.baseline.frame).data()
-                       : kept_view(player, stream.baseline_slot).data();
+  const Numbers baseline = stride > 1 && may_follow(stream) ? stream.last : stream.baseline;
+  shape.baseline_age = static_cast<std::uint8_t>(own - baseline.own);
+  shape.baseline = bodies_.remembers(baseline.frame) ? bodies_.head_view(player, baseline.frame).data()
+                                                     : kept_view(player, stream.baseline_slot).data();
   if (stream.proven) choose_reference(player, terms, shape);
   return shape;
 }
@@ -241,11 +249,11 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
   const std::optional<Numbers> reference =
       best >= stream.unbroken_from ? Numbers{shape.number - (frame - best), best} : sent_by(player, best);
   if (!reference || !bodies_.remembers(reference->frame) || shape.number - reference->own > kAgeMax) return;
-  if (best - reference->frame >= kLeaningStrideMax) return;
-
-  // On a path that is filling, larger frames would add to the loss.
+  // On a path that is full or filling, larger frames would add to the loss.
+  const std::int64_t stride_max = stream.controller.rate_limit() > 0 ? down::kStrideMax : kLeaningStrideMax;
+  if (best - reference->frame >= stride_max) return;
   const bool wary =
-      terms.stride > 1 || shape.stride > kLeaningStrideMax ||
+      terms.stride > 1 || shape.stride > stride_max ||
       (terms.lossy && frame.value % kLossyFramesPerWholeView == 0 && !stream.controller.is_worsening());
   // Frames that are not acknowledged in their usual time may be lost, or may have gone down a dead path.
   const bool overdue = bodies_.number() - stream.acked.frame >
@@ -257,6 +265,7 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
 
 void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now) {
   Stream& stream = streams_[player];
+  stream.followed = shape.baseline_age != 0 && shape.number - shape.baseline_age != stream.baseline.own;
   stream.last = {shape.number, bodies_.number()};
   stream.last_at = now;
   stream.rerouted = false;

@@ -76,11 +76,12 @@ class FrameStreams {
     std::uint32_t last_bytes = 0;
     std::uint32_t alone_bytes = 0;  ///< Of the last frame that stood alone.
     bool proven = false;
+    bool followed = false;           ///< The last frame leaned on the one before, and not on the baseline.
     bool rerouted = false;           ///< Since the last frame.
     std::uint8_t baseline_slot = 0;  ///< Of its two kept views. The other is the candidate's.
     std::uint8_t alone_count = 0;    ///< Frames that stood alone since a baseline was proven.
     std::uint8_t wanted_stride = 1;
-    std::uint8_t unreported = 0;  ///< Acknowledgements since loss was last reported.
+    std::uint8_t unreported = 0;  ///< Datagrams acknowledged since loss was last counted.
     Instant last_at = kLongAgo;
     Instant alone_at = kLongAgo;  ///< When the last stood alone, or the player last acknowledged any.
     Duration alone_took{};        ///< For the first frame to be acknowledged, once it has been.
@@ -91,6 +92,7 @@ class FrameStreams {
   [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;
   [[nodiscard]] static bool may_send(Stream& stream, Instant now);
   [[nodiscard]] static bool may_stand_alone(const Stream& stream, Instant now);
+  [[nodiscard]] bool may_follow(const Stream& stream) const;
   void adopt_baseline(Stream& stream, Numbers held) const;
   void choose_reference(PlayerIndex player, const Terms& terms, FrameBodies::Shape& shape) const;
   /// The newest that the player was sent and may still hold, among the frames up to `frame`.

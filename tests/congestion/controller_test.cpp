@@ -34,6 +34,41 @@ TEST(Controller, TellsALossyPathFromAFullOne) {
   EXPECT_GT(full.arrived, 0.35);
 }
 
+TEST(Controller, BearsLessLossWhereAMessageIsInPieces) {
+  // A tenth too much would take the last piece of half the messages.
+  const Traffic large{.bytes = 1200, .pieces = 5};
+  for (const double share : {0.6, 0.9}) {
+    const Conditions shallow{.rate = 6000 * 60 * share, .buffer = 40ms};
+    EXPECT_GT(settled(shallow, large).run(60s, shallow).arrived, 0.75 * share) << share;
+  }
+  EXPECT_GT(settled({.loss = 0.05}, large).run(60s, {.loss = 0.05}).sent, 0.97);
+}
+
+TEST(Controller, TestsAgainWhetherHeavyLossIsThePathsOwn) {
+  auto model = settled({.loss = 0.5});
+  ASSERT_GT(model.run(5s, {.loss = 0.5}).sent, 0.9);
+  const Conditions shallow{.rate = kNeeded / 2, .buffer = 10ms};
+  model.run(15s, shallow);
+  EXPECT_LT(model.run(10s, shallow).sent, 0.7);
+}
+
+TEST(Controller, ComesBackSoonFromARateThatLossHasSet) {
+  const Conditions shallow{.rate = kNeeded / 4, .buffer = 10ms};
+  for (Duration full = 5s; full < 8s; full += 370ms) {
+    auto model = settled(shallow);
+    model.run(full, shallow);
+    model.run(3s, Conditions{});
+    EXPECT_EQ(model.run(1s, Conditions{}).sent, 1) << to_ms(full);
+  }
+}
+
+TEST(Controller, IsNotHeldDownByARouteThatIsBothLongerAndLossy) {
+  auto model = settled(Conditions{});
+  const Conditions worse{.round_trip = 200ms, .loss = 0.3};
+  model.run(6s, worse);
+  EXPECT_GT(model.run(20s, worse).sent, 0.9);
+}
+
 TEST(Controller, FillsAThinPathAndKeepsItsQueueShort) {
   for (const double share : {0.25, 0.5, 0.9}) {
     const Conditions thin{.rate = kNeeded * share};
@@ -79,7 +114,7 @@ TEST(Controller, SharesOneQueueEvenly) {
   auto model = settled(Conditions{}, {.senders = 50});
   model.run(2s, shared);
   const Outcome outcome = model.run(20s, shared);
-  EXPECT_GT(outcome.least_arrived, 0.38);
+  EXPECT_GT(outcome.least_arrived, 0.45);
   EXPECT_LT(outcome.queue_p95, 100ms);
 
   // One who begins behind a queue takes it for part of the route, and gets more than its share.

@@ -21,7 +21,8 @@ struct Conditions {
 
 struct Traffic {
   std::size_t senders = 1;
-  std::size_t bytes = 200;
+  std::size_t bytes = 200;  ///< Of a datagram.
+  std::uint8_t pieces = 1;  ///< Datagrams in a message, which is lost with any of them.
   Duration period = 16667us;
   bool tells_loss = true;
 };
@@ -66,10 +67,11 @@ class Model {
     std::uint32_t sent = 0;
     std::uint32_t counted = 0;
   };
-  struct Message {
+  struct Datagram {
     std::size_t sender = 0;
     std::uint32_t number = 0;
     Mark mark;
+    bool completes = false;  ///< Its message.
   };
   struct Tally {
     double due = 0;
@@ -83,40 +85,46 @@ class Model {
     ++tally.due;
     if (!sender.law.may_send(now_)) return;
     ++tally.sent;
-    const Message message{index, ++sender.sent, sender.law.sent(traffic_.bytes, now_)};
+    const Mark mark = sender.law.sent(traffic_.bytes * traffic_.pieces, now_);
     const double room = conditions.rate * std::chrono::duration<double>(conditions.buffer).count();
-    const bool overflows = conditions.rate > 0 && static_cast<double>(queue_.size() * traffic_.bytes) > room;
-    if (!overflows && std::uniform_real_distribution()(random_) >= conditions.loss) queue_.push_back(message);
+    for (std::uint32_t piece = 0, kept = 0; piece < traffic_.pieces; ++piece) {
+      ++sender.sent;
+      const bool overflows =
+          conditions.rate > 0 && static_cast<double>(queue_.size() * traffic_.bytes) > room;
+      if (!overflows && std::uniform_real_distribution()(random_) >= conditions.loss)
+        queue_.push_back({index, sender.sent, mark, ++kept == traffic_.pieces});
+    }
   }
 
   void serve(const Conditions& conditions, Duration step, Tally& tally) {
     credit_ += conditions.rate * std::chrono::duration<double>(step).count();
     const auto bytes = static_cast<double>(traffic_.bytes);
     for (; !queue_.empty() && credit_ >= bytes; credit_ -= bytes) {
-      const Message message = queue_.front();
+      const Datagram datagram = queue_.front();
       queue_.erase(queue_.begin());
-      ++tally.arrived[message.sender];
-      tally.queues.push_back(now_ - step - message.mark.sent);
-      answers_.emplace(now_ - step + conditions.round_trip, message);
+      answers_.emplace(now_ - step + conditions.round_trip, datagram);
+      if (!datagram.completes) continue;
+      ++tally.arrived[datagram.sender];
+      tally.queues.push_back(now_ - step - datagram.mark.sent);
     }
     if (queue_.empty()) credit_ = std::min(credit_, bytes);
   }
 
   void confirm() {
     for (; !answers_.empty() && answers_.begin()->first <= now_; answers_.erase(answers_.begin())) {
-      const auto& [at, message] = *answers_.begin();
-      Sender& sender = senders_[message.sender];
-      if (message.number <= sender.counted) continue;
-      if (traffic_.tells_loss) sender.law.count(1, message.number - sender.counted - 1);
-      sender.counted = message.number;
-      sender.law.confirmed(message.mark, {}, at);
+      const auto& [at, datagram] = *answers_.begin();
+      Sender& sender = senders_[datagram.sender];
+      if (datagram.number <= sender.counted) continue;
+      if (traffic_.tells_loss) sender.law.count(1, datagram.number - sender.counted - 1, traffic_.pieces);
+      sender.counted = datagram.number;
+      if (datagram.completes) sender.law.confirmed(datagram.mark, {}, at);
     }
   }
 
   Traffic traffic_;
   std::vector<Sender> senders_;
-  std::vector<Message> queue_;
-  std::multimap<Instant, Message> answers_;
+  std::vector<Datagram> queue_;
+  std::multimap<Instant, Datagram> answers_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): runs must repeat.
   Instant now_;
   std::size_t turn_ = 0;

@@ -79,7 +79,7 @@ TEST(PlayersLine, ThatIsTooThinGetsFreshFramesAndEveryVerdict) {
   line.limit(usual.bytes_down * 0.6);
   line.story.run_for(6s);
   const Line::Second thin = line.measure(4);
-  EXPECT_GT(thin.frames, 6);
+  EXPECT_GT(thin.frames, 10);
   EXPECT_GT(thin.on_tick, 57);
   const tw_client_stats stats = line.player().stats();
   EXPECT_EQ(stats.downlink_limited, 1U);
@@ -91,11 +91,19 @@ TEST(PlayersLine, ThatIsTooThinGetsFreshFramesAndEveryVerdict) {
   EXPECT_EQ(line.player().stats().downlink_limited, 0U);
 }
 
+TEST(PlayersLine, ThatIsThinShallowAndJitteryGetsItsLargeFramesWhole) {
+  constexpr double kBytesPerS = 150'000;
+  Line line({.delay = 50ms, .jitter = 8ms, .down_kbit_s = kBytesPerS * 8 / 1000, .buffer_kb = 8},
+            {.tick_rate = 128, .ballast_bytes = 2500});
+  // Every frame holds the ballast, and what fits is a little over 50 of them a second.
+  EXPECT_GT(line.measure(10).frames, 35);
+}
+
 TEST(PlayersLine, ThatIsLongCostsFramesAndFewBytes) {
   const Line::Second near = Line({.delay = 20ms}).measure();
   const Line::Second far = Line({.delay = 300ms}).measure();
   // This game's deltas grow in step with their baseline's age, which is the worst case.
-  EXPECT_LT(far.bytes_down, 2 * near.bytes_down);
+  EXPECT_LT(far.bytes_down, 1.25 * near.bytes_down);
   EXPECT_GE(far.frames, 19);
   EXPECT_GT(far.on_tick, 57);
 }
@@ -123,6 +131,15 @@ TEST(PlayersLine, ThatSwallowsLargeDatagramsGetsSmallerOnes) {
     line.story.expect_smooth_play(line.player());
     EXPECT_LE(line.player().stats().datagram_bytes_max + kPacketHeaderBytes, mtu);
   }
+}
+
+TEST(PlayersLine, ThatPassesLargeDatagramsAgainGetsThemAgain) {
+  Line line({.delay = 20ms}, {.ballast_bytes = 2000});
+  fault::degrade(line.story, line.player().node(), {.mtu = 400}, 6s);
+  line.story.run_for(5s);
+  ASSERT_EQ(line.player().stats().datagram_bytes_max, up::Shrink::kBytesMin);
+  line.story.run_for(5s);
+  EXPECT_EQ(line.player().stats().datagram_bytes_max, kDatagramBytesMax);
 }
 
 TEST(PlayersLine, ThatIsOnlyLossyKeepsItsLargeDatagramsThroughAnOutage) {
