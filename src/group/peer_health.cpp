@@ -39,7 +39,7 @@ constexpr Duration as_we_count_it(Duration support) {
 }  // namespace
 
 void PeerHealth::wake(Instant now) {
-  idle_ = silent_ = peer_deaf_ = false;
+  idle_ = silent_ = deaf_ = peer_deaf_ = false;
   has_news_ = recovering_ = true;
   state_ = State::kSound;
   support_length_ = std::max(support_length_, distance_ + kMarginMin);
@@ -153,8 +153,10 @@ bool PeerHealth::review(const Moment& moment, Duration own_stall) {
   if (state_ != State::kLost || contact_at_ > moment.heard_until - support_length_) support_length_ = length;
 
   const Duration warning = support_length_ * 3 / 8;
-  const bool silent = moment.heard_until >= heard_at_ + support_length_ - warning;
-  has_news_ = std::exchange(silent_, silent) != silent || has_news_;
+  silent_ = moment.heard_until >= heard_at_ + support_length_ - warning;
+  // Its support for us runs a whole length from when it learns so, and a long margin must not count twice.
+  const bool deaf = silent_ || moment.heard_until >= heard_at_ + kMarginMin;
+  has_news_ = std::exchange(deaf_, deaf) != deaf || has_news_;
 
   const Instant lost_at = std::max(contact_at_ + support_length_, excused_until_);
   const State before = state_;
@@ -180,7 +182,7 @@ std::optional<Pulse> PeerHealth::pulse(Instant now, Duration own_stall) {
               .stall_ms = static_cast<std::uint8_t>(std::min<std::int64_t>(to_ms(own_stall), 0xff)),
               .loss_pct = static_cast<std::uint8_t>(std::min(loss_ * 100, 63.0F)),
               .wanted = now - wanted_at_ < kPairIdleAfter,
-              .deaf = silent_};
+              .deaf = deaf_};
   if (now - stamp_arrived_ < kPairIdleAfter) {
     const Instant until = contact_at_ + support_length_;
     promised_until_ = std::max(promised_until_, until);

@@ -177,6 +177,7 @@ class PeerHealth {
   std::uint8_t last_number_ = 0;
   bool has_news_ = false;  ///< The next pulse should not wait.
   bool has_restarted_ = false;
+  bool deaf_ = false;
   bool peer_deaf_ = false;
   bool measured_ = false;
   bool recovering_ = false;  ///< From an outage, which says nothing of how late pulses usually are.

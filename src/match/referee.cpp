@@ -173,6 +173,7 @@ Referee::Progress Referee::advance(Instant heard_until) {
 
 /// A longer reach rides out slower commits, and a shorter one lets a successor publish sooner.
 void Referee::fit_reach() {
+  if (!gate_.open()) return;  // Nothing is known yet of how long commits take.
   const std::int64_t lag = std::max<std::int64_t>(0, due_ - gate_.committed().head - 1);
   const auto wanted = static_cast<std::uint32_t>(
       std::clamp<std::int64_t>(clock_.ticks_in(kReachMin) + lag, 1, window_ticks_ + 1));

@@ -63,6 +63,19 @@ TEST(Silence, CostsPlayersLessThanTheWindow) {
   }
 }
 
+TEST(Silence, CostsNoMoreJustAfterAHandoff) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(3));
+    fault::drain(story, match.authority(), kForGood);
+    ASSERT_TRUE(story.run_until([&] { return story.tally.handoffs == 1; }, 1s));
+    story.run_for(700ms);
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(1s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 160ms) << "seed " << seed;
+  }
+}
+
 TEST(Silence, ThatEndsInTheMidstOfAnElectionCostsNoSecondOne) {
   for (Duration pause = 50ms; pause < 220ms; pause += 2ms) {
     Story story;
@@ -108,6 +121,19 @@ TEST(Support, OutlastsAStallOfEveryMachineAtOnce) {
     story.run_for(stall + 1s);
     EXPECT_EQ(story.tally.takeovers, 0) << to_ms(stall);
     story.conclude();
+  }
+}
+
+TEST(Support, AtItsLongestLeavesTimeToReplaceADeafAuthority) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(pinned(2));
+    for (const auto& machine : story.machines) fault::pause(story, machine->node(), 250ms);
+    story.run_for(2500ms);
+    fault::isolate(story, 0, kForGood, fault::From::kAll, fault::Way::kInOnly);
+    story.run_for(1500ms);
+    EXPECT_EQ(story.tally.takeovers, 1);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 750ms) << "seed " << seed;
   }
 }
 
