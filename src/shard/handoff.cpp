@@ -12,12 +12,17 @@ bool is_poor(const PeerHealth& peer) {
   return peer.is_losing() || peer.is_line_delayed() || peer.state() != PeerHealth::State::kSound;
 }
 
+bool is_losing(const Standby& standby) {
+  return standby.peer->is_losing() && standby.peer->state() != PeerHealth::State::kLost;
+}
+
 }  // namespace
 
 std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration tenure, Duration behind) {
   now_ = moment.now;
   line_ = grade_line();
-  restless_ = line_ != Line::kGood || referee_.needs_heir();
+  losing_ = std::ranges::any_of(leader_.standbys(), is_losing);
+  restless_ = is_line_poor() || referee_.needs_heir();
   end_if_heirless(now_);
   const bool troubled = is_in_trouble(moment, behind);
   // An heir must be able to win with the seats that it knows.
@@ -53,10 +58,11 @@ bool HandoffPolicy::is_ready(const Standby* heir) const {
          heir->peer->state() == PeerHealth::State::kSound;
 }
 
-/// A relay that is short of CPU or of link is no better off than we are.
+/// A relay that is short of the same thing is no better off than we are. But busy cores beat a bad line.
 bool HandoffPolicy::is_pressed(const Standby& standby, Instant now) const {
   const Relay* const relay = context_.mesh().find(standby.id.relay);
-  return relay == nullptr || now < context_.view->of(*relay).pressed_at + timing::kSeatWaitMax;
+  if (relay == nullptr) return true;
+  return far_behind_.is_on() && now < context_.view->of(*relay).pressed_at + timing::kSeatWaitMax;
 }
 
 /// Our own line is what all our trunks have in common, and our players' datagrams most likely cross it too.

@@ -31,8 +31,8 @@ class HandoffPolicy {
 
   /// As of the last review, it may decide to go soon, so it wants the next on the next tick.
   [[nodiscard]] bool is_restless() const { return restless_; }
-  /// As of the last review, its trunks lose much, and so probably do its players' paths.
-  [[nodiscard]] bool is_line_poor() const { return line_ != Line::kGood; }
+  /// As of the last review, its trunks have begun to lose datagrams, and so may its players' paths.
+  [[nodiscard]] bool is_line_poor() const { return losing_ || line_ != Line::kGood; }
 
  private:
   enum class Line : std::uint8_t { kGood, kPoor, kBad };
@@ -50,6 +50,7 @@ class HandoffPolicy {
   Referee& referee_;
   const Sessions& sessions_;
   Line line_ = Line::kGood;
+  bool losing_ = false;  ///< Some trunk is, which is often the first sign.
   bool restless_ = false;
   Instant now_;
   Instant next_placement_ = kLongAgo;

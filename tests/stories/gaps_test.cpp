@@ -41,6 +41,19 @@ TEST(BadLine, ThatAlsoStallsCostsNobodyASecond) {
   }
 }
 
+TEST(BadLine, IsLeftForAnHeirWhoseCoresAreBusy) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.play(wired(3));
+    const Node limping = match.authority();
+    for (const auto& machine : story.machines) fault::crowd(story, machine->node(), 10s);
+    story.run_for(2s);
+    ASSERT_EQ(match.authority(), limping);
+    fault::degrade(story, limping, {.loss_pct = 35}, 3s);
+    EXPECT_TRUE(story.run_until([&] { return match.authority() != limping; }, 2s)) << "seed " << seed;
+  }
+}
+
 TEST(Handoff, AddsNothingToTheWaitForAStalledPlayer) {
   const auto longest_wait = [](Duration stall_after, bool drains) {
     Story story;
