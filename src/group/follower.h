@@ -85,6 +85,7 @@ class Follower {
     LogIndex send_after;      ///< The candidate probably has our records up to here.
     bool hands_over = false;  ///< It was the authority, and tells the others whom it has chosen.
     Repeater repeater{};
+    std::vector<SeatId> wasted{};  ///< They have voted for this seat, which does not stand.
   };
   struct Candidate {
     std::vector<Elector> voters{};
@@ -117,6 +118,7 @@ class Follower {
 
   // succession.cpp
   enum class Trust : std::uint8_t { kFull, kShaken, kNone };
+  [[nodiscard]] bool is_voter() const { return std::holds_alternative<Voter>(role_); }
   [[nodiscard]] Trust trust(Instant heard_until) const;
   void hear(const seat::Resign& resign, Instant now);
   void hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now);

@@ -113,6 +113,9 @@ void Follower::review_doubts(const Moment& moment) {
 }
 
 void Follower::hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now) {
+  // Our candidate knows best that it cannot win.
+  if (doubt.sure && from == backed_.id && doubt.standing.epoch >= group_.epoch() && is_voter())
+    deadline_ = kLongAgo;
   if (trust(arrival) == Trust::kFull || group_.log().seating().seats.empty()) return;
   Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{});
   // A mere suspicion counts if it met our own, since the same silence is then behind both. If we have been
@@ -184,6 +187,7 @@ void Follower::hear(SeatId from, const seat::VoteRequest& request, Instant now) 
   if (request.standing.epoch > group_.epoch()) back(from, request.standing.epoch, {}, now);
   Voter* const voter = std::get_if<Voter>(&role_);
   if (voter == nullptr || request.standing.epoch != group_.epoch() || from != backed_.id) return;
+  if (deadline_ != kLongAgo) deadline_ = std::max(deadline_, now + 2 * backed_.peer->support_length());
   const LogIndex shared = shared_with(request.standing);
   if (std::exchange(voter->send_after, shared) != shared) voter->repeater.hurry();
 }
@@ -192,11 +196,14 @@ void Follower::hear(SeatId from, const seat::Vote& vote, Instant now) {
   Log& log = group_.log();
   if (log.seating().seats.empty()) return;
   if (vote.standing.epoch > group_.epoch()) back(group_.self(), vote.standing.epoch, {}, now);
-  // If we have voted for each other, neither stands.
-  if (vote.standing.epoch == group_.epoch() && from == backed_.id && std::holds_alternative<Voter>(role_))
-    deadline_ = kLongAgo;
+  if (vote.standing.epoch != group_.epoch()) return;
+  if (Voter* const voter = std::get_if<Voter>(&role_)) {
+    if (!Seating::is_in(voter->wasted, from)) voter->wasted.push_back(from);
+    const auto is_left = [&](SeatId seat) { return !Seating::is_in(voter->wasted, seat); };
+    if (!is_left(backed_.id) || !log.seating().is_quorum(is_left)) deadline_ = kLongAgo;
+  }
   Candidate* const candidate = std::get_if<Candidate>(&role_);
-  if (candidate == nullptr || vote.standing.epoch != group_.epoch()) return;
+  if (candidate == nullptr) return;
 
   const Position before = log.end();
   if (before < vote.standing.end) static_cast<void>(log.merge(vote.run));
@@ -269,14 +276,16 @@ void Follower::campaign(Candidate& candidate, const Moment& moment) {
              return voter.seat.id == seat && voter.standing.end <= log.end();
            });
   };
-  if (log.seating().has(group_.self()) && log.seating().is_quorum(has_voted)) {
+  const bool has_quorum = log.seating().has(group_.self()) && log.seating().is_quorum(has_voted);
+  if (has_quorum) {
     elected_ = moment.now >= free_at();
     next_poll_ = std::min(next_poll_, free_at());
-    return;
+    if (elected_) return;
   }
   if (candidate.repeater.is_due(moment)) {
     for (const SeatId seat : log.seating().members()) {
-      if (has_voted(seat)) continue;
+      // While it only waits out its own pledge, its voters must not give it up.
+      if (seat == group_.self() || (has_voted(seat) && !has_quorum)) continue;
       const Correspondent other = group_.reach(seat);
       other.peer->want(moment.now);
       if (!other.peer->is_silent()) group_.send(other, seat::VoteRequest{standing()}, moment.now);

@@ -69,6 +69,35 @@ TEST(Loss, ACandidateThatCannotWinKeepsAVoterFromItsAuthorityForOneRound) {
   EXPECT_LE(longest, 2 * kWaitMax);
 }
 
+TEST(Loss, VotesForASeatThatHasVotedForAnotherAreNotWaitedOut) {
+  Table table(5, 20ms);
+  table[1].resign(Table::id(2));
+  // Before that news, seat 2 hears seat 3 stand.
+  table[3].receive(Table::id(2).relay, seat::Vote{{.from = Table::id(2).token, .epoch = Epoch{2}}},
+                   table.now);
+  table[2].receive(Table::id(3).relay, seat::VoteRequest{{.from = Table::id(3).token, .epoch = Epoch{2}}},
+                   table.now);
+  EXPECT_LE(table.run_until_replaced(1), 10 * table.one_way);
+  EXPECT_EQ(table.most_serving, 1);
+}
+
+TEST(Loss, ACandidateThatWaitsOutALongPledgeKeepsItsVoters) {
+  Table table(3, 5ms);
+  // A long silence on one trunk lengthens that pair's support alone.
+  table.cut(1, 2);
+  table.run(200ms);
+  table.cuts.clear();
+  table.run(200ms);
+  table.cut(1, 3);
+  table.cut(3, 1);
+  table[3].receive(Table::id(2).relay, seat::VoteRequest{{.from = Table::id(2).token, .epoch = Epoch{2}}},
+                   table.now);
+  const int doubts = table.sent[seat::Message{seat::Doubt{}}.index()];
+  table.run_until_replaced(1);
+  EXPECT_THAT(table.serving(), ElementsAre(2));
+  EXPECT_EQ(table.sent[seat::Message{seat::Doubt{}}.index()], doubts);
+}
+
 TEST(Loss, AnAuthorityThatLeavesABadLineLetsItsOnlyStandbyWin) {
   Table table(3, 5ms);
   table[3].running = false;
