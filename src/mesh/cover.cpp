@@ -58,6 +58,13 @@ int Cover::reach_ms(SiteIndex lost, const MatchSpec* spec) const {
 }
 
 Cover::Room Cover::room_after(SiteIndex lost, const MatchSpec* spec) const {
+  if (spec != nullptr) return add_up_room(lost, spec);
+  std::optional<Room>& room = sites_[lost].room_for_any;
+  if (!room) room = add_up_room(lost, nullptr);
+  return *room;
+}
+
+Cover::Room Cover::add_up_room(SiteIndex lost, const MatchSpec* spec) const {
   Room room;
   const int reach = reach_ms(lost, spec);
   for (std::size_t index = 0; index < sites_.size(); ++index) {

@@ -1,6 +1,7 @@
 // Who would take on a site's work if it were lost, and whether they could.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "mesh/mesh.h"
@@ -45,8 +46,10 @@ class Cover {
   struct SiteState {
     double threads = 0;  ///< Of its relays that are well.
     double new_seats_here = 0;
+    mutable std::optional<Room> room_for_any;  ///< Asked on every beat, and costs a pass over the cover.
   };
 
+  [[nodiscard]] Room add_up_room(SiteIndex lost, const MatchSpec* spec) const;
   [[nodiscard]] bool may_stand_by(SiteIndex site, SiteIndex lost, const MatchSpec* spec) const;
   [[nodiscard]] int reach_ms(SiteIndex lost, const MatchSpec* spec) const;
 
