@@ -17,6 +17,8 @@ constexpr std::size_t kHostCount = 1U << 16;
 constexpr Duration kSleepMax = 100ms;
 /// A steady stream's frame waits no longer for the bot's next tick, which at 60 Hz comes sooner.
 constexpr Duration kReadWaitMax = 18ms;
+/// A turn starts with cold caches, which costs as much as five bots. So a crowded machine takes few.
+constexpr int kSlotsPerCrowdedTurn = 4;
 
 /// Players do not take a relay's cores. A thread of this class leaves its core the moment that another wants
 /// it, where one that is merely nice may first finish a slice of 3 ms.
@@ -162,8 +164,9 @@ BotThread::BotThread(const Swarm::Setting& setting, const Share& share, Mailbox<
       alarms_(up_.next_release()),
       news_(news) {
   do {
-    sockets_.push_back(setting.beside ? std::make_unique<SplitSockets>(*setting.beside, setting.prefix)
-                                      : open_bot_sockets(setting.prefix, share.crowded));
+    sockets_.push_back(setting.beside
+                           ? std::make_unique<SplitSockets>(*setting.beside, setting.prefix, share.crowded)
+                           : open_bot_sockets(setting.prefix, share.crowded));
   } while (sockets_.size() * sockets_.front()->room() < share.bots);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -198,12 +201,12 @@ void BotThread::run(const std::stop_token& stop) {
 
 void BotThread::turn() {
   const Instant due = alarms_.next_release();
-  // Waking costs as much as several bots, and a crowded machine is better off with two slots to a turn.
-  net::sleep_until(share_.crowded ? due + kSlot : due);
+  const Instant wake = share_.crowded ? due + (kSlotsPerCrowdedTurn - 1) * kSlot : due;
+  net::sleep_until(wake);
   if (setting_.weather.refresh(outlook_)) obey_weather();
   // A thread that is behind does all its overdue slots in one turn, where each bot acts only once.
   const Instant start = net::now();
-  if (start > due + 3 * kSlot) pass_up(start - kSlot);
+  if (start > wake + 3 * kSlot) pass_up(start - kSlot);
   take_in();
   visit_due(start);
   pass_up(net::now());

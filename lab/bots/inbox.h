@@ -34,7 +34,7 @@ class Inbox {
     if (spares.empty()) spares.push_back(std::make_unique_for_overwrite<Parcel>());
     Parcel& parcel = *spares.back();
     parcel.sent = sent;
-    std::ranges::copy(bytes, parcel.bytes.begin());
+    copy_bytes(bytes, parcel.bytes.data());
     waiting_.insert(first_after(arrives), {arrives, read_by, bytes.size(), std::move(spares.back())});
     spares.pop_back();
     return true;

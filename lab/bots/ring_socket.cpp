@@ -43,7 +43,7 @@ std::span<const RingSocket::Datagram> RingSocket::receive() {
 }
 
 std::size_t RingSocket::room() const {
-  constexpr std::size_t kBytesPerBot = 16384;  // Over a second of small frames.
+  constexpr std::size_t kBytesPerBot = 4096;  // A third of a second of small frames.
   return net::ReceiveRing::kBytes / kBytesPerBot;
 }
 

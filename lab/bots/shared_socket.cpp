@@ -54,7 +54,7 @@ void SharedSocket::send(HostNumber from, const Address& to, ByteView bytes) {
   TW_CHECK(bytes.size() <= kDatagramBytesMax);
   Slot& slot = out_slots_[out_.size()];
   slot.peer = net::SocketAddress::of(to);
-  std::ranges::copy(bytes, slot.bytes.begin());
+  copy_bytes(bytes, slot.bytes.data());
   msghdr& header =
       out_.emplace_back(mmsghdr{slot.header(bytes.size(), CMSG_SPACE(sizeof(in_pktinfo)))}).msg_hdr;
   cmsghdr* note = CMSG_FIRSTHDR(&header);

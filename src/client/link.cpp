@@ -55,7 +55,7 @@ void Link::send(ByteView payload, Instant now) {
   TW_CHECK(payload.size() <= UpHeader::kPayloadBytesMax);
   Datagram buffer;
   const ByteSpan datagram{buffer.data(), UpHeader::datagram_bytes(payload.size())};
-  std::ranges::copy(payload, buffer.data() + UpHeader::kBytes);
+  copy_bytes(payload, buffer.data() + UpHeader::kBytes);
   UpHeader::seal(handle_, *sealer_, datagram);
   context_.network.send(via_, address_, datagram);
   sent_at_ = now;

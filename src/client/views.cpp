@@ -45,7 +45,7 @@ Views::Added Views::add(const down::FrameBody& body, Instant arrived) {
   Label& place = labels_[*serial % kPlaces] = {};
   const ByteSpan head = room(*serial);
   if (baseline) {
-    std::ranges::copy(view(*baseline), head.begin());
+    copy_bytes(view(*baseline), head.data());
   } else {
     std::ranges::fill(head, 0);
   }
@@ -63,9 +63,10 @@ Views::Added Views::add(const down::FrameBody& body, Instant arrived) {
 }
 
 const void* Views::amended(ViewSerial serial, ByteView delta) {
-  if (delta.empty()) return view(serial).data();
+  amends_ = !delta.empty();
+  if (!amends_) return view(serial).data();
   const ByteSpan spare = room(newest_ + 1);
-  std::ranges::copy(view(serial), spare.begin());
+  copy_bytes(view(serial), spare.data());
   return apply_delta(delta, spare) ? spare.data() : nullptr;
 }
 

@@ -58,10 +58,11 @@ class Views {
   void prefetch_labels() const {
     for (const ViewSerial age : {0U, 1U, 2U, 3U, reference_age_}) prefetch_object(label(newest_ + 1 - age));
   }
-  /// The next frame's place, the spare after it, and the views that it will use if it is like the last.
+  /// The next frame's place, and the views that it will use if it is like the last.
   void prefetch_views() const {
-    for (const ViewSerial age : {0U, 1U, baseline_age_ + 1, reference_age_ + 1})
-      prefetch_elements(view(newest_ + 2 - age));
+    for (const ViewSerial age : {0U, baseline_age_, reference_age_})
+      prefetch_elements(view(newest_ + 1 - age));
+    if (amends_) prefetch_elements(view(newest_ + 2));
   }
 
  private:
@@ -82,6 +83,7 @@ class Views {
   std::uint8_t stride_ = 1;
   unsigned baseline_age_ = 0;  ///< Of the newest frame.
   unsigned reference_age_ = 0;
+  bool amends_ = false;  ///< The last confirmed view needed the spare.
 
   /// Nearly every head has arrived by this plus its tick's time.
   Instant arrival_origin_ = kLongAgo;
