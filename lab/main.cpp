@@ -8,6 +8,7 @@
 #include "lab/play/play.h"
 #include "lab/sim/sweep.h"
 #include "lab/trial/trial.h"
+#include "lab/wire/wire.h"
 
 /// Read by jemalloc. A thread of bots walks far more memory in a tick than the TLB covers in small pages.
 /// Freed memory is kept, and cut up for requests of any size: bots fault their heap in before they start.
@@ -86,6 +87,13 @@ void add_fleet(CLI::App& app, int& status) {
   mesh->add_option("--hosts", *hosts, "A CSV file with each relay's address and api")->required();
   mesh->callback([hosts, arguments = add_mesh_arguments(*mesh)] {
     fleet::write_mesh(arguments->read(), *hosts, {}, arguments->out);
+  });
+
+  CLI::App* wire = fleet->add_subcommand("wire", "Join this machine's players to its relays by veth pairs");
+  const auto ip = std::make_shared<std::string>();
+  wire->add_option("ip", *ip, "The relays' IPv4 address")->required()->check(CLI::ValidIPV4);
+  wire->callback([ip] {
+    for (const Wire::Kind& kind : Wire::kKinds) Wire::lay(kind, *ip);
   });
 
   CLI::App* part = fleet->add_subcommand("part", "Play and check this machine's share of the matches");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -25,6 +26,9 @@ class BotSockets {
     HostNumber to = 0;
     Instant arrival;
   };
+
+  /// It is told whether the trial needs most of the machine.
+  using Opener = std::function<std::unique_ptr<BotSockets>(bool crowded)>;
 
   virtual ~BotSockets() = default;
 

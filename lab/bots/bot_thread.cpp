@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "lab/bots/split_sockets.h"
 #include "lab/mesh/local_mesh.h"
 #include "lab/shaping/shaper.h"
 #include "net/clock.h"
@@ -164,9 +163,7 @@ BotThread::BotThread(const Swarm::Setting& setting, const Share& share, Mailbox<
       alarms_(up_.next_release()),
       news_(news) {
   do {
-    sockets_.push_back(setting.beside
-                           ? std::make_unique<SplitSockets>(*setting.beside, setting.prefix, share.crowded)
-                           : open_bot_sockets(setting.prefix, share.crowded));
+    sockets_.push_back(setting.open_sockets(share.crowded));
   } while (sockets_.size() * sockets_.front()->room() < share.bots);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }

@@ -4,18 +4,17 @@
 
 namespace tw::lab {
 
-/// For bots on a relay's own machine. Nearly all that they send goes to that relay, which can answer loopback
-/// addresses, so that shares one socket. Only what leaves the machine needs a socket for each bot.
+/// For bots on a relay's own machine. Nearly all that they send stays there, and can take a cheap way. Only
+/// the rest needs a socket for each bot.
 class SplitSockets final : public BotSockets {
  public:
-  /// The relay listens at `relay`'s IP address. Bots reach it from the loopback /16 `prefix`.
-  SplitSockets(const Address& relay, const Address& prefix, bool crowded)
-      : relay_(relay),
-        near_(open_bot_sockets(prefix, crowded)),
-        far_(open_bot_sockets(Address::from_v4({}, 0))) {}
+  using IsNear = std::function<bool(const Address&)>;
+
+  SplitSockets(IsNear is_near, std::unique_ptr<BotSockets> near, std::unique_ptr<BotSockets> far)
+      : is_near_(std::move(is_near)), near_(std::move(near)), far_(std::move(far)) {}
 
   void send(HostNumber from, const Address& to, ByteView bytes) override {
-    (to.ip == relay_.ip ? near_ : far_)->send(from, to, bytes);
+    (is_near_(to) ? near_ : far_)->send(from, to, bytes);
   }
 
   void flush() override {
@@ -37,7 +36,7 @@ class SplitSockets final : public BotSockets {
   [[nodiscard]] std::uint64_t dropped() const override { return near_->dropped() + far_->dropped(); }
 
  private:
-  Address relay_;
+  IsNear is_near_;
   std::unique_ptr<BotSockets> near_;
   std::unique_ptr<BotSockets> far_;
   std::vector<Datagram> both_;

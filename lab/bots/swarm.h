@@ -4,6 +4,7 @@
 #include <memory>
 #include <variant>
 
+#include "lab/bots/bot_sockets.h"
 #include "lab/mesh/carrier.h"
 #include "lab/mesh/mailbox.h"
 #include "lab/mesh/weather.h"
@@ -23,8 +24,7 @@ class Swarm {
     const MeshFile& mesh;
     const Weather& weather;
     const tw_game& game;
-    Address prefix;
-    std::optional<Address> beside;  ///< If the mesh is on other machines, but for the relay at this address.
+    BotSockets::Opener open_sockets;
   };
 
   struct Join {

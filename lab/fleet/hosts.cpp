@@ -79,6 +79,8 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
                            .api = api,
                            .api_plain_http = !is_loopback(api),
                            .data = std::filesystem::path("data") / plan.name});
+    if (const auto column = list.find_column("interface"))
+      file.relays.back().xdp_interface = row->cells[*column];
   }
   std::filesystem::create_directories(out);
   write_mesh_file(file, out / "mesh.toml", IfExists::kReplace);

@@ -4,6 +4,7 @@
 #include "lab/fleet/examiner.h"
 #include "lab/fleet/feeds.h"
 #include "lab/fleet/inquest.h"
+#include "lab/fleet/local_ways.h"
 #include "lab/history/files.h"
 #include "lab/trial/lab_game.h"
 #include "lab/trial/matchmaker.h"
@@ -72,7 +73,11 @@ class Part {
         doors_(scenario_, mesh_, backend_, options.share),
         weather_(scenario_),
         feeds_(scenario_, mesh_, options.share),
-        swarm_(bots_setting(), scenario_.matches.concurrent * game_.players),
+        ways_(mesh_,
+              options.beside.empty() ? nullptr : &mesh_.relays[relay_named(scenario_, options.beside)]),
+        swarm_({scenario_, mesh_, weather_, game_.game->table(),
+                std::bind_front(&LocalWays::open_sockets, &ways_)},
+               scenario_.matches.concurrent * game_.players),
         around_{scenario_, await_mesh()},
         examiner_(around_, *game_.game, mesh_, options, tally_),
         inquest_(mesh_, backend_, doors_),
@@ -105,14 +110,6 @@ class Part {
   }
 
  private:
-  Swarm::Setting bots_setting() {
-    Swarm::Setting setting{scenario_, mesh_, weather_, game_.game->table(), Address::from_v4({}, 0)};
-    if (options_.beside.empty()) return setting;
-    setting.prefix = Address::from_v4({127, 1, 0, 0}, 0);
-    setting.beside = mesh_.relays[relay_named(scenario_, options_.beside)].address;
-    return setting;
-  }
-
   /// Returns the timed part.
   Interval await_mesh() {
     for (const Instant deadline = net::now() + kReadyMax; !doors_.any_open();) {
@@ -173,6 +170,7 @@ class Part {
   Doors doors_;
   Weather weather_;
   Feeds feeds_;
+  LocalWays ways_;
   Swarm swarm_;
   Circumstances around_;
   Examiner examiner_;

@@ -22,7 +22,9 @@ const Scenario& playable(const Scenario& scenario) {
 Arcade::Arcade(const Scenario& scenario, const Venue& venue, const std::filesystem::path& dir)
     : scenario_(playable(scenario)),
       rig_(scenario, venue, dir),
-      swarm_({scenario, mesh(), rig_.weather, brawl::table(), venue.bots_prefix}, brawl::kPlayersMax),
+      swarm_({scenario, mesh(), rig_.weather, brawl::table(),
+              std::bind_front(open_bot_sockets, venue.bots_prefix)},
+             brawl::kPlayersMax),
       backend_(mesh()) {}
 
 std::vector<std::string> Arcade::turn(Instant now) {

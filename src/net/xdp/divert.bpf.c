@@ -11,7 +11,7 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
-#include "net/xdp/divert.h"
+#include "net/xdp/rings.bpf.h"
 
 #define TW_FRAGMENT_BITS 0x3fff
 
@@ -24,17 +24,6 @@ struct {
   __uint(key_size, sizeof(__u32));
   __uint(value_size, sizeof(struct tw_addresses));
 } addresses SEC(".maps");
-
-struct {
-  __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
-  __uint(max_entries, TW_DIVERT_SHARDS_MAX);
-  __type(key, __u32);
-  __array(
-      values, struct {
-        __uint(type, BPF_MAP_TYPE_RINGBUF);
-        __uint(max_entries, 1 << 16);  // Only a pattern: each ring has its own size.
-      });
-} rings SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
@@ -86,22 +75,6 @@ static __always_inline __u32 shard_of(const struct xdp_md* packet) {
   return bpf_ntohs(udp->dest) - first_port;
 }
 
-/// Returns the time of arrival, or 0 if the ring is full. The verifier wants `room` to be a constant.
-static __always_inline __s64 record(struct xdp_md* packet, __u64 bytes, void* ring, __u64 flags, __u64 room) {
-  // It also has to see the very register checked that the helper is given.
-  asm volatile("" : "+r"(bytes));
-  if (bytes < ETH_HLEN || bytes > room) return 0;
-  struct tw_arrival* arrival = bpf_ringbuf_reserve(ring, room, 0);
-  if (!arrival) return 0;
-  // Only now, so that a reader who finds the ring empty knows that no earlier time will show.
-  const __s64 now_ns = bpf_ktime_get_boot_ns();
-  bpf_xdp_load_bytes(packet, 0, arrival, bytes);
-  *(__s64*)arrival = now_ns;
-  ((__u32*)arrival)[2] = bytes;
-  bpf_ringbuf_submit(arrival, flags);
-  return now_ns;
-}
-
 /// Says whether the berth's packet is now in the buffer.
 static __always_inline int load(struct xdp_md* packet, __u64 in_bytes, const struct tw_berth* berth) {
   __u64 bytes = berth->bytes;
@@ -135,12 +108,7 @@ int tidewater(struct xdp_md* packet) {
   const __u64 bytes = bpf_xdp_get_buff_len(packet);
   if (!ring || bytes > TW_PACKET_BYTES_MAX) return XDP_PASS;
 
-  // With the ring's own 8 bytes, each size is whole cache lines.
-  const __u64 flags = frame_exchange->ring_flags;
-  const __s64 now_ns = bytes <= 120   ? record(packet, bytes, ring, flags, 120)
-                       : bytes <= 248 ? record(packet, bytes, ring, flags, 248)
-                       : bytes <= 696 ? record(packet, bytes, ring, flags, 696)
-                                      : record(packet, bytes, ring, flags, 1528);
+  const __s64 now_ns = record(packet, bytes, ring, frame_exchange->ring_flags);
   if (now_ns != 0) return exchange(packet, bytes, frame_exchange, now_ns);
   __sync_fetch_and_add(&frame_exchange->overflowed, 1);
   return XDP_DROP;
