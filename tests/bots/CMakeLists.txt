@@ -1,1 +1,1 @@
-tidewater_tests(bots tw_bots)
+tidewater_tests(bots tw_wire)

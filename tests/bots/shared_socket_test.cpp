@@ -6,18 +6,20 @@
 
 #include "lab/bots/ring_socket.h"
 #include "lab/mesh/venue.h"
+#include "lab/network/namespace.h"
+#include "lab/wire/wire.h"
 #include "net/clock.h"
 #include "net/socket_port.h"
+#include "net/xdp/xdp_port.h"
 #include "tests/net/port_testing.h"
 
 namespace tw::lab {
 namespace {
 
-void expect_an_address_and_a_reply_for_each(BotSockets& bots) {
+void expect_an_address_and_a_reply_for_each(
+    BotSockets& bots, std::unique_ptr<net::Port> echo = net::open_socket_port(Venue{}.lab_ip)) {
   constexpr std::size_t kBots = 3 * SharedSocket::kBatch + 1;
-  const Venue venue;
   const Instant start = net::now();
-  const auto echo = net::open_socket_port(venue.lab_ip);
   for (std::size_t bot = 0; bot < kBots; ++bot) {
     const auto host = static_cast<HostNumber>(bot * 600);
     bots.send(host, echo->address(), bytes_of(std::to_string(host)));
@@ -48,6 +50,26 @@ void expect_an_address_and_a_reply_for_each(BotSockets& bots) {
 TEST(SharedSocket, EachBotHasItsOwnAddressAndGetsItsOwnReplies) {
   SharedSocket bots(Venue{}.bots_prefix);
   expect_an_address_and_a_reply_for_each(bots);
+}
+
+TEST(Wire, DoesTheSameWithARelayOnEachOfAMachinesWires) {
+  if (!NetworkNamespace::can_make()) GTEST_SKIP() << "it needs root";
+  NetworkNamespace::make().inside([] {
+    Address relay = Address::from_v4({192, 0, 2, 1}, 7000);
+    EXPECT_THROW(Wire(Wire::kKinds[0], relay), std::runtime_error);
+    for (const Wire::Kind& kind : Wire::kKinds) Wire::lay(kind, "192.0.2.1");
+    for (const Wire::Kind& kind : Wire::kKinds) {
+      Wire wire(kind, relay);
+      EXPECT_THROW(Wire(kind, relay), std::runtime_error);
+      for (const auto& bots : {wire.open_socket(), wire.open_socket()}) {
+        relay = relay.plus_ports(1);
+        expect_an_address_and_a_reply_for_each(
+            *bots, std::move(net::open_xdp_ports(kind.relays_end, relay, 1).ports[0]));
+      }
+      // As a relay that was refused AF_XDP.
+      expect_an_address_and_a_reply_for_each(*wire.open_socket(), net::open_socket_port(relay));
+    }
+  });
 }
 
 TEST(RingSocket, DoesTheSameForEverySizeAndCountsWhatItHasNoRoomFor) {
