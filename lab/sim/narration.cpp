@@ -147,7 +147,8 @@ void narrate(const Timeline& timeline, std::string_view from, std::string_view t
       "= {} > {} {}", from, to,
       to_seat != nullptr
           ? describe_any(to_seat->message, std::array{"", "", "snapshot", "has snapshot", "dismisses"})
-          : describe_any(message, std::array{"", "invites", "replies", "passes up", "passes down"}));
+          : describe_any(message, std::array{"", "invites", "replies", "passes up", "passes down", "", "", "",
+                                             "bypasses"}));
 }
 
 }  // namespace tw::sim

@@ -29,6 +29,9 @@ void Network::send(Datagram datagram) {
   line.bytes_sent += size + kPacketHeaderBytes;
   const std::optional<Instant> left = line.pass(line.outward_empty_at, timeline_.now(), size);
   Path& way = path(node_of(datagram.from), node_of(datagram.to));
+  if (!left)
+    timeline_.note("= node {}'s full line drops {} bytes to node {}", node_of(datagram.from), size,
+                   node_of(datagram.to));
   if (!left || way.cuts > 0) return;
   const lab::Passage passage = way.usual.pass(*left, size);
   if (passage.copies == 1 && !way.degraded) return deliver(passage.times[0], std::move(datagram));

@@ -43,6 +43,11 @@ void Wiretap::read_trunk(const Datagram& datagram) {
     listener_.sent_between(node_of(datagram.from), node_of(datagram.to), *message);
     if (const auto* const down = std::get_if<between::Down>(&*message))
       read_forwarded(node_of(datagram.from), receiver, to.port, *down);
+    const auto* const bypass = std::get_if<between::Bypass>(&*message);
+    if (const auto* const down = bypass != nullptr ? std::get_if<between::Down>(&bypass->message) : nullptr) {
+      const Relay& target = *mesh_->find(bypass->target);
+      read_forwarded(node_of(datagram.from), target, target.port_for(down->match), *down);
+    }
   }
 }
 

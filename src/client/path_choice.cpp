@@ -11,6 +11,8 @@ constexpr Duration kChangeCost = 3ms;
 /// Any path that is known to work beats any that is not.
 constexpr Duration kUnmeasuredCost = 10s;
 constexpr Duration kSuspectCost = 100s;
+/// A relay that is behind the news is seldom the way, and waits this much longer for its turn.
+constexpr Duration kBehindWait = 2s;
 constexpr std::size_t kProbesToTrust = 4;
 constexpr Duration kTrunkRttGuess = 30ms;
 
@@ -45,10 +47,19 @@ bool Paths::might_beat_primary(const Path& path) const {
                          : path.link.rtt() + kDetourCost < rtt(*primary_);
 }
 
+bool Paths::is_behind(const Path& path) const {
+  // A candidate's route has no revision, and it may never win.
+  return !is_direct(path) && path.epoch < std::max(frame_epoch_, route_.revision != 0 ? route_.epoch : Epoch{});
+}
+
 void Paths::choose_primary(Instant now) {
   // Suspects take turns, so that the search for one that works never stops.
   const auto rank = [&](const Path& path) {
-    return std::pair{path.suspect ? path.suspected_at : kLongAgo, cost(path, now)};
+    const bool behind = is_behind(path);
+    const Instant turn = path.suspect ? path.suspected_at + (behind ? kBehindWait : 0s)
+                         : behind     ? now
+                                      : kLongAgo;
+    return std::pair{turn, cost(path, now)};
   };
   Path* best = nullptr;
   for (const auto& path : paths_) {

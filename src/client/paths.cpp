@@ -202,9 +202,11 @@ bool Paths::take_welcome(Path& path, ByteView datagram, Instant arrived) {
   return true;
 }
 
-void Paths::take_route(const Path& from, const down::Route& route, Instant arrived) {
+void Paths::take_route(Path& from, const down::Route& route, Instant arrived) {
   // A relay in the midst of an election knows nothing that helps, and its epoch may never get an authority.
   if (route.authority == kNoRelay || route.seats.empty()) return;
+  if (route.epoch > from.epoch) wake();
+  from.epoch = std::max(from.epoch, route.epoch);
   if (std::tie(route.epoch, route.revision) <= std::tie(route_.epoch, route_.revision)) return;
   routed_at_ = arrived;
   const bool is_first = route_.epoch == Epoch{};
@@ -250,6 +252,7 @@ void Paths::take_challenge(Path& path, const down::Challenge& challenge) {
 
 void Paths::take_frame(Path& path, Epoch epoch, Instant arrived) {
   if (epoch < frame_epoch_) return;
+  path.epoch = std::max(path.epoch, epoch);
   if (epoch < route_.epoch && epoch == frame_epoch_) doubt_route(arrived);
   path.frame_at = std::max(path.frame_at, arrived);
   if (epoch > frame_epoch_) {

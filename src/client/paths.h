@@ -21,6 +21,7 @@ struct Path {
   bool to_seat = false;
   /// Frames did not come down it when it was primary, and nothing from the authority has since.
   bool suspect = false;
+  Epoch epoch;  ///< The newest that has come down it.
   Instant suspected_at = kLongAgo;
   Instant frame_at = kLongAgo;  ///< When a frame last came down it, or the first is due.
   Instant kept_up_at = kLongAgo;
@@ -81,7 +82,7 @@ class Paths {
     heard_at_ = arrived;
   }
   bool take_welcome(Path& path, ByteView datagram, Instant arrived);
-  void take_route(const Path& from, const down::Route& route, Instant arrived);
+  void take_route(Path& from, const down::Route& route, Instant arrived);
   void take_echo(Path& path, const down::Echo& echo, Instant arrived);
   void take_challenge(Path& path, const down::Challenge& challenge);
   /// Part of a long message, which shows that the path delivers.
@@ -117,6 +118,8 @@ class Paths {
   void choose_primary(Instant now);
   [[nodiscard]] Duration cost(const Path& path, Instant now) const;
   [[nodiscard]] bool is_direct(const Path& path) const { return path.relay == route_.authority; }
+  /// Its relay has yet to show that it knows of the present authority, so even its echoes may be a deposed one's.
+  [[nodiscard]] bool is_behind(const Path& path) const;
   [[nodiscard]] bool is_surveying(Instant now) const;
   [[nodiscard]] bool might_beat_primary(const Path& path) const;
   void blame(std::uint32_t via, Instant now);

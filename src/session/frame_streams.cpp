@@ -202,7 +202,8 @@ bool FrameStreams::may_follow(const Stream& stream) const {
          !stream.controller.is_stalled();
 }
 
-std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now) {
+std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now,
+                                                     bool has_room) {
   Stream& stream = streams_[player];
   const FrameNumber frame = bodies_.number();
   const bool first = stream.last.own == FrameNumber{};
@@ -211,6 +212,8 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
     stream.acked = stream.last = {stream.first, stream.first};
   }
   stream.corrected_from = std::min(stream.corrected_from, bodies_.corrected_from());
+  // Later frames may lean on this one, so it is not made only for a trunk to drop it.
+  if (!has_room) return std::nullopt;
   std::int64_t stride = stride_of(stream, now);
   if (!first && ((frame - stream.last.frame) * terms.stride < stride || !may_send(stream, now)))
     return std::nullopt;

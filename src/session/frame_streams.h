@@ -37,7 +37,8 @@ class FrameStreams {
   /// Call it before each frame begins: copies aside the views that are about to be forgotten, but needed.
   void keep_views();
   /// How the newest frame is to be made for a player, or nothing if it is skipped. If so, call sent().
-  [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now);
+  [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now,
+                                                       bool has_room);
   void sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now);
 
   [[nodiscard]] bool was_skipped(PlayerIndex player) const {

@@ -7,11 +7,13 @@ namespace tw {
 
 /// The way to a player: one of its links, at this relay or at another.
 struct Path {
-  RelayId via = kNoRelay;  ///< kNoRelay if the link is ours.
+  RelayId via = kNoRelay;         ///< kNoRelay if the link is ours.
+  RelayId go_between = kNoRelay;  ///< If that relay cannot reach us itself.
   std::uint32_t handle = 0;
 
   bool operator==(const Path&) const = default;
   [[nodiscard]] bool direct() const { return via == kNoRelay; }
+  [[nodiscard]] RelayId first_hop() const { return go_between != kNoRelay ? go_between : via; }
 };
 
 /// Who sent a message, and how it came.
@@ -53,8 +55,17 @@ class Downlink {
   /// only once for all the players behind it.
   virtual void send(const Path& path, ByteView shared, ByteView own, Instant not_after) = 0;
   virtual void finish(const MatchId& match) = 0;
+  /// False if the path begins with a trunk that has stopped delivering.
+  [[nodiscard]] virtual bool is_open(const Path& path, const MatchId& match) const = 0;
+  /// Whether a frame that is sent down it now will leave.
+  [[nodiscard]] bool has_room(const Path& path, const MatchId& match) {
+    return path.direct() || trunk_has_room(path.first_hop(), match);
+  }
 
   PathCensus census;
+
+ private:
+  [[nodiscard]] virtual bool trunk_has_room(RelayId to, const MatchId& match) = 0;
 };
 
 }  // namespace tw

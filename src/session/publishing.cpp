@@ -24,7 +24,8 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
-    const std::optional<FrameBodies::Shape> shape = streams_.plan(player, terms, now);
+    const std::optional<FrameBodies::Shape> shape =
+        streams_.plan(player, terms, now, downlink_.has_room(session.path, match_));
     if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
     if (!shape) continue;
     const std::optional<ByteView> body = bodies_.body(player, *shape);

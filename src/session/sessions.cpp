@@ -149,11 +149,13 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
     return false;
 
   Session& session = sessions_[origin.player];
-  session.streaming = true;
+  if (!std::exchange(session.streaming, true)) session.path = origin.path;
   session.heard = std::max(session.heard, origin.arrival);
   if (message.primary) session.primary_heard = origin.arrival;
-  if (message.primary || origin.arrival - session.primary_heard > kPrimarySilenceMax) {
-    if (std::exchange(session.path, origin.path) != origin.path) streams_.reroute(origin.player);
+  if (origin.path != session.path && prefers(session, origin, message)) {
+    // What was lost on a dead trunk says nothing of the player's line.
+    const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
+    was_dead && downlink_.is_open(origin.path, match_) ? streams_.restart(origin.player) : streams_.reroute(origin.player);
   }
   if (origin.path.direct()) session.meter.count_datagram(origin.lost);
 
@@ -166,6 +168,13 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   if (player.presence == Presence::kTimedOut && referee_.has_room())
     referee_.join(origin.player, origin.connection);
   return player.presence == Presence::kPresent;
+}
+
+/// The client's choice counts, unless we know better.
+bool Sessions::prefers(const Session& session, const Origin& origin, const up::Inputs& message) const {
+  const bool open = downlink_.is_open(origin.path, match_);
+  if (open != downlink_.is_open(session.path, match_)) return open;
+  return message.primary || origin.arrival - session.primary_heard > kPrimarySilenceMax;
 }
 
 bool Sessions::may_admit(PlayerIndex player, Instant now) {

@@ -83,6 +83,8 @@ class Sessions {
   void keep(const Origin& origin, const up::Inputs& message);
   /// Whether the sender's inputs may be admitted.
   bool take_acks(const Origin& origin, const up::Inputs& message);
+  /// Whether frames should go down the path that this came by, in place of the session's.
+  [[nodiscard]] bool prefers(const Session& session, const Origin& origin, const up::Inputs& message) const;
   [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
   void send_standing(PlayerIndex player, const Path& path, Instant now);
   void tell(const Path& path, const down::Message& message);

@@ -3,8 +3,8 @@
 namespace tw {
 namespace {
 
-/// The most that a Down and one of its items add to the bytes that they carry.
-constexpr std::size_t kDownOverheadBytes = 32;
+/// The most that a Bypass, its Down and one of the items add to the bytes that they carry.
+constexpr std::size_t kDownOverheadBytes = 40;
 
 }  // namespace
 
@@ -12,6 +12,7 @@ Egress::Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, 
     : links(derive(seed, "links"), host),
       trunks(mesh, self, derive(seed, "trunks"), host),
       mesh_(std::move(mesh)),
+      self_(self.relay),
       host_(host) {}
 
 void Egress::set_mesh(std::shared_ptr<const Mesh> mesh) {
@@ -50,7 +51,7 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
     return;
   }
   const auto takes_it = [&](const Bundle& bundle) {
-    return bundle.via == path.via &&
+    return bundle.via == path.via && bundle.go_between == path.go_between &&
            bundle.items.size() + shared.size() + own.size() + kDownOverheadBytes <= Trunks::kMessageBytesMax;
   };
   const std::span open = std::span(bundles_).first(bundle_count_);
@@ -58,6 +59,7 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
   if (position == bundle_count_ && bundle_count_++ == bundles_.size()) bundles_.emplace_back();
   Bundle& bundle = bundles_[position];
   bundle.via = path.via;
+  bundle.go_between = path.go_between;
   bundles_not_after_ = std::min(bundles_not_after_, not_after);
 
   const auto known = std::ranges::find(bundle.shared, shared.data(), &ByteView::data);
@@ -67,17 +69,23 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
   Writer{bundle.items}(between::DownItem{path.handle, index, repeats ? ByteView{} : shared, own});
 }
 
+void Egress::send_down(RelayId next, RelayId source, RelayId target, between::Down down, Instant not_after) {
+  const Peer to = peer_for(next, down.match);
+  const auto message = [&] {
+    return source == self_ && target == next ? between::Message{down} : between::Bypass{source, target, down};
+  };
+  if (not_after == kNever) return send(to, Traffic::kLog, message());
+  const auto units = (not_after - host_.now()) / between::Down::kLeaseUnit;
+  if (units <= 0 || !trunks.admits(to, Traffic::kFrames)) return;
+  down.lease_left = static_cast<std::uint8_t>(std::min<std::int64_t>(units, 0xff));
+  trunks.send(to, encoder_(message()), not_after);
+}
+
 void Egress::finish(const MatchId& match) {
   const Instant not_after = std::exchange(bundles_not_after_, kNever);
   for (Bundle& bundle : std::span(bundles_).first(std::exchange(bundle_count_, 0))) {
-    const Peer to = peer_for(bundle.via, match);
-    if (not_after == kNever) {
-      send(to, Traffic::kLog, between::Down{match, 0, bundle.items});
-    } else if (const auto units = (not_after - host_.now()) / between::Down::kLeaseUnit;
-               units > 0 && trunks.admits(to, Traffic::kFrames)) {
-      const auto lease_left = static_cast<std::uint8_t>(std::min<std::int64_t>(units, 0xff));
-      trunks.send(to, encoder_(between::Message{between::Down{match, lease_left, bundle.items}}), not_after);
-    }
+    const Path path{bundle.via, bundle.go_between};
+    send_down(path.first_hop(), self_, path.via, {match, 0, bundle.items}, not_after);
     bundle.shared.clear();
     bundle.items.clear();
   }

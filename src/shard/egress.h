@@ -40,6 +40,12 @@ class Egress final : public Downlink {
 
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
+  [[nodiscard]] bool is_open(const Path& path, const MatchId& match) const override {
+    return path.direct() || !trunks.figures(peer_for(path.first_hop(), match)).stalled;
+  }
+  /// What `source` has for the players behind `target`, to the relay that is next on the way. Frames go only
+  /// if the trunk has room, and before their lease ends.
+  void send_down(RelayId next, RelayId source, RelayId target, between::Down down, Instant not_after);
 
   Links links;
   Trunks trunks;
@@ -51,13 +57,18 @@ class Egress final : public Downlink {
   /// What is going to the players behind one relay.
   struct Bundle {
     RelayId via{};
+    RelayId go_between{};
     std::vector<ByteView> shared;
     Bytes items;
   };
 
+  [[nodiscard]] bool trunk_has_room(RelayId to, const MatchId& match) override {
+    return trunks.admits(peer_for(to, match), Traffic::kFrames);
+  }
   void send_encoded(Peer to, Traffic traffic, ByteView message);
 
   std::shared_ptr<const Mesh> mesh_;
+  RelayId self_;
   ShardHost& host_;
   std::vector<Bundle> bundles_;  ///< Those past bundle_count_ are spare.
   std::size_t bundle_count_ = 0;

@@ -18,30 +18,39 @@ constexpr Duration kCopyPeriod = 30ms;
 
 }  // namespace
 
-void Forwarding::take_route(const down::Route& route, Instant now) {
+void Forwarding::take_route(const down::Route& route, RelayId from, Instant now) {
   if (route.authority == kNoRelay || route.seats.empty()) return;
   const auto order = std::tie(route.epoch, route.revision) <=> std::tie(route_.epoch, route_.revision);
   // One that no seat confirms may be that of a candidate that never won.
   if (std::is_lt(order) && this->route(now) != nullptr) return;
   if (std::is_neq(order) || route.authority != route_.authority || authority_ == kNoRelay) {
     route_ = route;
-    authority_ = route.authority;
+    if (std::exchange(authority_, route.authority) != route.authority) out_of_reach_since_ = kNever;
   }
+  if (from == authority_) out_of_reach_since_ = kNever;
+  if (from != authority_ && from != kNoRelay && (is_silent(now) || go_between(now) == kNoRelay))
+    witness_ = from;
   confirmed_at_ = now;
   unanswered_since_ = kNever;
 }
 
-void Forwarding::note_sender(RelayId from, Instant now) {
+void Forwarding::note_sender(RelayId from, bool straight, Instant now) {
   const Duration gap = now - std::exchange(served_at_, now);
   frame_gap_ -= frame_gap_ / 64;
   if (gap <= kFrameGapMax + kFrameSlack) frame_gap_ = std::max(frame_gap_, gap);
   authority_ = from;
+  if (!straight) return;  // The seats go on being asked, which shows when the way is open again.
+  out_of_reach_since_ = kNever;
   confirmed_at_ = from == route_.authority ? now : kLongAgo;
   if (from == route_.authority) unanswered_since_ = kNever;
 }
 
 const down::Route* Forwarding::route(Instant now) const {
   return route_.seats.empty() || unanswered_since_ < now - kAnswerWait ? nullptr : &route_;
+}
+
+RelayId Forwarding::go_between(Instant now) const {
+  return out_of_reach_since_ < now - kAnswerWait && witness_ != authority_ ? witness_ : kNoRelay;
 }
 
 bool Forwarding::is_silent(Instant now) const {
@@ -53,6 +62,7 @@ bool Forwarding::should_ask_seats(bool urgently, Instant now) {
   if (route_.seats.empty() || now < stale_at || now < asked_at_ + kAskPeriod) return false;
   asked_at_ = now;
   unanswered_since_ = std::min(unanswered_since_, now);
+  out_of_reach_since_ = std::min(out_of_reach_since_, now);
   return true;
 }
 

@@ -10,9 +10,10 @@ namespace tw {
 
 class Forwarding {
  public:
-  void take_route(const down::Route& route, Instant now);
+  /// `from` is the seat that sent it straight here, or else kNoRelay.
+  void take_route(const down::Route& route, RelayId from, Instant now);
   /// Any other message for a player, which only an authority sends.
-  void note_sender(RelayId from, Instant now);
+  void note_sender(RelayId from, bool straight, Instant now);
 
   /// Null if it knows none, or the seats have stopped confirming it.
   [[nodiscard]] const down::Route* route(Instant now) const;
@@ -20,6 +21,9 @@ class Forwarding {
   [[nodiscard]] RelayId authority() const { return authority_; }
   [[nodiscard]] Epoch epoch() const { return route_.epoch; }
   [[nodiscard]] const std::vector<down::SeatAddress>& seats() const { return route_.seats; }
+
+  /// A standby that answers for the authority while that does not, or else kNoRelay.
+  [[nodiscard]] RelayId go_between(Instant now) const;
 
   /// Frames should be passing if a player is sending inputs, and are not.
   [[nodiscard]] bool is_silent(Instant now) const;
@@ -36,6 +40,8 @@ class Forwarding {
   Instant confirmed_at_ = kLongAgo;
   Instant asked_at_ = kLongAgo;
   Instant unanswered_since_ = kNever;
+  RelayId witness_ = kNoRelay;           ///< A standby that has named that authority.
+  Instant out_of_reach_since_ = kNever;  ///< The first question since anything came straight from it.
   Instant served_at_ = kLongAgo;
   Duration frame_gap_{};            ///< The longest lately.
   std::vector<Instant> copied_at_;  ///< By player.

@@ -182,13 +182,13 @@ void Ingress::take(LocalMatch& local, const Origin& origin, const up::Message& m
   if (inputs != nullptr && (local.seat || !context_.view->me().entry)) local.kept.keep(origin, *inputs);
 }
 
-void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arrival) {
+void Ingress::receive_relayed(RelayId via, RelayId go_between, const between::Up& up, Instant arrival) {
   const std::optional<up::Message> message = decode<up::Message>(up.message);
   if (!message) return void(++context_.counters.bad_datagrams);
   LocalMatch* const local = matches_.find(up.match);
   if (local == nullptr || !local->seat) return;
   empty_inbox(*local);
-  const Path path{via, up.handle};
+  const Path path{via, go_between, up.handle};
   if (!std::holds_alternative<up::Where>(*message))
     return take(*local, {up.player, up.connection, path, arrival, 0, up.ticket}, *message);
   if (local->seat->adrift(arrival)) return;
@@ -196,25 +196,36 @@ void Ingress::receive_relayed(RelayId via, const between::Up& up, Instant arriva
   context_.egress.finish(up.match);
 }
 
-void Ingress::receive_down(RelayId from, const between::Down& down, Instant arrival) {
+void Ingress::receive_down(RelayId from, RelayId go_between, const between::Down& down, Instant arrival) {
   LocalMatch* const local = matches_.find(down.match);
   if (local == nullptr) return;
-  const Instant not_after =
-      down.lease_left > 0 ? arrival + down.lease_left * between::Down::kLeaseUnit : kNever;
+  const Instant not_after = down.not_after(arrival);
+  const bool straight = go_between == kNoRelay;
   Links& links = context_.egress.links;
   const auto deliver = [&](std::uint32_t handle, ByteView shared, ByteView own) {
     Link* const link = links.find(handle);
     if (link == nullptr || link->local != local) return;
     if (!is_route(shared)) {
-      local->forwarding.note_sender(from, arrival);
+      local->forwarding.note_sender(from, straight, arrival);
       return links.send(*link, shared, own, not_after);
     }
     const std::optional<down::Message> message = decode<down::Message>(shared);
     if (!message) return void(++context_.counters.bad_datagrams);
-    local->forwarding.take_route(std::get<down::Route>(*message), arrival);
+    local->forwarding.take_route(std::get<down::Route>(*message), straight ? from : kNoRelay, arrival);
     tell(*link, std::get<down::Route>(*message));
   };
   if (!for_each_item(down, shared_parts_, deliver)) ++context_.counters.bad_datagrams;
+}
+
+void Ingress::receive_bypass(RelayId from, const between::Bypass& bypass, Instant arrival) {
+  const bool ours = bypass.target == context_.view->self;
+  if (const auto* const up = std::get_if<between::Up>(&bypass.message)) {
+    if (ours) return receive_relayed(bypass.source, from, *up, arrival);
+    return context_.egress.send(bypass.target, up->match, Traffic::kLog, bypass);
+  }
+  const auto& down = std::get<between::Down>(bypass.message);
+  if (ours) return receive_down(bypass.source, from, down, arrival);
+  context_.egress.send_down(bypass.target, bypass.source, bypass.target, down, down.not_after(arrival));
 }
 
 void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
@@ -273,8 +284,10 @@ void Ingress::pass_on(Link& link, const up::Message& message, ByteView bytes, In
     if (!informed) seek(local, now);
     return;
   }
-  if (may_pass_on(link, authority, message, bytes.size(), now))
-    send_up(authority, link, is_copy(message) ? Traffic::kSpare : Traffic::kLog, bytes);
+  const RelayId go_between =
+      !local.seat && authority == forwarding.authority() ? forwarding.go_between(now) : kNoRelay;
+  if (may_pass_on(link, go_between != kNoRelay ? go_between : authority, message, bytes.size(), now))
+    send_up(authority, link, is_copy(message) ? Traffic::kSpare : Traffic::kLog, bytes, go_between);
   if (local.seat || !forwarding.is_silent(now)) return;
   keep_track(link, true, now);
   if (context_.view->me().entry && std::holds_alternative<up::Inputs>(message))
@@ -291,12 +304,13 @@ void Ingress::copy_to_standbys(Link& link, ByteView inputs, Instant now) {
   }
 }
 
-void Ingress::send_up(RelayId to, const Link& link, Traffic traffic, ByteView message) {
-  const MatchId& match = link.hello.match;
-  if (to == context_.view->self) return;
-  context_.egress.send(
-      to, match, traffic,
-      between::Up{match, link.hello.player, link.ticket, link.hello.connection, link.handle, message});
+void Ingress::send_up(RelayId to, const Link& link, Traffic traffic, ByteView message, RelayId go_between) {
+  const RelayId self = context_.view->self;
+  if (to == self) return;
+  const between::Up up{link.hello.match,      link.hello.player, link.ticket,
+                       link.hello.connection, link.handle,       message};
+  if (go_between == kNoRelay) return context_.egress.send(to, up.match, traffic, up);
+  context_.egress.send(go_between, up.match, traffic, between::Bypass{self, to, up});
 }
 
 void Ingress::seek(LocalMatch& local, Instant now) {
@@ -312,7 +326,7 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
     if (found->seats.empty()) return;
     const down::Route route =
         context_.route(local->match, found->epoch, found->revision, found->seats.front(), found->seats);
-    local->forwarding.take_route(route, moment_.now);
+    local->forwarding.take_route(route, kNoRelay, moment_.now);
     for (Link* const link : local->links) tell(*link, route);
     return;
   }

@@ -15,9 +15,10 @@ class Ingress {
   void expect(std::span<const Received> batch);
   void receive_up(const Received& datagram);
   /// The same from a link that ends at another relay.
-  void receive_relayed(RelayId via, const between::Up& up, Instant arrival);
+  void receive_relayed(RelayId via, RelayId go_between, const between::Up& up, Instant arrival);
   /// What another relay has for players whose links end here.
-  void receive_down(RelayId from, const between::Down& down, Instant arrival);
+  void receive_down(RelayId from, RelayId go_between, const between::Down& down, Instant arrival);
+  void receive_bypass(RelayId from, const between::Bypass& bypass, Instant arrival);
 
   /// Whether a standby's answer can wait in the inbox, and now does.
   [[nodiscard]] static bool put_aside(LocalMatch& local, RelayId from, const seat::Ack& ack, Instant arrival);
@@ -45,7 +46,8 @@ class Ingress {
   [[nodiscard]] bool may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
                                  Instant arrival);
   void pass_on(Link& link, const up::Message& message, ByteView bytes, Instant now);
-  void send_up(RelayId to, const Link& link, Traffic traffic, ByteView message);
+  void send_up(RelayId to, const Link& link, Traffic traffic, ByteView message,
+               RelayId go_between = kNoRelay);
   void keep_track(Link& link, bool urgently, Instant now);
   void copy_to_standbys(Link& link, ByteView inputs, Instant now);
   void seek(LocalMatch& local, Instant now);

@@ -34,7 +34,7 @@ struct Reply {
   void fields(auto& io) { io(Fixed<kSeatTokenBytes>(to), accepted, Fixed<kSeatTokenBytes>(seat)); }
 };
 
-/// A player's up::Message, from the relay where its link ends. It is never passed on again.
+/// A player's up::Message, from the relay where its link ends.
 struct Up {
   MatchId match;
   PlayerIndex player = 0;
@@ -66,6 +66,10 @@ struct Down {
   std::uint8_t lease_left = 0;
   ByteView items;
 
+  [[nodiscard]] Instant not_after(Instant arrival) const {
+    return lease_left > 0 ? arrival + lease_left * kLeaseUnit : kNever;
+  }
+
   void fields(auto& io) { io(match, lease_left, Rest{items}); }
 };
 
@@ -81,6 +85,15 @@ bool for_each_item(const Down& down, std::vector<ByteView>& parts, const auto& v
   return true;
 }
 
+/// An Up or a Down between two relays that cannot reach each other. Any other relay passes it to its target.
+struct Bypass {
+  RelayId source{};
+  RelayId target{};
+  std::variant<Up, Down> message;
+
+  void fields(auto& io) { io(source, target, message); }
+};
+
 /// A spectate::Letter. It waits for spare time to be read.
 struct Spectating {
   ByteView letter;
@@ -88,6 +101,6 @@ struct Spectating {
   void fields(auto& io) { io(Rest{letter}); }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message>;
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass>;
 
 }  // namespace tw::between

@@ -205,7 +205,7 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
                    local->seat->authority()->hear_reply(from, reply, moment_.now);
                    scheduler_.tend(*local);
                  },
-                 [&](const between::Up& up) { ingress_.receive_relayed(from, up, arrival); },
+                 [&](const between::Up& up) { ingress_.receive_relayed(from, kNoRelay, up, arrival); },
                  [&](const between::Spectating& spectating) {
                    spectators_.service.receive(from, spectating.letter);
                  },
@@ -215,7 +215,8 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
                    local->seat->state().receive(from, message, moment_.now);
                    if (local->seat->is_behind()) scheduler_.tend(*local);
                  },
-                 [&](const between::Down& down) { ingress_.receive_down(from, down, arrival); },
+                 [&](const between::Down& down) { ingress_.receive_down(from, kNoRelay, down, arrival); },
+                 [&](const between::Bypass& bypass) { ingress_.receive_bypass(from, bypass, arrival); },
              },
              letter.message);
 }

@@ -103,8 +103,8 @@ double Flow::Losses::turn_over() {
 }
 
 TrunkFigures Flow::figures() const {
-  if (latest_ == kUnknown) return {};
-  return {base(), std::max(latest_ - base(), Duration{}), controller_.loss()};
+  if (latest_ == kUnknown) return {.stalled = controller_.is_stalled()};
+  return {base(), std::max(latest_ - base(), Duration{}), controller_.loss(), controller_.is_stalled()};
 }
 
 std::optional<Evidence> Flow::testify(Instant now) {

@@ -15,6 +15,7 @@ struct TrunkFigures {
   Duration round_trip{};  ///< With no queue on the way.
   Duration queueing{};    ///< What queues add to that now, both ways together.
   double loss = 0;        ///< The share of recent datagrams that never arrived.
+  bool stalled = false;   ///< So much is unconfirmed that only probes go.
 };
 
 /// Confirms a datagram that asked for it. All but `held` are the low bits of larger numbers.

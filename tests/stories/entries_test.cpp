@@ -94,6 +94,42 @@ TEST(Entries, FindASuccessorThatJoinedAfterTheyLastAsked) {
   }
 }
 
+TEST(Entries, ThatAreCutFromTheAuthorityGoThroughAStandbyUntilTheyAreNot) {
+  for (const fault::Way way : {fault::Way::kBoth, fault::Way::kInOnly, fault::Way::kOutOnly}) {
+    SCOPED_TRACE(static_cast<int>(way));
+    Story story(with_entries());
+    forbid_direct_paths(story);
+    Fixture& match = story.play(entering(2));
+    for (const Node entry : {kNearEntry, kFarEntry}) fault::cut(story, entry, match.authority(), 10s, way);
+    story.run_for(1s);
+    match.players[1]->restart();
+    story.run_for(6s);
+    for (const auto& player : match.players) story.expect_smooth_play(*player);
+    EXPECT_LT(match.players[0]->experience().longest_gap, 1s);
+
+    story.run_for(10s);
+    for (const RelayId standby : std::span(match.roll().newest().seats).subspan(1)) {
+      for (const Node entry : {kNearEntry, kFarEntry}) fault::cut(story, entry, node_of(standby), 1s);
+    }
+    story.expect_smooth_play(*match.players[0]);
+    EXPECT_EQ(story.tally.handoffs + story.tally.takeovers, 0);
+    story.conclude();
+  }
+}
+
+TEST(Entries, ThatHearOnlyTheDeposedAuthorityDoNotHoldTheirPlayers) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Layout layout = with_entries();
+    for (Layout::Site& site : layout.sites) site.place = {5 * site.place.x, 5 * site.place.y};
+    Story story(layout, seed);
+    Fixture& match = story.play(entering(3));
+    story.run_for(seed * 7ms);
+    fault::partition(story, 1U << kNearEntry | 1U << match.authority(), kForGood, fault::Way::kInOnly);
+    story.run_for(4s);
+    for (const auto& player : match.players) EXPECT_LT(player->experience().longest_gap, 500ms) << seed;
+  }
+}
+
 TEST(Entries, ThatRestartedAreUsedAgain) {
   Story story(with_entries());
   Fixture& match = story.play(entering(2));

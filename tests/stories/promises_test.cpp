@@ -341,6 +341,25 @@ TEST(Resumed, AClientFindsItsMatchWhenAllThreeFirstRelaysAreGone) {
   story.conclude();
 }
 
+TEST(Resumed, AClientFindsItsMatchWhenOnlyTheSecondRelayOfEachSiteIsLeft) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  for (Layout::Site& site : layout.sites) site.relays = 2;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Story story(layout, seed);
+    Fixture& match = story.play(wired(2));
+    fault::restart(story, *match.players[0], 5s);
+    for (const RelayId seat : std::vector(match.roll().newest().seats)) {
+      fault::crash(story, node_of(seat), kForGood);
+      story.run_for(1500ms);
+    }
+    fault::isolate(story, node_of(match.roll().newest().seats[1]), kForGood, fault::From::kPlayers);
+    fault::isolate(story, node_of(match.roll().newest().seats[2]), kForGood, fault::From::kPlayers);
+    story.run_for(2s);
+    story.expect_smooth_play(*match.players[0]);
+  }
+}
+
 TEST(Saved, IsNotSaidWhileOnlyOneDiskHasRoom) {
   Story story;
   Fixture& match = story.play(wired(2));

@@ -22,7 +22,7 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
                                     .view_bytes = obeyed.terms.view_bytes});
   for (const RelayId seat : obeyed.seats) list_in(ticket, mesh.find(seat), mesh);
   ticket.seat_count = static_cast<std::uint8_t>(ticket.relays.size());
-  for (const RelayId home : context.homes.of(match)) list_in(ticket, mesh.find(home), mesh);
+  list_fallbacks(ticket, context);
   return applied;
 }
 
