@@ -39,6 +39,32 @@ class Hosts : public Xdp {
     FAIL() << "datagrams for " << server.to_string() << " never left the kernel's stack";
   }
 
+  /// Datagrams may be lost until then.
+  void await_replies(net::Port& port) {
+    bool answered = false;
+    for (const Instant give_up = net::now() + kPatience; !answered && net::now() < give_up;) {
+      send_now(*player, shard(0), pattern(40));
+      net::sleep_until(net::now() + 20ms);
+      port.receive_turn([&](const net::Datagram& datagram) { port.send(datagram.from, pattern(90)); });
+      port.flush();
+      net::sleep_until(net::now() + 20ms);
+      player->receive_turn([&](const net::Datagram& datagram) { answered |= datagram.bytes.size() == 90; });
+    }
+    EXPECT_TRUE(answered);
+  }
+
+  void make_bridge() {
+    host().space.run(fmt::format(R"(
+      ip link add name joined address $(cat /sys/class/net/{0}/address) type bridge
+      ip address flush dev {0}
+      ip link set {0} master joined
+      ip link set joined up
+      ip address add 10.91.1.2/24 dev joined
+      ip route add default via 10.91.1.1
+    )",
+                                 host().interface));
+  }
+
   static constexpr std::uint8_t kWatched = 77;
 };
 
@@ -83,16 +109,29 @@ TEST_F(Hosts, ADriverThatRefusesTheProgramHasItRunJustAbove) {
 }
 
 TEST_F(Hosts, AnInterfaceThatIsMadeOfOthersWorks) {
-  host().space.run(fmt::format(R"(
-    ip link add name joined address $(cat /sys/class/net/{0}/address) type bridge
-    ip address flush dev {0}
-    ip link set {0} master joined
-    ip link set joined up
-    ip address add 10.91.1.2/24 dev joined
-    ip route add default via 10.91.1.1
-  )",
-                               host().interface));
+  make_bridge();
   expect_fast_echo(*open_on("joined").ports[0], shard(0));
+}
+
+TEST_F(Hosts, AnInterfaceThatGoesDownAndUpIsUsedAgain) {
+  const net::XdpPorts opened = open_on(host().interface);
+  expect_fast_echo(*opened.ports[0], shard(0));
+  host().space.run(fmt::format("ip link set {} down", host().interface));
+  send_now(*opened.ports[0], player->address(), pattern(5));
+  host().space.run(fmt::format("ip link set {} up\nip route add default via 10.91.1.1", host().interface));
+  await_replies(*opened.ports[0]);
+  expect_fast_echo(*opened.ports[0], shard(0));
+}
+
+TEST_F(Hosts, AnInterfaceThatIsRemovedAndMadeAgainIsServedBySockets) {
+  make_bridge();
+  const net::XdpPorts opened = open_on("joined");
+  expect_fast_echo(*opened.ports[0], shard(0));
+  host().space.run("ip link delete joined");
+  send_now(*opened.ports[0], player->address(), pattern(5));
+  make_bridge();
+  await_replies(*opened.ports[0]);
+  EXPECT_EQ(echo(*opened.ports[0], shard(0)), 2U);
 }
 
 TEST_F(Hosts, ThreadsMayOutnumberQueues) {

@@ -9,6 +9,8 @@
 #include <cerrno>
 #include <cstdlib>
 #include <ctime>
+#include <string>
+#include <utility>
 
 #include "client/socket.h"
 #include "client/socket/socket_address.h"
@@ -65,6 +67,10 @@ class PosixSocket final : public Socket {
 
   /// False, with errno set, on failure.
   bool start(const char* device) {
+    if (device != nullptr) {
+      device_ = device;
+      device_index_ = if_nametoindex(device);
+    }
     handle_ = socket(family_, SOCK_DGRAM, 0);
     if (handle_ < 0 && errno == EAFNOSUPPORT) {
       family_ = AF_INET;
@@ -78,7 +84,7 @@ class PosixSocket final : public Socket {
 
   void send(const Address& to, ByteView datagram) override {
     with_socket_address(family_, to, [&](const sockaddr* address, socklen_t size) {
-      sendto(handle_, datagram.data(), datagram.size(), 0, address, size);
+      if (sendto(handle_, datagram.data(), datagram.size(), 0, address, size) < 0) follow_device();
     });
   }
 
@@ -94,6 +100,16 @@ class PosixSocket final : public Socket {
   }
 
  private:
+  /// An interface that is made again is another one to the kernel, and only root may bind a socket twice.
+  void follow_device() {
+    const unsigned index = device_.empty() ? 0 : if_nametoindex(device_.c_str());
+    if (index == 0 || index == device_index_) return;
+    PosixSocket fresh;
+    if (!fresh.start(device_.c_str())) return;
+    std::swap(handle_, fresh.handle_);
+    device_index_ = fresh.device_index_;
+  }
+
   [[nodiscard]] bool set(int level, int option, int value) const {
     return setsockopt(handle_, level, option, &value, sizeof value) == 0;
   }
@@ -103,7 +119,7 @@ class PosixSocket final : public Socket {
     const auto size = static_cast<socklen_t>(std::strlen(device));
     return setsockopt(handle_, SOL_SOCKET, SO_BINDTODEVICE, device, size) == 0;
 #elif defined(IP_BOUND_IF)
-    const auto index = static_cast<int>(if_nametoindex(device));
+    const auto index = static_cast<int>(device_index_);
     return index != 0 && (family_ == AF_INET ? set(IPPROTO_IP, IP_BOUND_IF, index)
                                              : set(IPPROTO_IPV6, IPV6_BOUND_IF, index));
 #else
@@ -114,6 +130,8 @@ class PosixSocket final : public Socket {
 
   int family_ = AF_INET6;
   int handle_ = -1;
+  std::string device_;  ///< Empty for any.
+  unsigned device_index_ = 0;
   Waits waits_;
 };
 

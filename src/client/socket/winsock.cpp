@@ -6,6 +6,7 @@
 #include <mswsock.h>
 
 #include <array>
+#include <string>
 
 #include "client/socket.h"
 
@@ -30,13 +31,17 @@ class Winsock final : public Socket {
       create();
     }
     if (handle_ == INVALID_SOCKET || !configure()) return WSAGetLastError();
-    return device == nullptr ? 0 : leave_by(device);
+    if (device == nullptr) return 0;
+    device_ = device;
+    return leave_by(device);
   }
 
   void send(const Address& to, ByteView datagram) override {
     with_socket_address(family_, to, [&](const sockaddr* address, socklen_t size) {
-      sendto(handle_, reinterpret_cast<const char*>(datagram.data()), static_cast<int>(datagram.size()), 0,
-             address, size);
+      const int sent = sendto(handle_, reinterpret_cast<const char*>(datagram.data()),
+                              static_cast<int>(datagram.size()), 0, address, size);
+      // An interface that is made again may have another index.
+      if (sent < 0 && !device_.empty()) static_cast<void>(leave_by(device_.c_str()));
     });
   }
 
@@ -89,6 +94,7 @@ class Winsock final : public Socket {
   bool started_ = false;
   int family_ = AF_INET6;
   SOCKET handle_ = INVALID_SOCKET;
+  std::string device_;  ///< Empty for any.
 };
 
 }  // namespace
