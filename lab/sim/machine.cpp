@@ -1,9 +1,12 @@
 #include "lab/sim/machine.h"
 
 #include "base/check.h"
+#include "game/guard.h"
+#include "game/watchdog.h"
 #include "group/timing.h"
 #include "lab/sim/witness/witness.h"
 #include "shard/shard.h"
+#include "shard/vouching.h"
 #include "shard/wills.h"
 
 namespace tw::sim {
@@ -232,20 +235,32 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
   /// As the watcher does, once the process has ended.
   void announce_death() {
+    send_aside([&](Outlet& wire) {
+      Wills::announce(will_memory_, draw_secret(machine_.dice_), wire, machine_.now());
+    });
+  }
+
+  /// As its stand-in does.
+  void vouch() {
+    send_aside([&](Outlet& wire) { vouch_for(company_, draw_secret(machine_.dice_), wire, machine_.now()); });
+  }
+
+ private:
+  /// Sends what somebody else writes for this shard.
+  void send_aside(const auto& write) {
     struct Wire : Outlet {
       ByteSpan datagram(const Address& to, std::size_t size, Instant /*not_after*/) override {
         return datagrams.emplace_back(Datagram{.to = to, .bytes = Bytes(size)}).bytes;
       }
       std::vector<Datagram> datagrams;
     } wire;
-    Wills::announce(will_memory_, draw_secret(machine_.dice_), wire, machine_.now());
+    write(wire);
     for (Datagram& datagram : wire.datagrams) {
       datagram.from = machine_.relay().address.plus_ports(port_);
       machine_.around_.network.send(std::move(datagram));
     }
   }
 
- private:
   void turn() override {
     const auto slept = std::chrono::duration_cast<Duration>(
         std::min(machine_.now() - finished_, meant_to_sleep_) * (1 - machine_.crowding));
@@ -296,6 +311,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   }
   void flush() override { send_held(); }
   std::span<std::byte> will_memory() override { return will_memory_; }
+  void keep_company(const Company& company) override { company_ = company; }
   void thin_inputs(double share) override { inputs_thinned_ = share; }
   void report(Report report) override {
     if (process_.ended) return;
@@ -307,6 +323,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   }
 
   Trap trap_;
+  Company company_;
   std::vector<Order> orders_;
   Instant finished_ = kLongAgo;
   Duration meant_to_sleep_{};
@@ -366,6 +383,18 @@ void Machine::pause(Duration span) {
   if (!is_running()) return;
   process_->paused_until = std::max(process_->paused_until, around_.timeline.now() + span);
   process_->any_thread_stopped_until = std::max(process_->any_thread_stopped_until, process_->paused_until);
+}
+
+void Machine::hang() {
+  if (!is_running()) return;
+  const Duration unseen = dice_.between({}, kWatchPeriod);
+  pause(unseen + kWatchPeriod + kGameCallTimeMax);
+  for (Duration seen = kWatchPeriod; seen <= kGameCallTimeMax; seen += kWatchPeriod) {
+    around_.timeline.after(unseen + seen, [&process = *process_] {
+      if (process.ended) return;
+      for (const auto& shard : process.shards) shard->vouch();
+    });
+  }
 }
 
 void Machine::resume() {

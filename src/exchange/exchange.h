@@ -286,6 +286,13 @@ using Report = std::variant<report::Leading, report::NotLeading, report::Stillbo
                             report::Unsaved, report::Orphaned, report::Seeking, report::Details, report::Load,
                             report::Activity, report::Obeyed, recording::Cut>;
 
+/// The shards that judge one shard's health.
+struct Company {
+  std::shared_ptr<const Mesh> mesh;
+  Peer self;
+  std::vector<Peer> peers;
+};
+
 /// What a shard needs from the thread that runs it.
 class ShardHost : public Outlet {
  public:
@@ -306,6 +313,8 @@ class ShardHost : public Outlet {
   virtual void thin_inputs(double /*share*/) {}
   /// Zeroed memory that somebody will read if this thread dies, or none if nobody would.
   virtual std::span<std::byte> will_memory() { return {}; }
+  /// Whom to tell that this thread lives, should a game hold it up. Called when that changes.
+  virtual void keep_company(const Company& /*company*/) {}
 };
 
 }  // namespace tw

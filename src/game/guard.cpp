@@ -140,6 +140,11 @@ Caller::~Caller() {
   this_caller = nullptr;
 }
 
+Caller& own_caller() {
+  thread_local Caller caller;
+  return caller;
+}
+
 /// In the form that addr2line takes.
 std::string place_of(std::uintptr_t instruction) {
   Dl_info library{};
@@ -181,7 +186,7 @@ void leave(Caller& caller) {
 }  // namespace
 
 bool run_guarded(const char* name, void (*call)(const void*), const void* context, Deadline deadline) {
-  thread_local Caller caller;
+  Caller& caller = own_caller();
   // Saving the signal mask would be a system call. We know what the handler blocked.
   if (sigsetjmp(caller.landing, 0) != 0) {
     leave(caller);
@@ -203,6 +208,10 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
   std::atomic_signal_fence(std::memory_order_seq_cst);
   leave(caller);
   return true;
+}
+
+void on_long_call(std::function<void()> notify) {
+  own_caller().watched.on_long_call(std::move(notify), kGameCallTimeMax);
 }
 
 std::string& guarded_call_failure() {

@@ -8,6 +8,7 @@
 // goes to the handler that was there before, or ends the process as it would have.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/time.h"
@@ -15,8 +16,7 @@
 namespace tw {
 
 /// A call is abandoned when it has run, or slept, for this long. Time in which the thread was stopped
-/// or waiting for a core does not count. It is well under the shortest lease, so that the other matches
-/// of the thread keep their authority.
+/// or waiting for a core does not count.
 inline constexpr Duration kGameCallTimeMax = 50ms;
 
 enum class Deadline : bool { kNone, kEnforced };
@@ -31,6 +31,10 @@ template <class Call>
   const auto invoke = [](const void* context) { (*static_cast<const Call*>(context))(); };
   return run_guarded(name, invoke, &call, deadline);
 }
+
+/// Has another thread call `notify` every 10 ms while a call of this thread's drags on, until that call is
+/// due to be abandoned. What it uses must outlive this thread.
+void on_long_call(std::function<void()> notify);
 
 /// Why this thread's last failed call into a game failed.
 std::string& guarded_call_failure();

@@ -42,17 +42,24 @@ class Watchdog {
     return *watchdog;
   }
 
-  void watch(const WatchedThread& thread) {
+  void watch(const WatchedThread& thread, std::function<void()> notify = {}, Duration limit = {}) {
     const std::scoped_lock lock(mutex_);
-    last_calls_[&thread] = WatchedThread::kNoCall;
+    watches_[&thread] = {.notify = std::move(notify), .limit = limit};
   }
 
   void forget(const WatchedThread& thread) {
     const std::scoped_lock lock(mutex_);
-    last_calls_.erase(&thread);
+    watches_.erase(&thread);
   }
 
  private:
+  struct Watch {
+    std::function<void()> notify;
+    Duration limit{};
+    std::uint64_t last_call = WatchedThread::kNoCall;
+    Duration seen_for{};
+  };
+
   /// Its thread is born deaf, so that it never takes a signal that the program is waiting for.
   Watchdog() {
     sigset_t all;
@@ -68,9 +75,12 @@ class Watchdog {
     for (;;) {
       std::this_thread::sleep_for(kWatchPeriod);
       const std::scoped_lock lock(mutex_);
-      for (auto& [thread, last_call] : last_calls_) {
+      for (auto& [thread, watch] : watches_) {
         const std::uint64_t call = thread->call_.load(std::memory_order_relaxed);
-        if (std::exchange(last_call, call) != call || call == WatchedThread::kNoCall) continue;
+        const bool goes_on = std::exchange(watch.last_call, call) == call && call != WatchedThread::kNoCall;
+        watch.seen_for = goes_on ? watch.seen_for + kWatchPeriod : Duration{};
+        if (!goes_on) continue;
+        if (watch.notify && watch.seen_for <= watch.limit) watch.notify();
         const sigval sighting{.sival_int = is_asleep(thread->thread_id_) ? kAsleep : kRunnable};
         pthread_sigqueue(thread->thread_, kPokeSignal, sighting);
       }
@@ -78,7 +88,7 @@ class Watchdog {
   }
 
   std::mutex mutex_;
-  std::map<const WatchedThread*, std::uint64_t> last_calls_;
+  std::map<const WatchedThread*, Watch> watches_;
 };
 
 WatchedThread::WatchedThread() : thread_(pthread_self()), thread_id_(gettid()) {
@@ -87,6 +97,10 @@ WatchedThread::WatchedThread() : thread_(pthread_self()), thread_id_(gettid()) {
 
 WatchedThread::~WatchedThread() {
   Watchdog::instance().forget(*this);
+}
+
+void WatchedThread::on_long_call(std::function<void()> notify, Duration limit) {
+  Watchdog::instance().watch(*this, std::move(notify), limit);
 }
 
 bool WatchedThread::is_poke(const siginfo_t& info) {

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstdint>
+#include <functional>
 
 #include "base/time.h"
 
@@ -31,6 +32,10 @@ class WatchedThread {
 
   void begin_call() { call_.store(++calls_made_, std::memory_order_relaxed); }
   void end_call() { call_.store(kNoCall, std::memory_order_relaxed); }
+
+  /// The watchdog calls `notify` on its own thread each time that it finds a call still going on, for no
+  /// longer than `limit` of any one call. When this returns, it has finished with the one before.
+  void on_long_call(std::function<void()> notify, Duration limit);
 
   /// These two are for the handler of kPokeSignal.
   [[nodiscard]] static bool is_poke(const siginfo_t& info);

@@ -14,8 +14,10 @@ bool Liveness::review(const Moment& moment) {
   if (gap <= timing::kMarginMax) stall_ = std::max(stall_, gap);
 
   bool news = false;
+  active_.clear();
   for (PeerHealth* const pair : pairs_) {
     if (pair->is_idle()) continue;
+    active_.push_back(pair->peer());
     if (gap > timing::kPulsePeriod) pair->excuse(moment.now);
     news = pair->review(moment, stall_) || news;
   }

@@ -35,6 +35,8 @@ class Liveness {
     }
   }
 
+  /// The peers that were not idle at the last review.
+  [[nodiscard]] const std::vector<Peer>& active() const { return active_; }
   /// The longest that this thread has lately gone between two turns.
   [[nodiscard]] Duration stall() const { return stall_; }
 
@@ -44,6 +46,7 @@ class Liveness {
   std::uint32_t run_;
   absl::node_hash_map<std::uint32_t, PeerHealth> by_peer_;
   std::vector<PeerHealth*> pairs_;  ///< In the order that they were added, so that a simulation repeats.
+  std::vector<Peer> active_;
   Instant reviewed_at_ = kNever;
   Duration stall_{};
 };

@@ -74,6 +74,14 @@ struct Mesh {
   }
 };
 
+/// One port of one relay.
+struct Peer {
+  RelayId relay{};
+  PortIndex port = 0;
+
+  auto operator<=>(const Peer&) const = default;
+};
+
 struct RelayCondition {
   bool up = true;
   bool draining = false;

@@ -42,7 +42,7 @@ ControlThread::ControlThread(Setup setup)
                                    .seed = fresh_secret(),
                                    .egress_bytes_per_s = (setup.egress_bytes_per_s + threads - 1) / threads};
     shards_.push_back(std::make_unique<ShardThread>(settings, plane_.view(), setup.games, std::move(port),
-                                                    doorbell_, setup.watcher));
+                                                    doorbell_, setup.watcher, port_->address()));
     if (!cpus_.empty()) shards_.back()->pin(cpus_.at(shards_.size() - 1));
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
+#include "game/guard.h"
 #include "net/clock.h"
 
 namespace tw {
@@ -20,8 +21,8 @@ constexpr std::uint64_t kThrongedPerPeriod = 24'000;
 
 ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view,
                          GameList games, std::unique_ptr<net::Port> port, net::Doorbell& control,
-                         Watcher* watcher)
-    : port_(std::move(port)), control_(control) {
+                         Watcher* watcher, const Address& trunk_bind)
+    : port_(std::move(port)), control_(control), stand_in_(trunk_bind) {
   thread_ = std::jthread([this, settings, watcher, view = std::move(view),
                           games = std::move(games)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), fmt::format("tw-shard-{}", settings.port).c_str());
@@ -30,6 +31,7 @@ ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const 
     heap_.adopt();
     const Watcher::Hold hold(watcher, settings.port);
     will_memory_ = hold.will_memory();
+    on_long_call([this] { stand_in_.speak(); });
     // Built here, so that its memory comes from this thread's arena and NUMA node.
     Shard shard(settings, view, std::move(games), *this);
     run(shard, stop);

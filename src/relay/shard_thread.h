@@ -9,6 +9,7 @@
 #include "relay/channel.h"
 #include "relay/shard_heap.h"
 #include "relay/sleep_meter.h"
+#include "relay/stand_in.h"
 #include "relay/watcher.h"
 #include "shard/shard.h"
 
@@ -21,7 +22,8 @@ class ShardThread final : private ShardHost {
 
   /// Rings `control` when it has news that should not wait for the control plane's next turn.
   ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view, GameList games,
-              std::unique_ptr<net::Port> port, net::Doorbell& control, Watcher* watcher);
+              std::unique_ptr<net::Port> port, net::Doorbell& control, Watcher* watcher,
+              const Address& trunk_bind);
 
   /// Throws std::system_error if the process may not use that core.
   void pin(int cpu);
@@ -40,6 +42,7 @@ class ShardThread final : private ShardHost {
   Instant left_at(Lingering frames) override;
   void thin_inputs(double share) override;
   std::span<std::byte> will_memory() override { return will_memory_; }
+  void keep_company(const Company& company) override { stand_in_.keep_company(company); }
   void report(Report report) override;
 
   void run(Shard& shard, const std::stop_token& stop);
@@ -47,6 +50,7 @@ class ShardThread final : private ShardHost {
 
   std::unique_ptr<net::Port> port_;
   net::Doorbell& control_;
+  StandIn stand_in_;
   Channel<Order> orders_;
   Channel<News> news_;
   std::span<std::byte> will_memory_;

@@ -101,6 +101,14 @@ struct Spectating {
   void fields(auto& io) { io(Rest{letter}); }
 };
 
-using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass>;
+/// This shard of the sender's relay is alive, but held up by a game.
+struct Vouch {
+  PortIndex port = 0;
+
+  void fields(auto& io) { io(port); }
+};
+
+using Message =
+    std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass, Vouch>;
 
 }  // namespace tw::between

@@ -24,7 +24,8 @@ class Shard::Parts {
         ingress_(context_, matches_, moment_, Random(derive(settings.seed, "ingress"))()),
         scheduler_(context_, matches_, ingress_, moment_),
         governor_(context_, matches_, settings.egress_bytes_per_s, moment_.now),
-        spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s) {
+        spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s),
+        company_{.self = {view->self, settings.port}} {
     context_.wills.set_secret(context_.mesh().secret);
   }
 
@@ -43,6 +44,7 @@ class Shard::Parts {
   void receive_trunk(ByteSpan datagram, Instant arrival);
   void handle(PeerHealth& sender, const Letter& letter, Instant arrival);
   void review_peers(Instant heard_until);
+  void update_company();
   void answer_invite(RelayId from, const between::Invite& invite);
   Seat* seat_of(const MatchId& match);
   Authority* authority_of(const MatchId& match);
@@ -56,6 +58,7 @@ class Shard::Parts {
   Scheduler scheduler_;
   Governor governor_;
   ShardSpectators spectators_;
+  Company company_;
   std::vector<Letter> letters_;
   Instant turn_ended_ = kNever;
 };
@@ -198,6 +201,9 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
                    scheduler_.tend(*local);
                  },
                  [&](const Pulse& pulse) { sender.hear(pulse, arrival); },
+                 [&](const between::Vouch& vouch) {
+                   context_.transport.peer({from, vouch.port}).hear(arrival);
+                 },
                  [&](const between::Invite& invite) { answer_invite(from, invite); },
                  [&](const between::Reply& reply) {
                    LocalMatch* const local = matches_.find(reply.to);
@@ -245,10 +251,19 @@ void Shard::Parts::review_peers(Instant heard_until) {
   for (const SeatToken token : roused) scheduler_.tend(*matches_.find(token));
 }
 
+void Shard::Parts::update_company() {
+  const std::vector<Peer>& peers = context_.transport.liveness.active();
+  if (company_.mesh == context_.view->mesh && company_.peers == peers) return;
+  company_.mesh = context_.view->mesh;
+  company_.peers = peers;
+  context_.host.keep_company(company_);
+}
+
 Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   scheduler_.read_clock();
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
   review_peers(heard_until);
+  update_company();
   scheduler_.run(heard_until, reading);
   ingress_.sweep(moment_.heard_until);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());

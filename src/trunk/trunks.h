@@ -14,13 +14,6 @@
 
 namespace tw {
 
-struct Peer {
-  RelayId relay{};
-  PortIndex port = 0;
-
-  auto operator<=>(const Peer&) const = default;
-};
-
 /// Messages for one peer share datagrams, and one too large for a datagram spans several. A message
 /// arrives whole or not at all, and perhaps out of order. Duplicates are dropped, but one that was
 /// recorded can arrive again after either end has restarted, so each must be harmless when it is late.

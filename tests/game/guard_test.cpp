@@ -65,6 +65,26 @@ TEST(Guard, SurvivesEachFailureAgainAndAgain) {
   for (int round = 0; round < 3; ++round) expect_each_failure_to_be_survived();
 }
 
+TEST(Guard, TellsOfACallThatDragsOnButNotForEver) {
+  std::atomic<int> told = 0;
+  std::jthread([&] {
+    on_long_call([&] { ++told; });
+    EXPECT_TRUE(guarded(
+        "load", [] { std::this_thread::sleep_for(50ms); }, Deadline::kNone));
+    EXPECT_EQ(told, 0);
+    EXPECT_THAT(play("sleep"), HasSubstr("did not return"));
+    EXPECT_GE(told, 4);
+
+    // As for a thread that gets no core, and so is never charged.
+    told = 0;
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    EXPECT_TRUE(guarded("step", [] { std::this_thread::sleep_for(300ms); }));
+    EXPECT_LE(told, 5);
+  }).join();
+}
+
 TEST(Guard, SurvivesOnManyThreadsAtOnceThoughTheyBlockSignals) {
   std::vector<std::jthread> threads(8);
   for (std::jthread& thread : threads) {

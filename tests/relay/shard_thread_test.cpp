@@ -32,7 +32,7 @@ TEST(ShardThread, IsFullWhenItsCoreIsNeverIdleThoughItSleeps) {
   mesh->relays = {{RelayId{1}, "a", 0, 1}};
   net::Doorbell control;
   ShardThread shard({.port = 1}, std::make_shared<MeshView>(mesh, RelayId{1}), {},
-                    std::make_unique<SlowPort>(), control, nullptr);
+                    std::make_unique<SlowPort>(), control, nullptr, Address::from_v4({127, 0, 0, 1}, 0));
 
   double busiest = 0;
   for (const Instant give_up = net::now() + 30s; busiest < 0.9 && net::now() < give_up;) {

@@ -124,6 +124,20 @@ TEST(Support, OutlastsAStallOfEveryMachineAtOnce) {
   }
 }
 
+TEST(Support, OutlastsAGameThatHangs) {
+  for (const double distance_ms : {1.0, 8.0, 16.0}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      Story story({.sites = {{{0, 0}}, {{distance_ms, 0}}, {{0, distance_ms}}}}, seed);
+      Fixture& match = story.play(pinned(2));
+      story.run_for(story.dice.between({}, 17ms));
+      story.machines[0]->hang();
+      story.run_for(500ms);
+      EXPECT_EQ(match.roll().newest().epoch, Epoch{1}) << distance_ms << " ms, seed " << seed;
+      EXPECT_LE(match.players[0]->experience().longest_gap, 110ms);
+    }
+  }
+}
+
 TEST(Support, AtItsLongestLeavesTimeToReplaceADeafAuthority) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Story story(region(), seed);

@@ -1,0 +1,16 @@
+#include "shard/vouching.h"
+
+#include "shard/messages.h"
+#include "trunk/trunks.h"
+
+namespace tw {
+
+void vouch_for(const Company& company, const Secret& seed, Outlet& outlet, Instant now) {
+  // As the control plane, so that the peers' accounts of the shard's own trunks are not disturbed.
+  Trunks trunks(company.mesh, {company.self.relay, kControlPort}, seed, outlet);
+  const Bytes word = encode(between::Message{between::Vouch{company.self.port}});
+  for (const Peer peer : company.peers) trunks.send(peer, word);
+  trunks.flush(now);
+}
+
+}  // namespace tw
