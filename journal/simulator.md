@@ -114,3 +114,9 @@ The auditor dates a tick from an input's direct arrival and the lead that a fram
 come first. Ordinarily a prompt frame or record corrects that, but these authorities were starved from their first moment. Ignoring such
 leads cured it, and left 3% of arrivals unjudged. Instead the auditor now allows for exactly as much as the copy could have gained, and judges
 the same arrivals as before.
+
+## What the mock mesh shares with it
+
+`lab/mock_mesh` had an event heap of its own, and now runs on the simulator's `Timeline`. Its network stays apart. The simulator's names a machine
+in one byte and keeps a shaped path for each pair, which would be a million for the mock's thousand relays. Sharing only the `Shaper` was tried. It
+replaced two lines with as many, and drew other jitter in every test of the control plane, in one of which a full mesh then reached 0.785 against a limit of 0.77.
