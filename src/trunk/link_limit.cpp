@@ -35,12 +35,18 @@ constexpr double kGainWhenStale = 1.15;
 constexpr double kGrowth = 0.002;
 /// The demand wavers, and frames are not thinned for that.
 constexpr double kOvershoot = 0.05;
+/// Times what the link carried when it was last full.
+constexpr double kLifted = 1.3;
 
 /// A full link delivers as much when it is sent less. Paths that deliver less have a delay or a loss of their
 /// own.
 constexpr Duration kSettling = 125ms;
 constexpr Duration kJitter = 10ms;
 constexpr double kFutileBelow = 0.7;
+constexpr double kFutileBelowInLoss = 0.55;
+/// A buffer on the way in stays full until the players have heard that they should send less.
+constexpr Duration kOverflowMax = 800ms;
+constexpr Duration kProbation = 1s;
 constexpr double kOwnLossMax = 0.45;
 constexpr Duration kExhaustedMax = 300ms;
 
@@ -62,6 +68,7 @@ constexpr double kAmple = 2.5;
 /// good.
 constexpr Duration kLimitKept = 15s;
 
+constexpr Duration kSilenceBorne = 400ms;
 /// After a pause, what was sent and heard says nothing of the link for a while.
 constexpr Duration kPause = 100ms;
 
@@ -70,16 +77,13 @@ constexpr Duration kPause = 100ms;
 void LinkLimit::review(const Reading& reading, Instant now) {
   if (now - at(0).at > kPause) blind_until_ = now + 2 * kPause;
   const bool seen = reading.evidence && now >= blind_until_;
-  const Evidence evidence = seen ? *reading.evidence : Evidence{own_delay_, own_loss_};
-  own_delay_ -= std::max(own_delay_ - evidence.queueing, Duration{}) / 8;
-  samples_[++newest_ % samples_.size()] = {now, static_cast<double>(reading.bytes_sent),
-                                           std::max(evidence.queueing - own_delay_, Duration{})};
-
-  const bool lossy = evidence.loss > own_loss_ + std::max(kLossTolerance, own_loss_ / 3);
-  lossy_reviews_ = lossy ? lossy_reviews_ + 1 : 0;
-  if (!lossy && !spell_) own_loss_ += (std::min(evidence.loss, kOwnLossMax) - own_loss_) / 32;
-  const double loss = lossy ? (evidence.loss - own_loss_) / (1 - own_loss_) : 0;
-  tight_ = standing_queue() > kQueueBegun || lossy_reviews_ >= kLossyReviewsToStand;
+  // A link that is full enough swallows the evidence too.
+  if (!seen && spell_ && now - full_at_ < kSilenceBorne) {
+    const Duration last = queueing();
+    samples_[++newest_ % samples_.size()] = {now, static_cast<double>(reading.bytes_sent), last};
+    return;
+  }
+  const double loss = weigh(seen ? *reading.evidence : own_, reading.bytes_sent, now);
 
   const double sent =
       (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) / to_seconds(now - at(kReviewsPerRate).at);
@@ -95,6 +99,25 @@ void LinkLimit::review(const Reading& reading, Instant now) {
     proven_ = std::exchange(limit_, 0);
   gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;
   advance(reading.demand, loss);
+}
+
+/// Takes a sample, and returns the loss that the paths' own does not explain.
+double LinkLimit::weigh(const Evidence& evidence, std::uint64_t bytes_sent, Instant now) {
+  const auto is_lossy = [&] { return evidence.loss > own_.loss + std::max(kLossTolerance, own_.loss / 3); };
+  lossy_reviews_ = is_lossy() ? lossy_reviews_ + 1 : 0;
+  // Sending more again has made more loss, so it was the link after all.
+  if (lossy_reviews_ == kLossyReviewsToStand && now - excused_at_ < kProbation) own_ = own_before_;
+  if (!is_lossy() && !spell_) own_.loss += (std::min(evidence.loss, kOwnLossMax) - own_.loss) / 32;
+  own_.queueing -= std::max(own_.queueing - evidence.queueing, Duration{}) / 8;
+
+  samples_[++newest_ % samples_.size()] = {now, static_cast<double>(bytes_sent),
+                                           std::max(evidence.queueing - own_.queueing, Duration{})};
+  if (std::chrono::abs(queueing() - steady_queue_) > kJitter) {
+    steady_queue_ = queueing();
+    steady_since_ = now;
+  }
+  tight_ = standing_queue() > kQueueBegun || lossy_reviews_ >= kLossyReviewsToStand;
+  return is_lossy() ? (evidence.loss - own_.loss) / (1 - own_.loss) : 0;
 }
 
 Duration LinkLimit::standing_queue() const {
@@ -113,47 +136,56 @@ double LinkLimit::bytes_sent_by(Instant when) const {
 }
 
 /// The queue is first in, first out: all that was sent before its newest arrival has left it too.
-double LinkLimit::delivery_rate(double loss) const {
-  const auto delivered_by = [&](const Sample& sample) {
+double LinkLimit::rate_heard_of() const {
+  const auto heard_by = [&](const Sample& sample) {
     return bytes_sent_by(sample.at - kEvidenceAge - sample.queueing);
   };
   const Sample& first = at(kReviewsPerRate);
-  return std::max(delivered_by(at(0)) - delivered_by(first), 0.0) / to_seconds(at(0).at - first.at) *
-         (1 - loss);
+  return std::max(heard_by(at(0)) - heard_by(first), 0.0) / to_seconds(at(0).at - first.at);
 }
 
 void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
-  const double delivered = delivery_rate(loss);
-  if (!spell_) spell_ = {limit_, queueing(), now};
+  if (!spell_) spell_ = {limit_};
+  const Passage passage{rate_heard_of(), 1 - loss};
+  const double delivered = passage.sent * passage.share;
   // A link that fills at once hides its rate behind the leap in delay, so the limit falls by steps.
   const double before = limit_ > 0 ? limit_ : std::min(reading.demand, kFirstGuessMax * delivered);
-  limit_ = std::max(before + (delivered - before) / 3, 1.0);
+  limit_ = limit_when_full_ = std::max(before + (delivered - before) / 3, 1.0);
   gain_ = std::clamp(1 - to_seconds(queueing() - kQueueBegun) / to_seconds(kDrainTime), kGainMin,
                      loss > 0 ? kGainInLoss : 1);
   clear_reviews_ = 0;
   full_at_ = now;
 
-  if (!is_futile(reading, loss, now)) return;
-  own_delay_ += queueing();
-  own_loss_ = std::min(own_loss_ + loss * (1 - own_loss_), kOwnLossMax);
-  limit_ = spell_->limit_before;
+  if (!is_futile(reading, passage, now)) return;
+  own_before_ = own_;
+  excused_at_ = now;
+  own_ = {own_.queueing + queueing(), std::min(own_.loss + loss * (1 - own_.loss), kOwnLossMax)};
+  limit_ = limit_when_full_ = spell_->limit_before;
   gain_ = 1;
   lossy_reviews_ = 0;
   samples_[newest_ % samples_.size()].queueing = {};
   spell_.reset();
 }
 
-bool LinkLimit::is_futile(const Reading& reading, double loss, Instant now) {
+/// A queue moves when less is sent, and a full buffer loses less. A path's own delay and loss stay as they
+/// are.
+bool LinkLimit::is_futile(const Reading& reading, const Passage& passage, Instant now) {
   Spell& spell = *spell_;
-  // A delay that moves is a queue, and so is one that comes with loss, however little is sent. No path
-  // that is worth sending on loses half by itself.
-  if (std::chrono::abs(queueing() - spell.queueing) > kJitter || (loss > 0 && queueing() > kQueueFull) ||
-      loss > kOwnLossMax)
-    spell = {spell.limit_before, queueing(), now};
-  if (now - spell.steady_since < kSettling) return false;
-  if (spell.delivered == 0) spell.delivered = delivery_rate(loss);
+  if (now - steady_since_ < kSettling) {
+    spell = {spell.limit_before};
+    return false;
+  }
+  if (passage.sent > spell.most.sent) spell.most = passage;
   spell.exhausted_since = reading.exhausted ? std::min(spell.exhausted_since, now) : kNever;
-  return limit_ < kFutileBelow * spell.delivered || now - spell.exhausted_since >= kExhaustedMax;
+  const bool lossy = passage.share < 1;
+  const bool overflows = lossy && queueing() > kQueueFull;
+  // No path that is worth sending on loses half by itself.
+  if (passage.share < 1 - kOwnLossMax || (overflows && now - steady_since_ < kOverflowMax)) return false;
+  if (!lossy && limit_ < kFutileBelow * spell.most.sent) return true;
+  // Had the link been full, the share that gets through would have risen by as much as the rate has fallen.
+  if (const double fall = passage.sent / spell.most.sent; fall < kFutileBelowInLoss)
+    return passage.share * std::sqrt(fall) < spell.most.share;
+  return !overflows && now - spell.exhausted_since >= kExhaustedMax;
 }
 
 /// Frames that are being thinned try a higher limit by themselves.
@@ -164,6 +196,10 @@ void LinkLimit::advance(double demand, double loss) {
     clear_reviews_ = 0;
   } else if (!tight_ && loss == 0) {
     limit_ = std::min(limit_ + demand * kGrowth * ++clear_reviews_, demand * (1 + kOvershoot));
+    if (limit_ < demand * (1 + kOvershoot) || limit_ < kLifted * limit_when_full_) return;
+    // Whatever narrowed the link is over, so what was known of it before holds again.
+    proven_ = limit_;
+    limit_ = limit_probed_ > limit_ ? limit_probed_ : 0;
   }
 }
 
@@ -222,6 +258,7 @@ void LinkLimit::follow_probe(double loss, Instant now) {
     proven_ = std::max(proven(), carried);
     limit_ = limit_ == 0 || carried > kAmple * use_ ? 0 : proven_;
   }
+  limit_probed_ = limit_when_full_ = limit_;
   probe_.reset();
 }
 

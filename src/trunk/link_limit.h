@@ -54,12 +54,15 @@ class LinkLimit {
     double bytes_sent = 0;
     Duration queueing{};
   };
+  /// The rate at which the traffic that the evidence speaks of was sent, and the share of it that arrived.
+  struct Passage {
+    double sent = 0;
+    double share = 0;
+  };
   /// A time in which the link is full without a break.
   struct Spell {
     double limit_before = 0;
-    Duration queueing{};
-    Instant steady_since;  ///< The delay has stayed near `queueing`.
-    double delivered = 0;  ///< When it had done so for a while.
+    Passage most{};  ///< While the delay has been steady.
     Instant exhausted_since = kNever;
   };
   struct Probe {
@@ -77,18 +80,21 @@ class LinkLimit {
     return samples_[(newest_ - age) % samples_.size()];
   }
   [[nodiscard]] double bytes_sent_by(Instant when) const;
-  [[nodiscard]] double delivery_rate(double loss) const;
+  [[nodiscard]] double rate_heard_of() const;
+  [[nodiscard]] double weigh(const Evidence& evidence, std::uint64_t bytes_sent, Instant now);
   [[nodiscard]] Duration standing_queue() const;
   void back_off(const Reading& reading, double loss, Instant now);
-  [[nodiscard]] bool is_futile(const Reading& reading, double loss, Instant now);
+  [[nodiscard]] bool is_futile(const Reading& reading, const Passage& passage, Instant now);
   void advance(double demand, double loss);
   [[nodiscard]] double rate_that_queues(Duration queue, std::size_t span) const;
   void follow_probe(double loss, Instant now);
 
-  std::array<Sample, 32> samples_{};
+  std::array<Sample, 64> samples_{};
   std::size_t newest_ = 0;
   Instant blind_until_ = kLongAgo;
   double limit_ = 0;
+  double limit_when_full_ = 0;
+  double limit_probed_ = 0;
   double gain_ = 1;
   double proven_ = 0;
   double use_ = 0;
@@ -97,9 +103,11 @@ class LinkLimit {
   bool tight_ = false;
   int lossy_reviews_ = 0;  ///< In a row, and likewise the next.
   int clear_reviews_ = 0;
-  /// What the paths have in common however little is sent.
-  Duration own_delay_{};
-  double own_loss_ = 0;
+  Duration steady_queue_{};
+  Instant steady_since_ = kLongAgo;  ///< The delay has stayed near `steady_queue_`.
+  Evidence own_;                     ///< What the paths have in common however little is sent.
+  Evidence own_before_;
+  Instant excused_at_ = kLongAgo;  ///< When the last spell was put down to the paths.
   std::optional<Spell> spell_;
   std::optional<Probe> probe_;
 };

@@ -94,13 +94,23 @@ TEST(LinkLimit, StaysThinnedOnALinkThatEvenTheLeastOverfills) {
       line.capacity = capacity;
       line.run_for(3s);
       line.run_for(10s);
-      EXPECT_LT(line.sent_share, 1.6 * Line::kThinnedMax) << to_ms(buffer) << " ms at " << capacity;
+      EXPECT_LT(line.sent_share, 1.05 * Line::kThinnedMax) << to_ms(buffer) << " ms at " << capacity;
     }
   }
 }
 
+TEST(LinkLimit, IsThinnedASecondAfterTheLeastOverfillsALink) {
+  Line line;
+  line.run_for(1s);
+  line.capacity = 0.15;
+  line.run_for(1s);
+  line.run_for(10s);
+  EXPECT_LT(line.sent_share, 1.05 * Line::kThinnedMax);
+}
+
 TEST(LinkLimit, TakesDelayOrLossThatSendingLessDoesNotCureForThePathsOwn) {
-  for (const auto& [delay, loss] : {std::pair{20ms, 0.0}, {200ms, 0.0}, {0ms, 0.08}, {0ms, 0.4}}) {
+  for (const auto& [delay, loss] :
+       {std::pair{20ms, 0.0}, {200ms, 0.0}, {0ms, 0.08}, {0ms, 0.4}, {50ms, 0.2}}) {
     SCOPED_TRACE(testing::Message() << to_ms(delay) << " ms and " << loss);
     Line line;
     line.run_for(1s);
