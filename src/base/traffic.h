@@ -12,8 +12,9 @@ inline constexpr std::size_t kPacketHeaderBytes = 28;
 enum class Traffic : std::uint8_t {
   kLiveness,  ///< Never waits, and is always admitted.
   kLog,       ///< Records and their answers, votes, and a player's inputs and verdicts on its only path.
+  kRepair,    ///< Records that a seat lacks, and has been sent before. Only a full link refuses them.
   kFrames,
-  kBulk,   ///< Snapshots, repair and spectators: it can wait.
+  kBulk,   ///< Snapshots, checkpoints and spectators: it can wait.
   kSpare,  ///< Repeats, and copies on second paths: the receiver may have it already.
 };
 

@@ -204,6 +204,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](const down::Echo& echo) { paths_.take_echo(*path, echo, arrived); },
                         [&](const down::Challenge& challenge) { paths_.take_challenge(*path, challenge); },
                         [&](const down::Filler& /*filler*/) { paths_.take_filler(datagram.size()); },
+                        [&](const down::Hold& hold) { take_hold(hold, *path, arrived); },
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
                         [](const auto& /*for spectators*/) {}},
              *message);
@@ -219,6 +220,10 @@ void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
   alive_at_ = std::max(alive_at_, arrived);
   paths_.size_limit().take_frame();
   if (news.hearing) uplink_.take_hearing(*news.hearing, arrived, paths_.rtt(path));
+}
+
+void Client::take_hold(const down::Hold& hold, Path& path, Instant arrived) {
+  if (is_exchanging() && paths_.take_hold(path, hold.epoch, arrived)) play_.begin_batching();
 }
 
 void Client::take_standing(const down::Standing& standing, const Path& path, Instant arrived) {

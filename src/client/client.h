@@ -50,6 +50,7 @@ class Client {
   }
   bool dispatch(ByteSpan datagram, Instant arrived);
   void take_frame(const down::Frame& frame, Path& path, Instant arrived);
+  void take_hold(const down::Hold& hold, Path& path, Instant arrived);
   void take_standing(const down::Standing& standing, const Path& path, Instant arrived);
   void take_closed(down::Closed& closed, Instant arrived);
 

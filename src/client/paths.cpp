@@ -120,6 +120,7 @@ void Paths::ensure_path(RelayId relay, const Address& address, std::uint32_t via
 }
 
 Duration Paths::rest(Instant now) const {
+  if (is_held(now)) return kRestMax;
   const Duration deaf = now - heard_at_;
   // Their answers would crowd the frames out of a slow one.
   const Duration slow = added_patience_ > kDeafAfter ? added_patience(now) : Duration{};
@@ -219,6 +220,7 @@ void Paths::take_route(Path& from, const down::Route& route, Instant arrived) {
   if (route_.authority == before) return;
 
   authority_changed_at_ = arrived;
+  held_until_ = kLongAgo;
   if (frame_epoch_ != Epoch{}) survey_at_ = arrived + kSurveyDelay;
   for (const auto& path : paths_) {
     path->rtt = {};
@@ -272,6 +274,14 @@ void Paths::take_frame(Path& path, Epoch epoch, Instant arrived) {
     take_piece(path, arrived);
   }
   if (std::exchange(path.suspect, false)) wake();
+}
+
+bool Paths::take_hold(Path& path, Epoch epoch, Instant arrived) {
+  if (epoch < std::max(route_.epoch, frame_epoch_)) return false;
+  held_until_ = arrived + down::Hold::kLasts;
+  size_limit_.take_frame();  // No frame is missing for its size.
+  take_piece(path, arrived);
+  return true;
 }
 
 void Paths::take_piece(Path& path, Instant arrived) {

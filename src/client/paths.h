@@ -85,6 +85,10 @@ class Paths {
   void take_route(Path& from, const down::Route& route, Instant arrived);
   void take_echo(Path& path, const down::Echo& echo, Instant arrived);
   void take_challenge(Path& path, const down::Challenge& challenge);
+  /// False if it is from an authority that has been replaced.
+  bool take_hold(Path& path, Epoch epoch, Instant arrived);
+  /// The authority's link is full, so frames are late by no fault of a path.
+  [[nodiscard]] bool is_held(Instant now) const { return now < held_until_; }
   /// Part of a long message, which shows that the path delivers.
   void take_piece(Path& path, Instant arrived);
   void take_frame(Path& path, Epoch epoch, Instant arrived);
@@ -118,7 +122,8 @@ class Paths {
   void choose_primary(Instant now);
   [[nodiscard]] Duration cost(const Path& path, Instant now) const;
   [[nodiscard]] bool is_direct(const Path& path) const { return path.relay == route_.authority; }
-  /// Its relay has yet to show that it knows of the present authority, so even its echoes may be a deposed one's.
+  /// Its relay has yet to show that it knows of the present authority, so even its echoes may be a deposed
+  /// one's.
   [[nodiscard]] bool is_behind(const Path& path) const;
   [[nodiscard]] bool is_surveying(Instant now) const;
   [[nodiscard]] bool might_beat_primary(const Path& path) const;
@@ -133,6 +138,7 @@ class Paths {
   Instant next_update_ = kLongAgo;
   std::vector<std::unique_ptr<Path>> paths_;
   Epoch frame_epoch_;
+  Instant held_until_ = kLongAgo;
   Instant authority_changed_at_ = kLongAgo;
   Instant heard_at_ = kNever;
   Instant misjudged_at_ = kLongAgo;  ///< When a frame last came down a path that had been given up.

@@ -85,6 +85,11 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   return {true, hearing};
 }
 
+void Play::begin_batching() {
+  one_path_ = true;
+  stride_ = std::max(stride_, static_cast<std::uint8_t>(1 + kBatchingMax / period()));
+}
+
 void Play::take_head(const down::FrameBody& body, const Views::Label& last, Instant arrived) {
   const bool same_epoch = body.epoch == last.epoch;
   if (same_epoch) frames_missed_ += body.number - last.number - 1;

@@ -30,6 +30,8 @@ class Play {
   /// Takes the Standing that accepts this client.
   void start(const down::Standing& standing, Instant arrived, Duration rtt);
   News take_frame(const down::Frame& frame, Instant arrived, Duration rtt);
+  /// Until the next frame says otherwise.
+  void begin_batching();
 
   std::optional<Tick> take_tick(Instant now);
   [[nodiscard]] Instant next_tick_at() const { return over_ ? kNever : clock_.next_tick_at(); }

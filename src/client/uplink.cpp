@@ -65,10 +65,12 @@ Duration Uplink::silence(Instant now) const {
 
 Duration Uplink::least_gap(Instant now) const {
   const Duration quiet = silence(now) - (play_.stride() - 1) * play_.period();
-  if (quiet > kShortSilence)
-    return quiet > kLongSilence ? kLongSilenceGap : quiet > kSilence ? kSilenceGap : kShortSilenceGap;
   const Duration wait = play_.batching();
-  return wait > Duration{} ? wait + play_.period() / 2 : wait;
+  const Duration batch = wait > Duration{} ? wait + play_.period() / 2 : wait;
+  if (quiet <= kShortSilence) return batch;
+  return std::max(batch, quiet > kLongSilence                      ? kLongSilenceGap
+                         : quiet > kSilence || paths_.is_held(now) ? kSilenceGap
+                                                                   : kShortSilenceGap);
 }
 
 void Uplink::update(Instant now) {
@@ -104,6 +106,10 @@ void Uplink::take_hearing(const Play::Hearing& hearing, Instant arrived, Duratio
 
 void Uplink::assess(Instant now) {
   follow_authority(now);
+  if (paths_.is_held(now)) {
+    alarmed_at_ = kNever;
+    return;
+  }
   const Duration patience = play_.frame_patience();
   const bool silent = now > play_.frame_at() + patience;
   // Frames follow the inputs, so a path is not given up before it has carried some.
@@ -158,7 +164,8 @@ InputSeq Uplink::first_wanted(Instant now) const {
   // What the authority has heard needs repeating only to its successor.
   const bool in_office = now > paths_.authority_changed_at() + kHandoffSettles &&
                          (alarmed_at_ == kNever || paths_.primary()->relay == paths_.authority());
-  return in_office && silence(now) < kSilence ? play_.inputs().heard_end() : play_.inputs().first();
+  return in_office && (silence(now) < kSilence || paths_.is_held(now)) ? play_.inputs().heard_end()
+                                                                       : play_.inputs().first();
 }
 
 InputSeq Uplink::first_free(Instant now) const {

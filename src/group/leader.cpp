@@ -105,7 +105,7 @@ seat::Heading Leader::heading(const Standby& standby) const {
 }
 
 /// Nothing goes to a shard that is lost. The pulses find out when it is back, for all its matches at once.
-void Leader::replicate(Standby& standby, Instant now) {
+void Leader::replicate(Standby& standby, Instant now, Traffic traffic) {
   standby.peer->want(now);
   if (standby.peer->is_silent() && standby.peer->state() == PeerHealth::State::kLost) {
     standby.asked = std::min(standby.asked, standby.peer->heard_at());
@@ -129,7 +129,7 @@ void Leader::replicate(Standby& standby, Instant now) {
               seat::Append{heading(standby),
                            static_cast<std::int32_t>(log_.committed() - previous),
                            {{log_.epoch_at(previous), previous}, run.bytes}},
-              now, previous < standby.sent ? class_of_repeats(established()) : Traffic::kLog);
+              now, previous < standby.sent ? class_of_repeats(established()) : traffic);
   standby.sent = run.last;
   standby.asked = std::min(standby.asked, now);
 }
@@ -186,10 +186,10 @@ void Leader::take(RelayId from, const seat::Ack& ack, Instant now) {
       standby->presumed = ack.index;
       losing_until_ = now + timing::kLossMemory;
     }
-    if (now < standby->may_rewind) return;
+    if (now < standby->may_rewind || !group_.admits(*standby, Traffic::kRepair, 0)) return;
     standby->may_rewind = now + answer_time(*standby);
     standby->sent = std::max(standby->held, ack.index);
-    return replicate(*standby, now);
+    return replicate(*standby, now, Traffic::kRepair);
   }
   if (ack.index <= standby->held) return;
   standby->held = ack.index;
@@ -239,6 +239,10 @@ void Leader::advance_commit(Instant now) {
 Instant Leader::lease_end() const {
   return quorum_value(kNever,
                       [](const Standby& standby) { return standby.peer->granted_until(standby.pledge); });
+}
+
+Instant Leader::quorum_heard_at() const {
+  return quorum_value(kNever, [](const Standby& standby) { return standby.peer->heard_at(); });
 }
 
 bool Leader::review(const Moment& moment) {

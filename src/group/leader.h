@@ -47,6 +47,8 @@ class Leader {
   [[nodiscard]] bool established() const { return log_.epoch_at(log_.committed()) == group_.epoch(); }
   /// No other seat can be elected before this instant.
   [[nodiscard]] Instant lease_end() const;
+  /// When the shards of a quorum were last heard, whether or not they support us.
+  [[nodiscard]] Instant quorum_heard_at() const;
   /// Before each tick. False once it has gone without a lease for so long that it should resign.
   [[nodiscard]] bool review(const Moment& moment);
   /// As of the last review.
@@ -82,7 +84,7 @@ class Leader {
   void take(RelayId from, const seat::Ack& ack, Instant now);
   void take(RelayId from, const seat::PartAck& ack, Instant now);
   [[nodiscard]] seat::Heading heading(const Standby& standby) const;
-  void replicate(Standby& standby, Instant now);
+  void replicate(Standby& standby, Instant now, Traffic traffic = Traffic::kLog);
   /// The record after which its next append starts.
   [[nodiscard]] LogIndex start_for(const Standby& standby, Instant now);
   [[nodiscard]] bool can_wait(const Standby& standby, Instant now) const;

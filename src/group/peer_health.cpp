@@ -92,6 +92,7 @@ void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
   if (is_losing_badly()) lost_badly_at_ = arrival;
   has_news_ = has_news_ || !pulse.echo || pulse.deaf != peer_deaf_;
   peer_deaf_ = pulse.deaf;
+  link_full_ = pulse.link_full;
   take_echo(pulse, arrival);
   hear(arrival);
 }

@@ -44,10 +44,11 @@ struct Pulse {
   std::uint8_t loss_pct = 0;  ///< Of the pulses that were sent to it, up to 63.
   bool wanted = false;        ///< A seat of the sender's has a use for pulses.
   bool deaf = false;          ///< The sender is not hearing the receiver.
+  bool link_full = false;     ///< All the sender's trunks have a queue or lose datagrams, or lately did.
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(loss_pct << 2 | (wanted ? 2 : 0) | (deaf ? 1 : 0));
-    io(number, Fixed<3>(stamp), term, echo, stall_ms, packed);
+    io(number, Fixed<3>(stamp), term, echo, stall_ms, packed, link_full);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       loss_pct = packed >> 2;
       wanted = (packed & 2) != 0;
@@ -103,6 +104,8 @@ class PeerHealth {
   [[nodiscard]] bool is_delayed() const { return delayed_; }
   /// And neither thread's stalls explain that either.
   [[nodiscard]] bool is_line_delayed() const { return line_delayed_; }
+  /// By its own account.
+  [[nodiscard]] bool is_link_full() const { return link_full_; }
 
   // Our support for it.
   [[nodiscard]] Term term() const { return term_; }
@@ -179,6 +182,7 @@ class PeerHealth {
   bool has_restarted_ = false;
   bool deaf_ = false;
   bool peer_deaf_ = false;
+  bool link_full_ = false;
   bool measured_ = false;
   bool recovering_ = false;  ///< From an outage, which says nothing of how late pulses usually are.
   bool delayed_ = false;

@@ -256,11 +256,12 @@ void Follower::cast_vote(Voter& voter, const Moment& moment) {
   if (moment.now >= free_at() && voter.repeater.is_due(moment)) {
     const Log& log = group_.log();
     const LogIndex after = std::clamp(voter.send_after, log.base(), log.last());
-    const ByteView records =
-        after < log.last() ? log.run_from(after + 1, Group::kRunBytesMax).bytes : ByteView{};
+    const bool brings_records = after < log.last() && group_.admits(backed_, Traffic::kRepair, 0);
+    const ByteView records = brings_records ? log.run_from(after + 1, Group::kRunBytesMax).bytes : ByteView{};
     backed_.peer->want(moment.now);
     if (!backed_.peer->is_silent() || !doubts_ || !doubts_->sure)
-      group_.send(backed_, seat::Vote{standing(), {{log.epoch_at(after), after}, records}}, moment.now);
+      group_.send(backed_, seat::Vote{standing(), {{log.epoch_at(after), after}, records}}, moment.now,
+                  brings_records ? Traffic::kRepair : Traffic::kLog);
     for (const SeatId seat : voter.hands_over ? log.seating().members() : std::vector<SeatId>{}) {
       if (seat != group_.self() && seat != backed_.id)
         group_.send(group_.reach(seat), seat::Resign{group_.release(), backed_.id}, moment.now);

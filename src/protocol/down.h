@@ -253,11 +253,23 @@ struct Filler {
   void fields(auto& io) { io(Rest{padding}); }
 };
 
+/// From an authority whose link is full, in place of a frame that is not ready. The fault is not the path's,
+/// and a search for another would only keep that link full.
+struct Hold {
+  /// It is repeated no more often than this, and outlasts the loss of a repeat.
+  static constexpr Duration kPeriod = 120ms;
+  static constexpr Duration kLasts = 3 * kPeriod;
+
+  Epoch epoch;
+
+  void fields(auto& io) { io(epoch); }
+};
+
 /// Enough zeros to pad any datagram.
 inline constexpr std::array<std::uint8_t, kDatagramBytesMax> kPadding{};
 
 /// One that is too large for a datagram is sent as Pieces.
 using Message =
-    std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene, Filler>;
+    std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene, Filler, Hold>;
 
 }  // namespace tw::down

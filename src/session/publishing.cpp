@@ -104,11 +104,13 @@ void Sessions::tell_all(const down::Message& message, Instant now) {
   const ByteView bytes = scratch_.tail(message);
   // The end is told with every frame, and may be long.
   const bool repeated = std::holds_alternative<down::Closed>(message) && !referee_.aborted();
+  // A player who has turned to another relay is called back without the help of a trunk.
+  const bool directly = std::holds_alternative<down::Hold>(message);
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
     if (repeated && streams_.was_skipped(player)) continue;
     if (session.streaming && now - session.heard < kPlayerTimeout)
-      downlink_.send(session.path, bytes, {}, kNever);
+      downlink_.send(directly ? session.direct.value_or(session.path) : session.path, bytes, {}, kNever);
   }
   downlink_.finish(match_);
 }

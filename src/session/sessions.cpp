@@ -155,9 +155,13 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   if (origin.path != session.path && prefers(session, origin, message)) {
     // What was lost on a dead trunk says nothing of the player's line.
     const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
-    was_dead && downlink_.is_open(origin.path, match_) ? streams_.restart(origin.player) : streams_.reroute(origin.player);
+    was_dead&& downlink_.is_open(origin.path, match_) ? streams_.restart(origin.player)
+                                                      : streams_.reroute(origin.player);
   }
-  if (origin.path.direct()) session.meter.count_datagram(origin.lost);
+  if (origin.path.direct()) {
+    session.meter.count_datagram(origin.lost);
+    session.direct = origin.path;
+  }
 
   session.first_open = std::max({session.first_open, message.first_open, held_from(origin.player).seq});
   session.next_event =

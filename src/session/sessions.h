@@ -61,6 +61,7 @@ class Sessions {
     bool awaits_standing = false;
     bool has_kept = true;  ///< Some of its inputs may be in `kept_`.
     Path path;
+    std::optional<Path> direct;  ///< The last of its links here that was heard.
     Instant heard;
     Instant primary_heard = kLongAgo;
     Instant acked_at = kLongAgo;

@@ -1,5 +1,7 @@
 #include "shard/authority.h"
 
+#include "group/timing.h"
+
 namespace tw {
 namespace {
 
@@ -25,7 +27,8 @@ Referee::Succession succession_of(const Group& group, std::span<const Referee::O
 
 Authority::Authority(ShardContext& context, const Charter& charter, Group& group, Inheritance inheritance,
                      CommittedState& state, const Moment& moment)
-    : context_(context),
+    : pace(std::hash<MatchId>{}(charter.id)),
+      context_(context),
       charter_(charter),
       group_(group),
       epoch_(group.epoch()),
@@ -68,8 +71,8 @@ std::optional<StepDown> Authority::tick(const Moment& moment) {
   const Tick due = referee_.clock().tick_at(moment.heard_until);
   if (due <= last_due_) return std::nullopt;
   if (!leader_.review(moment)) return StepDown{};
-  last_due_ = due;
-  if (due - last_frame_ >= pace.stride) make_frame(moment);
+  if (pace.is_frame_due(due - std::exchange(last_due_, due))) make_frame(moment);
+  if (last_due_ >= frame_due_ && context_.egress.congested) publish_or_hold(moment.now);
   tally_.report_if_due(context_.host, moment.now);
   return serving_since_ && moment.now >= next_duties_ ? attend_to_duties(moment) : std::nullopt;
 }
@@ -149,9 +152,23 @@ void Authority::publish(bool again) {
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
   const Instant now = context_.host.now();
   const Instant lease_end = leader_.lease_end();
-  if (now >= lease_end) return;
+  if (now >= lease_end || !context_.egress.admits_frames(now - clock().due(frame_due_))) return;
   will_.note_head(head);
-  pace.sent(sessions_.publish({head, pace.stride, context_.one_path, lease_end, line_is_poor_}, now));
+  frame_due_ = last_due_ + pace.stride;
+  const std::size_t bytes =
+      sessions_.publish({head, pace.stride, context_.one_path, lease_end, line_is_poor_}, now);
+  pace.sent(bytes);
+  context_.egress.frame_bytes += bytes;
+}
+
+/// One that is cut off from its seats may have a successor, whom players must be free to look for.
+void Authority::publish_or_hold(Instant now) {
+  publish(false);
+  if (last_due_ < frame_due_ || now < held_at_ + down::Hold::kPeriod || !serving_since_ ||
+      now - timing::kHarmAfter > leader_.quorum_heard_at())
+    return;
+  held_at_ = now;
+  sessions_.tell_all(down::Hold{epoch_}, now);
 }
 
 bool Authority::has_its_seats() const {

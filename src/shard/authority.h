@@ -77,6 +77,7 @@ class Authority {
   void take_commits(Instant now);
   /// Sends the newest head that the gate and the lease allow, unless it has gone already.
   void publish(bool again);
+  void publish_or_hold(Instant now);
   /// No authority, this one or an earlier, has published past it.
   [[nodiscard]] Tick published_max() const {
     return std::max(sessions_.published(), referee_.gate().least_head());
@@ -113,6 +114,7 @@ class Authority {
 
   Tick last_due_;                     ///< The newest tick that tick() has seen due.
   Tick last_frame_;                   ///< And the newest for which it made a frame.
+  Tick frame_due_;                    ///< By then its players expect a frame.
   std::int64_t leaseless_ticks_ = 0;  ///< Not yet in the tally.
   std::optional<Instant> serving_since_;
 
@@ -127,6 +129,7 @@ class Authority {
 
   // An ordinary tick touches nothing from here on.
   HandoffPolicy handoff_;
+  Instant held_at_ = kLongAgo;
   Instant next_measurements_;
   Instant next_refresh_ = kLongAgo;
   Instant next_finished_ = kLongAgo;

@@ -40,6 +40,7 @@ struct ShardContext {
   BeatLoads beat_loads{};
 
   void flush_trunks(Instant now) {
+    if (!egress.is_trunk_flush_due(now)) return;
     transport.send_pulses(now);
     egress.trunks.flush(now);
   }

@@ -28,6 +28,20 @@ class Egress final : public Downlink {
     return admits(peer_for(to, match), traffic, bytes);
   }
 
+  /// Whether a match's frames may go, which have been due for so long.
+  [[nodiscard]] bool admits_frames(Duration waited) const {
+    return budgets.admits_frames(bytes_sent(), waited);
+  }
+  /// On a full link, trunks wait a little so that fewer datagrams carry the same messages.
+  [[nodiscard]] bool is_trunk_flush_due(Instant now) const {
+    return !budgets.paces_frames() || now >= trunks.flushed_at() + kFullLinkFlushPeriod;
+  }
+  /// To players and on trunks, with IP and UDP headers.
+  [[nodiscard]] std::uint64_t bytes_sent() const {
+    return links.bytes_sent() + trunks.bytes_sent() +
+           kPacketHeaderBytes * (links.datagrams_sent() + trunks.datagrams_sent());
+  }
+
   /// These leave with the next flush, admitted or not, and are charged to their class.
   void send(Peer to, Traffic traffic, const between::Message& message);
   void send(RelayId to, const MatchId& match, Traffic traffic, const between::Message& message) {
@@ -50,10 +64,16 @@ class Egress final : public Downlink {
   Links links;
   Trunks trunks;
   Budgets budgets;
+  /// The relay's link has a queue or loses datagrams, or was full a moment ago.
+  bool congested = false;
+  /// By the matches' own account, which leaves IP and UDP headers out.
+  std::uint64_t frame_bytes = 0;
   /// Each datagram to or from a player is an occasion to fetch a little of the next match.
   Lookahead lookahead;
 
  private:
+  static constexpr Duration kFullLinkFlushPeriod = 6ms;
+
   /// What is going to the players behind one relay.
   struct Bundle {
     RelayId via{};

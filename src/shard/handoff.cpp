@@ -61,7 +61,7 @@ bool HandoffPolicy::is_ready(const Standby* heir) const {
 /// A relay that is short of the same thing is no better off than we are. But busy cores beat a bad line.
 bool HandoffPolicy::is_pressed(const Standby& standby, Instant now) const {
   const Relay* const relay = context_.mesh().find(standby.id.relay);
-  if (relay == nullptr) return true;
+  if (relay == nullptr || standby.peer->is_link_full()) return true;
   return far_behind_.is_on() && now < context_.view->of(*relay).pressed_at + timing::kSeatWaitMax;
 }
 
@@ -84,7 +84,10 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
 }
 
 bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
-  if (far_behind_.note(behind > timing::kHarmAfter, now_) > timing::kTenureMin) return true;
+  // A thread that is catching up gets a second. One that is not would be taken over before then.
+  if (!far_behind_.is_on()) first_behind_ = behind;
+  const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
+  if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
   if (moment.lag != Duration{} || line_ == Line::kGood) return false;
   // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting.
   return line_ == Line::kBad ||

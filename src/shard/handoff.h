@@ -55,6 +55,7 @@ class HandoffPolicy {
   Instant now_;
   Instant next_placement_ = kLongAgo;
   Spell far_behind_;
+  Duration first_behind_{};  ///< When that spell began.
   Spell all_indirect_;
   Spell heirless_;
   Spell ready_to_go_;

@@ -8,6 +8,12 @@ namespace {
 constexpr double kFullFrom = 0.9;
 constexpr double kBulkShareMin = 0.08;
 constexpr double kBulkMin = 16'000;
+/// While a queue stands. A lost record is sent again with all that followed it, which would keep the link
+/// full.
+constexpr double kRepairShare = 0.3;
+constexpr double kRepairMin = 64'000;
+/// To pace frames more slowly would relieve no link that a relay can live on.
+constexpr double kFramesMin = 32'000;
 /// How far above the truth the limit of a link that stays full may be.
 constexpr double kSwingMax = 1.3;
 /// Leaves room for the frames' sizes to waver.
@@ -41,11 +47,12 @@ LinkGovernor::Totals LinkGovernor::totals() const {
           .useful = players + trunks - padding_ - egress.budgets.bytes_spent(),
           .can_wait = egress.budgets.bytes_spent(),
           .to_players = players,
-          .to_players_payload = egress.links.bytes_sent()};
+          .to_players_payload = egress.links.bytes_sent(),
+          .frames = egress.frame_bytes};
 }
 
 bool LinkGovernor::run(const Frames& frames, Instant now) {
-  context_.egress.budgets.refill(now);
+  context_.egress.budgets.refill(context_.egress.bytes_sent(), now);
   if (const std::size_t due = limit_.padding_due(totals().all, now); due > 0) {
     const std::uint64_t before = totals().all;
     context_.egress.trunks.pad(due);
@@ -60,14 +67,17 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
   };
   if (const double payload = rate_of(&Totals::to_players_payload); payload > 0)
     overhead_ += (rate_of(&Totals::to_players) / payload - overhead_) / kSmoothing;
-  beside_frames_ += (rate_of(&Totals::useful) - frames.now * overhead_ - beside_frames_) / kSmoothing;
+  beside_frames_ +=
+      (rate_of(&Totals::useful) - rate_of(&Totals::frames) * overhead_ - beside_frames_) / kSmoothing;
   to_players_beside_frames_ +=
       (rate_of(&Totals::to_players_payload) - frames.now - to_players_beside_frames_) / (4 * kSmoothing);
   can_wait_ += (rate_of(&Totals::can_wait) - can_wait_) / kSmoothing;
 
-  limit_.review({totals_.all, demand(frames), frames.exhausted, gather_evidence(now)}, now);
+  const std::optional<Evidence> evidence = gather_evidence(now);
+  limit_.review({totals_.all, demand(frames), frames.exhausted, evidence}, now);
+  context_.egress.congested = limit_.is_tight() || limit_.was_full_lately();
   full_ = share(frames) > kFullFrom;
-  set_budgets(std::max(frames.unthinned * overhead_ + beside_frames_, 0.0));
+  set_budgets(frames);
   return true;
 }
 
@@ -113,7 +123,8 @@ std::optional<Evidence> LinkGovernor::gather_evidence(Instant now) {
   return evidence;
 }
 
-void LinkGovernor::set_budgets(double useful) {
+void LinkGovernor::set_budgets(const Frames& frames) {
+  const double useful = std::max(frames.unthinned * overhead_ + beside_frames_, 0.0);
   const bool known = limit_.limit() > 0;
   const double link = known ? limit_.limit() : useful;
   const double room = limit_.is_tight() ? 0
@@ -122,7 +133,11 @@ void LinkGovernor::set_budgets(double useful) {
   context_.egress.budgets.set_rates(
       {.bulk = std::min(std::max({room, kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, 0.0) : Budgets::kUnlimited,
-       .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room)});
+       .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room),
+       .repair = limit_.is_tight() ? std::max(kRepairShare * link, kRepairMin) : Budgets::kUnlimited,
+       .all = demand(frames) > limit_.allowed() && known
+                  ? std::max(limit_.allowed(), beside_frames_ + kFramesMin)
+                  : 0});
 }
 
 void LinkGovernor::describe(const Frames& frames, report::Load& load) const {

@@ -37,13 +37,14 @@ class LinkGovernor {
     std::uint64_t can_wait = 0;
     std::uint64_t to_players = 0;
     std::uint64_t to_players_payload = 0;
+    std::uint64_t frames = 0;
   };
 
   [[nodiscard]] Totals totals() const;
   [[nodiscard]] double demand(const Frames& frames) const;
   [[nodiscard]] double share(const Frames& frames) const;
   [[nodiscard]] std::optional<Evidence> gather_evidence(Instant now);
-  void set_budgets(double useful);
+  void set_budgets(const Frames& frames);
 
   ShardContext& context_;
   double budget_;

@@ -11,7 +11,17 @@ namespace tw {
 
 class Pace {
  public:
+  explicit Pace(std::uint64_t lot) : phase_(static_cast<std::uint16_t>(lot % kCycle)) {}
+
   std::uint8_t stride = 1;  ///< A frame is made every so many ticks.
+
+  /// Once for each run of ticks that has come due. Matches that are thinned together must not make their
+  /// frames together, so each has a phase of its own, which a change of stride keeps.
+  [[nodiscard]] bool is_frame_due(std::int64_t ticks) {
+    const std::int64_t reached = phase_ + ticks * kCycle / stride;
+    phase_ = static_cast<std::uint16_t>(reached % kCycle);
+    return reached >= kCycle;
+  }
 
   void made_frame(std::int64_t steps, std::int64_t replayed) {
     unpaid_steps_ = steps;
@@ -44,7 +54,10 @@ class Pace {
   /// Typical for ten players. They only have to rank matches: the shard's load is measured.
   static constexpr Duration kOwnFrameCost = 10us;
   static constexpr Duration kKernelFrameCost = 20us;
+  /// Every stride divides it.
+  static constexpr std::int64_t kCycle = 420;
 
+  std::uint16_t phase_;
   Duration step_cost_{};
   double replayed_ticks_ = 0;
   double frame_bytes_ = 0;

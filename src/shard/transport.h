@@ -30,8 +30,10 @@ class ShardTransport final : public Transport {
 
   /// Pulses come last, so that they ride on whatever else is going.
   void send_pulses(Instant now) {
-    liveness.send_pulses(now,
-                         [&](Peer to, const Pulse& pulse) { egress_.send(to, Traffic::kLiveness, pulse); });
+    liveness.send_pulses(now, [&](Peer to, Pulse pulse) {
+      pulse.link_full = egress_.congested;
+      egress_.send(to, Traffic::kLiveness, pulse);
+    });
   }
 
   Liveness liveness;

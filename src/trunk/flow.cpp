@@ -30,7 +30,7 @@ constexpr std::int32_t kDatagramsToJudgeLoss = 16;
 Flow::Flow() : controller_(kTuning) {}
 
 bool Flow::admits(Traffic traffic, Instant now) {
-  if (traffic <= Traffic::kLog || controller_.may_send(now))
+  if (traffic < Traffic::kFrames || controller_.may_send(now))
     return traffic != Traffic::kSpare || controller_.rate_limit() == 0;
   return traffic == Traffic::kFrames && !controller_.is_stalled() &&
          controller_.ready_at() < now + kFramesAhead;

@@ -44,6 +44,7 @@ class Trunks {
   void send(Peer to, ByteView message, Instant not_after = kNever);
   /// Hands what is queued to the outlet.
   void flush(Instant now);
+  [[nodiscard]] Instant flushed_at() const { return now_; }
 
   /// Decrypts in place. Nothing if the datagram is malformed, forged or a duplicate.
   std::optional<Delivery> receive(ByteSpan datagram, Instant arrival);

@@ -54,20 +54,67 @@ TEST(Links, ASteadyRelayOnARoomyLinkSendsNoPadding) {
   story.conclude();
 }
 
-TEST(Links, ANarrowedLinkCostsFramesAndNobodyAVerdict) {
+TEST(Links, ANarrowedLinkCostsEveryMatchSomeFramesAndNobodyAVerdict) {
   FullRelay story;
   fault::throttle(story, 0, story.line(0.8), 3s);
   story.run_for(1s);
   const Player& player = *story.fixtures[0]->players[0];
   const Player::Experience before = player.experience();
-  const Service narrowed = Service::during(story, 1300ms);
+  const Service narrowed = Service::during(story, 1500ms);
   EXPECT_LT(narrowed.bytes_per_s[0], 0.85 * story.usual.bytes_per_s[0]);
-  EXPECT_GT(std::ranges::min(narrowed.frames_per_s), 9);
+  EXPECT_GT(std::ranges::min(narrowed.frames_per_s), 15);
+  EXPECT_LT(std::ranges::max(narrowed.frames_per_s), 58);
+  const report::Load load = story.loads().at(0);
+  EXPECT_GT(load.slowed, kMatches / 2);
+  EXPECT_GE(load.link_share, 1);
   EXPECT_EQ(player.experience().on_tick - before.on_tick, player.experience().verdicts - before.verdicts);
 
   story.run_for(2s);
   story.expect_smooth_play(player);
   EXPECT_EQ(story.tally.takeovers, 0);
+  story.conclude();
+}
+
+/// Four relays, each with the matches of the players beside it.
+class FullMesh : public Story {
+ public:
+  FullMesh() : Story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}, {{14, 8}}}, .backbone = {.jitter = 1ms}}) {
+    for (std::size_t count = 0; count < 36; ++count) {
+      const Entrant entrant{layout.sites[count % layout.sites.size()].place, {.delay = 3ms, .jitter = 2ms}};
+      host({.entrants = {kPlayers, entrant}});
+    }
+    run_for(4s);
+    usual = Service::during(*this, 1s);
+  }
+
+  /// Counts are summed, and the gap is the longest.
+  [[nodiscard]] Player::Experience everybody() const {
+    Player::Experience all;
+    for (const auto& fixture : fixtures) {
+      for (const auto& player : fixture->players) {
+        all.on_tick += player->experience().on_tick;
+        all.verdicts += player->experience().verdicts;
+        all.longest_gap = std::max(all.longest_gap, player->experience().longest_gap);
+      }
+    }
+    return all;
+  }
+
+  Service usual;
+};
+
+/// The way in is then as good as full, and players who looked for another would keep it so.
+TEST(Links, NoMatchStallsWhenEveryLinkLosesAThirdAtOnce) {
+  FullMesh story;
+  for (Node relay = 0; relay < story.machines.size(); ++relay)
+    fault::throttle(story, relay, {8 * story.usual.bytes_per_s[relay] * 2 / 3, 100ms}, 5s);
+  const Player::Experience before = story.everybody();
+  story.run_for(7s);
+  const Player::Experience after = story.everybody();
+  EXPECT_LT(after.longest_gap, 1s);
+  EXPECT_GE(after.on_tick - before.on_tick, 0.99 * (after.verdicts - before.verdicts));
+  EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
+  EXPECT_GE(std::ranges::min(Service::during(story, 1s).frames_per_s), 59);
   story.conclude();
 }
 
