@@ -24,6 +24,26 @@ TEST_F(Program, AMeshFileThatLeavesOutEveryHomeOfSomeResultsIsRefused) {
   EXPECT_EQ(reload("paris-1"), "");
 }
 
+TEST_F(Program, TheLastOfSomeRelaysThatItNeverComparedWithIsNotDropped) {
+  start_relays();
+  for (RelayEntry relay : std::vector(file_.relays)) {
+    relay.id = static_cast<RelayId>(file_.relays.size() + 1);
+    relay.name += "-old";
+    relay.data += "-old";
+    relay.address.port = ports_.udp(relay.threads + 1);
+    relay.bind = relay.trunk_address = relay.address;
+    relay.api.port = ports_.tcp();
+    file_.relays.push_back(relay);
+  }
+  for (; file_.relays.size() > 3; file_.relays.pop_back()) {
+    write_mesh_file(file_, path_, IfExists::kReplace);
+    for (const auto& [name, relay] : relays_) ASSERT_EQ(reload(name), "");
+    ASSERT_TRUE(eventually([&] { return !client("london-1").status().body["results"]["awaited"].empty(); }));
+  }
+  write_mesh_file(file_, path_, IfExists::kReplace);
+  EXPECT_THAT(reload("london-1"), HasSubstr("some results may still be only on relays"));
+}
+
 /// Opening it waits for a writer, who never comes.
 void make_it_hang(const fs::path& file) {
   fs::create_directories(file.parent_path());
