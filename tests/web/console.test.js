@@ -174,6 +174,8 @@ test("from the map to a match, whose authority is drained and then shown as such
       await card(page, "Relays")
         .getByRole("row", { name: /london-1 drained( unknown){6}/ })
         .waitFor();
+      await card(page, "Sites").getByRole("row", { name: "london drained" }).waitFor();
+      await card(page, "Map").getByText("drained").first().waitFor({ state: "attached" });
       await photograph(page, "mesh-unknown");
     });
   }));

@@ -48,9 +48,11 @@ function toneOf({ heard, relays, room, busy }) {
 }
 
 /** @type {(site: Site) => string} */
-const describe = ({ heard, leading, busy, room }) =>
+const describe = ({ heard, drained, leading, busy, room }) =>
   heard === 0
-    ? "unknown"
+    ? drained
+      ? "drained"
+      : "unknown"
     : `${decimal(leading ?? 0)} led, ${decimal(100 * (busy ?? 0))}% busy, room for ${decimal(room ?? 0)}`;
 
 /** @type {(from: Point, to: Point, site: Site) => SVGElement} */
@@ -121,7 +123,7 @@ export function worldMap(sites, vantage) {
   const roomy = placed.length <= ROOMY_SITES_MAX;
   const home = placed.find((site) => site.site === vantage);
   for (const site of placed)
-    if (home && site !== home && (roomy || site.heard < site.relays))
+    if (home && site !== home && !site.drained && (roomy || site.heard < site.relays))
       map.append(trunk(pointOf(home), pointOf(site), site));
 
   const label = labeller(placed.map(pointOf));

@@ -22,6 +22,7 @@ function summarise(peers) {
   return {
     relays: peers.length,
     heard: heard.length,
+    drained: peers.every((peer) => !peer.up && peer.draining),
     leading: total("leading"),
     standingBy: total("standing_by"),
     room: total("room"),
@@ -112,7 +113,7 @@ export const meshPage = () => ({
           ["Site", "Relays heard", ...LOAD_HEADINGS],
           sites.map((site) => [
             linkTo("site", site.site),
-            hearing(site.heard, site.relays),
+            site.drained ? toned("dim", "drained") : hearing(site.heard, site.relays),
             ...loadCells(site),
           ]),
         ),
