@@ -34,19 +34,20 @@ void NetworkNamespace::enter() const {
 }
 
 void NetworkNamespace::run(const std::string& script) const {
-  const std::string whole = "PATH=$PATH:/usr/sbin; mount -t sysfs sysfs /sys\n" + script;
+  inside([&] { run_script("mount -t sysfs sysfs /sys\n" + script); });
+}
+
+void run_script(const std::string& script) {
+  const std::string whole = "PATH=$PATH:/usr/sbin\n" + script;
   const std::array<const char*, 6> command{"unshare", "--mount", "sh", "-ec", whole.c_str(), nullptr};
   pid_t child = 0;
-  const int error = inside([&] {
-    return posix_spawnp(&child, command[0], nullptr, nullptr, const_cast<char* const*>(command.data()),
-                        environ);
-  });
+  const int error =
+      posix_spawnp(&child, command[0], nullptr, nullptr, const_cast<char* const*>(command.data()), environ);
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run unshare");
   int status = 0;
   while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
   }
-  if (status != 0)
-    throw std::runtime_error("cannot set up a network namespace; one of these failed:\n" + script);
+  if (status != 0) throw std::runtime_error("cannot set up a network; one of these failed:\n" + script);
 }
 
 }  // namespace tw::lab

@@ -40,4 +40,7 @@ class NetworkNamespace {
   net::Descriptor descriptor_;
 };
 
+/// Runs shell commands in the calling thread's network. Throws std::runtime_error if one fails.
+void run_script(const std::string& script);
+
 }  // namespace tw::lab

@@ -82,7 +82,7 @@ class Wire::Socket final : public BotSockets {
 
 /// Whoever sends a packet also receives it for the other end, at once, so its buffer never leaves that core.
 void Wire::lay(const Kind& kind, const std::string& ip) {
-  NetworkNamespace::current().run(fmt::format(R"(
+  run_script(fmt::format(R"(
     ip link delete {0} 2>/dev/null || true
     ip link add {0} numrxqueues {2} numtxqueues {2} type veth \
       peer name {1} numrxqueues {2} numtxqueues {2} address {3:02x}
@@ -92,8 +92,8 @@ void Wire::lay(const Kind& kind, const std::string& ip) {
     ip neighbour add {5}.0.0 lladdr {3:02x} dev {0} nud permanent
     ip route add {5}.0.0/16 via {5}.0.0 dev {0} onlink
   )",
-                                              kind.relays_end, kind.bots_end, TW_DIVERT_SHARDS_MAX,
-                                              fmt::join(kBotsMac, ":"), ip, fmt::join(kind.network, ".")));
+                         kind.relays_end, kind.bots_end, TW_DIVERT_SHARDS_MAX, fmt::join(kBotsMac, ":"), ip,
+                         fmt::join(kind.network, ".")));
 }
 
 Wire::Wire(const Kind& kind, const Address& relay)
