@@ -66,6 +66,7 @@ class DiaryReader {
     for (std::size_t seq = end; seq-- > first_undelivered_;) {
       if (inputs_[seq].delivered && *inputs_[seq].delivered <= at) break;
       inputs_[seq].delivered = at;
+      inputs_[seq].surely_delivered = inputs_[seq].goes_with(inputs_[end - 1]);
     }
   }
 

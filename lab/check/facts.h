@@ -27,6 +27,7 @@ struct InputFact {
   Position submitted_after;
   Instant submitted_at;
   std::optional<Instant> delivered;
+  bool surely_delivered = false;  ///< By that datagram.
 
   std::optional<Verdict> verdict;
   /// When the verdict was first heard, and the frame that it came with, if it came with one.
@@ -34,6 +35,10 @@ struct InputFact {
   std::optional<Position> judged_with;
   history::ViewHash judged_with_view = 0;
 
+  /// A datagram that left when `newest` was submitted is sure to repeat this. Older ones it may leave out.
+  [[nodiscard]] bool goes_with(const InputFact& newest) const {
+    return newest.submitted_at - submitted_at < kRewindWindow;
+  }
   [[nodiscard]] bool accepted() const { return verdict && is_accepted(verdict->fate); }
   /// An accepted input had reached the authority by the time that this tick was due.
   [[nodiscard]] Tick arrival() const { return input.stamp + verdict->late_ticks; }

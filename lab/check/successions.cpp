@@ -11,13 +11,30 @@ namespace {
 /// The promptest of an epoch's frames leaves this soon after its tick is due.
 constexpr Duration kClockSlack = 5ms;
 
-/// When the successor was first handed an input, by the client that submitted it.
-std::optional<Instant> reached(std::span<const Delivery> deliveries, const InputFact& input, InputSeq seq,
-                               RelayId successor) {
+/// When the successor was first sure to be handed an input, by the client that submitted it.
+std::optional<Instant> reached(std::span<const Delivery> deliveries, std::span<const InputFact> inputs,
+                               InputSeq seq, RelayId successor) {
+  const InputFact& input = inputs[seq.value];
   const auto found = std::ranges::find_if(deliveries, [&](const Delivery& delivery) {
-    return delivery.relay == successor && delivery.diary == input.diary && delivery.through >= seq;
+    return delivery.relay == successor && delivery.diary == input.diary && delivery.through >= seq &&
+           delivery.through.value < inputs.size() && input.goes_with(inputs[delivery.through.value]);
   });
   return found == deliveries.end() ? std::nullopt : std::optional(found->at);
+}
+
+/// An input arrives when those before it have. Their verdicts vouch for the ones that came within its window.
+std::optional<Instant> arrival_of(const Facts& facts, std::size_t player, InputSeq seq, RelayId successor) {
+  const std::span inputs(facts.inputs[player]);
+  const Tick last_chance = inputs[seq.value].input.stamp + facts.window();
+  const auto came_later = [&](const InputFact& input) {
+    return input.verdict && input.verdict->late_ticks > 0 && input.arrival() > last_chance;
+  };
+  for (Instant latest = kLongAgo;; seq = seq - 1) {
+    const std::optional<Instant> at = reached(facts.deliveries[player], inputs, seq, successor);
+    if (!at) return std::nullopt;
+    latest = std::max(latest, *at);
+    if (seq == InputSeq{} || !came_later(inputs[seq.value - 1])) return latest;
+  }
 }
 
 void check_player(const Facts& facts, const MatchClocks& clocks, const history::Succession& succession,
@@ -31,10 +48,12 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
     const Tick stamp = input.input.stamp;
     const std::optional<Instant> was_due = clocks.due(succession.previous_epoch, stamp);
     const std::optional<Instant> is_due = clocks.due(succession.epoch, stamp);
-    const std::optional<Instant> arrival = reached(facts.deliveries[player], input, seq, succession.relay);
-    const bool known = was_due && is_due && arrival;
+    const bool lost = input.verdict->fate == Fate::kTooLate || input.verdict->fate == Fate::kMoved;
+    const std::optional<Instant> arrival =
+        lost ? arrival_of(facts, player, seq, succession.relay) : std::nullopt;
+    const bool known = !lost || (was_due && is_due && arrival);
     ++notebook.counts(known).inherited_inputs;
-    if (!known || (input.verdict->fate != Fate::kTooLate && input.verdict->fate != Fate::kMoved)) continue;
+    if (!known || !lost) continue;
 
     const bool may_be_closed = *was_due + kRewindWindow - kClockSlack <= succession.log_ended_by ||
                                stamp + facts.window() <= clocks.newest_head(succession.previous_epoch);

@@ -49,7 +49,8 @@ class WindowCheck {
   bool check_timely(const InputFact& input) {
     const Epoch epoch = input.submitted_after.epoch;
     const std::optional<Instant> due = clocks_.due(epoch, input.input.stamp);
-    if (!due || !input.judged_with || input.judged_with->epoch != epoch) return false;
+    if (!due || !input.surely_delivered || !input.judged_with || input.judged_with->epoch != epoch)
+      return false;
     // A client stops repeating an input whose window has ended, and then those after it wait for it.
     if (late_until_ > input.input.stamp + facts_.window() && !is_justified(input)) return false;
     const Duration lateness = *input.delivered - *due;

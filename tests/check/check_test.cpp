@@ -362,6 +362,20 @@ TEST_F(TakenOver, WindowCatchesTheRefusalOfAnInputThatTheSuccessorHadInTime) {
   expect_broken(Promise::kWindow, "seq 96 reached the authority of epoch 2 95 ms after tick 98 was due");
 }
 
+TEST_F(TakenOver, WindowDoesNotCountOnADatagramToRepeatAnInputOfAWindowAgo) {
+  lines_[0].emplace_back(due(98) + 140ms, Delivered{{106}, kSuccessor, false});
+  EXPECT_EQ(check().checked.window_losses, 0);
+  lines_[0].emplace_back(due(98) + 141ms, Delivered{{104}, kSuccessor, false});
+  EXPECT_EQ(check().checked.window_losses, 1);
+}
+
+TEST_F(TakenOver, WindowForgivesAnInputThatWaitedUntilItsWindowHadEndedForTheOneBefore) {
+  entry(0, &Judged::seq, 95).verdict = {Fate::kTooLate, 11};
+  EXPECT_EQ(losses_if_handed(kSuccessor, 140ms), 1);
+  lines_[0].emplace_back(due(98) + 140ms, Delivered{{104}, kSuccessor, false});
+  EXPECT_EQ(check().checked.window_losses, 0);
+}
+
 TEST_F(TakenOver, WindowForgivesATickThatTheInheritedLogMayHaveClosed) {
   match_.successions[0].log_ended_by = due(98) + kRewindWindow;
   EXPECT_EQ(losses_if_handed(kSuccessor, 95ms), 0);
