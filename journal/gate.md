@@ -75,6 +75,36 @@ With the gate mended, 39 of 12,000 seeds still failed, and longer sweeps added r
 | The auditor counted an arrival at a relay that had no seat yet | It asks whether there was one |
 | The auditor dated a starved authority's clock from a later copy of an input than the relay had used | It notes every copy |
 
+## Inputs belong to the relay, not to an office or a seat
+
+Two seeds in 625,000 still lost a tick. Every cure above had moved inputs from one holder to the next: from the referee to the standby,
+from a seat to the next seat. Each handover was a place to drop them.
+
+| Cause | Seen as |
+|---|---|
+| A seat that had no snapshot yet did not know how many players there were, and kept nothing | Seed 3221246 at ec53dc6 |
+| Taking office used the kept inputs up. If the log already had them, uncommitted, and was then overwritten, they were gone | Seed 3228185 |
+| An authority kept a run that came beyond a gap, and never looked at it again when the gap was filled | 3 seeds in 2,000, once the auditor counted such arrivals |
+| A datagram that another had overtaken was thrown away whole, though it filled the other's gap | By reading |
+
+Now the shard's entry for the match owns the inputs, with or without a seat, and only the client's word that it has their verdicts lets them go.
+An office reads them and adds what it leaves uncommitted. The auditor lost its two exceptions, for runs with gaps and for relays with no seat.
+
+## Window losses on an overloaded machine
+
+One trial at launch load had three, and no report was kept. They come back with 200 matches of players on 150 ms of jitter, four kills, and
+everything on two or four cores: 6, 110 and 29 losses in three runs of 0.3.0. There were two causes.
+
+1. **A starved successor put the clock forward.** It took office while reading a batch, and compared the log's head with the time at which it had
+   last emptied its socket. The head seemed to be in the future, so the clock was moved to meet it, by up to 74 ms in a story. The simulator's
+   auditor judges an input by the successor's own clock, and so could not see this. The head is now compared with the present.
+2. **The checker took every datagram to hold all of its client's open inputs.** A client repeats only those of the last 150 ms, unless it has cause. This
+   was nearly all of them: the mended relay still had 22.
+
+To tell the two apart I made the client repeat every unheard input, which makes the old checker exact. In two runs each, 0.3.0 then had 1 loss and 0, and
+the mended relay 0 and 0, of about 150,000 inherited inputs a run. The checker that trusts a datagram for 150 ms only still convicts that one, whose
+successor was 15 ms ahead, and clears the 22. Which cause the first three had cannot now be known.
+
 ## A wrong turn in the model
 
 When successors first had to wait, two wrong rules stopped being caught: within the bound on records, no successor ever reached the
