@@ -81,7 +81,9 @@ class TrunkProxy::Lane {
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "lab-trunks");
     net::use_precise_timers();
-    net::raise_priority();  // As shards do: a trunk that waits for them is a fault of our making.
+    // As shards do: a trunk that waits for them is a fault of our making.
+    const sched_param lowest{sched_get_priority_min(SCHED_FIFO)};
+    if (sched_setscheduler(0, SCHED_FIFO, &lowest) != 0) net::raise_priority();
     while (!stop.stop_requested()) {
       const Instant due = line_.next_release();
       net::sleep_until(due);

@@ -229,7 +229,8 @@ struct GameLoad {
 
 /// Every kLoadPeriod.
 struct Load {
-  double busy = 0;  ///< The share of recent time that its thread worked, as the shell measured it.
+  double busy = 0;         ///< The share of recent time that its thread worked, as the shell measured it.
+  bool real_time = false;  ///< No other thread can take its core.
   /// What it would ask of the relay's link if it gave nothing up, as a share of its part of what that link
   /// was found or set to carry. It may exceed 1, and is 0 while no limit is known.
   double link_share = 0;

@@ -42,6 +42,8 @@ class Watchdog {
     return *watchdog;
   }
 
+  pthread_t thread() { return thread_.native_handle(); }
+
   void watch(const WatchedThread& thread, std::function<void()> notify = {}, Duration limit = {}) {
     const std::scoped_lock lock(mutex_);
     watches_[&thread] = {.notify = std::move(notify), .limit = limit};
@@ -66,7 +68,7 @@ class Watchdog {
     sigset_t before;
     sigfillset(&all);
     TW_CHECK(pthread_sigmask(SIG_SETMASK, &all, &before) == 0);
-    std::thread([this] { patrol(); }).detach();
+    thread_ = std::thread([this] { patrol(); });
     TW_CHECK(pthread_sigmask(SIG_SETMASK, &before, nullptr) == 0);
   }
 
@@ -87,9 +89,14 @@ class Watchdog {
     }
   }
 
+  std::thread thread_;
   std::mutex mutex_;
   std::map<const WatchedThread*, Watch> watches_;
 };
+
+pthread_t watchdog_thread() {
+  return Watchdog::instance().thread();
+}
 
 WatchedThread::WatchedThread() : thread_(pthread_self()), thread_id_(gettid()) {
   Watchdog::instance().watch(*this);

@@ -22,6 +22,9 @@ inline constexpr Duration kWatchPeriod = 10ms;
 /// a stuck one never does. This is the one among them that no game raises.
 inline constexpr int kPokeSignal = SIGSYS;
 
+/// Starts it, if no thread has been watched yet.
+pthread_t watchdog_thread();
+
 /// Made, used and destroyed by the thread itself.
 class WatchedThread {
  public:

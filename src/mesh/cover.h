@@ -11,6 +11,8 @@ namespace tw {
 
 /// What a thread's work may come to with a lost site's.
 inline constexpr double kBusyLimit = 0.72;
+/// The same for a thread that runs in real time, and so need not leave room for others' slices.
+inline constexpr double kBusyLimitInRealTime = 0.8;
 /// Below this a relay gives its reserve up for its own players' matches, if other relays can be heirs
 /// instead.
 inline constexpr double kBusyOpen = 0.5;

@@ -35,6 +35,7 @@ ControlThread::ControlThread(Setup setup)
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
       recording_store_(std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)),
       cpus_(std::move(setup.cpus)),
+      real_time_(setup.real_time),
       port_counters_(setup.shard_ports.size()) {
   const std::uint64_t threads = setup.shard_ports.size();
   for (std::unique_ptr<net::Port>& port : setup.shard_ports) {
@@ -141,6 +142,7 @@ void ControlThread::turn() {
 
 void ControlThread::hear_shards(Instant now) {
   for (std::size_t index = 0; index < shards_.size(); ++index) {
+    if (real_time_) shards_[index]->precedence().renew(now);
     shards_[index]->news().receive([&](ShardThread::News news) {
       if (Report* const report = std::get_if<Report>(&news)) {
         if (const auto* const activity = std::get_if<report::Activity>(report)) log_.note(*activity);

@@ -23,6 +23,7 @@ class ControlThread final : private ControlHost {
     GameList games;
     std::uint64_t egress_bytes_per_s = 0;
     std::vector<int> cpus;
+    bool real_time = false;  ///< Its shards may take precedence.
     std::unique_ptr<Store> store;
     std::unique_ptr<RecordingStore> recording_store;
     std::unique_ptr<net::Port> control_port;
@@ -67,7 +68,8 @@ class ControlThread final : private ControlHost {
   std::unique_ptr<DiskThread> disk_;
   std::unique_ptr<RecordingThread> recording_store_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
-  std::vector<int> cpus_;  ///< One for each shard, or none.
+  std::vector<int> cpus_;
+  bool real_time_;  ///< One for each shard, or none.
   Instant next_count_ = kLongAgo;
   Instant next_metering_ = kLongAgo;
   std::unordered_map<RequestId, std::function<void(Reply)>> open_requests_;

@@ -43,6 +43,8 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
       .control_port = net::open_socket_port(settings.trunk_bind.value_or(settings.bind))};
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);
   setup.shard_ports = std::move(shards.ports);
+  // With AF_XDP an ordinary thread of the kernel's may be receiving on the same core.
+  setup.real_time = shards.back_end == "sockets";
   if (settings.trunk_bind) {
     unsigned above = 0;
     for (std::unique_ptr<net::Port>& port : setup.shard_ports) {

@@ -72,10 +72,13 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
     const Instant finished = net::now();
     pass_news(finished);
 
-    slept = {};
-    if (turn.more || obeyed == kOrdersPerTurn || next <= finished) continue;
+    const Instant rested = finished + precedence_.review(finished, std::exchange(slept, {}));
+    if (turn.more || obeyed == kOrdersPerTurn || next <= finished) {
+      if (rested > finished) net::sleep_until(rested);
+      continue;
+    }
     const Instant wake = std::min(next, finished + kSleepMax);
-    net::sleep_until(wake);
+    net::sleep_until(std::max(wake, rested));
     // Waiting for a core after the timer fired is not spare time: no match could have used it.
     slept = wake - finished;
     slept_in_all_.store(slept_in_all_.load(std::memory_order_relaxed) + slept, std::memory_order_relaxed);
@@ -122,7 +125,10 @@ void ShardThread::thin_inputs(double share) {
 }
 
 void ShardThread::report(Report report) {
-  if (const auto* const load = std::get_if<report::Load>(&report)) heap_.note_load(load->busy);
+  if (auto* const load = std::get_if<report::Load>(&report)) {
+    heap_.note_load(load->busy);
+    load->real_time = precedence_.is_held();
+  }
   urgent_news_ |= !std::holds_alternative<report::Load>(report) &&
                   !std::holds_alternative<report::Activity>(report) &&
                   !std::holds_alternative<recording::Cut>(report);

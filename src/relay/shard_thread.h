@@ -7,6 +7,7 @@
 #include "net/doorbell.h"
 #include "net/port.h"
 #include "relay/channel.h"
+#include "relay/precedence.h"
 #include "relay/shard_heap.h"
 #include "relay/sleep_meter.h"
 #include "relay/stand_in.h"
@@ -29,6 +30,8 @@ class ShardThread final : private ShardHost {
   void pin(int cpu);
   /// From the control thread, once each SleepMeter::kPeriod, for the core that it is pinned to.
   void meter_sleep(const net::CoreTimes& core, Instant now);
+
+  Precedence& precedence() { return precedence_; }
 
   /// The control plane's ends of the two channels.
   Channel<Order>& orders() { return orders_; }
@@ -61,6 +64,7 @@ class ShardThread final : private ShardHost {
   SleepMeter meter_;  ///< The control thread's. The two threads share the next two.
   std::atomic<Duration> slept_in_all_{};
   std::atomic<double> sleep_taken_{0};
+  Precedence precedence_;
   ShardHeap heap_;
   std::jthread thread_;
 };

@@ -99,6 +99,14 @@ TEST(Reserve, AnOverAskedMeshTakesNearlyAllThatSurvivesAFailure) {
   EXPECT_GT(matches_held({}, 600), 121);
 }
 
+TEST(Reserve, ThreadsThatRunInRealTimeAreBookedFurther) {
+  FullHouse world({});
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.real_time = true; };
+  world.fill(300);
+  EXPECT_GT(world.shards().matches().size(), 135);
+  EXPECT_LT(world.demand_after_losing("london"), kDemandMax + kBusyLimitInRealTime - kBusyLimit);
+}
+
 TEST(Reserve, ALullInTheCostLetsLittleMoreIn) {
   FullHouse world({});
   world.fill(300);

@@ -90,7 +90,7 @@ void Capacity::assess(Lane& lane) const {
   const Booked seats = booked(lane.last);
   const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
   lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
-  lane.free = core * kBusyLimit - lane.used;
+  lane.free = core * (lane.last.real_time ? kBusyLimitInRealTime : kBusyLimit) - lane.used;
   if (lane.link_share > 0) {
     // More matches would use the link and the core in the same proportion as the present ones.
     const double carried = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share;
