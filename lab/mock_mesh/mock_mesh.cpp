@@ -82,13 +82,14 @@ void MockMesh::rewrite_mesh(const std::vector<SitePlan>& plan) {
   for (const SitePlan& site : plan) {
     const std::optional<City> city = geography_.find(site.city);
     TW_CHECK(city.has_value());
-    for (std::size_t nth = 0; nth < site.relays; ++nth) {
+    for (std::size_t nth = 0; nth < site.relays + site.entries; ++nth) {
       const std::string name = fmt::format("{}-{}", site.city, nth);
       const auto [entry, fresh] = ids_.try_emplace(name, static_cast<RelayId>(ids_.size() + 1));
       const RelayId id = entry->second;
       const Address address = Address::from_v4({10, 0, 0, 1}, static_cast<std::uint16_t>(id));
       mesh->relays.push_back(
           {id, name, static_cast<SiteIndex>(mesh->sites.size()), site.threads, address, address});
+      mesh->relays.back().entry = nth >= site.relays;
       if (!fresh) continue;
       hosts_[id] = std::make_unique<Host>(*this, id, *city);
       machine(id).games = games_;

@@ -30,6 +30,7 @@ class MockMesh {
     std::string city;
     std::size_t relays = 1;
     std::uint8_t threads = 1;
+    std::size_t entries = 0;  ///< Relays that hold no seats, after the others.
   };
 
   /// One machine. Tests set its fields to inject faults.

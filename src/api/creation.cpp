@@ -89,8 +89,10 @@ void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation)
          .team = static_cast<std::uint8_t>(player.integer("team", TW_PLAYERS_MAX - 1).value_or(0)),
          .setup = player.blob("setup", TW_PLAYER_SETUP_BYTES_MAX),
          .rtt_ms = read_round_trips(player, mesh, creation.ignored_sites)});
-    if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect)))
+    if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect))) {
       wish->near = nearest_first(creation.request.players.back().rtt_ms);
+      creation.request.entry_sites.insert(control::first_entry_site(*wish, mesh));
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -42,6 +43,7 @@ struct Create {
   std::vector<std::string> sites;  ///< If not empty, no other site ever has a seat.
   std::string prefer;              ///< If not empty, a relay that is asked before the others of its site.
   bool record = false;
+  std::set<std::string> entry_sites;  ///< Those whose entry relays its players will come in by.
 };
 
 /// Live, Saved, PresumedLost, NoSuchMatch or Unavailable.

@@ -7,7 +7,7 @@ TEST(Admission, ABurstIsSpreadOverASitesRelaysAndThreads) {
   World world({{"london", 3, 4}, {"amsterdam", 1, 4}, {"paris", 1, 4}, {"frankfurt", 1, 4}});
   const Instant began = world.now();
   EXPECT_EQ(created_in(world.surge("london", 2000)), 2000);
-  EXPECT_LT(world.now() - began, 1500ms);
+  EXPECT_LT(world.now() - began, 1s);
   EXPECT_EQ(world.led_at("london"), 2000);
   world.run_for(200ms);
   for (std::size_t nth = 0; nth < 3; ++nth) {
@@ -27,7 +27,7 @@ TEST(Admission, AFullSiteSpillsAndAFullMeshRefusesAtOnce) {
     const Reply reply = world.ask(world.relay_at("paris"), world.lobby_in("london"));
     if (const auto* const full = std::get_if<reply::Full>(&reply)) {
       // The first to be refused may have waited for the last matches' cost to show.
-      EXPECT_LT(world.now() - began, std::exchange(refusing, true) ? 100ms : 1500ms);
+      EXPECT_LT(world.now() - began, std::exchange(refusing, true) ? 100ms : 1000ms);
       EXPECT_GE(full->retry_after, 1s);
     }
   }
@@ -145,6 +145,29 @@ TEST(Admission, ThreadsWithNoCoreOfTheirOwnAddNoRoom) {
   world.machine(london).plane->set_cores(1);
   world.run_for(1s);
   EXPECT_THAT(spare(), testing::AllOf(testing::Gt(500), testing::Lt(850)));
+}
+
+TEST(Admission, EntryRelaysKeepRoomForANeighboursPlayers) {
+  World world({{"london", 1, 1, 1}, {"amsterdam", 1, 1, 1}, {"milan", 1, 1, 1}, {"rome", 1, 1, 1}});
+  std::map<std::string, double> busy;
+  world.shards().meddle = [&](RelayId relay, report::Load& load) {
+    if (world.mesh().find(relay)->entry) load.busy = busy[world.site_of(relay)];
+  };
+  const auto enters = [&](const std::string& site) {
+    world.run_for(3s);
+    request::Create lobby = world.lobby_in(site);
+    lobby.entry_sites = {site};
+    return is<reply::Created>(world.ask(world.any(), lobby));
+  };
+  busy = {{"london", 0.6}, {"amsterdam", 0.2}};
+  EXPECT_TRUE(enters("london"));
+  busy["amsterdam"] = 0.4;
+  EXPECT_FALSE(enters("london"));
+  EXPECT_FALSE(enters("amsterdam"));
+  EXPECT_TRUE(enters("milan"));
+  EXPECT_TRUE(is<reply::Created>(world.ask(world.any(), world.lobby_in("london"))));
+  busy = {{"london", 0.8}};
+  EXPECT_FALSE(enters("london"));
 }
 
 TEST(Admission, APinIgnoresLoadButNotDeath) {

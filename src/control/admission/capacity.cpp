@@ -16,6 +16,8 @@ constexpr double kLinkLimit = 0.88;
 
 /// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
 constexpr Duration kProvingTime = 500ms;
+/// Once none has been founded for this long, they all have. A request waits no longer for the last doubt.
+constexpr Duration kProvenAfter = 800ms;
 /// How much cheaper than reckoned such matches may turn out, as a share of their cost.
 constexpr double kHope = 0.3;
 
@@ -144,6 +146,7 @@ double Capacity::slack(const Cost& cost, const MatchSpec* spec, bool whole_cover
 double Capacity::unproven() {
   const double kept = std::exp(-std::chrono::duration<double>(context_.now - faded_at_) / kProvingTime);
   faded_at_ = context_.now;
+  if (context_.now >= founded_at_ + kProvenAfter) fresh_.clear();
   double cost = 0;
   for (auto& [game, size] : fresh_) cost += (size *= kept) * costs_.of(game).leading;
   std::erase_if(fresh_, [](const auto& entry) { return entry.second < 0.05; });
@@ -175,6 +178,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   ++lane->ordered;
   lane->ordered_cost += cost.leading;
   fresh_[spec.game] += size;
+  founded_at_ = context_.now;
   return {.port = static_cast<PortIndex>(1 + (lane - lanes_.begin()))};
 }
 

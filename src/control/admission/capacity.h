@@ -88,6 +88,7 @@ class Capacity {
   std::vector<Lane> lanes_;              ///< By port, from 1.
   std::map<GameVersion, double> fresh_;  ///< Matches lately founded, fading.
   Instant faded_at_;
+  Instant founded_at_ = kLongAgo;
 };
 
 }  // namespace tw::control

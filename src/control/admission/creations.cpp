@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/admission/entry_room.h"
+
 namespace tw::control {
 namespace {
 
@@ -43,7 +45,14 @@ void Creations::start(RequestId id, request::Create request) {
     return;
   }
   Creation creation{.id = id, .lobby = std::get<Lobby>(std::move(lobby)), .started_at = context_.now};
-  offer_to_next(open_.emplace(context_.new_question(), std::move(creation)).first);
+  const auto entry = open_.emplace(context_.new_question(), std::move(creation)).first;
+  const bool can_enter = !request.pin.empty() || entries_have_room(request.entry_sites, *watch_.view());
+  can_enter ? offer_to_next(entry) : refuse(entry);
+}
+
+/// Their times are scattered, so that the refused do not all come back together.
+void Creations::refuse(Open::iterator entry) {
+  finish(entry, reply::Full{kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100});
 }
 
 /// At random, in proportion to their room: every relay that takes requests sees the same stale loads.
@@ -97,8 +106,7 @@ void Creations::offer_to_next(Open::iterator entry) {
     creation.offer_at = now + watch_.patience_with(founder->id);
     offer(entry);
   } else if (creation.met_full) {
-    // Scattered, so that the refused do not all come back together.
-    finish(entry, reply::Full{kRetryAfter + kRetryAfter * static_cast<int>(context_.random() % 100) / 100});
+    refuse(entry);
   } else if (now < creation.started_at + kWaitForAnyone) {
     creation.founder = kNoRelay;
     creation.offer_at = now + kSecondLookPeriod;

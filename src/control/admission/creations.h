@@ -48,6 +48,7 @@ class Creations {
   [[nodiscard]] const Relay* choose(Creation& creation);
   [[nodiscard]] const Relay* choose_at(const std::string& site_name, Creation& creation);
   void tend(Open::iterator entry);
+  void refuse(Open::iterator entry);
   void finish(Open::iterator entry, Reply reply);
 
   Context& context_;

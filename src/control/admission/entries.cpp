@@ -65,4 +65,11 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const Mesh& mes
   ticket.detour_count = 0;
 }
 
+std::string first_entry_site(const EntryWish& wish, const Mesh& mesh) {
+  Ticket ticket;
+  lead_through_entries(ticket, wish, mesh);
+  const auto first = std::ranges::find(ticket.relays, TicketRelay::kEntry, &TicketRelay::site);
+  return first != ticket.relays.end() ? mesh.sites[mesh.find(first->relay)->site].name : "";
+}
+
 }  // namespace tw::control

@@ -29,4 +29,7 @@ struct EntryWish {
 /// named, or else anywhere. The mesh must have an entry relay.
 void lead_through_entries(Ticket& ticket, const EntryWish& wish, const Mesh& mesh);
 
+/// The site of the first entry relay that such a ticket would name.
+[[nodiscard]] std::string first_entry_site(const EntryWish& wish, const Mesh& mesh);
+
 }  // namespace tw::control
