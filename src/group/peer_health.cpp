@@ -127,8 +127,10 @@ void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
 
   queue_ = trip - distance_;
 
-  // Support had to last from the previous echo until this one.
   if (sent <= echoed_) return;
+  // Threads that stall in turn are deaf in every pulse, and yet each does hear the other.
+  contact_at_ = std::max(contact_at_, std::min(sent + distance_, arrival));
+  // Support had to last from the previous echo until this one.
   const Duration delay = arrival - std::exchange(echoed_, sent) - distance_;
   recovering_ = delay > kMarginMax || (recovering_ && arrival - sent - distance_ > kEchoAgeOrdinary);
   if (!recovering_ && delay <= kMarginMax) delay_.note(delay, arrival);
