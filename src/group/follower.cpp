@@ -114,11 +114,6 @@ std::optional<Snapshot> Follower::accept(const seat::SnapshotPart& part, Instant
   return snapshot;
 }
 
-void Follower::wanted_again(Instant now) {
-  // By then the seat is in a newer seating than any dismissal names, or it was not wanted after all.
-  wanted_until_ = now + timing::kSeatWaitMax;
-}
-
 void Follower::hear(const seat::Dismiss& dismiss, Instant arrival, Instant now) {
   const Log& log = group_.log();
   // One that is older than our seating is from before we were taken back.
@@ -128,7 +123,7 @@ void Follower::hear(const seat::Dismiss& dismiss, Instant arrival, Instant now) 
   const bool superseded = dismiss.as_of < log.last() &&
                           (dismiss.as_of < log.base() || log.epoch_at(dismiss.as_of) < log.end().epoch);
   if ((superseded || now - arrival > timing::kAnswerMax) && log.seating().has(group_.self())) return;
-  dismissed_ = dismissed_ || group_.condition.leaving || now >= wanted_until_;
+  dismissed_ = dismissed_ || group_.condition.leaving || !group_.is_wanted(now);
 }
 
 }  // namespace tw

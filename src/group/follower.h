@@ -43,13 +43,12 @@ class Follower {
   [[nodiscard]] bool is_following() const { return std::holds_alternative<Following>(role_); }
   /// What that authority sends has lately been held up.
   [[nodiscard]] bool is_strained() const { return backed_.peer != nullptr && backed_.peer->is_delayed(); }
+  /// The round trip to that authority. Only while it is following.
+  [[nodiscard]] Duration distance() const { return backed_.peer->distance(); }
   /// When it last led or heard from an authority.
   [[nodiscard]] Instant in_touch_at() const { return in_touch_at_; }
 
   [[nodiscard]] bool dismissed() const { return dismissed_; }
-  /// An authority has asked for this seat again. A dismissal may have crossed the invitation, and must not
-  /// end a seat that the authority is about to count on.
-  void wanted_again(Instant now);
 
  private:
   /// Spaces out the copies of a message that has had no effect so far.
@@ -147,7 +146,6 @@ class Follower {
   /// Its own turns as authority or candidate since it last saw another's succeed.
   std::uint8_t turns_ = 0;
   std::optional<Doubts> doubts_;
-  Instant wanted_until_ = kLongAgo;
   SnapshotReceiver incoming_;
 };
 

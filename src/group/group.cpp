@@ -1,5 +1,7 @@
 #include "group/group.h"
 
+#include "group/timing.h"
+
 namespace tw {
 
 const seat::Standing* standing_of(const seat::Message& message) {
@@ -19,6 +21,11 @@ bool Group::is_first_heir() const {
   const std::vector<SeatId>& seats = log_.seating().seats;
   const auto heir = std::ranges::find_if(seats, [&](SeatId seat) { return seat != last_authority_.id; });
   return heir != seats.end() && *heir == self_;
+}
+
+/// After that the seat is in a newer seating than any dismissal names, or it was not wanted after all.
+bool Group::is_wanted(Instant now) const {
+  return now < wanted_at_ + timing::kSeatWaitMax;
 }
 
 bool Group::turns_away(RelayId from, const seat::Message& message, Instant now) {

@@ -81,6 +81,11 @@ class Group {
   /// Dismisses the sender, and says so, if it takes part in a succession though it has lost its seat.
   [[nodiscard]] bool turns_away(RelayId from, const seat::Message& message, Instant now);
 
+  /// An authority has asked for this seat again, perhaps before the seat knows that it is deposed. A
+  /// dismissal may cross the invitation, and must not end a seat that the authority is about to count on.
+  void wanted_again(Instant now) { wanted_at_ = now; }
+  [[nodiscard]] bool is_wanted(Instant now) const;
+
   /// Kept up to date by the owner, and told to the other seats.
   seat::Condition condition;
 
@@ -92,6 +97,7 @@ class Group {
   seat::Release release_;
   Log log_;
   MatchId match_;
+  Instant wanted_at_ = kLongAgo;
 };
 
 /// Null for a message that is no part of a succession.

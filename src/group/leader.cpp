@@ -29,7 +29,7 @@ Traffic class_of_repeats(bool established) {
 }  // namespace
 
 Leader::Leader(Group& group, LogIndex shortest_log, Instant now)
-    : group_(group), log_(group.log()), leaseless_since_(now) {
+    : group_(group), log_(group.log()), unbacked_since_(now) {
   group.note_authority(group.self());
   const LogIndex presumed = std::min(log_.last() - kRecordsInFlight, shortest_log);
   for (const SeatId id : log_.seating().members()) {
@@ -246,8 +246,12 @@ Instant Leader::quorum_heard_at() const {
 }
 
 bool Leader::review(const Moment& moment) {
-  leaseless_since_ = lease_end() > moment.heard_until ? kNever : std::min(leaseless_since_, moment.now);
-  return moment.heard_until - leaseless_since_ < timing::kLeaselessMax;
+  has_lease_ = lease_end() > moment.heard_until;
+  // The pledge of a seat that has gone lasts for as long as its shard's term does.
+  const Instant asked = quorum_value(kNever, [](const Standby& standby) { return standby.asked; });
+  const bool backed = has_lease_ && asked > moment.heard_until - timing::kProgressMax;
+  unbacked_since_ = backed ? kNever : std::min(unbacked_since_, moment.now);
+  return moment.heard_until - unbacked_since_ < timing::kLeaselessMax;
 }
 
 bool Leader::wants_snapshot() const {

@@ -49,10 +49,11 @@ class Leader {
   [[nodiscard]] Instant lease_end() const;
   /// When the shards of a quorum were last heard, whether or not they support us.
   [[nodiscard]] Instant quorum_heard_at() const;
-  /// Before each tick. False once it has gone without a lease for so long that it should resign.
+  /// Before each tick. False once it has gone without a lease, or a quorum's answers, for so long that it
+  /// should resign.
   [[nodiscard]] bool review(const Moment& moment);
   /// As of the last review.
-  [[nodiscard]] bool has_lease() const { return leaseless_since_ == kNever; }
+  [[nodiscard]] bool has_lease() const { return has_lease_; }
 
   [[nodiscard]] bool wants_snapshot() const;
   void send_snapshot(const Snapshot& snapshot, Instant now);
@@ -99,9 +100,10 @@ class Leader {
   std::uint8_t own_halves_ = 0;
   bool joint_ = false;
   std::uint8_t next_tag_ = 0;
+  bool has_lease_ = false;
   bool saw_divergence_ = false;
   Instant last_append_ = kLongAgo;
-  Instant leaseless_since_;
+  Instant unbacked_since_;
   Instant losing_until_ = kLongAgo;
   std::vector<Correspondent> removed_;  ///< To be dismissed once their removal is committed.
   Encoder encoder_;

@@ -176,8 +176,9 @@ void Referee::fit_reach() {
   if (!gate_.open()) return;  // Nothing is known yet of how long commits take.
   const std::int64_t lag = std::max<std::int64_t>(0, due_ - gate_.committed().head - 1);
   const auto wanted = static_cast<std::uint32_t>(
-      std::clamp<std::int64_t>(clock_.ticks_in(kReachMin) + lag, 1, window_ticks_ + 1));
-  if (wanted < ledger_.reach_ticks() && due_ - reach_needed_ < clock_.ticks_in(kReachKept)) return;
+      std::min<std::int64_t>(std::max(clock_.ticks_in(kReachMin), 2 * (lag + 1)), window_ticks_ + 1));
+  if (wanted < ledger_.reach_ticks() && reach_needed_ && due_ - *reach_needed_ < clock_.ticks_in(kReachKept))
+    return;
   reach_needed_ = due_;
   if (wanted != ledger_.reach_ticks()) ledger_.write(0, entry::Reach{wanted}, draft_.entries);
 }

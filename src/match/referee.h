@@ -123,11 +123,11 @@ class Referee {
   Deferral deferral_;
   Gate gate_;
   bool fit_;
-  Tick closed_;        ///< As of the last record.
-  Tick due_;           ///< The newest tick that is known to be due.
-  Tick seal_moved_;    ///< The tick that was due when the seal last moved.
-  Tick seal_paused_;   ///< And when it had last stood still for long enough to be noticed.
-  Tick reach_needed_;  ///< And when commits last lagged as far as the reach allows for.
+  Tick closed_;                       ///< As of the last record.
+  Tick due_;                          ///< The newest tick that is known to be due.
+  Tick seal_moved_;                   ///< The tick that was due when the seal last moved.
+  Tick seal_paused_;                  ///< And when it had last stood still for long enough to be noticed.
+  std::optional<Tick> reach_needed_;  ///< And when commits last lagged as far as the reach allows for.
   std::optional<Tick> corrected_from_;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
 

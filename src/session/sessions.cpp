@@ -151,8 +151,9 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   Session& session = sessions_[origin.player];
   if (!std::exchange(session.streaming, true)) session.path = origin.path;
   session.heard = std::max(session.heard, origin.arrival);
+  const bool moves = origin.path != session.path && prefers(session, origin, message);
   if (message.primary) session.primary_heard = origin.arrival;
-  if (origin.path != session.path && prefers(session, origin, message)) {
+  if (moves) {
     // What was lost on a dead trunk says nothing of the player's line.
     const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
     was_dead&& downlink_.is_open(origin.path, match_) ? streams_.restart(origin.player)
@@ -178,7 +179,9 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
 bool Sessions::prefers(const Session& session, const Origin& origin, const up::Inputs& message) const {
   const bool open = downlink_.is_open(origin.path, match_);
   if (open != downlink_.is_open(session.path, match_)) return open;
-  return message.primary || origin.arrival - session.primary_heard > kPrimarySilenceMax;
+  // Before the first frame, a detour is one that it tried during the election, and that has taken longer.
+  const bool stale = published() == Tick{} && session.path.direct();
+  return (message.primary && !stale) || origin.arrival - session.primary_heard > kPrimarySilenceMax;
 }
 
 bool Sessions::may_admit(PlayerIndex player, Instant now) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <tuple>
 #include <vector>
 
 #include "group/record.h"
@@ -14,9 +15,10 @@ struct Appointment {
   Instant when;
   SeatToken seat;
   bool leads = false;
+  bool presses = false;  ///< Its next frame waits for the record that it is about to write.
 
   bool operator>(const Appointment& other) const {
-    return std::pair{when, seat} > std::pair{other.when, other.seat};
+    return std::tuple{when, !presses, seat} > std::tuple{other.when, !other.presses, other.seat};
   }
 };
 

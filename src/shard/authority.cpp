@@ -34,6 +34,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       epoch_(group.epoch()),
       accession_(accession_of(group)),
       predecessor_(group.last_authority().id.relay),
+      released_head_(succession_of(group, {}).published_max.value_or(Tick{})),
       referee_(*charter.game, std::move(inheritance.replica), succession_of(group, inheritance.kept.all()),
                inheritance.clock, moment.heard_until),
       leader_(group, inheritance.shortest_log, moment.now),
@@ -112,6 +113,7 @@ Referee::Progress Authority::write_record(const Moment& moment) {
   const Referee::Progress progress = referee_.advance(moment.heard_until);
   const LogIndex index =
       leader_.append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
+  holds_gate_ = progress.holds_gate;
   referee_.written(index);
   state_.written(referee_, index);
   return progress;
@@ -148,6 +150,8 @@ void Authority::publish(bool again) {
   // Once the head has stopped at the final tick, frames go on carrying verdicts and confirmations.
   const bool repeats = again && referee_.ledger().ending() && head == referee_.ledger().ending()->final_tick;
   if (head <= sessions_.published() && !repeats) return;
+  // The predecessor's last head is no news, and the next frame could overtake it and so be of no use.
+  if (head <= released_head_ && !repeats) return;
 
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
   const Instant now = context_.host.now();

@@ -45,6 +45,8 @@ class Authority {
 
   /// The group is whole, none of it is silent, and it is not changing.
   [[nodiscard]] bool has_its_seats() const;
+  /// As of its last record, the gate lets no frame through until the record before that frame has committed.
+  [[nodiscard]] bool holds_gate() const { return holds_gate_; }
   /// Nothing that a player or a standby can say would make it act before its next tick.
   [[nodiscard]] bool at_ease() const;
   void trace(Footprint& footprint) const {
@@ -106,6 +108,7 @@ class Authority {
   Epoch epoch_;
   report::Activity::Kind accession_;
   RelayId predecessor_;
+  Tick released_head_;  ///< The last that the predecessor published, if it said.
   Referee referee_;
   Leader leader_;
   Sessions sessions_;
@@ -124,6 +127,7 @@ class Authority {
   Instant next_duties_ = kLongAgo;
   std::optional<Instant> saved_at_;
   bool done_ = false;
+  bool holds_gate_ = false;
   bool line_is_poor_ = false;
   Membership membership_;
 

@@ -28,6 +28,10 @@ struct ShardContext {
   /// When a stall of this thread last ended. Nothing expires for time that it slept through.
   Instant awake_since = kLongAgo;
 
+  /// Frames wait for a datagram that should have come by then, so the shard looks for it between beats.
+  Instant alert_until = kLongAgo;
+  void stay_alert(Instant until) { alert_until = std::max(alert_until, until); }
+
   /// Frames in the outlet: whose they are, and when their tick was due.
   struct Departure {
     SeatToken seat;

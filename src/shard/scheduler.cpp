@@ -74,6 +74,7 @@ void Scheduler::run_due(Duration reading) {
     local->scheduled = kNever;
     note_lag(appointment.when);
     keep(appointment, *local);
+    if (appointment.presses && (agenda_.line().empty() || !agenda_.line().front().presses)) flush_all();
   }
   run_yielding(reading);
 }
@@ -194,7 +195,9 @@ void Scheduler::schedule(LocalMatch& local, Instant when) {
   when = std::max(when, moment_.heard_until + 1ns);
   if (when >= local.scheduled) return;
   local.scheduled = when;
-  agenda_.add({when, local.seat->group().self().token, local.seat->authority() != nullptr});
+  const Authority* const authority = local.seat->authority();
+  agenda_.add({when, local.seat->group().self().token, authority != nullptr,
+               authority != nullptr && authority->holds_gate()});
 }
 
 void Scheduler::pass_over(LocalMatch& local) {
@@ -211,10 +214,12 @@ void Scheduler::wait_for_spare_time(LocalMatch& local, Duration patience) {
 
 /// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.
 void Scheduler::flush() {
-  if (waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod) {
-    context_.flush_trunks(moment_.now);
-    trunks_flushed_ = moment_.now;
-  }
+  waiting_.empty() || moment_.now - trunks_flushed_ >= kTrunkFlushPeriod ? flush_all() : flush_frames();
+}
+
+void Scheduler::flush_all() {
+  context_.flush_trunks(moment_.now);
+  trunks_flushed_ = moment_.now;
   flush_frames();
 }
 

@@ -49,6 +49,7 @@ class Scheduler {
     return !waiting_.empty() && waiting_.front().deadline <= moment_.now;
   }
   void flush();
+  void flush_all();
   void flush_frames();
   void judge(const ShardContext::Departure& departure, Instant left);
   void judge_lingering();

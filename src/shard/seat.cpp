@@ -5,6 +5,10 @@ namespace {
 
 /// For each record, so that the estimate follows a trunk that has become slower.
 constexpr Duration kClockCreep = 20us;
+/// An election within a region takes no longer, and each of its steps would otherwise wait for a beat.
+constexpr Duration kElectionAlert = 40ms;
+/// How much later than the quickest a datagram on a trunk is looked for.
+constexpr Duration kTrunkJitter = 1200us;
 
 }  // namespace
 
@@ -57,10 +61,6 @@ void Seat::note_condition() {
   group_.condition.leaving = context_.draining || state_.is_overwhelmed();
 }
 
-void Seat::wanted_again(Instant now) {
-  if (Standby* const role = standby()) role->follower.wanted_again(now);
-}
-
 void Seat::start_tape() {
   if (tape_ || state_.broken() || !recording::is_recorded(charter_.id)) return;
   tape_ = std::make_unique<recording::Tape>(
@@ -87,14 +87,26 @@ void Seat::follow_clock(Instant arrival) {
   const Record record = group_.log().record(group_.log().last());
   if (record.kind != Record::Kind::kPlay || record.payload.empty()) return;
   MatchClock& clock = standby()->clock;
-  const MatchClock seen = MatchClock::with(Reader(record.payload).read<Tick>(), arrival, clock.tick_rate);
+  const auto summary = Reader(record.payload).read<Summary>();
+  const MatchClock seen = MatchClock::with(summary.head, arrival, clock.tick_rate);
   const bool fresh = std::exchange(standby()->clock_epoch, record.epoch) != record.epoch;
   clock.origin = fresh ? seen.origin : std::min(seen.origin, clock.origin + kClockCreep);
+  standby()->awaited = holds_next_frame(summary) ? clock.due(summary.head + 1) : kNever;
+}
+
+/// While a silent player keeps the whole window open, each frame waits for the record before it to commit. An
+/// answer that left only on our next beat would then be late, at a distance at which a prompt one is not.
+bool Seat::holds_next_frame(const Summary& summary) const {
+  const std::uint32_t tick_rate = charter_.game->table().tick_rate;
+  if (summary.head - summary.sealed < window_ticks(tick_rate)) return false;
+  const Duration spare = Duration{1s} / tick_rate - standby()->follower.distance();
+  return spare > Duration{} && spare < kBeats.due(Tick{1}).time_since_epoch() + 2 * kTrunkJitter;
 }
 
 Instant Seat::next_run() const {
   if (const Authority* const office = authority()) return office->next_tick();
-  return reconsidering_ ? kLongAgo : on_the_beat(standby()->follower.next_poll());
+  return reconsidering_ ? kLongAgo
+                        : std::min(on_the_beat(standby()->follower.next_poll()), standby()->awaited);
 }
 
 bool Seat::reconsider() {
@@ -105,7 +117,10 @@ bool Seat::reconsider() {
 void Seat::run(const Moment& moment) {
   if (state_.broken()) return;
   now_ = moment.now;
-  if (standby() != nullptr) poll(moment);
+  if (Standby* const role = standby()) {
+    if (now_ >= role->awaited) context_.stay_alert(std::exchange(role->awaited, kNever) + kTrunkJitter);
+    poll(moment);
+  }
   if (now_ >= next_review_) review_stay();
   Authority* const office = authority();
   if (office == nullptr) return;
@@ -121,8 +136,10 @@ void Seat::poll(const Moment& moment) {
   note_condition();
   Follower& follower = standby()->follower;
   follower.poll(moment);
-  if (follower.is_candidate() && std::exchange(standby()->announced, group_.epoch()) != group_.epoch())
-    announce_candidacy();
+  if (std::exchange(standby()->announced, group_.epoch()) != group_.epoch() && !follower.is_following()) {
+    context_.stay_alert(now_ + kElectionAlert);
+    if (follower.is_candidate()) announce_candidacy();
+  }
   if (follower.is_elected()) take_office(moment);
 }
 

@@ -43,7 +43,7 @@ class Seat {
   /// The last call.
   void leave(Instant now);
 
-  void wanted_again(Instant now);
+  void wanted_again(Instant now) { group_.wanted_again(now); }
 
   /// Null unless it leads.
   [[nodiscard]] Authority* authority() const {
@@ -93,7 +93,8 @@ class Seat {
     /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.
     MatchClock clock;
     Epoch clock_epoch;
-    Epoch announced;  ///< The last that it has told its players it stands in.
+    Epoch announced;           ///< The last whose election it has taken note of.
+    Instant awaited = kNever;  ///< The soonest that a record can come which should be answered at once.
     Follower follower;
   };
 
@@ -114,6 +115,7 @@ class Seat {
   void start_tape();
   void trim_log();
   void follow_clock(Instant arrival);
+  [[nodiscard]] bool holds_next_frame(const Summary& summary) const;
   void poll(const Moment& moment);
   void announce_candidacy();
   [[nodiscard]] MatchClock inherit_clock(Tick head);

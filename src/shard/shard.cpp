@@ -6,6 +6,11 @@
 #include "shard/spectators.h"
 
 namespace tw {
+namespace {
+
+constexpr Duration kGlancePeriod = 150us;
+
+}  // namespace
 
 /// Hands each order and datagram to the part that it is for.
 class Shard::Parts {
@@ -276,7 +281,8 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
 
   if (scheduler_.has_backlog() || spare.more) return moment_.now;
   const Instant beat = on_the_beat(moment_.now + (matches_.empty() ? 2ms : 1ns));
-  return std::min(beat, scheduler_.next_due());
+  const Instant glance = moment_.now < context_.alert_until ? moment_.now + kGlancePeriod : kNever;
+  return std::min({beat, glance, scheduler_.next_due()});
 }
 
 Shard::Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameList games,

@@ -174,6 +174,14 @@ TEST(Majority, AGroupCutApartWaitsAndThenResumes) {
   EXPECT_LT(table.run_until_replaced(0), 500ms);
 }
 
+TEST(Majority, IsNotMadeUpByThePledgeOfASeatThatHasGone) {
+  Table table(3);
+  table[2].seated = false;
+  table[3].running = false;
+  table.run(5s);
+  EXPECT_EQ(table[1].leader(), nullptr);
+}
+
 TEST(Handoff, DoesNotWaitForTheLease) {
   Table table(3);
   table[1].resign(Table::id(3));
@@ -198,10 +206,18 @@ TEST(Handoff, ToADeadHeirBecomesOneElection) {
 TEST(Seats, ADismissalThatCrossesANewInvitationIsIgnored) {
   Table table(3);
   const seat::Dismiss dismiss{table[1].log().committed()};
-  table[3].follower().wanted_again(table.now);
+  table[3].group.wanted_again(table.now);
   for (const int seat : {2, 3}) table[seat].receive(RelayId{1}, dismiss, table.now);
   EXPECT_TRUE(table[2].follower().dismissed());
   EXPECT_FALSE(table[3].follower().dismissed());
+}
+
+TEST(Seats, AnInvitationCountsThoughTheSeatStillThoughtThatItLed) {
+  Table table(3);
+  table[1].group.wanted_again(table.now);
+  table[1].resign();
+  table[1].receive(Table::id(2).relay, seat::Dismiss{table[1].log().last()}, table.now);
+  EXPECT_FALSE(table[1].follower().dismissed());
 }
 
 TEST(Seats, AMemberIgnoresADismissalFromAnEarlierEpochOrLongUnread) {

@@ -47,7 +47,7 @@ class Table {
     }
 
     void receive(RelayId from, const seat::Message& message, Instant arrival) {
-      if (group.turns_away(from, message, table.now)) return;
+      if (!seated || group.turns_away(from, message, table.now)) return;
       if (leader() != nullptr && !leader()->is_deposed_by(message))
         return leader()->receive(from, message, table.now);
       if (leader() != nullptr) resign();
@@ -62,6 +62,7 @@ class Table {
     std::variant<Follower, Leader> role;
     bool running = true;
     bool ticking = true;
+    bool seated = true;  ///< If not, only its shard is left.
     bool wants_poll = false;
     Instant next_record = kLongAgo;
     Bytes snapshot_content;
@@ -163,7 +164,7 @@ class Table {
     const Moment moment{now, now};
     const bool news = chair.liveness.review(moment);
     if (chair.leader() != nullptr && !chair.leader()->review(moment)) chair.resign();
-    if (chair.leader() == nullptr) {
+    if (chair.leader() == nullptr && chair.seated) {
       Follower& follower = chair.follower();
       if (std::exchange(chair.wants_poll, false) || (news && follower.wants_poll()) ||
           now >= follower.next_poll())

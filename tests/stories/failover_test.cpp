@@ -76,6 +76,29 @@ TEST(Silence, CostsNoMoreJustAfterAHandoff) {
   }
 }
 
+TEST(Silence, CostsNoMoreInTheFirstSecondOfAMatch) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story(region(), seed);
+    Fixture& match = story.host(wired(3));
+    story.run_for(700ms);
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(1s);
+    EXPECT_LE(match.players[0]->experience().longest_gap, 150ms) << "seed " << seed;
+  }
+}
+
+TEST(Silence, WithASeatAcrossAnOceanCostsThreeOfItsRoundTripsAndTheMargin) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story({.sites = {{{0, 0}}, {{13, 16}}, {{157, 0}}}, .backbone = {.jitter = 1ms}}, seed);
+    Fixture& match = story.play(pinned(5));
+    story.run_for(story.dice.between({}, 17ms));
+    fault::crash(story, 0, kForGood);
+    story.run_for(1s);
+    for (const auto& player : match.players)
+      EXPECT_LE(player->experience().longest_gap, 3 * 157ms + 80ms) << "seed " << seed;
+  }
+}
+
 TEST(Silence, ThatEndsInTheMidstOfAnElectionCostsNoSecondOne) {
   for (Duration pause = 50ms; pause < 220ms; pause += 2ms) {
     Story story;

@@ -75,6 +75,43 @@ TEST(Handoff, AddsNothingToTheWaitForAStalledPlayer) {
   }
 }
 
+TEST(Handoff, TheHeirsFirstFrameHasANewHead) {
+  for (int distance_ms = 2; distance_ms <= 20; ++distance_ms) {
+    Story story({.sites = {{{0, 0}}, {{1.0 * distance_ms, 0}}, {{0, 1.0 * distance_ms}}}});
+    Fixture& match = story.play(wired(1));
+    fault::drain(story, match.authority(), kForGood);
+    story.run_for(500ms);
+    ASSERT_EQ(story.tally.handoffs, 1);
+    Tick head;
+    match.players[0]->diaries().back().read([&](Instant /*at*/, const history::Entry& entry) {
+      const auto* const frame = std::get_if<history::Provisional>(&entry);
+      if (frame == nullptr) return;
+      EXPECT_GT(frame->head, std::exchange(head, frame->head)) << distance_ms << " ms";
+    });
+  }
+}
+
+TEST(Gate, HoldsNoFrameForASilentPlayerIfAStandbyIsWithinATick) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story({.sites = {{{0, 0}}, {{15.5, 0}}, {{0, 25}}}}, seed);
+    Fixture& match = story.play(wired(2));
+    match.players[1]->stop();
+    story.run_for(500ms);
+    std::uint32_t ticks = 0;
+    std::uint32_t gated = 0;
+    story.on_report = [&](Node /*relay*/, const Report& report) {
+      const auto* const activity = std::get_if<report::Activity>(&report);
+      if (activity == nullptr) return;
+      ticks += activity->ticks;
+      gated += activity->gated_ticks;
+    };
+    story.run_for(4s);
+    story.on_report = nullptr;
+    EXPECT_GT(ticks, 120U);
+    EXPECT_EQ(gated, 0U) << "seed " << seed;
+  }
+}
+
 TEST(Handoff, TheFirstFrameToArriveConfirmsATickThoughEarlierOnesWereLost) {
   Story story;
   Fixture& match = story.play(wired(1));
