@@ -136,7 +136,7 @@ void narrate(const Timeline& timeline, std::string_view relay, const Hello& link
   if (!timeline.tracing()) return;
   timeline.note("| {} < {:02x}/{} {}", relay, link.match.bytes[0], link.player,
                 describe_any(message, std::array{"where", "join", "", "leave", "probe", "response", "command",
-                                                 "report", "shrink"}));
+                                                 "report", "shrink", "fewer confirmed"}));
 }
 
 void narrate(const Timeline& timeline, std::string_view from, std::string_view to,

@@ -185,7 +185,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   }
 
   const std::int64_t lost = path->link.lost_before(*header);
-  std::optional<down::Message> message = path->link.take(*header, datagram);
+  std::optional<down::Message> message = path->link.take(*header, datagram, arrived);
   if (!message) return false;
   paths_.take_sign_of_life(arrived);
   reports_.take_datagram(lost);
@@ -215,10 +215,11 @@ void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
   if (!is_exchanging()) return;
   if (ending_ && ending_->why != down::Closed::Why::kSaved) ending_.reset();
   paths_.take_frame(path, frame.body.epoch, arrived);
-  const Play::News news = play_.take_frame(frame, arrived, paths_.rtt(path));
+  const Play::News news = play_.take_frame(frame, arrived, path.link.spread(), paths_.rtt(path));
   if (!news.decoded) return paths_.size_limit().take_fragment(arrived);
   alive_at_ = std::max(alive_at_, arrived);
   paths_.size_limit().take_frame();
+  reports_.take_frame(frame.body, arrived);
   if (news.hearing) uplink_.take_hearing(*news.hearing, arrived, paths_.rtt(path));
 }
 

@@ -80,16 +80,19 @@ Link::Welcomed Link::take_welcome(ByteView datagram, Instant arrived) {
   return Welcomed::kOpened;
 }
 
-std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datagram) {
+std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datagram, Instant arrived) {
   if (!opener_) return std::nullopt;
   const std::optional<ByteView> payload = opener_->open(header.number, datagram, DownHeader::kBytes);
   if (!payload) return std::nullopt;
   asked_at_ = kNever;
   greetings_ = 0;
+  spread_ = {};
 
   std::optional<down::Message> message = decode<down::Message>(*payload);
   if (const Piece* piece = message ? std::get_if<Piece>(&*message) : nullptr) {
     if (!assembler_) assembler_ = std::make_unique<Assembler>();
+    if (std::exchange(pieced_message_, piece->message) != piece->message) pieces_began_ = arrived;
+    spread_ = arrived - pieces_began_;
     if (const std::optional<ByteView> whole = assembler_->add(*piece))
       message = decode<down::Message>(*whole);
   }

@@ -47,7 +47,9 @@ class Link {
 
   /// Decrypts in place. A Piece comes out only if it leaves its message incomplete. The message is good
   /// until the next call.
-  std::optional<down::Message> take(const DownHeader& header, ByteSpan datagram);
+  std::optional<down::Message> take(const DownHeader& header, ByteSpan datagram, Instant arrived);
+  /// How long the pieces of the last message took to arrive, from first to last.
+  [[nodiscard]] Duration spread() const { return spread_; }
 
   /// How many datagrams a new one shows to be missing; -1 if it was one of those.
   [[nodiscard]] std::int64_t lost_before(const DownHeader& header) const {
@@ -77,6 +79,9 @@ class Link {
   Instant greeted_at_ = kLongAgo;
   unsigned greetings_ = 0;  ///< Since anything came down.
   Duration rtt_{};
+  Duration spread_{};
+  Instant pieces_began_;  ///< Since when the pieces that came have all been of `pieced_message_`.
+  std::optional<std::uint32_t> pieced_message_;
   Hello hello_;
   LinkNonce relay_nonce_{};
   std::unique_ptr<Assembler> assembler_;  ///< Most links never carry a Piece.

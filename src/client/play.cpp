@@ -58,7 +58,7 @@ void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) 
       static_cast<std::uint32_t>(earlier_verdicts_.size()), standing.next_command.value};
 }
 
-Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration rtt) {
+Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt) {
   const down::FrameBody& body = frame.body;
   const bool first = views_.newest() == 0;
   const Views::Label last = views_.label(views_.newest());
@@ -74,6 +74,7 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   over_ = over_ || body.final;
   if (!first) frame_gap_.add(arrived - frame_at_ - (stride_ - 1) * rate_.period());
   frame_at_ = arrived;
+  frame_spread_ = spread;
   if (body.head > last.head && !over_) clock_.take_head(body.head, arrived, rtt);
 
   take_head(body, last, arrived);
@@ -108,6 +109,7 @@ void Play::take_head(const down::FrameBody& body, const Views::Label& last, Inst
 }
 
 void Play::take_confirmed(const down::FrameBody& body, Instant arrived) {
+  if (body.confirms_nothing()) return;
   if (!confirmed_ || body.confirmed > *confirmed_) {
     const std::optional<ViewSerial> reference = views_.find(body.epoch, body.number - body.reference_age);
     if (!reference) return;
@@ -171,9 +173,11 @@ std::optional<Tick> Play::take_tick(Instant now) {
 
 up::Inputs Play::acknowledgement(Instant now) const {
   const Views::Label& newest = views_.label(views_.newest());
+  // From the frame's first piece, or a large frame on a thin line would look like a queue.
+  const Duration held = now - frame_at_ + frame_spread_;
   return {.epoch = newest.epoch,
           .frame = newest.number,
-          .held_ms = static_cast<std::uint8_t>(std::clamp<std::int64_t>(to_ms(now - frame_at_), 0, 255)),
+          .held_ms = static_cast<std::uint8_t>(std::clamp<std::int64_t>(to_ms(held), 0, 255)),
           .next_event = next_event_,
           .first_open = inputs_.first()};
 }

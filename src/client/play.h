@@ -29,7 +29,8 @@ class Play {
 
   /// Takes the Standing that accepts this client.
   void start(const down::Standing& standing, Instant arrived, Duration rtt);
-  News take_frame(const down::Frame& frame, Instant arrived, Duration rtt);
+  /// `spread` is how long its pieces took to arrive.
+  News take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt);
   /// Until the next frame says otherwise.
   void begin_batching();
 
@@ -98,6 +99,7 @@ class Play {
   InputSeq next_lead_;             ///< Leads of earlier inputs have been taken.
   EventNumber next_event_;
   Instant frame_at_ = kLongAgo;
+  Duration frame_spread_{};
   Instant verdict_at_ = kLongAgo;
   std::uint64_t hearings_ = 0;
   std::uint64_t frames_ = 0;

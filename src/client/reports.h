@@ -1,5 +1,5 @@
-// Tells the authority what it cannot see for itself: loss on the way down, and the frame rate that the game
-// wants. A client with neither sends nothing.
+// Tells the authority what it cannot see for itself: loss on the way down, the frame rate that the game
+// wants, and that large confirmed views may be fewer. A client with none of these to tell sends nothing.
 #pragma once
 
 #include "client/paths.h"
@@ -18,26 +18,38 @@ class Reports {
 
   /// `lost` is how many before it are missing on its link, or -1 if it was one of those.
   void take_datagram(std::int64_t lost) {
-    missing_ += static_cast<std::int32_t>(std::min<std::int64_t>(lost, kCounted));
-    // A straggler is missing only for a moment, so what is really lost is the least that was missing lately.
-    lost_ = ++arrived_ <= kCounted - kStragglersWithin ? missing_ : std::min(lost_, missing_);
+    ++open_.arrived;
+    (lost < 0 && closed_.lost > 0 ? closed_ : open_).lost +=
+        static_cast<std::int32_t>(std::min<std::int64_t>(lost, kCounted));
     // A full path drops the ends of frames. A longer run is a fade or a blackout, and counts as one frame.
-    in_runs_ += static_cast<std::int32_t>(std::clamp<std::int64_t>(lost, 0, pieces_));
+    open_.in_runs += static_cast<std::int32_t>(std::clamp<std::int64_t>(lost, 0, open_.pieces));
   }
   /// That datagram was one of `count` that make a message.
-  void take_piece(std::uint8_t count) { pieces_ = std::max(pieces_, count); }
+  void take_piece(std::uint8_t count) { open_.pieces = std::max<std::int32_t>(open_.pieces, count); }
+
+  void take_frame(const down::FrameBody& body, Instant arrived) {
+    dear_ = body.confirmed_delta.size() > down::FrameBody::kCheapConfirmedBytes;
+    if (body.confirms_nothing()) fewer_at_ = arrived + kFewerGap;
+  }
 
   void update(const Paths& paths, Epoch epoch, Instant now) {
-    if (std::exchange(epoch_, epoch) != epoch) wish_at_ = kLongAgo;
+    if (std::exchange(epoch_, epoch) != epoch) wish_at_ = fewer_at_ = kLongAgo;
+    if (std::exchange(dear_, false) && now >= fewer_at_ && paths.primary() != nullptr) {
+      paths.primary()->link.send(encode_into(encoded_, up::Message{up::FewerConfirmed{}}), now);
+      fewer_at_ = now + kFewerGap;
+    }
     up::Report report{stride_};
-    if (arrived_ >= kCounted) {
-      const std::int32_t lost = std::max(lost_, 0);
-      loss_permille_ = (7 * loss_permille_ + 1000 * lost / (arrived_ + lost)) / 8;
-      if (const std::int32_t told = std::min(lost, in_runs_); told * pieces_ >= kNotableLoss)
-        report = {stride_, saturated(arrived_), saturated(told)};
-      missing_ -= lost;
-      arrived_ = lost_ = in_runs_ = 0;
-      pieces_ = 1;
+    if (closed_.arrived > 0 && now >= closed_at_ + kStragglersWithin) {
+      const Count count = std::exchange(closed_, {});
+      loss_permille_ = (7 * loss_permille_ + 1000 * count.lost / (count.arrived + count.lost)) / 8;
+      if (const std::int32_t told = std::min(count.lost, count.in_runs); told * count.pieces >= kNotableLoss)
+        report = {stride_, saturated(count.arrived), saturated(told)};
+    }
+    if (closed_.arrived == 0 && open_.arrived >= kCounted) {
+      // Stragglers that came later still make up for what they seemed to be.
+      closed_ = std::exchange(open_, {.lost = std::min(open_.lost, 0)});
+      closed_.lost = std::max(closed_.lost, 0);
+      closed_at_ = now;
     }
     const bool wishes = (stride_ > 1 || repeats_ > 0) && now >= wish_at_;
     if ((!wishes && report.lost == 0) || paths.primary() == nullptr) return;
@@ -47,26 +59,34 @@ class Reports {
   }
 
  private:
+  struct Count {
+    std::int32_t arrived = 0;
+    std::int32_t lost = 0;
+    std::int32_t in_runs = 0;  ///< What was ever missing, with each run cut short.
+    std::int32_t pieces = 1;
+  };
+
   static constexpr std::int32_t kCounted = up::Report::kDatagramsCounted;
-  static constexpr std::int32_t kStragglersWithin = 6;
+  static constexpr Duration kStragglersWithin = 20ms;
   static constexpr std::int32_t kNotableLoss = 3;
   static constexpr int kRepeatsOfChange = 3;
   static constexpr Duration kRepeatGap = 100ms;
+  static constexpr Duration kFewerGap = 500ms;
 
   static std::uint8_t saturated(std::int32_t count) {
     return static_cast<std::uint8_t>(std::min(count, 255));
   }
 
-  std::int32_t arrived_ = 0;
-  std::int32_t lost_ = 0;
-  std::int32_t missing_ = 0;
-  std::int32_t in_runs_ = 0;
+  Count open_;
+  Count closed_;  ///< Full, and waiting for its stragglers.
+  Instant closed_at_;
   std::uint32_t loss_permille_ = 0;
-  std::uint8_t pieces_ = 1;
   std::uint8_t stride_ = 1;
   int repeats_ = 0;
   Epoch epoch_;
   Instant wish_at_ = kLongAgo;
+  bool dear_ = false;  ///< The newest frame's confirmed view was.
+  Instant fewer_at_ = kLongAgo;
   Bytes encoded_;
 };
 

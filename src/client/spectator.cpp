@@ -95,7 +95,7 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
     return;
   }
 
-  std::optional<down::Message> message = link_ ? link_->take(*header, datagram) : std::nullopt;
+  std::optional<down::Message> message = link_ ? link_->take(*header, datagram, arrived) : std::nullopt;
   if (!message) return;
   heard_at_ = arrived;
   std::visit(Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },

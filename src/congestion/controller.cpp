@@ -15,6 +15,8 @@ constexpr int kSilencePerProbeGap = 4;
 /// Early in a silence that is waived, since a large message is also the likeliest to have been lost.
 constexpr float kProbeShare = 0.4F;
 constexpr Duration kHeardGapMax = 1s;
+/// A slow path carries this many times the least rate.
+constexpr float kSlowPathRates = 4;
 
 /// Even the least round trip of a round can be this many times the jitter above the base.
 constexpr int kJitterAllowed = 3;
@@ -22,7 +24,7 @@ constexpr std::chrono::milliseconds kSwingMax = 100ms;
 constexpr int kLongQueueTargets = 4;
 /// One stall or one burst of loss can spoil one round, but not two.
 constexpr int kRoundsToLimit = 2;
-constexpr Duration kShrinkage = 4ms;
+constexpr Duration kQueueChangeMin = 4ms;
 
 /// Loss is judged over this many messages, or sooner once this many datagrams are gone.
 constexpr std::uint32_t kMessagesToJudgeLoss = 24;
@@ -49,6 +51,8 @@ constexpr Duration kGrowthTimeMax = 2s;
 /// It also grows by this many least rates a second, which evens out the shares of senders in one queue.
 constexpr float kEvenGrowth = 2.5F;
 constexpr Duration kClearToLift = 1s;
+/// Beyond this many times what arrived before a loss, the path is no longer what it was.
+constexpr float kSpacedUpTo = 1.25F;
 constexpr float kBytesMax = 1 << 30;
 
 /// Bytes a second.
@@ -65,13 +69,18 @@ Duration time_for(std::size_t bytes, float rate) {
 Mark Controller::sent(std::size_t bytes, Instant now) {
   if (in_flight() == 0) heard_at_ = now;
   sent_ += static_cast<std::uint32_t>(bytes);
-  // What went without asking is paid for, but cannot silence the sender for long.
-  if (rate_ > 0)
-    paced_at_ = std::min(std::max(paced_at_, now - tuning_->burst) + time_for(bytes, rate_),
-                         now + tuning_->probe_gap_max);
+  if (rate_ > 0) pace(time_for(bytes, rate_), now);
   sent_at_ = now;
   last_bytes_ = static_cast<std::uint32_t>(bytes);
   return {sent_, now};
+}
+
+void Controller::pace(Duration time, Instant now) {
+  // A message in pieces is a burst already, and two together would overflow a small buffer at any rate.
+  const bool spaced = pieces_ > 1 && overflowed_ && rate_ < kSpacedUpTo * level_;
+  const Duration burst = spaced ? std::min(tuning_->burst, time / 2) : tuning_->burst;
+  // What went without asking is paid for, but cannot silence the sender for long.
+  paced_at_ = std::min(std::max(paced_at_, now - burst) + time, now + tuning_->probe_gap_max);
 }
 
 Instant Controller::probe_at() const {
@@ -79,9 +88,12 @@ Instant Controller::probe_at() const {
   const float rate = passed_ > 0 ? passed_ : rate_of(window_, kRound);
   const Duration share = std::min({time_for(last_bytes_, rate * kProbeShare), tuning_->probe_gap_max,
                                    std::max(kRound, (sent_at_ - heard_at_) / 3)});
-  // While confirmations keep coming, a full window opens by itself.
+  // While confirmations keep coming, a full window opens by itself. But they may be far apart only because
+  // probes were, so the wait is long only for a probe that could burden a slow path.
+  const Duration patience = std::max(
+      tuning_->probe_gap_max, time_for(last_bytes_, kSlowPathRates * static_cast<float>(tuning_->rate_min)));
   return std::max(sent_at_ + std::max(gap, share),
-                  heard_at_ + std::max<Duration>(2 * heard_gap_, kProbeGapMin));
+                  heard_at_ + std::clamp<Duration>(2 * heard_gap_, kProbeGapMin, patience));
 }
 
 void Controller::progressed(Instant now) {
@@ -141,7 +153,7 @@ void Controller::end_round(Mark mark, Instant now) {
 
   const bool shows_trial = mark.sent >= phase_began_;
   if (phase_ == Phase::kTryingLoss && !shows_trial) arrived_ = lost_ = 0;
-  const bool judged = judge_loss();
+  const bool judged = judge_loss(now);
   if (phase_ == Phase::kTryingQueue) {
     try_queue(shows_trial, now);
   } else if (phase_ == Phase::kTryingLoss) {
@@ -156,35 +168,39 @@ void Controller::end_round(Mark mark, Instant now) {
   was_held_ = std::exchange(held_, false);
 }
 
-bool Controller::judge_loss() {
+bool Controller::judge_loss(Instant now) {
   const std::uint32_t total = arrived_ + lost_;
-  const bool may_be_early = lost_ >= kLossesToJudge && phase_ != Phase::kTryingLoss;
+  const bool may_be_early =
+      phase_ == Phase::kTryingLoss ? now >= phase_began_ + kLossTrialMax : lost_ >= kLossesToJudge;
   if (total < kMessagesToJudgeLoss * (may_be_early ? 1 : pieces_)) return false;
   loss_ = static_cast<float>(lost_) / static_cast<float>(total);
   arrived_ = lost_ = 0;
   lossy_rounds_ = loss_ > own_loss_ + tolerance() ? lossy_rounds_ + 1 : 0;
-  if (phase_ == Phase::kFree && queue_delay() < tuning_->queue_target)
+  if (phase_ != Phase::kTryingLoss && queue_delay() < tuning_->queue_target)
     own_loss_ += (std::min(loss_, tolerance()) - own_loss_) / kOwnLossMemory;
   return true;
+}
+
+/// Under a rate. A path that lost before it showed a queue has little room for one.
+Duration Controller::queue_borne() const {
+  return tuning_->queue_target * 3 / (overflowed_ ? 8 : 4);
 }
 
 /// Looks for the signs of a full path. One that was full lately needs less to be so again.
 void Controller::watch(Duration length, Instant now) {
   const bool free = phase_ == Phase::kFree;
   // A sender that has all it asks for is not what fills the path.
-  const Duration bearable = tuning_->queue_target * 3 / (!free && is_limiting() ? 4 : 2);
+  const Duration bearable = !free && is_limiting() ? queue_borne() : tuning_->queue_target * 3 / 2;
   const bool queued = least_ - base_ > bearable + kJitterAllowed * jitter_;
-  const bool draining = least_ < std::exchange(last_least_, least_) - kShrinkage;
-  queued_rounds_ = !queued ? 0 : draining ? 1 : queued_rounds_ + 1;
+  const Micros change = least_ - std::exchange(last_least_, least_);
+  queued_rounds_ = !queued ? 0 : change < -kQueueChangeMin ? 1 : queued_rounds_ + 1;
 
-  const int enough = free ? kRoundsToLimit : 1;
-  if (queued_rounds_ >= enough) {
+  if (queued_rounds_ >= (free ? kRoundsToLimit : 1)) {
     begin_trial(Phase::kTryingQueue, now);
     try_queue(false, now);
-  } else if (lossy_rounds_ >= enough) {
+  } else if (lossy_rounds_ >= (free || passed_ < level_ ? kRoundsToLimit : 1)) {
     // The queue that overflowed is still full when the cut begins.
     begin_trial(Phase::kTryingLoss, now + kRound);
-    trial_loss_ = loss_;
   } else if (!free) {
     grow(length, now);
   } else if (!queued) {
@@ -194,6 +210,8 @@ void Controller::watch(Duration length, Instant now) {
 }
 
 void Controller::begin_trial(Phase phase, Instant from) {
+  trial_loss_ = loss_;
+  overflowed_ = overflowed_ || phase == Phase::kTryingLoss;
   level_ = passed_;
   if (lossy_rounds_ > 0) level_ *= std::max((1 - loss_) / (1 - own_loss_), kArrivingMin);
   enter(phase, level_ * kCut, from);
@@ -202,7 +220,7 @@ void Controller::begin_trial(Phase phase, Instant from) {
 /// A queue of the sender's own goes when the sender slows. A longer route, or a stranger's queue, does not.
 void Controller::try_queue(bool shows_trial, Instant now) {
   const Duration target = tuning_->queue_target;
-  if (queue_delay() < target * 2 / 5 + kJitterAllowed * jitter_)
+  if (queue_delay() < queue_borne() * 8 / 15 + kJitterAllowed * jitter_)
     return enter(Phase::kGrowing, level_ * kResumption, now);
   if (!shows_trial || least_ < last_least_ - target / 4 || least_ > last_least_ + target) {
     last_least_ = least_;
@@ -251,6 +269,7 @@ void Controller::set_rate(float rate) {
 
 void Controller::lift() {
   phase_ = Phase::kFree;
+  overflowed_ = false;
   queued_rounds_ = lossy_rounds_ = 0;
   rate_ = 0;
   paced_at_ = kLongAgo;

@@ -108,10 +108,12 @@ class Controller {
   [[nodiscard]] Instant probe_at() const;
   [[nodiscard]] std::uint32_t window_for(float rate, Duration span) const;
   [[nodiscard]] float tolerance() const { return tuning_->loss_tolerance / static_cast<float>(pieces_); }
+  [[nodiscard]] Duration queue_borne() const;
+  void pace(Duration time, Instant now);
   void time_round_trip(Micros sample);
   void end_round(Mark mark, Instant now);
   /// Whether enough had been counted.
-  bool judge_loss();
+  bool judge_loss(Instant now);
   void watch(Duration length, Instant now);
   void begin_trial(Phase phase, Instant from);
   void try_queue(bool shows_trial, Instant now);
@@ -143,6 +145,7 @@ class Controller {
   bool was_held_ = false;
 
   Phase phase_ = Phase::kFree;
+  bool overflowed_ = false;  ///< Loss has led to a trial, since the sender was last free.
   std::uint8_t pieces_ = 1;
   std::uint8_t queued_rounds_ = 0;  ///< This and the next, in a row.
   std::uint8_t lossy_rounds_ = 0;
@@ -156,7 +159,7 @@ class Controller {
   Instant phase_began_ = kLongAgo;  ///< Only what was sent since shows whether a trial helps.
   float level_ = 0;                 ///< Bytes a second that arrived before the trial.
   float cuts_ = 1;                  ///< The product of those since the queue last moved.
-  float trial_loss_ = 0;            ///< What led to the trial.
+  float trial_loss_ = 0;            ///< When the trial began.
 };
 
 }  // namespace tw::congestion

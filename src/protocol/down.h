@@ -43,6 +43,17 @@ struct FrameBody {
   std::uint8_t reference_age = 0;
   ByteView confirmed_delta;
 
+  /// A confirmed view that costs more than this may be left out, for a client that sent FewerConfirmed.
+  static constexpr std::size_t kCheapConfirmedBytes = kDatagramBytesMax / 2;
+  void confirm_nothing() {
+    confirmed = {};
+    reference_age = 0;
+    confirmed_delta = {};
+  }
+  [[nodiscard]] bool confirms_nothing() const {
+    return confirmed == Tick{} && reference_age == 0 && confirmed_delta.empty() && baseline_age != 0;
+  }
+
   void fields(auto& io) {
     auto flags = static_cast<std::uint8_t>(corrected_ticks << 2 | (one_path ? 2 : 0) | (final ? 1 : 0));
     auto ages = static_cast<std::uint8_t>(baseline_age << 3 | stride);

@@ -122,6 +122,13 @@ struct Shrink {
   }
 };
 
-using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink>;
+/// The client understands frames that confirm nothing, and would rather have some of those than a large
+/// confirmed view in every frame. It holds until the epoch ends.
+struct FewerConfirmed {
+  void fields(auto& /*io*/) {}
+};
+
+using Message =
+    std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink, FewerConfirmed>;
 
 }  // namespace tw::up

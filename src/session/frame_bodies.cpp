@@ -114,6 +114,9 @@ bool FrameBodies::encode_body(Scratch::Body& made) {
     }
     body.confirmed_delta =
         write_delta(view(made.audience, shape.reference), confirmed, scratch_.confirmed_delta);
+    if (shape.confirms_only_cheaply && !body.final &&
+        body.confirmed_delta.size() > down::FrameBody::kCheapConfirmedBytes)
+      body.confirm_nothing();
   }
   made.bytes = made.encoder(kFrameMessage, body);
   return true;

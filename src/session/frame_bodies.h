@@ -22,6 +22,7 @@ class FrameBodies {
     std::uint8_t corrected_ticks = 0;
     std::uint8_t stride = 1;
     bool one_path = false;
+    bool confirms_only_cheaply = false;
 
     bool operator==(const Shape&) const = default;
   };

@@ -41,6 +41,10 @@ constexpr Duration kLastNumbersGapMax = 700ms;
 constexpr std::int64_t kLeaningStrideMax = 3;
 constexpr std::int64_t kOverdueFrames = 12;
 constexpr std::uint32_t kLossyFramesPerWholeView = 3;
+/// With a late player no frame's head is ever confirmed as it was, so a frame may cost two whole views. The
+/// second then goes this often at most, and is thinned with the frames, up to a point.
+constexpr std::int64_t kDearConfirmedPerS = 20;
+constexpr std::int64_t kDearConfirmedStrideMax = 3;
 /// A client reports only notable loss, and more often than this while that lasts.
 constexpr std::uint8_t kDatagramsWithoutLoss = 3 * up::Report::kDatagramsCounted / 2;
 
@@ -202,6 +206,13 @@ bool FrameStreams::may_follow(const Stream& stream) const {
          !stream.controller.is_stalled();
 }
 
+/// By the match's ticks, so that players who keep step still share a body.
+bool FrameStreams::must_confirm(const Stream& stream, std::int64_t stride) const {
+  const std::int64_t ticks =
+      (tick_rate_ + kDearConfirmedPerS - 1) / kDearConfirmedPerS * std::min(stride, kDearConfirmedStrideMax);
+  return bodies_.head() == stream.last_head || bodies_.head().value / ticks != stream.last_head.value / ticks;
+}
+
 std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const Terms& terms, Instant now,
                                                      bool has_room) {
   Stream& stream = streams_[player];
@@ -240,6 +251,7 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   shape.baseline_age = static_cast<std::uint8_t>(own - baseline.own);
   shape.baseline = bodies_.remembers(baseline.frame) ? bodies_.head_view(player, baseline.frame).data()
                                                      : kept_view(player, stream.baseline_slot).data();
+  shape.confirms_only_cheaply = stream.confirms_less && !must_confirm(stream, shape.stride);
   if (stream.proven) choose_reference(player, terms, shape);
   return shape;
 }

@@ -33,6 +33,7 @@ class FrameStreams {
   /// Whether that was news.
   bool acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival);
   void take_report(PlayerIndex player, const up::Report& report, Instant arrival);
+  void confirm_less(PlayerIndex player) { streams_[player].confirms_less = true; }
 
   /// Call it before each frame begins: copies aside the views that are about to be forgotten, but needed.
   void keep_views();
@@ -77,6 +78,7 @@ class FrameStreams {
     std::uint32_t last_bytes = 0;
     std::uint32_t alone_bytes = 0;  ///< Of the last frame that stood alone.
     bool proven = false;
+    bool confirms_less = false;
     bool followed = false;           ///< The last frame leaned on the one before, and not on the baseline.
     bool rerouted = false;           ///< Since the last frame.
     std::uint8_t baseline_slot = 0;  ///< Of its two kept views. The other is the candidate's.
@@ -94,6 +96,7 @@ class FrameStreams {
   [[nodiscard]] static bool may_send(Stream& stream, Instant now);
   [[nodiscard]] static bool may_stand_alone(const Stream& stream, Instant now);
   [[nodiscard]] bool may_follow(const Stream& stream) const;
+  [[nodiscard]] bool must_confirm(const Stream& stream, std::int64_t stride) const;
   void adopt_baseline(Stream& stream, Numbers held) const;
   void choose_reference(PlayerIndex player, const Terms& terms, FrameBodies::Shape& shape) const;
   /// The newest that the player was sent and may still hold, among the frames up to `frame`.

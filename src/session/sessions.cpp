@@ -61,6 +61,10 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                    if (origin.connection == entrant(origin.player).connection)
                      streams_.take_report(origin.player, report, origin.arrival);
                  },
+                 [&](const up::FewerConfirmed& /*wish*/) {
+                   if (origin.connection == entrant(origin.player).connection)
+                     streams_.confirm_less(origin.player);
+                 },
                  [](const auto& /*for the link's own relay*/) {},
              },
              message);

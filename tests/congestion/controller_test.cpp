@@ -93,6 +93,16 @@ TEST(Controller, SendsOnlyProbesIntoAStallAndComesBackAtOnce) {
   }
 }
 
+TEST(Controller, KeepsProbingAfterConfirmationsThatWereFarApart) {
+  Controller controller(kTuning);
+  Instant now;
+  for (Mark oldest = controller.sent(100, now); now < Instant{20s}; now += 1s)
+    controller.confirmed(std::exchange(oldest, controller.sent(100, now)), {}, now);
+  now -= 1s;
+  while (!controller.is_stalled()) controller.sent(100, now);
+  EXPECT_LE(controller.ready_at(), now + kTuning.probe_gap_max);
+}
+
 TEST(Controller, TakesALongerRouteAsNormal) {
   auto model = settled(Conditions{});
   model.run(2500ms, {.round_trip = 250ms});

@@ -99,6 +99,31 @@ TEST(PlayersLine, ThatIsThinShallowAndJitteryGetsItsLargeFramesWhole) {
   EXPECT_GT(line.measure(10).frames, 35);
 }
 
+TEST(PlayersLine, ThatTakesLongOverALargeFrameIsNotTakenToQueue) {
+  // Most frames are small, and one in eight takes 100 ms to pass.
+  Line line({.delay = 2ms}, {.tick_rate = 20, .ballast_bytes = 2500});
+  line.limit(30'000);
+  line.story.run_for(4s);
+  EXPECT_GT(line.measure(10).frames, 19.5);
+}
+
+TEST(PlayersLine, ThatCarriesAWholeViewATickGetsEveryFrameThoughAnotherPlayerIsLate) {
+  constexpr WitnessRules kRules{.ballast_bytes = 2500};
+  Layout layout = region();
+  layout.rules = kRules;
+  Story story(layout);
+  MatchPlan plan = wired(3);
+  plan.entrants[0].access = {.delay = 20ms,
+                             .down_kbit_s = 8e-3 * 60 * 1.1 * (sizeof(Witness) + kRules.ballast_bytes + 200),
+                             .buffer_kb = 32};
+  plan.entrants[1].habits.late_by = 135ms;
+  Player& player = *story.play(plan).players[0];
+  story.run_for(4s);
+  const Player::Experience had = story.during(5s, player);
+  EXPECT_GT(had.frames, 5 * 58);
+  EXPECT_LT(had.longest_gap, 150ms);
+}
+
 TEST(PlayersLine, ThatIsLongCostsFramesAndFewBytes) {
   const Line::Second near = Line({.delay = 20ms}).measure();
   const Line::Second far = Line({.delay = 300ms}).measure();
