@@ -29,6 +29,7 @@ class Auditor {
   void replicated(Instant clock, const seat::Append& append);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
+  void asked_for_fewer_confirmed(PlayerIndex player) { players_[player].wants_fewer_confirmed = true; }
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
   void sent_down(const Hello& link, const down::Standing& standing);
 
@@ -97,6 +98,7 @@ class Auditor {
 
   struct Player {
     std::uint8_t audience = 0;
+    bool wants_fewer_confirmed = false;
     std::vector<Submission> inputs;
     std::vector<Verdict> verdicts;
     std::vector<Acknowledged> acknowledged;
