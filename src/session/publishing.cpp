@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kEventsPerFrameMax = 32;
 /// Events are repeated until they are acknowledged, but no more often than this, however long that takes.
 constexpr int kEventBatchesPerRoundTrip = 6;
+/// A client that is held or searching sends more often than this.
+constexpr Duration kHeardForHold = 1s;
 
 bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
   return audience.scope == TW_SCOPE_EVERYONE ||
@@ -100,17 +102,27 @@ void Sessions::tell(const Path& path, const down::Message& message) {
   downlink_.finish(match_);
 }
 
+/// A hold ends a client's search, so it goes only down a path that the client has lately come up.
+void Sessions::hold_all(Instant now) {
+  const ByteView bytes = scratch_.tail(down::Message{down::Hold{epoch_}});
+  for (const Session& session : sessions_) {
+    if (!session.streaming || now - session.heard > kHeardForHold) continue;
+    // A player who has turned to another relay is called back without the help of a trunk.
+    const bool directly = session.direct && now - session.heard_directly <= kHeardForHold;
+    downlink_.send(directly ? *session.direct : session.path, bytes, {}, kNever);
+  }
+  downlink_.finish(match_);
+}
+
 void Sessions::tell_all(const down::Message& message, Instant now) {
   const ByteView bytes = scratch_.tail(message);
   // The end is told with every frame, and may be long.
   const bool repeated = std::holds_alternative<down::Closed>(message) && !referee_.aborted();
-  // A player who has turned to another relay is called back without the help of a trunk.
-  const bool directly = std::holds_alternative<down::Hold>(message);
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
     if (repeated && streams_.was_skipped(player)) continue;
     if (session.streaming && now - session.heard < kPlayerTimeout)
-      downlink_.send(directly ? session.direct.value_or(session.path) : session.path, bytes, {}, kNever);
+      downlink_.send(session.path, bytes, {}, kNever);
   }
   downlink_.finish(match_);
 }

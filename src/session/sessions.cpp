@@ -166,6 +166,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   if (origin.path.direct()) {
     session.meter.count_datagram(origin.lost);
     session.direct = origin.path;
+    session.heard_directly = origin.arrival;
   }
 
   session.first_open = std::max({session.first_open, message.first_open, held_from(origin.player).seq});
@@ -301,6 +302,15 @@ Sessions::Attendance Sessions::attendance(Instant since) const {
     if (alike > std::exchange(most, std::max(most, alike))) attendance.commonest = session.path.via;
   }
   return attendance;
+}
+
+Sessions::Service Sessions::service(Instant since) const {
+  Service service;
+  for (const Session& session : sessions_) {
+    if (session.streaming && session.heard > since)
+      ++(session.acked_at > since ? service.served : service.starving);
+  }
+  return service;
 }
 
 bool Sessions::has_one_last_served(Instant from, Instant until) const {

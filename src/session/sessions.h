@@ -35,6 +35,7 @@ class Sessions {
   /// Sends a frame to every player whose path has room, and returns the bytes sent.
   std::size_t publish(const Terms& terms, Instant now);
   void tell_all(const down::Message& message, Instant now);
+  void hold_all(Instant now);
   [[nodiscard]] Tick published() const { return bodies_.head(); }
 
   [[nodiscard]] bool awaits_commit() const { return standing_awaited_; }
@@ -54,6 +55,12 @@ class Sessions {
   [[nodiscard]] Attendance attendance(Instant since) const;
   /// Whether some player last acknowledged a new frame between two instants.
   [[nodiscard]] bool has_one_last_served(Instant from, Instant until) const;
+  /// The players heard since an instant, by whether they have acknowledged a new frame since.
+  struct Service {
+    std::size_t served = 0;
+    std::size_t starving = 0;
+  };
+  [[nodiscard]] Service service(Instant since) const;
 
  private:
   struct Session {
@@ -64,6 +71,7 @@ class Sessions {
     std::optional<Path> direct;  ///< The last of its links here that was heard.
     Instant heard;
     Instant primary_heard = kLongAgo;
+    Instant heard_directly = kLongAgo;
     Instant acked_at = kLongAgo;
     Instant events_sent = kLongAgo;
     InputSeq first_open;

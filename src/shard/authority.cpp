@@ -172,7 +172,7 @@ void Authority::publish_or_hold(Instant now) {
       now - timing::kHarmAfter > leader_.quorum_heard_at())
     return;
   held_at_ = now;
-  sessions_.tell_all(down::Hold{epoch_}, now);
+  sessions_.hold_all(now);
 }
 
 bool Authority::has_its_seats() const {

@@ -83,11 +83,22 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
   return losing && 2 * heard > members ? best : Line::kGood;
 }
 
+/// A shallow buffer can drop the end of every large frame, and hardly a pulse. But a player can also starve
+/// itself, so others are disturbed only if the trunks have shown something too.
+bool HandoffPolicy::starves_players() {
+  if (is_line_poor() || context_.egress.congested) line_doubted_at_ = now_;
+  const Sessions::Service service = sessions_.service(now_ - timing::kTenureMin);
+  const Duration starved = starving_.note(service.starving > 0, now_);
+  return starved > timing::kTenureMin &&
+         (service.served == 0 || line_doubted_at_ > now_ - starved - timing::kTenureMin);
+}
+
 bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   // A thread that is catching up gets a second. One that is not would be taken over before then.
   if (!far_behind_.is_on()) first_behind_ = behind;
   const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
   if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
+  if (starves_players()) return true;
   if (moment.lag != Duration{} || line_ == Line::kGood) return false;
   // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting.
   return line_ == Line::kBad ||

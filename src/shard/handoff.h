@@ -40,6 +40,7 @@ class HandoffPolicy {
   [[nodiscard]] Line grade_line() const;
   [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
+  [[nodiscard]] bool starves_players();
   [[nodiscard]] bool is_in_trouble(const Moment& moment, Duration behind);
   void end_if_heirless(Instant now);
   [[nodiscard]] std::optional<StepDown> wish_to_move(const Moment& moment, Duration tenure);
@@ -56,6 +57,8 @@ class HandoffPolicy {
   Instant next_placement_ = kLongAgo;
   Spell far_behind_;
   Duration first_behind_{};  ///< When that spell began.
+  Spell starving_;
+  Instant line_doubted_at_ = kLongAgo;
   Spell all_indirect_;
   Spell heirless_;
   Spell ready_to_go_;

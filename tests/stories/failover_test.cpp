@@ -1,4 +1,5 @@
 // Deaths that are announced, support that adapts, and authorities that should let go.
+#include "lab/sim/lines.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -219,6 +220,27 @@ TEST(Trouble, AGroupWithOneTrunkLeftRidesOutABurstOfLoss) {
     story.run_for(1s);
     EXPECT_LE(match.players[0]->experience().longest_gap, 500ms) << "seed " << seed;
   }
+}
+
+TEST(Trouble, AnAuthorityWhoseShallowLineDropsEveryWholeViewIsLeft) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Layout layout = region();
+    layout.rules.ballast_bytes = 2500;
+    Story story(layout, seed);
+    Fixture& match = story.play(wired(3));
+    fault::throttle(story, match.authority(), {700e3, 17ms}, 8s);
+    match.players[0]->restart();
+    story.run_for(4s);
+    EXPECT_GT(story.during(1s, *match.players[0]).frames, 0) << "seed " << seed;
+  }
+}
+
+TEST(Trouble, APlayerWhoHearsNothingMovesNoMatch) {
+  Story story;
+  Fixture& match = story.play(wired(3));
+  fault::isolate(story, match.players[0]->node(), kForGood, fault::From::kAll, fault::Way::kInOnly);
+  story.run_for(10s);
+  EXPECT_EQ(story.tally.handoffs, 0);
 }
 
 TEST(Trouble, APlayerJoinsAStarvedAuthority) {

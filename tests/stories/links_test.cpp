@@ -47,6 +47,18 @@ TEST(Links, AProbeFindsTheLimitBeforeItIsReachedAndFindsItLifted) {
   story.conclude();
 }
 
+TEST(Links, AFullRelayDoesNotHoldAPlayerToAPathThatItCannotHear) {
+  FullRelay story;
+  for (const auto& machine : story.machines) fault::throttle(story, machine->node(), story.line(0.4), 20s);
+  story.run_for(3s);
+  for (const auto& match : story.fixtures)
+    fault::cut(story, match->players[0]->node(), match->authority(), kForGood, fault::Way::kOutOnly);
+  story.run_for(3s);
+  const Instant since = story.timeline.now();
+  story.run_for(3s);
+  for (const auto& match : story.fixtures) EXPECT_GT(match->players[0]->experience().last_verdict, since);
+}
+
 TEST(Links, ASteadyRelayOnARoomyLinkSendsNoPadding) {
   FullRelay story;
   for (int look = 0; look < 20; ++look)
