@@ -81,6 +81,10 @@ void write_mesh(const Scenario& scenario, const std::filesystem::path& hosts, co
                            .data = std::filesystem::path("data") / plan.name});
     if (const auto column = list.find_column("interface"))
       file.relays.back().xdp_interface = row->cells[*column];
+    if (list.find_column("trunk_address")) {
+      file.relays.back().trunk_address = address_in(list, *row, "trunk_address");
+      file.relays.back().bind = Address::from_v4({}, address.port);
+    }
   }
   std::filesystem::create_directories(out);
   write_mesh_file(file, out / "mesh.toml", IfExists::kReplace);

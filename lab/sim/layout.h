@@ -34,6 +34,7 @@ struct Layout {
   lab::Link backbone;  ///< Added to the distance between relays.
   std::int64_t drift_ppm_max = 0;
   std::uint64_t egress_bytes_per_s = 0;  ///< Each shard's budget; 0 for none.
+  bool trunks_apart = false;             ///< Relays believe that their trunks have an interface of their own.
   WitnessRules rules;
 };
 

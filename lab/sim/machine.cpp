@@ -227,7 +227,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
 
   ShardThread(Machine& machine, Process& process, PortIndex port)
       : Thread(machine, process, port),
-        shard_({port, draw_secret(machine.dice_), machine.around_.egress_bytes_per_s},
+        shard_({port, draw_secret(machine.dice_), machine.around_.egress_bytes_per_s,
+                machine.around_.trunks_apart},
                process.control->view(), machine.around_.games, *this) {}
 
   void post(Order order) { orders_.push_back(std::move(order)); }

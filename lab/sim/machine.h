@@ -50,6 +50,7 @@ class Machine : public Host {
     std::shared_ptr<const Mesh> mesh;
     GameList games;
     std::uint64_t egress_bytes_per_s = 0;
+    bool trunks_apart = false;
   };
 
   /// It is node `node`, and relay `mesh->relays[node]`.

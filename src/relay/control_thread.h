@@ -22,6 +22,7 @@ class ControlThread final : private ControlHost {
     std::shared_ptr<const Mesh> mesh;
     GameList games;
     std::uint64_t egress_bytes_per_s = 0;
+    bool trunks_apart = false;
     std::vector<int> cpus;
     bool real_time = false;  ///< Its shards may take precedence.
     std::unique_ptr<Store> store;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/interfaces.h"
 #include "net/socket_port.h"
 #include "net/split_port.h"
 #include "relay/control_thread.h"
@@ -39,6 +40,7 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
       .mesh = std::move(mesh),
       .games = std::move(games),
       .egress_bytes_per_s = settings.egress_bytes_per_s,
+      .trunks_apart = net::are_on_different_interfaces(self->address, self->trunk_address),
       .cpus = settings.cpus,
       .control_port = net::open_socket_port(settings.trunk_bind.value_or(settings.bind))};
   ShardPorts shards = open_shard_ports(settings.bind.plus_ports(1), self->threads, settings.xdp_interface);

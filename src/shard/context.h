@@ -25,6 +25,9 @@ struct ShardContext {
   ShardCounters counters{};
   bool draining = false;
   bool one_path = false;
+  /// Trunks have a network interface of their own, so nothing that they meet says anything of the players'
+  /// link.
+  bool trunks_apart = false;
   /// When a stall of this thread last ended. Nothing expires for time that it slept through.
   Instant awake_since = kLongAgo;
 

@@ -101,7 +101,8 @@ double LinkGovernor::excess(const Frames& frames) const {
 /// One relay's trunks may worsen because of that relay's link, and all trunks because of the backbone. Trunks
 /// may also have a network card of their own. Players settle each of these.
 std::optional<Evidence> LinkGovernor::gather_evidence(Instant now) {
-  const std::optional<Trunks::Testimony> trunks = context_.egress.trunks.testify(now);
+  const std::optional<Trunks::Testimony> trunks =
+      context_.trunks_apart ? std::nullopt : context_.egress.trunks.testify(now);
   const PathCensus before = std::exchange(census_, context_.egress.census);
   const std::uint64_t frames = census_.frames - before.frames;
   const double held = frames < kFramesToTestify

@@ -21,7 +21,9 @@ class LinkGovernor {
   };
   /// Once a turn. True if it has reviewed the link.
   bool run(const Frames& frames, Instant now);
-  void probe(double extra) { limit_.probe(extra, context_.host.now()); }
+  void probe(double extra) {
+    if (!context_.trunks_apart) limit_.probe(extra, context_.host.now());
+  }
 
   /// How much of Frames::unthinned the link has no room for. Not positive if it has.
   [[nodiscard]] double excess(const Frames& frames) const;

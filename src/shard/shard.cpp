@@ -32,6 +32,7 @@ class Shard::Parts {
         spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s),
         company_{.self = {view->self, settings.port}} {
     context_.wills.set_secret(context_.mesh().secret);
+    context_.trunks_apart = settings.trunks_apart;
   }
 
   void obey(Order order);

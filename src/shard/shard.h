@@ -19,6 +19,7 @@ class Shard {
     PortIndex port = 1;
     Secret seed{};                         ///< Fresh for each run of the process.
     std::uint64_t egress_bytes_per_s = 0;  ///< This shard's budget toward players; 0 for none.
+    bool trunks_apart = false;             ///< Trunks and players use different network interfaces.
   };
 
   Shard(const Settings& settings, const std::shared_ptr<const MeshView>& view, GameList games,

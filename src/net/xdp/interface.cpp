@@ -1,15 +1,14 @@
 #include "net/xdp/interface.h"
 
-#include <ifaddrs.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netpacket/packet.h>
 #include <sys/ioctl.h>
 
-#include <memory>
+#include <cstring>
 
 #include "net/descriptor.h"
-#include "net/socket_address.h"
+#include "net/interfaces.h"
 
 namespace tw::net {
 namespace {
@@ -34,13 +33,11 @@ int mtu_of(const std::string& name) {
 Interface Interface::find(const std::string& name, const Address& bind) {
   Interface found{.name = name, .index = if_nametoindex(name.c_str())};
   if (found.index == 0) throw std::runtime_error("there is no network interface named " + name);
-  ifaddrs* list = nullptr;
-  checked(getifaddrs(&list), "cannot list the network interfaces");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
+  const auto list = list_interfaces();
 
   bool ethernet = false;
   std::vector<Address> floating;
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr) continue;
     const std::string_view label = entry->ifa_name;
     const bool own = label.substr(0, label.find(':')) == name;
@@ -49,10 +46,8 @@ Interface Interface::find(const std::string& name, const Address& bind) {
       const auto* const link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
       ethernet = link->sll_hatype == ARPHRD_ETHER;
       std::memcpy(found.mac.data(), link->sll_addr, found.mac.size());
-    } else if ((family == AF_INET || family == AF_INET6) && (own || (entry->ifa_flags & IFF_LOOPBACK) != 0)) {
-      SocketAddress raw{};
-      std::memcpy(&raw, entry->ifa_addr, family == AF_INET ? sizeof raw.v4 : sizeof raw.v6);
-      if (covers(bind, raw.address())) (own ? found.addresses : floating).push_back(raw.address());
+    } else if (const std::optional<Address> ip = ip_of(*entry); ip && covers(bind, *ip)) {
+      if (own || (entry->ifa_flags & IFF_LOOPBACK) != 0) (own ? found.addresses : floating).push_back(*ip);
     }
   }
   found.own_addresses = found.addresses.size();

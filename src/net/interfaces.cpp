@@ -1,0 +1,43 @@
+#include "net/interfaces.h"
+
+#include <net/if.h>
+
+#include <algorithm>
+#include <set>
+
+#include "net/descriptor.h"
+#include "net/socket_address.h"
+
+namespace tw::net {
+
+std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list_interfaces() {
+  ifaddrs* list = nullptr;
+  checked(getifaddrs(&list), "cannot list the network interfaces");
+  return {list, freeifaddrs};
+}
+
+std::optional<Address> ip_of(const ifaddrs& entry) {
+  const int family = entry.ifa_addr != nullptr ? entry.ifa_addr->sa_family : AF_UNSPEC;
+  if (family != AF_INET && family != AF_INET6) return std::nullopt;
+  SocketAddress raw{};
+  std::memcpy(&raw, entry.ifa_addr, family == AF_INET ? sizeof raw.v4 : sizeof raw.v6);
+  return raw.address();
+}
+
+bool are_on_different_interfaces(const Address& first, const Address& second) {
+  const auto list = list_interfaces();
+  const auto holders_of = [&](const Address& address) {
+    std::set<unsigned> holders;
+    for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
+      const std::optional<Address> its = ip_of(*entry);
+      if (its && its->ip == address.ip && (entry->ifa_flags & IFF_LOOPBACK) == 0)
+        holders.insert(if_nametoindex(entry->ifa_name));
+    }
+    return holders;
+  };
+  const std::set<unsigned> firsts = holders_of(first);
+  const std::set<unsigned> seconds = holders_of(second);
+  return !firsts.empty() && !seconds.empty() && std::ranges::find_first_of(firsts, seconds) == firsts.end();
+}
+
+}  // namespace tw::net

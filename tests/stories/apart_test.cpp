@@ -1,0 +1,31 @@
+// A relay whose trunks have a network interface of their own.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(TrunksApart, AreNotPaddedToTryThePlayersLink) {
+  Layout layout = region();
+  layout.trunks_apart = true;
+  Story story(layout);
+  std::size_t to_relays = 0;
+  std::size_t to_players = 0;
+  story.network.on_send = [&, tap = story.network.on_send](const Datagram& datagram) {
+    if (node_of(datagram.from) == 0)
+      (node_of(datagram.to) < story.machines.size() ? to_relays : to_players) += datagram.bytes.size();
+    tap(datagram);
+  };
+  MatchPlan plan = wired(6);
+  plan.pin = "a";
+  for (int count = 0; count < 12; ++count) story.host(plan);
+  story.run_for(500ms);
+  for (int look = 0; look < 20; ++look) {
+    to_relays = to_players = 0;
+    story.run_for(250ms);
+    EXPECT_LT(to_relays, to_players);
+  }
+  story.conclude();
+}
+
+}  // namespace
+}  // namespace tw::sim
