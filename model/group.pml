@@ -120,10 +120,12 @@ inline stand(s) {
   seats[s].votes = bit_of(s)
 }
 
+/* Only a candidate itself counts its own vote, so one that stops standing may give that to a rival. */
 #ifdef TWO_VOTES
 #define has_vote(s, e) ((e) >= seats[s].epoch)
 #else
-#define has_vote(s, e) ((e) > seats[s].epoch || ((e) == seats[s].epoch && !seats[s].voted))
+#define has_vote(s, e) \
+  ((e) > seats[s].epoch || ((e) == seats[s].epoch && (!seats[s].voted || seats[s].role == CANDIDATE)))
 #endif
 
 #ifdef NO_FETCH
@@ -136,7 +138,14 @@ inline stand(s) {
 
 /* A vote is never refused for the candidate's log. It counts once the candidate has fetched a better one. */
 inline vote(s, candidate) {
+#ifdef YIELD_AND_STAND
+  if
+  :: seats[s].role == CANDIDATE && seats[s].epoch == seats[candidate].epoch
+  :: else -> enter_epoch(s, seats[candidate].epoch)
+  fi;
+#else
   enter_epoch(s, seats[candidate].epoch);
+#endif
   wait_out_lease(s);
   seats[s].voted = true;
   if
