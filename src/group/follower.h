@@ -129,6 +129,10 @@ class Follower {
   void enter(Epoch epoch);
   [[nodiscard]] Instant free_at() const;
   void cast_vote(Voter& voter, const Moment& moment);
+  [[nodiscard]] bool yields_to(SeatId rival) const;
+  /// These two are for a candidate.
+  [[nodiscard]] bool has_vote_of(SeatId seat) const;
+  [[nodiscard]] bool has_quorum() const;
   void campaign(Candidate& candidate, const Moment& moment);
   [[nodiscard]] seat::Standing standing() const;
   [[nodiscard]] seat::Doubt doubt() const;

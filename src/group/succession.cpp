@@ -1,8 +1,8 @@
 // How seats that have lost their authority get the next.
 //
-// Safety rests on three rules, all in back(), cast_vote() and campaign(): a seat votes once in an epoch, not
-// before its pledge has run out, and a vote counts only for a log as good as the voter's. The doubts only
-// decide when to vote, and for whom.
+// Safety rests on three rules, all in back(), cast_vote() and campaign(): a seat's vote goes to one candidate
+// in an epoch, not before its pledge has run out, and a vote counts only for a log as good as the voter's.
+// The doubts only decide when to vote, and for whom.
 
 #include "group/follower.h"
 #include "group/timing.h"
@@ -184,7 +184,9 @@ void Follower::hear(const seat::Resign& resign, Instant now) {
 
 void Follower::hear(SeatId from, const seat::VoteRequest& request, Instant now) {
   if (group_.log().seating().seats.empty()) return;
-  if (request.standing.epoch > group_.epoch()) back(from, request.standing.epoch, {}, now);
+  if (request.standing.epoch > group_.epoch() ||
+      (request.standing.epoch == group_.epoch() && yields_to(from)))
+    back(from, request.standing.epoch, {}, now);
   Voter* const voter = std::get_if<Voter>(&role_);
   if (voter == nullptr || request.standing.epoch != group_.epoch() || from != backed_.id) return;
   if (deadline_ != kLongAgo) deadline_ = std::max(deadline_, now + 2 * backed_.peer->support_length());
@@ -211,6 +213,14 @@ void Follower::hear(SeatId from, const seat::Vote& vote, Instant now) {
       std::erase_if(candidate->voters, [&](const Elector& voter) { return voter.seat.id == from; }) == 0;
   candidate->voters.push_back({group_.reach(from), vote.standing, now});
   if (log.end() < vote.standing.end && (is_news || log.end() != before)) candidate->repeater.hurry();
+}
+
+/// Nobody else counts a candidate's own vote, so it can still go to a rival. The last authority ranks last.
+bool Follower::yields_to(SeatId rival) const {
+  const auto order = [&](SeatId seat) {
+    return std::pair{seat == group_.last_authority().id, group_.log().seating().rank(seat)};
+  };
+  return is_candidate() && !has_quorum() && order(rival) < order(group_.self());
 }
 
 /// The last record that another seat is known to share with us, as far as we still hold them.
@@ -270,23 +280,29 @@ void Follower::cast_vote(Voter& voter, const Moment& moment) {
   next_poll_ = std::min(next_poll_, std::max(free_at(), voter.repeater.next()));
 }
 
+bool Follower::has_vote_of(SeatId seat) const {
+  return seat == group_.self() ||
+         std::ranges::any_of(std::get<Candidate>(role_).voters, [&](const Elector& voter) {
+           return voter.seat.id == seat && voter.standing.end <= group_.log().end();
+         });
+}
+
+bool Follower::has_quorum() const {
+  const Seating& seating = group_.log().seating();
+  return seating.has(group_.self()) && seating.is_quorum([&](SeatId seat) { return has_vote_of(seat); });
+}
+
 void Follower::campaign(Candidate& candidate, const Moment& moment) {
-  const Log& log = group_.log();
-  const auto has_voted = [&](SeatId seat) {
-    return seat == group_.self() || std::ranges::any_of(candidate.voters, [&](const Elector& voter) {
-             return voter.seat.id == seat && voter.standing.end <= log.end();
-           });
-  };
-  const bool has_quorum = log.seating().has(group_.self()) && log.seating().is_quorum(has_voted);
-  if (has_quorum) {
+  const bool has_won = has_quorum();
+  if (has_won) {
     elected_ = moment.now >= free_at();
     next_poll_ = std::min(next_poll_, free_at());
     if (elected_) return;
   }
   if (candidate.repeater.is_due(moment)) {
-    for (const SeatId seat : log.seating().members()) {
+    for (const SeatId seat : group_.log().seating().members()) {
       // While it only waits out its own pledge, its voters must not give it up.
-      if (seat == group_.self() || (has_voted(seat) && !has_quorum)) continue;
+      if (seat == group_.self() || (has_vote_of(seat) && !has_won)) continue;
       const Correspondent other = group_.reach(seat);
       other.peer->want(moment.now);
       if (!other.peer->is_silent()) group_.send(other, seat::VoteRequest{standing()}, moment.now);

@@ -81,6 +81,19 @@ TEST(Loss, VotesForASeatThatHasVotedForAnotherAreNotWaitedOut) {
   EXPECT_EQ(table.most_serving, 1);
 }
 
+TEST(Loss, OfTwoCandidatesThatSplitTheVotesTheLaterInOrderYields) {
+  Table table(5, 20ms);
+  table[1].running = false;
+  table.run(20ms);
+  for (const auto& [voter, candidate] : {std::pair{4, 2}, {5, 3}}) {
+    const SeatId id = Table::id(candidate);
+    table[voter].receive(id.relay, seat::VoteRequest{{.from = id.token, .epoch = Epoch{2}}}, table.now);
+  }
+  EXPECT_LE(table.run_until_replaced(1), 100ms + 6 * table.one_way);
+  EXPECT_THAT(table.serving(), ElementsAre(2));
+  EXPECT_EQ(table[2].group.epoch(), Epoch{2});
+}
+
 TEST(Loss, ACandidateThatWaitsOutALongPledgeKeepsItsVoters) {
   Table table(3, 5ms);
   // A long silence on one trunk lengthens that pair's support alone.
