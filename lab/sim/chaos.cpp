@@ -66,6 +66,7 @@ Entrant draw_entrant(Dice& dice, const Place& near) {
 MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
   const Place& home = layout.sites[dice.below(layout.sites.size())].place;
   MatchPlan plan;
+  if (layout.sites[0].entries > 0) plan.entries = {"a"};
   for (int count = one_of(dice, {1, 2, 2, 2, 3, 3, 6}); count > 0; --count) {
     plan.entrants.push_back(draw_entrant(dice, home));
   }
@@ -96,9 +97,10 @@ void await_play(World& world) {
 
 }  // namespace
 
-RunOutcome run_seed(std::uint64_t seed, std::ostream* trace) {
+RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
   Dice dice(seed);
-  const Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
+  Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
+  for (Layout::Site& site : std::span(layout.sites).first(entries ? 2 : 0)) site.relays += site.entries = 1;
   World world(layout, dice.next(), trace);
   world.timeline.note("seed {}: {} relays on {} sites, groups of {}, {} Hz, trunks losing {:.1f}%", seed,
                       world.machines.size(), layout.sites.size(), layout.seats, layout.rules.tick_rate,

@@ -11,6 +11,6 @@ struct RunOutcome {
   std::uint64_t fingerprint = 0;
 };
 
-RunOutcome run_seed(std::uint64_t seed, std::ostream* trace = nullptr);
+RunOutcome run_seed(std::uint64_t seed, std::ostream* trace = nullptr, bool entries = false);
 
 }  // namespace tw::sim

@@ -56,7 +56,7 @@ struct Scoreboard {
     ++self.runs;
     const itimerval limit{.it_value = {.tv_sec = kHangSeconds}};
     setitimer(ITIMER_VIRTUAL, &limit, nullptr);
-    const RunOutcome outcome = run_seed(self.seed, sweep.trace ? &(out << std::unitbuf) : nullptr);
+    const RunOutcome outcome = run_seed(self.seed, sweep.trace ? &(out << std::unitbuf) : nullptr, sweep.entries);
     self.tally += outcome.tally;
     if (!outcome.failures.empty()) board.fail(self.seed, outcome.failures.front());
   }
@@ -69,7 +69,7 @@ std::string cause_of_death(int status) {
   return fmt::format("the run crashed: {}", sigdescr_np(WTERMSIG(status)));
 }
 
-void summarize(const Scoreboard& board, std::ostream& out) {
+void summarize(const Sweep& sweep, const Scoreboard& board, std::ostream& out) {
   Tally sum;
   std::uint64_t runs = 0;
   for (const Scoreboard::Worker& worker : board.workers) {
@@ -90,8 +90,8 @@ void summarize(const Scoreboard& board, std::ostream& out) {
                      sum.arrivals);
   out << (board.failed == 0
               ? "No promise was broken.\n"
-              : fmt::format("{} seeds failed. To follow one: tidewater-lab sim --seed SEED --trace\n",
-                            board.failed.load()));
+              : fmt::format("{} seeds failed. To follow one: tidewater-lab sim --seed SEED{} --trace\n",
+                            board.failed.load(), sweep.entries ? " --entries" : ""));
 }
 
 /// Returns false, with the cause in errno, if a worker could not be started.
@@ -135,7 +135,7 @@ int run_sweep(const Sweep& sweep, std::ostream& out) {
     if (board != nullptr) board->taken = sweep.count;
     return 2;
   }
-  summarize(*board, out);
+  summarize(sweep, *board, out);
   const int status = board->failed == 0 ? 0 : 1;
   munmap(memory, sizeof(Scoreboard));
   return status;

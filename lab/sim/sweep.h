@@ -11,6 +11,7 @@ struct Sweep {
   std::uint64_t count = 1;
   unsigned workers = 0;  ///< 0 for one on each core.
   bool trace = false;    ///< Tell each run in full, one after the other.
+  bool entries = false;  ///< Every player comes in by entry relays.
   bool stop_at_failure = false;
 };
 
