@@ -87,7 +87,7 @@ void Crowd::run(const std::stop_token& stop) {
   } catch (...) {
     departures_.post(std::current_exception());
   }
-  figures_.cpu_time = thread_cpu_time();
+  figures_.cpu_time = net::thread_cpu_time();
 }
 
 void Crowd::turn() {

@@ -193,7 +193,7 @@ void BotThread::run(const std::stop_token& stop) {
   } catch (...) {
     news_.post({{}, std::current_exception()});
   }
-  figures_.cpu_time = thread_cpu_time();
+  figures_.cpu_time = net::thread_cpu_time();
 }
 
 void BotThread::turn() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/logic_cost/player.h"
+#include "net/clock.h"
 #include "shard/shard.h"
 
 namespace tw::lab::logic_cost {
@@ -41,13 +42,13 @@ class Host final : public ShardHost {
     }
     inbox.clear();
 
-    const auto start = std::chrono::steady_clock::now();
+    const Duration start = net::thread_cpu_time();
     for (std::size_t at = 0; at < batch_.size(); at += kBatch)
       shard.receive(std::span(batch_).subspan(at, std::min(kBatch, batch_.size() - at)));
     do {
       wake_ = shard.run(network_.now, 2ms);
     } while (wake_ <= network_.now);
-    spent += std::chrono::steady_clock::now() - start;
+    spent += net::thread_cpu_time() - start;
 
     for (const auto& [to, bytes] : sent_) {
       trunk_datagrams += to < kRelays ? 1 : 0;

@@ -1,12 +1,18 @@
 // What a match costs outside the kernel. Three shards and their players run in one thread on simulated
 // time, and only the calls into the shards are timed. The traffic is the same on every run, so this
-// shows differences that are lost in the noise of a trial.
+// shows differences that are lost in the noise of a trial. On a busy machine, run two builds at once on one
+// core.
 
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
 #include "lab/logic_cost/host.h"
+
+/// As in a relay.
+extern "C" {
+[[gnu::visibility("default")]] const char* malloc_conf = "thp:always,dirty_decay_ms:-1";
+}
 
 namespace tw::lab::logic_cost {
 namespace {

@@ -21,12 +21,6 @@ CarrierFigures& CarrierFigures::operator+=(const CarrierFigures& other) {
   return *this;
 }
 
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return net::to_duration(time);
-}
-
 std::size_t core_count() {
   cpu_set_t allowed{};
   return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;

@@ -42,9 +42,6 @@ bool clears_line(RelayLine& line, DelayLine<Label>& waiting, Label label, ByteVi
   return false;
 }
 
-/// The calling thread's.
-Duration thread_cpu_time();
-
 /// The cores that this process may run on.
 std::size_t core_count();
 

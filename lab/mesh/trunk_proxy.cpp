@@ -92,7 +92,7 @@ class TrunkProxy::Lane {
       pass_on();
       figures_.note_turn(due, line_.next_release(), weather_, outlook_.timed);
     }
-    figures_.cpu_time = thread_cpu_time();
+    figures_.cpu_time = net::thread_cpu_time();
   }
 
   void obey_weather() {

@@ -31,6 +31,12 @@ Instant now() {
   return Instant{to_duration(time)};
 }
 
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return to_duration(time);
+}
+
 void sleep_until(Instant deadline) {
   if (deadline <= now()) return;
   const timespec time = to_timespec(deadline.time_since_epoch());

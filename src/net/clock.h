@@ -9,6 +9,9 @@ namespace tw::net {
 
 Instant now();
 
+/// What the calling thread has used so far.
+Duration thread_cpu_time();
+
 /// Returns at once if `deadline` has passed. Signals do not cut it short.
 void sleep_until(Instant deadline);
 
