@@ -75,6 +75,26 @@ static __always_inline __u32 shard_of(const struct xdp_md* packet) {
   return bpf_ntohs(udp->dest) - first_port;
 }
 
+/// Fills the packet's first buffer, which is nearly always its only one, and returns that buffer's size.
+static __always_inline __u64 fill(struct xdp_md* packet, const __u8* from) {
+  __u8* to = (void*)(long)packet->data;
+  const __u8* end = (void*)(long)packet->data_end;
+#pragma unroll
+  for (__u64 at = 0; at < TW_BERTH_BYTES; at += 8) {
+    if (to + at + 8 <= end) {
+      *(__u64*)(to + at) = *(const __u64*)(from + at);
+      continue;
+    }
+#pragma unroll
+    for (__u64 last = at; last < at + 7; ++last) {
+      if (to + last + 1 > end) return last;
+      to[last] = from[last];
+    }
+    return at + 7;
+  }
+  return TW_BERTH_BYTES;
+}
+
 /// Says whether the berth's packet is now in the buffer.
 static __always_inline int load(struct xdp_md* packet, __u64 in_bytes, const struct tw_berth* berth) {
   __u64 bytes = berth->bytes;
@@ -83,7 +103,9 @@ static __always_inline int load(struct xdp_md* packet, __u64 in_bytes, const str
   // Some drivers leave their room before a packet, and others after it.
   const int growth = (int)bytes - (int)in_bytes;
   if (bpf_xdp_adjust_head(packet, -growth) != 0 && bpf_xdp_adjust_tail(packet, growth) != 0) return 0;
-  return bpf_xdp_store_bytes(packet, 0, (void*)berth->packet, bytes) == 0;
+  // The helper is slow to start, for so few bytes.
+  return fill(packet, berth->packet) == bytes ||
+         bpf_xdp_store_bytes(packet, 0, (void*)berth->packet, bytes) == 0;
 }
 
 static __always_inline int exchange(struct xdp_md* packet, __u64 in_bytes, struct tw_exchange* frame_exchange,
