@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <queue>
 #include <tuple>
 #include <vector>
 
@@ -17,23 +16,28 @@ struct Appointment {
   bool leads = false;
   bool presses = false;  ///< Its next frame waits for the record that it is about to write.
 
-  bool operator>(const Appointment& other) const {
-    return std::tuple{when, !presses, seat} > std::tuple{other.when, !other.presses, other.seat};
+  bool operator<(const Appointment& other) const {
+    return std::tuple{when, !presses, seat} < std::tuple{other.when, !other.presses, other.seat};
   }
 };
 
 class Agenda {
  public:
-  void add(const Appointment& appointment) { later_.push(appointment); }
+  void add(const Appointment& appointment) {
+    std::vector<Appointment>& later = appointment.leads ? authorities_ : standbys_;
+    const bool last = later.empty() || later.back() < appointment;
+    later.insert(last ? later.end() : std::upper_bound(later.begin(), later.end(), appointment), appointment);
+  }
 
   /// Lines up those that are due, so that the shard can see who is next. Among the newcomers, standbys go
   /// last: their turns are too short to fetch an authority's memory in.
   void line_up(Instant until) {
     line_.erase(line_.begin(), line_.begin() + static_cast<std::ptrdiff_t>(std::exchange(served_, 0)));
-    standbys_.clear();
-    for (; !later_.empty() && later_.top().when <= until; later_.pop())
-      (later_.top().leads ? line_ : standbys_).push_back(later_.top());
-    line_.insert(line_.end(), standbys_.begin(), standbys_.end());
+    for (std::vector<Appointment>* const later : {&authorities_, &standbys_}) {
+      const auto end = std::ranges::find_if(*later, [&](const Appointment& next) { return next.when > until; });
+      line_.insert(line_.end(), later->begin(), end);
+      later->erase(later->begin(), end);
+    }
   }
 
   [[nodiscard]] std::span<const Appointment> line() const { return std::span(line_).subspan(served_); }
@@ -41,14 +45,17 @@ class Agenda {
 
   /// kNever if there is none.
   [[nodiscard]] Instant next() const {
-    return !line().empty() ? line().front().when : !later_.empty() ? later_.top().when : kNever;
+    return !line().empty() ? line().front().when : std::min(first_of(authorities_), first_of(standbys_));
   }
 
  private:
-  std::priority_queue<Appointment, std::vector<Appointment>, std::greater<>> later_;
+  static Instant first_of(const std::vector<Appointment>& later) { return later.empty() ? kNever : later[0].when; }
+
+  /// Both are sorted. A new appointment is nearly always the last of its kind.
+  std::vector<Appointment> authorities_;
+  std::vector<Appointment> standbys_;
   std::vector<Appointment> line_;
   std::size_t served_ = 0;
-  std::vector<Appointment> standbys_;
 };
 
 }  // namespace tw
