@@ -24,6 +24,7 @@ class Inbox {
     Address from;  ///< Of a player's datagram.
     std::uint8_t size;
     std::uint8_t sender;
+    bool relayed;  ///< A player's message came by a trunk, and is open already.
   };
 
   static constexpr std::size_t kLetterBytesMax = 255;
@@ -33,12 +34,12 @@ class Inbox {
   bool open = false;
 
   /// False if it must be handled at once, after everything that is here.
-  [[nodiscard]] bool put(std::uint8_t sender, const Received& letter) {
+  [[nodiscard]] bool put(std::uint8_t sender, const Received& letter, bool relayed = false) {
     const std::size_t size = letter.bytes.size();
     if (!open || size > kLetterBytesMax || count_ == kLettersMax) return false;
     const std::size_t end = used_ + span_of(size);
     if (bytes_.size() < end) bytes_.resize(2 * end);
-    new (&bytes_[used_]) Label{letter.arrival, letter.from, static_cast<std::uint8_t>(size), sender};
+    new (&bytes_[used_]) Label{letter.arrival, letter.from, static_cast<std::uint8_t>(size), sender, relayed};
     copy_bytes(letter.bytes, &bytes_[used_ + sizeof(Label)]);
     used_ = static_cast<std::uint16_t>(end);
     ++count_;

@@ -13,8 +13,6 @@ constexpr Rate kHandshakeRate{10'000, 400};
 constexpr Rate kOwnShare{20, 40};
 /// A stalled line releases several seconds' datagrams at once.
 constexpr Rate kLinkRate{600, 400};
-/// Only up::Inputs is longer than this, and the rest want an answer at once.
-constexpr std::size_t kUrgentBytesMax = 9;
 /// Under strain, inputs are passed on no more often: those that have no other path, and copies and joins.
 constexpr Duration kStrainedGap = 45ms;
 constexpr Duration kStrainedCopyGap = 400ms;
@@ -29,6 +27,16 @@ constexpr Duration kLinkCountPeriod = 500ms;
 
 /// Of searches through all of a player's tickets: again about a tenth of the thread's time.
 constexpr Rate kSearchRate{1'000, 200};
+
+/// Only up::Inputs is longer, and the rest want an answer at once.
+bool is_urgent(std::size_t message_bytes) {
+  return message_bytes <= 9;
+}
+
+bool is_urgent(const Received& datagram) {
+  return datagram.bytes.size() < UpHeader::datagram_bytes(0) ||
+         is_urgent(datagram.bytes.size() - UpHeader::datagram_bytes(0));
+}
 
 /// As it lies in an inbox.
 struct Answer {
@@ -108,20 +116,25 @@ void Ingress::expect(std::span<const Received> batch) {
   }
   for (const Received& datagram : batch) {
     const Links::Slot* const slot = links.slot_for(datagram.bytes);
-    if (slot != nullptr && slot->local != nullptr)
-      prefetch_object(expected_.emplace_back(slot->local)->inbox);
+    if (slot == nullptr || slot->local == nullptr) continue;
+    expected_.emplace_back(slot, is_urgent(datagram));
+    prefetch_object(slot->local->inbox);
   }
-  for (const LocalMatch* const local : expected_) local->inbox.prefetch_end();
+  for (const auto& [slot, urgent] : expected_) {
+    if (slot->local->inbox.open && !urgent) {
+      slot->local->inbox.prefetch_end();
+      continue;
+    }
+    // No turn will fetch this link, and opening would miss its lines one after another.
+    for (const ByteView part : slot->link->opener.hot_parts(slot->link.get())) prefetch_elements(part);
+    slot->local->prefetch_for_forwarding();
+  }
 }
 
 void Ingress::receive_up(const Received& datagram) {
   const Links::Slot* const slot = context_.egress.links.slot_for(datagram.bytes);
   if (slot == nullptr) return void(++context_.counters.bad_datagrams);
-  if (datagram.bytes.size() > UpHeader::datagram_bytes(kUrgentBytesMax) &&
-      slot->local->inbox.put(slot->player, datagram))
-    return;
-  // No turn has fetched this link, and opening would miss its lines one after another.
-  for (const ByteView part : slot->link->opener.hot_parts(slot->link.get())) prefetch_elements(part);
+  if (!is_urgent(datagram) && slot->local->inbox.put(slot->player, datagram)) return;
   empty_inbox(*slot->local);
   open_up(datagram.bytes, datagram.from, datagram.arrival);
 }
@@ -136,6 +149,11 @@ void Ingress::empty_inbox(LocalMatch& local) {
   if (local.inbox.empty()) return;
   local.inbox.drain([&](const Inbox::Label& label, ByteSpan letter) {
     context_.egress.lookahead.sip();
+    if (label.relayed) {
+      Origin origin;
+      std::memcpy(&origin, letter.data(), sizeof origin);
+      return take_relayed(local, origin, letter.subspan(sizeof origin));
+    }
     if (label.sender != Inbox::kFromStandby) return open_up(letter, label.from, label.arrival);
     Answer answer;
     std::memcpy(&answer, letter.data(), sizeof answer);
@@ -183,17 +201,26 @@ void Ingress::take(LocalMatch& local, const Origin& origin, const up::Message& m
 }
 
 void Ingress::receive_relayed(RelayId via, RelayId go_between, const between::Up& up, Instant arrival) {
-  const std::optional<up::Message> message = decode<up::Message>(up.message);
-  if (!message) return void(++context_.counters.bad_datagrams);
   LocalMatch* const local = matches_.find(up.match);
   if (local == nullptr || !local->seat) return;
+  const Origin origin{up.player, up.connection, {via, go_between, up.handle}, arrival, 0, up.ticket};
+  if (!is_urgent(up.message.size()) && up.player < TW_PLAYERS_MAX) {
+    encoded_.resize(sizeof origin + up.message.size());
+    std::memcpy(encoded_.data(), &origin, sizeof origin);
+    copy_bytes(up.message, &encoded_[sizeof origin]);
+    if (local->inbox.put(up.player, {encoded_, {}, arrival}, true)) return;
+  }
   empty_inbox(*local);
-  const Path path{via, go_between, up.handle};
-  if (!std::holds_alternative<up::Where>(*message))
-    return take(*local, {up.player, up.connection, path, arrival, 0, up.ticket}, *message);
-  if (local->seat->adrift(arrival)) return;
-  context_.egress.send(path, encode_into(encoded_, down::Message{local->seat->route()}), {}, kNever);
-  context_.egress.finish(up.match);
+  take_relayed(*local, origin, up.message);
+}
+
+void Ingress::take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes) {
+  const std::optional<up::Message> message = decode<up::Message>(bytes);
+  if (!message) return void(++context_.counters.bad_datagrams);
+  if (!std::holds_alternative<up::Where>(*message)) return take(local, origin, *message);
+  if (local.seat->adrift(origin.arrival)) return;
+  context_.egress.send(origin.path, encode_into(encoded_, down::Message{local.seat->route()}), {}, kNever);
+  context_.egress.finish(local.match);
 }
 
 void Ingress::receive_down(RelayId from, RelayId go_between, const between::Down& down, Instant arrival) {
@@ -202,6 +229,10 @@ void Ingress::receive_down(RelayId from, RelayId go_between, const between::Down
   const Instant not_after = down.not_after(arrival);
   const bool straight = go_between == kNoRelay;
   Links& links = context_.egress.links;
+  for (const Link* const link : local->links) {
+    prefetch_between(link, &link->opener);
+    for (const ByteView part : link->sealer.hot_parts()) prefetch_elements(part);
+  }
   const auto deliver = [&](std::uint32_t handle, ByteView shared, ByteView own) {
     Link* const link = links.find(handle);
     if (link == nullptr || link->local != local) return;

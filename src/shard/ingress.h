@@ -41,6 +41,7 @@ class Ingress {
   [[nodiscard]] std::optional<Proof> prove(const Hello& hello, ByteView datagram, const Address& from,
                                            Instant now);
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
+  void take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes);
   void take(LocalMatch& local, const Origin& origin, const up::Message& message) const;
   void answer_where(Link& link, const up::Where& where, Instant now);
   [[nodiscard]] bool may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
@@ -60,7 +61,7 @@ class Ingress {
   FairLimit searches_;
   Bytes encoded_;
   std::vector<ByteView> shared_parts_;
-  std::vector<const LocalMatch*> expected_;
+  std::vector<std::pair<const Links::Slot*, bool>> expected_;  ///< And whether it is urgent.
 };
 
 }  // namespace tw

@@ -39,6 +39,11 @@ struct alignas(kCacheLineBytes) LocalMatch {
 
   [[nodiscard]] Authority* authority() const { return seat ? seat->authority() : nullptr; }
 
+  void prefetch_for_forwarding() const {
+    prefetch_between(&seat, &meter);
+    prefetch_object(forwarding);
+  }
+
   void trace(const Links& table) {
     footprint.clear();
     seat->trace(footprint);
@@ -54,7 +59,7 @@ class MatchTable {
 
   [[nodiscard]] LocalMatch* find(const MatchId& match) {
     const auto found = by_match_.find(match);
-    return found != by_match_.end() ? &found->second : nullptr;
+    return found != by_match_.end() ? found->second : nullptr;
   }
   void prefetch(SeatToken token) const { by_token_.prefetch(token); }
   [[nodiscard]] LocalMatch* find(SeatToken token) {
@@ -64,8 +69,9 @@ class MatchTable {
 
   /// Null if there are too many.
   [[nodiscard]] LocalMatch* find_or_add(const MatchId& match) {
-    if (by_match_.size() >= kCountMax) return find(match);
-    LocalMatch& local = by_match_[match];
+    if (in_order_.size() >= kCountMax) return find(match);
+    LocalMatch& local = in_order_[match];
+    by_match_[match] = &local;
     local.match = match;
     return &local;
   }
@@ -94,12 +100,14 @@ class MatchTable {
   }
 
   void remove_if_empty(const LocalMatch& local) {
-    if (!local.seat && local.links.empty()) by_match_.erase(MatchId{local.match});
+    if (local.seat || !local.links.empty()) return;
+    by_match_.erase(local.match);
+    in_order_.erase(MatchId{local.match});
   }
 
   /// In the order of their ids, so that a simulation repeats.
   void for_each_seated(const auto& visit) {
-    for (auto& [match, local] : by_match_) {
+    for (auto& [match, local] : in_order_) {
       if (local.seat) visit(local);
     }
   }
@@ -110,7 +118,8 @@ class MatchTable {
   [[nodiscard]] bool empty() const { return by_match_.empty(); }
 
  private:
-  std::map<MatchId, LocalMatch> by_match_;
+  std::map<MatchId, LocalMatch> in_order_;
+  absl::flat_hash_map<MatchId, LocalMatch*> by_match_;
   absl::flat_hash_map<SeatToken, LocalMatch*> by_token_;
 };
 

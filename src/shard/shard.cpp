@@ -182,6 +182,8 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   for (Letter& letter : letters_) {
     if (const auto* const envelope = std::get_if<between::ToSeat>(&letter.message))
       letter.local = matches_.find(envelope->to);
+    if (const auto* const up = std::get_if<between::Up>(&letter.message))
+      letter.local = matches_.find(up->match);
     if (letter.local != nullptr) prefetch_bytes(letter.local, LocalMatch::kStandbyBytes);
   }
   for (const Letter& letter : letters_) {
