@@ -49,7 +49,8 @@ bool Paths::might_beat_primary(const Path& path) const {
 
 bool Paths::is_behind(const Path& path) const {
   // A candidate's route has no revision, and it may never win.
-  return !is_direct(path) && path.epoch < std::max(frame_epoch_, route_.revision != 0 ? route_.epoch : Epoch{});
+  return !is_direct(path) &&
+         path.epoch < std::max(frame_epoch_, route_.revision != 0 ? route_.epoch : Epoch{});
 }
 
 void Paths::choose_primary(Instant now) {
