@@ -44,8 +44,19 @@ bytes that name its match, connection and link, which is more than the input. A 
 2. **A player stuck for good**, found by running the simulator with every player behind entries. A candidate named itself and lost,
    the client went on naming it, and the entry believed the higher epoch. An entry now goes by the seats alone. I could not script
    this as a story: mine passed before the fix too.
-3. **Still open.** Commit e63f0c4 puts every simulated player behind entries, and 8 of its first 3,000 seeds fail, so the next commit takes
-   it out. None has a wrong answer. In five (712, 2280, 2355, 2561, 2964) one player's frame rate is still low 8 s after the last fault, and in two (1129, 1846)
-   traffic is still about double. In the one of that kind that I traced, the player had changed entries. My guess is that its frame controller keeps the old
-   path's round trip as its base. In 2707, on sites up to 160 ms apart, a player waited over a second to resume. The simulator also does not time the
-   arrival of forwarded inputs, so the window is unchecked for these players.
+3. **Every simulated player behind entries** (`sim --entries`) first failed 20 seeds of 8,000, none with a wrong answer. The rest of this page is about those.
+
+## When the way through an entry is dead
+
+| What happened | Cure |
+|---|---|
+| An entry was cut from the authority but not from the standbys, and the other entry was dead. Its players waited for good, where direct ones go through a standby | The entry sends by way of a standby, once the standbys have answered for half a second and the authority has not |
+| An entry on the deposed authority's side of a partition passed on that one's echoes, so the client kept coming back to it | A path whose relay has not named the present epoch waits 2 s longer for its turn. The longest gap in the story fell from 850 to 428 ms |
+| The authority followed the client's choice onto a trunk that it knew to be stalled, and then blamed the player's line for the silence | It prefers an open trunk, and starts the player's stream afresh when it leaves a dead one |
+| A frame that the trunk had no room for was dropped after it had been counted as sent, so later ones leaned on nothing | Such a frame is not made |
+
+For the first I thought of a handoff to the standby that the entry can reach, and did not build it. Placement would move the match back, and it
+does nothing if only the way up is cut, since the authority then hears of no player in need.
+
+The simulator now also times inputs as they come off a trunk. Its first three complaints were all of a relay that rightly refused a sender whose site was
+not yet back in its mesh file.

@@ -16,6 +16,13 @@ const Witness& witness_in(const Bytes& view) {
   return *reinterpret_cast<const Witness*>(view.data());
 }
 
+Successions::Run run_of(const up::Inputs& inputs, Instant clock, const Hello* link) {
+  Successions::Run run{inputs.first_open + inputs.skipped, inputs.first_open + inputs.skipped, clock, link};
+  Input input;
+  for (Reader reader(inputs.run); !reader.empty(); ++run.end) read_input(reader, input);
+  return run;
+}
+
 }  // namespace
 
 Auditor::Auditor(const Timeline& timeline, Failures& failures, const Game& game, const GameSetup& setup)
@@ -60,27 +67,33 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
 }
 
 void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
-  Successions::Run run{inputs.first_open + inputs.skipped, inputs.first_open + inputs.skipped, post.clock,
-                       &link};
-  Input input;
-  for (Reader reader(inputs.run); !reader.empty(); ++run.end) read_input(reader, input);
+  const Successions::Run run = run_of(inputs, post.clock, &link);
   successions_.came_up(post.relay, run);
+  note_arrival(post.relay, link.player, link.connection, run, inputs.skipped > 0);
+}
+
+void Auditor::passed_up(const Post& post, PlayerIndex player, ConnectionId connection,
+                        const up::Inputs& inputs) {
+  note_arrival(post.relay, player, connection, run_of(inputs, post.clock, nullptr), inputs.skipped > 0);
+}
+
+void Auditor::note_arrival(Node relay, PlayerIndex player, ConnectionId connection,
+                           const Successions::Run& run, bool skips) {
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
-  std::vector<Submission>& submissions = players_[link.player].inputs;
+  std::vector<Submission>& submissions = players_[player].inputs;
   const std::size_t end = std::min<std::size_t>(run.end.value, submissions.size());
   for (std::size_t seq = run.from.value; seq < end; ++seq)
     submissions[seq].first_seen_at = std::min(submissions[seq].first_seen_at, timeline_.now());
-  if (reign.authority != post.relay || reign.first_frame == kNever || run.from.value > end) return;
-  for (std::size_t seq = run.from.value; seq < end && submissions[seq].connection == link.connection; ++seq)
+  if (reign.authority != relay || reign.first_frame == kNever || run.from.value > end) return;
+  for (std::size_t seq = run.from.value; seq < end && submissions[seq].connection == connection; ++seq)
     submissions[seq].reached = epoch;
-  if (inputs.skipped > 0 && submissions[run.from.value - 1].arrival.value_or(Arrival{}).epoch != epoch)
-    return;
+  if (skips && submissions[run.from.value - 1].arrival.value_or(Arrival{}).epoch != epoch) return;
   for (std::size_t seq = run.from.value; seq < submissions.size(); ++seq) {
     Submission& submission = submissions[seq];
-    if (submission.connection != link.connection || submission.reached != epoch) return;
+    if (submission.connection != connection || submission.reached != epoch) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
-      submission.arrival = {epoch, post.clock, &link, timeline_.now() - submission.first_seen_at};
+      submission.arrival = {epoch, run.clock, run.link, timeline_.now() - submission.first_seen_at};
   }
 }
 
@@ -267,7 +280,8 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   }
   if (!submission.arrival || submission.arrival->epoch != epoch) return;
   const std::optional<Duration> late = lateness(reign, stamp, submission.arrival->clock);
-  if (!late || link_used_[submission.arrival->link] < submission.arrival->clock) return;
+  const Hello* const link = submission.arrival->link;
+  if (!late || (link != nullptr && link_used_[link] < submission.arrival->clock)) return;
   ++arrivals_checked_;
   if (*late >= kRewindWindow - kDueSlack) return;
 

@@ -30,6 +30,8 @@ class Auditor {
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
   void asked_for_fewer_confirmed(PlayerIndex player) { players_[player].wants_fewer_confirmed = true; }
+  /// By way of another relay. These count only at an authority.
+  void passed_up(const Post& post, PlayerIndex player, ConnectionId connection, const up::Inputs& inputs);
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
   void sent_down(const Hello& link, const down::Standing& standing);
 
@@ -73,9 +75,9 @@ class Auditor {
   /// Of an input and all before it, at the newest authority.
   struct Arrival {
     Epoch epoch;
-    Instant clock;  ///< The authority's.
-    const Hello* link = nullptr;
-    Duration overtaken_by{};  ///< An earlier copy may have come this much sooner.
+    Instant clock;                ///< The authority's.
+    const Hello* link = nullptr;  ///< Null if it came along a trunk.
+    Duration overtaken_by{};      ///< An earlier copy may have come this much sooner.
   };
 
   struct Submission {
@@ -121,6 +123,8 @@ class Auditor {
     bool confirmed = false;
   };
 
+  void note_arrival(Node relay, PlayerIndex player, ConnectionId connection, const Successions::Run& run,
+                    bool skips);
   const Published* decode_head(const Hello& link, const down::FrameBody& body);
   void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
   void check_joins(const Witness& confirmed);

@@ -3,6 +3,14 @@
 #include "protocol/ticket.h"
 
 namespace tw::sim {
+namespace {
+
+bool lies_in(ByteView part, ByteView whole) {
+  return std::less_equal{}(whole.data(), part.data()) &&
+         std::less{}(part.data(), whole.data() + whole.size());
+}
+
+}  // namespace
 
 void Wiretap::sent(const Datagram& datagram, Instant now) {
   if (spectators_[node_of(datagram.to)]) return;
@@ -41,6 +49,9 @@ void Wiretap::read_trunk(const Datagram& datagram) {
     const std::optional<between::Message> message = decode<between::Message>(bytes);
     if (!message) return listener_.misbehaved("a shard sent another a malformed message");
     listener_.sent_between(node_of(datagram.from), node_of(datagram.to), *message);
+    // One that went in pieces may never be whole.
+    if (const auto* const up = std::get_if<between::Up>(&*message); up != nullptr && lies_in(bytes, opened_))
+      passing_up_[datagram.bytes].push_back(encode(*up));
     if (const auto* const down = std::get_if<between::Down>(&*message))
       read_forwarded(node_of(datagram.from), receiver, to.port, *down);
     const auto* const bypass = std::get_if<between::Bypass>(&*message);
@@ -122,6 +133,10 @@ void Wiretap::pass_down(Link& link, ByteView payload) {
 }
 
 void Wiretap::queued(const Datagram& datagram, Instant process_started) {
+  if (const auto carried = passing_up_.extract(datagram.bytes)) {
+    for (const Bytes& up : carried.mapped())
+      listener_.passed_up(node_of(datagram.to), decode<between::Up>(up).value());
+  }
   const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes);
   if (!header) return;
   std::deque<Link>& links = links_[node_of(datagram.from)];

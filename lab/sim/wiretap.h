@@ -24,6 +24,8 @@ class Wiretap : Outlet {
     virtual void sent_down(Node relay, const Hello& link, const down::Message& message) = 0;
     /// Once for each datagram, however often the network repeats it.
     virtual void came_up(Node relay, const Hello& link, const up::Message& message) = 0;
+    /// The same, as it reaches the end of a trunk.
+    virtual void passed_up(Node relay, const between::Up& up) = 0;
     virtual void sent_between(Node from, Node to, const between::Message& message) = 0;
     /// A datagram that no correct relay or client sends.
     virtual void misbehaved(const std::string& what) = 0;
@@ -65,7 +67,9 @@ class Wiretap : Outlet {
   std::map<Node, std::vector<Hello>> hellos_;
   std::map<Node, std::deque<Link>> links_;
   std::map<Peer, Trunks> trunks_;  ///< By receiver.
-  std::bitset<256> spectators_;    ///< Nodes whose links are not tapped: their diaries say all that matters.
+  /// The players' messages in each trunk datagram that has yet to arrive.
+  std::map<Bytes, std::vector<Bytes>> passing_up_;
+  std::bitset<256> spectators_;  ///< Nodes whose links are not tapped: their diaries say all that matters.
   Bytes opened_;
 };
 

@@ -230,6 +230,14 @@ void World::brief(Auditor& auditor, const MatchId& match) {
     auditor.replicated(clock, decode<seat::Append>(bytes).value());
 }
 
+void World::passed_up(Node relay, const between::Up& up) {
+  if (!relays_know_each_other) return;
+  const std::optional<up::Message> message = decode<up::Message>(up.message);
+  const auto* inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
+  if (Fixture* fixture = fixture_of(up.match); inputs != nullptr && fixture != nullptr)
+    fixture->auditor().passed_up({relay, machines[relay]->now()}, up.player, up.connection, *inputs);
+}
+
 void World::came_up(Node relay, const Hello& link, const up::Message& message) {
   narrate(timeline, mesh->relays[relay].name, link, message);
   const auto* inputs = std::get_if<up::Inputs>(&message);

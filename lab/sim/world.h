@@ -85,6 +85,7 @@ class World : MachineObserver, Wiretap::Listener {
   bool leases_trusted = true;
   bool game_trusted = true;
   bool site_retired = false;
+  bool relays_know_each_other = true;  ///< Or else one may refuse another's datagrams.
   /// Lets faults strike at the moments that matter.
   std::function<void(Node, const Report&)> on_report;
 
@@ -111,6 +112,7 @@ class World : MachineObserver, Wiretap::Listener {
   void drained(const Machine& machine) override;
   void sent_down(Node relay, const Hello& link, const down::Message& message) override;
   void came_up(Node relay, const Hello& link, const up::Message& message) override;
+  void passed_up(Node relay, const between::Up& up) override;
   void sent_between(Node from, Node to, const between::Message& message) override;
   void misbehaved(const std::string& what) override { failures.add("protocol", "{}", what); }
 
