@@ -47,7 +47,8 @@ void Network::deliver(Instant when, Datagram datagram) {
     Host* const host = hosts_[node_of(carried.to)];
     Line& line = lines_[node_of(carried.to)];
     const std::optional<Instant> through =
-        line.pass(line.inward_empty_at, timeline_.now(), carried.bytes.size());
+        line.is_free_inward ? timeline_.now()
+                            : line.pass(line.inward_empty_at, timeline_.now(), carried.bytes.size());
     if (through == timeline_.now()) return host->arrive(std::move(carried));
     if (through)
       timeline_.at(*through,

@@ -50,6 +50,8 @@ class Network {
 
   /// A relay's own line, which all its paths share. It has the same rate each way.
   void set_line(Node relay, const lab::Bottleneck& line) { lines_[relay].usual = line; }
+  /// From now on its line limits only what it sends.
+  void free_inward(Node node) { lines_[node].is_free_inward = true; }
   /// For a while it has this one instead. Throttles nest too.
   void throttle(Node relay, const lab::Bottleneck& line, bool on);
 
@@ -81,6 +83,7 @@ class Network {
     int throttles = 0;
     Instant outward_empty_at = kLongAgo;
     Instant inward_empty_at = kLongAgo;
+    bool is_free_inward = false;
     std::uint64_t bytes_sent = 0;
 
     /// When the datagram is through, unless it is dropped.

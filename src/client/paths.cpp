@@ -70,6 +70,10 @@ bool Paths::is_surveying(Instant now) const {
   return now >= survey_at_ && now < survey_at_ + kSurveyLength;
 }
 
+void Paths::put_off_survey(Instant now) {
+  survey_at_ = std::max(survey_at_, now + kSurveyLength);
+}
+
 void Paths::run_upkeep(Instant now) {
   if (now >= survey_at_ + kSurveyLength) survey_at_ = now + kSurveyGap;
   heard_at_ = std::min(heard_at_, now);

@@ -23,6 +23,9 @@ constexpr std::int32_t kSecondPathSaved = 180;
 /// Inputs beyond a gap are ignored, so one that goes unheard this long after a round trip is always repeated.
 constexpr Duration kRepeatBeyondRtt = 100ms;
 
+/// A rate has some to spare once this much of it has gone unused.
+constexpr Duration kSpareCredit = kTuning.burst / 2;
+
 /// Trouble comes in bursts, so a second path stays in use for this long after the last sign of it.
 constexpr Duration kSecondPathHold = 1s;
 /// In an alarm the other seats get inputs in batches, often enough that each is still inside its window.
@@ -106,6 +109,7 @@ void Uplink::take_hearing(const Play::Hearing& hearing, Instant arrived, Duratio
 
 void Uplink::assess(Instant now) {
   follow_authority(now);
+  if (controller_.rate_limit() > 0) paths_.put_off_survey(now);
   if (paths_.is_held(now)) {
     alarmed_at_ = kNever;
     return;
@@ -168,9 +172,12 @@ InputSeq Uplink::first_wanted(Instant now) const {
                                                                        : play_.inputs().first();
 }
 
-InputSeq Uplink::first_free(Instant now) const {
+InputSeq Uplink::first_free(Instant now) {
   // An input is repeated for as long as that could save its tick, however long the round trip is.
-  return play_.inputs().first_sent_after(controller_.rate_limit() > 0 ? now : now - kRewindWindow);
+  // Under a rate that takes what is spare, and still counts as demand, or the rate would be lifted for want
+  // of it and the line filled again.
+  const bool spare = controller_.rate_limit() == 0 || controller_.may_send(now - kSpareCredit);
+  return play_.inputs().first_sent_after(spare ? now - kRewindWindow : now);
 }
 
 void Uplink::send_primary(Path& primary, Instant now) {

@@ -37,7 +37,7 @@ class Uplink {
   /// The first input that the next datagram on the primary path should carry, and the first that it may carry
   /// without drawing on the budget.
   [[nodiscard]] InputSeq first_wanted(Instant now) const;
-  [[nodiscard]] InputSeq first_free(Instant now) const;
+  [[nodiscard]] InputSeq first_free(Instant now);
   void copy_to_seats(const Path& primary, Instant now);
   void copy_to_second_path(const Path& primary, Instant now);
   /// Sends the open inputs from `from` on, and returns what that put on the wire.

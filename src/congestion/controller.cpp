@@ -20,6 +20,9 @@ constexpr float kSlowPathRates = 4;
 
 /// Even the least round trip of a round can be this many times the jitter above the base.
 constexpr int kJitterAllowed = 3;
+/// Under a rate it is the least of a few, and much further up. Only jitter beyond what skipping makes counts.
+constexpr int kRoughnessAllowed = 10;
+constexpr Duration kPacingJitter = 5ms;
 constexpr std::chrono::milliseconds kSwingMax = 100ms;
 constexpr int kLongQueueTargets = 4;
 /// One stall or one burst of loss can spoil one round, but not two.
@@ -50,7 +53,9 @@ constexpr float kGrowth = 0.3F;
 constexpr Duration kGrowthTimeMax = 2s;
 /// It also grows by this many least rates a second, which evens out the shares of senders in one queue.
 constexpr float kEvenGrowth = 2.5F;
+/// It is lifted once it has grown for this long, to this many times what the sender uses.
 constexpr Duration kClearToLift = 1s;
+constexpr float kAmple = 2;
 /// Beyond this many times what arrived before a loss, the path is no longer what it was.
 constexpr float kSpacedUpTo = 1.25F;
 constexpr float kBytesMax = 1 << 30;
@@ -181,6 +186,12 @@ bool Controller::judge_loss(Instant now) {
   return true;
 }
 
+/// How far above the base the least round trip of a round may be by chance.
+Duration Controller::noise() const {
+  const Duration rough = phase_ == Phase::kFree ? Duration{} : std::max(jitter_ - kPacingJitter, Duration{});
+  return kJitterAllowed * jitter_ + kRoughnessAllowed * rough;
+}
+
 /// Under a rate. A path that lost before it showed a queue has little room for one.
 Duration Controller::queue_borne() const {
   return tuning_->queue_target * 3 / (overflowed_ ? 8 : 4);
@@ -189,9 +200,8 @@ Duration Controller::queue_borne() const {
 /// Looks for the signs of a full path. One that was full lately needs less to be so again.
 void Controller::watch(Duration length, Instant now) {
   const bool free = phase_ == Phase::kFree;
-  // A sender that has all it asks for is not what fills the path.
-  const Duration bearable = !free && is_limiting() ? queue_borne() : tuning_->queue_target * 3 / 2;
-  const bool queued = least_ - base_ > bearable + kJitterAllowed * jitter_;
+  const Duration bearable = free ? tuning_->queue_target * 3 / 2 : queue_borne();
+  const bool queued = least_ - base_ > bearable + noise();
   const Micros change = least_ - std::exchange(last_least_, least_);
   queued_rounds_ = !queued ? 0 : change < -kQueueChangeMin ? 1 : queued_rounds_ + 1;
 
@@ -220,9 +230,10 @@ void Controller::begin_trial(Phase phase, Instant from) {
 /// A queue of the sender's own goes when the sender slows. A longer route, or a stranger's queue, does not.
 void Controller::try_queue(bool shows_trial, Instant now) {
   const Duration target = tuning_->queue_target;
-  if (queue_delay() < queue_borne() * 8 / 15 + kJitterAllowed * jitter_)
+  if (queue_delay() < queue_borne() * 8 / 15 + noise())
     return enter(Phase::kGrowing, level_ * kResumption, now);
-  if (!shows_trial || least_ < last_least_ - target / 4 || least_ > last_least_ + target) {
+  if (!shows_trial || least_ < last_least_ - target / 4 - noise() ||
+      least_ > last_least_ + target + noise()) {
     last_least_ = least_;
     cuts_ = 1;
   } else if (cuts_ < kFutileCuts) {
@@ -249,7 +260,7 @@ void Controller::try_loss(bool judged, Instant now) {
 }
 
 void Controller::grow(Duration length, Instant now) {
-  if (!is_limiting() && now >= phase_began_ + kClearToLift) return lift();
+  if (!is_limiting() && now >= phase_began_ + kClearToLift && rate_ > kAmple * passed_) return lift();
   const auto clear = static_cast<float>(to_seconds(std::min(now - phase_began_, kGrowthTimeMax)));
   // What is sent now shows only a round trip later, so growth waits for what has passed to follow.
   set_rate(std::max(rate_, passed_ * (1 + kGrowth * clear * clear)) +

@@ -109,6 +109,7 @@ class Controller {
   [[nodiscard]] std::uint32_t window_for(float rate, Duration span) const;
   [[nodiscard]] float tolerance() const { return tuning_->loss_tolerance / static_cast<float>(pieces_); }
   [[nodiscard]] Duration queue_borne() const;
+  [[nodiscard]] Duration noise() const;
   void pace(Duration time, Instant now);
   void time_round_trip(Micros sample);
   void end_round(Mark mark, Instant now);

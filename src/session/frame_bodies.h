@@ -35,7 +35,7 @@ class FrameBodies {
       Encoder encoder;
       ByteView bytes;
     };
-    std::array<Body, TW_PLAYERS_MAX> bodies;
+    std::array<Body, std::size_t{2} * TW_PLAYERS_MAX> bodies;  ///< A frame may be tried in two shapes.
     std::array<Bytes, TW_PLAYERS_MAX> confirmed_views;
     Bytes zeros;
     Bytes head_delta;

@@ -41,6 +41,10 @@ constexpr Duration kLastNumbersGapMax = 700ms;
 constexpr std::int64_t kLeaningStrideMax = 3;
 constexpr std::int64_t kOverdueFrames = 12;
 constexpr std::uint32_t kLossyFramesPerWholeView = 3;
+/// A large change would be in every frame until one is acknowledged. By leaning on a key it is sent only this
+/// often, so the loss of a key costs as long and not a round trip.
+constexpr std::int64_t kKeysPerS = 20;
+constexpr float kLossWhileLeaning = 0.1F;
 /// With a late player no frame's head is ever confirmed as it was, so a frame may cost two whole views. The
 /// second then goes this often at most, and is thinned with the frames, up to a point.
 constexpr std::int64_t kDearConfirmedPerS = 20;
@@ -190,6 +194,8 @@ bool FrameStreams::may_send(Stream& stream, Instant now) {
 }
 
 bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) {
+  // A probe that leans on what may be lost is wasted, unless it is much smaller.
+  if (stream.leaning_is_dear && stream.controller.is_stalled()) return true;
   Duration gap = time_for(stream.alone_bytes, kAloneRateMax);
   for (int repeat = 0; repeat < stream.alone_count; ++repeat) gap *= kAloneBackoff;
   if (stream.alone_took > Duration{}) gap = 2 * stream.alone_took;
@@ -197,19 +203,40 @@ bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) {
          std::min(gap, std::max(time_for(stream.alone_bytes, kAloneRateMin), kAloneGapMin));
 }
 
-/// Deltas grow with their baseline's age. So where frames are few and seldom lost, every second one leans on
-/// the one before. A loss then costs two frames at most, and not a round trip of them.
-bool FrameStreams::may_follow(const Stream& stream) const {
-  const FrameNumber frame = bodies_.number();
-  return stream.proven && !stream.followed && !stream.rerouted && bodies_.remembers(stream.last.frame) &&
-         frame - stream.baseline.frame >= 2 * (frame - stream.last.frame) && stream.controller.loss() == 0 &&
+bool FrameStreams::may_lean_on_key(const Stream& stream) const {
+  return stream.proven && stream.key.own > stream.baseline.own && !stream.rerouted &&
+         bodies_.remembers(stream.key.frame) && stream.controller.loss() < kLossWhileLeaning &&
          !stream.controller.is_stalled();
+}
+
+void FrameStreams::lean(PlayerIndex player, Numbers baseline, FrameBodies::Shape& shape) const {
+  shape.baseline_age = static_cast<std::uint8_t>(shape.number - baseline.own);
+  shape.baseline = bodies_.remembers(baseline.frame)
+                       ? bodies_.head_view(player, baseline.frame).data()
+                       : kept_view(player, streams_[player].baseline_slot).data();
+}
+
+/// Where frames are few and none is lost, every second one leans on the one before, if that is much newer.
+bool FrameStreams::follows_key(const Stream& stream) const {
+  const FrameNumber frame = bodies_.number();
+  return stream.key.own == stream.last.own &&
+         frame - stream.baseline.frame >= 2 * (frame - stream.key.frame) && stream.controller.loss() == 0 &&
+         may_lean_on_key(stream);
+}
+
+std::optional<FrameBodies::Shape> FrameStreams::alternative(PlayerIndex player,
+                                                            FrameBodies::Shape shape) const {
+  const Stream& stream = streams_[player];
+  if (shape.number - shape.baseline_age != stream.baseline.own || !may_lean_on_key(stream) ||
+      bodies_.number() - stream.key.frame > ticks_per(kKeysPerS))
+    return std::nullopt;
+  lean(player, stream.key, shape);
+  return shape;
 }
 
 /// By the match's ticks, so that players who keep step still share a body.
 bool FrameStreams::must_confirm(const Stream& stream, std::int64_t stride) const {
-  const std::int64_t ticks =
-      (tick_rate_ + kDearConfirmedPerS - 1) / kDearConfirmedPerS * std::min(stride, kDearConfirmedStrideMax);
+  const std::int64_t ticks = ticks_per(kDearConfirmedPerS) * std::min(stride, kDearConfirmedStrideMax);
   return bodies_.head() == stream.last_head || bodies_.head().value / ticks != stream.last_head.value / ticks;
 }
 
@@ -247,10 +274,7 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
       .stride = static_cast<std::uint8_t>(std::clamp<std::int64_t>(stride, terms.stride, down::kStrideMax)),
       .one_path = terms.one_path || rate > 0};
   if (alone) return shape;
-  const Numbers baseline = stride > 1 && may_follow(stream) ? stream.last : stream.baseline;
-  shape.baseline_age = static_cast<std::uint8_t>(own - baseline.own);
-  shape.baseline = bodies_.remembers(baseline.frame) ? bodies_.head_view(player, baseline.frame).data()
-                                                     : kept_view(player, stream.baseline_slot).data();
+  lean(player, stride > 1 && follows_key(stream) ? stream.key : stream.baseline, shape);
   shape.confirms_only_cheaply = stream.confirms_less && !must_confirm(stream, shape.stride);
   if (stream.proven) choose_reference(player, terms, shape);
   return shape;
@@ -280,13 +304,16 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
 
 void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now) {
   Stream& stream = streams_[player];
-  stream.followed = shape.baseline_age != 0 && shape.number - shape.baseline_age != stream.baseline.own;
   stream.last = {shape.number, bodies_.number()};
+  if (shape.baseline_age == 0 || shape.number - shape.baseline_age == stream.baseline.own)
+    stream.key = stream.last;
   stream.last_at = now;
   stream.rerouted = false;
   stream.last_head = bodies_.head();
   stream.corrected_from = bodies_.head() + 1;
   stream.last_bytes = static_cast<std::uint32_t>(bytes);
+  if (shape.baseline_age != 0)
+    stream.leaning_is_dear = bytes > std::max(kDatagramBytesMax, std::size_t{stream.alone_bytes} / 3);
   sent_[place_of(player, shape.number)] = {stream.last, stream.controller.sent(bytes, now).bytes,
                                            wrapped_us(now)};
   if (shape.baseline_age != 0) return;

@@ -40,6 +40,9 @@ class FrameStreams {
   /// How the newest frame is to be made for a player, or nothing if it is skipped. If so, call sent().
   [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now,
                                                        bool has_room);
+  /// Another way to make that frame, which is less sure to be of use and may be much smaller.
+  [[nodiscard]] std::optional<FrameBodies::Shape> alternative(PlayerIndex player,
+                                                              FrameBodies::Shape shape) const;
   void sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now);
 
   [[nodiscard]] bool was_skipped(PlayerIndex player) const {
@@ -72,6 +75,8 @@ class FrameStreams {
     Numbers baseline{};
     /// The oldest in flight that the match has forgotten. It is kept, to be the next baseline.
     Numbers candidate{};
+    /// The last that leaned on nothing newer than the baseline. The next few may lean on it unacknowledged.
+    Numbers key{};
     FrameNumber unbroken_from{};  ///< It has been sent every frame since this, under consecutive numbers.
     Tick last_head{};
     Tick corrected_from{};  ///< The earliest tick simulated again in the frames skipped since.
@@ -79,7 +84,7 @@ class FrameStreams {
     std::uint32_t alone_bytes = 0;  ///< Of the last frame that stood alone.
     bool proven = false;
     bool confirms_less = false;
-    bool followed = false;           ///< The last frame leaned on the one before, and not on the baseline.
+    bool leaning_is_dear = false;    ///< The last frame that had a baseline was large all the same.
     bool rerouted = false;           ///< Since the last frame.
     std::uint8_t baseline_slot = 0;  ///< Of its two kept views. The other is the candidate's.
     std::uint8_t alone_count = 0;    ///< Frames that stood alone since a baseline was proven.
@@ -95,7 +100,10 @@ class FrameStreams {
   [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;
   [[nodiscard]] static bool may_send(Stream& stream, Instant now);
   [[nodiscard]] static bool may_stand_alone(const Stream& stream, Instant now);
-  [[nodiscard]] bool may_follow(const Stream& stream) const;
+  [[nodiscard]] std::int64_t ticks_per(std::int64_t per_s) const { return (tick_rate_ + per_s - 1) / per_s; }
+  [[nodiscard]] bool may_lean_on_key(const Stream& stream) const;
+  [[nodiscard]] bool follows_key(const Stream& stream) const;
+  void lean(PlayerIndex player, Numbers baseline, FrameBodies::Shape& shape) const;
   [[nodiscard]] bool must_confirm(const Stream& stream, std::int64_t stride) const;
   void adopt_baseline(Stream& stream, Numbers held) const;
   void choose_reference(PlayerIndex player, const Terms& terms, FrameBodies::Shape& shape) const;

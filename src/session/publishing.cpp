@@ -23,14 +23,19 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
   bodies_.begin(terms.head, referee_.take_correction());
   const Gate::Mark& committed = referee_.gate().committed();
   std::size_t bytes = 0;
-  for (PlayerIndex player = 0; player < player_count(); ++player) {
+  const PlayerIndex first = first_served_;
+  for (PlayerIndex turn = 0; turn < player_count(); ++turn) {
+    const auto player =
+        static_cast<PlayerIndex>(first + turn - (first + turn < player_count() ? 0 : player_count()));
     const Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
-    const std::optional<FrameBodies::Shape> shape =
+    std::optional<FrameBodies::Shape> shape =
         streams_.plan(player, terms, now, downlink_.has_room(session.path, match_));
     if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
+    // A full buffer drops the end of a burst, so one whose frames do not arrive goes first in the next.
+    if (streams_.controller(player).is_stalled()) first_served_ = player;
     if (!shape) continue;
-    const std::optional<ByteView> body = bodies_.body(player, *shape);
+    const std::optional<ByteView> body = make_body(player, *shape);
     if (!body) {
       referee_.blame_game();
       break;
@@ -43,6 +48,17 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
   }
   downlink_.finish(match_);
   return bytes;
+}
+
+std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Shape& shape) {
+  const std::optional<ByteView> body = bodies_.body(player, shape);
+  if (!body || body->size() <= kDatagramBytesMax) return body;
+  const std::optional<FrameBodies::Shape> other = streams_.alternative(player, shape);
+  if (!other) return body;
+  const std::optional<ByteView> smaller = bodies_.body(player, *other);
+  if (smaller && smaller->size() + kDatagramBytesMax > body->size()) return body;
+  shape = *other;
+  return smaller;
 }
 
 Sessions::Start Sessions::held_from(PlayerIndex player) const {

@@ -99,6 +99,8 @@ class Sessions {
   void tell(const Path& path, const down::Message& message);
   void log_measurement(PlayerIndex player);
 
+  /// Changes the shape, if another saves a datagram or more.
+  std::optional<ByteView> make_body(PlayerIndex player, FrameBodies::Shape& shape);
   [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, Instant now);
   [[nodiscard]] std::optional<down::EventBatch> events_for(PlayerIndex player, Instant now);
   struct Start {
@@ -121,6 +123,7 @@ class Sessions {
   FrameBodies::Scratch& scratch_;
   std::vector<Session> sessions_;
   bool standing_awaited_ = false;  ///< By any of them.
+  PlayerIndex first_served_ = 0;
   FrameBodies bodies_;
   FrameStreams streams_;
 };

@@ -119,6 +119,14 @@ TEST(Controller, IsNotHeldDownByADelayThatIsNearItsTarget) {
   }
 }
 
+TEST(Controller, IsNotHeldDownByJitterOnceARateHasThinnedItsSamples) {
+  const Conditions rough{.jitter = 150ms};
+  auto model = settled(rough);
+  model.run(3s, {.rate = kNeeded / 3, .jitter = 150ms});
+  model.run(4s, rough);
+  EXPECT_GT(model.run(60s, rough).sent, 0.8);
+}
+
 TEST(Controller, SharesOneQueueEvenly) {
   const Conditions shared{.rate = kNeeded * 25};
   auto model = settled(Conditions{}, {.senders = 50});

@@ -17,6 +17,7 @@ struct Conditions {
   Duration buffer = 2s;
   Duration round_trip = 50ms;
   double loss = 0;
+  Duration jitter{};  ///< Up to this is added to each round trip.
 };
 
 struct Traffic {
@@ -102,7 +103,9 @@ class Model {
     for (; !queue_.empty() && credit_ >= bytes; credit_ -= bytes) {
       const Datagram datagram = queue_.front();
       queue_.erase(queue_.begin());
-      answers_.emplace(now_ - step + conditions.round_trip, datagram);
+      const Duration late =
+          conditions.jitter == Duration{} ? Duration{} : Duration{random_() % conditions.jitter.count()};
+      answers_.emplace(now_ - step + conditions.round_trip + late, datagram);
       if (!datagram.completes) continue;
       ++tally.arrived[datagram.sender];
       tally.queues.push_back(now_ - step - datagram.mark.sent);

@@ -91,6 +91,16 @@ TEST(PlayersLine, ThatIsTooThinGetsFreshFramesAndEveryVerdict) {
   EXPECT_EQ(line.player().stats().downlink_limited, 0U);
 }
 
+TEST(PlayersLine, ThatIsTooThinOnTheWayUpKeepsItsInputsOnTheirTicks) {
+  for (const double kbit_s : {24, 28}) {
+    Line line({.delay = 25ms});
+    line.story.network.free_inward(line.player().node());
+    line.limit(kbit_s * 1000 / 8);
+    line.story.run_for(6s);
+    EXPECT_GT(line.measure(30).on_tick, 59) << kbit_s;
+  }
+}
+
 TEST(PlayersLine, ThatIsThinShallowAndJitteryGetsItsLargeFramesWhole) {
   constexpr double kBytesPerS = 150'000;
   Line line({.delay = 50ms, .jitter = 8ms, .down_kbit_s = kBytesPerS * 8 / 1000, .buffer_kb = 8},
@@ -131,6 +141,13 @@ TEST(PlayersLine, ThatIsLongCostsFramesAndFewBytes) {
   EXPECT_LT(far.bytes_down, 1.25 * near.bytes_down);
   EXPECT_GE(far.frames, 19);
   EXPECT_GT(far.on_tick, 57);
+}
+
+TEST(PlayersLine, IsNotSentALargeChangeInEveryFrameOfARoundTrip) {
+  const Line::Second near = Line({.delay = 2ms}, {.ballast_bytes = 2500}).measure();
+  const Line::Second far = Line({.delay = 25ms}, {.ballast_bytes = 2500}).measure();
+  EXPECT_LT(far.bytes_down, 1.5 * near.bytes_down);
+  EXPECT_GT(far.frames, 59);
 }
 
 TEST(PlayersLine, ThatIsLossyButRoomyIsSentEveryFrame) {
