@@ -193,7 +193,7 @@ struct Challenge {
   void fields(auto& io) { io(Fixed<8>(token)); }
 };
 
-/// The match is no more. While it lingers after saving, the authority sends kSaved with each frame, and
+/// The match is no more. While it lingers after saving, the authority repeats kSaved, and
 /// keeps answering Inputs: a client should stay until it has the final frame and all its verdicts.
 struct Closed {
   enum class Why : std::uint8_t { kSaved, kPresumedLost, kNoSuchMatch, kLast = kNoSuchMatch };

@@ -136,7 +136,8 @@ class Authority {
   Instant held_at_ = kLongAgo;
   Instant next_measurements_;
   Instant next_refresh_ = kLongAgo;
-  Instant next_finished_ = kLongAgo;
+  Instant next_finished_ =
+      kLongAgo;  ///< When to report the result again or, once it is saved, to tell the players.
   Whereabouts reported_;
   std::vector<SeatId> willed_;
   int routes_owed_ = 0;

@@ -12,6 +12,8 @@ constexpr Duration kDutiesPeriod = 200ms;
 constexpr Duration kUrgentDutiesPeriod = 30ms;
 constexpr Duration kMeasurementPeriod = 10s;
 constexpr Duration kFinishedPeriod = 1s;
+/// It holds the outcome, which may be as large as many frames.
+constexpr Duration kClosedPeriod = 120ms;
 constexpr int kRouteRepeats = 3;
 
 constexpr Duration kLingerMin = 300ms;
@@ -108,8 +110,11 @@ void Authority::report_whereabouts(Instant now) {
 void Authority::see_to_the_end(Instant now) {
   const Ledger& ledger = referee_.ledger();
   if (saved_at_) {
-    sessions_.tell_all(
-        down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()), now);
+    if (now >= next_finished_ && context_.egress.admits_frames(now - next_finished_)) {
+      next_finished_ = now + kClosedPeriod;
+      sessions_.tell_all(
+          down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()), now);
+    }
     const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
     done_ = now - *saved_at_ > (listened_to ? kLingerMax : kLingerMin);
   } else if (now >= next_finished_) {
@@ -124,7 +129,7 @@ void Authority::see_to_the_end(Instant now) {
 
 void Authority::saved(Instant now) {
   if (saved_at_ || !referee_.gate().committed().concluded) return;
-  saved_at_ = now;
+  saved_at_ = next_finished_ = now;
   leader_.append(Record::Kind::kClosed, {}, now);
   next_duties_ = kLongAgo;
 }

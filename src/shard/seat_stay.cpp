@@ -12,7 +12,8 @@ constexpr Duration kOrphanWait = 5min;
 /// may be the only home left that knows of it, and after a restart it would count from the beginning.
 constexpr Duration kDrainWait = 17s;
 constexpr Duration kSnapshotWait = 10s;
-constexpr Duration kClosedWait = 500ms;
+/// As long as its authority may linger, whose last verdicts still need a majority.
+constexpr Duration kClosedWait = 3s;
 
 constexpr Duration kReviewPeriod = 1s;
 /// Both outlast a takeover, and any save that has homes to go to.
