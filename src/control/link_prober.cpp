@@ -1,5 +1,6 @@
 #include "control/link_prober.h"
 
+#include <cmath>
 #include <utility>
 
 namespace tw::control {
@@ -11,9 +12,18 @@ constexpr double kUseWorthProbing = 250'000;
 /// time that its traffic has nearly doubled, and a steady one never does.
 constexpr double kProvenAhead = 1.7;
 constexpr double kTriedAhead = 3;
-/// A limit that was found is tried again, in case it has been lifted, by this much if it held last time.
+/// One whose traffic grows fast tries for what that will be by then, though for no more than a thread could
+/// use.
+constexpr Duration kForesight = 5s;
+constexpr Duration kGrowthMemory = 300ms;
+constexpr double kForeseenPerThreadMax = 15'000'000;
+/// A limit that was found is tried again, in case it has been lifted: by a little if it is the link's own,
+/// and by more if it has begun to give way or is a fault's.
 constexpr double kRetriedBy = 1.2;
-constexpr double kGrown = 1.1;
+constexpr double kLiftedBy = 4;
+constexpr double kMoved = 1.1;
+/// A link that carries less than this share of what it once did has a fault, which may end at any moment.
+constexpr double kNarrowed = 0.6;
 /// Frames that are being thinned try the limit by themselves.
 constexpr double kUseWhenThinning = 0.97;
 /// Padding costs time, and a relay that is short of time will not reach its link's limit.
@@ -24,45 +34,83 @@ constexpr Duration kRushOfTakeovers = 2s;
 /// A probe is done and reported within this.
 constexpr Duration kPauseMin = 650ms;
 constexpr Duration kPauseMax = 10s;
+/// While a link is narrowed, the pause is this many times shorter than that has lasted.
+constexpr int kProbesPerFault = 24;
 
 }  // namespace
 
 void LinkProber::on(PortIndex port, const report::Load& load) {
   shards_.resize(std::max<std::size_t>(shards_.size(), port));
-  shards_[port - 1U] = {static_cast<double>(load.link_use_bytes_per_s),
-                        static_cast<double>(load.link_proven_bytes_per_s), load.link_limit_found, load.busy};
-  Link link;
-  for (const Link& shard : shards_)
-    link = {link.use + shard.use, link.proven + shard.proven, link.limited || shard.limited,
-            std::max(link.busy, shard.busy)};
+  shards_[port - 1U] = {.use = static_cast<double>(load.link_use_bytes_per_s),
+                        .coming = load.link_use_coming(),
+                        .proven = static_cast<double>(load.link_proven_bytes_per_s),
+                        .limited = load.link_limit_found,
+                        .full = load.link_limit_met,
+                        .busy = load.busy};
+  if (load.link_probing) return;
+  const Link link = whole_link();
+  follow(link);
 
   const Instant now = context_.now;
   takeovers_.resize(shards_.size());
   if (std::exchange(takeovers_[port - 1U], load.counters.takeovers) != load.counters.takeovers)
     calm_from_ = now + kRushOfTakeovers;
-  if (now < calm_from_) return;
-  if (link.limited && (link.use > kUseWhenThinning * link.proven || load.link_share >= 1)) {
-    probed_at_ = now;
-    pause_ = {};
+  if (link.full || (link.limited && link.use > kUseWhenThinning * link.proven)) {
+    moved_at_ = now;
     return;
   }
-  // News that the limit has moved, either way, is worth following up.
-  const bool moved = link.proven > kGrown * proven_before_ || link.proven * kGrown < proven_before_;
   const double rate = target(link);
-  if (rate == 0 || now < probed_at_ + std::max(moved ? kPauseMin : pause_, kPauseMin)) return;
+  if (rate == 0 || now < calm_from_ || now < probed_at_ + pause(link)) return;
   probed_at_ = now;
-  pause_ = moved ? 2 * kPauseMin : std::clamp<Duration>(2 * pause_, kPauseMin, kPauseMax);
-  proven_before_ = link.proven;
+  proven_before_ = link.limited ? link.proven : rate;
   const order::ProbeLink order{(rate - link.use) / static_cast<double>(shards_.size())};
   for (std::size_t shard = 1; shard <= shards_.size(); ++shard)
     context_.host.order(static_cast<PortIndex>(shard), order);
 }
 
+LinkProber::Link LinkProber::whole_link() const {
+  Link link;
+  for (const Link& shard : shards_) {
+    link = {link.use + shard.use,          link.coming + shard.coming, link.proven + shard.proven,
+            link.limited || shard.limited, link.full || shard.full,    std::max(link.busy, shard.busy)};
+  }
+  return link;
+}
+
+void LinkProber::follow(const Link& link) {
+  const Duration elapsed = std::min<Duration>(context_.now - std::exchange(followed_at_, context_.now), 1s);
+  const double kept = std::exp(-to_seconds(elapsed) / to_seconds(kGrowthMemory));
+  expected_lately_ = std::lerp(link.use + link.coming, expected_lately_, kept);
+  most_proven_ = std::max(most_proven_, link.proven);
+  if (link.proven < kMoved * settled_ && link.proven * kMoved > settled_) return;
+  settled_ = link.proven;
+  moved_at_ = context_.now;
+}
+
 double LinkProber::target(const Link& link) const {
-  if (link.limited) return link.proven * (link.proven > kGrown * proven_before_ ? kProvenAhead : kRetriedBy);
-  const bool due =
-      link.use > kUseWorthProbing && link.proven < kProvenAhead * link.use && link.busy < kBusyMax;
-  return due ? kTriedAhead * link.use : 0;
+  if (link.limited)
+    return link.proven *
+           (is_narrowed(link) || link.proven > kMoved * proven_before_ ? kLiftedBy : kRetriedBy);
+  const double expected = link.use + link.coming;
+  if (expected < kUseWorthProbing || link.proven >= kProvenAhead * expected || link.busy >= kBusyMax)
+    return 0;
+  const double foreseen =
+      expected + (expected - expected_lately_) * to_seconds(kForesight) / to_seconds(kGrowthMemory);
+  const double most = kForeseenPerThreadMax * static_cast<double>(context_.me().threads);
+  const double rate =
+      std::max(kTriedAhead * link.use, std::min(std::max(kTriedAhead * expected, foreseen), most));
+  return rate > kMoved * link.proven ? rate : 0;
+}
+
+bool LinkProber::is_narrowed(const Link& link) const {
+  return link.limited && link.proven < kNarrowed * most_proven_;
+}
+
+/// News that the limit has moved, either way, is worth following up.
+Duration LinkProber::pause(const Link& link) const {
+  const Duration unmoved = std::max(probed_at_ - moved_at_, Duration{});
+  return std::clamp<Duration>(is_narrowed(link) ? unmoved / kProbesPerFault : 2 * unmoved, kPauseMin,
+                              kPauseMax);
 }
 
 }  // namespace tw::control

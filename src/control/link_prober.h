@@ -16,24 +16,35 @@ class LinkProber {
   void on(PortIndex port, const report::Load& load);
 
  private:
-  /// Of one shard or of all, in bytes a second.
+  /// Of one shard or of all. Rates are in bytes a second.
   struct Link {
     double use = 0;
+    double coming = 0;  ///< What matches whose players are not there yet will add.
     double proven = 0;
     bool limited = false;
+    bool full = false;
     double busy = 0;
   };
 
+  [[nodiscard]] Link whole_link() const;
+  void follow(const Link& link);
   /// The rate to try, or 0 if there is no call for a probe.
   [[nodiscard]] double target(const Link& link) const;
+  [[nodiscard]] bool is_narrowed(const Link& link) const;
+  [[nodiscard]] Duration pause(const Link& link) const;
 
   Context& context_;
   std::vector<Link> shards_;              ///< By port, from 1.
   std::vector<std::uint64_t> takeovers_;  ///< Likewise.
   Instant calm_from_ = kLongAgo;
   Instant probed_at_ = kLongAgo;
-  Duration pause_{};
-  double proven_before_ = 0;
+  /// The expected traffic as it was a moment ago, which shows how fast it grows.
+  double expected_lately_ = 0;
+  Instant followed_at_ = kLongAgo;
+  double settled_ = 0;  ///< What was proven when that last moved.
+  Instant moved_at_ = kLongAgo;
+  double proven_before_ = 0;  ///< The last probe.
+  double most_proven_ = 0;
 };
 
 }  // namespace tw::control

@@ -241,12 +241,21 @@ struct Load {
   std::uint64_t link_use_bytes_per_s = 0;
   std::uint64_t link_proven_bytes_per_s = 0;
   bool link_limit_found = false;
+  bool link_probing = false;
+  bool link_limit_met = false;  ///< In the last few tenths of a second.
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
   Duration longest_wait{};   ///< The longest that it went without looking at its matches, beyond its sleep.
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
   std::vector<GameLoad> games;
   ShardCounters counters;
+
+  /// What matches will add to its link whose players have not come yet, and `more` others, in bytes a second.
+  [[nodiscard]] double link_use_coming(double more = 0) const {
+    constexpr double kTypicalMatch = 100'000;
+    for (const GameLoad& game : games) more += game.leading.size - game.leading.joined;
+    return kTypicalMatch * more;
+  }
 
   /// Adds the game if it is not listed.
   GameLoad& of(const GameVersion& game) {

@@ -100,8 +100,9 @@ struct RelayCondition {
 
 /// Why the viewer should hand matches off.
 struct Shedding {
-  std::bitset<256> overloaded;  ///< By port: its core or its link has been too full for too long.
-  bool stalling = false;        ///< Its machine keeps stopping it.
+  std::bitset<256> overloaded;     ///< By port: its core or its link has been too full for too long.
+  std::bitset<256> short_of_link;  ///< By port: it has thinned frames for its link for more than a moment.
+  bool stalling = false;           ///< Its machine keeps stopping it.
 };
 
 /// Immutable once shared. The control plane hands its shards a new one several times a second.

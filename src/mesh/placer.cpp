@@ -63,7 +63,7 @@ bool Placer::our_turn(double share) const {
 double Placer::share_for(const Relay& target, Move move) const {
   const RelayLoad& theirs = view_.of(target).load;
   double matches = theirs.free_millicores / (match_millicores() + 0.001);
-  if (move != Move::kRelief) matches = std::min<double>(matches, theirs.room);
+  if (!uses_reserve(move)) matches = std::min<double>(matches, theirs.room);
   return matches / (2.0 * view_.of(me_).load.leading + 1);
 }
 

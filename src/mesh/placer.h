@@ -11,6 +11,8 @@ namespace tw::placer {
 inline constexpr double kMovedShareMax = 0.5;
 /// For moves that relieve a relay, which need only outpace the growth of its load.
 inline constexpr double kShedShare = 0.05;
+/// Players are missing frames until enough have gone.
+inline constexpr double kLinkShedShare = 0.12;
 inline constexpr double kUnfit = std::numeric_limits<double>::infinity();
 
 /// The sites of a group's standbys, with no allocation.
@@ -75,7 +77,10 @@ class Placer {
   [[nodiscard]] double heir_time(RelayId id) const;
   [[nodiscard]] RelayId least_useful_standby() const;
 
-  enum class Move : std::uint8_t { kPinned, kBetterSite, kRelief };
+  enum class Move : std::uint8_t { kPinned, kBetterSite, kRelief, kLinkRelief };
+  [[nodiscard]] bool uses_reserve(Move move) const {
+    return move >= Move::kRelief || view_.of(me_).load.pressed;
+  }
   [[nodiscard]] bool welcomes(const Relay& relay, Move move) const;
   [[nodiscard]] const Relay* leader_at(SiteIndex site, Move move) const;
   [[nodiscard]] const Relay* relief() const;

@@ -8,19 +8,26 @@ namespace {
 constexpr Duration kPatience = 30s;
 /// A relay on a busy host has room one moment and none the next. Moving matches to it only adds work.
 constexpr Duration kRespite = 5s;
+/// A relay that has come back takes the matches that it serves best before any others.
+constexpr Duration kHomecoming = 2s;
+/// Others may be sending it matches too.
+constexpr double kMatchesOfRoomMin = 2;
 /// The most lag that players are given to get away from a machine that stalls.
 constexpr int kSteadinessWorthMs = 15;
 
 }  // namespace
 
 /// Relief may use a relay's reserve: an overload that is certain is worse than one that a failure would
-/// bring.
+/// bring. So may a better site while we are pressed, since the mesh's reserve is none the smaller for that.
 bool Placer::welcomes(const Relay& relay, Move move) const {
   const RelayCondition& condition = view_.of(relay);
   if (!steady(relay)) return false;
   if (move == Move::kPinned) return true;
-  return placing_.now >= condition.pressed_at + kRespite &&
-         (move == Move::kRelief || condition.load.room > 0);
+  if (move >= Move::kRelief && placing_.now < condition.steady_at + kHomecoming) return false;
+  // When links are the limit, every relay may be pressed. One that has room is better off all the same.
+  if (move == Move::kLinkRelief)
+    return condition.load.free_millicores > kMatchesOfRoomMin * match_millicores();
+  return placing_.now >= condition.pressed_at + kRespite && (uses_reserve(move) || condition.load.room > 0);
 }
 
 /// A group has one seat on a site, so if it has one there already, it is that relay or none.
@@ -39,15 +46,22 @@ const Relay* Placer::leader_at(SiteIndex site, Move move) const {
 
 /// The best other site for the players, or the match would soon move again.
 const Relay* Placer::relief() const {
-  const bool overloaded = view_.shedding.overloaded[me_.port_for(placing_.match)];
+  const PortIndex port = me_.port_for(placing_.match);
+  const bool short_of_link = view_.shedding.short_of_link[port];
+  const bool overloaded = short_of_link || view_.shedding.overloaded[port];
   if (!overloaded && !view_.shedding.stalling) return nullptr;
-  const Move move = overloaded ? Move::kRelief : Move::kBetterSite;
+  const Move move = short_of_link ? Move::kLinkRelief : overloaded ? Move::kRelief : Move::kBetterSite;
+  double share = 0;
   for (const SiteLag& lag : placing_.spec.sites) {
     const std::optional<SiteIndex> site = mesh_.find_site(lag.site);
     if (!site || *site == me_.site) continue;
     if (!overloaded && lag_ms(*site) > lag_ms(me_.site) + kSteadinessWorthMs) break;
     const Relay* const leader = leader_at(*site, move);
-    if (leader != nullptr) return our_turn(std::min(kShedShare, share_for(*leader, move))) ? leader : nullptr;
+    if (leader == nullptr) continue;
+    share += share_for(*leader, move);
+    if (our_turn(std::min(short_of_link ? kLinkShedShare : kShedShare, share))) return leader;
+    // For a link the nearest may have little room, so the next takes some too.
+    if (!short_of_link) break;
   }
   return nullptr;
 }

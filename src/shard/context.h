@@ -7,6 +7,7 @@
 #include "session/frame_bodies.h"
 #include "shard/beats.h"
 #include "shard/egress.h"
+#include "shard/exodus.h"
 #include "shard/packer.h"
 #include "shard/replay_budget.h"
 #include "shard/transport.h"
@@ -43,6 +44,7 @@ struct ShardContext {
   std::vector<Departure> departures{};
 
   ReplayBudget replay_budget{};
+  Exodus exodus{};
   Packer packer{};
   BeatLoads beat_loads{};
 

@@ -108,6 +108,7 @@ void Governor::give_up_what_does_not_fit() {
   frames_.exhausted = !thinning_.shed(link_claims_, link_.excess(frames_));
   thinning_.assign(round_, strides_);
   frames_.now = 0;
+  frames_.matches = led_.size();
   for (std::size_t match = 0; match < led_.size(); ++match) {
     led_[match]->pace.stride = strides_[match];
     frames_.now += link_claims_[match].cost / strides_[match];

@@ -30,7 +30,8 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
 
   if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
     if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};
-    if (!is_pressed(*best, now_) && !best->condition.leaving) return StepDown{Cause::kTrouble, best->id};
+    if (!is_pressed(*best, now_) && !best->condition.leaving && context_.exodus.take_place())
+      return StepDown{Cause::kTrouble, best->id};
   }
   const std::optional<StepDown> wish = referee_.needs_heir() ? std::nullopt : wish_to_move(moment, tenure);
   restless_ = restless_ || wish || all_indirect_.is_on();
@@ -135,7 +136,8 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
       attendance.count >= enough && attendance.direct == 0 ? heir(attendance.commonest) : nullptr;
   const bool shunned =
       way_in != nullptr && way_in->id.relay == attendance.commonest && !is_pressed(*way_in, now_);
-  if (all_indirect_.note(shunned, now_) >= timing::kHarmAfter && moment.lag == Duration{})
+  if (all_indirect_.note(shunned, now_) >= timing::kHarmAfter && moment.lag == Duration{} &&
+      !context_.egress.congested)
     return to(way_in, Cause::kTrouble);
 
   if (tenure < timing::kTenureMin || referee_.ledger().ending()) return std::nullopt;

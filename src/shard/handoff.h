@@ -18,7 +18,7 @@ struct StepDown {
 /// it is draining, its players cannot reach it, or a better site has room.
 class HandoffPolicy {
  public:
-  HandoffPolicy(const ShardContext& context, const Leader& leader, Membership& membership, Referee& referee,
+  HandoffPolicy(ShardContext& context, const Leader& leader, Membership& membership, Referee& referee,
                 const Sessions& sessions)
       : context_(context), leader_(leader), membership_(membership), referee_(referee), sessions_(sessions) {}
 
@@ -45,7 +45,7 @@ class HandoffPolicy {
   void end_if_heirless(Instant now);
   [[nodiscard]] std::optional<StepDown> wish_to_move(const Moment& moment, Duration tenure);
 
-  const ShardContext& context_;
+  ShardContext& context_;
   const Leader& leader_;
   Membership& membership_;
   Referee& referee_;

@@ -60,7 +60,8 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
   }
   if (now - reviewed_ < LinkLimit::kReviewPeriod) return false;
 
-  const double period = std::chrono::duration<double>(now - std::exchange(reviewed_, now)).count();
+  const Duration elapsed = now - std::exchange(reviewed_, now);
+  const double period = to_seconds(elapsed);
   const Totals before = std::exchange(totals_, totals());
   const auto rate_of = [&](std::uint64_t Totals::*total) {
     return static_cast<double>(static_cast<std::int64_t>(totals_.*total - before.*total)) / period;
@@ -76,6 +77,11 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
   const std::optional<Evidence> evidence = gather_evidence(now);
   limit_.review({totals_.all, demand(frames), frames.exhausted, evidence}, now);
   context_.egress.congested = limit_.is_tight() || limit_.was_full_lately();
+  using enum Exodus::Link;
+  context_.exodus.review(!limit_.was_flooded_lately() ? kNotFlooded
+                         : limit_.is_tight()          ? kFlooded
+                                                      : kDrained,
+                         frames.matches, elapsed);
   full_ = share(frames) > kFullFrom;
   set_budgets(frames);
   return true;
@@ -146,6 +152,8 @@ void LinkGovernor::describe(const Frames& frames, report::Load& load) const {
   load.link_limit_bytes_per_s =
       load.link_share > 0 ? static_cast<std::uint64_t>(demand(frames) / load.link_share) : 0;
   load.link_limit_found = limit_.limit() > 0;
+  load.link_limit_met = limit_.is_met();
+  load.link_probing = limit_.is_probing();
   load.link_queueing = limit_.queueing();
   load.link_use_bytes_per_s = static_cast<std::uint64_t>(limit_.use());
   load.link_proven_bytes_per_s = static_cast<std::uint64_t>(limit_.proven());

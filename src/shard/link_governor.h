@@ -17,6 +17,7 @@ class LinkGovernor {
   struct Frames {
     double unthinned = 0;
     double now = 0;
+    std::size_t matches = 0;
     bool exhausted = false;  ///< They cannot be thinned any further.
   };
   /// Once a turn. True if it has reviewed the link.

@@ -80,8 +80,8 @@ class Budgets {
   static constexpr Duration kFramesSaved = 10ms;
   /// What went without asking is paid for, but not for longer than this.
   static constexpr Duration kDebtMax = 250ms;
-  static constexpr std::chrono::milliseconds kFramesDebtMax = 50ms;
-  static constexpr std::chrono::milliseconds kFramesWaitMax = 500ms;
+  static constexpr std::chrono::milliseconds kFramesDebtMax = 35ms;
+  static constexpr std::chrono::milliseconds kFramesWaitMax = 350ms;
   /// However low the rate, so that a sender which asks once a tick can use it.
   static constexpr double kSavedBytesMin = 4000;
 

@@ -35,6 +35,8 @@ constexpr double kGainWhenStale = 1.15;
 constexpr double kGrowth = 0.002;
 /// The demand wavers, and frames are not thinned for that.
 constexpr double kOvershoot = 0.05;
+/// A limit that is not used is not tried. Frames may have been thinned for want of time.
+constexpr double kUsedToGrow = 0.7;
 /// Times what the link carried when it was last full.
 constexpr double kLifted = 1.3;
 
@@ -46,6 +48,8 @@ constexpr double kFutileBelow = 0.7;
 constexpr double kFutileBelowInLoss = 0.55;
 /// A buffer on the way in stays full until the players have heard that they should send less.
 constexpr Duration kOverflowMax = 800ms;
+/// A buffer that is just full drops frames, and lets the trunks' smaller datagrams by.
+constexpr Duration kBrimmingMax = 2500ms;
 constexpr Duration kProbation = 1s;
 constexpr double kOwnLossMax = 0.45;
 constexpr Duration kExhaustedMax = 300ms;
@@ -55,7 +59,9 @@ constexpr double kProbeFrom = 0.7;
 constexpr double kProbeRangeMax = 8;
 constexpr Duration kProbeDoubling = 175ms;
 constexpr Duration kProbeHeld = 175ms;
-constexpr double kLoweredByProbe = 0.95;
+/// At the first sign of a queue, while it waits to see whether that stands.
+constexpr double kProbeEased = 0.75;
+constexpr double kLoweredByProbe = 0.9;
 constexpr Duration kProbeSlack = 4ms;
 constexpr std::size_t kReviewsPerProbe = 16;
 /// A shaper lets a burst through at any rate, so a shorter span without a queue proves nothing.
@@ -98,7 +104,7 @@ void LinkLimit::review(const Reading& reading, Instant now) {
   if (limit_ > 0 && now - std::max(full_at_, probe_filled_at_) > kLimitKept)
     proven_ = std::exchange(limit_, 0);
   gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;
-  advance(reading.demand, loss);
+  advance(reading.demand, sent, loss);
 }
 
 /// Takes a sample, and returns the loss that the paths' own does not explain.
@@ -155,6 +161,7 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
                      loss > 0 ? kGainInLoss : 1);
   clear_reviews_ = 0;
   full_at_ = now;
+  if (queueing() > kQueueFlooded) flooded_at_ = now;
 
   if (!is_futile(reading, passage, now)) return;
   own_before_ = own_;
@@ -171,16 +178,18 @@ void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
 /// are.
 bool LinkLimit::is_futile(const Reading& reading, const Passage& passage, Instant now) {
   Spell& spell = *spell_;
+  const bool lossy = passage.share < 1;
+  const bool overflows = lossy && queueing() > kQueueFull;
+  spell.overflowed = spell.overflowed || overflows;
   if (now - steady_since_ < kSettling) {
-    spell = {spell.limit_before};
+    spell = {spell.limit_before, spell.overflowed};
     return false;
   }
   if (passage.sent > spell.most.sent) spell.most = passage;
   spell.exhausted_since = reading.exhausted ? std::min(spell.exhausted_since, now) : kNever;
-  const bool lossy = passage.share < 1;
-  const bool overflows = lossy && queueing() > kQueueFull;
+  const Duration patience = overflows ? kOverflowMax : spell.overflowed ? kBrimmingMax : kSettling;
   // No path that is worth sending on loses half by itself.
-  if (passage.share < 1 - kOwnLossMax || (overflows && now - steady_since_ < kOverflowMax)) return false;
+  if (passage.share < 1 - kOwnLossMax || now - steady_since_ < patience) return false;
   if (!lossy && limit_ < kFutileBelow * spell.most.sent) return true;
   // Had the link been full, the share that gets through would have risen by as much as the rate has fallen.
   if (const double fall = passage.sent / spell.most.sent; fall < kFutileBelowInLoss)
@@ -189,23 +198,29 @@ bool LinkLimit::is_futile(const Reading& reading, const Passage& passage, Instan
 }
 
 /// Frames that are being thinned try a higher limit by themselves.
-void LinkLimit::advance(double demand, double loss) {
+void LinkLimit::advance(double demand, double sent, double loss) {
   if (limit_ == 0) {
     proven_ = std::max(proven_, demand);
   } else if (limit_ >= demand * (gain_ > 1 ? 1 : 1 + kOvershoot)) {
     clear_reviews_ = 0;
-  } else if (!tight_ && loss == 0) {
+  } else if (!tight_ && loss == 0 && sent > kUsedToGrow * limit_) {
     limit_ = std::min(limit_ + demand * kGrowth * ++clear_reviews_, demand * (1 + kOvershoot));
-    if (limit_ < demand * (1 + kOvershoot) || limit_ < kLifted * limit_when_full_) return;
+    if (limit_ < demand * (1 + kOvershoot) || sent < kLifted * limit_when_full_) return;
     // Whatever narrowed the link is over, so what was known of it before holds again.
     proven_ = limit_;
     limit_ = limit_probed_ > limit_ ? limit_probed_ : 0;
   }
 }
 
+double LinkLimit::proven() const {
+  if (limit_ > 0) return limit_;
+  // What a probe sent one doubling ago has been heard of by now.
+  return probe_ ? std::max(proven_, probe_->rate / 2) : proven_;
+}
+
 void LinkLimit::probe(double extra, Instant now) {
   if (probe_ || tight_ || now < blind_until_) return;
-  const double first = std::max({use_, kProbeFrom * proven(), extra / kProbeRangeMax});
+  const double first = std::max({use_, kProbeFrom * proven(), limit_ > 0 ? 0 : extra / kProbeRangeMax});
   probe_ = {.rate = std::min(first, use_ + extra), .top = use_ + extra, .paced_at = now};
 }
 
@@ -238,11 +253,12 @@ double LinkLimit::rate_that_queues(Duration queue, std::size_t span) const {
 
 void LinkLimit::follow_probe(double loss, Instant now) {
   Probe& probe = *probe_;
-  // Two reviews in a row, which jitter seldom spoils.
-  if (std::min(at(0).queueing, at(1).queueing) > kQueueBegun)
+  // A short queue must show in two reviews in a row, which jitter seldom spoils.
+  if (std::min(at(0).queueing, at(1).queueing) > kQueueBegun || queueing() > kQueueFull)
     probe.worst_queueing = std::max({probe.worst_queueing, at(0).queueing, at(1).queueing});
+  if (queueing() > kQueueBegun) probe.rate *= kProbeEased;
   probe.worst_loss = std::max(probe.worst_loss, loss);
-  if (now - probe.topped >= kProbeHeld || queueing() > kQueueBegun || loss > 0)
+  if (now - probe.topped >= kProbeHeld || probe.worst_queueing > Duration{} || loss > 0)
     probe.ended = std::min(probe.ended, now);
   if (now - probe.ended < kProbeAnswered) return;
 
@@ -255,7 +271,7 @@ void LinkLimit::follow_probe(double loss, Instant now) {
     // Frames' own bursts can end a probe early, so one probe lowers a known limit only a little.
     limit_ = std::max({carried, use_, limit_ * kLoweredByProbe});
   } else {
-    proven_ = std::max(proven(), carried);
+    proven_ = std::max(limit_ > 0 ? limit_ : proven_, carried);
     limit_ = limit_ == 0 || carried > kAmple * use_ ? 0 : proven_;
   }
   limit_probed_ = limit_when_full_ = limit_;

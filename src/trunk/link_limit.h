@@ -37,12 +37,19 @@ class LinkLimit {
   /// The limit, less what a queue needs to drain. 0 with the limit.
   [[nodiscard]] double allowed() const { return limit_ * gain_; }
   /// The most that the link is known to carry.
-  [[nodiscard]] double proven() const { return limit_ > 0 ? limit_ : proven_; }
+  [[nodiscard]] double proven() const;
+  [[nodiscard]] bool is_probing() const { return probe_.has_value(); }
   /// The demand. Under a limit, all that is sent if that is more. Padding does not count.
   [[nodiscard]] double use() const { return use_; }
   [[nodiscard]] Duration queueing() const { return at(0).queueing; }
   /// The limit swings about the truth while the link stays full, so this is the steadier sign of that.
   [[nodiscard]] bool was_full_lately() const { return limit_ > 0 && at(0).at - full_at_ < kSwing; }
+  /// The limit has just been met, so it has not been lifted since.
+  [[nodiscard]] bool is_met() const { return limit_ > 0 && at(0).at - full_at_ < kSwing / 4; }
+  /// With a long queue, which a line that is merely bad does not have.
+  [[nodiscard]] bool was_flooded_lately() const {
+    return was_full_lately() && at(0).at - flooded_at_ < kSwing;
+  }
   /// A queue has begun, so whatever can wait should.
   [[nodiscard]] bool is_tight() const { return tight_; }
 
@@ -62,7 +69,8 @@ class LinkLimit {
   /// A time in which the link is full without a break.
   struct Spell {
     double limit_before = 0;
-    Passage most{};  ///< While the delay has been steady.
+    bool overflowed = false;  ///< There has been loss together with a queue.
+    Passage most{};           ///< While the delay has been steady.
     Instant exhausted_since = kNever;
   };
   struct Probe {
@@ -85,7 +93,7 @@ class LinkLimit {
   [[nodiscard]] Duration standing_queue() const;
   void back_off(const Reading& reading, double loss, Instant now);
   [[nodiscard]] bool is_futile(const Reading& reading, const Passage& passage, Instant now);
-  void advance(double demand, double loss);
+  void advance(double demand, double sent, double loss);
   [[nodiscard]] double rate_that_queues(Duration queue, std::size_t span) const;
   void follow_probe(double loss, Instant now);
 
@@ -99,6 +107,7 @@ class LinkLimit {
   double proven_ = 0;
   double use_ = 0;
   Instant full_at_ = kLongAgo;
+  Instant flooded_at_ = kLongAgo;
   Instant probe_filled_at_ = kLongAgo;
   bool tight_ = false;
   int lossy_reviews_ = 0;  ///< In a row, and likewise the next.

@@ -12,7 +12,7 @@ constexpr std::size_t kRunsRemembered = 3;
 /// A receipt waits this long for a datagram to ride on.
 constexpr Duration kReceiptWaitMax = 20ms;
 /// Padding keeps off a trunk with a longer queue, which may be a narrow one or lead to a full relay.
-constexpr Duration kQueueToPadMax = 5ms;
+constexpr Duration kQueueToPadMax = 12ms;
 
 constexpr std::size_t kHeaderBytes = 17;
 constexpr int kFlagBits = 3;

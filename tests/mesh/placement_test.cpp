@@ -208,6 +208,24 @@ TEST_F(Placement, AMatchWaitsForItsBestSiteRatherThanMoveTwice) {
   EXPECT_THAT(poll(better_authority, {kWest, kMiddling}), ElementsAre(Key(kEast)));
 }
 
+TEST_F(Placement, AMatchGoesHomeFromAPressedRelayThoughTheMeshHasNoRoomForMore) {
+  spec.sites = {{"east", {3}}, {"us", {20}}};
+  condition(kEast).load.room = 0;
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());
+  condition(view.self).load.pressed = true;
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Key(kEast)));
+}
+
+TEST_F(Placement, AFullLinkIsRelievedByAPressedRelayThatHasRoom) {
+  for (RelayCondition& each : view.relays) each.pressed_at = now;
+  view.shedding.overloaded.set(1);
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());
+  view.shedding.short_of_link.set(1);
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Pair(kEast, testing::Lt(200))));
+  for (RelayCondition& each : view.relays) each.load.free_millicores = 0;
+  EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre());
+}
+
 TEST_F(Placement, AnOverloadedThreadShedsAFewMatchesButNoPinnedOne) {
   view.shedding.overloaded.set(1);
   EXPECT_THAT(poll(better_authority, {kEast, kWest}), ElementsAre(Pair(kEast, testing::Lt(100))));

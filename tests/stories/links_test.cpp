@@ -87,6 +87,41 @@ TEST(Links, ANarrowedLinkCostsEveryMatchSomeFramesAndNobodyAVerdict) {
   story.conclude();
 }
 
+TEST(Links, OneMatchThatIsOverEveryRelaysBudgetStaysWhereItIs) {
+  Layout layout = region();
+  layout.egress_bytes_per_s = 8000;
+  Story story(layout);
+  story.play(wired(kPlayers));
+  story.run_for(10s);
+  EXPECT_EQ(story.tally.handoffs, 0);
+  story.conclude();
+}
+
+/// A link that is full enough is silent for as long.
+TEST(Links, InputsAfterTheEndGetTheirVerdictsThoughTheStandbysHearNothingForAWhile) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  const Node authority = match.authority();
+  const auto cut = [&](const auto& others, bool on) {
+    for (const auto& other : others) story.network.cut(authority, other->node(), on);
+  };
+  cut(match.players, true);
+  for (const auto& machine : story.machines)
+    story.network.cut(machine->node(), match.players[0]->node(), true);
+  match.end();
+  ASSERT_TRUE(story.run_until([&] { return match.result().has_value(); }, 1s));
+  story.run_for(50ms);
+  cut(story.machines, true);
+  story.run_for(700ms);
+  cut(story.machines, false);
+  cut(match.players, false);
+  for (const auto& machine : story.machines)
+    story.network.cut(machine->node(), match.players[0]->node(), false);
+  story.run_for(1s);
+  EXPECT_EQ(match.players[0]->experience().closed, TW_CLOSE_SAVED);
+  story.conclude();
+}
+
 /// Four relays, each with the matches of the players beside it.
 class FullMesh : public Story {
  public:

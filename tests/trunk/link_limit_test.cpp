@@ -151,6 +151,19 @@ TEST(LinkLimit, ALimitThatNothingMeetsAgainIsForgotten) {
   EXPECT_EQ(line.limit.limit(), 0);
 }
 
+TEST(LinkLimit, ALimitThatFramesHaveOutgrownGivesWayToTheOneBeforeAtOnce) {
+  Line line;
+  line.capacity = 2;
+  line.run_for(1s);
+  line.probe(3);
+  line.run_for(1s);
+  line.capacity = 0.5;
+  line.run_for(3s);
+  line.capacity = 2;
+  line.run_for(1s);
+  EXPECT_NEAR(line.limit.limit() / Line::kDemand, 2, 0.25);
+}
+
 TEST(LinkLimit, AProbeFindsThatALimitHasBeenLifted) {
   Line line;
   line.capacity = 0.9;

@@ -57,7 +57,9 @@ void Capacity::on(PortIndex port, report::Load load) {
   costs_.note(load);
   lane.busy = std::lerp(lane.busy, std::clamp(load.busy, 0.0, 1.0), kBusySmoothing);
   lane.essential = std::lerp(lane.essential, Costs::essential_busy(load), kBusySmoothing);
-  lane.link_share = std::lerp(lane.link_share, load.link_share, kBusySmoothing);
+  // A limit that has just been found or lifted counts at once.
+  const bool steady = lane.link_share > 0 && load.link_share > 0;
+  lane.link_share = steady ? std::lerp(lane.link_share, load.link_share, kBusySmoothing) : load.link_share;
   const Booked seats = booked(load);
   lane.joined = std::lerp(lane.joined, seats.joined, kBusySmoothing);
   // The peak goes up and down with the seats, so that only their cost is remembered.
@@ -153,6 +155,20 @@ double Capacity::unproven() {
   return cost;
 }
 
+/// A match cannot be sent away once it has been admitted, and a probe doubles its rate several times a
+/// second.
+bool Capacity::is_ahead_of_probe() const {
+  double unproven = 0;
+  bool probing = false;
+  for (const Lane& lane : lanes_) {
+    const report::Load& load = lane.last;
+    probing = probing || (load.link_probing && !load.link_limit_found);
+    unproven += static_cast<double>(load.link_use_bytes_per_s) + load.link_use_coming(lane.ordered) -
+                static_cast<double>(load.link_proven_bytes_per_s);
+  }
+  return probing && unproven > 0;
+}
+
 /// A burst is let in by waves, each of which takes about half of the room that is left.
 Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   follow_view();
@@ -168,6 +184,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   if (!pinned && (!empty || doubt > 0)) {
     const double left = slack(cost, &spec, false);
     if (left < doubt) return {.soon = left + kHope * doubt >= 0};
+    if (is_ahead_of_probe()) return {.soon = true};
   }
 
   // Among threads that are all lightly loaded, measurements are mostly noise. The books are exact.

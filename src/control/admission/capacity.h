@@ -76,6 +76,7 @@ class Capacity {
   [[nodiscard]] double slack(const Cost& cost, const MatchSpec* spec, bool whole_cover) const;
   /// The cost of the matches that were founded too lately to show in all measurements and reports.
   [[nodiscard]] double unproven();
+  [[nodiscard]] bool is_ahead_of_probe() const;
   [[nodiscard]] Cost mean_cost() const;
   void fill_reserves(RelayLoad& load) const;
 

@@ -8,8 +8,12 @@ namespace {
 constexpr double kPressed = 0.7;
 constexpr double kOverloaded = 0.92;
 constexpr double kOverloadedIfSlowing = 0.75;
+constexpr Duration kSlowingGapMax = 1s;
 /// Longer than the rush of a mass takeover, which ends by itself.
 constexpr Duration kOverloadTolerated = 3s;
+
+/// A link that is too small stays so, and a match that moves relieves it at once.
+constexpr Duration kLinkShortTolerated = 500ms;
 
 /// A thread that does not run for this long costs each of its matches a frame.
 constexpr Duration kStall = 20ms;
@@ -29,8 +33,16 @@ constexpr Duration kForgiven = 5min;
 void Strain::note(std::size_t lane, double use, const report::Load& load, Instant now) {
   Lane& its = lanes_.at(lane);
   its.use = use;
-  const bool overloaded = use > (load.slowed > 0 ? kOverloadedIfSlowing : kOverloaded);
+  // One match that is over a whole thread's budget would be over the next relay's too.
+  const bool outsized = load.leading == 1 && load.link_share > kOverloadedIfSlowing && !load.link_limit_found;
+  // Matches are slowed by fits and starts, and a thread is no better off in between.
+  if (load.slowed > 0) its.slowed_at = now;
+  const bool overloaded =
+      !outsized && use > (now < its.slowed_at + kSlowingGapMax ? kOverloadedIfSlowing : kOverloaded);
   its.overloaded_since = overloaded ? std::min(its.overloaded_since, now) : kNever;
+  const bool link_short = load.link_limit_met && load.slowed > 0;
+  if (link_short && now > its.link_short_at + kSlowingGapMax) its.link_short_since = now;
+  if (link_short) its.link_short_at = now;
   note_stall(load.longest_wait >= kStall && use < kPressed, now);
   if (load.leading > 0 && (now - its.overloaded_since >= kOverloadTolerated || keeps_stalling()))
     note_shedding(now);
@@ -57,8 +69,12 @@ void Strain::note_shedding(Instant now) {
 
 Shedding Strain::shedding(Instant now) const {
   Shedding shedding{.stalling = keeps_stalling()};
-  for (std::size_t index = 0; index < lanes_.size(); ++index)
-    shedding.overloaded[index + 1] = now - lanes_[index].overloaded_since >= kOverloadTolerated;
+  for (std::size_t index = 0; index < lanes_.size(); ++index) {
+    const Lane& lane = lanes_[index];
+    shedding.overloaded[index + 1] = now - lane.overloaded_since >= kOverloadTolerated;
+    shedding.short_of_link[index + 1] = now - lane.link_short_at <= report::kLoadPeriod &&
+                                        lane.link_short_at - lane.link_short_since >= kLinkShortTolerated;
+  }
   return shedding;
 }
 

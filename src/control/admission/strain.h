@@ -23,6 +23,9 @@ class Strain {
  private:
   struct Lane {
     double use = 0;
+    Instant link_short_since = kLongAgo;
+    Instant link_short_at = kLongAgo;
+    Instant slowed_at = kLongAgo;
     Instant overloaded_since = kNever;
   };
 
