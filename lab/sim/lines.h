@@ -13,6 +13,7 @@ void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan);
 struct Service {
   std::vector<double> bytes_per_s;   ///< By node.
   std::vector<double> frames_per_s;  ///< By player, in the order of the matches.
+  double to_players_per_s = 0;       ///< Bytes, without headers.
 
   /// Runs the world for that long.
   static Service during(World& world, Duration span);
