@@ -48,7 +48,7 @@ bool Follower::obeys(RelayId from, const seat::Heading& heading, Instant arrival
   if (sender == group_.self()) return false;
   if (heading.epoch < group_.epoch()) {
     // One that has let go already needs no telling.
-    if (heading.epoch > group_.release().epoch)
+    if (heading.epoch != group_.release().epoch)
       group_.send(group_.reach(sender), seat::Ack{.epoch = group_.epoch(), .gap = true}, now);
     return false;
   }

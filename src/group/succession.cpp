@@ -113,9 +113,9 @@ void Follower::review_doubts(const Moment& moment) {
 }
 
 void Follower::hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now) {
-  // Our candidate knows best that it cannot win.
-  if (doubt.sure && from == backed_.id && doubt.standing.epoch >= group_.epoch() && is_voter())
-    deadline_ = kLongAgo;
+  // When a candidate or one of its voters sees that it cannot win, the other need not wait to find out.
+  const bool is_ally = is_voter() ? from == backed_.id : is_candidate() && has_vote_of(from) && !has_quorum();
+  if (is_ally && doubt.sure && doubt.standing.epoch >= group_.epoch()) deadline_ = kLongAgo;
   if (trust(arrival) == Trust::kFull || group_.log().seating().seats.empty()) return;
   Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{});
   // A mere suspicion counts if it met our own, since the same silence is then behind both. If we have been
@@ -201,8 +201,14 @@ void Follower::hear(SeatId from, const seat::Vote& vote, Instant now) {
   if (vote.standing.epoch != group_.epoch()) return;
   if (Voter* const voter = std::get_if<Voter>(&role_)) {
     if (!Seating::is_in(voter->wasted, from)) voter->wasted.push_back(from);
-    const auto is_left = [&](SeatId seat) { return !Seating::is_in(voter->wasted, seat); };
-    if (!is_left(backed_.id) || !log.seating().is_quorum(is_left)) deadline_ = kLongAgo;
+    // An authority that has not let go is most likely dead.
+    const Group::Office& last = group_.last_authority();
+    const bool has_let_go =
+        group_.release().epoch >= last.epoch && group_.release().cause != seat::Release::Cause::kDeath;
+    const auto is_left = [&](SeatId seat) {
+      return !Seating::is_in(voter->wasted, seat) && (seat != last.id || has_let_go);
+    };
+    if (from == backed_.id || !log.seating().is_quorum(is_left)) deadline_ = kLongAgo;
   }
   Candidate* const candidate = std::get_if<Candidate>(&role_);
   if (candidate == nullptr) return;

@@ -164,6 +164,18 @@ TEST(Fence, ADeposedAuthorityLosesWhatItWroteAlone) {
   EXPECT_EQ(table[1].log().epoch_at(alone), Epoch{2});
 }
 
+TEST(Fence, AnAuthorityThatMissedTwoSuccessionsIsToldAtOnce) {
+  Table table(3);
+  table.isolate(1);
+  table.run(500ms);
+  ASSERT_THAT(table.serving(), ElementsAre(2));
+  table[3].running = false;
+  table[2].resign(Table::id(3));
+  table.run(100ms);
+  table.cuts.clear();
+  EXPECT_LE(table.run_until_replaced(3), 150ms);
+}
+
 TEST(Majority, AGroupCutApartWaitsAndThenResumes) {
   Table table(3);
   table.isolate(1);

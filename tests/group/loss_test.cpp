@@ -81,6 +81,18 @@ TEST(Loss, VotesForASeatThatHasVotedForAnotherAreNotWaitedOut) {
   EXPECT_EQ(table.most_serving, 1);
 }
 
+TEST(Loss, AnElectionThatOnlyTheDeadAuthorityCouldCompleteIsGivenUp) {
+  Table table(4, 20ms);
+  table[1].running = false;
+  table.run(20ms);
+  // Seat 4 votes for 3, which has voted for 2.
+  for (const auto& [voter, candidate] : {std::pair{3, 2}, {4, 3}}) {
+    const SeatId id = Table::id(candidate);
+    table[voter].receive(id.relay, seat::VoteRequest{{.from = id.token, .epoch = Epoch{2}}}, table.now);
+  }
+  EXPECT_LE(table.run_until_replaced(1), 100ms + 9 * table.one_way);
+}
+
 TEST(Loss, OfTwoCandidatesThatSplitTheVotesTheLaterInOrderYields) {
   Table table(5, 20ms);
   table[1].running = false;
