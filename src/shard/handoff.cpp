@@ -22,7 +22,8 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   now_ = moment.now;
   line_ = grade_line();
   losing_ = std::ranges::any_of(leader_.standbys(), is_losing);
-  restless_ = is_line_poor() || referee_.needs_heir();
+  stalling_ = is_line_stalling();
+  restless_ = is_line_poor() || stalling_ || referee_.needs_heir();
   end_if_heirless(now_);
   const bool troubled = is_in_trouble(moment, behind);
   // An heir must be able to win with the seats that it knows.
@@ -72,16 +73,29 @@ HandoffPolicy::Line HandoffPolicy::grade_line() const {
   Line best = Line::kBad;
   std::size_t members = 1;
   std::size_t heard = 0;
-  bool losing = false;
+  bool failing = false;
   for (const Standby& standby : leader_.standbys()) {
     members += standby.is_member() ? 1 : 0;
     const PeerHealth& peer = *standby.peer;
     if (!standby.is_member() || now_ - standby.asked > timing::kTenureMin) continue;
     ++heard;
-    losing = losing || peer.is_losing();
+    failing = failing || peer.is_losing() || peer.is_line_delayed();
     best = std::min(best, peer.is_losing_badly() ? Line::kBad : is_poor(peer) ? Line::kPoor : Line::kGood);
   }
-  return losing && 2 * heard > members ? best : Line::kGood;
+  return failing && 2 * heard > members ? best : Line::kGood;
+}
+
+/// One trunk and one player have lately fallen silent, and another trunk still offers a way out.
+bool HandoffPolicy::is_line_stalling() const {
+  bool stalled = false;
+  bool sound = false;
+  for (const Standby& standby : leader_.standbys()) {
+    if (!standby.is_member() || now_ - standby.asked > timing::kTenureMin) continue;
+    stalled = stalled || standby.peer->is_line_delayed() || standby.peer->state() == PeerHealth::State::kLost;
+    sound = sound || standby.peer->state() == PeerHealth::State::kSound;
+  }
+  return stalled && sound &&
+         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter);
 }
 
 /// A shallow buffer can drop the end of every large frame, and hardly a pulse. But a player can also starve
@@ -100,10 +114,11 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
   if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
   if (starves_players()) return true;
-  if (moment.lag != Duration{} || line_ == Line::kGood) return false;
-  // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting.
-  return line_ == Line::kBad ||
-         sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter);
+  if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;
+  // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting. A line
+  // may also stall each path by itself, and then one trunk will do, with a longer wait than a radio causes.
+  const Duration harm = line_ == Line::kGood ? timing::kAnswerMax : timing::kHarmAfter;
+  return line_ == Line::kBad || sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - harm);
 }
 
 void HandoffPolicy::end_if_heirless(Instant now) {

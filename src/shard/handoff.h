@@ -38,6 +38,7 @@ class HandoffPolicy {
   enum class Line : std::uint8_t { kGood, kPoor, kBad };
 
   [[nodiscard]] Line grade_line() const;
+  [[nodiscard]] bool is_line_stalling() const;
   [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
   [[nodiscard]] bool starves_players();
@@ -52,6 +53,7 @@ class HandoffPolicy {
   const Sessions& sessions_;
   Line line_ = Line::kGood;
   bool losing_ = false;  ///< Some trunk is, which is often the first sign.
+  bool stalling_ = false;
   bool restless_ = false;
   Instant now_;
   Instant next_placement_ = kLongAgo;

@@ -41,6 +41,19 @@ TEST(BadLine, ThatAlsoStallsCostsNobodyASecond) {
   }
 }
 
+TEST(BadLine, ThatStallsOneTrunkAndOnePlayerIsLeftByTheOtherTrunk) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Layout layout = region();
+    layout.sites.resize(3);
+    Story story(layout, seed);
+    Fixture& match = story.play(wired(2));
+    const Node player = match.players[0]->node();
+    fault::cut(story, 0, 1, 600ms);
+    fault::isolate(story, player, 600ms);
+    EXPECT_TRUE(story.run_until([&] { return match.authority() == 2; }, 600ms)) << "seed " << seed;
+  }
+}
+
 TEST(BadLine, IsLeftForAnHeirWhoseCoresAreBusy) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Story story(region(), seed);
