@@ -10,8 +10,11 @@ constexpr double kBusySaturated = 0.98;
 
 }  // namespace
 
-Cover::Cover(std::shared_ptr<const MeshView> view)
-    : view_(std::move(view)), sites_(view_->site_relays.size()), group_size_(view_->mesh->group_size()) {
+Cover::Cover(std::shared_ptr<const MeshView> view, double limit)
+    : view_(std::move(view)),
+      sites_(view_->site_relays.size()),
+      limit_(limit),
+      group_size_(view_->mesh->group_size()) {
   std::vector<double> seat_cores(sites_.size());
   for (const Relay& relay : view_->mesh->relays) {
     const RelayCondition& condition = view_->of(relay);
@@ -78,8 +81,8 @@ Cover::Room Cover::add_up_room(SiteIndex lost, const MatchSpec* spec) const {
     }
   }
   if (view_->site_relays[lost].size() > 1) {
-    const double shortfall = kBusyOpen * sites_[lost].threads - (kBusyLimit - kBusyOpen) * room.threads;
-    room.cores += std::clamp(shortfall, 0.0, (kBusySaturated - kBusyLimit) * room.threads);
+    const double shortfall = kBusyOpen * sites_[lost].threads - (limit_ - kBusyOpen) * room.threads;
+    room.cores += std::clamp(shortfall, 0.0, (kBusySaturated - limit_) * room.threads);
   }
   room.threads += sites_[lost].threads;
   return room;

@@ -20,7 +20,8 @@ inline constexpr double kBusyOpen = 0.5;
 /// A site's *cover* is the relays of the sites near enough to hold its standbys.
 class Cover {
  public:
-  explicit Cover(std::shared_ptr<const MeshView> view);
+  /// The others are taken to keep to the viewer's own `limit`.
+  explicit Cover(std::shared_ptr<const MeshView> view, double limit = kBusyLimit);
 
   /// With under three sites up, no group keeps a majority through the loss of one, and nobody inherits.
   [[nodiscard]] bool is_possible() const { return sites_up_ >= 3; }
@@ -57,6 +58,7 @@ class Cover {
 
   std::shared_ptr<const MeshView> view_;
   std::vector<SiteState> sites_;
+  double limit_;
   std::size_t group_size_;
   std::size_t sites_up_ = 0;
 };

@@ -154,6 +154,11 @@ TEST(Reserve, ASiteAsLargeAsAllTheOthersIsUsedAsFarAsTheyCouldPlayItsMatchesAtAl
   EXPECT_GT(world.shards().matches().size(), 310);
   EXPECT_LT(world.demand_after_losing("london"), 1.05);
 
+  FullHouse in_real_time(house);
+  in_real_time.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.real_time = true; };
+  in_real_time.fill(600);
+  EXPECT_LT(in_real_time.demand_after_losing("london"), 1.05);
+
   FullHouse again(house);
   again.fill(600);
   again.kill(again.relay_at("london"));

@@ -86,7 +86,7 @@ Capacity::Booked Capacity::booked(const report::Load& load) const {
 
 void Capacity::follow_view() {
   if (cover_.view() == watch_.view()) return;
-  cover_ = Cover(watch_.view());
+  cover_ = Cover(watch_.view(), std::ranges::max_element(lanes_, {}, &Lane::limit)->limit());
   for (Lane& lane : lanes_) assess(lane);
 }
 
@@ -94,7 +94,7 @@ void Capacity::assess(Lane& lane) const {
   const Booked seats = booked(lane.last);
   const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
   lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
-  lane.free = core * (lane.last.real_time ? kBusyLimitInRealTime : kBusyLimit) - lane.used;
+  lane.free = core * lane.limit() - lane.used;
   if (lane.link_share > 0) {
     // More matches would use the link and the core in the same proportion as the present ones.
     const double carried = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share;

@@ -56,6 +56,7 @@ class Capacity {
     std::map<SiteIndex, double> reserves;  ///< What the loss of a site would add.
     double worst_reserve = 0;
 
+    [[nodiscard]] double limit() const { return last.real_time ? kBusyLimitInRealTime : kBusyLimit; }
     [[nodiscard]] double left() const { return free - ordered_cost; }
     [[nodiscard]] double spare() const { return left() - worst_reserve; }
     /// What it offers to its own site's matches.
