@@ -75,6 +75,12 @@ bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
     next_turn_ = log().committed() + kRecordsPerLook;
     return false;
   }
+  return replay_some(records_max, now);
+}
+
+bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
+  if (broken_) return false;
+  fetch_.reset();
   advance_to(std::min(log().committed(), index_ + records_max), now);
   return !broken_ && index_ < log().committed();
 }

@@ -46,6 +46,8 @@ class CommittedState {
   [[nodiscard]] bool is_overwhelmed() const;
   /// Replays, or sees to its next checkpoint. Says whether there is more to replay.
   bool catch_up(std::int64_t records_max, Instant now);
+  /// The same, but it replays even if it was warm.
+  bool replay_some(std::int64_t records_max, Instant now);
   /// Replays all that is committed, however short of time the shard is.
   void catch_up_fully(Instant now);
   /// What a successor starts from: a replica with every record in the log. Nothing if broken().

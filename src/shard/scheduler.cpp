@@ -120,7 +120,12 @@ void Scheduler::run_waiting(Duration fair_share) {
     if (local == nullptr || local->deadline != waiter.deadline) continue;
     local->deadline = kNever;
     if (local->seat->authority() == nullptr) {
-      replay(*local, slice_end);
+      if (replay(*local, slice_end) && local->seat->is_candidate()) {
+        local->deadline = waiter.deadline;  // It takes office once that is short work.
+        waiting_.push_front(waiter);
+      } else {
+        run_seat(*local);
+      }
     } else if (local->passed_over) {
       note_lag(waiter.since);
       run_seat(*local);
@@ -131,16 +136,17 @@ void Scheduler::run_waiting(Duration fair_share) {
   flush();
 }
 
-void Scheduler::replay(LocalMatch& local, Instant until) {
+/// Says whether there is more.
+bool Scheduler::replay(LocalMatch& local, Instant until) {
   const Instant start = moment_.now;
-  for (std::int64_t records = 0; records < kRecordsPerSlice && local.seat->catch_up(kRecordsPerLook);
-       records += kRecordsPerLook) {
+  bool more = true;
+  for (std::int64_t records = 0; more && records < kRecordsPerSlice; records += kRecordsPerLook) {
+    more = local.seat->catch_up(kRecordsPerLook);
     read_clock();
     if (moment_.now >= until) break;
   }
-  read_clock();
   local.meter.replay += moment_.now - start;
-  run_seat(local);
+  return more;
 }
 
 void Scheduler::pack(LocalMatch& local) {

@@ -37,7 +37,7 @@ class Scheduler {
   void keep(const Appointment& appointment, LocalMatch& local);
   void run_yielding(Duration reading);
   void run_waiting(Duration fair_share);
-  void replay(LocalMatch& local, Instant until);
+  bool replay(LocalMatch& local, Instant until);
   void pack(LocalMatch& local);
   void look_ahead(const auto& line);
   void note_lag(Instant due);

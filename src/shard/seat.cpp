@@ -186,7 +186,8 @@ void Seat::step_down(const StepDown& decision) {
 
 bool Seat::catch_up(std::int64_t records_max) {
   if (standby() == nullptr || state_.broken()) return false;
-  const bool more = state_.catch_up(records_max, now_);
+  const bool more =
+      is_candidate() ? state_.replay_some(records_max, now_) : state_.catch_up(records_max, now_);
   note_condition();
   trim_log();
   return more;

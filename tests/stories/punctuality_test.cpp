@@ -45,6 +45,18 @@ TEST_F(Punctuality, ATakeoverMakesNoOtherMatchLate) {
   story_.conclude();
 }
 
+TEST_F(Punctuality, NorDoesOneByStandbysThatHaveFarToCatchUp) {
+  const std::set<MatchId> bystanders = host(8, {"b", "d", "e"});
+  host(8, {"a", "b", "c"});
+  for (Node heir = 1; heir <= 2; ++heir) {
+    fault::crowd(story_, heir, 10s);
+    story_.machines[heir]->step_cost = 100us;
+  }
+  EXPECT_EQ(late_ticks(bystanders, [&] { fault::crash(story_, 0, kForGood); }), 0U);
+  EXPECT_EQ(story_.tally.takeovers, 8);
+  story_.conclude();
+}
+
 TEST_F(Punctuality, AStallCostsOnlyTheFramesThatFellDueInIt) {
   story_.machines[0]->starvation.per_datagram = 60us;
   const std::set<MatchId> matches = host(24, {"a", "b", "c"});
