@@ -11,7 +11,7 @@ namespace tw {
 
 /// What a thread's work may come to with a lost site's.
 inline constexpr double kBusyLimit = 0.72;
-/// The same for a thread that runs in real time, and so need not leave room for others' slices.
+/// The most that it can be: for light matches, on a thread that runs in real time.
 inline constexpr double kBusyLimitInRealTime = 0.8;
 /// Below this a relay gives its reserve up for its own players' matches, if other relays can be heirs
 /// instead.

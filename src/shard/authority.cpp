@@ -177,7 +177,7 @@ void Authority::publish_or_hold(Instant now) {
 
 bool Authority::has_its_seats() const {
   const auto is_silent = [](const Leader::Standby& standby) { return standby.peer->is_silent(); };
-  return membership_.whole() && !membership_.busy() && std::ranges::none_of(leader_.standbys(), is_silent);
+  return membership_.whole() && std::ranges::none_of(leader_.standbys(), is_silent);
 }
 
 bool Authority::wants_snapshot() const {

@@ -43,7 +43,7 @@ class Authority {
   /// Makes one of those, between ticks.
   void pack(Instant now);
 
-  /// The group is whole, none of it is silent, and it is not changing.
+  /// The group is whole, and none of it is silent.
   [[nodiscard]] bool has_its_seats() const;
   /// As of its last record, the gate lets no frame through until the record before that frame has committed.
   [[nodiscard]] bool holds_gate() const { return holds_gate_; }

@@ -24,7 +24,7 @@ struct alignas(kCacheLineBytes) LocalMatch {
   Instant deadline = kNever;           ///< While it waits for spare time.
   bool stormy = false;                 ///< As its authority last was.
   bool passed_over = false;            ///< A due frame is what waits.
-  Instant unsettled_until = kLongAgo;  ///< It has lately been short of a seat, or changed one.
+  Instant unsettled_until = kLongAgo;  ///< It has lately been short of a seat.
   Instant links_counted = kLongAgo;
   MatchId match;
   std::vector<Link*> links;

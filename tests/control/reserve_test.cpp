@@ -99,12 +99,16 @@ TEST(Reserve, AnOverAskedMeshTakesNearlyAllThatSurvivesAFailure) {
   EXPECT_GT(matches_held({}, 600), 121);
 }
 
-TEST(Reserve, ThreadsThatRunInRealTimeAreBookedFurther) {
-  FullHouse world({});
-  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.real_time = true; };
-  world.fill(300);
-  EXPECT_GT(world.shards().matches().size(), 135);
-  EXPECT_LT(world.demand_after_losing("london"), kDemandMax + kBusyLimitInRealTime - kBusyLimit);
+TEST(Reserve, ThreadsThatRunInRealTimeAreBookedFurtherWithLightMatchesOnly) {
+  const auto demand_after_a_loss = [](const House& house, std::size_t wanted) {
+    FullHouse world(house);
+    world.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.real_time = true; };
+    world.fill(wanted);
+    return world.demand_after_losing("london");
+  };
+  EXPECT_NEAR(demand_after_a_loss({.match_cost = 0.004, .standby_cost = 0.0005}, 900), kBusyLimitInRealTime,
+              0.03);
+  EXPECT_LT(demand_after_a_loss({}, 300), kDemandMax);
 }
 
 TEST(Reserve, ALullInTheCostLetsLittleMoreIn) {
@@ -154,9 +158,9 @@ TEST(Reserve, ASiteAsLargeAsAllTheOthersIsUsedAsFarAsTheyCouldPlayItsMatchesAtAl
   EXPECT_GT(world.shards().matches().size(), 310);
   EXPECT_LT(world.demand_after_losing("london"), 1.05);
 
-  FullHouse in_real_time(house);
+  FullHouse in_real_time({.plan = house.plan, .match_cost = 0.004, .standby_cost = 0.0005});
   in_real_time.shards().meddle = [](RelayId /*relay*/, report::Load& load) { load.real_time = true; };
-  in_real_time.fill(600);
+  in_real_time.fill(1800);
   EXPECT_LT(in_real_time.demand_after_losing("london"), 1.05);
 
   FullHouse again(house);

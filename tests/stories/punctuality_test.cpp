@@ -50,7 +50,7 @@ TEST_F(Punctuality, NorDoesOneByStandbysThatHaveFarToCatchUp) {
   host(8, {"a", "b", "c"});
   for (Node heir = 1; heir <= 2; ++heir) {
     fault::crowd(story_, heir, 10s);
-    story_.machines[heir]->step_cost = 100us;
+    story_.machines[heir]->step_cost = 150us;
   }
   EXPECT_EQ(late_ticks(bystanders, [&] { fault::crash(story_, 0, kForGood); }), 0U);
   EXPECT_EQ(story_.tally.takeovers, 8);

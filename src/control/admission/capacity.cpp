@@ -27,6 +27,15 @@ constexpr double kPeakFading = 0.005;
 /// Times the present load. A higher peak was a stall or a flood, and would take minutes to fade.
 constexpr double kPeakMax = 2;
 
+/// A light match is mostly packets, which get cheaper as a thread fills. A heavy one is mostly its game,
+/// which gets dearer then, and as play goes on.
+double limit_in_real_time(double match_cost) {
+  constexpr double kLight = 0.005;
+  constexpr double kHeavy = 0.009;
+  const double weight = std::clamp((match_cost - kLight) / (kHeavy - kLight), 0.0, 1.0);
+  return std::lerp(kBusyLimitInRealTime, kBusyLimit, weight);
+}
+
 std::uint32_t millicores(double cores) {
   return static_cast<std::uint32_t>(std::clamp(1000 * cores, 0.0, 1e9));
 }
@@ -86,15 +95,16 @@ Capacity::Booked Capacity::booked(const report::Load& load) const {
 
 void Capacity::follow_view() {
   if (cover_.view() == watch_.view()) return;
-  cover_ = Cover(watch_.view(), std::ranges::max_element(lanes_, {}, &Lane::limit)->limit());
+  cover_ = Cover(watch_.view(), std::ranges::max_element(lanes_, {}, &Lane::limit)->limit);
   for (Lane& lane : lanes_) assess(lane);
 }
 
 void Capacity::assess(Lane& lane) const {
   const Booked seats = booked(lane.last);
+  lane.limit = lane.last.real_time ? limit_in_real_time(mean_cost().leading) : kBusyLimit;
   const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
   lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
-  lane.free = core * lane.limit() - lane.used;
+  lane.free = core * lane.limit - lane.used;
   if (lane.link_share > 0) {
     // More matches would use the link and the core in the same proportion as the present ones.
     const double carried = std::max(lane.joined, mean_cost().leading) * kLinkLimit / lane.link_share;

@@ -51,12 +51,12 @@ class Capacity {
     double ordered_cost = 0;
 
     // As of its report, or of the view.
+    double limit = kBusyLimit;
     double used = 0;
     double free = 0;                       ///< Negative past the limit.
     std::map<SiteIndex, double> reserves;  ///< What the loss of a site would add.
     double worst_reserve = 0;
 
-    [[nodiscard]] double limit() const { return last.real_time ? kBusyLimitInRealTime : kBusyLimit; }
     [[nodiscard]] double left() const { return free - ordered_cost; }
     [[nodiscard]] double spare() const { return left() - worst_reserve; }
     /// What it offers to its own site's matches.
