@@ -17,6 +17,8 @@ constexpr double kBusyRelieved = 0.81;
 /// It slows none until it has been too busy for this long. The scheduler rides out a shorter
 /// rush, which would be over before slowing helped.
 constexpr Duration kRushMax = 500ms;
+/// The same while some matches are short of a seat. They yield to the rest, and slowing would spare none.
+constexpr Duration kRegroupingMax = 1500ms;
 
 /// Beyond this a stride saves little time, since every tick is still stepped. It goes on saving bytes.
 constexpr double kStrideMaxForTime = 3;
@@ -96,7 +98,8 @@ void Governor::weigh_time(double busy, Duration period) {
   const std::uint64_t late = context_.counters.late_ticks;
   const bool punctual = std::exchange(late_before_, late) == late;
   const double tolerated = punctual && time_excess_ == 0 ? kBusyMaxIfPunctual : kBusyMax;
-  const bool lasts = time_excess_ > 0 || time_too_busy_ >= kRushMax;
+  const Duration rush = std::ranges::all_of(led_, &Authority::has_its_seats) ? kRushMax : kRegroupingMax;
+  const bool lasts = time_excess_ > 0 || time_too_busy_ >= rush;
   time_excess_ = lasts && time_demand_ > tolerated ? time_demand_ - kBusyRelieved : 0;
 }
 

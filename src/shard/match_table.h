@@ -21,9 +21,9 @@ struct alignas(kCacheLineBytes) LocalMatch {
   Inbox inbox;
   std::unique_ptr<Seat> seat;
   Instant scheduled = kNever;          ///< When the seat is on the agenda for.
-  Instant deadline = kNever;           ///< While it waits for spare time.
+  Instant frame_deadline = kNever;     ///< While a due frame waits for spare time.
+  Instant chore_deadline = kNever;     ///< While other work does.
   bool stormy = false;                 ///< As its authority last was.
-  bool passed_over = false;            ///< A due frame is what waits.
   Instant unsettled_until = kLongAgo;  ///< It has lately been short of a seat.
   Instant links_counted = kLongAgo;
   MatchId match;
@@ -43,6 +43,8 @@ struct alignas(kCacheLineBytes) LocalMatch {
     prefetch_between(&seat, &meter);
     prefetch_object(forwarding);
   }
+
+  [[nodiscard]] bool is_passed_over() const { return frame_deadline != kNever; }
 
   void trace(const Links& table) {
     footprint.clear();
@@ -94,8 +96,7 @@ class MatchTable {
     local.seat.reset();
     local.inbox = {};
     local.scheduled = kNever;
-    local.deadline = kNever;
-    local.passed_over = false;
+    local.frame_deadline = local.chore_deadline = kNever;
     remove_if_empty(local);
   }
 

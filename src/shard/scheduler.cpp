@@ -53,7 +53,7 @@ void Scheduler::look_ahead(const auto& line) {
   Lookahead& lookahead = context_.egress.lookahead;
   lookahead.finish();
   const LocalMatch* const next = !line.empty() ? matches_.find(line[0].seat) : nullptr;
-  if (next != nullptr && (next->passed_over || !next->stormy))
+  if (next != nullptr && (next->is_passed_over() || !next->stormy))
     lookahead.aim(next->footprint, next->inbox.contents());
   if (const LocalMatch* const after = line.size() > 1 ? matches_.find(line[1].seat) : nullptr)
     prefetch_object(*after);
@@ -83,10 +83,11 @@ void Scheduler::keep(const Appointment& appointment, LocalMatch& local) {
   const Authority* const authority = local.seat->authority();
   if (authority == nullptr) {
     // Taking office is long work, and a death brings many at once.
-    return local.seat->is_candidate() ? wait_for_spare_time(local, {}) : run_seat(local);
+    return local.seat->is_candidate() ? wait_for_spare_time(local, local.chore_deadline, {})
+                                      : run_seat(local);
   }
   if (local.stormy || moment_.now < local.unsettled_until) return yielding_.push_back(appointment);
-  if (local.passed_over || moment_.now < appointment.when + kStartMax) return run_seat(local);
+  if (local.is_passed_over() || moment_.now < appointment.when + kStartMax) return run_seat(local);
   // It is late already, and need not make others so. At worst its next tick's frame serves for both.
   pass_over(local);
   schedule(local, authority->clock().due(authority->clock().tick_at(appointment.when) + 1));
@@ -117,23 +118,25 @@ void Scheduler::run_waiting(Duration fair_share) {
     waiting_.pop_front();
     look_ahead(waiting_);
     LocalMatch* const local = matches_.find(waiter.seat);
-    if (local == nullptr || local->deadline != waiter.deadline) continue;
-    local->deadline = kNever;
-    if (local->seat->authority() == nullptr) {
-      if (replay(*local, slice_end) && local->seat->is_candidate()) {
-        local->deadline = waiter.deadline;  // It takes office once that is short work.
-        waiting_.push_front(waiter);
-      } else {
-        run_seat(*local);
-      }
-    } else if (local->passed_over) {
-      note_lag(waiter.since);
-      run_seat(*local);
-    } else {
-      pack(*local);
-    }
+    if (local != nullptr) serve(waiter, *local, slice_end);
   } while (!waiting_.empty() && moment_.now < slice_end);
   flush();
+}
+
+void Scheduler::serve(const Waiter& waiter, LocalMatch& local, Instant until) {
+  if (waiter.deadline == local.frame_deadline) {
+    note_lag(waiter.since);
+    return run_seat(local);
+  }
+  if (waiter.deadline != local.chore_deadline) return;
+  if (local.seat->authority() != nullptr) {
+    local.chore_deadline = kNever;
+    return pack(local);
+  }
+  // A candidate keeps its place until taking office is short work.
+  if (replay(local, until) && local.seat->is_candidate()) return waiting_.push_front(waiter);
+  local.chore_deadline = kNever;
+  run_seat(local);
 }
 
 /// Says whether there is more.
@@ -167,7 +170,7 @@ void Scheduler::note_lag(Instant due) {
 
 void Scheduler::run_seat(LocalMatch& local) {
   const Instant start = moment_.now;
-  if (std::exchange(local.passed_over, false)) local.deadline = kNever;
+  local.frame_deadline = kNever;
   ingress_.empty_inbox(local);
   local.seat->run(moment_);
   read_clock();
@@ -192,8 +195,8 @@ void Scheduler::tend(LocalMatch& local) {
   local.trace(context_.egress.links);
   local.inbox.open = seat.authority() != nullptr && seat.authority()->at_ease();
   if (seat.authority() != nullptr ? seat.authority()->wants_packing(moment_.now) : seat.is_behind())
-    wait_for_spare_time(local, kWaitMax);
-  if (!local.passed_over || seat.authority() == nullptr) schedule(local, seat.next_run());
+    wait_for_spare_time(local, local.chore_deadline, kWaitMax);
+  if (!local.is_passed_over() || seat.authority() == nullptr) schedule(local, seat.next_run());
 }
 
 void Scheduler::schedule(LocalMatch& local, Instant when) {
@@ -207,15 +210,17 @@ void Scheduler::schedule(LocalMatch& local, Instant when) {
 }
 
 void Scheduler::pass_over(LocalMatch& local) {
-  local.passed_over = true;
-  wait_for_spare_time(local, local.stormy ? kWaitMax : kFrameWait);
+  wait_for_spare_time(local, local.frame_deadline, local.stormy ? kWaitMax : kFrameWait);
 }
 
-void Scheduler::wait_for_spare_time(LocalMatch& local, Duration patience) {
-  if (moment_.now + patience >= local.deadline) return;
-  local.deadline = moment_.now + patience;
-  waiting_.insert(std::ranges::upper_bound(waiting_, local.deadline, {}, &Waiter::deadline),
-                  {local.deadline, moment_.now, local.seat->group().self().token});
+/// `deadline` is one of the match's two, which are never the same.
+void Scheduler::wait_for_spare_time(LocalMatch& local, Instant& deadline, Duration patience) {
+  Instant when = moment_.now + patience;
+  if (when >= deadline) return;
+  if (when == local.frame_deadline || when == local.chore_deadline) when -= 1ns;
+  deadline = when;
+  waiting_.insert(std::ranges::upper_bound(waiting_, when, {}, &Waiter::deadline),
+                  {when, moment_.now, local.seat->group().self().token});
 }
 
 /// Trunks wait for the end of the beat's work, or for a while, so that their datagrams are full.

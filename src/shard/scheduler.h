@@ -33,10 +33,18 @@ class Scheduler {
   [[nodiscard]] bool has_backlog() const { return !waiting_.empty(); }
 
  private:
+  /// It counts only if its seat's match still has that deadline.
+  struct Waiter {
+    Instant deadline;
+    Instant since;
+    SeatToken seat;
+  };
+
   void run_due(Duration reading);
   void keep(const Appointment& appointment, LocalMatch& local);
   void run_yielding(Duration reading);
   void run_waiting(Duration fair_share);
+  void serve(const Waiter& waiter, LocalMatch& local, Instant until);
   bool replay(LocalMatch& local, Instant until);
   void pack(LocalMatch& local);
   void look_ahead(const auto& line);
@@ -44,7 +52,7 @@ class Scheduler {
   void run_seat(LocalMatch& local);
   void schedule(LocalMatch& local, Instant when);
   void pass_over(LocalMatch& local);
-  void wait_for_spare_time(LocalMatch& local, Duration patience);
+  void wait_for_spare_time(LocalMatch& local, Instant& deadline, Duration patience);
   [[nodiscard]] bool is_waiting_overdue() const {
     return !waiting_.empty() && waiting_.front().deadline <= moment_.now;
   }
@@ -67,13 +75,7 @@ class Scheduler {
   };
   std::vector<Waiting> lingering_;
   std::vector<Appointment> yielding_;  ///< Of the beat that is being served.
-  /// It counts only if its seat's match still has that deadline.
-  struct Waiter {
-    Instant deadline;
-    Instant since;
-    SeatToken seat;
-  };
-  std::deque<Waiter> waiting_;  ///< For spare time, by deadline.
+  std::deque<Waiter> waiting_;         ///< For spare time, by deadline.
   RecentPeak lag_;
   Instant flushed_ = kLongAgo;
   Instant trunks_flushed_ = kLongAgo;

@@ -46,14 +46,35 @@ TEST_F(Punctuality, ATakeoverMakesNoOtherMatchLate) {
 }
 
 TEST_F(Punctuality, NorDoesOneByStandbysThatHaveFarToCatchUp) {
-  const std::set<MatchId> bystanders = host(8, {"b", "d", "e"});
-  host(8, {"a", "b", "c"});
+  std::set<MatchId> bystanders = host(8, {"b", "d", "e"});
+  bystanders.merge(host(8, {"c", "d", "e"}));
+  host(24, {"a", "b", "c"});
   for (Node heir = 1; heir <= 2; ++heir) {
     fault::crowd(story_, heir, 10s);
-    story_.machines[heir]->step_cost = 150us;
+    story_.machines[heir]->step_cost = 130us;
   }
   EXPECT_EQ(late_ticks(bystanders, [&] { fault::crash(story_, 0, kForGood); }), 0U);
-  EXPECT_EQ(story_.tally.takeovers, 8);
+  EXPECT_EQ(story_.tally.takeovers, 24);
+  story_.conclude();
+}
+
+TEST_F(Punctuality, FramesThatWaitForTimeDoNotKeepLostSeatsFromBeingReplaced) {
+  host(24, {"a", "b", "c", "d"});
+  int lost = 0;
+  int replaced = 0;
+  story_.on_report = [&](Node /*relay*/, const Report& report) {
+    const auto* const activity = std::get_if<report::Activity>(&report);
+    if (activity == nullptr) return;
+    lost += activity->kind == report::Activity::Kind::kSeatLost ? 1 : 0;
+    replaced += activity->kind == report::Activity::Kind::kWhole ? 1 : 0;
+  };
+  story_.machines[0]->starvation.per_datagram = 100us;
+  fault::crash(story_, 1, kForGood);
+  story_.run_for(1s);
+  EXPECT_GT(lost, 12);
+  EXPECT_EQ(replaced, lost);
+  story_.on_report = nullptr;
+  story_.machines[0]->starvation = {};
   story_.conclude();
 }
 
