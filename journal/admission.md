@@ -70,7 +70,7 @@ With the limit at 72%, single runs again, on a day when the same machine gave on
 No run had a violation or an unprovoked takeover, and the gap was at most 286 ms at p99. Every miss was frames on time alone. The survivors were
 even, within three matches in most runs. For Crates, the two half seconds after the takeovers had 2,617 late ticks with seats replaced at once, and 28
 with seats replaced in turn. So regrouping is the largest cause, and it is still there: snapshots are packed inside the authority's tick. Making them,
-and the new standbys' handshakes, in spare time should get that gain without the wait. It was not built.
+and the new standbys' handshakes, in spare time should get that gain without the wait. It was built later, and was the smaller part of the cure: see [a full house](full-house.md).
 
 ## A site as large as its neighbours
 

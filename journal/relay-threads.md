@@ -54,7 +54,8 @@ that work 0.7 ms in every 2.08, beside four busy loops on four cores, and the sh
 
 Shards now ask for 1.5 ms. With 1.4 ms of work only `SCHED_FIFO` kept time, because the fair scheduler left two of the three on
 one core. It is still not used: a game that hangs would hold its core against the watchdog, and on every seat at once. Shards
-that busy should be pinned.
+that busy should be pinned. That was later reversed, when pinned shards proved to lose their cores to the relay's own threads: see
+[a full house](full-house.md).
 
 The control thread used to follow every datagram with a 4 ms poll. It now does so only when two come close together. Other
 changes added wake-ups at the same time, so the gain was not measured; the whole thread is 2% of a one-shard relay.

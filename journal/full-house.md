@@ -1,0 +1,74 @@
+# Holding a full house
+
+**Problem.** Four relays with a core each are asked for more than fits, and the busiest is killed. Release 0.3.0 kept every promise then, but
+only 96 to 99.6% of frames were on time, and a lower limit hardly helped ([admission](admission.md)). One late frame in a thousand is
+about 80 for a relay of Crates in such a run, and 200 for one of Skyline Brawl.
+
+## What made each frame late
+
+A throwaway build logged every turn, sleep, tick, pack and takeover, with the thread's CPU time, and `perf` logged who else ran on the core.
+
+| Cause | How it showed | Cure |
+|---|---|---|
+| The relay's other threads | Off the core for 3 to 5 ms at a time, each worth 20 to 90 frames. The API's thread, answering a backend that was being refused, ran for over 1 ms 47 times in 20 s on four relays | Shards run in real time |
+| Faulting in huge pages | 1 to 6 ms each, on the same core, in a loop that the kernel did not preempt | A larger stock, topped up with small pages once the shard is busy |
+| The rush of a takeover, and of regrouping 0.4 s later | The thread was full for 100 to 200 ms, twice, and served everything in order of arrival. So matches that had no seat on the dead relay were late too | Troubled matches yield. Taking office and packing wait for spare time |
+| Catching up after a stall | At 70% busy, every frame was late for three times as long as the stall | A late frame waits, and its next tick's may serve for both |
+| The governor | It slowed two thirds of all frames for 0.2 to 0.5 s, mostly after the rush had ended | It waits for 0.5 s of overload, or 1.5 s while seats are being replaced |
+| The host | A core ran at half its speed for 0.2 to 5 s, with no thread of ours to blame | None but a margin |
+
+I had expected snapshots to be most of it. They were under a fifth of even the worst 25 ms, and 2% of that second.
+
+## Real time
+
+All of these had the other cures (f644d26). They ran three at a time on a quiet 32-core Zen 5, with the log on. Each figure is one run's frames on time.
+
+| Limit | Ordinary thread: Crates; Skyline Brawl | `SCHED_FIFO` |
+|---|---|---|
+| 64% | ; 99.78 | |
+| 72% | 99.33, 99.45; 99.41, 99.85 | 100.00; 99.99 |
+| 72%, 16 beats a tick | 99.56; 97.47 | |
+| 80% | 89.79; 99.44 | 99.97; 99.99 |
+| 80%, 16 beats a tick | 98.21; 99.74 | 99.98; 99.98 |
+
+So no limit held without it. Twice the beats took a frame's p99 from 1.8 to 1.1 ms and held no more runs, so there are still eight.
+
+Real time had been [turned down](relay-threads.md) because a hung game would starve its watchdog, and an overloaded shard its control thread. Now the
+watchdog runs one step higher. A shard rests for a sixteenth of its time in pauses of 250 µs, which also serves the kernel's workers. Several
+shards on one core could use up each other's rests, so each also steps back when the control thread has gone 150 ms without a turn.
+
+At first only a shard that was confined to one core did this. A quarter of `launch-relay.toml`, unpinned on 11 cores of a busy machine, had 94.9 and
+97.1% on time without, and 99.99 and 97.4% with, so now all do. The lab's trunk proxy was raised with them. AF_XDP shards are left out, and were not tried:
+the kernel's thread that receives for them is an ordinary one on the same core, and needs a third of it.
+
+I did not build the opposite, an idle policy for the other threads. On a crowded machine the API would not answer.
+
+## The limit
+
+One run held at 80% for each game, so I took 80% (15b560b). More runs, at the same limits for both games, said otherwise:
+
+| Limit | Crates: matches a core, on time | Skyline Brawl |
+|---|---|---|
+| 80% | 52.8, 90.5%; 51.8, 88.7%; on six sites 53.8, 94.1% | 109.4, 99.86%; on six sites 108.8, 100.00% |
+| 80%, other sizes of Crates | 65.7, 38.7 and 31.0; 99.99% or more | |
+| 86% | 55.0, 89.0% | 114.3, 99.73%; 118.8, 99.87%; 110.7, 99.82% |
+| 92% | | 127.2, 98.6%; 119.9, 98.4% |
+
+Booked to 80%, Brawl's survivors ran at 69 to 73%, and Crates' at up to 87%. My explanation, untested, is that packets get cheaper as a thread fills,
+while a game gets dearer. So light matches are booked to 78% and heavy ones to 72%, as is any thread that is not in real time.
+
+## A fault that this made
+
+At first a match had one place in the queue for spare time, and a frame that was passed over took it. On a thread that stayed full, no snapshot
+was ever made, and 19 matches of 19 stayed short of a seat in the simulator. Frames and other work now have a place each.
+
+## A lopsided site
+
+`burst.toml` had 100.000% of frames on time, and 518 of its 2,200 matches were refused. At that run's 144 matches a busy core they need 15 cores, and the
+sites around London have 12 threads. No rule can both admit them and hold through London's loss. The allowance for such a site stays at 98%: without
+it more would be refused, and with more of it the matches could not all be played.
+
+## Two waits
+
+Two tests of admission had been eased from 1 s to 1.5 s. The tests were right. Doubt about new matches faded exponentially, so a request that all but
+fitted waited for the last of it, 1,135 ms in one test. Doubt now ends 800 ms after the last founding, and both are back at 1 s.
