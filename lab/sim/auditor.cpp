@@ -281,7 +281,7 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   if (!submission.arrival || submission.arrival->epoch != epoch) return;
   const std::optional<Duration> late = lateness(reign, stamp, submission.arrival->clock);
   const Hello* const link = submission.arrival->link;
-  if (!late || (link != nullptr && link_used_[link] < submission.arrival->clock)) return;
+  if (!late || (link != nullptr ? link_used_[link] < submission.arrival->clock : !trunks_trusted_)) return;
   ++arrivals_checked_;
   if (*late >= kRewindWindow - kDueSlack) return;
 

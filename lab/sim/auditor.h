@@ -38,6 +38,8 @@ class Auditor {
   /// A clock has jumped or stood still. Only the lease depends on clocks, so from now on a deposed
   /// authority may publish stale provisional states. Everything else must still hold.
   void distrust_leases() { leases_trusted_ = false; }
+  /// What came along a trunk may be refused when it is read.
+  void distrust_trunks() { trunks_trusted_ = false; }
 
   /// The earliest that a frame which a client has just got can have been published.
   [[nodiscard]] Instant published_since(Epoch epoch, Tick head) const;
@@ -151,6 +153,7 @@ class Auditor {
   std::vector<Appeal> appeals_;
   Bytes scratch_;
   bool leases_trusted_ = true;
+  bool trunks_trusted_ = true;
   bool saw_the_end_ = false;
   std::uint64_t frames_checked_ = 0;
   std::uint64_t arrivals_checked_ = 0;

@@ -136,7 +136,7 @@ void starve(World& world, Node relay, Starvation starvation, Duration span) {
 
 void retire_site(World& world, Node relay, Duration span) {
   if (world.mesh->sites.size() <= world.mesh->seats || std::exchange(world.site_retired, true)) return;
-  world.relays_know_each_other = false;
+  world.distrust_trunks();
   const SiteIndex site = world.mesh->relays[relay].site;
   const auto smaller = std::make_shared<Mesh>(*world.mesh);
   smaller->sites.erase(smaller->sites.begin() + site);

@@ -110,6 +110,13 @@ bool World::has_passing_faults() const {
   return std::ranges::any_of(faults_, [](const Fault& fault) { return fault.undo && !fault.lasting; });
 }
 
+void World::distrust_trunks() {
+  trunks_trusted = false;
+  for (const auto& fixture : fixtures) {
+    if (fixture->is_created()) fixture->auditor().distrust_trunks();
+  }
+}
+
 void World::distrust_leases() {
   leases_trusted = false;
   for (const auto& fixture : fixtures) {
@@ -231,7 +238,7 @@ void World::brief(Auditor& auditor, const MatchId& match) {
 }
 
 void World::passed_up(Node relay, const between::Up& up) {
-  if (!relays_know_each_other) return;
+  if (!trunks_trusted) return;
   const std::optional<up::Message> message = decode<up::Message>(up.message);
   const auto* inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
   if (Fixture* fixture = fixture_of(up.match); inputs != nullptr && fixture != nullptr)

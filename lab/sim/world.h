@@ -65,6 +65,8 @@ class World : MachineObserver, Wiretap::Listener {
   /// From a place to each relay that is attached so far.
   [[nodiscard]] std::vector<lab::Link> links_from(const Place& place, const lab::Link& added) const;
   void distrust_leases();
+  /// The mesh file is changing, so a relay may refuse what another has sent it.
+  void distrust_trunks();
   /// Tells a new auditor what happened before the backend had the match.
   void brief(Auditor& auditor, const MatchId& match);
 
@@ -85,7 +87,7 @@ class World : MachineObserver, Wiretap::Listener {
   bool leases_trusted = true;
   bool game_trusted = true;
   bool site_retired = false;
-  bool relays_know_each_other = true;  ///< Or else one may refuse another's datagrams.
+  bool trunks_trusted = true;
   /// Lets faults strike at the moments that matter.
   std::function<void(Node, const Report&)> on_report;
 
