@@ -85,6 +85,7 @@ from a seat to the next seat. Each handover was a place to drop them.
 | A seat that had no snapshot yet did not know how many players there were, and kept nothing | Seed 3221246 at ec53dc6 |
 | Taking office used the kept inputs up. If the log already had them, uncommitted, and was then overwritten, they were gone | Seed 3228185 |
 | An authority kept a run that came beyond a gap, and never looked at it again when the gap was filled | 3 seeds in 2,000, once the auditor counted such arrivals |
+| A deposed authority took a new client's first inputs for repeats, since it had given those numbers to the old client's, uncommitted | One seed, after the first three were mended |
 | A datagram that another had overtaken was thrown away whole, though it filled the other's gap | By reading |
 
 Now the shard's entry for the match owns the inputs, with or without a seat, and only the client's word that it has their verdicts lets them go.

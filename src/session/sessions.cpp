@@ -196,8 +196,8 @@ bool Sessions::may_admit(PlayerIndex player, Instant now) {
 
 void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
   // What it cannot judge may follow a gap, or a join or a verdict of a successor that it has not heard of.
-  // And until a record of its own commits, the verdicts that it inherited may yet be lost.
-  if (!take_acks(origin, message) || !admit_run(origin, message) || !referee_.gate().open())
+  // And until the player's join and a record of its own commit, the verdicts before them may yet be lost.
+  if (!take_acks(origin, message) || !admit_run(origin, message) || !referee_.is_settled(origin.player))
     return keep(origin, message);
   bool& has_kept = sessions_[origin.player].has_kept;
   has_kept = has_kept && kept_.forget_before(origin.player, message.first_open);

@@ -8,14 +8,20 @@ namespace {
 /// The last player of a match that is pinned to relay 0. It sends its inputs once, and to that relay alone.
 class Reticent {
  public:
-  Reticent(Story& story, Fixture& match) : story_(story), match_(match) {
-    for (const auto& machine : story.machines) link_to(machine->node());
-    links_[0]->say(encode(up::Message{up::Join{}}));
+  Reticent(Story& story, Fixture& match) : story_(story), match_(match) { join(); }
+
+  /// As a new client, at every relay.
+  void join() {
+    connection_ = ConnectionId{++generation_};
+    for (const auto& machine : story_.machines) link_to(machine->node());
+    for (const auto& [relay, link] : links_) link->say(encode(up::Message{up::Join{generation_ - 1}}));
     stay_for(200ms);
   }
 
   void link_to(Node relay) {
-    links_[relay] = spent_.emplace_back(std::make_unique<Handmade>(story_, match_, kPlayer, relay)).get();
+    const Hello hello{match_.id(), kPlayer, connection_};
+    const Secret key = player_key(story_.mesh->secret, match_.id(), kPlayer);
+    links_[relay] = spent_.emplace_back(std::make_unique<Handmade>(story_, hello, key, relay)).get();
     links_[relay]->on_message = [this](const down::Message& message) {
       if (const auto* const frame = std::get_if<down::Frame>(&message)) take(*frame);
     };
@@ -24,9 +30,10 @@ class Reticent {
 
   /// So far apart that one of them is inside its window at any time in the next 17 s.
   void submit() {
+    inputs_.clear();
     for (InputSeq seq; seq.value < kOpenInputsMax; ++seq) {
       inputs_.push_back({head_ + (seq.value + 1) * 16});
-      match_.auditor().submitted(kPlayer, ConnectionId{7}, seq, inputs_.back());
+      match_.auditor().submitted(kPlayer, connection_, seq, inputs_.back());
     }
   }
 
@@ -68,6 +75,8 @@ class Reticent {
   std::map<Node, Handmade*> links_;
   std::vector<Input> inputs_;
   Tick head_;
+  std::uint32_t generation_ = 0;
+  ConnectionId connection_{};
 };
 
 class Arrivals : public testing::Test {
@@ -93,6 +102,17 @@ class Arrivals : public testing::Test {
 
 TEST_F(Arrivals, AtAnAuthorityThatIsCutOffOutlastItsOfficeAndItsSeat) {
   fault::isolate(story, 0, 5s, fault::From::kRelays);
+  player.submit();
+  player.send(0, kOpenInputsMax);
+  expect_verdicts_once_it_leads_again();
+}
+
+TEST_F(Arrivals, AtADeposedAuthorityCountThoughAnEarlierClientHadUsedTheirNumbersThere) {
+  fault::isolate(story, 0, 5s, fault::From::kRelays);
+  player.submit();
+  player.send(0, 3);
+  player.stay_for(500ms);
+  player.join();
   player.submit();
   player.send(0, kOpenInputsMax);
   expect_verdicts_once_it_leads_again();
