@@ -40,8 +40,8 @@ constexpr float kArrivingMin = 0.25F;
 constexpr float kCut = 0.9F;
 constexpr float kDeepestCut = 0.5F;
 constexpr Duration kDrainTime = 200ms;
-/// A queue that stands through cuts which multiply to this is not the sender's, nor is loss of which this
-/// much is left.
+/// A queue that stands through rounds whose due cuts multiply to this is not the sender's, nor is loss of
+/// which this much is left.
 constexpr float kFutileCuts = 0.1F;
 constexpr float kFutileLoss = 0.35F;
 constexpr Duration kLossTrialMax = 1s;
@@ -67,6 +67,11 @@ float rate_of(std::uint64_t bytes, Duration time) {
 
 Duration time_for(std::size_t bytes, float rate) {
   return Duration{static_cast<std::int64_t>(static_cast<float>(bytes) / std::max(rate, 1.0F) * 1e9F)};
+}
+
+/// The share to send that works off a queue in that time.
+float cut_for(Duration queue, Duration time) {
+  return std::clamp(static_cast<float>(1 - to_seconds(queue) / to_seconds(time)), kDeepestCut, kCut);
 }
 
 }  // namespace
@@ -240,12 +245,10 @@ void Controller::try_queue(bool shows_trial, Instant now) {
     base_ = least_;
     return lift();
   }
+  cuts_ *= cut_for(queue_delay(), kDrainTime);
   // A round trip tells of the queue as it was. What is in flight shows whether it has drained since.
   const Duration queue = std::min(queue_delay(), time_for(in_flight(), passed_) - base_ + target);
-  const auto share = static_cast<float>(to_seconds(queue) / to_seconds(kDrainTime + base_));
-  const float cut = std::clamp(1 - share, kDeepestCut, kCut);
-  cuts_ *= cut;
-  set_rate(std::min(passed_, level_) * cut);
+  set_rate(std::min(passed_, level_) * cut_for(queue, kDrainTime + base_));
 }
 
 /// A full path loses nothing once it is sent less than arrived. A lossy one loses as much as before.

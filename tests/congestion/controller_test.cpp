@@ -110,6 +110,12 @@ TEST(Controller, TakesALongerRouteAsNormal) {
   EXPECT_LT(model.law().queue_delay(), 5ms);
 }
 
+TEST(Controller, TakesALongerRouteAsNormalAsSoonWhereItWasLongAlready) {
+  auto model = settled({.round_trip = 290ms});
+  model.run(2s, {.round_trip = 365ms});
+  EXPECT_EQ(model.run(2s, {.round_trip = 365ms}).sent, 1);
+}
+
 TEST(Controller, IsNotHeldDownByADelayThatIsNearItsTarget) {
   for (Duration longer = 15ms; longer <= 75ms; longer += 5ms) {
     auto model = settled(Conditions{});
