@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/token_bucket.h"
 #include "control/control_plane.h"
 #include "control/messages.h"
 #include "control/results/homes.h"
@@ -13,6 +14,10 @@ namespace tw::control {
 
 /// How often each part looks at its timers.
 inline constexpr Duration kBeat = 25ms;
+
+/// Of each part's repeats, each of which goes to every home of a match. On a network that is losing them,
+/// more would only keep it so.
+inline constexpr Rate kRepeatRate{150, 500};
 
 class Context {
  public:

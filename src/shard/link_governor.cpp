@@ -48,7 +48,8 @@ LinkGovernor::Totals LinkGovernor::totals() const {
           .can_wait = egress.budgets.bytes_spent(),
           .to_players = players,
           .to_players_payload = egress.links.bytes_sent(),
-          .frames = egress.frame_bytes};
+          .frames = egress.frame_bytes,
+          .on_trunks = trunks};
 }
 
 bool LinkGovernor::run(const Frames& frames, Instant now) {
@@ -76,7 +77,9 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
 
   const std::optional<Evidence> evidence = gather_evidence(now);
   limit_.review({totals_.all, demand(frames), frames.exhausted, evidence}, now);
-  context_.egress.congested = limit_.is_tight() || limit_.was_full_lately();
+  if (context_.trunks_apart) review_backbone(rate_of(&Totals::on_trunks), now);
+  const auto is_congested = [](const LinkLimit& link) { return link.is_tight() || link.was_full_lately(); };
+  context_.egress.congested = is_congested(limit_) || is_congested(trunks_link());
   using enum Exodus::Link;
   context_.exodus.review(!limit_.was_flooded_lately() ? kNotFlooded
                          : limit_.is_tight()          ? kFlooded
@@ -85,6 +88,13 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
   full_ = share(frames) > kFullFrom;
   set_budgets(frames);
   return true;
+}
+
+void LinkGovernor::review_backbone(double rate, Instant now) {
+  const std::optional<Trunks::Testimony> trunks = context_.egress.trunks.testify(now);
+  const auto evidence = trunks && trunks->of_several_relays ? std::optional(trunks->evidence) : std::nullopt;
+  backbone_.review({.bytes_sent = totals_.on_trunks, .demand = rate, .exhausted = true, .evidence = evidence},
+                   now);
 }
 
 double LinkGovernor::demand(const Frames& frames) const {
@@ -134,14 +144,13 @@ void LinkGovernor::set_budgets(const Frames& frames) {
   const double useful = std::max(frames.unthinned * overhead_ + beside_frames_, 0.0);
   const bool known = limit_.limit() > 0;
   const double link = known ? limit_.limit() : useful;
-  const double room = limit_.is_tight() ? 0
-                      : known           ? std::max(kFullFrom * link - useful, 0.0)
-                                        : Budgets::kUnlimited;
+  const bool tight = limit_.is_tight() || trunks_link().is_tight();
+  const double room = tight ? 0 : known ? std::max(kFullFrom * link - useful, 0.0) : Budgets::kUnlimited;
   context_.egress.budgets.set_rates(
       {.bulk = std::min(std::max({room, kBulkShareMin * link, kBulkMin}), Budgets::kBulkMax),
        .spectators = known ? std::max(kFullFrom * link - useful - can_wait_, 0.0) : Budgets::kUnlimited,
        .spare = std::min(std::max(Budgets::kSpareShare * useful, Budgets::kSpareMin), room),
-       .repair = limit_.is_tight() ? std::max(kRepairShare * link, kRepairMin) : Budgets::kUnlimited,
+       .repair = tight ? std::max(kRepairShare * link, kRepairMin) : Budgets::kUnlimited,
        .all = demand(frames) > limit_.allowed() && known
                   ? std::max(limit_.allowed(), beside_frames_ + kFramesMin)
                   : 0});
@@ -151,6 +160,8 @@ void LinkGovernor::describe(const Frames& frames, report::Load& load) const {
   load.link_share = share(frames);
   load.link_limit_bytes_per_s =
       load.link_share > 0 ? static_cast<std::uint64_t>(demand(frames) / load.link_share) : 0;
+  // Enough to take no more matches. To shed those that it has would only add to the trunks' traffic.
+  if (backbone_.was_full_lately()) load.link_share = std::max(load.link_share, kFullFrom);
   load.link_limit_found = limit_.limit() > 0;
   load.link_limit_met = limit_.is_met();
   load.link_probing = limit_.is_probing();

@@ -41,8 +41,11 @@ class LinkGovernor {
     std::uint64_t to_players = 0;
     std::uint64_t to_players_payload = 0;
     std::uint64_t frames = 0;
+    std::uint64_t on_trunks = 0;
   };
 
+  [[nodiscard]] const LinkLimit& trunks_link() const { return context_.trunks_apart ? backbone_ : limit_; }
+  void review_backbone(double rate, Instant now);
   [[nodiscard]] Totals totals() const;
   [[nodiscard]] double demand(const Frames& frames) const;
   [[nodiscard]] double share(const Frames& frames) const;
@@ -52,6 +55,7 @@ class LinkGovernor {
   ShardContext& context_;
   double budget_;
   LinkLimit limit_;
+  LinkLimit backbone_;  ///< Watches the trunks' link, if that is another. Nothing is thinned to fit it.
   Instant reviewed_;
   Totals totals_;
   PathCensus census_;

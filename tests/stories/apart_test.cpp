@@ -27,5 +27,24 @@ TEST(TrunksApart, AreNotPaddedToTryThePlayersLink) {
   story.conclude();
 }
 
+TEST(TrunksApart, CountAsLoadOnceTheyAllQueueButCostNoFrames) {
+  Layout layout = region();
+  layout.trunks_apart = true;
+  Story story(layout);
+  MatchPlan plan = wired(2);
+  plan.pin = "a";
+  for (int count = 0; count < 6; ++count) story.host(plan);
+  story.play(plan);
+  EXPECT_EQ(story.loads().at(0).link_share, 0);
+  fault::degrade(story, 0, {.delay = 20ms}, 2s);
+  story.run_for(150ms);
+  const report::Load load = story.loads().at(0);
+  EXPECT_GT(load.link_share, 0.88);
+  EXPECT_EQ(load.slowed, 0);
+  story.run_for(5s);
+  EXPECT_EQ(story.loads().at(0).link_share, 0);
+  story.conclude();
+}
+
 }  // namespace
 }  // namespace tw::sim

@@ -14,6 +14,8 @@ constexpr Duration kWaitForEveryHome = 1s;
 /// Outlasts a takeover, and a restarted home's catching up if it missed little.
 constexpr Duration kInquiryTimeMax = 3s;
 constexpr Duration kRetryAfter = 1s;
+/// A search that follows another within this is a repeat.
+constexpr Duration kSearchRemembered = 2s;
 
 std::optional<down::Closed> closure_in(const Reply& reply) {
   using Why = down::Closed::Why;
@@ -49,8 +51,11 @@ void Inquiries::admit(Inquiry inquiry) {
 }
 
 void Inquiries::seek(const MatchId& match) {
-  if (seeking_.size() < kSeekingMax && seeking_.insert(match).second)
-    open({.purpose = Purpose::kSeek, .match = match});
+  if (sought_at_.size() >= kSeekingMax && !sought_at_.contains(match)) return;
+  const bool first = sought_at_.insert_or_assign(match, context_.now).second;
+  if (seeking_.contains(match) || !(first || repeats_.take(kRepeatRate, context_.now))) return;
+  seeking_.insert(match);
+  open({.purpose = Purpose::kSeek, .match = match});
 }
 
 void Inquiries::open(Inquiry inquiry) {
@@ -245,10 +250,20 @@ void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
   finish(entry, reply::Unavailable{why, kRetryAfter});
 }
 
+/// A backend's request is its own clock, until it turns out slow.
+bool Inquiries::may_ask_again(const Inquiry& inquiry) {
+  if (context_.now < inquiry.ask_at) return false;
+  return (inquiry.purpose != Purpose::kSeek && !is_slow(inquiry)) || repeats_.take(kRepeatRate, context_.now);
+}
+
 void Inquiries::beat() {
+  if (context_.now >= swept_at_ + kSearchRemembered) {
+    std::erase_if(sought_at_, [&](const auto& entry) { return entry.second < swept_at_; });
+    swept_at_ = context_.now;
+  }
   for (auto next = open_.begin(); next != open_.end();) {
     const auto entry = next++;
-    if (context_.now >= entry->second.ask_at) {
+    if (may_ask_again(entry->second)) {
       ask(entry);
       const Evidence evidence = weigh(entry->second);
       if (evidence.copy != nullptr) saver_.complete(*evidence.copy);

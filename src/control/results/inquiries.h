@@ -75,6 +75,7 @@ class Inquiries {
   [[nodiscard]] bool is_slow(const Inquiry& inquiry) const {
     return context_.now >= inquiry.started_at + Detours::kPatience;
   }
+  [[nodiscard]] bool may_ask_again(const Inquiry& inquiry);
   [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
   [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence& evidence);
   void judge(Open::iterator entry);
@@ -88,6 +89,9 @@ class Inquiries {
   Saver& saver_;
   Open open_;
   std::set<MatchId> seeking_;
+  std::map<MatchId, Instant> sought_at_;  ///< When a shard last asked for each match, if that was lately.
+  Instant swept_at_ = kLongAgo;
+  TokenBucket repeats_;
 };
 
 }  // namespace tw::control

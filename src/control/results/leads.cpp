@@ -94,7 +94,7 @@ void Leads::beat() {
   const Instant now = context_.now;
   for (auto entry = announce_at_.begin(); entry != announce_at_.end();) {
     const auto [match, due] = *entry++;
-    if (now >= due) announce(leads_.at(match), false);
+    if (now >= due && repeats_.take(kRepeatRate, now)) announce(leads_.at(match), false);
   }
   if (now < swept_at_ + kLeadLife) return;
   swept_at_ = now;

@@ -50,6 +50,7 @@ class Leads {
   std::map<MatchId, Lead> leads_;
   std::map<MatchId, Instant> announce_at_;  ///< Of those that some home has yet to note.
   std::map<std::uint64_t, std::pair<RelayId, Question>> visits_;
+  TokenBucket repeats_;
   std::uint64_t next_visit_ = 0;
   Instant swept_at_ = kLongAgo;
 };
