@@ -63,7 +63,11 @@ void KeptInputs::keep(const Origin& from, const up::Inputs& message) {
 }
 
 void KeptInputs::keep(std::span<const Referee::Offer> uncommitted) {
-  for (const Referee::Offer& offer : uncommitted) add(of(offer.player).inputs, offer);
+  for (const Referee::Offer& offer : uncommitted) {
+    Player& kept = of(offer.player);
+    if (offer.ticket > kept.origin.ticket) kept = {.origin = {.ticket = offer.ticket}};
+    add(kept.inputs, offer);
+  }
 }
 
 bool KeptInputs::forget_before(PlayerIndex player, InputSeq first_open) {

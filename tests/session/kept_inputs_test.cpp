@@ -60,6 +60,14 @@ TEST_F(Kept, WhatAnOfficeLeftUncommittedStaysUntilItsClientHasTheVerdicts) {
   EXPECT_FALSE(kept_.forget_before(0, InputSeq{6}));
 }
 
+TEST_F(Kept, AnEarlierTicketCannotDropWhatAnOfficeLeftForALaterOne) {
+  const std::vector<Referee::Offer> uncommitted{
+      {.ticket = 1, .connection = ConnectionId{2}, .seq = {3}, .input = {Tick{103}}}};
+  kept_.keep(uncommitted);
+  receive(50, 0, 52);
+  EXPECT_THAT(seqs(), ElementsAre(3));
+}
+
 TEST_F(Kept, AStragglerFromAnEarlierClientDropsNothing) {
   receive(9, 0, 11, ConnectionId{2});
   receive(3, 0, 5);
