@@ -15,6 +15,10 @@ constexpr Duration kQueueFull = 12ms;
 /// Or sooner, if it has grown to this.
 constexpr Duration kQueueFlooded = 30ms;
 constexpr Duration kQueueBegun = 5ms;
+/// A queue that has begun but is not full holds the limit still for a while, and in the end counts as
+/// the paths' own.
+constexpr Duration kShortQueueWait = 500ms;
+constexpr Duration kShortQueueMax = 1200ms;
 constexpr std::size_t kReviewsToStand = 3;
 /// With a shallow buffer only loss shows. One burst stays in the evidence for four reviews.
 constexpr double kLossTolerance = 0.04;
@@ -101,6 +105,12 @@ void LinkLimit::review(const Reading& reading, Instant now) {
   if (standing_queue() > kQueueFull || flooded || lossy_reviews_ >= kLossyReviewsToStand)
     return back_off(reading, loss, now);
   spell_.reset();
+  if (!tight_) slack_at_ = now;
+  // It has neither drained nor grown, though the limit has.
+  if (now - std::max(slack_at_, full_at_) > kShortQueueMax) {
+    own_.queueing += standing_queue();
+    slack_at_ = now;
+  }
   if (limit_ > 0 && now - std::max(full_at_, probe_filled_at_) > kLimitKept)
     proven_ = std::exchange(limit_, 0);
   gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;
@@ -199,11 +209,12 @@ bool LinkLimit::is_futile(const Reading& reading, const Passage& passage, Instan
 
 /// Frames that are being thinned try a higher limit by themselves.
 void LinkLimit::advance(double demand, double sent, double loss) {
+  const bool waits = tight_ && at(0).at - std::max(slack_at_, full_at_) < kShortQueueWait;
   if (limit_ == 0) {
     proven_ = std::max(proven_, demand);
   } else if (limit_ >= demand * (gain_ > 1 ? 1 : 1 + kOvershoot)) {
     clear_reviews_ = 0;
-  } else if (!tight_ && loss == 0 && sent > kUsedToGrow * limit_) {
+  } else if (!waits && loss == 0 && sent > kUsedToGrow * limit_) {
     limit_ = std::min(limit_ + demand * kGrowth * ++clear_reviews_, demand * (1 + kOvershoot));
     if (limit_ < demand * (1 + kOvershoot) || sent < kLifted * limit_when_full_) return;
     // Whatever narrowed the link is over, so what was known of it before holds again.

@@ -107,6 +107,7 @@ class LinkLimit {
   double proven_ = 0;
   double use_ = 0;
   Instant full_at_ = kLongAgo;
+  Instant slack_at_ = kLongAgo;  ///< When it was last not tight.
   Instant flooded_at_ = kLongAgo;
   Instant probe_filled_at_ = kLongAgo;
   bool tight_ = false;

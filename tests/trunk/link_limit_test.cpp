@@ -123,6 +123,19 @@ TEST(LinkLimit, TakesDelayOrLossThatSendingLessDoesNotCureForThePathsOwn) {
   }
 }
 
+TEST(LinkLimit, ASlightlyLongerRouteDoesNotKeepALimitThatHasBeenLifted) {
+  Line line;
+  line.run_for(1s);
+  line.capacity = 0.5;
+  line.run_for(2s);
+  line.capacity = 100;
+  line.own_delay = 9ms;
+  line.run_for(2s);
+  line.run_for(1s);
+  EXPECT_GT(line.sent_share, 0.999);
+  EXPECT_FALSE(line.limit.is_tight());
+}
+
 TEST(LinkLimit, AProbeFindsTheLimitAtTheCostOfABriefQueueAndNoFrame) {
   for (const Duration buffer : {3ms, 100ms}) {
     for (const double capacity : {1.2, 2.0, 3.0}) {
