@@ -63,6 +63,9 @@ class Authority {
   /// The result is saved, and the players have had time to hear so.
   [[nodiscard]] bool done() const { return done_; }
 
+  /// True once, if its predecessor's word of the handoff had a bad line to cross.
+  [[nodiscard]] bool should_announce_itself() { return std::exchange(unannounced_, false); }
+
   [[nodiscard]] const Leader& leader() const { return leader_; }
   [[nodiscard]] const MatchClock& clock() const { return referee_.clock(); }
   [[nodiscard]] const Ledger& ledger() const { return referee_.ledger(); }
@@ -127,6 +130,7 @@ class Authority {
   Instant next_duties_ = kLongAgo;
   std::optional<Instant> saved_at_;
   bool done_ = false;
+  bool unannounced_ = false;
   bool holds_gate_ = false;
   bool line_is_poor_ = false;
   Membership membership_;

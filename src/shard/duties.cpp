@@ -27,8 +27,10 @@ void Authority::begin_serving(Instant now) {
   context_.counters.takeovers += accession_ == Kind::kTookOver ? 1 : 0;
   context_.counters.handoffs += accession_ == Kind::kInherited ? 1 : 0;
   announce(accession_, accession_ == Kind::kBorn ? kNoRelay : predecessor_, now);
-  if (accession_ == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble)
+  if (accession_ == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
     membership_.avoid(predecessor_, now + timing::kAvoidTroubled);
+    unannounced_ = true;
+  }
   report_whereabouts(now);
 }
 

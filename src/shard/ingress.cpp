@@ -371,6 +371,11 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
   }
 }
 
+void Ingress::tell_route(LocalMatch& local) {
+  const down::Route route = local.seat->route();
+  for (Link* const link : local.links) tell(*link, route);
+}
+
 /// Every Route that goes down one of our links passes here. An entry relay keeps the seats to itself.
 void Ingress::tell(Link& link, const down::Route& route) {
   const down::Message message =

@@ -27,6 +27,8 @@ class Ingress {
 
   /// Tells the players who asked what the homes answered.
   void relay_sighting(const order::Sighting& sighting);
+  /// To every link of a match that has a seat here.
+  void tell_route(LocalMatch& local);
   /// Closes a few links that have fallen silent.
   void sweep(Instant heard_until);
   /// Tells a standby how many players could follow a handoff to it.

@@ -178,6 +178,7 @@ void Scheduler::run_seat(LocalMatch& local) {
   if (Authority* const authority = local.seat->authority()) {
     authority->pace.charge(moment_.now - start);
     local.stormy = authority->pace.stormy();
+    if (authority->should_announce_itself()) ingress_.tell_route(local);
     if (!authority->has_its_seats()) local.unsettled_until = moment_.now + kSettlingTime;
   } else {
     Ingress::count_linked_players(local, moment_.now);

@@ -20,6 +20,8 @@ constexpr std::uint32_t kNumberMask = TrunkReceipt::kNumberMask;
 
 /// Under a rate, frames may run this far ahead of it, which leaves nothing for the classes after them.
 constexpr Duration kFramesAhead = 40ms;
+/// A longer queue may be on the receiver's way in, which all its peers would be repeating themselves into.
+constexpr Duration kQueueForSpareMax = 60ms;
 constexpr Duration kBasePeriod = 30s;
 /// What was lost in a longer silence was lost to an outage, and says nothing of a full link.
 constexpr Duration kSilenceMax = 100ms;
@@ -31,7 +33,8 @@ Flow::Flow() : controller_(kTuning) {}
 
 bool Flow::admits(Traffic traffic, Instant now) {
   if (traffic < Traffic::kFrames || controller_.may_send(now))
-    return traffic != Traffic::kSpare || controller_.rate_limit() == 0;
+    return traffic != Traffic::kSpare ||
+           (controller_.rate_limit() == 0 && figures().queueing < kQueueForSpareMax);
   return traffic == Traffic::kFrames && !controller_.is_stalled() &&
          controller_.ready_at() < now + kFramesAhead;
 }

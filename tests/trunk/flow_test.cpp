@@ -100,6 +100,17 @@ TEST(TrunkFlow, BulkFillsANarrowTrunkAndKeepsItsQueueShort) {
   }
 }
 
+TEST(TrunkFlow, NothingIsRepeatedIntoALongQueueFromTheMomentThatItShows) {
+  Path path({.delay = 10ms});
+  path.run_for(1s);
+  EXPECT_TRUE(path.trunks().admits(kReceiver, Traffic::kSpare));
+  path.link.delay = 45ms;
+  path.run_for(100ms);
+  static_cast<void>(path.trunks().testify(Instant{1100ms}));
+  path.run_for(24ms);
+  EXPECT_FALSE(path.trunks().admits(kReceiver, Traffic::kSpare));
+}
+
 TEST(TrunkFlow, ASilentPeerIsSentOnlyTheLogAndEverythingOnceItAnswers) {
   for (const bool restarts : {false, true}) {
     Path path({.delay = 10ms});
