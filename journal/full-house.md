@@ -38,8 +38,12 @@ watchdog runs one step higher. A shard rests for a sixteenth of its time in paus
 shards on one core could use up each other's rests, so each also steps back when the control thread has gone 150 ms without a turn.
 
 At first only a shard that was confined to one core did this. A quarter of `launch-relay.toml`, unpinned on 11 cores of a busy machine, had 94.9 and
-97.1% on time without, and 99.99 and 97.4% with, so now all do. The lab's trunk proxy was raised with them. AF_XDP shards are left out, and were not tried:
-the kernel's thread that receives for them is an ordinary one on the same core, and needs a third of it.
+97.1% on time without, and 99.99 and 97.4% with, so now all do. The lab's trunk proxy was raised with them. A game that hung in every match, on relays confined to a core each,
+had its 18 calls ended and no relay taken for down.
+
+AF_XDP shards are left out, though on real machines `SCHED_FIFO` took such a run from 98.4 to 99.94%. The kernel's thread that receives for one may be an
+ordinary thread on the same core, and needs a third of it. In a takeover's rush it would get a sixteenth, and the trunks would fall silent. That is reasoned,
+not measured. Raising that thread too would be the next thing to try.
 
 I did not build the opposite, an idle policy for the other threads. On a crowded machine the API would not answer.
 
