@@ -58,5 +58,9 @@ bytes that name its match, connection and link, which is more than the input. A 
 For the first I thought of a handoff to the standby that the entry can reach, and did not build it. Placement would move the match back, and it
 does nothing if only the way up is cut, since the authority then hears of no player in need.
 
+Seven of the first 10,000 seeds still fail, all by slow recovery. In most of them the player's round trip through its entry is over 200 ms, where frames are
+spaced out by design. I guessed that the client stayed on the farther entry, and had it probe the other every second. It was on the better one
+already, and I took that out again.
+
 The simulator now also times inputs as they come off a trunk. Its first three complaints were all of a relay that rightly refused a sender whose site was
 not yet back in its mesh file.

@@ -56,7 +56,8 @@ struct Scoreboard {
     ++self.runs;
     const itimerval limit{.it_value = {.tv_sec = kHangSeconds}};
     setitimer(ITIMER_VIRTUAL, &limit, nullptr);
-    const RunOutcome outcome = run_seed(self.seed, sweep.trace ? &(out << std::unitbuf) : nullptr, sweep.entries);
+    const RunOutcome outcome =
+        run_seed(self.seed, sweep.trace ? &(out << std::unitbuf) : nullptr, sweep.entries);
     self.tally += outcome.tally;
     if (!outcome.failures.empty()) board.fail(self.seed, outcome.failures.front());
   }
