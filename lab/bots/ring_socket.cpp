@@ -43,8 +43,8 @@ std::span<const RingSocket::Datagram> RingSocket::receive() {
 }
 
 std::size_t RingSocket::room() const {
-  constexpr std::size_t kBytesPerBot = 4096;  // A third of a second of small frames.
-  return net::ReceiveRing::kBytes / kBytesPerBot;
+  constexpr std::size_t kBytesPerBot = 16384;
+  return kRingBytes / kBytesPerBot;
 }
 
 std::uint64_t RingSocket::dropped() const {

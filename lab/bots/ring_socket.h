@@ -11,6 +11,10 @@ namespace tw::lab {
 /// for a trial that would otherwise not fit its machine.
 class RingSocket final : public BotSockets {
  public:
+  /// Over a second of small frames for each of room() bots, which a crowded machine may starve for half as
+  /// long.
+  static constexpr std::size_t kRingBytes = 16 << 20;
+
   /// Throws std::system_error without CAP_BPF.
   explicit RingSocket(const Address& prefix);
 
@@ -22,7 +26,7 @@ class RingSocket final : public BotSockets {
 
  private:
   SharedSocket socket_;
-  net::ReceiveRing ring_;
+  net::ReceiveRing ring_{kRingBytes};
   net::BpfObject filter_;
   std::vector<Datagram> received_;
 };

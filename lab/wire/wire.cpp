@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <net/if.h>
 
+#include "lab/bots/ring_socket.h"
 #include "lab/network/namespace.h"
 #include "net/xdp/packet.h"
 #include "net/xdp/receive_ring.h"
@@ -75,7 +76,7 @@ class Wire::Socket final : public BotSockets {
   const Wire& wire_;
   std::uint32_t number_;
   net::SendQueue queue_;
-  net::ReceiveRing ring_;
+  net::ReceiveRing ring_{RingSocket::kRingBytes};
   std::vector<Datagram> received_;
   std::uint64_t refused_ = 0;
 };

@@ -81,7 +81,7 @@ TEST(RingSocket, DoesTheSameForEverySizeAndCountsWhatItHasNoRoomFor) {
   bots->send(1, relay->address(), bytes_of("hello"));
   bots->flush();
   const Address bot = testing::receive(*relay, 1)[0].from;
-  constexpr std::size_t kSent = 8000;
+  constexpr std::size_t kSent = RingSocket::kRingBytes / 512;  // More than fit.
   const auto frame = [](std::size_t number) {
     return testing::pattern(1 + number % kDatagramBytesMax, number);
   };

@@ -18,12 +18,14 @@ constexpr std::size_t kUsualBytes = 128;
 
 }  // namespace
 
-ReceiveRing::ReceiveRing()
-    : map_(checked(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "tw_ring", 0, 0, kBytes, nullptr),
-                   "cannot make a BPF ring, which needs CAP_BPF")),
+ReceiveRing::ReceiveRing(std::size_t bytes)
+    : bytes_(bytes),
+      map_(checked(
+          bpf_map_create(BPF_MAP_TYPE_RINGBUF, "tw_ring", 0, 0, static_cast<std::uint32_t>(bytes), nullptr),
+          "cannot make a BPF ring, which needs CAP_BPF")),
       consumed_(map_memory<std::uint64_t>(kPageBytes, map_.get())),
       produced_(map_memory<const std::uint64_t>(kPageBytes, map_.get(), kPageBytes)),
-      records_(map_memory<const std::uint8_t>(2 * kBytes, map_.get(), 2 * kPageBytes)),
+      records_(map_memory<const std::uint8_t>(2 * bytes, map_.get(), 2 * kPageBytes)),
       copies_(kBatch * (TW_PACKET_BYTES_MAX + kCacheLineBytes)) {
   packets_.reserve(kBatch);
 }
@@ -33,7 +35,7 @@ ReceiveRing::Batch ReceiveRing::receive() {
   const std::uint64_t end = __atomic_load_n(produced_.get(), __ATOMIC_ACQUIRE);
   std::uint64_t next = consumed_[0];
   for (std::uint8_t* copy = copies_.data(); next != end && packets_.size() < kBatch;) {
-    const std::uint8_t* const record = &records_[next % kBytes];
+    const std::uint8_t* const record = &records_[next & (bytes_ - 1)];
     const auto room = __atomic_load_n(reinterpret_cast<const std::uint32_t*>(record), __ATOMIC_ACQUIRE);
     if ((room & BPF_RINGBUF_BUSY_BIT) != 0) break;
     next += BPF_RINGBUF_HDR_SZ + room;

@@ -21,13 +21,14 @@ class ReceiveRing {
     bool emptied = false;               ///< Whatever comes next will be stamped after this call began.
   };
 
-  /// Throws std::system_error.
-  ReceiveRing();
+  /// `bytes` is a power of two. Throws std::system_error.
+  explicit ReceiveRing(std::size_t bytes = kBytes);
 
   [[nodiscard]] int descriptor() const { return map_.get(); }
   Batch receive();
 
  private:
+  std::size_t bytes_;
   Descriptor map_;
   Mapping<std::uint64_t> consumed_;
   Mapping<const std::uint64_t> produced_;
