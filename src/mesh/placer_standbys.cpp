@@ -22,6 +22,8 @@ constexpr double kAmpleMillicores = 150;
 constexpr double kNoHeirPenalty = 100;
 /// A partner that can spare this share of what another relay of its site can is as good as that one.
 constexpr double kPartnerSpareMin = 0.6;
+/// And so is one that is this little more crowded. Each further peer costs a thread 500 datagrams a second.
+constexpr double kPartnerPenaltyMax = kCrowdedPenalty / 2;
 
 }  // namespace
 
@@ -110,18 +112,17 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   for_each_candidate(least * kSpreadTolerance, enter);
   if (winner == nullptr) return nullptr;
 
-  // Just after a failure, evenness matters more than full datagrams. With the crowd reckoned in, a site's
-  // idlest relay may be the only one within the tolerance, for every match at once. So all its mates run too.
+  // With the crowd after a failure reckoned in, a site's idlest relay may be the only one within the
+  // tolerance, for every match at once. So all its mates run too.
   if (view_.influx_millicores[winner->site] > 0) {
     for (const Relay* mate : view_.site_relays[winner->site]) {
       if (fit(*mate)) enter(*mate);
     }
-    return winner;
   }
 
-  // The draw has chosen the site. Within it the partner goes first, unless it is worse off than the winner.
+  // The draw has chosen the site. Within it the partner goes first, unless it is clearly worse off.
   const Relay& partner = partner_at(winner->site);
-  if (!fit(partner) || penalty_of(partner) > penalty_of(*winner)) return winner;
+  if (!fit(partner) || penalty_of(partner) > penalty_of(*winner) + kPartnerPenaltyMax) return winner;
   const auto spare = [&](const Relay& relay) {
     return (view_.of(relay).load.spare_millicores() + 1.0) / relay.threads;
   };

@@ -32,9 +32,11 @@ class Egress final : public Downlink {
   [[nodiscard]] bool admits_frames(Duration waited) const {
     return budgets.admits_frames(bytes_sent(), waited);
   }
-  /// On a full link, trunks wait a little so that fewer datagrams carry the same messages.
+  /// On a full link, or with many peers, trunks wait a little so that fewer datagrams carry the same
+  /// messages.
   [[nodiscard]] bool is_trunk_flush_due(Instant now) const {
-    return !budgets.paces_frames() || now >= trunks.flushed_at() + kFullLinkFlushPeriod;
+    return now >= trunks.rested_at() &&
+           (!budgets.paces_frames() || now >= trunks.flushed_at() + kFullLinkFlushPeriod);
   }
   /// To players and on trunks, with IP and UDP headers.
   [[nodiscard]] std::uint64_t bytes_sent() const {

@@ -7,6 +7,12 @@
 namespace tw {
 namespace {
 
+/// A flush sends each peer a datagram that is not full. One of those in this time is borne, and so a shard
+/// with dozens of peers flushes less often, where it would otherwise send as many datagrams as its players.
+constexpr Duration kPartDatagramPeriod = 100us;
+constexpr Duration kRestSaved = 20ms;
+constexpr Duration kRestMax = 8ms;
+
 constexpr std::size_t kRunsRemembered = 3;
 
 /// A receipt waits this long for a datagram to ride on.
@@ -146,10 +152,13 @@ void Trunks::list(Outbound& channel) {
 
 void Trunks::flush(Instant now) {
   now_ = now;
+  const std::uint64_t before = datagrams_sent();
   std::erase_if(waiting_, [&](Outbound* channel) {
     emit_last(*channel);
     return !(channel->listed = channel->owed.has_value());
   });
+  const Duration earned = kPartDatagramPeriod * static_cast<Duration::rep>(datagrams_sent() - before);
+  rested_at_ = std::min(std::max(rested_at_, now - kRestSaved) + earned, now + kRestMax);
 }
 
 /// Only these datagrams ask for receipts and carry them, since only now is the time known.

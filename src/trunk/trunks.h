@@ -45,6 +45,8 @@ class Trunks {
   /// Hands what is queued to the outlet.
   void flush(Instant now);
   [[nodiscard]] Instant flushed_at() const { return now_; }
+  /// Until then another flush would be one too many.
+  [[nodiscard]] Instant rested_at() const { return rested_at_; }
 
   /// Decrypts in place. Nothing if the datagram is malformed, forged or a duplicate.
   std::optional<Delivery> receive(ByteSpan datagram, Instant arrival);
@@ -103,6 +105,7 @@ class Trunks {
   Batch padding_;
   Bytes header_;
   Instant now_ = kLongAgo;  ///< As of the last flush.
+  Instant rested_at_ = kLongAgo;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t datagrams_sent_ = 0;
 };
