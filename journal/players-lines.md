@@ -31,7 +31,7 @@ Only the last was built. Players share a frame's body only under one number, so 
 ## Wrong guesses
 
 - **A baseline in reach is enough for a long round trip.** Deltas grow with their baseline's age: 132 kbit/s at 300 ms and 60 frames a second, and 115
-  at 600 ms and 30. Hence a frame fewer for each 280 ms. A game whose deltas grow in step with age still costs 1.6 times as much at 600 ms.
+  at 600 ms and 30. Hence a frame fewer for each 280 ms. [Smaller frames](smaller-frames.md) deals with what was left.
 - **Frames and inputs are the traffic.** In a stall, questions about the route and their answers came to 30 kbit/s. And a client that took a slow line for
   a dead path kept moving, which made the match hand off, and each new epoch began with whole views: a 2 KiB view on 48 kbit/s sat behind 10 s of queue.
   Questions now rest while nothing comes down, and patience doubles when a path that was given up delivers. That queue is now 93 ms.
@@ -54,7 +54,7 @@ A command that is larger than the path allows is repeated for ever. Spectators d
 | Fault | Cure |
 |---|---|
 | A spell of heavy loss looked like a path that drops large datagrams, and the limit was never raised again | The client tests a larger size with a padded request, every 0.3 to 3 s |
-| A thin line with a small buffer dropped a fifth of the datagrams, just under the tolerance. Frames were in six pieces, so 8 of 128 arrived whole | Loss is counted in frames |
+| A thin line with a small buffer dropped a fifth of the datagrams, just under the tolerance. Frames were in six pieces, so 8 of 128 arrived whole | The tolerance is divided by the pieces in a frame |
 | One cut that did not seem to help made heavy loss "the path's own" for good | Only loss up to the tolerance is remembered |
 
 I first took the second for a wrong check, since such a line seemed unable to do better. The pattern of the losses was periodic, and so of our own

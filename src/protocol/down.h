@@ -32,7 +32,7 @@ struct FrameBody {
   bool final = false;
 
   /// The head's view is `head_delta` applied to the head of frame `number - baseline_age`, which the
-  /// client acknowledged. An age of 0 means a view of zeros.
+  /// client acknowledged or was lately sent. An age of 0 means a view of zeros.
   std::uint8_t baseline_age = 0;
   ByteView head_delta;
 

@@ -130,7 +130,7 @@ TEST(Controller, IsNotHeldDownByJitterOnceARateHasThinnedItsSamples) {
   auto model = settled(rough);
   model.run(3s, {.rate = kNeeded / 3, .jitter = 150ms});
   model.run(4s, rough);
-  EXPECT_GT(model.run(60s, rough).sent, 0.8);
+  EXPECT_GT(model.run(60s, rough).sent, 0.85);
 }
 
 TEST(Controller, SharesOneQueueEvenly) {
