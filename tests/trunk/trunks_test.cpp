@@ -217,5 +217,22 @@ TEST_F(Trunk, RelaysOneStepApartInARotationHearEachOther) {
   EXPECT_TRUE(bob.take(Port(kAlice, 9).post(kBob, greeting)).empty()) << "the old secret still works";
 }
 
+TEST_F(Trunk, APortWithDozensOfPeersFlushesLessOften) {
+  alice.trunks.set_mesh(mesh_of(41));
+  Instant now;
+  const auto flushes_in_a_second = [&](std::uint8_t peers) {
+    int flushes = 0;
+    for (int beat = 0; beat < 500; ++beat, now += 2ms) {
+      for (std::uint8_t id = 2; id < 2 + peers; ++id) alice.trunks.send({RelayId{id}, 1}, greeting[0]);
+      if (now < alice.trunks.rested_at()) continue;
+      alice.trunks.flush(now);
+      ++flushes;
+    }
+    return flushes;
+  };
+  EXPECT_EQ(flushes_in_a_second(20), 500);
+  EXPECT_NEAR(flushes_in_a_second(40), 250, 10);
+}
+
 }  // namespace
 }  // namespace tw
