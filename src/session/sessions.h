@@ -30,20 +30,6 @@ class Sessions {
   /// Answers the joins, leaves and commands that are now committed.
   void answer_settled(Instant now);
 
-  /// Calls `visit(origin, acks)` with what each player on a link of ours last said, if that was after
-  /// `since`.
-  void for_each_listener(Instant since, const auto& visit) const {
-    for (PlayerIndex player = 0; player < player_count(); ++player) {
-      const Session& session = sessions_[player];
-      if (!session.streaming || !session.path.direct() || session.heard < since) continue;
-      visit(Origin{.player = player,
-                   .connection = entrant(player).connection,
-                   .path = session.path,
-                   .ticket = entrant(player).pass.ticket},
-            up::Inputs{.next_event = session.next_event, .first_open = session.first_open});
-    }
-  }
-
   // publishing.cpp: to players.
   using Terms = FrameStreams::Terms;
   /// Sends a frame to every player whose path has room, and returns the bytes sent.

@@ -58,7 +58,6 @@ seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
     announce(Kind::kHandingOff, decision.heir->relay, now);
     sessions_.tell_all(context_.route(charter_.id, epoch_ + 1, 0, decision.heir->relay, reported_.seats),
                        now);
-    if (decision.cause == seat::Release::Cause::kHandoff) introduce_players(decision.heir->relay, now);
   } else if (!done_) {
     announce(Kind::kSteppedDown, kNoRelay, now);
   }
@@ -67,17 +66,6 @@ seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
   tally_.report(context_.host, now);
   context_.host.report(report::NotLeading{charter_.id});
   return {epoch_, published_max(), decision.cause};
-}
-
-/// The heir's first frame then reaches, by way of us, a player who is too far to have answered the route by
-/// then.
-void Authority::introduce_players(RelayId heir, Instant now) {
-  sessions_.for_each_listener(now - timing::kHarmAfter, [&](const Origin& origin, const up::Inputs& acks) {
-    const Bytes message = encode(up::Message{acks});
-    context_.egress.send(heir, charter_.id, Traffic::kFrames,
-                         between::Up{charter_.id, origin.player, origin.ticket, origin.connection,
-                                     origin.path.handle, message});
-  });
 }
 
 std::optional<StepDown> Authority::tick(const Moment& moment) {

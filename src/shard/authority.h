@@ -77,7 +77,6 @@ class Authority {
 
  private:
   // authority.cpp: ticks and frames.
-  void introduce_players(RelayId heir, Instant now);
   void make_frame(const Moment& moment);
   Referee::Progress write_record(const Moment& moment);
   void take_commits(Instant now);

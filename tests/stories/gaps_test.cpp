@@ -104,17 +104,6 @@ TEST(Handoff, TheHeirsFirstFrameHasANewHead) {
   }
 }
 
-TEST(Handoff, AFarPlayerGetsTheHeirsFirstFrame) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    Story story({.sites = {{{0, 0}}, {{10, 0}}, {{5, 8}}}}, seed);
-    Fixture& match = story.play({.entrants = {{{5, -40}}}, .pin = "a"});
-    fault::drain(story, 0, kForGood);
-    story.run_for(500ms);
-    ASSERT_EQ(story.tally.handoffs, 1);
-    EXPECT_LE(match.players[0]->experience().longest_gap, 40ms) << "seed " << seed;
-  }
-}
-
 TEST(Gate, HoldsNoFrameForASilentPlayerIfAStandbyIsWithinATick) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Story story({.sites = {{{0, 0}}, {{15.5, 0}}, {{0, 25}}}}, seed);
