@@ -118,3 +118,24 @@ ones, and made a slot count its links. That hole was real, and a test shows it, 
 astray: the wiretap credited a forwarded frame to every link that had ever had its handle. A count still left one chance in 8,192 that a frame forwarded
 to a relay which had just restarted reached another player of the same match. Five of the 13 bits now name the player, so that cannot
 happen, and the other eight count.
+
+## A standby just inside a tick
+
+`evening.toml` missed the 0.5% on some seeds. Three quarters of its held ticks were at Chicago, whose standby is 15.3 ms away with up to
+2 ms of jitter, so every tenth of a millisecond counts. The figures are `gated_pct`, one run each.
+
+| | Seed 601 | Seed 602 |
+|---|---|---|
+| Before | 0.545 | 0.444 |
+| A standby that is nearly a tick away looks for such a record between beats | 0.483 | 0.376 |
+| And the authority writes such records first in their beat, and sends them at once (built) | 0.417 | 0.277 |
+
+I expected the standby's beat to be most of it. Chicago still holds most of its silent players' ticks, and Dallas all of them. The
+frames leave about 2 ms late. Running those ticks a beat later would have counted them as on time and changed nothing, so I did not.
+
+## The reach was too long
+
+A successor must wait out its predecessor's reach, and three things kept that at the whole window. A new authority measured its lag
+before it had a commit, and kept the result for a second. A new match began at the widest and did the same. And one lost answer added
+its lag to the 100 ms, which already covered it. A takeover in such a second showed no frame for 175 to 184 ms, though the successor was
+serving after 100. The reach is now 100 ms or twice the lag, whichever is more.

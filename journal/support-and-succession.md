@@ -135,5 +135,5 @@ outlast a seat. Only seed 2155321 at e85b774 shows this one; it has no story.
 
 The times are from `failover.toml` and `crashes.toml` on a quiet machine, three seeds each, at 8fa1c15. The trunk bytes include the
 congestion controller's receipts and probes. Short support has one cost that I did not foresee: [a hung game](a-hang-outlasts-support.md)
-now outlasts it. False takeovers were to be counted on 24 real machines beside 0.2.1, but no machines could be had. No trial on one machine
+outlasts it, and has to be vouched for. False takeovers were to be counted on 24 real machines beside 0.2.1, but no machines could be had. No trial on one machine
 had any, but for one in which a relay was squeezed for a second, which had 13.

@@ -25,6 +25,9 @@ inline constexpr Duration kProgressMax = 600ms;
 /// Doubts, votes and requests for votes are repeated at half the time that they have taken, within these.
 inline constexpr Duration kRepeatMin = 10ms;
 inline constexpr Duration kRepeatMax = 200ms;
+/// A shard looks at its socket between beats for this long after an election begins, which covers one in a
+/// region.
+inline constexpr Duration kElectionAlert = 40ms;
 /// An authority with no lease is replaced without its help, so it resigns only when hope is gone.
 inline constexpr Duration kLeaselessMax = 3s;
 /// After a gap in a standby's log, appends repeat what is unacknowledged for this long.

@@ -1,12 +1,12 @@
 #include "shard/seat.h"
 
+#include "group/timing.h"
+
 namespace tw {
 namespace {
 
 /// For each record, so that the estimate follows a trunk that has become slower.
 constexpr Duration kClockCreep = 20us;
-/// An election within a region takes no longer, and each of its steps would otherwise wait for a beat.
-constexpr Duration kElectionAlert = 40ms;
 /// How much later than the quickest a datagram on a trunk is looked for.
 constexpr Duration kTrunkJitter = 1200us;
 
@@ -137,7 +137,7 @@ void Seat::poll(const Moment& moment) {
   Follower& follower = standby()->follower;
   follower.poll(moment);
   if (std::exchange(standby()->announced, group_.epoch()) != group_.epoch() && !follower.is_following()) {
-    context_.stay_alert(now_ + kElectionAlert);
+    context_.stay_alert(now_ + timing::kElectionAlert);
     if (follower.is_candidate()) announce_candidacy();
   }
   if (follower.is_elected()) take_office(moment);
