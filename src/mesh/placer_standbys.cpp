@@ -12,6 +12,8 @@ constexpr double kGatedFromMs = 13;
 constexpr double kGatedPenalty = 4;
 /// Sites within this factor of the least spread share the standbys.
 constexpr double kSpreadTolerance = 1.1;
+/// And within this much of it, since a takeover can cross the longest link three times.
+constexpr double kSpreadToleranceMaxMs = 8;
 /// Replacing a standby must gain more than that tolerance, or a fair choice would be undone.
 constexpr double kSpreadWorthAMove = 0.8;
 /// What we give, in spread, to keep a standby off a site that could not take the match over.
@@ -109,7 +111,7 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
     const double time = race(relay, view_.of(relay).load.spare_millicores() + 1.0);
     if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
   };
-  for_each_candidate(least * kSpreadTolerance, enter);
+  for_each_candidate(std::min(least * kSpreadTolerance, least + kSpreadToleranceMaxMs), enter);
   if (winner == nullptr) return nullptr;
 
   // With the crowd after a failure reckoned in, a site's idlest relay may be the only one within the

@@ -73,6 +73,16 @@ TEST_F(Placement, NearRelaysShareStandbysByWhatTheyCanSpare) {
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kEast, about(800)), Pair(kWest, about(200))));
 }
 
+TEST_F(Placement, ASeatAcrossAnOceanGoesToTheNearestShore) {
+  constexpr std::array kPositionsMs{0, 20, 157, 162, 174};
+  for (std::size_t a = 0; a < 5; ++a) {
+    for (std::size_t b = 0; b < 5; ++b)
+      view.site_rtt_ms[a * 5 + b] = static_cast<std::uint16_t>(std::abs(kPositionsMs[a] - kPositionsMs[b]));
+  }
+  EXPECT_THAT(poll(choose_standby, {kEast}),
+              ElementsAre(Pair(kWest, about(500)), Pair(kMiddling, about(500))));
+}
+
 TEST_F(Placement, ARelayKeepsToItsPartnersWhileTheyCanTakeIt) {
   // We are the second of two relays, and the other site has four.
   auto mesh = std::make_shared<Mesh>(Mesh{.sites = {{"us"}, {"east"}}});

@@ -207,7 +207,10 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
   }
   for (const News& news : beacon.news) {
     const auto subject = records_.find(news.relay);
-    if (subject != records_.end() && subject->second.condition.up != news.up) check(news.relay);
+    if (subject == records_.end() || subject->second.condition.up == news.up) continue;
+    // From far away a check takes a second, so the relay's mates are not left until after it.
+    if (!news.up && !unanswered_.contains(news.relay)) check_site_of(news.relay);
+    check(news.relay);
   }
   for (const Hearsay& hearsay : beacon.mates) {
     const auto mate = records_.find(hearsay.relay);
@@ -255,8 +258,11 @@ void Watch::went_away(RelayId id, Record& record) {
   outdated_ = true;
   spread_news_of(id);
   context_.host.log(ControlHost::Severity::kWarning, fmt::format("peer_down relay={}", context_.name_of(id)));
+  check_site_of(id);
+}
 
-  // It may be the whole site, which is more than the news can list.
+/// It may be the whole site, which is more than the news can list.
+void Watch::check_site_of(RelayId id) {
   const SiteIndex site = context_.mesh->find(id)->site;
   for (const Relay& mate : context_.mesh->relays) {
     if (mate.site == site && !is_lost(mate.id)) check(mate.id);

@@ -91,6 +91,7 @@ class Watch {
   void spread_news_of(RelayId id);
   void chase_unanswered();
   void probe_in_turn();
+  void check_site_of(RelayId id);
 
   Context& context_;
   std::uint64_t run_;
