@@ -178,7 +178,7 @@ void Auditor::check_new_frame(const Hello& link, const down::FrameBody& body, co
   }
   settle(head, body.head - (window_ticks(tick_rate_) + 1), false);
 
-  if (body.confirms_nothing() && players_[link.player].wants_fewer_confirmed) return;
+  if (body.confirms_nothing() && want_fewer_confirmed_.contains(link.connection)) return;
   const auto& ring = reign.frames[link.player];
   const Published& reference = ring[(body.number - body.reference_age).value % ring.size()];
   if (reference.number != body.number - body.reference_age) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "group/messages.h"
 #include "lab/sim/failures.h"
@@ -29,7 +30,7 @@ class Auditor {
   void replicated(Instant clock, const seat::Append& append);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
-  void asked_for_fewer_confirmed(PlayerIndex player) { players_[player].wants_fewer_confirmed = true; }
+  void asked_for_fewer_confirmed(ConnectionId connection) { want_fewer_confirmed_.insert(connection); }
   /// By way of another relay. These count only at an authority.
   void passed_up(const Post& post, PlayerIndex player, ConnectionId connection, const up::Inputs& inputs);
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
@@ -102,7 +103,6 @@ class Auditor {
 
   struct Player {
     std::uint8_t audience = 0;
-    bool wants_fewer_confirmed = false;
     std::vector<Submission> inputs;
     std::vector<Verdict> verdicts;
     std::vector<Acknowledged> acknowledged;
@@ -145,6 +145,7 @@ class Auditor {
   std::uint32_t tick_rate_;
   std::size_t padded_view_bytes_;
   std::vector<Player> players_;
+  std::set<ConnectionId> want_fewer_confirmed_;
   std::map<Epoch, Reign> reigns_;
   std::vector<std::optional<Settled>> settled_;  ///< By tick.
   /// When each link last carried a frame, on its relay's clock. One that has not may have been forgotten.

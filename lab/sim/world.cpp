@@ -252,7 +252,7 @@ void World::came_up(Node relay, const Hello& link, const up::Message& message) {
   if (inputs != nullptr && fixture != nullptr)
     fixture->auditor().came_up({relay, machines[relay]->now()}, link, *inputs);
   if (std::holds_alternative<up::FewerConfirmed>(message) && fixture != nullptr)
-    fixture->auditor().asked_for_fewer_confirmed(link.player);
+    fixture->auditor().asked_for_fewer_confirmed(link.connection);
 }
 
 }  // namespace tw::sim
