@@ -1,27 +1,63 @@
-# Preparing the launch, and why it did not run
+# Running the launch
 
-## No machines
+The target is 120,000 matches in 2,048 cores, bots included, which is 470 on each 8-core machine. All machines were virtual Zen 5 EPYCs on shared
+hosts, joined by a user-space tunnel that carries about 100,000 datagrams a second for a machine. Every row is one run. The runs of earlier releases are in
+[scale-runs.md](scale-runs.md), and the closing ones in [docs/scale.md](../docs/scale.md).
 
-Five requests for machines were refused over 42 minutes, for 40, 16, 8, 4 and 24 of them. So none of the four planned steps ran, and neither
-did a count of unprovoked takeovers on 24 machines, or the repeat of the run in which a 2 s pause collapsed four relays on 105 Mbit/s links.
-The runs of earlier releases are in
-[scale-runs.md](scale-runs.md).
+## Making 470 matches fit on a machine
 
-## What one machine showed instead
+| Step | Machines, matches on each | Outcome |
+|---|---|---|
+| 0.3.0 on sockets | 16, asked for 470 | 290 admitted. The one-thread entry relay saturated when its neighbour was paused, and stalls reached 12.7 s |
+| Two entry threads | 16, 230 | Held but for frames: `own_late_pct` 0.55 |
+| Shards in real time (`SCHED_FIFO`) | 8, 300, no fault | The whole service level held, with 2.6 cores idle |
+| The same | 8, 470, no fault | It needed about 8.3 cores. Bots were 330 ms late at p99 |
+| AF_XDP for the relay over a veth, bots on sockets in a namespace | 8, 400, no fault | The relay fell from 2.0 cores to 1.1, but receiving moved to starved kernel threads: 166 false takeovers. Not kept |
+| [Wires](cheap-bots.md): AF_XDP at both ends | 16, 470 | 3 cores idle, and a collapse for another reason (2, below) |
+| With that mended, at ordinary priority | 16, 470 | Gaps up to 245 ms, `own_late_pct` 0.44, longest stall 485 ms |
+| The same, in real time | 16, 470 | 99.94% on time, `own_late_pct` 0.018, and one stall of 1,355 ms |
 
-Both are single runs on a busy virtual machine. Neither says anything about real links.
+Half of a machine went on the kernel carrying players' datagrams over loopback, which I had first put down to the bots' own code. A real-time
+thread that is saturated starves the kernel's per-core workers, and the tunnel with them. Keeping shards off the two cores that take its interrupts cut
+the longest takeover gap among 48 machines from 1,942 ms to 438.
 
-**Four relays on 105 Mbit/s lines**, with 50 ms of buffer and 280 matches. The lines carried 45 to 66 Mbit/s on average. A 2 s pause was followed, 15 s
-later, by a kill. Nothing collapsed: the longest gap was 272 ms, `recovery_ms` was 0 for the pause and
-1,000 for the kill, and there was no violation. Requests were refused 170 times, retries included, and the worst relay had 98.8% of its frames on time.
+## What real machines found
 
-**A fleet of five on loopback**, each with a relay, an entry relay and 94 matches, a quarter of them led elsewhere. Through a pause and a kill there
-were 277 takeovers, none unprovoked, with gaps of up to 206 ms, and all 492 results were read back. It refused 110 requests, and `own_late_pct` was 0.72.
+None of these had shown in the simulator or on one machine.
 
-Those 470 matches took 2.4 cores in relays, 0.8 in entry relays and 3.4 in bots. Earlier runs lost another core on each machine to
-the network's tunnel. So 470 matches on each of 256 eight-core machines, which is the target in 2,048 cores, would leave
-almost nothing for a failure, and admission would rightly refuse some. The bots are the largest part. Sending every player through an entry would not fit at
-all, which is why a part's players go straight to the relay beside them while it leads.
+1. **Matches circled for good**, three epochs a second. An authority whose players all came by a detour handed off to any heir, which then saw
+   the same. Now a match moves only to the relay by which its players come. The story had 36 handoffs in 10 s before, and none after.
+2. **Probes filled the wrong link.** Players were on wires and trunks on the tunnel. A probe padded the trunks by twice the *players'* traffic, and the relay took
+   the tunnel's limit for its own and shed matches, each of which then crossed the tunnel. There were 21,178 handoffs in 70 s and stalls of 56 s. Any private backbone that is
+   smaller than the public link would do the same. A relay now sees from its interfaces that the two are apart. I first ignored the trunks altogether then,
+   which left a full backbone invisible to handoffs and admission. It now has a watch of its own, which thins nothing.
+3. **The control plane kept a collapse going.** The first try at 253 machines started late, and so asked for its 121,000 matches in 10 s. The tunnels filled, and stayed full:
+   a relay sent 45,000 control datagrams a second, more than its shards did, and two results of 287 due were saved on the machine that I watched. I stopped it after 80 s. Every match that had lost touch
+   asked its five homes five times a second, by detours too. The rule that trouble must cost less than health had been applied to shards only. Repeats now come out of a budget, and a first search is
+   always free. In the mock mesh that took 2.2 MB a second to under 0.25.
+4. **A failure multiplied the trunks.** A thread sends each peer a datagram on every beat, so its cost goes by peers and not by bytes. After a failure placement
+   ignored partners for the sake of evenness, and where seven sites are equally near a thread came to have forty peers.
+
+| 48 machines in one region, a site of six killed | Datagrams a second each way, after | False takeovers | Longest stall |
+|---|---|---|---|
+| Before (ten machines reported) | 65,000 | 3,680 | 42 s, and it never recovered |
+| Partners kept, and flushes paced to 10,000 datagrams a thread | 43,000 | 9 | 6.0 s |
+| And shards off the tunnel's cores | 39,000 | 5 | 2.8 s |
+
+The two changes of the middle row went in together, so there is no figure for each. The stalls that remain come with drops at the tunnel, on the few machines that took
+twice their share of standbys. Placement balances CPU, and knows nothing of a limit on datagrams until a queue shows it.
+
+## Sixty-four machines
+
+With 48 sites in eight regions, 10 to 320 ms apart, 0.1% loss and 0.2% reordering, 380 matches each and seven machines at the busiest site (3b11052): 24,600 matches, 49 refusals, no violation
+and no false takeover. Killing that site put its matches on the region's other eleven machines. Takeover gaps were at most 341 ms, but one relay, emptied by an earlier pause, drew 3,700 standbys and filled its
+tunnel, so stalls of up to 3.7 s followed.
+
+## The matches once reported lost
+
+A rehearsal put 992 relays on 16 machines, which had no idle time left. It reported 271 saved results as unreadable. Each was on four disks or more: my launcher had stopped the relays while
+late parts were still reading. The run of 0.2.1 that reported 7 lost also had parts that were late, so that may have been the same. Two more matches each lost two seats at once to the rehearsal's own faults.
+A quarter of the control plane's time went on adding up each site's cover on every beat, which is now done once for each view.
 
 ## Judging a fleet by its launcher's faults
 
@@ -39,4 +75,4 @@ empty. A lock was ruled out because bots may run in the idle scheduling class.
 
 Late frames once followed their machine's stalls with a correlation of 0.996. `own_late_pct` makes that a figure. It is lenient in one way: a stall on any
 core excuses a tick, since unpinned threads move. The direct run of [entries.md](entries.md) whose worst relay was late for 0.16% of its
-ticks had 0.09% of its own over the mesh. Moving matches off a machine that keeps stalling was not tried.
+ticks had 0.09% of its own over the mesh.
