@@ -59,7 +59,20 @@ One run held at 80% for each game, so I took 80% (15b560b). More runs, at the sa
 | 92% | | 127.2, 98.6%; 119.9, 98.4% |
 
 Booked to 80%, Brawl's survivors ran at 69 to 73%, and Crates' at up to 87%. My explanation, untested, is that packets get cheaper as a thread fills,
-while a game gets dearer. So light matches are booked to 78% and heavy ones to 72%, as is any thread that is not in real time.
+while a game gets dearer. So I booked light matches to 78% and heavy ones to 72% (8797b83), and ran three seeds of each load without the log. In turn with them,
+0.2.1 gave 57.8 to 59.4 matches of Crates a busy core with nothing failing, and 189 to 192 of Brawl.
+
+| Asked | Crates: a core; on time | Skyline Brawl |
+|---|---|---|
+| Half of what fits | 22.5; 100.00 in all three | 53.0; 99.99, 100.00, 99.99 |
+| What fits | 44.2 to 44.8; 100.00, 99.96, 100.00 | 101.8 to 105.3; 99.99, 99.90, **99.88** |
+| Twice | 45.8 to 47.8; 99.96, **99.41**, **99.83** | 104.5 to 111.8; **99.896**, 99.97, 99.92 |
+| Four times | 48.2 to 49.5; **97.74**, **97.26**, **99.64** | 106.2 to 108.8; 99.99, 99.99, 100.00 |
+
+Two other sizes of Crates held once each when over-asked (62.5 and 30.0 a core, where `game check` said 69 and 31), and so did six sites (51.0).
+The harder a mesh is asked, the more it takes in each lull of the cost. Holding comes before the figure, so the limits are now 74% and 66%, which
+should admit about 101 and 44 a core. That is 0.53 and 0.75 of 0.2.1's figures, where the goals were 0.65 and 0.9. These last limits have not
+been run on a quiet machine, and two games at once only in the mock mesh.
 
 ## A fault that this made
 

@@ -32,8 +32,10 @@ constexpr double kPeakMax = 2;
 double limit_in_real_time(double match_cost) {
   constexpr double kLight = 0.005;
   constexpr double kHeavy = 0.009;
+  // Under an ordinary thread's, whose load includes its waits for the relay's other threads.
+  constexpr double kLimitIfHeavy = 0.66;
   const double weight = std::clamp((match_cost - kLight) / (kHeavy - kLight), 0.0, 1.0);
-  return std::lerp(kBusyLimitInRealTime, kBusyLimit, weight);
+  return std::lerp(kBusyLimitInRealTime, kLimitIfHeavy, weight);
 }
 
 std::uint32_t millicores(double cores) {
