@@ -58,7 +58,7 @@ A takeover across an ocean is three of the far seat's round trips and the margin
 adds, half for its vote and one for the first commit. Letting it vote before its promise has run out would save about 90 ms. But then an epoch's first
 record would no longer show that earlier leases are over, nor would its release, and both are relied on. That was not built.
 
-Having the old authority introduce its players to the heir (ac5e1c5) changed nothing in the simulator, and sends more first frames by a
+Having the old authority introduce its players to the heir (4033c54) changed nothing in the simulator, and sends more first frames by a
 detour, where the second can overtake them. It was removed.
 
 **A handoff's gap at p99 is a toss-up.** On the launch mix a player's line stalls about once in 6 s of a match, and any wait that begins

@@ -94,6 +94,7 @@ class Follower {
   /// Beside any of those, while it wants another authority.
   struct Doubts {
     bool sure = false;
+    Instant sure_at{};
     Epoch newest;  ///< That any doubter has entered. Our own doubts then speak of it too.
     std::vector<Elector> others{};
     Repeater repeater{};

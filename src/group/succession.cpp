@@ -89,6 +89,7 @@ void Follower::review_doubts(const Moment& moment) {
   Doubts& doubts = doubts_ ? *doubts_ : doubts_.emplace(Doubts{});
   if (trusted == Trust::kNone && !doubts.sure) {
     doubts.repeater.hurry();
+    doubts.sure_at = moment.now;
     if (is_candidate() && turns_ < kTurnsMax) ++turns_;
   }
   doubts.sure = trusted == Trust::kNone;
@@ -155,6 +156,15 @@ void Follower::choose_successor(const Moment& moment) {
     return std::ranges::any_of(present, [&](const Elector& elector) { return elector.seat.id == seat; });
   };
   if (!group_.log().seating().is_quorum(is_present)) return;
+  // Seats that chose among different quorums would split their votes, so the rest get time to speak.
+  for (const SeatId seat : group_.log().seating().members()) {
+    if (is_present(seat) || seat == group_.last_authority().id) continue;
+    const PeerHealth& peer = *group_.reach(seat).peer;
+    const Instant answered = doubts_->sure_at + peer.distance() + timing::kRepeatMin;
+    if (peer.state() != PeerHealth::State::kSound || moment.now >= answered) continue;
+    next_poll_ = std::min(next_poll_, answered);
+    return;
+  }
 
   Epoch newest;
   Position longest;

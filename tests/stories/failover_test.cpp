@@ -122,6 +122,19 @@ TEST(Silence, IsNotEndedByARelayThatRestartsWithoutItsSeats) {
   }
 }
 
+TEST(Silence, ThatARestartEndsCostsFiveSeatsOneElection) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    lab::Dice dice(seed);
+    Layout layout{.sites = std::vector<Layout::Site>(5), .seats = 5};
+    for (Layout::Site& site : layout.sites) site.place = {100 * dice.unit(), 100 * dice.unit()};
+    Story story(layout, seed);
+    Fixture& match = story.play(wired(1));
+    fault::crash(story, match.authority(), 6ms);
+    story.run_for(900ms);
+    EXPECT_EQ(match.roll().newest().epoch, Epoch{2}) << "seed " << seed;
+  }
+}
+
 TEST(Support, LengthensOnAMachineThatStallsAndShortensWhenItStops) {
   Story story;
   Fixture& match = story.play(pinned(2));
