@@ -15,8 +15,8 @@ constexpr Duration kWindow = 500ms;
 /// Both allow for chance in so short a window.
 constexpr double kFramesRegained = 0.75;
 constexpr double kTrafficRegained = 1.5;
-/// A relay aims at 95% of its budget, and thins no further than this.
-constexpr double kBudgetSpent = 0.9;
+/// A relay aims at 95% of its budget, of which a little is not frames. It thins no further than this.
+constexpr double kBudgetSpent = 0.85;
 constexpr double kThinnedFramesMin = 10;
 /// Frames overtake each other on a rough line, and a far standby holds some back.
 constexpr double kTicksWithFrames = 0.6;
@@ -38,13 +38,16 @@ std::vector<const Player*> players_of(const World& world) {
   return players;
 }
 
+/// Frames cost more from another authority, and as a game's state fills. Then a budget buys fewer of them.
+double frames_affordable(const World& world, const Fixture& match, const Service& now) {
+  const auto budget = static_cast<double>(world.layout.egress_bytes_per_s);
+  if (budget == 0 || now.frame_bytes_per_s[match.authority()] < kBudgetSpent * budget) return HUGE_VAL;
+  return std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0);
+}
+
 /// What is not back to how it was, if anything.
 std::optional<std::string> shortfall(const World& world, const std::optional<Service>& before,
                                      const Service& now) {
-  // Frames cost more from another authority, and as a game's state fills. Then a budget buys fewer of them.
-  const auto budget = static_cast<double>(world.layout.egress_bytes_per_s);
-  const bool all_spent = budget > 0 && now.to_players_per_s >= kBudgetSpent * budget;
-  const double owed = all_spent ? std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0) : HUGE_VAL;
   std::size_t index = 0;
   for (const auto& fixture : world.fixtures) {
     // A match that is over or lost has its players and its homes asking after it.
@@ -55,7 +58,8 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
                              ? 0
                              : kTicksWithFrames * world.layout.rules.tick_rate;
       const double has = now.frames_per_s[index++];
-      if (player->is_playing() && has < kFramesRegained * std::min(had, owed))
+      if (player->is_playing() &&
+          has < kFramesRegained * std::min(had, frames_affordable(world, *fixture, now)))
         return fmt::format("player node {} gets {:.0f} frames a second, and had {:.0f}", player->node(), has,
                            had);
     }
@@ -84,10 +88,9 @@ Service Service::during(World& world, Duration span) {
     Service all;
     for (std::size_t node = 0; node < world.network.node_count(); ++node)
       all.bytes_per_s.push_back(static_cast<double>(world.network.bytes_sent(static_cast<Node>(node))));
-    for (const Player* player : players_of(world)) {
-      all.frames_per_s.push_back(player->experience().frames);
-      all.to_players_per_s += static_cast<double>(world.network.payload_for(player->node()));
-    }
+    for (const auto& machine : world.machines)
+      all.frame_bytes_per_s.push_back(static_cast<double>(world.frame_bytes[machine->node()]));
+    for (const Player* player : players_of(world)) all.frames_per_s.push_back(player->experience().frames);
     return all;
   };
   const Service first = totals();
@@ -96,9 +99,8 @@ Service Service::during(World& world, Duration span) {
   const auto rate = [&](double last, double before) {
     return (last - before) / std::chrono::duration<double>(span).count();
   };
-  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s})
+  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s, &Service::frame_bytes_per_s})
     std::ranges::transform(service.*field, first.*field, (service.*field).begin(), rate);
-  service.to_players_per_s = rate(service.to_players_per_s, first.to_players_per_s);
   return service;
 }
 

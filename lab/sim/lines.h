@@ -11,9 +11,9 @@ void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan);
 
 /// What each relay sent and each player got in some span.
 struct Service {
-  std::vector<double> bytes_per_s;   ///< By node.
-  std::vector<double> frames_per_s;  ///< By player, in the order of the matches.
-  double to_players_per_s = 0;       ///< Bytes, without headers.
+  std::vector<double> bytes_per_s;        ///< By node.
+  std::vector<double> frames_per_s;       ///< By player, in the order of the matches.
+  std::vector<double> frame_bytes_per_s;  ///< By node, as World counts them.
 
   /// Runs the world for that long.
   static Service during(World& world, Duration span);

@@ -25,7 +25,6 @@ void Network::send(Datagram datagram) {
   fingerprint_ = XXH3_64bits_withSeed(datagram.bytes.data(), datagram.bytes.size(), fingerprint_ ^ now);
   on_send(datagram);
   const std::size_t size = datagram.bytes.size();
-  lines_[node_of(datagram.to)].payload_for += size;
   Line& line = lines_[node_of(datagram.from)];
   line.bytes_sent += size + kPacketHeaderBytes;
   const std::optional<Instant> left = line.pass(line.outward_empty_at, timeline_.now(), size);

@@ -58,9 +58,6 @@ class Network {
   /// Bytes that a node has offered to its line, with IP and UDP headers.
   [[nodiscard]] std::uint64_t bytes_sent(Node node) const { return lines_[node].bytes_sent; }
 
-  /// Bytes that have been sent toward a node, without headers.
-  [[nodiscard]] std::uint64_t payload_for(Node node) const { return lines_[node].payload_for; }
-
   /// No fault affects either direction.
   [[nodiscard]] bool is_clear(Node a, Node b) const;
   [[nodiscard]] std::size_t node_count() const { return hosts_.size(); }
@@ -88,7 +85,6 @@ class Network {
     Instant inward_empty_at = kLongAgo;
     bool is_free_inward = false;
     std::uint64_t bytes_sent = 0;
-    std::uint64_t payload_for = 0;
 
     /// When the datagram is through, unless it is dropped.
     std::optional<Instant> pass(Instant& empty_at, Instant now, std::size_t bytes) const;
