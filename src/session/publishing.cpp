@@ -9,7 +9,7 @@ constexpr std::size_t kEventsPerFrameMax = 32;
 /// Events are repeated until they are acknowledged, but no more often than this, however long that takes.
 constexpr int kEventBatchesPerRoundTrip = 6;
 /// A client that is held or searching sends more often than this.
-constexpr Duration kHeardForHold = 1s;
+constexpr Duration kHeardForHold = 300ms;
 
 bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
   return audience.scope == TW_SCOPE_EVERYONE ||
