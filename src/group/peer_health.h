@@ -44,7 +44,8 @@ struct Pulse {
   std::uint8_t loss_pct = 0;  ///< Of the pulses that were sent to it, up to 63.
   bool wanted = false;        ///< A seat of the sender's has a use for pulses.
   bool deaf = false;          ///< The sender is not hearing the receiver.
-  bool link_full = false;     ///< All the sender's trunks have a queue or lose datagrams, or lately did.
+  bool link_full =
+      false;  ///< All the sender's trunks have a queue or lose datagrams, or it thins frames for that.
 
   void fields(auto& io) {
     auto packed = static_cast<std::uint8_t>(loss_pct << 2 | (wanted ? 2 : 0) | (deaf ? 1 : 0));

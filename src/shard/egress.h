@@ -68,6 +68,8 @@ class Egress final : public Downlink {
   Budgets budgets;
   /// The relay's link has a queue or loses datagrams, or was full a moment ago.
   bool congested = false;
+  /// And it has not got over that yet, so no match should move here.
+  bool short_of_link = false;
   /// By the matches' own account, which leaves IP and UDP headers out.
   std::uint64_t frame_bytes = 0;
   /// Each datagram to or from a player is an occasion to fetch a little of the next match.

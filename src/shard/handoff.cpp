@@ -163,7 +163,8 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
   const Standby* const better = heir(membership_.destination());
   if (better == nullptr || better->id.relay != membership_.destination()) return std::nullopt;
   // Placement goes by distance. A relay whose line is losing or delaying pulses would lead badly.
-  const bool steady = !is_poor(*better->peer) && now_ > better->peer->lost_badly_at() + timing::kSeatWaitMax;
+  const bool steady = !is_poor(*better->peer) && !better->peer->is_link_full() &&
+                      now_ > better->peer->lost_badly_at() + timing::kSeatWaitMax;
   if (!steady || better->condition.linked_players < attendance.direct) return std::nullopt;
   return to(better, Cause::kHandoff);
 }

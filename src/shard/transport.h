@@ -31,7 +31,7 @@ class ShardTransport final : public Transport {
   /// Pulses come last, so that they ride on whatever else is going.
   void send_pulses(Instant now) {
     liveness.send_pulses(now, [&](Peer to, Pulse pulse) {
-      pulse.link_full = egress_.congested;
+      pulse.link_full = egress_.short_of_link;
       egress_.send(to, Traffic::kLiveness, pulse);
     });
   }
