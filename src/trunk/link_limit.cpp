@@ -274,9 +274,9 @@ void LinkLimit::follow_probe(double loss, Instant now) {
   if (now - probe.ended < kProbeAnswered) return;
 
   const bool filled = probe.worst_queueing > Duration{} || probe.worst_loss > 0;
-  const double carried =
-      rate_that_queues(probe.worst_queueing + kQueueBegun, filled ? kReviewsPerRate : kReviewsToProve) *
-      (1 - probe.worst_loss);
+  const double carried = (filled ? rate_that_queues(probe.worst_queueing, kReviewsPerRate)
+                                 : rate_that_queues(kQueueBegun, kReviewsToProve)) *
+                         (1 - probe.worst_loss);
   if (filled) {
     probe_filled_at_ = now;
     // Frames' own bursts can end a probe early, so one probe lowers a known limit only a little.
