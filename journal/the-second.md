@@ -21,6 +21,7 @@ odds further. The table counts runs that reached a second.
 | It looked at its line five times a second until every trunk was poor | Every tick, from the first trunk that loses |
 | Stalls without loss never counted as a bad line, and one good trunk excused any other | One stalled trunk and a player who has waited 400 ms are enough |
 | A failed round cost twice the longest support, which may be 1.2 s | Rivals yield, and a seat that sees that its candidate cannot win says so |
+| A quick restart made five seats sure at once, and each chose among the first three that it heard | They give the others a round trip to speak |
 | Voters gave up on a candidate that was only waiting out its own pledge | It keeps asking them meanwhile |
 
 The yield is a new rule, so it went into the model first. Every case holds with it, and `YIELD_AND_STAND` is caught.
@@ -52,6 +53,7 @@ An echo now counts as contact at the time that it speaks of, and there are 47 to
 | Frames came 75 ms after the successor was serving | [The reach](gate.md#the-reach-was-too-long) |
 | An heir's first frame repeated its predecessor's head, and the next left just behind it | That head is not published again |
 | Across an ocean, the first frame went by a detour that the client had given up 80 ms before | Until the first frame, a direct path is kept. In the simulator the longest gap fell from 619 to 534 ms |
+| Johannesburg's far seat was drawn from all within a tenth of the nearest, and each millisecond counts three times | The tolerance stops at 8 ms |
 | Each step of an election waited for a beat | A shard looks between beats for 40 ms |
 
 A takeover across an ocean is three of the far seat's round trips and the margin: half for its last datagram, one that its promise
@@ -63,3 +65,6 @@ detour, where the second can overtake them. It was removed.
 
 **A handoff's gap at p99 is a toss-up.** On the launch mix a player's line stalls about once in 6 s of a match, and any wait that begins
 within some 80 ms of a handoff is charged to it. That is over 1% of handoffs, and those waits are 110 to 170 ms long.
+
+**What is left of a crash's tail** is the player who is first heard just after a frame, and waits for the next. A successor sends
+nothing until the player has answered its route. A frame of its own for that player would save up to a tick, and was not built.
