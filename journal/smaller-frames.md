@@ -48,7 +48,7 @@ runs on real relays.
 
 ## What is left
 
-In 300,000 fresh seeds, of which one in twelve has that game, one did not recover: its traffic was 1.8 times what it had been, because more of its frames
+Of 300,000 fresh seeds, those with that game (one in twelve) were run, and one did not recover. A later sweep of 110,000 had one more. Their traffic was 1.8 and 2.3 times what it had been, as more frames
 held a change. The check cannot tell that from waste. A whole view still leaves in one burst, and is lost with any of its pieces.
 
 On 24 lossy but roomy simulated lines, of 30 s each, 22 get within 3.1% of the frames that they did, and up to 64% fewer bytes. The other two have large frames
