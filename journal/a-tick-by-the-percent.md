@@ -53,6 +53,33 @@ one entry relay, one profile of each:
 | The seats' time outside the kernel, in multiples of the game's steps | 30 | 20 |
 | The entry relay's, in multiples of its time in the kernel | 1.44 | 0.91 |
 
+## Where it stands
+
+The fifth was not found, and a match of a light game costs about 8% more than in 0.2.1. These are matches a core on a quiet Zen 3, in turn with 0.2.1,
+by `tidewater-lab bench --medium M --contender C --matches N --rounds 1 --seconds 6`. Each is a first try. The two media ran at once, on 16 cores each.
+
+| | veth, 160 matches | ENet, 140 | Times | Loopback, 80 | Floor, 200 | Share |
+|---|---|---|---|---|---|---|
+| 0.2.1 | 407, 409, 436 | 203, 193, 196 | 2.09 | 197, 188 (99.85% on time), 198 | 330, 295, 290 | 67% |
+| d0e638a | 346, 375, 380 | 188, 191, 192 | 1.96 | 175, 182, 189 | 291, 284, 298 | 63% |
+
+An earlier comparison, one medium at a time, asked for more than three sites always admit:
+
+| | veth, 200 | veth, 250 | Loopback, 100 |
+|---|---|---|---|
+| 0.2.1 | 407, 412, 466 | 405, 409, 396; two had under 96% on time | 204, 221, 197 |
+| 5e0b45c | 411, 347, 338; the last two refused matches | 362, 313, 311; all refused | 182, 187, 196; two refused |
+
+A mesh that refuses looks dearer than it is: in one profile, answering the lab's repeated requests was about 7% of the relays' time.
+
+In those runs the Box2D game (`image 100`, against `heap 100`) held the service level every time:
+
+| | Matches on each server | Matches a core | Standby steps a tick | Of the plain server |
+|---|---|---|---|---|
+| Plain server | 90 | 141, 129, 149 | | |
+| 5e0b45c | 30 | 60, 66, 64 | 2.0 | 45% |
+| 5e0b45c | 45 | 72, 76, 69 | 1.3, 1.0, 1.6 | 51% |
+
 ## Wrong guesses
 
 - That memory is most of what is left. Fetching a match all at once, with nothing overlapped, costs only 8%.
