@@ -74,6 +74,10 @@ The harder a mesh is asked, the more it takes in each lull of the cost. Holding 
 should admit about 101 and 44 a core. That is 0.53 and 0.75 of 0.2.1's figures, where the goals were 0.65 and 0.9. These last limits have not
 been run on a quiet machine, and two games at once only in the mock mesh.
 
+On a virtual machine whose other cores were compiling and simulating, those limits admitted 87 to 117 and 35 to 41 a core, and one run in nine held. The
+rest had 79 to 99.8% on time. In the one that I logged, the same matches cost one relay 1.6 times as much from one spell to the next. No limit that is
+worth having covers that.
+
 ## A fault that this made
 
 At first a match had one place in the queue for spare time, and a frame that was passed over took it. On a thread that stayed full, no snapshot
