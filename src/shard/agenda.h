@@ -34,7 +34,8 @@ class Agenda {
   void line_up(Instant until) {
     line_.erase(line_.begin(), line_.begin() + static_cast<std::ptrdiff_t>(std::exchange(served_, 0)));
     for (std::vector<Appointment>* const later : {&authorities_, &standbys_}) {
-      const auto end = std::ranges::find_if(*later, [&](const Appointment& next) { return next.when > until; });
+      const auto end =
+          std::ranges::find_if(*later, [&](const Appointment& next) { return next.when > until; });
       line_.insert(line_.end(), later->begin(), end);
       later->erase(later->begin(), end);
     }
@@ -49,7 +50,9 @@ class Agenda {
   }
 
  private:
-  static Instant first_of(const std::vector<Appointment>& later) { return later.empty() ? kNever : later[0].when; }
+  static Instant first_of(const std::vector<Appointment>& later) {
+    return later.empty() ? kNever : later[0].when;
+  }
 
   /// Both are sorted. A new appointment is nearly always the last of its kind.
   std::vector<Appointment> authorities_;

@@ -12,6 +12,13 @@ namespace {
 constexpr Duration kPartDatagramPeriod = 100us;
 constexpr Duration kRestSaved = 20ms;
 constexpr Duration kRestMax = 8ms;
+/// A network may be short of datagrams rather than bytes. So a shard with a crowd of peers rests this many
+/// times as long, once one in so many of its trunks has a queue or a loss.
+constexpr int kStrainedRests = 3;
+constexpr std::size_t kCrowd = 12;
+constexpr std::size_t kOneTroubledIn = 8;
+constexpr Evidence kTrouble{12ms, 0.04};
+constexpr Duration kStrainLasts = 2s;
 
 constexpr std::size_t kRunsRemembered = 3;
 
@@ -157,8 +164,9 @@ void Trunks::flush(Instant now) {
     emit_last(*channel);
     return !(channel->listed = channel->owed.has_value());
   });
-  const Duration earned = kPartDatagramPeriod * static_cast<Duration::rep>(datagrams_sent() - before);
-  rested_at_ = std::min(std::max(rested_at_, now - kRestSaved) + earned, now + kRestMax);
+  const int rests = now < strained_until_ ? kStrainedRests : 1;
+  const Duration earned = rests * kPartDatagramPeriod * static_cast<Duration::rep>(datagrams_sent() - before);
+  rested_at_ = std::min(std::max(rested_at_, now - kRestSaved) + earned, now + rests * kRestMax);
 }
 
 /// Only these datagrams ask for receipts and carry them, since only now is the time known.
@@ -218,6 +226,11 @@ std::optional<Trunks::Testimony> Trunks::testify(Instant now) {
     common.of_several_relays |= channel->to.relay != witnesses_.front()->to.relay;
   }
   if (witnesses_.empty()) return std::nullopt;
+  const std::size_t troubled = std::ranges::count_if(testimonies_, [](const Evidence& evidence) {
+    return evidence.queueing > kTrouble.queueing || evidence.loss > kTrouble.loss;
+  });
+  if (witnesses_.size() > kCrowd && troubled * kOneTroubledIn >= witnesses_.size())
+    strained_until_ = now + kStrainLasts;
   // Not the least of many: a trunk that opened while the link was full takes that queue for its route.
   const auto lower_quartile = testimonies_.begin() + (std::ssize(testimonies_) - 1) / 4;
   std::ranges::nth_element(testimonies_, lower_quartile, {}, &Evidence::queueing);

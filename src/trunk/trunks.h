@@ -106,6 +106,7 @@ class Trunks {
   Bytes header_;
   Instant now_ = kLongAgo;  ///< As of the last flush.
   Instant rested_at_ = kLongAgo;
+  Instant strained_until_ = kLongAgo;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t datagrams_sent_ = 0;
 };
