@@ -68,3 +68,17 @@ within some 80 ms of a handoff is charged to it. That is over 1% of handoffs, an
 
 **What is left of a crash's tail** is the player who is first heard just after a frame, and waits for the next. A successor sends
 nothing until the player has answered its route. A frame of its own for that player would save up to a tick, and was not built.
+
+## At d0e638a
+
+These are p99 in ms of frames, verdicts and gap, on 11 cores of a machine that was busy with other work. The lab's bots fell behind in every
+run, by up to the figure in brackets, and the tails follow that.
+
+| Seed | `crashes.toml` | `failover.toml` | Handoffs in `restarts.toml` |
+|---|---|---|---|
+| 9101 | 83, 83, 183 (53) | 135, 162, 215 (59) | 61, 86, 86 (79) |
+| 9102 | 248, 292, 297 (756) | 143, 184, 237 (171) | 94, 116, 117 (117) |
+| 9103 | 100, 100, 178 (83) | 155, 210, 223 (142) | 108, 131, 131 (143) |
+
+`world.toml` did not fit on those cores. Before the cap on the tolerance its longest gap was 620 ms, and 521 to 529 for the two matches
+whose far seat was nearest.
