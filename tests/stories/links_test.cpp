@@ -153,8 +153,9 @@ class FullMesh : public Story {
 /// The way in is then as good as full, and players who looked for another would keep it so.
 TEST(Links, NoMatchStallsWhenEveryLinkLosesAThirdAtOnce) {
   FullMesh story;
-  for (Node relay = 0; relay < story.machines.size(); ++relay)
-    fault::throttle(story, relay, {8 * story.usual.bytes_per_s[relay] * 2 / 3, 100ms}, 5s);
+  for (const auto& machine : story.machines)
+    fault::throttle(story, machine->node(), {8 * story.usual.bytes_per_s[machine->node()] * 2 / 3, 100ms},
+                    5s);
   const Player::Experience before = story.everybody();
   story.run_for(7s);
   const Player::Experience after = story.everybody();
