@@ -83,6 +83,12 @@ void FrameStreams::restart(PlayerIndex player) {
   streams_[player] = fresh_stream();
 }
 
+void FrameStreams::start_over(PlayerIndex player) {
+  const Stream before = std::exchange(streams_[player], fresh_stream());
+  streams_[player].last_head = before.last_head;
+  streams_[player].corrected_from = before.corrected_from;
+}
+
 void FrameStreams::reroute(PlayerIndex player) {
   Stream& stream = streams_[player];
   stream.rerouted = true;

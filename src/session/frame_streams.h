@@ -28,6 +28,9 @@ class FrameStreams {
 
   /// The player has another client, which holds nothing.
   void restart(PlayerIndex player);
+  /// The same client has left a path that died. It must still be told of every correction since its last
+  /// frame.
+  void start_over(PlayerIndex player);
   /// Its frames go another way from now on, and those before may have gone nowhere.
   void reroute(PlayerIndex player);
   /// Whether that was news.

@@ -160,8 +160,11 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   if (moves) {
     // What was lost on a dead trunk says nothing of the player's line.
     const bool was_dead = !downlink_.is_open(std::exchange(session.path, origin.path), match_);
-    was_dead&& downlink_.is_open(origin.path, match_) ? streams_.restart(origin.player)
-                                                      : streams_.reroute(origin.player);
+    if (was_dead && downlink_.is_open(origin.path, match_)) {
+      streams_.start_over(origin.player);
+    } else {
+      streams_.reroute(origin.player);
+    }
   }
   if (origin.path.direct()) {
     session.meter.count_datagram(origin.lost);
