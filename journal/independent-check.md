@@ -1,4 +1,70 @@
-# Checking 0.3 from outside
+# Checking 0.3 and 0.4 from outside
+
+## 0.4: the first candidate
+
+The audit's code is as it was for 0.3.0. No check, limit or seed was changed, and no seed ran twice on one commit. Each had four cores
+of a 32-core machine, whose load average was between 25 and 75. Seeds 80001 and 80003 are the two that failed on 0.3.0.
+
+On d0e638a, five seeds passed and seven failed, over 5,196 matches.
+
+| Seed and options | Matches | Longest wait after a single fault | Findings |
+|---|---|---|---|
+| 80001 `--step-us 200` | 410 | 721 ms | 6 refused |
+| 80003 `--narrow` | 444 | 551 ms | None |
+| 90000 | 421 | 729 ms | 1 spectator's wait |
+| 90001 `--step-us 200` | 421 | 682 ms | 2 corrections understated; 185 refused |
+| 90002 `--io xdp --throng` | 502 | 450 ms | None |
+| 90003 `--narrow` | 478 | 479 ms | None |
+| 90004 `--entries` | 426 | 764 ms | 6 corrections understated; 19 refused |
+| 90005 `--relays-per-site 2` | 329 | 638 ms | 77 refused |
+| 90006 `--io xdp --narrow --entries` | 539 | 532 ms | None |
+| 90007 `--io xdp --step-us 200` | 424 | 886 ms | 10 refused |
+| 90009 `--step-us 200`, without `CAP_SYS_NICE` | 367 | 697 ms | 36 refused; 1 divergence not reported |
+| 90011 `--narrow`, 0.2.1's client | 435 | 918 ms | None |
+
+**A frame understated its correction.** Eight times, a frame said that one tick had been simulated again, when two to ten had. In some of
+those matches, another player was told the truth about the same frame. Since cf1ee0d, a player who left a dead trunk got a fresh stream,
+which had forgotten its last head and so always said one tick. The client believed that if the frame's number happened to follow its last.
+Views and confirmed ticks were right, but a game would not have undone its provisional effects. The fault was the product's, and 2975cc7 mends it.
+
+**Meshes refused matches,** 333 times: 2.0 to 3.9 s after a fault had healed, and four times before any fault. None of those seeds narrows a
+link, yet in 290 cases the relay that was asked reported a link limit, some as low as 83 kB a second. I could not divide the blame. One ordinary
+thread of the audit carries every trunk, on the relays' own cores, and when it is late all trunks show a queue at once. Shards outrank that thread,
+except in seed 90009, and there no refusing relay had a limit. Its 36 refusals came with threads a median 49% busy, and may be fair. But a limit
+that a moment's delay leaves behind, and that then refuses matches for seconds, is the product's.
+
+**A spectator waited 7.4 s.** Both spectators of a match lost their states as a drained relay exited. The delayed one had them back after 1.3 s.
+The live one got nothing more until the final state. The machine did not stall, and the match played on. It is the product's, and was not traced.
+
+**A divergence went unreported,** in a match of 6 s on busy relays, and its result says `diverged: false`. The check assumes that a standby
+replays within a second. One that has fallen back to checkpoints does not, as `docs/standbys.md` says. That is the likely cause, and then the check asks
+more than is promised. The record does not show which kind those standbys were.
+
+Three runs on 2965241 were stopped before they were judged, because that commit lacked the cure.
+
+## 0.4: the released code
+
+On 2975cc7, 0 seeds passed and 3 failed, over 1,621 matches. `docs/audit.md` has the totals for each promise.
+
+| Seed and options | Matches | Longest wait after a single fault | Findings |
+|---|---|---|---|
+| 90001 `--step-us 200` | 415 | 695 ms | 48 refused |
+| 90004 `--entries` | 566 | 779 ms | 2 refused |
+| 90022 `--io xdp --narrow --entries` | 640 | 768 ms | 1 late expiry; 1 spectator's wait |
+
+`correction-is-told` was applied 391,298 times, and held. The window was judged across a takeover 6,687 times. The longest waits leave
+out 20 of over a second for a diverging game's authority, which has no heir. 24 matches have no result, each after kills that could take its majority.
+
+**The spectator's wait came again,** for 7.9 s in seed 90022, and again from the moment that a drained relay exited. The machine stalled for
+0.3 s of it.
+
+**One result was kept too long.** It was 2.4 s past its retention when that was lifted, 6 s after a relay had restarted on an empty disk. The
+audit allows 2 s, and the manual names no bound. The same was seen on 2f47a5f. It was not traced.
+
+**The crowded core has become a milder fault.** Its crowd runs at nice -10, which was a shard's rank. On sockets a shard now runs in real time,
+and outranks the crowd until its control thread starves. Seed 90009 is the only run here of ordinary shards on sockets.
+
+The rest of this page is about 0.3.
 
 ## The window across a takeover
 
@@ -53,7 +119,7 @@ narrowed at all. It then bounded admission for tens of seconds, at a quarter of 
 **Players' lines came back slowly.** After a fault had ended, a client on a clean link sent no new input, or got no frame or no
 confirmed tick, for just over a second.
 
-## The last sweep
+## The last sweep of 0.3
 
 `audit/sweep OUT 80000` ran once on 88c1e89, with four cores to each seed. The simulator ran beside it at idle priority, and a
 sanitized test ran beside its start. Six seeds passed and two failed. Over 3,470 matches and 3.76 million acknowledged inputs,
@@ -70,7 +136,7 @@ no run broke promise 1, 2, 3 or 4, or lost or changed a saved result. The window
 | 80006 `--io xdp --narrow --entries` | 526 | 454 ms | None |
 | 80007 `--io xdp --step-us 200` | 528 | 725 ms | None |
 
-Neither finding is the audit's mistake, and neither has been mended. Their causes are inferred, and were not traced.
+Neither finding is the audit's mistake, and neither was mended in 0.3. Their causes are inferred, and were not traced.
 
 **One takeover took a whole second.** An authority was deafened 2.5 s after all relays had shared one core for 4 s. Its seats were
 5 ms apart. The match's players got no frame for 995 ms, and one waited 1,012 ms for a verdict. The stalls had probably raised the
