@@ -10,7 +10,9 @@ on which they were taken. Today's are in [docs/](../docs).
 | [authority-state.md](authority-state.md) | How an authority holds both the decided and the committed match, and what an unfit seat may do |
 | [support-and-succession.md](support-and-succession.md) | One judge of health for each pair of shards, a fixed succession, and a notice of death |
 | [gate.md](gate.md) | Which gate lets a successor keep the window |
-| [a-hang-outlasts-support.md](a-hang-outlasts-support.md) | Why a hung game can cost its neighbours a takeover |
+| [a-hang-outlasts-support.md](a-hang-outlasts-support.md) | Keeping a hung game from costing its neighbours a takeover |
+| [the-second.md](the-second.md) | Slack in the second within which play must resume |
+| [starved-players.md](starved-players.md) | Players who get no frames while their match goes on |
 | [failover-time.md](failover-time.md) | Where a takeover's and a handoff's time goes, and what makes their tails |
 | [drains.md](drains.md) | When a draining seat may go |
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
@@ -38,6 +40,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | [multipath.md](multipath.md) | Which paths a client uses, and when |
 | [control-laws.md](control-laws.md) | One congestion controller, by delay and by loss |
 | [players-lines.md](players-lines.md) | Frames and inputs on a line that is full, stalled, long or narrow |
+| [smaller-frames.md](smaller-frames.md) | Frames that cost less than the line has |
 | [entries.md](entries.md) | Entry relays |
 | [client-ports.md](client-ports.md) | The client on Windows and ARM64, and in C# |
 | [frame-encoding.md](frame-encoding.md) | Getting the head and the confirmed view into one frame |
@@ -74,6 +77,8 @@ on which they were taken. Today's are in [docs/](../docs).
 | [touching-a-match-once.md](touching-a-match-once.md) | An inbox, so that a match's memory is visited once a tick |
 | [fetching-ahead.md](fetching-ahead.md) | Fetching the next match's memory during this one |
 | [cost-since-the-controllers.md](cost-since-the-controllers.md) | What the players' controllers and admission add to a match's cost |
+| [full-house.md](full-house.md) | Keeping frames on time through a kill at full load |
+| [a-tick-by-the-percent.md](a-tick-by-the-percent.md) | Looking for a fifth of a match's cost |
 | [huge-pages.md](huge-pages.md) | The heap on huge pages |
 | [warm-standbys.md](warm-standbys.md) | Standbys that give up replay for checkpoints when time is short |
 | [engines-with-a-heap.md](engines-with-a-heap.md) | How a game with a heap, or a large state, is held |
@@ -92,7 +97,8 @@ on which they were taken. Today's are in [docs/](../docs).
 | [cheap-bots.md](cheap-bots.md) | Running 25,000 bots beside the relays |
 | [benchmark.md](benchmark.md) | Making the benchmark fair |
 | [scale.md](scale.md) | Trials across machines, and what limited them |
-| [launch.md](launch.md) | Preparing the launch, and why it did not run |
+| [launch.md](launch.md) | Running the launch, and what real machines found |
+| [wires.md](wires.md) | Joining a machine's bots to its relays without the kernel's UDP path |
 | [scale-runs.md](scale-runs.md) | Runs across machines with releases 0.1 and 0.2 |
 | [figures-of-0.2.1.md](figures-of-0.2.1.md) | What release 0.2.1 measured |
 | [figures-of-0.3.0.md](figures-of-0.3.0.md) | What release 0.3.0 measured, beside 0.2.1 and the baseline |

@@ -47,6 +47,24 @@ None of these had shown in the simulator or on one machine.
 The two changes of the middle row went in together, so there is no figure for each. The stalls that remain come with drops at the tunnel, on the few machines that took
 twice their share of standbys. Placement balances CPU, and knows nothing of a limit on datagrams until a queue shows it.
 
+## Two hundred and fifty-two machines
+
+With those four mended (d0e638a), 121,000 matches were asked for over 26 s. 115,000 were live as the tunnels filled, and I stopped the run after 90 s. With the whole fleet busy
+the hosts took a fifth to a third of a core from a median machine, and up to 2.4. A second run, of 81,000, was calm for 100 s. One region had meanwhile crept from 29,000 datagrams a second to 43,000 as
+its threads gained peers. Then it tipped, its standbys fled to the nearest region, and that tipped too. All eight had within 20 s.
+
+In the collapse every relay sent 50,000 a second, which is just what the pacing allowed. So I had set that limit at the network's own. A lower fixed limit would cost roomy
+networks their latency, so it falls to a third only while a thread has over twelve peers and an eighth of them show a queue or a loss. The watch on the backbone had not helped: it
+asks what three quarters of the trunks have in common, and flagged at most four relays.
+
+| 48 machines asked for 560 matches each | Datagrams a second each way | Drops at the tunnels | Handoffs | Late ticks |
+|---|---|---|---|---|
+| Before | 47,000 | 557,000 | 5,350 | 2.6 to 4.7% |
+| After (69c5c8f) | 26,000 | 0 | 1,050 | 1.7 to 1.9% |
+
+These are sums over 40 s of one run each, from the machines' counters. The first run's load arrived faster, since it started late. What the slower flushes cost in waits for verdicts was not measured.
+No machine time was left to try 252 again. Standbys still herd: one relay had 3,800 even then.
+
 ## Sixty-four machines
 
 With 48 sites in eight regions, 10 to 320 ms apart, 0.1% loss and 0.2% reordering, 380 matches each and seven machines at the busiest site (3b11052): 24,600 matches, 49 refusals, no violation
