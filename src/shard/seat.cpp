@@ -120,6 +120,7 @@ void Seat::run(const Moment& moment) {
   if (Standby* const role = standby()) {
     if (now_ >= role->awaited) context_.stay_alert(std::exchange(role->awaited, kNever) + kTrunkJitter);
     poll(moment);
+    if (group_.log().closed()) trim_log();  // No batch will fill now, and the tape needs its end.
   }
   if (now_ >= next_review_) review_stay();
   Authority* const office = authority();

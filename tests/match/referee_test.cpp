@@ -189,7 +189,8 @@ TEST_F(RefereeTest, TheReachFollowsTheLagOfCommits) {
     return referee->ledger().horizon() - referee->ledger().head();
   };
   EXPECT_EQ(play(100, 0), 6);
-  EXPECT_EQ(play(110, 2), 8);
+  EXPECT_EQ(play(105, 2), 6);
+  EXPECT_EQ(play(115, 3), 8);
   EXPECT_EQ(play(130, 8), kWindow + 1);
   EXPECT_EQ(referee->gate().publishable(Tick{131}), Tick{131});
   EXPECT_EQ(play(200, 0), 6);
