@@ -158,7 +158,7 @@ sites take 120,000 matches in 5 s. Frankfurt has five times the mean load on fou
 | Every group whole again; every relay knows | 1.5 s; 3.1 s |
 | Back in Frankfurt 10 s after its return | All, with one handoff each |
 
-The control thread of a real, idle relay among 48 takes 0.7% of a core, the kernel's time included. [scale.md](../docs/scale.md#size-1000-relays) has
+The control thread of a real, idle relay among 48 takes 0.7% of a core, the kernel's time included. [scale-runs.md](scale-runs.md#size-1000-relays) has
 real relays among 1,000. Six seeds cannot rule out a rare peak over 100% after the failure.
 
 `mesh_scale store DIR --results 2000000`: 13,400 writes a second in groups of 200, 258 with a sync each, and 74,000

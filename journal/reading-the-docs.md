@@ -16,3 +16,36 @@ Checking every link, flag, metric and test name against the tree found little. R
 - The simulated launch's figures had been measured under the old rules of admission and probing.
 
 The manual did not get shorter. Past runs went to the journal, but the missing explanations took more room than that saved.
+
+## The second reading, for 0.4
+
+Another model that had not seen the code did the same. It had all three mechanisms right this time. What misled it was detail: pages that
+disagreed, and rules that hid the one fact it needed.
+
+| Question | What it got wrong, or had to guess | What the code does |
+|---|---|---|
+| What does a full core give up first? | `architecture.md` said the standbys' replay, and `congestion.md` said spectators. | Spectators go at 75%, and replay at 80%. The order is now given once. |
+| How long can a silent death go unnoticed? | The margin grew "twice as much longer as the silence was", and its cap was only in the table of constants. | At most 600 ms less three round trips. The prose now gives the two ends and why it grows. |
+| When is a lost standby replaced? | It guessed that this happens when support runs out. | After 400 ms without an answer. |
+| What do players see when a majority is gone? | It guessed that they wait for five minutes, as the seats do. | The homes presume the match lost after about 17 s, and clients close. |
+| How many matches fit on a core? | The README said 100 and `entries.md` 144 to 159, both "per core". | The first is admitted for each core that is paid for, and the second is for each busy core. They are now named so. |
+| How near must a standby be? | One page said 14 ms and another 12. | Placement counts 12 as near enough, and expects the gate from 13. |
+| How much memory? | Nothing said. | It follows the game's state, and a trial reports it. |
+
+The sizing sum and its constants matched `game/check/cost.cpp`, and the thresholds for a full core matched the governor's.
+
+**What made it shorter.** The first time we explained more, and the manual grew. This time we left things out, by one test: would a studio act
+differently for knowing it? Most thresholds of admission, moves, probes and paths failed that. Each is a named constant with its reason beside it,
+and a copy in the docs only goes stale. Notes for those who work on the lab, the pages and Skyline Brawl went to READMEs in their folders. The
+reference for the API, the mesh file and the protocol hardly shrank, and is now about a quarter of the manual.
+
+### Reasons that only the docs had
+
+- The last byte of a match's id picks its shard on every relay. So a shard talks to few others, and its trunk datagrams are full.
+- A thread sends each peer a datagram on every beat, so many peers cost many datagrams. It therefore limits those that are not full, and limits
+  them further while its peers show a queue or a loss. Messages then wait for a few beats.
+- Results and recordings travel between control planes, outside the classes of a full link. A shard sees them only as less room, so the control
+  plane bounds its own repeats.
+- A relay whose link is full sends `Hold`, because a client whose frames stop would look for another way in, and send twice as much.
+- An AF_XDP port has the kernel run its program on a packet for each thread before it attaches it, so that a fast path that cannot work falls
+  back to sockets at the start. It also reports players' datagrams that keep arriving by another interface.

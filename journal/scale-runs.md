@@ -146,4 +146,4 @@ Only one emptied relay of the 30 heard from had caught up by the end; 19 were wa
 The first release ran on **1,000 machines**, with a relay each. An idle relay took 2.4% of a core and sent 46 kB/s.
 Of 4,157 matches, one lost two of its three seats within a second; apart from it the longest stall was 464 ms.
 
-The [simulated launch](../docs/mesh.md#measured) has the target's matches on 1,000 relays, and loses its busiest site.
+The [simulated launch](figures-of-0.2.1.md#the-simulated-launch) has the target's matches on 1,000 relays, and loses its busiest site.

@@ -120,3 +120,6 @@ the same arrivals as before.
 `lab/mock_mesh` had an event heap of its own, and now runs on the simulator's `Timeline`. Its network stays apart. The simulator's names a machine
 in one byte and keeps a shaped path for each pair, which would be a million for the mock's thousand relays. Sharing only the `Shaper` was tried. It
 replaced two lines with as many, and drew other jitter in every test of the control plane, in one of which a full mesh then reached 0.785 against a limit of 0.77.
+
+A second look, for 0.4, counted the lines. The mock's whole network is `MockMesh::carry`, which has twelve. To use the simulator's, it would need wider
+node numbers, a host and a link for each pair, and its plain fault flags turned into nested cuts. That is more code, so it was not built.
