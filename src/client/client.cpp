@@ -161,6 +161,8 @@ std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
 
 void Client::close(tw_close_cause cause, Instant now) {
   phase_ = Phase::kClosed;
+  // A saved match elects nobody, so an authority that fails then leaves its last inputs unanswered.
+  if (cause == TW_CLOSE_SAVED) play_.refuse_open_inputs(now);
   play_.events().push(TW_EVENT_CLOSED, now).closed = closure(cause, ending_ ? &*ending_ : nullptr);
 }
 

@@ -165,6 +165,13 @@ void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
   if (inputs_.count() == 0) clock_.release_stamps_after(accepted_, arrived);
 }
 
+void Play::refuse_open_inputs(Instant now) {
+  for (; over_ && inputs_.count() > 0; inputs_.close_first()) {
+    const InputSeq seq = inputs_.first();
+    events_.push(TW_EVENT_VERDICT, now).verdict = to_api(seq, inputs_[seq].input.stamp, {Fate::kMatchOver});
+  }
+}
+
 std::optional<Tick> Play::take_tick(Instant now) {
   if (over_) return std::nullopt;
   if (inputs_.count() == 0) clock_.release_stamps_after(accepted_, now);

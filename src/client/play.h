@@ -33,6 +33,9 @@ class Play {
   News take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt);
   /// Until the next frame says otherwise.
   void begin_batching();
+  /// No more frames will come. The final one had the verdict of every input that the match took, so if it
+  /// came, the rest are refused.
+  void refuse_open_inputs(Instant now);
 
   std::optional<Tick> take_tick(Instant now);
   [[nodiscard]] Instant next_tick_at() const { return over_ ? kNever : clock_.next_tick_at(); }

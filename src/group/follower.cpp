@@ -118,6 +118,9 @@ void Follower::hear(const seat::Dismiss& dismiss, Instant arrival, Instant now) 
   const Log& log = group_.log();
   // One that is older than our seating is from before we were taken back.
   if (log.seating().revision > dismiss.as_of) return;
+  // The last verdicts come after the log is closed, and need a majority. A seat that the authority still
+  // reaches will get the record that closes it, and go when that authority has.
+  if (dismiss.as_of == kLogClosed && now - in_touch_at_ < timing::kProgressMax) return;
   // A member may be needed again: another seat may have died while this lay unread, or have been let go by a
   // later authority that counted on us. If we are still not wanted, we will be told again.
   const bool superseded = dismiss.as_of < log.last() &&

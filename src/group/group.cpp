@@ -36,7 +36,7 @@ bool Group::turns_away(RelayId from, const seat::Message& message, Instant now) 
   const bool may_be_needed =
       settled.has(sender) || log_.seating().has(sender) || settled.revision <= standing->revision;
   if (!log_.closed() && may_be_needed) return false;
-  send(reach(sender), seat::Dismiss{log_.closed() ? LogIndex{~0U} : log_.committed()}, now);
+  send(reach(sender), seat::Dismiss{log_.closed() ? kLogClosed : log_.committed()}, now);
   return true;
 }
 

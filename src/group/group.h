@@ -11,6 +11,9 @@
 
 namespace tw {
 
+/// In a dismissal: the match is saved, so the group holds no more elections.
+inline constexpr LogIndex kLogClosed{~0U};
+
 /// How groups reach other shards. It only queues: nothing comes back up through it.
 class Transport {
  public:

@@ -77,6 +77,7 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
   const Tick newest = std::max(due_, std::min(due, head_limit()));
   if (input.stamp > final_tick) return {Fate::kMatchOver};
   if (input.stamp <= ledger_.players()[player].last_stamp) return {Fate::kOutOfOrder};
+  if (ledger_.outcome()) return {Fate::kMatchOver};  // As a client says itself, if this never reaches it.
   if (input.stamp > newest + ahead_ticks_max(game_.table().tick_rate)) return {Fate::kTooFarAhead};
 
   const auto late_ticks = [&](Tick by) {
