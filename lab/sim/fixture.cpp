@@ -21,6 +21,11 @@ Fixture::Fixture(World& world, MatchPlan plan) : world_(world), plan_(std::move(
     players.push_back(std::make_unique<Player>(world.timeline, world.network,
                                                world.links_from(entrant.place, entrant.access),
                                                entrant.habits, world.dice.next()));
+    const lab::Link& line = entrant.access;
+    world.timeline.note(
+        "player {} is node {}, at ({:.0f}, {:.0f}), {} ms late, losing {:.1f}%, with {:.0f} kbit/s down",
+        players.size() - 1, players.back()->node(), entrant.place.x, entrant.place.y,
+        to_ms(entrant.habits.late_by), line.loss_pct, line.down_kbit_s);
   }
   request();
 }

@@ -42,9 +42,12 @@ std::string describe(const report::NotLeading& report) {
 
 std::string describe(const down::Frame& frame) {
   const auto& [body, tail] = frame;
-  return fmt::format("frame {}.{} head {} confirmed {}{} verdicts {}+{} heard +{}{}", body.epoch, body.number,
-                     body.head, body.confirmed, body.final ? " final" : "", tail.first_verdict,
-                     tail.verdict_count, tail.heard_count, tail.exceptions.empty() ? "" : " with exceptions");
+  return fmt::format(
+      "frame {}.{} head {} confirmed {}{} verdicts {}+{} heard +{}{} ({}+{} bytes, {})", body.epoch,
+      body.number, body.head, body.confirmed, body.final ? " final" : "", tail.first_verdict,
+      tail.verdict_count, tail.heard_count, tail.exceptions.empty() ? "" : " with exceptions",
+      body.head_delta.size(), body.confirmed_delta.size(),
+      body.baseline_age == 0 ? "alone" : fmt::format("on {}", body.number - body.baseline_age));
 }
 
 std::string describe(const down::Standing& standing) {
