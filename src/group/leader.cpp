@@ -186,10 +186,13 @@ void Leader::take(RelayId from, const seat::Ack& ack, Instant now) {
       standby->presumed = ack.index;
       losing_until_ = now + timing::kLossMemory;
     }
-    if (now < standby->may_rewind || !group_.admits(*standby, Traffic::kRepair, 0)) return;
+    const bool is_another = standby->mended != LogIndex{} && ack.index >= standby->mended;
+    if ((now < standby->may_rewind && !is_another) || !group_.admits(*standby, Traffic::kRepair, 0)) return;
     standby->may_rewind = now + answer_time(*standby);
     standby->sent = std::max(standby->held, ack.index);
-    return replicate(*standby, now, Traffic::kRepair);
+    replicate(*standby, now, Traffic::kRepair);
+    standby->mended = standby->sent;
+    return;
   }
   if (ack.index <= standby->held) return;
   standby->held = ack.index;
@@ -206,6 +209,7 @@ void Leader::take(RelayId from, const seat::PartAck& ack, Instant now) {
   standby->sent = std::max(standby->held, standby->snapshot->index());
   standby->snapshot.reset();
   standby->seeded_at = now;
+  standby->mended = {};
   standby->may_rewind = now + answer_time(*standby);
   replicate(*standby, now);
 }

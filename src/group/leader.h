@@ -26,6 +26,7 @@ class Leader {
     LogIndex presumed;              ///< Its log probably agrees with ours up to here.
     Instant asked = kNever;         ///< Since when it has owed an answer.
     Instant may_rewind = kLongAgo;  ///< Several answers report one gap; only the first is acted on.
+    LogIndex mended;                ///< The end of the last repair. A gap from here on is another.
     Instant seeded_at = kLongAgo;   ///< When it last had a whole snapshot from us.
     std::unique_ptr<SnapshotSender> snapshot;
 

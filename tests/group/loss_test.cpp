@@ -31,6 +31,24 @@ TEST(Loss, OnceARecordIsLostTheNextAppendMendsEachGap) {
   EXPECT_GT(table[1].log().committed(), lost);
 }
 
+TEST(Loss, AGapJustAfterARepairIsMendedInARoundTripHoweverLongTheSupport) {
+  Table table(3, kOneWay);
+  table[3].running = false;
+  // A stall lengthens the support, and the records are too large to be repeated unasked.
+  table[1].running = table[2].running = false;
+  table.run(140ms);
+  table[1].running = table[2].running = true;
+  table.run(500ms);
+  for (int gap = 0; gap < 3; ++gap) {
+    table.cut(1, 2);
+    const LogIndex lost = table[1].leader()->append(Record::Kind::kPlay, Bytes(2000), table.now);
+    table.cuts.clear();
+    const Instant lost_at = table.now;
+    while (table[1].log().committed() < lost && table.now < lost_at + 2s) table.run(1ms);
+    EXPECT_LE(table.now - lost_at, 4 * kOneWay + 20ms) << "gap " << gap;
+  }
+}
+
 TEST(Loss, AppendsThatDoNotFitHoldBackNoElection) {
   Table table(3, kOneWay);
   table.cut(2, 1);
