@@ -20,8 +20,11 @@ Link* displaced_by(const Hello& hello, TicketNumber ticket, const std::vector<Li
   if (own.size() < kLinksPerPlayerMax) return nullptr;
   const auto liveliness = [](const Link* link) { return std::pair{link->proven, link->heard}; };
   const Link* const in_use = std::ranges::max(own, {}, liveliness);
+  // A client greets on each of its interfaces at once, so half the places are for links yet to be proven.
+  const bool has_room_to_prove = 2 * std::ranges::count(own, false, &Link::proven) < std::ssize(own);
   return std::ranges::min(own, {}, [&](const Link* link) {
-    return std::tuple{link == in_use, link->hello.connection == hello.connection, liveliness(link)};
+    return std::tuple{link == in_use, link->hello.connection == hello.connection,
+                      link->proven != has_room_to_prove, link->heard};
   });
 }
 

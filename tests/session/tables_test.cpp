@@ -61,6 +61,23 @@ TEST_F(LinkTable, EndlessHellosFromOnePlayerReuseAFewSlotsAndSpareTheLinkInUse) 
   EXPECT_EQ(links.find(handle), &in_use);
 }
 
+TEST_F(LinkTable, AClientThatComesBackOnTwoInterfacesDisplacesOnlyLinksThatItLeft) {
+  const auto greet_again = [&](std::uint8_t nonce) {
+    links.welcome({.connection = ConnectionId{1}, .nonce = {nonce}}, {}, 0, {}, nullptr, open,
+                  start + nonce * 1ms);
+    return open.back();
+  };
+  for (std::uint8_t nonce = 1; nonce <= kLinksPerPlayerMax; ++nonce) greet_again(nonce)->proven = true;
+  const std::array last_used{open.back()->handle, open.end()[-2]->handle};
+
+  const std::uint32_t first = greet_again(10)->handle;
+  greet_again(11);
+  EXPECT_NE(links.find(first), nullptr);
+  // Hellos that nobody follows up take no more than those two places.
+  for (std::uint8_t nonce = 12; nonce < 200; ++nonce) greet_again(nonce);
+  for (const std::uint32_t handle : last_used) EXPECT_NE(links.find(handle), nullptr);
+}
+
 TEST_F(LinkTable, AHandleThatASessionMayStillHoldIsNotGivenToTheNextLinksInItsSlot) {
   std::set<std::uint32_t> handles;
   for (int turn = 0; turn < 256; ++turn) {
