@@ -12,6 +12,8 @@ using namespace history;
 
 /// A client that is heard has caught up on old events after this many frames.
 constexpr std::size_t kFramesToCatchUp = 30;
+/// Not every frame carries the events that are due, but one of this many does.
+constexpr std::size_t kFramesPerEventBatchMax = 8;
 constexpr Tick kLastTick{0xffffffff};
 
 /// Adds one diary to the facts. A player's diaries are read in order.
@@ -78,7 +80,8 @@ class DiaryReader {
     }
     next_verdict_ = judged.seq + 1;
     commands_.note_verdict(at);
-    if (frames_ >= kFramesToCatchUp) events_through_ = std::max(events_through_, stay_.confirmed);
+    if (frames_ >= kFramesToCatchUp)
+      events_through_ = std::max(events_through_, confirmed_before_[frames_ % kFramesPerEventBatchMax]);
     if (judged.seq.value >= inputs_.size()) {
       return notebook_.broken(Promise::kOnce, "player {} got a verdict for seq {}, which it never sent",
                               player_, judged.seq);
@@ -104,7 +107,7 @@ class DiaryReader {
       notebook_.broken(Promise::kOrder, "player {} had seen head {}, and then tick {} was corrected", player_,
                        stay_.newest.head, *frame.corrected_from);
     }
-    ++frames_;
+    confirmed_before_[frames_++ % kFramesPerEventBatchMax] = stay_.confirmed;
     stay_.newest = {frame.epoch, frame.head};
     stay_.newest_at = at;
     newest_view_ = frame.view;
@@ -153,6 +156,7 @@ class DiaryReader {
   Stay stay_;
   CommandReader commands_;
   std::size_t frames_ = 0;
+  std::array<Tick, kFramesPerEventBatchMax> confirmed_before_{};  ///< Each of the last frames.
   bool any_confirmed_ = false;
   bool untimed_ = false;
   ViewHash newest_view_ = 0;

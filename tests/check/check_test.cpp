@@ -452,6 +452,21 @@ TEST_F(Checker, ALapseExcusesOnlyTheGapThatItExplainsAndThatIsCounted) {
   expect_broken(Promise::kSavedAndResumed, "no tick was confirmed for 1316 ms");
 }
 
+TEST_F(Checker, BlamesAStateOnlyOnceTheEventsOfItsTickHaveHadTimeToCome) {
+  // A join that nobody has heard of looks like this, and the match is lost a few frames later.
+  match_.answers.clear();
+  for (std::size_t player = 0; player < kPlayers; ++player) entry(player, &Confirmed::tick, 100).view ^= 1;
+  const auto lose_match_after = [&](std::uint32_t frames) {
+    for (std::vector<Line>& lines : lines_)
+      std::erase_if(lines,
+                    [&](const Line& line) { return line.first > due(100 + kTicksToConfirm + frames); });
+  };
+  lose_match_after(9);
+  expect_broken(Promise::kOnce, "confirmed tick 100");
+  lose_match_after(1);
+  EXPECT_THAT(check().violations, testing::IsEmpty());
+}
+
 TEST_F(Checker, CountsWhatFollowsAnInputOfUnknownFate) {
   std::erase_if(lines_[1], [](const Line& line) { return line.first > due(100); });
   const Findings findings = check();
