@@ -106,7 +106,7 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
     reign.first_head = body.head;
   }
   saw_the_end_ |= body.final;
-  link_used_[&link] = post.clock;
+  link_used_[{post.relay, &link}] = post.clock;
 
   const std::vector<Submission>& inputs = players_[link.player].inputs;
   if (const std::size_t heard = tail.first_verdict.value + tail.heard_count;
@@ -281,7 +281,8 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   if (!submission.arrival || submission.arrival->epoch != epoch) return;
   const std::optional<Duration> late = lateness(reign, stamp, submission.arrival->clock);
   const Hello* const link = submission.arrival->link;
-  if (!late || (link != nullptr ? link_used_[link] < submission.arrival->clock : !trunks_trusted_)) return;
+  if (!late || !(link != nullptr ? kept_link(reign, link, submission.arrival->clock) : trunks_trusted_))
+    return;
   ++arrivals_checked_;
   if (*late >= kRewindWindow - kDueSlack) return;
 
@@ -292,6 +293,11 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   }
 }
 
+bool Auditor::kept_link(const Reign& reign, const Hello* link, Instant since) const {
+  const auto used = link_used_.find({reign.authority.value(), link});
+  return used != link_used_.end() && used->second >= since;
+}
+
 bool Auditor::hear(const Appeal& appeal) {
   const Reign& reign = reigns_[appeal.loss.epoch];
   if (!reign.authority) return false;
@@ -300,7 +306,7 @@ bool Auditor::hear(const Appeal& appeal) {
       *reign.authority, appeal.player, submission.connection, appeal.loss.first_decided, appeal.seq);
   if (run == nullptr) return true;
   const std::optional<Duration> late = lateness(reign, submission.input.stamp, run->clock);
-  if (!late || link_used_[run->link] < run->clock) return false;
+  if (!late || !kept_link(reign, run->link, run->clock)) return false;
   ++arrivals_checked_;
   if (*late < kRewindWindow - kDueSlack) {
     failures_.add(

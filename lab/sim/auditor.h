@@ -134,6 +134,8 @@ class Auditor {
   void check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position, bool direct);
   void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);
   void check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch);
+  /// Whether the authority has sent a frame down its link since then.
+  [[nodiscard]] bool kept_link(const Reign& reign, const Hello* link, Instant since) const;
   /// False if it must wait.
   bool hear(const Appeal& appeal);
   /// How long after its tick was due an input came, at most, if the authority's clock is known.
@@ -148,8 +150,9 @@ class Auditor {
   std::set<ConnectionId> want_fewer_confirmed_;
   std::map<Epoch, Reign> reigns_;
   std::vector<std::optional<Settled>> settled_;  ///< By tick.
-  /// When each link last carried a frame, on its relay's clock. One that has not may have been forgotten.
-  std::map<const Hello*, Instant> link_used_;
+  /// When each relay last sent a frame for each link, on that relay's clock. A link that its own relay has
+  /// not used may have been forgotten.
+  std::map<std::pair<Node, const Hello*>, Instant> link_used_;
   Successions successions_;
   std::vector<Appeal> appeals_;
   Bytes scratch_;
