@@ -11,7 +11,7 @@ namespace {
 constexpr double kRelayBitsPerSecondMin = 2e6;
 
 constexpr Duration kRecoveryMax = 8s;
-constexpr Duration kWindow = 500ms;
+constexpr Duration kWindow = Service::kWindow;
 /// Both allow for chance in so short a window.
 constexpr double kFramesRegained = 0.75;
 constexpr double kTrafficRegained = 1.5;
@@ -69,6 +69,22 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
                      before->all_bytes_per_s());
 }
 
+/// What the same players get from the same mesh and the same authorities, if nothing has ever gone wrong.
+std::optional<Service> undisturbed(World& world) {
+  World twin(world.layout, world.dice.next());
+  for (const auto& machine : world.machines)
+    twin.network.set_line(machine->node(), world.network.line(machine->node()));
+  twin.run_for(kWindow);
+  for (const auto& fixture : world.fixtures) {
+    const Mesh& mesh = *world.mesh;
+    twin.host({.entrants = fixture->plan().entrants,
+               .pin = mesh.sites[mesh.relays[fixture->authority()].site].name,
+               .entries = fixture->plan().entries});
+  }
+  twin.run_for(kRecoveryMax);
+  return Service::usual(twin, kRecoveryMax);
+}
+
 }  // namespace
 
 void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan) {
@@ -104,10 +120,10 @@ Service Service::during(World& world, Duration span) {
   return service;
 }
 
-std::optional<Service> Service::usual(World& world) {
+std::optional<Service> Service::usual(World& world, Duration span) {
   const bool settled =
       world.tally.faults == 0 && std::ranges::all_of(players_of(world), &Player::has_found_match);
-  return settled ? std::optional(during(world, kWindow)) : std::nullopt;
+  return settled ? std::optional(during(world, span)) : std::nullopt;
 }
 
 double Service::all_bytes_per_s() const {
@@ -126,10 +142,16 @@ void draw_relay_lines(World& world) {
 
 void check_recovery(World& world, const std::optional<Service>& before) {
   world.heal();
+  std::vector<Service> windows;
   std::optional<std::string> lack;
   for (Duration waited{}; waited < kRecoveryMax; waited += kWindow) {
-    lack = shortfall(world, before, Service::during(world, kWindow));
+    lack = shortfall(world, before, windows.emplace_back(Service::during(world, kWindow)));
     if (!lack) return;
+  }
+  // The baseline may be no measure: the authority may be further off now, or a late player just in time.
+  if (const std::optional<Service> due = undisturbed(world)) {
+    if (std::ranges::any_of(windows, [&](const Service& had) { return !shortfall(world, due, had); })) return;
+    lack = shortfall(world, due, windows.back());
   }
   world.failures.add("recovery", "{} ms after the last fault, {}", to_ms(kRecoveryMax), lack.value_or(""));
 }

@@ -11,6 +11,8 @@ void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan);
 
 /// What each relay sent and each player got in some span.
 struct Service {
+  static constexpr Duration kWindow = 500ms;
+
   std::vector<double> bytes_per_s;        ///< By node.
   std::vector<double> frames_per_s;       ///< By player, in the order of the matches.
   std::vector<double> frame_bytes_per_s;  ///< By node, as World counts them.
@@ -18,7 +20,7 @@ struct Service {
   /// Runs the world for that long.
   static Service during(World& world, Duration span);
   /// The same as a baseline: nothing unless every player is playing.
-  static std::optional<Service> usual(World& world);
+  static std::optional<Service> usual(World& world, Duration span = kWindow);
   [[nodiscard]] double all_bytes_per_s() const;
 };
 
@@ -26,7 +28,8 @@ struct Service {
 void draw_relay_lines(World& world);
 
 /// Heals the world, and fails it unless players soon get as many frames as before, for no more traffic.
-/// If it was struck before it had settled, they must get most of their ticks' frames.
+/// If it was struck before it had settled, they must get most of their ticks' frames. Failing that, it must
+/// do as well as a twin that was never struck, with its matches led from the same sites.
 void check_recovery(World& world, const std::optional<Service>& before);
 
 namespace fault {

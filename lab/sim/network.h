@@ -50,6 +50,7 @@ class Network {
 
   /// A relay's own line, which all its paths share. It has the same rate each way.
   void set_line(Node relay, const lab::Bottleneck& line) { lines_[relay].usual = line; }
+  [[nodiscard]] const lab::Bottleneck& line(Node relay) const { return lines_[relay].usual; }
   /// From now on its line limits only what it sends.
   void free_inward(Node node) { lines_[node].is_free_inward = true; }
   /// For a while it has this one instead. Throttles nest too.
