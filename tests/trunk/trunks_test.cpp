@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <set>
 
 #include "protocol/terms.h"
@@ -232,6 +233,65 @@ TEST_F(Trunk, APortWithDozensOfPeersFlushesLessOften) {
   };
   EXPECT_EQ(flushes_in_a_second(20), 500);
   EXPECT_NEAR(flushes_in_a_second(40), 250, 10);
+}
+
+/// A port that has something for each of its peers on every beat. They confirm it, 1 ms away.
+class Crowd {
+ public:
+  explicit Crowd(std::uint8_t size) {
+    const std::shared_ptr<const Mesh> mesh = mesh_of(size + 1);
+    hub_.trunks.set_mesh(mesh);
+    for (std::uint8_t id = 2; id < 2 + size; ++id)
+      peers_.emplace_back(Peer{RelayId{id}, 1}).trunks.set_mesh(mesh);
+  }
+
+  /// While so many of the peers are behind a queue.
+  int flushes_in_a_second(std::size_t queued) {
+    int flushes = 0;
+    for (int beat = 0; beat < 500; ++beat, now_ += 2ms) {
+      for (std::size_t index = 0; index < peers_.size(); ++index)
+        hub_.trunks.send({static_cast<RelayId>(2 + index), 1}, Bytes{1});
+      if (beat % 12 == 0) static_cast<void>(hub_.trunks.testify(now_));
+      if (now_ < hub_.trunks.rested_at()) continue;
+      hub_.trunks.flush(now_);
+      ++flushes;
+      for (std::size_t index = 0; index < peers_.size(); ++index)
+        answer(peers_[index], now_ + (index < queued ? 20ms : 1ms));
+      hub_.sent.clear();
+    }
+    return flushes;
+  }
+
+ private:
+  void answer(Port& peer, Instant arrival) {
+    for (Bytes datagram : hub_.sent) peer.trunks.receive(datagram, now_);
+    peer.trunks.send(kAlice, Bytes{1});
+    peer.trunks.flush(now_);
+    for (Bytes& datagram : std::exchange(peer.sent, {})) hub_.trunks.receive(datagram, arrival);
+  }
+
+  Port hub_{kAlice};
+  std::deque<Port> peers_;
+  Instant now_;
+};
+
+TEST(TrunkCrowd, IsFlushedAThirdAsOftenWhileAnEighthOfItQueues) {
+  Crowd crowd(16);
+  EXPECT_EQ(crowd.flushes_in_a_second(0), 500);
+  EXPECT_EQ(crowd.flushes_in_a_second(1), 500);
+  crowd.flushes_in_a_second(2);
+  EXPECT_NEAR(crowd.flushes_in_a_second(2), 10'000.0 / 3 / 16, 5);
+  EXPECT_LT(crowd.flushes_in_a_second(0), 250) << "the queues may have gone only because of the rest";
+  crowd.flushes_in_a_second(0);
+  crowd.flushes_in_a_second(0);
+  EXPECT_EQ(crowd.flushes_in_a_second(0), 500);
+}
+
+TEST(TrunkCrowd, TwelvePeersAreNoneHoweverManyQueue) {
+  Crowd few(12);
+  few.flushes_in_a_second(0);
+  few.flushes_in_a_second(12);
+  EXPECT_EQ(few.flushes_in_a_second(12), 500);
 }
 
 }  // namespace
