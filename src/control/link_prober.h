@@ -36,14 +36,14 @@ class LinkProber {
   Context& context_;
   std::vector<Link> shards_;              ///< By port, from 1.
   std::vector<std::uint64_t> takeovers_;  ///< Likewise.
-  Instant calm_from_ = kLongAgo;
+  Instant took_over_at_ = kLongAgo;
   Instant probed_at_ = kLongAgo;
   /// The expected traffic as it was a moment ago, which shows how fast it grows.
   double expected_lately_ = 0;
   Instant followed_at_ = kLongAgo;
   double settled_ = 0;  ///< What was proven when that last moved.
   Instant moved_at_ = kLongAgo;
-  double proven_before_ = 0;  ///< The last probe.
+  double proven_before_ = 0;  ///< The last probe. 0 if the link has been full since.
   double most_proven_ = 0;
 };
 

@@ -24,6 +24,9 @@ constexpr std::size_t kReviewsToStand = 3;
 constexpr double kLossTolerance = 0.04;
 constexpr int kLossyReviewsToStand = 6;
 
+/// A link that has been full in so many reviews, with no long break, was not merely stalled.
+constexpr int kFullReviewsToBeSure = 8;
+
 constexpr std::size_t kReviewsPerRate = 4;
 /// About how old a round trip is when it is reviewed, apart from its time in the queue.
 constexpr Duration kEvidenceAge = 20ms;
@@ -71,6 +74,10 @@ constexpr std::size_t kReviewsPerProbe = 16;
 /// A shaper lets a burst through at any rate, so a shorter span without a queue proves nothing.
 constexpr std::size_t kReviewsToProve = 7;
 constexpr Duration kProbeAnswered = 100ms;
+/// A first finding is tried again as soon as its queue has gone, if that is within this.
+constexpr Duration kProbeDrained = 250ms;
+/// A probe that fills the link below this many times the last finding has met the same limit.
+constexpr double kSameLimit = 1.25;
 /// A limit this many times the use is forgotten if a probe reaches it.
 constexpr double kAmple = 2.5;
 
@@ -111,8 +118,9 @@ void LinkLimit::review(const Reading& reading, Instant now) {
     own_.queueing += standing_queue();
     slack_at_ = now;
   }
-  if (limit_ > 0 && now - std::max(full_at_, probe_filled_at_) > kLimitKept)
-    proven_ = std::exchange(limit_, 0);
+  const Duration unmet = now - std::max(full_at_, probe_filled_at_);
+  if (doubt_ && unmet > kSwing) drop_doubted_limit();
+  if (limit_ > 0 && unmet > kLimitKept) proven_ = std::exchange(limit_, 0);
   gain_ = now - full_at_ > kLimitFresh ? kGainWhenStale : 1;
   advance(reading.demand, sent, loss);
 }
@@ -162,6 +170,9 @@ double LinkLimit::rate_heard_of() const {
 
 void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
   if (!spell_) spell_ = {limit_};
+  if (!doubt_ && (limit_ == 0 || now - surely_full_at_ > kSwing)) doubt_ = {limit_};
+  if (doubt_ && ++doubt_->full_reviews >= kFullReviewsToBeSure) doubt_.reset();
+  if (!doubt_) surely_full_at_ = now;
   const Passage passage{rate_heard_of(), 1 - loss};
   const double delivered = passage.sent * passage.share;
   // A link that fills at once hides its rate behind the leap in delay, so the limit falls by steps.
@@ -218,21 +229,36 @@ void LinkLimit::advance(double demand, double sent, double loss) {
     limit_ = std::min(limit_ + demand * kGrowth * ++clear_reviews_, demand * (1 + kOvershoot));
     if (limit_ < demand * (1 + kOvershoot) || sent < kLifted * limit_when_full_) return;
     // Whatever narrowed the link is over, so what was known of it before holds again.
+    if (doubt_) return drop_doubted_limit();
     proven_ = limit_;
     limit_ = limit_probed_ > limit_ ? limit_probed_ : 0;
   }
 }
 
+double LinkLimit::sure_limit() const {
+  if (!doubt_) return limit_;
+  return doubt_->limit_before > 0 ? std::max(doubt_->limit_before, limit_) : 0;
+}
+
+void LinkLimit::drop_doubted_limit() {
+  // Proving little has it probe, in case there was something in it.
+  if (limit_ > 0) proven_ = limit_;
+  limit_ = limit_when_full_ = sure_limit();
+  doubt_.reset();
+}
+
 double LinkLimit::proven() const {
-  if (limit_ > 0) return limit_;
+  if (sure_limit() > 0) return sure_limit();
   // What a probe sent one doubling ago has been heard of by now.
   return probe_ ? std::max(proven_, probe_->rate / 2) : proven_;
 }
 
 void LinkLimit::probe(double extra, Instant now) {
-  if (probe_ || tight_ || now < blind_until_) return;
+  // Frames that are still thinned would stay so until it ended.
+  if (probe_ || tight_ || now < blind_until_ || (doubt_ && limit_ > 0 && limit_ < use_)) return;
+  if (doubt_ && doubt_->limit_before > 0) drop_doubted_limit();
   const double first = std::max({use_, kProbeFrom * proven(), limit_ > 0 ? 0 : extra / kProbeRangeMax});
-  probe_ = {.rate = std::min(first, use_ + extra), .top = use_ + extra, .paced_at = now};
+  probe_ = {std::min(first, use_ + extra), use_ + extra, now, standing_queue()};
 }
 
 std::size_t LinkLimit::padding_due(std::uint64_t bytes_sent, Instant now) {
@@ -265,28 +291,40 @@ double LinkLimit::rate_that_queues(Duration queue, std::size_t span) const {
 void LinkLimit::follow_probe(double loss, Instant now) {
   Probe& probe = *probe_;
   // A short queue must show in two reviews in a row, which jitter seldom spoils.
-  if (std::min(at(0).queueing, at(1).queueing) > kQueueBegun || queueing() > kQueueFull)
-    probe.worst_queueing = std::max({probe.worst_queueing, at(0).queueing, at(1).queueing});
-  if (queueing() > kQueueBegun) probe.rate *= kProbeEased;
+  const Duration added = at(0).queueing - probe.usual_queueing;
+  const Duration added_before = at(1).queueing - probe.usual_queueing;
+  if (std::min(added, added_before) > kQueueBegun || added > kQueueFull)
+    probe.worst_queueing = std::max({probe.worst_queueing, added, added_before});
+  if (added > kQueueBegun) probe.rate *= kProbeEased;
   probe.worst_loss = std::max(probe.worst_loss, loss);
   if (now - probe.topped >= kProbeHeld || probe.worst_queueing > Duration{} || loss > 0)
     probe.ended = std::min(probe.ended, now);
-  if (now - probe.ended < kProbeAnswered) return;
+  const bool drained = added <= kQueueBegun && loss == 0;
+  if (now - probe.ended >= (drained || limit_ > 0 ? kProbeAnswered : kProbeDrained))
+    conclude_probe(drained, now);
+}
 
+void LinkLimit::conclude_probe(bool drained, Instant now) {
+  const Probe probe = *std::exchange(probe_, std::nullopt);
   const bool filled = probe.worst_queueing > Duration{} || probe.worst_loss > 0;
   const double carried = (filled ? rate_that_queues(probe.worst_queueing, kReviewsPerRate)
                                  : rate_that_queues(kQueueBegun, kReviewsToProve)) *
                          (1 - probe.worst_loss);
   if (filled) {
     probe_filled_at_ = now;
+    const bool is_news = sure_limit() == 0 && carried > kSameLimit * limit_;
+    doubt_ = is_news ? std::optional(Doubt{}) : std::nullopt;
     // Frames' own bursts can end a probe early, so one probe lowers a known limit only a little.
     limit_ = std::max({carried, use_, limit_ * kLoweredByProbe});
+    if (is_news && drained)
+      probe_ = {std::max(use_, kProbeFrom * limit_), probe.top, now, probe.usual_queueing};
   } else {
+    if (doubt_) drop_doubted_limit();
     proven_ = std::max(limit_ > 0 ? limit_ : proven_, carried);
     limit_ = limit_ == 0 || carried > kAmple * use_ ? 0 : proven_;
   }
-  limit_probed_ = limit_when_full_ = limit_;
-  probe_.reset();
+  limit_probed_ = sure_limit();
+  limit_when_full_ = limit_;
 }
 
 }  // namespace tw

@@ -3,6 +3,10 @@
 // A queue or a loss that all of a shard's paths have in common is on the link that they share. While there is
 // one, what gets through is the shard's part of that link's limit. A round trip crosses the link both ways,
 // so it does not matter which is full: players send less when they are sent fewer frames.
+//
+// A host that stalls delays all paths too, but not for long, and not at the same rate twice. So frames give
+// way to a limit at once, but it is in doubt until it has been met again, and only then are matches refused
+// for it.
 #pragma once
 
 #include <array>
@@ -34,6 +38,8 @@ class LinkLimit {
 
   /// 0 while the link is not known to fill at any rate that matters.
   [[nodiscard]] double limit() const { return limit_; }
+  /// The same, but for findings that are in doubt.
+  [[nodiscard]] double sure_limit() const;
   /// The limit, less what a queue needs to drain. 0 with the limit.
   [[nodiscard]] double allowed() const { return limit_ * gain_; }
   /// The most that the link is known to carry.
@@ -73,10 +79,16 @@ class LinkLimit {
     Passage most{};           ///< While the delay has been steady.
     Instant exhausted_since = kNever;
   };
+  /// From a finding until it is borne out or dropped.
+  struct Doubt {
+    double limit_before = 0;
+    int full_reviews = 0;
+  };
   struct Probe {
     double rate = 0;
     double top = 0;
     Instant paced_at;
+    Duration usual_queueing{};  ///< Frames leave in bursts, so a link that is half full has some.
     double bytes_due = 0;
     Instant topped = kNever;
     Instant ended = kNever;
@@ -96,6 +108,8 @@ class LinkLimit {
   void advance(double demand, double sent, double loss);
   [[nodiscard]] double rate_that_queues(Duration queue, std::size_t span) const;
   void follow_probe(double loss, Instant now);
+  void conclude_probe(bool drained, Instant now);
+  void drop_doubted_limit();
 
   std::array<Sample, 64> samples_{};
   std::size_t newest_ = 0;
@@ -107,6 +121,7 @@ class LinkLimit {
   double proven_ = 0;
   double use_ = 0;
   Instant full_at_ = kLongAgo;
+  Instant surely_full_at_ = kLongAgo;
   Instant slack_at_ = kLongAgo;  ///< When it was last not tight.
   Instant flooded_at_ = kLongAgo;
   Instant probe_filled_at_ = kLongAgo;
@@ -119,6 +134,7 @@ class LinkLimit {
   Evidence own_before_;
   Instant excused_at_ = kLongAgo;  ///< When the last spell was put down to the paths.
   std::optional<Spell> spell_;
+  std::optional<Doubt> doubt_;
   std::optional<Probe> probe_;
 };
 

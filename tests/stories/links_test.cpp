@@ -30,13 +30,14 @@ class FullRelay : public Story {
   Service usual;
 };
 
+lab::Bottleneck line_for_full_relay(double share) {
+  FullRelay unlimited;
+  unlimited.conclude();
+  return unlimited.line(share);
+}
+
 TEST(Links, AProbeFindsTheLimitBeforeItIsReachedAndFindsItLifted) {
-  const lab::Bottleneck line = [] {
-    FullRelay unlimited;
-    unlimited.conclude();
-    return unlimited.line(1.5);
-  }();
-  FullRelay story(line);
+  FullRelay story(line_for_full_relay(1.5));
   story.run_for(2s);
   EXPECT_NEAR(story.loads().at(0).link_share, 1 / 1.5, 0.15);
   story.expect_smooth_play(*story.fixtures[0]->players[0]);
@@ -45,6 +46,69 @@ TEST(Links, AProbeFindsTheLimitBeforeItIsReachedAndFindsItLifted) {
   story.run_for(10s);
   EXPECT_EQ(story.loads().at(0).link_share, 0);
   story.conclude();
+}
+
+/// The lowest limit that "a" tells admission of in that time.
+std::optional<double> lowest_limit(Story& story, Duration span) {
+  std::optional<double> lowest;
+  story.on_report = [&](Node relay, const Report& report) {
+    const auto* const load = std::get_if<report::Load>(&report);
+    if (load == nullptr || relay != 0 || load->link_share == 0) return;
+    const auto limit = static_cast<double>(load->link_limit_bytes_per_s);
+    lowest = std::min(lowest.value_or(limit), limit);
+  };
+  story.run_for(span);
+  story.on_report = nullptr;
+  return lowest;
+}
+
+/// Frames leave in bursts, so such a link has a short queue before any probe.
+TEST(Links, ProbesDoNotWearDownTheLimitOfALinkThatIsThreeQuartersFull) {
+  const lab::Bottleneck line = line_for_full_relay(1.35);
+  FullRelay story(line);
+  story.run_for(2s);
+  EXPECT_GT(lowest_limit(story, 15s), 0.9 * line.bit_s / 8);
+  story.conclude();
+}
+
+/// Everything to and from "a" is 40 ms late for so long, as when its host is busy.
+void stall(Story& story, Duration span) {
+  fault::degrade(story, 0, {.delay = 40ms}, span);
+}
+
+TEST(Links, AStallIsNoLimitWhereverItFallsInTheProbeThatFollowsAnother) {
+  FullRelay story;
+  for (Duration gap = 1500ms; gap < 2300ms; gap += 100ms) {
+    for (const Duration calm : {gap, Duration{3s}}) {
+      stall(story, 100ms);
+      EXPECT_EQ(lowest_limit(story, calm), std::nullopt) << to_ms(gap) << " ms apart";
+    }
+  }
+  story.conclude();
+}
+
+TEST(Links, AStallDoesNotLowerALimitThatIsKnown) {
+  const lab::Bottleneck line = line_for_full_relay(2);
+  FullRelay story(line);
+  story.run_for(2s);
+  stall(story, 100ms);
+  EXPECT_GT(lowest_limit(story, 3s), 0.88 * line.bit_s / 8);
+  story.conclude();
+}
+
+TEST(Links, ALimitGoesSoonAfterItsCauseThoughTheRelayHasJustTakenOverAMatch) {
+  for (const double share : {0.5, 0.8, 0.95}) {
+    FullRelay story;
+    MatchPlan plan = wired(2);
+    plan.entrants = {2, Entrant{{7, 0}, {.delay = 2ms}}};
+    ASSERT_EQ(story.play(plan).authority(), 1);
+    fault::throttle(story, 0, story.line(share), 2s);
+    story.run_for(1800ms);
+    fault::crash(story, 1, 1s);
+    story.run_for(200ms + 1500ms);
+    EXPECT_EQ(lowest_limit(story, 2s), std::nullopt) << share;
+    story.conclude();
+  }
 }
 
 TEST(Links, AFullRelayDoesNotHoldAPlayerToAPathThatItCannotHear) {
