@@ -63,7 +63,7 @@ class ResultsFile {
   store::Answer perform(const store::Tidy& tidy);
 
   bool log_older_results();
-  std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s);
+  std::int64_t tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s);
   std::optional<store::Copy> read(const MatchId& match);
   void keep(const store::Copy& copy);
   void insert(store::Copy copy, std::int64_t stored_at_s);

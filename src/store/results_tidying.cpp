@@ -11,7 +11,9 @@ namespace {
 /// A few milliseconds' work, so that saving is not held up.
 constexpr std::int64_t kTidiedPerJob = 256;
 constexpr std::size_t kBlocksPerJob = 4;
-/// Repair puts results of every age into one block. This bounds how often such a block is read.
+/// Repair puts results of every age into one block, so that a large store may have hundreds due each second.
+/// While more than so many are, each is read only this often. Otherwise a copy is emptied as it falls due.
+constexpr std::size_t kPromptBlocksMax = 32;
 constexpr std::int64_t kVisitsPerRetention = 100;
 /// A new block's first visit is early by up to this, so that a batch's entries share pages of the index.
 constexpr std::int64_t kFirstVisitGridS = 3600;
@@ -29,15 +31,17 @@ store::Answer ResultsFile::perform(const store::Tidy& tidy) {
   std::vector<std::int64_t> blocks;
   for (sqlite::Rows rows =
            database_.query("SELECT number FROM blocks WHERE oldest <= ? ORDER BY oldest LIMIT ?", horizon_s,
-                           std::int64_t{kBlocksPerJob});
+                           std::int64_t{kPromptBlocksMax + 1});
        rows.next();) {
     blocks.push_back(rows.integer(0));
   }
-  bool more = blocks.size() == kBlocksPerJob;
+  const std::int64_t rest_s = blocks.size() > kPromptBlocksMax ? tidy.retention_s / kVisitsPerRetention : 0;
+  bool more = blocks.size() > kBlocksPerJob;
+  if (more) blocks.resize(kBlocksPerJob);
   std::int64_t changed = 0;
   for (const std::int64_t block : blocks) {
     more |= changed >= kTidiedPerJob;
-    if (changed < kTidiedPerJob) changed += tidy_block(block, tidy.retention_s);
+    if (changed < kTidiedPerJob) changed += tidy_block(block, tidy.retention_s, rest_s);
   }
   if (tidy.retention_s != 0)
     more |= endings_.trim(now_s_ - std::max(tidy.retention_s, kEndingsKeptMinS), kTidiedPerJob);
@@ -63,7 +67,7 @@ bool ResultsFile::log_older_results() {
 }
 
 /// Dates the rows that have no date, and empties those that are due. Returns how many it changed.
-std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention_s) {
+std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention_s, std::int64_t rest_s) {
   const std::int64_t horizon_s = store::horizon_of(now_s_, retention_s);
   std::vector<MatchId> due;
   std::vector<store::Copy> to_rewrite;
@@ -86,7 +90,7 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
   for (const store::Copy& copy : to_rewrite) rewrite(copy);
   if (oldest) {
     database_.run("UPDATE blocks SET oldest = ? WHERE number = ?",
-                  std::max(*oldest, horizon_s + 1 + retention_s / kVisitsPerRetention), block);
+                  std::max(*oldest, horizon_s + 1 + rest_s), block);
   } else {
     database_.run("DELETE FROM blocks WHERE number = ?", block);
   }

@@ -327,6 +327,19 @@ TEST_F(SqliteStore, OpensTheSecondReleasesFileWholeAndGuardsItsDates) {
   EXPECT_TRUE(held(before[1].match).expired());
 }
 
+/// A copy that is emptied late is brought back by a longer retention.
+TEST_F(SqliteStore, EmptiesEachCopyInTheSecondThatItIsDue) {
+  constexpr std::uint32_t kRetentionS = 86'400;
+  const std::int64_t first_s = now_s;
+  for (std::uint64_t number = 0; number < 20; ++number, ++now_s) run(store::Put{real_copy(number)});
+  now_s = first_s + kRetentionS;
+  for (std::uint64_t number = 0; number < 19; ++number, ++now_s) {
+    tidy(kRetentionS);
+    EXPECT_TRUE(held(real_copy(number).match).expired()) << number;
+    EXPECT_FALSE(held(real_copy(number + 1).match).expired()) << number;
+  }
+}
+
 TEST_F(SqliteStore, ADateThatWasAbsurdBeforeTheUpgradeStartsAfresh) {
   const auto before =
       restore("released_results_2.sql", "UPDATE results SET stored_at = stored_at & ~(1 << 30)");
