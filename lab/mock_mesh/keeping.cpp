@@ -8,14 +8,14 @@
 namespace tw::lab {
 namespace {
 
-/// It makes a result of 500 bytes, about that of a ten-player match.
-constexpr std::size_t kOutcomeBytes = 459;
+constexpr std::size_t kBytesBesideOutcome = 41;
 constexpr std::size_t kGroup = 200;
 
-std::vector<store::Job> puts(std::size_t first, std::size_t count) {
+std::vector<store::Job> puts(std::size_t first, std::size_t count, std::size_t bytes = kResultBytes) {
   std::vector<store::Job> jobs;
   for (std::size_t number = first; number < first + count; ++number) {
-    const MatchResult result{.match = numbered_match(number), .outcome = std::string(kOutcomeBytes, 'o')};
+    const MatchResult result{.match = numbered_match(number),
+                             .outcome = std::string(bytes - kBytesBesideOutcome, 'o')};
     jobs.push_back({number, store::Put{{result.match, control::pack_result(result), true}}});
   }
   return jobs;
@@ -95,7 +95,7 @@ StoreFigures measure_store(std::size_t results, const std::filesystem::path& dir
   return figures;
 }
 
-void plant_results(std::size_t results, const std::filesystem::path& directory) {
+void plant_results(std::size_t results, std::size_t bytes, const std::filesystem::path& directory) {
   if (!std::filesystem::create_directories(directory))
     throw std::runtime_error(directory.string() + " exists already");
   constexpr std::size_t kPerCommit = 1'000'000;
@@ -104,7 +104,7 @@ void plant_results(std::size_t results, const std::filesystem::path& directory) 
   ResultsFile file(directory / "results.db");
   file.enlarge_cache();
   for (std::size_t first = 0; first < results; first += kPerCommit) {
-    std::vector<store::Job> jobs = puts(first, std::min(kPerCommit, results - first));
+    std::vector<store::Job> jobs = puts(first, std::min(kPerCommit, results - first), bytes);
     for (store::Job& job : jobs)
       job.now_s = now_s - static_cast<std::int64_t>((results - job.number) * kDayS / results);
     file.execute(jobs, std::nullopt);

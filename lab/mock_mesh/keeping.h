@@ -7,6 +7,9 @@
 
 namespace tw::lab {
 
+/// About the result of a ten-player match.
+inline constexpr std::size_t kResultBytes = 500;
+
 struct Refill {
   Duration took{};
   std::uint64_t bytes = 0;  ///< All control traffic meanwhile.
@@ -33,6 +36,6 @@ struct StoreFigures {
 StoreFigures measure_store(std::size_t results, const std::filesystem::path& directory);
 
 /// Makes a relay's data directory, with results in the order of their arrival over the last day.
-void plant_results(std::size_t results, const std::filesystem::path& directory);
+void plant_results(std::size_t results, std::size_t bytes, const std::filesystem::path& directory);
 
 }  // namespace tw::lab

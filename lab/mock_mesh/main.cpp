@@ -6,6 +6,7 @@
 #include "lab/mock_mesh/following.h"
 #include "lab/mock_mesh/keeping.h"
 #include "lab/mock_mesh/launch.h"
+#include "lab/mock_mesh/upheaval.h"
 
 namespace tw::lab {
 namespace {
@@ -48,6 +49,15 @@ void print(const FollowingFigures& got) {
              100 * got.keeper_cpu_share);
 }
 
+void print(const UpheavalFigures& got) {
+  fmt::print("the median relay sends {:.0f} datagrams a second, with {:.2f}% of a core\n", got.datagrams,
+             100 * got.cpu_share);
+  fmt::print("after 10 s, results on 2, 3, 4 and 5 homes: {}, {}, {} and {}\n", got.held_by[2],
+             got.held_by[3], got.held_by[4], got.held_by[5]);
+  fmt::print("{} saved, {} lost, {} denied, {} unavailable at first\n", got.saved, got.lost, got.denied,
+             got.delayed);
+}
+
 int run(int argc, char** argv) {
   CLI::App app{"Measures the control plane at launch scale"};
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
@@ -72,6 +82,15 @@ int run(int argc, char** argv) {
   feed.add_option("--rate", rate, "Results a second")->check(CLI::Range(10, 10'000));
   feed.callback([&] { print(follow_feed(plan_for(launch), rate, geography())); });
 
+  CLI::App& upheaval =
+      *app.add_subcommand("upheaval", "Save results on bad machines, and lose a site and many disks");
+  upheaval.add_option("--relays", launch.relays)->check(CLI::Range(60, 2000));
+  upheaval.add_option("--seed", launch.seed);
+  upheaval.callback([&] {
+    launch.hot_site_size = 1;
+    print(go_through_upheaval(plan_for(launch), launch.seed, geography()));
+  });
+
   std::size_t results = 1'000'000;
   std::size_t missed = 4000;
   CLI::App& repair =
@@ -86,10 +105,12 @@ int run(int argc, char** argv) {
   store.add_option("--results", results)->check(CLI::Range(1, 1'000'000'000));
   store.callback([&] { print(measure_store(results, directory)); });
 
+  std::size_t bytes = kResultBytes;
   CLI::App& plant = *app.add_subcommand("plant", "Make a relay's data directory, full of results");
   plant.add_option("directory", directory)->required();
   plant.add_option("--results", results)->check(CLI::Range(1, 1'000'000'000));
-  plant.callback([&] { plant_results(results, directory); });
+  plant.add_option("--bytes", bytes, "Of each")->check(CLI::Range(200, 10'000));
+  plant.callback([&] { plant_results(results, bytes, directory); });
 
   CLI11_PARSE(app, argc, argv);
   return 0;

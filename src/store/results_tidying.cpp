@@ -89,8 +89,8 @@ std::int64_t ResultsFile::tidy_block(std::int64_t block, std::uint32_t retention
   for (const MatchId& match : due) perform(store::Expire{match});
   for (const store::Copy& copy : to_rewrite) rewrite(copy);
   if (oldest) {
-    database_.run("UPDATE blocks SET oldest = ? WHERE number = ?",
-                  std::max(*oldest, horizon_s + 1 + rest_s), block);
+    database_.run("UPDATE blocks SET oldest = ? WHERE number = ?", std::max(*oldest, horizon_s + 1 + rest_s),
+                  block);
   } else {
     database_.run("DELETE FROM blocks WHERE number = ?", block);
   }
