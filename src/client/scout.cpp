@@ -24,14 +24,16 @@ void Scout::update(Instant now) {
     next_round_ = now + kSpread * static_cast<int>(context_.random() % 64) / 64;
   if (now < next_round_) return;
   next_round_ = now + (++rounds_ < kQuickRounds ? kRoundGap : kSlowRoundGap);
+  // The relays that have not refused may be down or full, and one that did may have room by now.
+  const bool unanswered = hello_.has_value();
   hello_ = context_.hello;
   hello_->player = kScoutPlayer;
   context_.random.fill(hello_->nonce);
-  const bool all_shunned = std::ranges::min(shunned_until_) > now;
+  const bool any_will_do = unanswered || std::ranges::min(shunned_until_) > now;
   const bool seats_only = refusals_ >= kRefusalsBeforeSeats && rounds_ % 2 == 0;
   for (int copy = 0; copy < kCopies; ++copy) {
     for (std::size_t relay = 0; relay < std::min(relays_.size(), kRelaysMax); ++relay) {
-      if (shunned_until_[relay] > now && !all_shunned) continue;
+      if (shunned_until_[relay] > now && !any_will_do) continue;
       if (seats_only && std::ranges::count(sources_, relays_[relay].relay) == 0) continue;
       hello_->tag = static_cast<std::uint8_t>(relay);
       context_.network.send(0, relays_[relay].address, write_hello(*hello_, context_.key));

@@ -14,6 +14,7 @@ constexpr Duration kSkipAfter = 1500ms;
 constexpr Duration kSourceSilenceMax = 3s;
 constexpr Duration kFetchPeriod = 200ms;
 constexpr Duration kDownloadStallMax = 1s;
+constexpr std::size_t kEarlyReelsMax = 32;
 
 }  // namespace
 
@@ -112,7 +113,18 @@ void Intake::hear(RelayId from, const Chunk& chunk, Instant now) {
 }
 
 void Intake::hear(RelayId /*from*/, const Reel& reel, Instant now) {
-  if (!started_ || reel.after > received_) return;
+  if (!started_) return;
+  if (reel.after > received_) {
+    early_.insert_or_assign(reel.after, Bytes(reel.payloads.begin(), reel.payloads.end()));
+    if (early_.size() > kEarlyReelsMax) early_.erase(std::prev(early_.end()));
+    return;
+  }
+  unreel(reel, now);
+  for (; !early_.empty() && early_.begin()->first <= received_; early_.erase(early_.begin()))
+    unreel({early_.begin()->first, early_.begin()->second}, now);
+}
+
+void Intake::unreel(const Reel& reel, Instant now) {
   LogIndex index = reel.after;
   for (Reader reader(reel.payloads); !reader.empty() && waiting_bytes_ < kWaitingBytesMax;) {
     const auto payload = reader.read<ByteView>();

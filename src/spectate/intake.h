@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "spectate/mail.h"
 
@@ -70,6 +71,7 @@ class Intake {
 
   void ask(Source& source, Want::Ask ask, Instant now);
   void fetch(Instant now);
+  void unreel(const Reel& reel, Instant now);
   [[nodiscard]] bool has_usable_key(const Offer& offer) const {
     return offer.key_bytes > 0 && offer.key >= least_key_;
   }
@@ -90,6 +92,9 @@ class Intake {
   Instant progressed_ = kLongAgo;
   std::deque<Bytes> waiting_;  ///< The records up to received_.
   std::size_t waiting_bytes_ = 0;
+  /// The payloads of reels that overtook others, by Reel::after. A catch-up comes in bursts, and asking again
+  /// after each that was shuffled would be slower than the match.
+  std::map<LogIndex, Bytes> early_;
 };
 
 }  // namespace tw::spectate

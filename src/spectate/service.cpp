@@ -25,7 +25,11 @@ constexpr Duration kSlowAfter = 1s;
 constexpr Duration kRoundMax = 100ms;
 constexpr Duration kReviewPeriod = 500ms;
 constexpr std::uint32_t kShedOneIn = 4;
-constexpr Duration kFullAfterShedding = 5s;
+/// A crowd that was shed must have time to settle elsewhere. A few were shed for a dip of the link instead,
+/// which may have struck every relay, and then they need one back soon.
+constexpr Duration kFullForEachShed = 20ms;
+constexpr Duration kFullMin = 1s;
+constexpr Duration kFullMax = 5s;
 
 }  // namespace
 
@@ -224,15 +228,17 @@ void Service::review(Instant now) {
   const bool slow = std::exchange(served_late_, 0) > std::exchange(served_in_time_, 0);
   reviewed_ = now;
   if (!stuck && !slow) return;
-  full_until_ = now + kFullAfterShedding;
+  std::size_t shed = 0;
   for (auto& [showing, feed] : feeds_) {
     for (auto& [audience, stand] : feed.stands) {
-      const std::size_t count = std::erase_if(
-          stand.spectators, [&](const auto& /*entry*/) { return ++shed_turn_ % kShedOneIn == 0; });
-      figures_.spectators -= count;
-      figures_.shed += count;
+      shed += std::erase_if(stand.spectators,
+                            [&](const auto& /*entry*/) { return ++shed_turn_ % kShedOneIn == 0; });
     }
   }
+  figures_.spectators -= shed;
+  figures_.shed += shed;
+  const Duration full = std::clamp(kFullForEachShed * static_cast<Duration::rep>(shed), kFullMin, kFullMax);
+  full_until_ = std::max(full_until_, now + full);
 }
 
 }  // namespace tw::spectate

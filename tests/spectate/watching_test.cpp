@@ -1,5 +1,6 @@
 // Spectators in the simulator. Concluding a story checks every state and event that they were shown against
 // the players' history, their audiences and their delays.
+#include "lab/sim/lines.h"
 #include "lab/sim/onlooker.h"
 #include "lab/sim/storm.h"
 #include "tests/stories/story.h"
@@ -215,6 +216,38 @@ TEST(Spectators, LeaveARelayThatDrainsOrIsCutOffFromTheSeats) {
     EXPECT_EQ(one.relay(), kFarRelay + 1);
     EXPECT_EQ(one.gaps, 0U);
     EXPECT_LT(one.longest_wait, drains ? 1500ms : 4500ms);
+    expect_to_see_the_end(story, match, crowd);
+  }
+}
+
+/// A relay catches up from a key in bursts of reels, which come in any order.
+TEST(Spectators, CatchUpAtANewRelayThoughItsTrunksReorder) {
+  Layout layout = wide();
+  layout.backbone.reorder_pct = 30;
+  Story story(layout);
+  Fixture& match = story.play(wired(6));
+  Onlookers crowd(story, match, kFarAway);
+  const One& one = crowd.add(crowd.ticket());
+  story.run_for(3800ms);
+  fault::drain(story, kFarRelay, kForGood);
+  story.run_for(3s);
+  EXPECT_EQ(one.relay(), kFarRelay + 1);
+  EXPECT_LT(std::max(one.longest_wait, story.timeline.now() - one.state_at), 1500ms);
+  expect_to_see_the_end(story, match, crowd);
+}
+
+TEST(Spectators, AreBackSoonAfterEveryRelayHasShedThem) {
+  for (const double bit_s : {100e3, 500e3}) {
+    SCOPED_TRACE(bit_s);
+    Layout three = region();
+    three.sites.resize(3);
+    Story story(three);
+    Fixture& match = story.play(wired(6));
+    Onlookers crowd(story, match, {5, 5});
+    gather(story, crowd, 8);
+    for (const auto& machine : story.machines) fault::throttle(story, machine->node(), {bit_s, 100ms}, 6s);
+    story.run_for(10s);
+    for (const One& one : crowd.all) EXPECT_LT(story.timeline.now() - one.state_at, 500ms);
     expect_to_see_the_end(story, match, crowd);
   }
 }
