@@ -43,6 +43,10 @@ class FrameStreams {
   /// How the newest frame is to be made for a player, or nothing if it is skipped. If so, call sent().
   [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now,
                                                        bool has_room);
+  /// Those of the newest frame, which the player must be told of even if it is not sent that one.
+  void note_corrections(PlayerIndex player) {
+    streams_[player].corrected_from = std::min(streams_[player].corrected_from, bodies_.corrected_from());
+  }
   /// Another way to make that frame, which is less sure to be of use and may be much smaller.
   [[nodiscard]] std::optional<FrameBodies::Shape> alternative(PlayerIndex player,
                                                               FrameBodies::Shape shape) const;

@@ -18,7 +18,7 @@ bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
 
 }  // namespace
 
-std::size_t Sessions::publish(const Terms& terms, Instant now) {
+std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
   streams_.keep_views();
   bodies_.begin(terms.head, referee_.take_correction());
   const Gate::Mark& committed = referee_.gate().committed();
@@ -29,6 +29,11 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
         static_cast<PlayerIndex>(first + turn - (first + turn < player_count() ? 0 : player_count()));
     const Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
+    if (to == To::kLatecomers && !is_latecomer(player)) {
+      streams_.note_corrections(player);
+      continue;
+    }
+    expected_ &= ~(1U << player);
     std::optional<FrameBodies::Shape> shape =
         streams_.plan(player, terms, now, downlink_.has_room(session.path, match_));
     if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
@@ -47,6 +52,7 @@ std::size_t Sessions::publish(const Terms& terms, Instant now) {
     bytes += size;
   }
   downlink_.finish(match_);
+  if (now >= expected_until_) expected_ = 0;
   return bytes;
 }
 

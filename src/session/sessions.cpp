@@ -12,6 +12,8 @@ constexpr Duration kPrimarySilenceMax = 60ms;
 constexpr Rate kCommandRate{4, 8};
 /// The log does not show a player who sends no inputs, so any player gets this long to find a new authority.
 constexpr Duration kGraceAfterMove = 2s;
+/// News of a successor reaches any player who is listening, and its answer comes back, within this.
+constexpr Duration kExpectedFor = 250ms;
 /// A player may have been heard this long after its last stamp: it stamped late, or takeovers skipped ticks.
 constexpr Duration kStampSlack = 500ms;
 
@@ -27,6 +29,7 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
       downlink_(downlink),
       scratch_(scratch),
       sessions_(setup.players.size()),
+      expected_until_(now + kExpectedFor),
       bodies_(referee, setup, epoch, scratch),
       streams_(bodies_, setup.players.size(), referee.game().table().tick_rate) {
   // A silence goes on across a change of authority, or a match that moved often would time nobody out.
@@ -35,6 +38,7 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
     const Tick last_sign = std::max(entrant(player).last_stamp, entrant(player).presence_tick);
     const Duration silence = clock.due(referee.ledger().head()) - clock.due(last_sign) - kStampSlack;
     sessions_[player].heard = now - std::clamp(silence, Duration{}, kPlayerTimeout - kGraceAfterMove);
+    expected_ |= entrant(player).presence == Presence::kPresent ? 1U << player : 0;
   }
   for (const KeptInputs::Player& each : kept.players()) {
     const Origin& origin = each.origin;

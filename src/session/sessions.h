@@ -32,13 +32,20 @@ class Sessions {
 
   // publishing.cpp: to players.
   using Terms = FrameStreams::Terms;
-  /// Sends a frame to every player whose path has room, and returns the bytes sent.
-  std::size_t publish(const Terms& terms, Instant now);
+  enum class To : std::uint8_t { kAll, kLatecomers };
+  /// Sends a frame to each of those players whose path has room, and returns the bytes sent.
+  std::size_t publish(const Terms& terms, To to, Instant now);
   void tell_all(const down::Message& message, Instant now);
   void hold_all(Instant now);
   [[nodiscard]] Tick published() const { return bodies_.head(); }
 
   [[nodiscard]] bool awaits_commit() const { return standing_awaited_; }
+  /// A player of the last epoch has yet to find this authority, and is likely to at any moment.
+  [[nodiscard]] bool expects_players() const { return expected_ != 0; }
+  /// One of those has just been heard, and has had no frame.
+  [[nodiscard]] bool is_latecomer(PlayerIndex player) const {
+    return player < player_count() && (expected_ >> player & 1) != 0 && sessions_[player].streaming;
+  }
 
   void trace(Footprint& footprint) const {
     footprint.add_elements(sessions_);
@@ -124,6 +131,8 @@ class Sessions {
   std::vector<Session> sessions_;
   bool standing_awaited_ = false;  ///< By any of them.
   PlayerIndex first_served_ = 0;
+  std::uint32_t expected_ = 0;  ///< One bit for each player.
+  Instant expected_until_;
   FrameBodies bodies_;
   FrameStreams streams_;
 };

@@ -7,6 +7,9 @@ namespace {
 
 using Kind = report::Activity::Kind;
 
+/// A frame that leaves this soon after the one that it leans on may well arrive first, and be of no use.
+constexpr Duration kOvertaking = 3ms;
+
 /// The release that covers every authority whose records are in the log, if that is known.
 const seat::Release* release_of_predecessor(const Group& group) {
   return group.release().epoch >= group.log().end().epoch ? &group.release() : nullptr;
@@ -133,7 +136,7 @@ void Authority::receive(RelayId from, const seat::Message& message, const Moment
 
 bool Authority::at_ease() const {
   return serving_since_ && sessions_.published() == referee_.ledger().head() && !sessions_.awaits_commit() &&
-         !membership_.busy();
+         !sessions_.expects_players() && !membership_.busy();
 }
 
 void Authority::take_commits(Instant now) {
@@ -152,7 +155,21 @@ void Authority::publish(bool again) {
   if (head <= sessions_.published() && !repeats) return;
   // The predecessor's last head is no news, and the next frame could overtake it and so be of no use.
   if (head <= released_head_ && !repeats) return;
+  send_frames(head, Sessions::To::kAll);
+}
 
+/// A successor can serve only players whom it has heard, and their answers to its route race its first
+/// frames. Those who lose would wait for another tick.
+void Authority::serve_latecomers() {
+  const Tick head = sessions_.published();
+  const bool is_busy = pace.stride > 1 || context_.one_path || context_.egress.congested;
+  if (head == Tick{} || head != referee_.ledger().head() || referee_.aborted() || is_busy ||
+      context_.host.now() + kOvertaking > next_tick())
+    return;
+  send_frames(head, Sessions::To::kLatecomers);
+}
+
+void Authority::send_frames(Tick head, Sessions::To to) {
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
   const Instant now = context_.host.now();
   const Instant lease_end = leader_.lease_end();
@@ -160,8 +177,8 @@ void Authority::publish(bool again) {
   will_.note_head(head);
   frame_due_ = last_due_ + pace.stride;
   const std::size_t bytes =
-      sessions_.publish({head, pace.stride, context_.one_path, lease_end, line_is_poor_}, now);
-  pace.sent(bytes);
+      sessions_.publish({head, pace.stride, context_.one_path, lease_end, line_is_poor_}, to, now);
+  if (to == Sessions::To::kAll) pace.sent(bytes);
   context_.egress.frame_bytes += bytes;
 }
 

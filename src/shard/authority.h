@@ -25,7 +25,11 @@ class Authority {
   /// The last call. Every frame has left, and no other will.
   [[nodiscard]] seat::Release leave_office(const StepDown& decision, Instant now);
 
-  void receive(const Origin& origin, const up::Message& message) { sessions_.receive(origin, message); }
+  void receive(const Origin& origin, const up::Message& message) {
+    sessions_.receive(origin, message);
+    if (sessions_.is_latecomer(origin.player)) [[unlikely]]
+      serve_latecomers();
+  }
   /// Any message that does not depose it.
   void receive(RelayId from, const seat::Message& message, const Moment& moment);
   void hear_reply(RelayId from, const between::Reply& reply, Instant now) {
@@ -82,6 +86,8 @@ class Authority {
   void take_commits(Instant now);
   /// Sends the newest head that the gate and the lease allow, unless it has gone already.
   void publish(bool again);
+  void serve_latecomers();
+  void send_frames(Tick head, Sessions::To to);
   void publish_or_hold(Instant now);
   /// No authority, this one or an earlier, has published past it.
   [[nodiscard]] Tick published_max() const {

@@ -25,6 +25,28 @@ TEST(Notice, OfACrashCostsPlayersUnderEightyMillisecondsAndNoInputItsTick) {
   }
 }
 
+TEST(Notice, ThatNamesADistantHeirCostsPlayersNoWaitForItsNextTick) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    // The players' answers to the heir's route come just after it has begun to serve.
+    Story story({.sites = {{{0, 0}}, {{14, 0}}, {{14, 6}}}}, seed);
+    Fixture& match = story.play(pinned(3));
+    story.run_for(story.dice.between({}, 17ms));
+    const Instant crashed = story.timeline.now();
+    story.machines[match.authority()]->crash_aloud(1ms);
+    story.run_for(200ms);
+    for (const auto& player : match.players) {
+      Instant resumed = kNever;
+      player->diaries().back().read([&](Instant at, const history::Entry& entry) {
+        const auto* const frame = std::get_if<history::Provisional>(&entry);
+        if (frame != nullptr && frame->epoch == Epoch{2}) resumed = std::min(resumed, at);
+      });
+      // The notice, the route, the answer and the frame, each one way.
+      EXPECT_LE(to_ms(resumed - crashed), 47) << "seed " << seed;
+    }
+    story.conclude();
+  }
+}
+
 TEST(Notice, ThatComesAfterItsRelayHasTheMatchAgainDoesNothing) {
   Story story;
   Fixture& match = story.play(pinned(2));
