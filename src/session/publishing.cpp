@@ -10,6 +10,8 @@ constexpr std::size_t kEventsPerFrameMax = 32;
 constexpr int kEventBatchesPerRoundTrip = 6;
 /// A client that is held or searching sends more often than this.
 constexpr Duration kHeardForHold = 300ms;
+/// Most clients that were told of the end are heard for less than this afterwards.
+constexpr Duration kEndTakesEffect = 80ms;
 
 bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
   return audience.scope == TW_SCOPE_EVERYONE ||
@@ -138,13 +140,23 @@ void Sessions::hold_all(Instant now) {
 
 void Sessions::tell_all(const down::Message& message, Instant now) {
   const ByteView bytes = scratch_.tail(message);
-  // The end is told with every frame, and may be long.
-  const bool repeated = std::holds_alternative<down::Closed>(message) && !referee_.aborted();
-  for (PlayerIndex player = 0; player < player_count(); ++player) {
-    const Session& session = sessions_[player];
-    if (repeated && streams_.was_skipped(player)) continue;
+  for (const Session& session : sessions_) {
     if (session.streaming && now - session.heard < kPlayerTimeout)
       downlink_.send(session.path, bytes, {}, kNever);
+  }
+  downlink_.finish(match_);
+}
+
+/// It may be as large as many frames. A client that has it falls silent, so only the others are told again.
+void Sessions::tell_end(const down::Closed& end, Instant now) {
+  const ByteView bytes = scratch_.tail(down::Message{end});
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    Session& session = sessions_[player];
+    if (!session.streaming || now - session.heard >= kPlayerTimeout) continue;
+    if (!referee_.aborted() && streams_.was_skipped(player)) continue;
+    if (session.heard < session.told_end_at + kEndTakesEffect) continue;
+    session.told_end_at = now;
+    downlink_.send(session.path, bytes, {}, kNever);
   }
   downlink_.finish(match_);
 }

@@ -36,6 +36,7 @@ class Sessions {
   /// Sends a frame to each of those players whose path has room, and returns the bytes sent.
   std::size_t publish(const Terms& terms, To to, Instant now);
   void tell_all(const down::Message& message, Instant now);
+  void tell_end(const down::Closed& end, Instant now);
   void hold_all(Instant now);
   [[nodiscard]] Tick published() const { return bodies_.head(); }
 
@@ -81,6 +82,7 @@ class Sessions {
     Instant heard_directly = kLongAgo;
     Instant acked_at = kLongAgo;
     Instant events_sent = kLongAgo;
+    Instant told_end_at = kLongAgo;
     InputSeq first_open;
     EventNumber next_event;
     std::optional<std::int16_t> lead;

@@ -114,7 +114,7 @@ void Authority::see_to_the_end(Instant now) {
   if (saved_at_) {
     if (now >= next_finished_ && context_.egress.admits_frames(now - next_finished_)) {
       next_finished_ = now + kClosedPeriod;
-      sessions_.tell_all(
+      sessions_.tell_end(
           down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()), now);
     }
     const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;

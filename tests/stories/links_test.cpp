@@ -186,6 +186,24 @@ TEST(Links, InputsAfterTheEndGetTheirVerdictsThoughTheStandbysHearNothingForAWhi
   story.conclude();
 }
 
+/// An outcome is as large as many frames, and a relay's matches may all end at once.
+TEST(Links, APlayerWhoHasClosedIsNotToldTheOutcomeAgain) {
+  Story story;
+  Fixture& match = story.play(wired(2));
+  match.end();
+  ASSERT_TRUE(story.run_until([&] { return match.players[0]->experience().closed == TW_CLOSE_SAVED; }, 1s));
+  std::vector<std::size_t> sizes;
+  story.network.on_send = [&, tap = story.network.on_send](const Datagram& datagram) {
+    if (node_of(datagram.to) == match.players[0]->node()) sizes.push_back(datagram.bytes.size());
+    tap(datagram);
+  };
+  story.run_for(1s);
+  const MatchResult& result = *match.result();
+  const down::Message closed = down::Closed::saved(result.reason, result.final_tick, result.outcome);
+  EXPECT_EQ(std::ranges::count(sizes, DownHeader::datagram_bytes(encode(closed).size())), 0);
+  story.conclude();
+}
+
 /// Four relays, each with the matches of the players beside it.
 class FullMesh : public Story {
  public:
