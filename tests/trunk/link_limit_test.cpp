@@ -68,6 +68,7 @@ class Line {
 TEST(LinkLimit, FillsANarrowedLinkWithoutQueueingAndTakesAllOfItBack) {
   for (const Duration buffer : {3ms, 20ms, 100ms, 1000ms}) {
     for (const double capacity : {0.3, 0.5, 0.8, 0.95}) {
+      SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms at " << capacity);
       Line line;
       line.run_for(1s);
       line.buffer = buffer;
@@ -110,6 +111,7 @@ TEST(LinkLimit, IsThinnedASecondAfterTheLeastOverfillsALink) {
 TEST(LinkLimit, TakesDelayOrLossThatSendingLessDoesNotCureForThePathsOwn) {
   for (const auto& [delay, loss] :
        {std::pair{20ms, 0.0}, {200ms, 0.0}, {0ms, 0.08}, {0ms, 0.4}, {50ms, 0.2}}) {
+    SCOPED_TRACE(testing::Message() << to_ms(delay) << " ms and " << loss);
     Line line;
     line.run_for(1s);
     line.own_delay = delay;
@@ -137,6 +139,7 @@ TEST(LinkLimit, ASlightlyLongerRouteDoesNotKeepALimitThatHasBeenLifted) {
 TEST(LinkLimit, AProbeFindsTheLimitAtTheCostOfABriefQueueAndNoFrame) {
   for (const Duration buffer : {3ms, 100ms}) {
     for (const double capacity : {1.2, 2.0, 3.0}) {
+      SCOPED_TRACE(testing::Message() << to_ms(buffer) << " ms at " << capacity);
       Line line;
       line.buffer = buffer;
       line.capacity = capacity;
