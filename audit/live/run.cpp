@@ -54,6 +54,10 @@ void make_trouble(const Plan& plan, Saboteur& saboteur, Backend& backend, Rotati
   const std::string match = backend.begin_diverging_match();
   after_calm([&] { return saboteur.stun_authority(match); });
   after_calm([&] { return saboteur.remove_authority(match, plan.seed % 3 == 0); });
+
+  // The worst lines that promise 5 counts as one failure.
+  after_calm([&] { return saboteur.degrade({.loss_percent = 20}); });
+  after_calm([&] { return saboteur.degrade({.delay = 50ms}); });
   std::this_thread::sleep_for(kCalm);
 }
 

@@ -96,6 +96,20 @@ Episode Saboteur::pincer(Time hold) {
   return conclude(episode);
 }
 
+Episode Saboteur::degrade(Line::Damage damage) {
+  constexpr Time kLength = 3s;
+  const uint32_t site = dice_.below(shape_.sites);
+  const uint32_t relay = draw_relay(site);
+  Episode episode = begin(site);
+  episode.what = fmt::format("make the line of {} lose {}% and add {} ms, for {} ms", relay_name(relay),
+                             damage.loss_percent, damage.delay / 1ms, kLength / 1ms);
+  episode.faults = 1;
+  network_.line(relay).degrade(damage, dice_.bits());
+  std::this_thread::sleep_for(kLength);
+  network_.line(relay).restore();
+  return conclude(episode);
+}
+
 Episode Saboteur::stun_authority(const std::string& match) {
   const Target target = authority_of(match);
   Episode episode{.began = now(), .faults = 1};

@@ -25,6 +25,8 @@ class Saboteur {
   // Lets one relay, or all of them, send only a share of what it has been sending. Sometimes one is killed
   // meanwhile.
   Episode narrow();
+  // Makes one relay's line lose or delay what it sends, as one fault for which the second is promised.
+  Episode degrade(Line::Damage damage);
   // Makes all relays share a core, so that the standbys of a costly game fall back to checkpoints. Then kills
   // one.
   Episode squeeze();
