@@ -395,10 +395,11 @@ void Ingress::sweep(Instant heard_until) {
 void Ingress::count_linked_players(LocalMatch& local, Instant now) {
   if (now - local.links_counted < kLinkCountPeriod) return;
   local.links_counted = now;
+  // Clients drop their links to a relay that has lost its seat, and do not say so.
+  const Instant since = std::max(now - kLinkFresh, local.seat->invited_at());
   std::uint32_t players = 0;
   for (const Link* const link : local.links) {
-    if (link->proven && now - link->heard < kLinkFresh &&
-        local.seat->pass(link->hello.player).admits(link->ticket))
+    if (link->proven && link->heard > since && local.seat->pass(link->hello.player).admits(link->ticket))
       players |= 1U << link->hello.player;
   }
   local.seat->set_linked_players(static_cast<std::uint8_t>(std::popcount(players)));

@@ -20,6 +20,7 @@ Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>
       role_(std::in_place_type<Standby>, group_, MatchClock{now, game->table().tick_rate}, Epoch{}, now),
       state_(context, charter_, group_),
       kept_(kept),
+      invited_at_(now),
       links_(links),
       charter_{.id = match, .game = std::move(game)} {}
 
@@ -54,6 +55,12 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   if (!received.wants_poll || state_.broken()) return;
   reconsidering_ = is_candidate();  // It may have won, and taking office is too long to do while reading.
   if (!reconsidering_) poll(moment);
+}
+
+void Seat::wanted_again(Instant now) {
+  group_.wanted_again(now);
+  invited_at_ = now;
+  set_linked_players(0);
 }
 
 void Seat::note_condition() {

@@ -43,7 +43,9 @@ class Seat {
   /// The last call.
   void leave(Instant now);
 
-  void wanted_again(Instant now) { group_.wanted_again(now); }
+  void wanted_again(Instant now);
+  /// When an authority last asked for it.
+  [[nodiscard]] Instant invited_at() const { return invited_at_; }
 
   /// Null unless it leads.
   [[nodiscard]] Authority* authority() const {
@@ -135,6 +137,7 @@ class Seat {
   CommittedState state_;
   KeptInputs& kept_;
   Instant concluded_at_ = kNever;  ///< When state_ was first seen to have an outcome.
+  Instant invited_at_;
   const std::vector<Link*>& links_;
   Charter charter_;
 };

@@ -104,6 +104,32 @@ TEST(Handoff, TheHeirsFirstFrameHasANewHead) {
   }
 }
 
+TEST(Handoff, BackToARelayThatWasPausedWaitsForThePlayersToLinkToItAgain) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Story story(
+        {.sites = {{{0, 0}}, {{10, 0}}, {{5, 9}}, {{6, -7}}, {{-5, 16}}}, .backbone = {.jitter = 1ms}}, seed);
+    MatchPlan plan{.entrants = {5, Entrant{{}, {.delay = 3ms, .jitter = 2ms}}}, .pin = "a"};
+    for (Entrant& entrant : plan.entrants)
+      entrant.place = {40 * story.dice.unit() - 25, 40 * story.dice.unit() - 20};
+    Fixture& match = story.play(plan);
+    // It wakes with links that the players have dropped, and that are not yet old.
+    fault::pause(story, 0, 2s);
+    story.run_for(1500ms);
+    const Instant settled = story.timeline.now();
+    ASSERT_TRUE(story.run_until([&] { return match.authority() == 0; }, 12s));
+    story.run_for(500ms);
+    Duration longest{};
+    for (const auto& player : match.players) {
+      Instant last = kNever;
+      player->diaries().back().read([&](Instant at, const history::Entry& entry) {
+        if (at > settled && std::holds_alternative<history::Provisional>(entry))
+          longest = std::max(longest, at - std::exchange(last, at));
+      });
+    }
+    EXPECT_LT(to_ms(longest), 40) << "seed " << seed;
+  }
+}
+
 TEST(Gate, HoldsNoFrameForASilentPlayerIfAStandbyIsWithinATick) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Story story({.sites = {{{0, 0}}, {{15.5, 0}}, {{0, 25}}}}, seed);
