@@ -4,7 +4,7 @@
 #include "fuzz/trunk_tap.h"
 #include "protocol/spectating.h"
 #include "protocol/ticket.h"
-#include "shard/messages.h"
+#include "shard/brief_forms.h"
 
 namespace tw {
 namespace {
@@ -38,6 +38,7 @@ class Meddler {
     if (act == Act::kInvent) {
       message = take_encoded<between::Message>(input);
     } else if (act == Act::kReplace) {
+      if (const auto decoded = between::decode_message(message)) message = encode(*decoded);
       message.resize(1 + kSeatTokenBytes);  // If it was for a seat, it still is.
       Writer{message}.raw(take_encoded<seat::Message>(input));
     } else {

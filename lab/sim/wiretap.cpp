@@ -1,6 +1,7 @@
 #include "lab/sim/wiretap.h"
 
 #include "protocol/ticket.h"
+#include "shard/brief_forms.h"
 
 namespace tw::sim {
 namespace {
@@ -46,7 +47,7 @@ void Wiretap::read_trunk(const Datagram& datagram) {
   if (!delivery)
     return listener_.misbehaved("a trunk's datagram does not open, or repeats a key and a nonce");
   for (const ByteView bytes : delivery->messages) {
-    const std::optional<between::Message> message = decode<between::Message>(bytes);
+    const std::optional<between::Message> message = between::decode_message(bytes);
     if (!message) return listener_.misbehaved("a shard sent another a malformed message");
     listener_.sent_between(node_of(datagram.from), node_of(datagram.to), *message);
     // One that went in pieces may never be whole.

@@ -1,5 +1,7 @@
 #include "shard/egress.h"
 
+#include "shard/brief_forms.h"
+
 namespace tw {
 namespace {
 
@@ -34,9 +36,7 @@ void Egress::send(Peer to, Traffic traffic, const between::Message& message) {
 }
 
 void Egress::send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message) {
-  // A between::ToSeat, without copying the message into one.
-  static_assert(std::is_same_v<std::variant_alternative_t<0, between::Message>, between::ToSeat>);
-  send_encoded(to, traffic, encoder_(std::uint8_t{0}, Fixed<kSeatTokenBytes>(seat), message));
+  send_encoded(to, traffic, between::encode_to_seat(encoder_, seat, message));
 }
 
 void Egress::send_encoded(Peer to, Traffic traffic, ByteView message) {

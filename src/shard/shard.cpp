@@ -1,5 +1,6 @@
 #include "shard/shard.h"
 
+#include "shard/brief_forms.h"
 #include "shard/governor.h"
 #include "shard/ingress.h"
 #include "shard/scheduler.h"
@@ -171,7 +172,7 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   // Each pass asks for the memory that the next will need, for all the datagram's matches at once.
   letters_.clear();
   for (const ByteView bytes : delivery->messages) {
-    const std::optional<between::Message> message = decode<between::Message>(bytes);
+    const std::optional<between::Message> message = between::decode_message(bytes);
     if (!message) {
       ++context_.counters.bad_datagrams;
       continue;
