@@ -88,7 +88,7 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
                          : limit_.is_tight()          ? kFlooded
                                                       : kDrained,
                          frames.matches, elapsed);
-  full_ = share(frames, limit_.limit()) > kFullFrom;
+  full_ = share(frames, limit_.limit(), limit_.was_full_lately()) > kFullFrom;
   set_budgets(frames);
   return true;
 }
@@ -106,9 +106,9 @@ double LinkGovernor::demand(const Frames& frames) const {
   return std::max((frames.unthinned + held) * overhead_ + beside_frames_ + reserved, 0.0);
 }
 
-double LinkGovernor::share(const Frames& frames, double limit) const {
+double LinkGovernor::share(const Frames& frames, double limit, bool was_full) const {
   const double found = limit > 0 ? demand(frames) / limit : 0;
-  return std::max(limit_.was_full_lately() && kSwingMax * found > 1 ? std::max(found, 1.0) : found,
+  return std::max(was_full && kSwingMax * found > 1 ? std::max(found, 1.0) : found,
                   budget_ > 0 ? (frames.unthinned + to_players_beside_frames_) / budget_ : 0);
 }
 
@@ -160,12 +160,11 @@ void LinkGovernor::set_budgets(const Frames& frames) {
 }
 
 void LinkGovernor::describe(const Frames& frames, report::Load& load) const {
-  load.link_share = share(frames, limit_.sure_limit());
+  load.link_share = share(frames, limit_.sure_limit(), limit_.was_surely_full_lately());
   load.link_limit_bytes_per_s =
       load.link_share > 0 ? static_cast<std::uint64_t>(demand(frames) / load.link_share) : 0;
   // Enough to take no more matches. To shed those that it has would only add to the trunks' traffic.
-  if (backbone_.was_full_lately() && backbone_.sure_limit() > 0)
-    load.link_share = std::max(load.link_share, kFullFrom);
+  if (backbone_.was_surely_full_lately()) load.link_share = std::max(load.link_share, kFullFrom);
   load.link_limit_found = limit_.sure_limit() > 0;
   load.link_limit_met = limit_.is_met();
   load.link_probing = limit_.is_probing();

@@ -48,7 +48,7 @@ class LinkGovernor {
   void review_backbone(double rate, Instant now);
   [[nodiscard]] Totals totals() const;
   [[nodiscard]] double demand(const Frames& frames) const;
-  [[nodiscard]] double share(const Frames& frames, double limit) const;
+  [[nodiscard]] double share(const Frames& frames, double limit, bool was_full) const;
   [[nodiscard]] std::optional<Evidence> gather_evidence(Instant now);
   void set_budgets(const Frames& frames);
 

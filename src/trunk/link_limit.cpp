@@ -74,6 +74,11 @@ constexpr std::size_t kReviewsPerProbe = 16;
 /// A shaper lets a burst through at any rate, so a shorter span without a queue proves nothing.
 constexpr std::size_t kReviewsToProve = 7;
 constexpr Duration kProbeAnswered = 100ms;
+/// Frames leave in bursts, so a link that is half full has a short queue already, and a probe that stopped at
+/// that would find too low a limit. But a longer one drains slowly from a link with little room, and costs
+/// frames.
+constexpr double kProbeRoomMin = 0.18;
+constexpr double kProbeRoomAmple = 0.35;
 /// A first finding is tried again as soon as its queue has gone, if that is within this.
 constexpr Duration kProbeDrained = 250ms;
 /// A probe that fills the link below this many times the last finding has met the same limit.
@@ -170,7 +175,7 @@ double LinkLimit::rate_heard_of() const {
 
 void LinkLimit::back_off(const Reading& reading, double loss, Instant now) {
   if (!spell_) spell_ = {limit_};
-  if (!doubt_ && (limit_ == 0 || now - surely_full_at_ > kSwing)) doubt_ = {limit_};
+  if (!doubt_ && !was_surely_full_lately()) doubt_ = {limit_};
   if (doubt_ && ++doubt_->full_reviews >= kFullReviewsToBeSure) doubt_.reset();
   if (!doubt_) surely_full_at_ = now;
   const Passage passage{rate_heard_of(), 1 - loss};
@@ -258,7 +263,10 @@ void LinkLimit::probe(double extra, Instant now) {
   if (probe_ || tight_ || now < blind_until_ || (doubt_ && limit_ > 0 && limit_ < use_)) return;
   if (doubt_ && doubt_->limit_before > 0) drop_doubted_limit();
   const double first = std::max({use_, kProbeFrom * proven(), limit_ > 0 ? 0 : extra / kProbeRangeMax});
-  probe_ = {std::min(first, use_ + extra), use_ + extra, now, standing_queue()};
+  const double room = limit_ > 0 ? 1 - use_ / limit_ : 1;
+  const double borne = std::clamp((room - kProbeRoomMin) / (kProbeRoomAmple - kProbeRoomMin), 0.0, 1.0);
+  probe_ = {std::min(first, use_ + extra), use_ + extra, now,
+            std::chrono::duration_cast<Duration>(borne * standing_queue())};
 }
 
 std::size_t LinkLimit::padding_due(std::uint64_t bytes_sent, Instant now) {

@@ -50,6 +50,9 @@ class LinkLimit {
   [[nodiscard]] Duration queueing() const { return at(0).queueing; }
   /// The limit swings about the truth while the link stays full, so this is the steadier sign of that.
   [[nodiscard]] bool was_full_lately() const { return limit_ > 0 && at(0).at - full_at_ < kSwing; }
+  [[nodiscard]] bool was_surely_full_lately() const {
+    return limit_ > 0 && at(0).at - surely_full_at_ < kSwing;
+  }
   /// The limit has just been met, so it has not been lifted since.
   [[nodiscard]] bool is_met() const { return limit_ > 0 && at(0).at - full_at_ < kSwing / 4; }
   /// With a long queue, which a line that is merely bad does not have.
@@ -88,7 +91,7 @@ class LinkLimit {
     double rate = 0;
     double top = 0;
     Instant paced_at;
-    Duration usual_queueing{};  ///< Frames leave in bursts, so a link that is half full has some.
+    Duration usual_queueing{};  ///< What it does not put down to its padding.
     double bytes_due = 0;
     Instant topped = kNever;
     Instant ended = kNever;

@@ -63,11 +63,18 @@ std::optional<double> lowest_limit(Story& story, Duration span) {
 }
 
 /// Frames leave in bursts, so such a link has a short queue before any probe.
-TEST(Links, ProbesDoNotWearDownTheLimitOfALinkThatIsThreeQuartersFull) {
-  const lab::Bottleneck line = line_for_full_relay(1.35);
+TEST(Links, ProbesDoNotWearDownTheLimitOfALinkThatIsHalfFull) {
+  const lab::Bottleneck line = line_for_full_relay(2);
   FullRelay story(line);
   story.run_for(2s);
   EXPECT_GT(lowest_limit(story, 15s), 0.9 * line.bit_s / 8);
+  story.conclude();
+}
+
+TEST(Links, ProbesCostNoFramesOnALinkThatIsThreeQuartersFull) {
+  FullRelay story(line_for_full_relay(1.35));
+  story.run_for(2s);
+  EXPECT_GT(std::ranges::min(Service::during(story, 15s).frames_per_s), 59.5);
   story.conclude();
 }
 
