@@ -61,7 +61,17 @@ class Placer {
   [[nodiscard]] const Relay* standby_beside(RelayId leaving, Need need) const;
   [[nodiscard]] double spread(const SiteSet& standbys) const;
   [[nodiscard]] double crowding(const Relay& relay) const;
-  [[nodiscard]] const Relay& partner_at(SiteIndex site) const;
+  /// How many seats a thread of a candidate would hold, if they were shared evenly.
+  [[nodiscard]] double fair_seats(const SiteSet& others) const;
+  [[nodiscard]] double herding(const Relay& relay, double fair) const;
+
+  struct Candidate {
+    const Relay* relay = nullptr;
+    double cost = kUnfit;
+  };
+  /// A place among the site's relays.
+  [[nodiscard]] std::size_t partner_at(SiteIndex site) const;
+  [[nodiscard]] Candidate candidate_at(SiteIndex site, const auto& penalty_of) const;
 
   /// In millicores: what a relay would have left after the loss of our site, and what a match of ours takes.
   [[nodiscard]] double heir_room(const Relay& relay) const;

@@ -30,9 +30,14 @@ bool Placer::welcomes(const Relay& relay, Move move) const {
   return placing_.now >= condition.pressed_at + kRespite && (uses_reserve(move) || condition.load.room > 0);
 }
 
-/// A group has one seat on a site, so if it has one there already, it is that relay or none.
+/// A group has one seat on a site, so if it has one there already, it is that relay or none. Otherwise our
+/// partner goes first, since the other seats are likely to be on its partners too.
 const Relay* Placer::leader_at(SiteIndex site, Move move) const {
   const bool seated = sites_of(mesh_, placing_.standbys).contains(site);
+  if (!seated && !view_.site_relays[site].empty()) {
+    const Relay* const partner = view_.site_relays[site][partner_at(site)];
+    if (welcomes(*partner, move)) return partner;
+  }
   const Relay* winner = nullptr;
   double best_time = kUnfit;
   for (const Relay* relay : view_.site_relays[site]) {

@@ -22,10 +22,41 @@ constexpr double kCrowdedPenalty = 40;
 constexpr double kAmpleMillicores = 150;
 /// What we give to have one standby that could: more than admission counts on, whatever else is crowded.
 constexpr double kNoHeirPenalty = 100;
-/// A partner that can spare this share of what another relay of its site can is as good as that one.
-constexpr double kPartnerSpareMin = 0.6;
-/// And so is one that is this little more crowded. Each further peer costs a thread 500 datagrams a second.
-constexpr double kPartnerPenaltyMax = kCrowdedPenalty / 2;
+/// A relay keeps to this many partners on a site, since each further peer costs a thread up to 500 datagrams
+/// a second.
+constexpr std::size_t kPartnersMax = 2;
+/// What we give to keep to the first. A relay whose spare merely wavers stays our partner.
+constexpr double kFurtherPartnerPenalty = 45;
+/// A standby takes little of a core but much of a link, whose limit shows only once it is met. So we give up
+/// to this to keep off a relay with more seats than its neighbours: less than to keep off one with no time at
+/// all.
+constexpr double kHerdPenalty = 50;
+/// That penalty rises between these multiples of the neighbours' seats.
+constexpr double kHerdFrom = 1.1;
+constexpr double kHerdAt = 1.4;
+/// So few seats on a thread are no herd, whatever the neighbours have.
+constexpr double kSeatsFew = 20;
+constexpr int kRegionMs = 60;
+
+/// Of the relays that are well.
+struct SeatCount {
+  double seats = 0;
+  double threads = 0;
+
+  void add(const MeshView& view, SiteIndex site) {
+    for (const Relay* relay : view.site_relays[site]) {
+      const RelayCondition& condition = view.of(*relay);
+      if (!condition.well()) continue;
+      seats += condition.load.leading + condition.load.standing_by;
+      threads += relay->threads;
+    }
+  }
+  [[nodiscard]] double each_thread() const { return threads > 0 ? seats / threads : 0; }
+};
+
+double tolerated(double spread) {
+  return std::min(spread * kSpreadTolerance, spread + kSpreadToleranceMaxMs);
+}
 
 }  // namespace
 
@@ -60,7 +91,7 @@ double Placer::crowding(const Relay& relay) const {
 /// A trunk datagram is full only if many matches go the same way, so a relay keeps to one or two partners on
 /// each site. Every site's relays are laid along a line of the same length, each as long as it has threads.
 /// The match takes a point on our stretch, and its partner is the relay at that point.
-const Relay& Placer::partner_at(SiteIndex site) const {
+std::size_t Placer::partner_at(SiteIndex site) const {
   const auto threads_of = [&](SiteIndex of, const Relay* before) {
     double threads = 0;
     for (const Relay* relay : view_.site_relays[of]) {
@@ -71,24 +102,74 @@ const Relay& Placer::partner_at(SiteIndex site) const {
   };
   const double ours = threads_of(me_.site, &me_) + fraction_of(scatter(hash_ + 1)) * me_.threads;
   double left = ours / threads_of(me_.site, nullptr) * threads_of(site, nullptr);
-  for (const Relay* relay : view_.site_relays[site]) {
-    left -= relay->threads;
-    if (left < 0) return *relay;
-  }
-  return *view_.site_relays[site].back();
+  const std::vector<const Relay*>& relays = view_.site_relays[site];
+  std::size_t place = 0;
+  while (place + 1 < relays.size() && (left -= relays[place]->threads) >= 0) ++place;
+  return place;
 }
 
-/// Relays share the matches in proportion to what they can spare, so a stale load sends no herd to the
-/// one that was idlest. Only a group in need takes a relay that is crowded, or one that is newly back.
+/// Further partners follow in an order that is the same for all our matches, so that those which the first
+/// cannot take add one peer and not a whole site. Two sites count in opposite directions, which makes further
+/// partners mutual. Each pair of sites starts that count elsewhere, so a lost relay's share falls on many.
+Placer::Candidate Placer::candidate_at(SiteIndex site, const auto& penalty_of) const {
+  const std::vector<const Relay*>& relays = view_.site_relays[site];
+  const std::size_t count = relays.size();
+  if (count == 0) return {};
+  const std::size_t partner = partner_at(site);
+  Candidate best;
+  std::size_t passed = 0;
+  for (std::size_t turn = 0; turn < count && passed < kPartnersMax; ++turn) {
+    const double further = passed > 0 ? kFurtherPartnerPenalty : 0;
+    if (further >= best.cost) break;
+    const std::size_t away = turn == 0 ? 0 : 1 + (turn + site + me_.site) % (count - 1);
+    const Relay* const relay = relays[(site > me_.site ? partner + away : partner + count - away) % count];
+    if (const double cost = further + penalty_of(*relay); cost < best.cost) best = {relay, cost};
+    if (usable(*relay)) ++passed;
+  }
+  return best;
+}
+
+/// The mean for a thread, over the sites that we would choose for their distance alone, or over our whole
+/// region if that is more. So a site is never held to the share of those that are too far to be of use.
+double Placer::fair_seats(const SiteSet& others) const {
+  const auto is_open = [&](SiteIndex site) {
+    return site != me_.site && !others.contains(site) &&
+           std::ranges::any_of(view_.site_relays[site], [&](const Relay* relay) { return usable(*relay); });
+  };
+  double least = kUnfit;
+  for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
+    const auto site = static_cast<SiteIndex>(index);
+    if (is_open(site)) least = std::min(least, spread(others.with(site)));
+  }
+  SeatCount nearest;
+  SeatCount region;
+  for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
+    const auto site = static_cast<SiteIndex>(index);
+    if (is_open(site) && spread(others.with(site)) <= tolerated(least)) nearest.add(view_, site);
+    if (view_.rtt_ms(me_.site, site) <= kRegionMs) region.add(view_, site);
+  }
+  return std::max({nearest.each_thread(), region.each_thread(), kSeatsFew});
+}
+
+double Placer::herding(const Relay& relay, double fair) const {
+  const RelayLoad& load = view_.of(relay).load;
+  const double share = (load.leading + load.standing_by) / (fair * relay.threads);
+  return kHerdPenalty * std::clamp((share - kHerdFrom) / (kHerdAt - kHerdFrom), 0.0, 1.0);
+}
+
+/// Sites share the matches by what our partners there can spare, times their size, so a stale load sends no
+/// herd to the one that was idlest. Only a group in need takes a relay that is crowded, or one that is newly
+/// back.
 const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   const SiteSet others = sites_of(mesh_, placing_.standbys, leaving);
   const bool must_inherit = others.all().size() + 2 >= group_size_ && !has_heir(leaving);
-  const auto fit = [&](const Relay& relay) {
-    if (need == Need::kSeat) return usable(relay);
-    return steady(relay) && (need == Need::kHeir ? could_inherit(relay) : crowding(relay) == 0);
-  };
+  const double fair = fair_seats(others);
   const auto penalty_of = [&](const Relay& relay) {
-    return crowding(relay) + (must_inherit && !could_inherit(relay) ? kNoHeirPenalty : 0);
+    const double burden = crowding(relay) + herding(relay, fair);
+    const bool fit = need == Need::kSeat
+                         ? usable(relay)
+                         : steady(relay) && (need == Need::kHeir ? could_inherit(relay) : burden == 0);
+    return fit ? burden + (must_inherit && !could_inherit(relay) ? kNoHeirPenalty : 0) : kUnfit;
   };
   const auto for_each_candidate = [&](const double& limit, const auto& visit) {
     for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
@@ -96,10 +177,8 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
       if (site == me_.site || others.contains(site)) continue;
       const double cost = spread(others.with(site));
       if (cost > limit) continue;
-      for (const Relay* relay : view_.site_relays[site]) {
-        const double penalty = penalty_of(*relay);
-        if (cost + penalty <= limit && fit(*relay)) visit(*relay, cost + penalty);
-      }
+      const auto [relay, penalty] = candidate_at(site, penalty_of);
+      if (relay != nullptr && cost + penalty <= limit) visit(*relay, cost + penalty);
     }
   };
 
@@ -107,29 +186,14 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   for_each_candidate(least, [&](const Relay&, double cost) { least = cost; });
   const Relay* winner = nullptr;
   double best_time = kUnfit;
-  const auto enter = [&](const Relay& relay, double /*cost*/ = 0) {
-    const double time = race(relay, view_.of(relay).load.spare_millicores() + 1.0);
+  for_each_candidate(tolerated(least), [&](const Relay& relay, double /*cost*/) {
+    SeatCount site;
+    site.add(view_, relay.site);
+    const double mates = site.threads / relay.threads;
+    const double time = race(relay, mates * (view_.of(relay).load.spare_millicores() + 1.0));
     if (time < best_time) std::tie(winner, best_time) = std::pair(&relay, time);
-  };
-  for_each_candidate(std::min(least * kSpreadTolerance, least + kSpreadToleranceMaxMs), enter);
-  if (winner == nullptr) return nullptr;
-
-  // With the crowd after a failure reckoned in, a site's idlest relay may be the only one within the
-  // tolerance, for every match at once. So all its mates run too.
-  if (view_.influx_millicores[winner->site] > 0) {
-    for (const Relay* mate : view_.site_relays[winner->site]) {
-      if (fit(*mate)) enter(*mate);
-    }
-  }
-
-  // The draw has chosen the site. Within it the partner goes first, unless it is clearly worse off.
-  const Relay& partner = partner_at(winner->site);
-  if (!fit(partner) || penalty_of(partner) > penalty_of(*winner) + kPartnerPenaltyMax) return winner;
-  const auto spare = [&](const Relay& relay) {
-    return (view_.of(relay).load.spare_millicores() + 1.0) / relay.threads;
-  };
-  return fraction_of(scatter(hash_ + 2)) * kPartnerSpareMin * spare(*winner) < spare(partner) ? &partner
-                                                                                              : winner;
+  });
+  return winner;
 }
 
 /// The one that the group would miss least. The only one that could inherit comes next to last, and one that

@@ -93,11 +93,23 @@ TEST_F(Placement, ARelayKeepsToItsPartnersWhileTheyCanTakeIt) {
               ElementsAre(Pair(RelayId{5}, about(500)), Pair(RelayId{6}, about(500))));
 
   condition(RelayId{5}).load.free_millicores = 300;
-  EXPECT_THAT(poll(choose_standby, {}).at(RelayId{5}), about(270));
+  EXPECT_THAT(poll(choose_standby, {}).at(RelayId{5}), about(500));
+  // What each cannot take goes to one other relay, and not to all.
   condition(RelayId{5}).load.free_millicores = 0;
+  EXPECT_THAT(poll(choose_standby, {}),
+              ElementsAre(Pair(RelayId{4}, about(500)), Pair(RelayId{6}, about(500))));
   condition(RelayId{6}).up = false;
   EXPECT_THAT(poll(choose_standby, {}),
               ElementsAre(Pair(RelayId{3}, about(500)), Pair(RelayId{4}, about(500))));
+}
+
+TEST_F(Placement, ARelayWithFarMoreSeatsThanItsNeighboursIsPassedOverUnlessTheyHaveNoTime) {
+  condition(kWest).load.standing_by = 300;
+  condition(kEast).load.free_millicores = 50;
+  condition(kMiddling).up = false;
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Key(kEast)));
+  condition(kEast).load.free_millicores = 0;
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Key(kWest)));
 }
 
 TEST_F(Placement, AStandbyIsNeverDeadDrainingAvoidedOrWithoutTheGame) {

@@ -1,0 +1,109 @@
+// Standbys stay evenly spread, and on few trunks, though every relay places them on the same stale loads.
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+/// A fifth of a real machine's matches, each five times as dear.
+constexpr std::size_t kMatchesEach = 94;
+
+/// Eight sites of six relays, most of them about as near to each other as any.
+Plan close_region() {
+  Plan plan;
+  for (const char* const city :
+       {"london", "amsterdam", "paris", "frankfurt", "brussels", "munich", "manchester", "zurich"})
+    plan.push_back({city, 6, 3});
+  return plan;
+}
+
+class Fleet : public World {
+ public:
+  Fleet() : World(close_region()) {
+    shards().match_cost = 0.012;
+    shards().standby_cost = 0.0015;
+    for (std::size_t round = 0; round < kMatchesEach; ++round) {
+      for (const Relay& relay : mesh().relays) create_beside(relay.id);
+      run_for(100ms);
+    }
+    run_for(3s);
+    // Each host takes up to two fifths of its machine's speed, for two seconds at a time.
+    shards().meddle = [this](RelayId relay, report::Load& load) {
+      const auto id = static_cast<std::uint64_t>(relay);
+      const double luck = fraction_of(scatter(id, (now().time_since_epoch() + id * 100ms) / 2s));
+      load.busy = std::min(1.0, load.busy / (1 - 0.4 * luck * luck));
+    };
+  }
+
+  /// Matches last a minute, and are replaced where they began.
+  void play_for(Duration duration) {
+    for (const Instant end = now() + duration; now() < end; run_for(100ms)) {
+      for (std::size_t count = mesh().relays.size() * kMatchesEach / 600; count > 0; --count) {
+        const auto [match, beside] = playing_.front();
+        playing_.pop_front();
+        ask(any(), request::End{match}, [](const Reply&) {});
+        create_beside(beside);
+      }
+      take_stock();
+    }
+  }
+
+  double most_standbys = 0;    ///< That one relay has ever had, over the mean of those that were up.
+  std::size_t most_peers = 0;  ///< That one relay has ever had.
+  double mean_peers = 0;       ///< At present.
+
+ private:
+  void create_beside(RelayId relay) {
+    request::Create lobby = lobby_in(site_of(relay), 10);
+    lobby.prefer = mesh().find(relay)->name;
+    ask(in_touch(relay, relay) ? relay : any(), lobby, [this, relay](const Reply& reply) {
+      const auto* const created = std::get_if<reply::Created>(&reply);
+      playing_.emplace_back(created != nullptr ? created->match : MatchId{}, relay);
+    });
+  }
+
+  void take_stock() {
+    std::map<RelayId, double> standbys;
+    std::map<RelayId, std::set<RelayId>> peers;
+    for (const auto& [id, match] : shards().matches()) {
+      for (const RelayId seat : std::span(match.whereabouts.seats).subspan(1)) {
+        if (seat == kNoRelay || match.authority() == kNoRelay) continue;
+        ++standbys[seat];
+        peers[seat].insert(match.authority());
+        peers[match.authority()].insert(seat);
+      }
+    }
+    const auto up = std::ranges::count_if(
+        mesh().relays, [&](const Relay& relay) { return machine(relay.id).plane != nullptr; });
+    const double mean = 2.0 * static_cast<double>(shards().matches().size()) / static_cast<double>(up);
+    for (const auto& [relay, count] : standbys) most_standbys = std::max(most_standbys, count / mean);
+    mean_peers = 0;
+    for (const auto& [relay, its] : peers) {
+      most_peers = std::max(most_peers, its.size());
+      mean_peers += static_cast<double>(its.size()) / static_cast<double>(up);
+    }
+  }
+
+  std::deque<std::pair<MatchId, RelayId>> playing_;
+};
+
+TEST(Herd, ARelayKeepsFewPeersWhileLoadsWaver) {
+  Fleet fleet;
+  fleet.play_for(15s);
+  EXPECT_LT(fleet.mean_peers, 14);
+  EXPECT_LT(fleet.most_peers, 20);
+}
+
+TEST(Herd, NoneGathersOnARelayThatAPauseEmptiedOrAfterASiteIsLost) {
+  Fleet fleet;
+  fleet.machine(fleet.relay_at("amsterdam")).paused_until = fleet.now() + 2s;
+  fleet.play_for(10s);
+  for (const Relay& relay : fleet.mesh().relays) {
+    if (fleet.site_of(relay.id) == "frankfurt") fleet.kill(relay.id);
+  }
+  fleet.play_for(10s);
+  EXPECT_LT(fleet.most_standbys, 2);
+  EXPECT_LT(fleet.mean_peers, 16);
+}
+
+}  // namespace
+}  // namespace tw::test
