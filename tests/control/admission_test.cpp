@@ -91,6 +91,16 @@ TEST(Admission, ARelayWithNothingInReserveSpillsBeforeItsFramesAreLate) {
   EXPECT_NEAR(world.shards().demand(world.relay_at("london")), 0.7, 0.03);
 }
 
+TEST(Admission, ARelaySpillsItsOwnPlayersOnlyWhenItIsClearlyOverHalfBusy) {
+  World world({{"london", 3, 2}, {"amsterdam", 1, 2}, {"paris", 1, 2}, {"frankfurt", 1, 2}});
+  world.shards().match_cost = 0.004;
+  world.shards().standby_cost = 0.0003;
+  // It is heir to so many of London's that it has nothing to spare.
+  world.surge("london", 600);
+  world.surge("paris", 300);
+  EXPECT_NEAR(world.shards().demand(world.relay_at("paris")), 0.54, 0.025);
+}
+
 TEST(Admission, ALullIsNotTakenForRoom) {
   World world(small_london());
   const RelayId london = world.relay_at("london");

@@ -111,6 +111,31 @@ TEST(Reserve, ThreadsThatRunInRealTimeAreBookedFurtherWithLightMatchesOnly) {
   EXPECT_LT(demand_after_a_loss({}, 300), kDemandMax);
 }
 
+TEST(Reserve, AMeshThatIsFilledAtOnceKeepsRoomForHeavyMatchesToGetDearer) {
+  // On a fast machine such a match may cost no more than a light one does on a slow machine.
+  const House house{.match_cost = 0.005, .standby_cost = 0.0007, .ramp = 0s};
+  FullHouse world(house);
+  world.shards().meddle = [](RelayId /*relay*/, report::Load& load) {
+    load.real_time = true;
+    for (report::GameLoad& game : load.games) {
+      game.replaying = std::min(0.0015 * game.standing_by.timed, 1 - load.busy);
+      load.busy += game.replaying;
+    }
+  };
+  world.fill(600);
+  const std::size_t at_first = world.shards().matches().size();
+  world.shards().match_cost *= 1.25;
+  world.run_for(2s);
+  EXPECT_LT(world.demand_after_losing("london"), kDemandMax);
+
+  FullHouse steady(house);
+  steady.shards().meddle = world.shards().meddle;
+  steady.fill(600);
+  steady.run_for(40s);
+  steady.fill(600);
+  EXPECT_GT(steady.shards().matches().size(), at_first + at_first / 20);
+}
+
 TEST(Reserve, ALullInTheCostLetsLittleMoreIn) {
   FullHouse world({});
   world.fill(300);
@@ -119,6 +144,17 @@ TEST(Reserve, ALullInTheCostLetsLittleMoreIn) {
   world.run_for(2s);
   world.surge("london", 50);
   EXPECT_LT(world.shards().matches().size(), held + 6);
+}
+
+// Three sites keep a third in reserve, so a lull leaves their relays under half busy.
+TEST(Reserve, NorDoesALullThatLeavesRelaysLightlyLoaded) {
+  FullHouse world({.plan = europe(3), .match_cost = 0.004, .standby_cost = 0.0002});
+  world.fill(900);
+  const std::size_t held = world.shards().matches().size();
+  world.shards().match_cost *= 0.83;
+  world.run_for(3s);
+  world.surge("london", 100);
+  EXPECT_LT(world.shards().matches().size(), held + held / 12);
 }
 
 TEST(Reserve, NothingIsRefusedWellShortOfThat) {

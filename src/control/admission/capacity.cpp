@@ -12,6 +12,10 @@ namespace {
 /// fall by a third for a second at a time.
 constexpr double kBusyEveryday = 0.7;
 constexpr double kBusyEverydayAtPeak = 0.8;
+/// A thread turns its own players away only when it is clearly past kBusyOpen, since its load wavers. The
+/// books may be too high by this factor, and are so after a burst, whose matches get cheaper as they come.
+constexpr double kBusyClearlyPastOpen = kBusyOpen + 0.03;
+constexpr double kBooksTooHigh = 1.2;
 constexpr double kLinkLimit = 0.88;
 
 /// How long a new match takes to show in its thread's measurements and in its standbys' beacons.
@@ -24,18 +28,24 @@ constexpr double kHope = 0.3;
 // How much of each average one report replaces.
 constexpr double kBusySmoothing = 0.3;
 constexpr double kPeakFading = 0.005;
+constexpr double kPlayedSmoothing = 0.007;
 /// Times the present load. A higher peak was a stall or a flood, and would take minutes to fade.
 constexpr double kPeakMax = 2;
 
 /// A light match is mostly packets, which get cheaper as a thread fills. A heavy one is mostly its game,
-/// which gets dearer then, and as play goes on.
-double limit_in_real_time(double match_cost) {
+/// which gets dearer then, and as play goes on. So a thread that filled at once keeps some room until its
+/// matches have been `played` for a while. On a fast machine only its standbys' replay shows a game to be
+/// heavy.
+double limit_in_real_time(const Cost& cost, double played) {
   constexpr double kLight = 0.005;
   constexpr double kHeavy = 0.009;
+  constexpr double kHeavyReplay = 0.001;
   // Under an ordinary thread's, whose load includes its waits for the relay's other threads.
   constexpr double kLimitIfHeavy = 0.66;
-  const double weight = std::clamp((match_cost - kLight) / (kHeavy - kLight), 0.0, 1.0);
-  return std::lerp(kBusyLimitInRealTime, kLimitIfHeavy, weight);
+  constexpr double kLimitIfHeavyAndNew = 0.56;
+  const double weight =
+      std::clamp(std::max((cost.leading - kLight) / (kHeavy - kLight), cost.replay / kHeavyReplay), 0.0, 1.0);
+  return std::lerp(kBusyLimitInRealTime, std::lerp(kLimitIfHeavyAndNew, kLimitIfHeavy, played), weight);
 }
 
 std::uint32_t millicores(double cores) {
@@ -58,9 +68,9 @@ Capacity::Capacity(const Context& context, const Watch& watch)
 }
 
 double Capacity::Lane::open() const {
-  const double everyday = std::min(kBusyEveryday - used, kBusyEverydayAtPeak - peak);
-  return std::max(
-      {0.0, std::min(spare(), everyday - ordered_cost), std::min(left(), kBusyOpen - used - ordered_cost)});
+  const double everyday = std::min(kBusyEveryday - used, kBusyEverydayAtPeak - peak) - ordered_cost;
+  const double quiet = kBusyClearlyPastOpen - std::max(essential, used / kBooksTooHigh) - ordered_cost;
+  return std::max({0.0, std::min(spare(), everyday), std::min(left(), quiet)});
 }
 
 void Capacity::on(PortIndex port, report::Load load) {
@@ -73,6 +83,7 @@ void Capacity::on(PortIndex port, report::Load load) {
   lane.link_share = steady ? std::lerp(lane.link_share, load.link_share, kBusySmoothing) : load.link_share;
   const Booked seats = booked(load);
   lane.joined = std::lerp(lane.joined, seats.joined, kBusySmoothing);
+  lane.played_seats = std::lerp(lane.played_seats, load.leading + load.standing_by, kPlayedSmoothing);
   // The peak goes up and down with the seats, so that only their cost is remembered.
   lane.peak = std::lerp(lane.peak + seats.all - booked(lane.last).all, lane.essential, kPeakFading);
   lane.peak = std::min(lane.peak, kPeakMax * lane.essential);
@@ -103,7 +114,8 @@ void Capacity::follow_view() {
 
 void Capacity::assess(Lane& lane) const {
   const Booked seats = booked(lane.last);
-  lane.limit = lane.last.real_time ? limit_in_real_time(mean_cost().leading) : kBusyLimit;
+  const double played = std::min(1.0, lane.played_seats / (lane.last.leading + lane.last.standing_by + 1));
+  lane.limit = lane.last.real_time ? limit_in_real_time(mean_cost(), played) : kBusyLimit;
   const double core = std::min(1.0, cores_ / static_cast<double>(lanes_.size()));
   lane.used = std::max(lane.essential, Costs::kIdleBusy + seats.all);
   lane.free = core * lane.limit - lane.used;
@@ -152,7 +164,9 @@ double Capacity::slack(const Cost& cost, const MatchSpec* spec, bool whole_cover
   for (const SiteIndex site : sites) {
     const Cover::Room room = cover_.room_after(site, site == cover_.view()->me().site ? spec : nullptr);
     const double ours = whole_cover ? 1 : static_cast<double>(lanes_.size()) / std::max(room.threads, 1.0);
-    slack = std::min(slack, ours * (room.cores - whole) * cost.leading / whole);
+    // Matches are whole, so each thread leaves half of one unused.
+    const double usable = room.cores - room.threads * cost.leading / 2;
+    slack = std::min(slack, ours * (usable - whole) * cost.leading / whole);
   }
   return slack;
 }
@@ -218,11 +232,12 @@ Cost Capacity::mean_cost() const {
     for (const report::GameLoad& game : lane.last.games) {
       const Cost cost = costs_.of(game.game);
       const double size = game.leading.size + game.standing_by.size;
-      sum = {sum.leading + size * cost.leading, sum.standing_by + size * cost.standing_by};
+      sum = {sum.leading + size * cost.leading, sum.standing_by + size * cost.standing_by,
+             sum.replay + size * cost.replay};
     }
     seats += lane.last.leading + lane.last.standing_by;
   }
-  if (sum.leading > 0 && seats > 0) return {sum.leading / seats, sum.standing_by / seats};
+  if (sum.leading > 0 && seats > 0) return {sum.leading / seats, sum.standing_by / seats, sum.replay / seats};
   return costs_.of(context_.games.empty() ? GameVersion{} : context_.games.front()->version());
 }
 

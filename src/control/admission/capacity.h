@@ -47,6 +47,7 @@ class Capacity {
     double link_share = 0;
     double joined = 0;          ///< What the seats that made that traffic cost.
     double peak = 0;            ///< What its seats would come to at their dearest of late.
+    double played_seats = 0;    ///< How many it has, smoothed over a quarter of a minute.
     std::uint32_t ordered = 0;  ///< Matches founded since its report.
     double ordered_cost = 0;
 

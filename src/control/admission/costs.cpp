@@ -62,7 +62,11 @@ void Costs::note(const report::Load& load) {
     GameCosts& costs = games_[game.game];
     if (led.timed > 0)
       costs.leading.note(led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), smoothing);
-    if (followed.timed > 0) costs.standing_by.note(followed.time, followed.timed, smoothing);
+    if (followed.timed == 0) continue;
+    costs.standing_by.note(followed.time, followed.timed, smoothing);
+    costs.replay.note(game.replaying, followed.timed, smoothing);
+    if (costs.replay.seats > kSeatsWellMeasured)
+      costs.most_replay = std::max(costs.most_replay, costs.replay.value());
   }
   packets_.note(untimed, seats, smoothing);
   mean_busy_ = std::lerp(mean_busy_, load.busy, smoothing);
@@ -71,7 +75,12 @@ void Costs::note(const report::Load& load) {
     if (!costs.leading.known()) continue;
     const double lately = costs.leading.value() + packets();
     const double faded = std::lerp(costs.peak, lately, kPeakFading / threads_);
-    costs.peak = is_well_measured() ? std::clamp(faded, lately, kPeakMax * lately) : 0;
+    // A lull may take the load below what is well measured, and that is just when the peak is needed.
+    if (is_well_measured()) {
+      costs.peak = std::clamp(faded, lately, kPeakMax * lately);
+    } else {
+      costs.peak = std::min({costs.peak, faded, kPeakMax * lately});
+    }
   }
 }
 
@@ -115,6 +124,7 @@ Cost Costs::cost_of(const GameCosts& game) const {
     cost.standing_by = kStandbyPackets * each + kStandbyTurn * game.leading.value();
   }
   if (game.standing_by.known()) cost.standing_by = game.standing_by.value() + kStandbyPackets * each;
+  cost.replay = game.most_replay;
   return cost;
 }
 

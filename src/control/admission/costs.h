@@ -12,6 +12,7 @@ namespace tw::control {
 struct Cost {
   double leading = 0;
   double standing_by = 0;  ///< Without the replay that a busy relay can give up.
+  double replay = 0;       ///< That part, at the most that it has been. Nil for a game whose steps are cheap.
 
   [[nodiscard]] SeatCosts published() const;
 };
@@ -54,6 +55,8 @@ class Costs {
   struct GameCosts {
     Ratio leading;
     Ratio standing_by;
+    Ratio replay;
+    double most_replay = 0;
     double peak = 0;  ///< The most that leading has lately cost, packets included.
     std::map<RelayId, SeatCosts> peers;
     RelayId cheapest_peer = kNoRelay;
