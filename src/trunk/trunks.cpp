@@ -210,7 +210,8 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
   batch.payload.clear();
   bytes_sent_ += datagram.size();
   ++datagrams_sent_;
-  channel.flow.charge(datagram.size() + kPacketHeaderBytes, now_);
+  // Padding minds the queue by itself. Charged to the trunk's window and rate, it would keep frames off it.
+  if (!flags.padding) channel.flow.charge(datagram.size() + kPacketHeaderBytes, now_);
   if (flags.asks) channel.flow.request(header.number, now_);
 }
 
@@ -250,7 +251,6 @@ void Trunks::pad(std::size_t bytes) {
     refusals = 0;
     padding_.payload.resize(kPayloadBytesMax);
     emit(channel, padding_, {.padding = true});
-    list(channel);
     bytes -= kPayloadBytesMax;
   }
 }

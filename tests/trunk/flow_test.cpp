@@ -19,6 +19,7 @@ class Path {
 
   void restart_receiver() { receiver_.trunks.emplace(mesh_, kReceiver, Secret{++runs_}, receiver_); }
   Trunks& trunks() { return *sender_.trunks; }
+  [[nodiscard]] Instant now() const { return now_; }
 
   /// Offers as much of the class as is admitted, and returns how many bytes a second that was.
   double run_for(Duration span, std::optional<Traffic> offered = {}) {
@@ -109,6 +110,26 @@ TEST(TrunkFlow, NothingIsRepeatedIntoALongQueueFromTheMomentThatItShows) {
   static_cast<void>(path.trunks().testify(Instant{1100ms}));
   path.run_for(24ms);
   EXPECT_FALSE(path.trunks().admits(kReceiver, Traffic::kSpare));
+}
+
+TEST(TrunkFlow, PaddingKeepsNoFrameOffALongTrunkOrOneThatWasNarrow) {
+  for (const double kbit_s : {0.0, 800.0}) {
+    Path path({.delay = 40ms, .up_kbit_s = kbit_s, .buffer_kb = 1000});
+    path.run_for(1s);
+    if (kbit_s > 0) path.run_for(3s, Traffic::kBulk);
+    path.link.up_kbit_s = 0;
+    path.run_for(300ms);
+    const std::uint64_t before = path.trunks().bytes_sent();
+    int refused = 0;
+    for (int step = 0; step < 200; ++step) {
+      static_cast<void>(path.trunks().testify(path.now()));
+      path.trunks().pad(4000);
+      path.run_for(kStep);
+      refused += path.trunks().admits(kReceiver, Traffic::kFrames) ? 0 : 1;
+    }
+    EXPECT_GT(path.trunks().bytes_sent() - before, 500'000U);
+    EXPECT_EQ(refused, 0) << kbit_s;
+  }
 }
 
 TEST(TrunkFlow, ASilentPeerIsSentOnlyTheLogAndEverythingOnceItAnswers) {
