@@ -41,7 +41,7 @@ std::vector<const Player*> players_of(const World& world) {
 /// Frames cost more from another authority, and as a game's state fills. Then a budget buys fewer of them.
 double frames_affordable(const World& world, const Fixture& match, const Service& now) {
   const auto budget = static_cast<double>(world.layout.egress_bytes_per_s);
-  if (budget == 0 || now.frame_bytes_per_s[match.authority()] < kBudgetSpent * budget) return HUGE_VAL;
+  if (budget == 0 || now.down_bytes_per_s[match.authority()] < kBudgetSpent * budget) return HUGE_VAL;
   return std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0);
 }
 
@@ -105,7 +105,7 @@ Service Service::during(World& world, Duration span) {
     for (std::size_t node = 0; node < world.network.node_count(); ++node)
       all.bytes_per_s.push_back(static_cast<double>(world.network.bytes_sent(static_cast<Node>(node))));
     for (const auto& machine : world.machines)
-      all.frame_bytes_per_s.push_back(static_cast<double>(world.frame_bytes[machine->node()]));
+      all.down_bytes_per_s.push_back(static_cast<double>(world.down_bytes[machine->node()]));
     for (const Player* player : players_of(world)) all.frames_per_s.push_back(player->experience().frames);
     return all;
   };
@@ -115,7 +115,7 @@ Service Service::during(World& world, Duration span) {
   const auto rate = [&](double last, double before) {
     return (last - before) / std::chrono::duration<double>(span).count();
   };
-  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s, &Service::frame_bytes_per_s})
+  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s, &Service::down_bytes_per_s})
     std::ranges::transform(service.*field, first.*field, (service.*field).begin(), rate);
   return service;
 }

@@ -15,7 +15,7 @@ struct Service {
 
   std::vector<double> bytes_per_s;        ///< By node.
   std::vector<double> frames_per_s;       ///< By player, in the order of the matches.
-  std::vector<double> frame_bytes_per_s;  ///< By node, as World counts them.
+  std::vector<double> down_bytes_per_s;  ///< By node, as World counts them.
 
   /// Runs the world for that long.
   static Service during(World& world, Duration span);

@@ -80,8 +80,8 @@ class World : MachineObserver, Wiretap::Listener {
   Machines machines;
   std::vector<std::unique_ptr<Fixture>> fixtures;
   Tally tally;
-  /// By relay: the datagrams of the frames that it has sent, if there is a budget for them.
-  std::map<Node, std::uint64_t> frame_bytes;
+  /// By relay: the datagrams that it has sent to players, if there is a budget for them.
+  std::map<Node, std::uint64_t> down_bytes;
   /// Times that a disk lost what it had synced. A saved result must outlive one.
   unsigned disk_losses = 0;
   /// How many disks have lost their note that a match was born.
