@@ -11,7 +11,7 @@ namespace {
 constexpr double kRelayBitsPerSecondMin = 2e6;
 
 constexpr Duration kRecoveryMax = 8s;
-constexpr Duration kWindow = Service::kWindow;
+constexpr Duration kWindow = 500ms;
 /// Both allow for chance in so short a window.
 constexpr double kFramesRegained = 0.75;
 constexpr double kTrafficRegained = 1.5;
@@ -38,11 +38,15 @@ std::vector<const Player*> players_of(const World& world) {
   return players;
 }
 
+double fewest_frames(const World& world) {
+  return std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0);
+}
+
 /// Frames cost more from another authority, and as a game's state fills. Then a budget buys fewer of them.
 double frames_affordable(const World& world, const Fixture& match, const Service& now) {
   const auto budget = static_cast<double>(world.layout.egress_bytes_per_s);
   if (budget == 0 || now.down_bytes_per_s[match.authority()] < kBudgetSpent * budget) return HUGE_VAL;
-  return std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0);
+  return fewest_frames(world);
 }
 
 /// What is not back to how it was, if anything.
@@ -70,19 +74,24 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
 }
 
 /// What the same players get from the same mesh and the same authorities, if nothing has ever gone wrong.
-std::optional<Service> undisturbed(World& world) {
+/// They are due the fewest frames that a relay thins to, whatever they got.
+Service undisturbed(World& world) {
   World twin(world.layout, world.dice.next());
   for (const auto& machine : world.machines)
     twin.network.set_line(machine->node(), world.network.line(machine->node()));
   twin.run_for(kWindow);
   for (const auto& fixture : world.fixtures) {
-    const Mesh& mesh = *world.mesh;
-    twin.host({.entrants = fixture->plan().entrants,
-               .pin = mesh.sites[mesh.relays[fixture->authority()].site].name,
-               .entries = fixture->plan().entries});
+    MatchPlan plan{.entrants = fixture->plan().entrants, .entries = fixture->plan().entries};
+    if (fixture->is_created())
+      plan.pin = world.mesh->sites[world.mesh->relays[fixture->authority()].site].name;
+    for (std::size_t index = 0; index < plan.entrants.size(); ++index)
+      plan.entrants[index].joins_after = fixture->players[index]->is_playing() ? Duration{} : kForGood;
+    twin.host(std::move(plan));
   }
   twin.run_for(kRecoveryMax);
-  return Service::usual(twin, kRecoveryMax);
+  Service service = Service::during(twin, kRecoveryMax);
+  for (double& frames : service.frames_per_s) frames = std::max(frames, fewest_frames(world));
+  return service;
 }
 
 }  // namespace
@@ -120,10 +129,10 @@ Service Service::during(World& world, Duration span) {
   return service;
 }
 
-std::optional<Service> Service::usual(World& world, Duration span) {
+std::optional<Service> Service::usual(World& world) {
   const bool settled =
       world.tally.faults == 0 && std::ranges::all_of(players_of(world), &Player::has_found_match);
-  return settled ? std::optional(during(world, span)) : std::nullopt;
+  return settled ? std::optional(during(world, kWindow)) : std::nullopt;
 }
 
 double Service::all_bytes_per_s() const {
@@ -149,9 +158,11 @@ void check_recovery(World& world, const std::optional<Service>& before) {
     if (!lack) return;
   }
   // The baseline may be no measure: the authority may be further off now, or a late player just in time.
-  if (const std::optional<Service> due = undisturbed(world)) {
-    if (std::ranges::any_of(windows, [&](const Service& had) { return !shortfall(world, due, had); })) return;
-    lack = shortfall(world, due, windows.back());
+  ++world.tally.twins;
+  const Service due = undisturbed(world);
+  for (const Service& window : windows) {
+    lack = shortfall(world, due, window);
+    if (!lack) return;
   }
   world.failures.add("recovery", "{} ms after the last fault, {}", to_ms(kRecoveryMax), lack.value_or(""));
 }

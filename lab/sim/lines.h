@@ -11,16 +11,14 @@ void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan);
 
 /// What each relay sent and each player got in some span.
 struct Service {
-  static constexpr Duration kWindow = 500ms;
-
-  std::vector<double> bytes_per_s;        ///< By node.
-  std::vector<double> frames_per_s;       ///< By player, in the order of the matches.
+  std::vector<double> bytes_per_s;       ///< By node.
+  std::vector<double> frames_per_s;      ///< By player, in the order of the matches.
   std::vector<double> down_bytes_per_s;  ///< By node, as World counts them.
 
   /// Runs the world for that long.
   static Service during(World& world, Duration span);
   /// The same as a baseline: nothing unless every player is playing.
-  static std::optional<Service> usual(World& world, Duration span = kWindow);
+  static std::optional<Service> usual(World& world);
   [[nodiscard]] double all_bytes_per_s() const;
 };
 

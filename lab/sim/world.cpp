@@ -202,8 +202,7 @@ void World::drained(const Machine& machine) {
 }
 
 void World::sent_down(Node relay, const Hello& link, const down::Message& message) {
-  if (layout.egress_bytes_per_s > 0)
-    down_bytes[relay] += DownHeader::datagram_bytes(encode(message).size());
+  if (layout.egress_bytes_per_s > 0) down_bytes[relay] += DownHeader::datagram_bytes(encode(message).size());
   narrate(timeline, mesh->relays[relay].name, link, message);
   Fixture* fixture = fixture_of(link.match);
   if (fixture == nullptr) return;
