@@ -32,6 +32,9 @@ constexpr std::int64_t kAloneRateMin = 4'000;
 constexpr int kAloneBackoff = 3;
 constexpr Duration kAloneGapMin = 120ms;
 constexpr Duration kRerouteGap = 50ms;
+/// Beyond a round trip, after which a frame that is not acknowledged counts as missed. With less, a brief
+/// stall of the relay would send all its players' frames by detours.
+constexpr Duration kMissedAfter = 100ms;
 /// The last numbers are spent the more slowly, the more it would cost to run out.
 constexpr std::int64_t kLastNumbersRate = 8'000;
 constexpr Duration kLastNumbersGapMax = 700ms;
@@ -39,7 +42,9 @@ constexpr Duration kLastNumbersGapMax = 700ms;
 /// Where frames are fewer than this, a confirmed view that leaned on a lost one would be long in coming
 /// again.
 constexpr std::int64_t kLeaningStrideMax = 3;
+/// Frames are overdue after this many, or in a slow game after this share of a second.
 constexpr std::int64_t kOverdueFrames = 12;
+constexpr std::int64_t kOverduePerS = 5;
 constexpr std::uint32_t kLossyFramesPerWholeView = 3;
 /// A large change would be in every frame until one is acknowledged. By leaning on a key it is sent only this
 /// often, so the loss of a key costs as long and not a round trip.
@@ -58,6 +63,10 @@ std::uint8_t pieces_of(std::uint32_t bytes) {
 
 std::uint32_t wrapped_us(Instant time) {
   return static_cast<std::uint32_t>(to_us(time.time_since_epoch()));
+}
+
+Duration age_of(std::uint32_t at_us, Instant now) {
+  return std::chrono::microseconds{static_cast<std::int32_t>(wrapped_us(now) - at_us)};
 }
 
 Duration time_for(std::uint32_t bytes, std::int64_t rate) {
@@ -89,9 +98,12 @@ void FrameStreams::start_over(PlayerIndex player) {
   streams_[player].corrected_from = before.corrected_from;
 }
 
-void FrameStreams::reroute(PlayerIndex player) {
+void FrameStreams::reroute(PlayerIndex player, Instant now) {
   Stream& stream = streams_[player];
   stream.rerouted = true;
+  // One frame that got through by another way says nothing for those that have followed it.
+  if (has_missed_frames(player, stream.acked.own, now) || stream.acked.own <= stream.doubted_through + 1)
+    stream.doubted_through = stream.last.own;
   // Only once, or a client that tries every path of a stalled line would fill it with whole views.
   if (stream.alone_count == 0 && stream.acked.own == stream.first && stream.alone_bytes <= kDatagramBytesMax)
     stream.alone_at = kLongAgo;
@@ -114,11 +126,22 @@ bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration 
   for (stream.unreported += pieces; stream.unreported >= kDatagramsWithoutLoss;
        stream.unreported -= up::Report::kDatagramsCounted)
     stream.controller.count(up::Report::kDatagramsCounted, 0, pieces);
-  const std::chrono::microseconds age{static_cast<std::int32_t>(wrapped_us(arrival) - sent.at_us)};
+  const Duration age = age_of(sent.at_us, arrival);
   stream.controller.confirmed({sent.bytes, arrival - age}, held, arrival);
   if (stream.alone_took == Duration{}) stream.alone_took = age;
   adopt_baseline(stream, sent.numbers);
   return true;
+}
+
+bool FrameStreams::has_missed_frames(PlayerIndex player, FrameNumber number, Instant arrival) const {
+  const Stream& stream = streams_[player];
+  if (number != stream.acked.own) return false;
+  for (FrameNumber own = number + 1; own <= std::min(stream.last.own, number + kAgeMax); ++own) {
+    const Sent& sent = sent_[place_of(player, own)];
+    if (sent.numbers.own == own)
+      return age_of(sent.at_us, arrival) > stream.controller.base_round_trip() + kMissedAfter;
+  }
+  return false;
 }
 
 void FrameStreams::adopt_baseline(Stream& stream, Numbers held) const {
@@ -301,9 +324,11 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
       terms.stride > 1 || shape.stride > stride_max ||
       (terms.lossy && frame.value % kLossyFramesPerWholeView == 0 && !stream.controller.is_worsening());
   // Frames that are not acknowledged in their usual time may be lost, or may have gone down a dead path.
-  const bool overdue = bodies_.number() - stream.acked.frame >
-                       kOverdueFrames + 2 * stream.controller.base_round_trip() * tick_rate_ / 1s;
-  if ((wary || overdue) && reference->own != stream.acked.own) return;
+  const bool overdue =
+      bodies_.number() - stream.acked.frame > std::min(kOverdueFrames, ticks_per(kOverduePerS)) +
+                                                  2 * stream.controller.base_round_trip() * tick_rate_ / 1s;
+  if ((wary || overdue || reference->own <= stream.doubted_through) && reference->own != stream.acked.own)
+    return;
   shape.reference = reference->frame;
   shape.reference_age = static_cast<std::uint8_t>(shape.number - reference->own);
 }

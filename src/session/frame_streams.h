@@ -32,9 +32,11 @@ class FrameStreams {
   /// frame.
   void start_over(PlayerIndex player);
   /// Its frames go another way from now on, and those before may have gone nowhere.
-  void reroute(PlayerIndex player);
+  void reroute(PlayerIndex player, Instant now);
   /// Whether that was news.
   bool acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival);
+  /// Whether a client that says it holds nothing after `number` should have had more by now.
+  [[nodiscard]] bool has_missed_frames(PlayerIndex player, FrameNumber number, Instant arrival) const;
   void take_report(PlayerIndex player, const up::Report& report, Instant arrival);
   void confirm_less(PlayerIndex player) { streams_[player].confirms_less = true; }
 
@@ -54,6 +56,10 @@ class FrameStreams {
 
   [[nodiscard]] bool was_skipped(PlayerIndex player) const {
     return streams_[player].last.frame != bodies_.number();
+  }
+  /// Its frames are not known to be arriving.
+  [[nodiscard]] bool is_wanting(PlayerIndex player) const {
+    return !streams_[player].proven || streams_[player].controller.is_stalled();
   }
   [[nodiscard]] const congestion::Controller& controller(PlayerIndex player) const {
     return streams_[player].controller;
@@ -84,7 +90,8 @@ class FrameStreams {
     Numbers candidate{};
     /// The last that leaned on nothing newer than the baseline. The next few may lean on it unacknowledged.
     Numbers key{};
-    FrameNumber unbroken_from{};  ///< It has been sent every frame since this, under consecutive numbers.
+    FrameNumber unbroken_from{};    ///< It has been sent every frame since this, under consecutive numbers.
+    FrameNumber doubted_through{};  ///< The last of its own numbers that went down a path which had failed.
     Tick last_head{};
     Tick corrected_from{};  ///< The earliest tick simulated again in the frames skipped since.
     std::uint32_t last_bytes = 0;

@@ -20,35 +20,50 @@ bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
 
 }  // namespace
 
+/// A full buffer drops the end of a burst, so those whose frames do not arrive go first, by how long they
+/// have waited.
+Sessions::Order Sessions::serving_order() const {
+  Order order{};
+  std::size_t wanting = 0;
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    order[player] = player;
+    if (streams_.is_wanting(player)) std::swap(order[wanting++], order[player]);
+  }
+  std::ranges::sort(std::span(order).first(wanting), {}, [&](PlayerIndex player) {
+    return std::pair{sessions_[player].acked_at, player};
+  });
+  return order;
+}
+
 std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
+  published_at_ = now;
   streams_.keep_views();
   bodies_.begin(terms.head, referee_.take_correction());
   const Gate::Mark& committed = referee_.gate().committed();
   std::size_t bytes = 0;
-  const PlayerIndex first = first_served_;
-  for (PlayerIndex turn = 0; turn < player_count(); ++turn) {
-    const auto player =
-        static_cast<PlayerIndex>(first + turn - (first + turn < player_count() ? 0 : player_count()));
-    const Session& session = sessions_[player];
+  const Order order = serving_order();
+  for (const PlayerIndex player : std::span(order).first(player_count())) {
+    Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
     if (to == To::kLatecomers && !is_latecomer(player)) {
       streams_.note_corrections(player);
       continue;
     }
     expected_ &= ~(1U << player);
+    if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
+    const Path path = session.detour.value_or(session.path);
     std::optional<FrameBodies::Shape> shape =
-        streams_.plan(player, terms, now, downlink_.has_room(session.path, match_));
+        streams_.plan(player, terms, now, downlink_.has_room(path, match_));
     if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
-    // A full buffer drops the end of a burst, so one whose frames do not arrive goes first in the next.
-    if (streams_.controller(player).is_stalled()) first_served_ = player;
     if (!shape) continue;
+    session.detour.reset();
     const std::optional<ByteView> body = make_body(player, *shape);
     if (!body) {
       referee_.blame_game();
       break;
     }
     const ByteView tail = encode_tail(player, terms.head, now);
-    downlink_.send(session.path, *body, tail, terms.lease_end);
+    downlink_.send(path, *body, tail, terms.lease_end);
     const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
     streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
     bytes += size;

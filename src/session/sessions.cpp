@@ -9,6 +9,10 @@ using Presence = Ledger::Presence;
 
 /// Frames move to another path when the one that the client chose has been silent for this long.
 constexpr Duration kPrimarySilenceMax = 60ms;
+/// Frames that are thinned to six a second come more often than this.
+constexpr Duration kFrameSilenceMax = 200ms;
+/// The fault may be the player's own line, so few frames are spent on finding out.
+constexpr Duration kDetourGap = 200ms;
 constexpr Rate kCommandRate{4, 8};
 /// The log does not show a player who sends no inputs, so any player gets this long to find a new authority.
 constexpr Duration kGraceAfterMove = 2s;
@@ -167,7 +171,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
     if (was_dead && downlink_.is_open(origin.path, match_)) {
       streams_.start_over(origin.player);
     } else {
-      streams_.reroute(origin.player);
+      streams_.reroute(origin.player, origin.arrival);
     }
   }
   if (origin.path.direct()) {
@@ -180,8 +184,11 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   session.next_event =
       std::max(session.next_event, std::min(message.next_event, referee_.ledger().next_event()));
   if (message.epoch == epoch_ &&
-      streams_.acknowledge(origin.player, message.frame, message.held_ms * 1ms, origin.arrival))
+      streams_.acknowledge(origin.player, message.frame, message.held_ms * 1ms, origin.arrival)) {
     session.acked_at = origin.arrival;
+    session.detour.reset();
+  }
+  if (session.path.direct() && !origin.path.direct()) consider_detour(session, origin, message);
   if (player.presence == Presence::kTimedOut && referee_.has_room())
     referee_.join(origin.player, origin.connection);
   return player.presence == Presence::kPresent;
@@ -191,9 +198,21 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
 bool Sessions::prefers(const Session& session, const Origin& origin, const up::Inputs& message) const {
   const bool open = downlink_.is_open(origin.path, match_);
   if (open != downlink_.is_open(session.path, match_)) return open;
-  // Before the first frame, a detour is one that it tried during the election, and that has taken longer.
-  const bool stale = published() == Tick{} && session.path.direct();
-  return (message.primary && !stale) || origin.arrival - session.primary_heard > kPrimarySilenceMax;
+  // While no frames are made, as in an election or a stall, it tries every way in, and detours take longer.
+  if (origin.arrival > published_at_ + kFrameSilenceMax && session.path.direct() && !origin.path.direct())
+    return false;
+  return message.primary || origin.arrival - session.primary_heard > kPrimarySilenceMax;
+}
+
+/// A client that misses frames writes to the other seats long before it has found a path that works. Now and
+/// then a frame goes back by such a seat, so that the player does not wait for the search.
+void Sessions::consider_detour(Session& session, const Origin& origin, const up::Inputs& message) {
+  if (origin.arrival < session.detoured_at + kDetourGap || message.epoch != epoch_ ||
+      !streams_.has_missed_frames(origin.player, message.frame, origin.arrival))
+    return;
+  session.detour = origin.path;
+  session.detoured_at = origin.arrival;
+  streams_.reroute(origin.player, origin.arrival);
 }
 
 bool Sessions::may_admit(PlayerIndex player, Instant now) {

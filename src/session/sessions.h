@@ -77,6 +77,8 @@ class Sessions {
     bool has_kept = true;  ///< Some of its inputs may be in `kept_`.
     Path path;
     std::optional<Path> direct;  ///< The last of its links here that was heard.
+    std::optional<Path> detour;  ///< For the next frame alone.
+    Instant detoured_at = kLongAgo;
     Instant heard;
     Instant primary_heard = kLongAgo;
     Instant heard_directly = kLongAgo;
@@ -103,11 +105,14 @@ class Sessions {
   bool take_acks(const Origin& origin, const up::Inputs& message);
   /// Whether frames should go down the path that this came by, in place of the session's.
   [[nodiscard]] bool prefers(const Session& session, const Origin& origin, const up::Inputs& message) const;
+  void consider_detour(Session& session, const Origin& origin, const up::Inputs& message);
   [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
   void send_standing(PlayerIndex player, const Path& path, Instant now);
   void tell(const Path& path, const down::Message& message);
   void log_measurement(PlayerIndex player);
 
+  using Order = std::array<PlayerIndex, TW_PLAYERS_MAX>;
+  [[nodiscard]] Order serving_order() const;
   /// Changes the shape, if another saves a datagram or more.
   std::optional<ByteView> make_body(PlayerIndex player, FrameBodies::Shape& shape);
   [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, Instant now);
@@ -132,9 +137,9 @@ class Sessions {
   FrameBodies::Scratch& scratch_;
   std::vector<Session> sessions_;
   bool standing_awaited_ = false;  ///< By any of them.
-  PlayerIndex first_served_ = 0;
-  std::uint32_t expected_ = 0;  ///< One bit for each player.
+  std::uint32_t expected_ = 0;     ///< One bit for each player.
   Instant expected_until_;
+  Instant published_at_ = kLongAgo;
   FrameBodies bodies_;
   FrameStreams streams_;
 };

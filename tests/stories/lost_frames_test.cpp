@@ -1,0 +1,43 @@
+// Frames that leave an authority and never arrive. The games are slow, since there each try costs the most.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+Layout slow(Layout layout) {
+  layout.rules.tick_rate = 20;
+  return layout;
+}
+
+TEST(LostFrames, AMuteAuthorityReachesAPlayerWhoIsStillTryingItsInterfaces) {
+  Layout layout = slow(region());
+  layout.egress_bytes_per_s = 8000;
+  Story story(layout);
+  MatchPlan plan = wired(4);
+  plan.entrants[0].access.delay = 30ms;
+  plan.entrants[0].habits.interfaces = 2;
+  Fixture& match = story.play(plan);
+  fault::isolate(story, match.authority(), kForGood, fault::From::kPlayers, fault::Way::kOutOnly);
+  story.run_for(2s);
+  EXPECT_LT(match.players[0]->experience().longest_gap, 400ms);
+  story.conclude();
+}
+
+TEST(LostFrames, FirstOnesThatOverflowAShallowBufferReachEveryPlayerInTurn) {
+  Duration longest{};
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Layout layout = slow(region());
+    layout.rules.ballast_bytes = 2500;
+    Story story(layout, seed);
+    for (const auto& machine : story.machines) story.network.set_line(machine->node(), {6e6, 22ms});
+    Fixture& match = story.play(wired(6));
+    story.run_for(seed * 20ms);
+    fault::crash(story, match.authority(), kForGood);
+    story.run_for(2s);
+    for (const auto& player : match.players) longest = std::max(longest, player->experience().longest_gap);
+  }
+  EXPECT_LT(longest, 400ms);
+}
+
+}  // namespace
+}  // namespace tw::sim
