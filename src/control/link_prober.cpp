@@ -86,15 +86,14 @@ void LinkProber::follow(const Link& link) {
   const double kept = std::exp(-to_seconds(elapsed) / to_seconds(kGrowthMemory));
   expected_lately_ = std::lerp(link.use + link.coming, expected_lately_, kept);
   most_proven_ = std::max(most_proven_, link.proven);
-  if (link.proven < kMoved * settled_ && link.proven * kMoved > settled_) return;
+  // The limit wavers about where it settled, so what one probe has gained need not take it far from there.
+  if (link.proven < kMoved * settled_ && link.proven * kMoved > settled_ && !has_given_way(link)) return;
   settled_ = link.proven;
   moved_at_ = context_.now;
 }
 
 double LinkProber::target(const Link& link) const {
-  if (link.limited)
-    return link.proven *
-           (is_narrowed(link) || link.proven > kMoved * proven_before_ ? kLiftedBy : kRetriedBy);
+  if (link.limited) return link.proven * (is_narrowed(link) || has_given_way(link) ? kLiftedBy : kRetriedBy);
   const double expected = link.use + link.coming;
   if (expected < kUseWorthProbing || link.proven >= kProvenAhead * expected || link.busy >= kBusyMax)
     return 0;
@@ -104,6 +103,10 @@ double LinkProber::target(const Link& link) const {
   const double rate =
       std::max(kTriedAhead * link.use, std::min(std::max(kTriedAhead * expected, foreseen), most));
   return rate > kMoved * link.proven ? rate : 0;
+}
+
+bool LinkProber::has_given_way(const Link& link) const {
+  return link.limited && link.proven > kMoved * proven_before_;
 }
 
 bool LinkProber::is_narrowed(const Link& link) const {

@@ -30,6 +30,7 @@ class LinkProber {
   void follow(const Link& link);
   /// The rate to try, or 0 if there is no call for a probe.
   [[nodiscard]] double target(const Link& link) const;
+  [[nodiscard]] bool has_given_way(const Link& link) const;
   [[nodiscard]] bool is_narrowed(const Link& link) const;
   [[nodiscard]] Duration pause(const Link& link) const;
 
