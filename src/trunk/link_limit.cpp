@@ -109,7 +109,7 @@ void LinkLimit::review(const Reading& reading, Instant now) {
 
   const double sent =
       (at(0).bytes_sent - at(kReviewsPerRate).bytes_sent) / to_seconds(now - at(kReviewsPerRate).at);
-  if (!probe_) use_ = limit_ > 0 ? std::max(reading.demand, sent) : reading.demand;
+  use_ = std::max(reading.demand, probe_ ? use_ : limit_ > 0 ? sent : 0);
 
   if (probe_ && !seen) probe_.reset();
   if (probe_) return follow_probe(loss, now);

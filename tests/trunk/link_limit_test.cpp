@@ -153,6 +153,21 @@ TEST(LinkLimit, AProbeFindsTheLimitAtTheCostOfABriefQueueAndNoFrame) {
   }
 }
 
+/// Admission holds it against what the probe has proven.
+TEST(LinkLimit, TheUseFollowsTheDemandDuringAProbe) {
+  LinkLimit limit;
+  Instant now;
+  const auto review_for = [&](Duration span, double demand) {
+    for (const Instant end = now + span; now < end; now += LinkLimit::kReviewPeriod)
+      limit.review({.demand = demand, .evidence = Evidence{}}, now);
+  };
+  review_for(1s, 1e5);
+  limit.probe(1e7, now);
+  review_for(100ms, 1e6);
+  ASSERT_TRUE(limit.is_probing());
+  EXPECT_EQ(limit.use(), 1e6);
+}
+
 TEST(LinkLimit, ALimitThatNothingMeetsAgainIsForgotten) {
   Line line;
   line.capacity = 0.9;
