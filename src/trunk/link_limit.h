@@ -9,6 +9,7 @@
 // for it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -40,8 +41,10 @@ class LinkLimit {
   [[nodiscard]] double limit() const { return limit_; }
   /// The same, but for findings that are in doubt.
   [[nodiscard]] double sure_limit() const;
-  /// The limit, less what a queue needs to drain. 0 with the limit.
-  [[nodiscard]] double allowed() const { return limit_ * gain_; }
+  /// The limit, less what a queue needs to drain. 0 with the limit. Frames go before a probe's padding.
+  [[nodiscard]] double allowed() const {
+    return limit_ > 0 && probe_ ? std::max(limit_ * gain_, probe_->rate) : limit_ * gain_;
+  }
   /// The most that the link is known to carry.
   [[nodiscard]] double proven() const;
   [[nodiscard]] bool is_probing() const { return probe_.has_value(); }

@@ -1,5 +1,7 @@
 // A relay on a link that fills: it finds the limit, gives things up in order, and takes them all back.
 
+#include <numeric>
+
 #include "lab/sim/lines.h"
 #include "tests/stories/story.h"
 
@@ -72,9 +74,11 @@ TEST(Links, ProbesDoNotWearDownTheLimitOfALinkThatIsHalfFull) {
 }
 
 TEST(Links, ProbesCostNoFramesOnALinkThatIsThreeQuartersFull) {
-  FullRelay story(line_for_full_relay(1.35));
+  const lab::Bottleneck line = line_for_full_relay(1.35);
+  FullRelay story(line);
   story.run_for(2s);
   EXPECT_GT(std::ranges::min(Service::during(story, 15s).frames_per_s), 59.5);
+  EXPECT_GT(story.loads().at(0).link_proven_bytes_per_s, 0.85 * line.bit_s / 8);
   story.conclude();
 }
 
@@ -253,6 +257,46 @@ TEST(Links, NoMatchStallsWhenEveryLinkLosesAThirdAtOnce) {
   EXPECT_EQ(story.tally.takeovers + story.tally.handoffs, 0);
   EXPECT_GE(std::ranges::min(Service::during(story, 1s).frames_per_s), 59);
   story.conclude();
+}
+
+/// Far apart, and half of its matches are played through an entry relay.
+class WideMesh : public Story {
+ public:
+  explicit WideMesh(std::uint64_t seed)
+      : Story({.sites = {{{0, 0}, 2, 1, 1}, {{50, 0}, 2, 1, 1}, {{0, 60}}, {{70, 70}}, {{100, 20}}},
+               .backbone = {.jitter = 1ms}},
+              seed) {
+    for (std::size_t count = 0; count < 24; ++count) {
+      const std::size_t site = count % layout.sites.size();
+      MatchPlan plan{.entrants = {4, Entrant{layout.sites[site].place, {.delay = 3ms, .jitter = 2ms}}}};
+      if (count % 2 == 1) {
+        plan.entries = {"a"};
+        plan.pin = mesh->sites[site].name;
+      }
+      host(plan);
+    }
+    run_for(4s);
+  }
+};
+
+/// That is when the probes come that find the limits gone.
+TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
+  for (const std::uint64_t seed : {2, 7, 14}) {
+    WideMesh story(seed);
+    const Service usual = Service::during(story, 1s);
+    for (const auto& machine : story.machines) {
+      story.network.free_inward(machine->node());
+      fault::throttle(story, machine->node(), {8 * usual.bytes_per_s[machine->node()] / 2, 150ms}, 4s);
+    }
+    story.run_for(5s);
+    for (int look = 0; look < 4; ++look) {
+      const std::vector<double> frames = Service::during(story, 500ms).frames_per_s;
+      EXPECT_GT(std::ranges::min(frames), 0) << "seed " << seed << ", look " << look;
+      EXPECT_GT(std::reduce(frames.begin(), frames.end()) / static_cast<double>(frames.size()), 45)
+          << "seed " << seed << ", look " << look;
+    }
+    story.conclude();
+  }
 }
 
 }  // namespace
