@@ -294,6 +294,24 @@ TEST(Inquiry, NeverPresumesASavedMatchLostWhileItsCopiesCannotBeRead) {
   EXPECT_TRUE(world.is_saved_within(match, 5s));
 }
 
+TEST(Inquiry, NeverPresumesASavedMatchLostWhileADetourReachesItsCopies) {
+  World world;
+  const MatchId match = world.create("london").match;
+  const std::vector<RelayId> homes = world.homes_of(match);
+  for (const int missed : {0, 1, 2}) world.machine(homes[missed]).disk.set_full(true);
+  world.ask(world.any(), request::End{match});
+  ASSERT_TRUE(world.is_saved_within(match, 2s));
+
+  // The three still remember the match as running, and only one of them reaches the two copies.
+  for (const int missed : {0, 1}) world.machine(homes[missed]).out_of_reach = {homes[3], homes[4]};
+  for (Duration run{}; run < 2 * control::kLostAfter; run += 100ms) {
+    world.ask(homes[0], request::ReadResult{match},
+              [](const Reply& reply) { EXPECT_FALSE(is<reply::PresumedLost>(reply)); });
+    world.run_for(100ms);
+  }
+  EXPECT_TRUE(is<reply::Saved>(world.ask(homes[0], request::ReadResult{match})));
+}
+
 TEST(Saving, ASlowDiskCostsOnlyTime) {
   World world(europe(3));
   for (const char* site : {"london", "paris"}) world.machine(world.relay_at(site)).disk_delay = 8s;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRepeatPeriod = 200ms;
 /// For a home that answers probes but not questions: its disk may be slow.
 constexpr Duration kWaitForEveryHome = 1s;
+/// For homes that may hold the result of a match which the others take for lost, even if they seem down.
+constexpr Duration kWaitForHolders = 2 * Detours::kPatience;
 /// Outlasts a takeover, and a restarted home's catching up if it missed little.
 constexpr Duration kInquiryTimeMax = 3s;
 constexpr Duration kRetryAfter = 1s;
@@ -228,11 +230,18 @@ void Inquiries::judge(Open::iterator entry) {
   if (evidence.whereabouts != nullptr) {
     // A minority may be the side that is cut off. It waits longer, and never tells a player, who would go for
     // good.
-    const bool majority = 2 * evidence.read > context_.homes.of(inquiry.match).size();
+    const std::size_t homes = context_.homes.of(inquiry.match).size();
+    const bool majority = 2 * evidence.read > homes;
     const bool overdue = evidence.read >= needed && evidence.silent_for >= 2 * kLostAfter;
     // A home that missed the result still remembers the match, and the copies may be on the disks that
-    // failed.
+    // failed, or on those that only a detour reaches.
     if (evidence.unreadable) return;
+    // Our own look-ups only feed the endings, where a result overrides a loss.
+    const bool patient = !inquiry.then && context_.now < inquiry.started_at + kWaitForHolders;
+    if (patient && !evidence.unsaved && evidence.read < homes) {
+      if (context_.draining) give_up(entry, evidence);
+      return;
+    }
     if (majority || (overdue && inquiry.purpose != Purpose::kSeek))
       finish(entry, reply::PresumedLost{evidence.silent_for});
   } else if (evidence.unsaved) {
