@@ -69,7 +69,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   order_all(order::UseGames{context.games});
   publish();
   capacity_.mesh_changed();
-  if (context.homes.layout() == old_layout) return;
+  if (context.homes.layout() == old_layout) return repair_.forget_removed();
   leads_.mesh_changed();
   recorder.mender.doubt_all();
   archive_.mesh_changed();

@@ -113,6 +113,34 @@ TEST_F(Repair, DoesNotWaitForARelayThatSharesNoSlot) {
   EXPECT_TRUE(large.status(survivor).caught_up);
 }
 
+TEST_F(Repair, ForgetsEntryRelaysThatLeaveTheMeshFileBeforeItHasCaughtUp) {
+  Plan plan = europe();
+  plan[0].entries = plan[1].entries = 1;
+  World mesh(plan);
+  const RelayId patient = mesh.relay_at("paris");
+  const RelayId late = mesh.relay_at("milan");
+  for (const RelayId id : {mesh.relay_at("london", 1), mesh.relay_at("amsterdam", 1), late}) mesh.kill(id);
+  mesh.restart(patient, {});
+  mesh.run_for(2s);
+  mesh.rewrite_mesh(europe());
+  mesh.reload(patient);
+  mesh.start(late);
+  mesh.run_for(2s);
+  EXPECT_TRUE(mesh.status(patient).caught_up);
+}
+
+/// Entry relays share no slot with anyone, as most relays of a large mesh do not.
+TEST_F(Repair, BringsAMissedResultAsSoonAmongManyRelaysAsAmongFew) {
+  Plan plan = europe();
+  for (MockMesh::SitePlan& site : plan) site.entries = 30;
+  World large(plan);
+  const MatchId match = numbered_match(1);
+  const store::Job job{0, store::Put{{match, control::pack_result(lab::MockShards::result_of(match)), true}}};
+  const std::vector<RelayId> homes = large.homes_of(match);
+  for (const RelayId home : std::span(homes).first(4)) large.machine(home).disk.execute({job});
+  EXPECT_TRUE(large.run_until([&] { return large.copies_of(match) == 5; }, 13s));
+}
+
 // One slot as full as each would be with 40 million results.
 TEST_F(Repair, CostsWhatIsMissingNotWhatIsStored) {
   const Homes homes(world.mesh());

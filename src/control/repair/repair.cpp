@@ -23,9 +23,13 @@ constexpr int kTriesMax = 8;
 
 constexpr Duration kSchedulingPeriod = 100ms;
 constexpr Duration kRetryPeriod = 2s;
-/// Routine passes make up for lost writes. In a large mesh each peer's turn comes less often.
+/// Routine passes make up for lost writes. Those are with the fellow homes of our slots, which are about 80
+/// among 1,000 relays. The rest hold only what a seat could not save, and take their turns more slowly.
 constexpr Duration kRoutinePeriodMin = 10s;
-constexpr Duration kRoutineGap = 200ms;
+constexpr Duration kFellowGap = 200ms;
+constexpr Duration kStrangerGap = 500ms;
+/// When many passes are due, those with fellow homes go first.
+constexpr Duration kFellowHeadStart = 1s;
 
 /// Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere, and then on five
 /// sites. So a few such relays, or those of one site, need not be heard from.
@@ -52,24 +56,45 @@ void Repair::start_over() {
   errands_.clear();
   claimed_.clear();
   due_at_.clear();
+  agenda_.clear();
   behind_.clear();
-  for (const Relay& relay : context_.mesh->relays) {
-    if (relay.id == context_.self) continue;
-    due_at_[relay.id] = context_.now;
-    behind_.insert(relay.id);
-  }
   fellow_homes_.clear();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const std::span<const RelayId> homes = context_.homes.of(slot);
     if (context_.homes.includes(slot, context_.self)) fellow_homes_.insert(homes.begin(), homes.end());
   }
+  for (const Relay& relay : context_.mesh->relays) {
+    if (relay.id == context_.self) continue;
+    behind_.insert(relay.id);
+    hurry(relay.id);
+  }
   said_caught_up_ = false;
   count_stragglers();
 }
 
+void Repair::forget_removed() {
+  std::erase_if(behind_, [&](RelayId peer) { return context_.mesh->find(peer) == nullptr; });
+  count_stragglers();
+}
+
 void Repair::hurry(RelayId peer) {
-  if (const auto due = due_at_.find(peer); due != due_at_.end()) due->second = context_.now;
+  if (passes_.contains(peer) || context_.mesh->find(peer) == nullptr) return;
+  // From our own id on, or a whole mesh that starts at once would all begin with the same peer.
+  const Duration place{static_cast<std::uint16_t>(static_cast<int>(peer) - static_cast<int>(context_.self))};
+  schedule(peer, kLongAgo + place + (fellow_homes_.contains(peer) ? 0s : kFellowHeadStart));
   scheduled_at_ = kLongAgo;
+}
+
+void Repair::schedule(RelayId peer, Instant due_at) {
+  agenda_.erase({std::exchange(due_at_[peer], due_at), peer});
+  agenda_.emplace(due_at, peer);
+}
+
+Duration Repair::routine_period(RelayId peer) const {
+  const auto fellows = std::ssize(fellow_homes_);
+  const Duration round =
+      fellow_homes_.contains(peer) ? kFellowGap * fellows : kStrangerGap * (std::ssize(due_at_) - fellows);
+  return std::max(kRoutinePeriodMin, round);
 }
 
 bool Repair::is_caught_up(Slot slot) const {
@@ -99,6 +124,7 @@ std::vector<RelayId> Repair::awaited() const {
 }
 
 void Repair::count_stragglers() {
+  scheduled_at_ = review_at_ = kLongAgo;
   const Mesh& mesh = *context_.mesh;
   few_behind_ = behind_.size() * 100 <= mesh.relays.size() * kStragglersPerHundred ||
                 std::ranges::all_of(behind_, [&](RelayId id) {
@@ -121,19 +147,22 @@ void Repair::beat() {
   for (const RelayId peer : failed) end_pass(peer, false);
   advance_all();
 
-  if (now < scheduled_at_ + kSchedulingPeriod) return;
-  scheduled_at_ = now;
-  if (!said_caught_up_ && is_caught_up()) {
-    said_caught_up_ = true;
-    context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
-  }
-  // From our own id on, or a whole mesh that starts at once would all begin with the same peer.
-  auto due = due_at_.upper_bound(context_.self);
-  for (std::size_t count = 0; count < due_at_.size() && passes_.size() < kPassesMax; ++count, ++due) {
-    if (due == due_at_.end()) due = due_at_.begin();
-    const RelayId peer = due->first;
-    if (now < due->second || watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
-    if (passes_.contains(peer)) continue;
+  if (now >= scheduled_at_ + kSchedulingPeriod) begin_due_passes();
+  if (!said_caught_up_ && now >= review_at_) say_if_caught_up();
+}
+
+void Repair::say_if_caught_up() {
+  review_at_ = context_.now + kRetryPeriod;
+  said_caught_up_ = is_caught_up();
+  if (said_caught_up_) context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
+}
+
+void Repair::begin_due_passes() {
+  scheduled_at_ = context_.now;
+  while (!agenda_.empty() && agenda_.begin()->first <= context_.now && passes_.size() < kPassesMax) {
+    const RelayId peer = agenda_.extract(agenda_.begin()).value().second;
+    // It is hurried when either changes.
+    if (watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
     const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
     passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount)});
     advance(peer);
@@ -354,12 +383,9 @@ void Repair::end_pass(RelayId peer, bool complete) {
     context_.send(peer, Absorbed{context_.homes.layout(), {page.begin(), page.end()}});
     left = left.subspan(page.size());
   }
-  const Duration routine = std::max(kRoutinePeriodMin, kRoutineGap * static_cast<int>(due_at_.size()));
-  const Duration wait = complete ? routine : kRetryPeriod;
-  due_at_.at(peer) = context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000;
-  if (!complete || behind_.erase(peer) == 0) return;
-  scheduled_at_ = kLongAgo;
-  count_stragglers();
+  const Duration wait = complete ? routine_period(peer) : kRetryPeriod;
+  schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
+  if (complete && behind_.erase(peer) != 0) count_stragglers();
 }
 
 }  // namespace tw::control

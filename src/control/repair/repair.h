@@ -28,6 +28,8 @@ class Repair {
 
   /// We can no longer vouch for what we hold: the homes have changed, or the disk was damaged.
   void start_over();
+  /// The mesh file has changed, and the homes have not.
+  void forget_removed();
   /// The peer was away, and either of us may have missed something.
   void hurry(RelayId peer);
 
@@ -94,6 +96,9 @@ class Repair {
   template <class Sent>
   std::optional<Sent> answered(RelayId from, const auto& answer, Instant arrival);
 
+  void schedule(RelayId peer, Instant due_at);
+  void begin_due_passes();
+  [[nodiscard]] Duration routine_period(RelayId peer) const;
   void advance_all();
   void advance(RelayId peer);
   void release_claims(Pass& pass);
@@ -105,13 +110,15 @@ class Repair {
   void close_errand(Question question);
   void end_pass(RelayId peer, bool complete);
   void count_stragglers();
+  void say_if_caught_up();
   [[nodiscard]] bool has_done_what_it_can() const;
 
   Context& context_;
   const Watch& watch_;
-  std::map<RelayId, Instant> due_at_;  ///< Every peer's next pass.
-  std::set<RelayId> behind_;           ///< Peers with no complete pass since we started over.
-  std::set<RelayId> fellow_homes_;     ///< Of our slots.
+  std::map<RelayId, Instant> due_at_;             ///< Every peer's next pass.
+  std::set<std::pair<Instant, RelayId>> agenda_;  ///< The same in order of time, without those under way.
+  std::set<RelayId> behind_;                      ///< Peers with no complete pass since we started over.
+  std::set<RelayId> fellow_homes_;                ///< Of our slots.
   bool few_behind_ = false;
   bool said_caught_up_ = false;
   std::map<RelayId, Pass> passes_;
@@ -121,6 +128,7 @@ class Repair {
   Batch batch_;
   bool writing_ = false;
   Instant scheduled_at_ = kLongAgo;
+  Instant review_at_ = kLongAgo;
 };
 
 }  // namespace tw::control
