@@ -123,6 +123,30 @@ TEST(Feed, IsBoundedAndSaysWhatWasMissed) {
   EXPECT_EQ(second.entries.at(0).ticks, first.entries.back().ticks + 1);
 }
 
+TEST(Storm, AFewRelaysThatComeAndGoCostTheOthersLittle) {
+  Plan plan = europe(8);
+  for (MockMesh::SitePlan& site : plan) site.relays = 12;
+  World world(plan);
+  const MockMesh::Machine& bystander = world.machine(world.relay_at("london", 5));
+  const auto sent_in_four_seconds = [&](bool flapping) {
+    const std::uint64_t before = bystander.datagrams_sent;
+    for (const MockMesh::SitePlan& site : plan) {
+      world.machine(world.relay_at(site.city)).cut_off = flapping;
+      world.machine(world.relay_at(site.city, 1)).cut_off = false;
+      world.run_for(250ms);
+    }
+    for (const MockMesh::SitePlan& site : plan) {
+      world.machine(world.relay_at(site.city)).cut_off = false;
+      world.machine(world.relay_at(site.city, 1)).cut_off = flapping;
+      world.run_for(250ms);
+    }
+    return static_cast<double>(bystander.datagrams_sent - before);
+  };
+  const double calm = sent_in_four_seconds(false);
+  for (int round = 0; round < 2; ++round) sent_in_four_seconds(true);
+  EXPECT_LT(sent_in_four_seconds(true), 1.5 * calm);
+}
+
 TEST(Storm, NewsOfFlappingRelaysDoesNotFeedOnItself) {
   Plan plan = europe(8);
   for (MockMesh::SitePlan& site : plan) site.relays = 12;

@@ -19,9 +19,12 @@ constexpr std::size_t kChecksPerBeat = 50;
 constexpr double kChecksSpare = 200;
 constexpr double kChecksPerSecond = 50;
 
+/// Retries thin out as a silence lasts, since by then it is a stall and not a loss.
 constexpr Duration kRetryPeriod = 50ms;
+constexpr int kSilencePerRetry = 3;
 /// Time for five more probes, beyond one round trip to miss the first echo and another to hear theirs.
 constexpr Duration kSilenceFatal = 250ms;
+constexpr Duration kSilenceSuspect = kSilenceFatal / 2;
 /// One whose echoes have been late is starved or behind a queue, and gets up to this much longer.
 constexpr Duration kIndulgenceMax = 1s;
 constexpr Duration kUnmeasuredTrip = 400ms;
@@ -30,6 +33,10 @@ constexpr Duration kTripMax = 5s;
 constexpr std::size_t kHearsayMax = 8;
 constexpr std::size_t kRumoursMax = 8;
 constexpr Duration kRumourLife = 2s;
+/// News is repeated for its whole life, and one answer need not be sought for each time.
+constexpr Duration kAnswerOutweighsNews = kRumourLife / 2;
+/// News of so many losses at one site may be of all of it.
+constexpr int kLossesOfASite = 3;
 /// News doubles the rate of probes, but no more often than this: in a large mesh some relay is always
 /// flapping.
 constexpr Duration kHurryRest = 20s;
@@ -46,6 +53,10 @@ std::int64_t clock_us(Instant instant) {
 
 }  // namespace
 
+bool Watch::Record::is_unsteady(Instant now) const {
+  return now < returned_at + kReturnsRemembered;
+}
+
 Watch::Watch(Context& context)
     : context_(context),
       run_(context.random()),
@@ -60,7 +71,7 @@ Watch::Watch(Context& context)
 void Watch::mesh_changed() {
   const Mesh& mesh = *context_.mesh;
   const auto gone = [&](RelayId id) { return mesh.find(id) == nullptr; };
-  std::erase_if(records_, [&](const auto& entry) { return gone(entry.first); });
+  records_.erase_if(gone);
   std::erase_if(unanswered_, [&](const auto& entry) { return gone(entry.first); });
   std::erase_if(rumours_, [&](const Rumour& rumour) { return gone(rumour.relay); });
   std::erase_if(to_check_, gone);
@@ -69,6 +80,7 @@ void Watch::mesh_changed() {
   }
   undecided_ = std::ranges::count(records_, false, [](const auto& entry) { return entry.second.decided; });
   round_trips_.set_mesh(context_.mesh);
+  site_answered_at_.assign(mesh.sites.size(), kLongAgo);
 
   std::vector<GameVersion> games;
   for (const auto& game : context_.games) games.push_back(game->version());
@@ -118,8 +130,8 @@ void Watch::probe(RelayId id, Record& record) {
   record.probed_at = context_.now;
   const SiteIndex site = context_.mesh->find(id)->site;
   context_.send(id, Probe{beacon(), site != context_.me().site && round_trips_.is_stale(site, context_.now)});
-  // One that is down gets this probe alone, unless we were asked to check it.
-  if (record.condition.up) unanswered_.try_emplace(id, context_.now);
+  // One that is down gets this probe alone.
+  if (!is_lost(id)) unanswered_.try_emplace(id, context_.now);
 }
 
 bool Watch::on(RelayId from, const Probe& probe, Instant arrival) {
@@ -170,9 +182,9 @@ bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   Record& record = found->second;
   absorb(from, record, echo.beacon);
   unanswered_.erase(from);
-  record.answered_at = context_.now;
-  if (!echo.distances.empty())
-    round_trips_.learn(context_.mesh->find(from)->site, echo.distances, context_.now);
+  const SiteIndex site = context_.mesh->find(from)->site;
+  answered_at_ = site_answered_at_[site] = record.answered_at = context_.now;
+  if (!echo.distances.empty()) round_trips_.learn(site, echo.distances, context_.now);
 
   // The least of the last few: a queue or a stall only ever adds to a round trip.
   const std::int64_t trip_us = std::max<std::int64_t>(0, arrival_us - echo.probe_clock_us - echo.held_us);
@@ -205,17 +217,26 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
   if (!condition.games || *condition.games != beacon.games) {
     condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);
   }
-  for (const News& news : beacon.news) {
-    const auto subject = records_.find(news.relay);
-    if (subject == records_.end() || subject->second.condition.up == news.up) continue;
-    // From far away a check takes a second, so the relay's mates are not left until after it.
-    if (!news.up && !unanswered_.contains(news.relay)) check_site_of(news.relay);
-    check(news.relay);
-  }
+  heed(beacon.news);
   for (const Hearsay& hearsay : beacon.mates) {
     const auto mate = records_.find(hearsay.relay);
     if (mate == records_.end() || static_cast<std::uint16_t>(mate->second.run) != hearsay.run) continue;
     take_load(mate->second, hearsay.load, hearsay.clock_us);
+  }
+}
+
+void Watch::heed(const std::vector<News>& news) {
+  std::map<SiteIndex, int> losses;
+  for (const auto& [id, up] : news) {
+    const auto subject = records_.find(id);
+    if (subject == records_.end() || subject->second.condition.up == up) continue;
+    // If it is back for good, it will soon probe us itself, or have its turn.
+    if (up && subject->second.is_unsteady(context_.now)) continue;
+    if (!up && context_.now < subject->second.answered_at + kAnswerOutweighsNews) continue;
+    // From far away a check takes a second, so the relay's mates are not left until after it.
+    if (!up && !unanswered_.contains(id) && ++losses[context_.mesh->find(id)->site] == kLossesOfASite)
+      check_site_of(id);
+    check(id);
   }
 }
 
@@ -229,36 +250,48 @@ void Watch::take_load(Record& record, const RelayLoad& load, std::int64_t clock_
 void Watch::came_back(RelayId id, Record& record) {
   const Instant now = context_.now;
   record.condition.up = true;
-  record.condition.since = now;
+  const Instant lost_at = std::exchange(record.condition.since, now);
   returned_.push_back(id);
   outdated_ = true;
   if (!std::exchange(record.decided, true)) {
     --undecided_;
     return;
   }
-  record.recent_returns = now < record.returned_at + kReturnsRemembered ? record.recent_returns + 1 : 0;
+  record.recent_returns = record.is_unsteady(now) ? record.recent_returns + 1 : 0;
   record.returned_at = now;
   record.condition.steady_at =
       now + kProbation + kProbationStep * std::min(record.recent_returns, kProbationStepsMax);
   spread_news_of(id);
   context_.host.log(ControlHost::Severity::kInfo, fmt::format("peer_up relay={}", context_.name_of(id)));
 
-  // It may be we who were cut off.
+  // It may be we who were cut off, and then we lost others with it.
   if (now < lost_checked_at_ + kRumourLife) return;
   lost_checked_at_ = now;
   for (const auto& [other, its] : records_) {
-    if (!its.condition.up) check(other);
+    if (!its.condition.up && its.condition.since + kRumourLife > lost_at) check(other);
   }
 }
 
-void Watch::went_away(RelayId id, Record& record) {
+void Watch::went_away(RelayId id, Record& record, Instant silent_since) {
   if (!std::exchange(record.decided, true)) --undecided_;
   if (!std::exchange(record.condition.up, false)) return;
   record.condition.since = context_.now;
   outdated_ = true;
-  spread_news_of(id);
   context_.host.log(ControlHost::Severity::kWarning, fmt::format("peer_down relay={}", context_.name_of(id)));
-  check_site_of(id);
+  // If nobody answers, the fault is ours, and news of it would have the whole mesh check relays that are
+  // well.
+  if (context_.now >= answered_at_ + kSilenceFatal) return;
+  spread_news_of(id);
+  if (site_is_silent(id, silent_since + record.condition.rtt.value_or(0s))) check_site_of(id);
+}
+
+bool Watch::site_is_silent(RelayId id, Instant since) const {
+  return site_answered_at_[context_.mesh->find(id)->site] <= since;
+}
+
+void Watch::check_a_mate_of(RelayId id) {
+  const std::vector<const Relay*>& mates = view_->site_relays[view_->mesh->find(id)->site];
+  if (!mates.empty()) check(mates[context_.random() % mates.size()]->id);
 }
 
 /// It may be the whole site, which is more than the news can list.
@@ -295,7 +328,6 @@ void Watch::beat() {
     const RelayId id = checked_ =
         to_check_.extract(next != to_check_.end() ? next : to_check_.begin()).value();
     probe(id, records_.at(id));
-    unanswered_.try_emplace(id, now);
   }
   if (now >= neighbours_chosen_at_ + kChoosingPeriod) {
     neighbours_chosen_at_ = now;
@@ -317,27 +349,27 @@ void Watch::chase_unanswered() {
     const Duration waited = context_.now - since;
     const Duration trips = record.condition.rtt ? 2 * *record.condition.rtt : kUnmeasuredTrip;
     const Duration indulgence = std::min(2 * record.lateness.at(context_.now), kIndulgenceMax);
+    const Duration overdue = waited - record.condition.rtt.value_or(kRetryPeriod);
+    const Duration gap = std::max(kRetryPeriod, (overdue - kSilenceSuspect) / kSilencePerRetry);
     if (waited >= trips + kSilenceFatal + indulgence) {
       silent.push_back(id);
-    } else if (waited >= record.condition.rtt.value_or(kRetryPeriod) + kBeat &&
-               context_.now >= record.probed_at + kRetryPeriod) {
+    } else if (overdue >= kBeat && context_.now >= record.probed_at + gap) {
       probe(id, record);
+      // One answer from its site spares checking all of it.
+      if (overdue >= kSilenceSuspect && record.condition.up && site_is_silent(id, context_.now - overdue))
+        check_a_mate_of(id);
     }
   }
-  for (const RelayId id : silent) {
-    unanswered_.erase(id);
-    went_away(id, records_.at(id));
-  }
+  for (const RelayId id : silent) went_away(id, records_.at(id), unanswered_.extract(id).mapped());
 }
 
 void Watch::probe_in_turn() {
   const bool rested = context_.now >= turned_at_ + kTurnGap - kBeat / 2;
   if (records_.empty() || !(rested || context_.now < hurry_until_)) return;
   turned_at_ = context_.now;
-  auto next = records_.upper_bound(turn_);
-  if (next == records_.end()) next = records_.begin();
-  turn_ = next->first;
-  if (context_.now >= next->second.probed_at + kTurnPeriodMin) probe(turn_, next->second);
+  auto& [id, record] = records_.after(turn_);
+  turn_ = id;
+  if (context_.now >= record.probed_at + kTurnPeriodMin) probe(id, record);
 }
 
 void Watch::publish(const Shedding& shedding) {

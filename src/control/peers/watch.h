@@ -12,6 +12,7 @@
 
 #include "base/recent_peak.h"
 #include "control/context.h"
+#include "control/peers/relay_table.h"
 #include "control/peers/round_trip_table.h"
 
 namespace tw::control {
@@ -74,6 +75,9 @@ class Watch {
     RecentPeak lateness;  ///< Of its echoes, beyond the round trip.
     int recent_returns = 0;
     Instant returned_at = kLongAgo;
+
+    /// It has come back lately. News of it is soon stale.
+    [[nodiscard]] bool is_unsteady(Instant now) const;
   };
 
   struct Rumour {
@@ -85,19 +89,23 @@ class Watch {
   void probe(RelayId id, Record& record);
   void note_other_run(RelayId from, Record& record, std::uint64_t run);
   void absorb(RelayId from, Record& record, const Beacon& beacon);
+  void heed(const std::vector<News>& news);
   void take_load(Record& record, const RelayLoad& load, std::int64_t clock_us) const;
   void came_back(RelayId id, Record& record);
-  void went_away(RelayId id, Record& record);
+  void went_away(RelayId id, Record& record, Instant silent_since);
   void spread_news_of(RelayId id);
   void chase_unanswered();
   void probe_in_turn();
   void check_site_of(RelayId id);
+  void check_a_mate_of(RelayId id);
+  /// Whether nobody at its site has answered since then.
+  [[nodiscard]] bool site_is_silent(RelayId id, Instant since) const;
 
   Context& context_;
   std::uint64_t run_;
   RelayCondition own_;
   std::vector<SeatCosts> own_costs_;
-  std::map<RelayId, Record> records_;  ///< Everybody but us.
+  RelayTable<Record> records_;  ///< Everybody but us.
   std::size_t undecided_ = 0;
   RoundTripTable round_trips_;
   std::vector<Distance> distances_;  ///< From here, as of the last view.
@@ -111,6 +119,8 @@ class Watch {
   std::deque<Rumour> rumours_;
   std::vector<RelayId> returned_;
   Instant beat_at_;
+  Instant answered_at_ = kLongAgo;  ///< By anybody.
+  std::vector<Instant> site_answered_at_;
   Instant neighbours_probed_at_ = kLongAgo;
   Instant hurry_until_ = kLongAgo;
   Instant turned_at_ = kLongAgo;

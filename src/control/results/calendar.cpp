@@ -47,7 +47,7 @@ void Calendar::set_own(const Reading& reading, Instant now) {
   review_at_ = kLongAgo;
   doubted_until_ = now + kDoubtTime;
   if (!before) return;
-  votes_.clear();
+  votes_ = {};
   agreed_.reset();
   jumped_ = true;
 }

@@ -2,9 +2,9 @@
 // mesh file can expire a result, or give it a date that would.
 #pragma once
 
-#include <map>
 #include <optional>
 
+#include "control/peers/relay_table.h"
 #include "control/results/store.h"
 #include "mesh/mesh.h"
 
@@ -51,7 +51,7 @@ class Calendar {
   [[nodiscard]] std::optional<Vote> agree(const MeshView& view) const;
 
   std::optional<Vote> own_;
-  std::map<RelayId, Vote> votes_;
+  RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;
   Instant review_at_ = kLongAgo;
   Instant doubted_until_ = kLongAgo;
