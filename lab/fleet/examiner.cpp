@@ -10,6 +10,12 @@
 namespace tw::lab::fleet {
 namespace {
 
+std::string_view say(history::ResultAnswer::Status status) {
+  constexpr std::array kWords{"found it", "called the match running", "presumed the match lost",
+                              "knew no such result", "was unavailable or unanswered"};
+  return kWords.at(static_cast<std::size_t>(status));
+}
+
 using history::ResultAnswer;
 
 constexpr int kNiceness = 19;
@@ -120,7 +126,9 @@ void Examiner::amend(const MatchId& match, std::vector<ResultAnswer> answers) {
   const ResultAnswer& was = before->second;
   check::Notebook notebook(match);
   if (now == nullptr) {
-    notebook.broken(check::Promise::kSavedAndResumed, "its saved result could not be read back");
+    notebook.broken(check::Promise::kSavedAndResumed,
+                    "its saved result could not be read back: {} readings, and the last {}", answers.size(),
+                    answers.empty() ? "was never made" : say(answers.back().status));
   } else if (now->reason != was.reason || now->final_tick != was.final_tick || now->outcome != was.outcome) {
     notebook.broken(check::Promise::kSavedAndResumed,
                     "it was saved as {} at tick {}, and read back as {} at {}", was.outcome, was.final_tick,
