@@ -312,6 +312,24 @@ TEST(Inquiry, NeverPresumesASavedMatchLostWhileADetourReachesItsCopies) {
   EXPECT_TRUE(is<reply::Saved>(world.ask(homes[0], request::ReadResult{match})));
 }
 
+/// A copy with no date gets one whenever it is next seen, and repair spreads that.
+TEST(Saving, AHomeThatCannotTellTheDateTakesTheSenders) {
+  World world;
+  const RelayId paris = world.relay_at("paris");
+  const RelayId milan = world.relay_at("milan");
+  world.machine(paris).mute = true;
+  world.restart(paris, {});
+  world.machine(world.relay_at("london")).calendar_error = -10min;
+  world.run_for(3s);
+  const MatchId match = numbered_match(1);
+  world.finish(world.relay_at("london"), match);
+  world.run_for(300ms);
+  const auto date_at = [&](RelayId home) { return world.machine(home).disk.copies().at(match).stored_at_s; };
+  const std::int64_t today_s = to_ms(world.now().time_since_epoch()) / 1000;
+  EXPECT_LE(std::abs(date_at(milan) - today_s), 1);
+  EXPECT_LE(std::abs(date_at(paris) - today_s), 1);
+}
+
 TEST(Saving, ASlowDiskCostsOnlyTime) {
   World world(europe(3));
   for (const char* site : {"london", "paris"}) world.machine(world.relay_at(site)).disk_delay = 8s;

@@ -86,6 +86,9 @@ void Home::on(RelayId from, Keep keep) {
   const MatchId match = keep.copy.match;
   // A copy taken under a mesh file that we have left behind would be where no home has yet to look.
   if (!is_home_of(match) || !writing_.emplace(match, from).second) return;
+  // The two copies that save a result go by two relays' dates.
+  const std::int64_t date_s = context_.calendar.date_s(context_.now);
+  if (!keep.copy.settled && date_s != store::kUndated) keep.copy.stored_at_s = date_s;
   context_.on_disk(store::Put{std::move(keep.copy)}, [this, match, from](const store::Answer& answer) {
     writing_.erase({match, from});
     if (!std::holds_alternative<store::Done>(answer)) return;

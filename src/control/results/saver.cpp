@@ -36,6 +36,8 @@ void Saver::complete(const store::Copy& copy) {
 }
 
 bool Saver::send(Saving& saving) {
+  // The date is for homes that cannot tell it, and those that take the result only after it was saved.
+  if (!saving.copy.settled) saving.copy.stored_at_s = context_.calendar.date_s(context_.now);
   bool sent = false;
   for (const RelayId home : context_.homes.of(saving.copy.match)) {
     if (saving.copy.settled && (saving.kept_at.contains(home) || watch_.is_lost(home))) continue;
