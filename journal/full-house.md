@@ -93,3 +93,27 @@ it more would be refused, and with more of it the matches could not all be playe
 
 Two tests of admission had been eased from 1 s to 1.5 s. The tests were right. Doubt about new matches faded exponentially, so a request that all but
 fitted waited for the last of it, 1,135 ms in one test. Doubt now ends 800 ms after the last founding, and both are back at 1 s.
+
+## Why over-asked runs still missed
+
+Each relay's costs were logged three times a second, on a Zen 5 whose other cores were compiling and simulating. There were two faults of admission's.
+
+- **The peak was forgotten when it was needed.** A cost's peak was kept only above 45% busy, which is just where a full house of Skyline Brawl stands before the kill. A lull
+  took the relays below it, the cost fell from 0.0040 to 0.0030 of a thread, and the mesh took an eighth more. A peak now fades at any load.
+- **Crates passed for light.** On a fast core it cost 0.0050 to 0.0065, so it was booked to 71 to 74%. And a mesh that is asked hard fills in 2 s, on matches that were
+  15 to 40% dearer 12 s later in three runs of four. A game whose standbys' replay is worth shedding is now heavy on any machine. A thread books heavy matches to 56% at first,
+  and to 66% over the next half minute.
+
+I first told heavy from light by the share of packets in the cost. That was 35% for Brawl and 48% for Crates, the wrong way round. Probably a cheap game's turns fill the outlet and so include its sending.
+
+| Asked for 2 to 5 times what fits; each figure is a run | Matches a core; frames on time |
+|---|---|
+| Crates, before (the last with the peak mended) | 75.0, 51.8, 56.5, 62.0; 100.00, 99.99, 99.98, **93.65** |
+| Crates, after | 49.5, 50.2, 47.0, 50.2; 100.00, 99.99, 100.00, 99.99 |
+| Skyline Brawl, before (the first asked for 1.4 times) | 155.8, 134.0, 137.0; 99.98, **99.88**, **93.41** |
+| Skyline Brawl, after | 124.0, 135.0, 122.1, 124.8, 110.3, 137.2, 139.0; **99.37**, 99.96, 100.00, 100.00, 99.99, **99.00**, **98.87** |
+
+The runs were not in turn, and the host's speed drifted by a third, so the matches are only a rough guide. Brawl's three misses each had a core that went to 88 to 95% busy with the same matches, twice before
+any kill. A thread keeps time up to about 90%, so the limit of 74% covers a host that slows by a fifth and no more.
+
+Slowing makes such a spell worse. At about 90% busy one relay had 2% of its frames late, began to slow its matches, and then had 30% late for 3 s, since it slows them down to 81%. That was not changed.

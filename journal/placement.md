@@ -126,3 +126,32 @@ The host took the most CPU from the machine during the runs that did worst, so t
 At 5% of matches each half second, the moves take longer than the limit allows for late frames. They also cost players lag for
 the rest of the match, to save an occasional 4 ms, and the lower threshold would keep matches from returning to a busy best site.
 It was taken out.
+
+## Herds, and peers that multiply
+
+On real fleets a relay that a pause had emptied drew four times the mean of standbys, and threads slowly gained peers until a region's links filled
+([launch.md](launch.md)). The mock mesh had shown neither, because its hosts were steady and its matches never ended. `tests/control/herd_test.cpp` gives 48 relays at eight
+close sites hosts that take up to two fifths of their speed, and matches that are replaced. A relay's peers then went from 6 to 33 in 15 s, with no fault.
+
+I had expected stale views to be the cause of both. They were the smaller part. A match whose partner had less to spare than a mate went to *any* relay of
+that site, and stayed for life. And a standby takes so little CPU that thousands fit on an emptied relay, which was the only one with spare.
+
+| One run each, pausing a relay and then killing a site | Peers at the end: mean, most | Most standbys on a relay, over the mean |
+|---|---|---|
+| Before | 33, 38 | 2.50 |
+| Two partners on a site, and a penalty for more seats than the neighbours have; heirs may be sought anywhere | 21, 34 | 1.93 |
+| Heirs among those two as well | 13, 25 | 1.69 |
+| And a handoff goes to the partner (kept) | 12, 24 | 1.65 |
+
+With no fault the mean is now 8. In `mesh_scale launch` the busiest relay after the failure fell from 68 and 70% to 63 and 64% with 204 relays, and from 75 to 67% with
+408 that were fuller. It has not been run with 1,000, nor on real machines.
+
+- Penalties alone did not bound the peers. At 70 ms for each relay passed over, a region that had lost a site still came to 21 a relay.
+- The second partner must cost more than a lack of spare does. At 20 ms the mean was 21, and at 45 it was 12.
+- The penalty for a herd must be less than that for having no time at all, or a fleet of unequal machines would fill its slowest. It is measured against the nearest
+  sites, since central ones rightly hold twice the standbys of the rim.
+- A relay that refuses seats would know its count exactly. It was not built: a group that all its candidates refuse waits 1.2 s with a seat short.
+
+**What is left.** Groups miss a seat before any view shows its relay to be down, so one relay's standbys still fall on a few. On a map of Europe that took a central relay to 1.9 times
+the mean of seats, where its neighbours had 1.5 (before: 1.75 after the pause, and 2.1 after the site's loss). Splitting them between both partners once the view knew changed nothing
+but the peers. Admission also counts a whole site's room, of which a relay now reaches only its partners'.
