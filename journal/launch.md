@@ -94,3 +94,33 @@ empty. A lock was ruled out because bots may run in the idle scheduling class.
 Late frames once followed their machine's stalls with a correlation of 0.996. `own_late_pct` makes that a figure. It is lenient in one way: a stall on any
 core excuses a tick, since unpinned threads move. The direct run of [entries.md](entries.md) whose worst relay was late for 0.16% of its
 ticks had 0.09% of its own over the mesh.
+
+## One machine at launch load, again
+
+`launch-relay.toml` had had 42.5% of its frames on time and `burst.toml` 641 refusals, and I suspected real-time shards, false link limits and cold admission. With its load
+logged on a Zen 5, the leader that I read at full size kept its precedence, slowed no match and found no limit to its link. Each row is one run, beside other work on the machine's remaining cores.
+
+| `launch-relay.toml` | Cores | Leader busy | On time | Gap, p99 | Bots late, p99 | Held |
+|---|---|---|---|---|---|---|
+| 714 matches on 4 threads | 9 | 55% | 99.87% | 193 ms | 20 ms | No: one half second |
+| Whole | 22 | 70% | 99.97% | 282 ms | 568 ms | No: players' figures, since the bots had too few cores |
+| 1,786 on 10 threads, which is the whole scenario's share of 32 cores | 22 | 69% | 99.998% | 207 ms | 69 ms | Yes |
+| 280 on one thread, as if the machine were 1.57 times slower | 4 | 84%, slowing | 36.6% | 222 ms | 36 ms | No |
+
+So the machine's speed is enough to explain that figure, though the run itself could not be repeated. The matches are pinned, and once a thread cannot carry its 179, each tenth of its time that it must
+give up costs about a fifth of the frames. The gap was longest where the bots were short of cores.
+
+| `burst.toml` | Matches a busy core | Refused | Regret with room, p99 | Starts, p99 |
+|---|---|---|---|---|
+| Whole, on 22 cores, before | 209 | 0 | **13.9 ms** | 8.0 s |
+| Whole, on 22 cores, after | 207 | 0 | Held | 6.6 s |
+| 1,200 matches on 12 threads, which is 9% more for each, in a fast and in a slow spell | 208, 175 | 0, **113** | Held | 5.9, 6.9 s |
+
+Regret came from the books. A burst's matches get cheaper as they come, so Frankfurt was booked at 50% and spilled while it was 47% busy. A relay now spills its own players by what it measures, at 53%.
+Letting such requests skip the wait for doubt as well overbooked a cold mesh by 3% in the mock, and was taken out. The refusals are the [rule for a lopsided site](full-house.md#a-lopsided-site),
+and begin below about 180 matches a busy core.
+
+Two tests of the reserve sit within their own noise. With that mark at 52 or at 54%, one or the other failed. Over ten seeds of four sites of two relays, the busiest survivor passed the tests' 77% in 3 runs of 40 before these
+changes, at most 81%, and in 1 and 5 of 40 with those two marks, at most 78%.
+
+`overload.toml` has 57.6% on time, and 99.97% for its calm matches. It pins more replay on one thread than a core can do, so it cannot hold.
