@@ -88,6 +88,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | File | Decision |
 |---|---|
 | [simulator.md](simulator.md) | Where the simulator watches from, its faults, and what it found |
+| [last-seeds.md](last-seeds.md) | The rarest failures of the simulator: lost frames, slow repairs and a misleading baseline |
 | [model.md](model.md) | Making the model small enough to search completely |
 | [checker.md](checker.md) | Checking provisional states from hashes |
 | [audit.md](audit.md) | A second checker that knows only the promises |
