@@ -8,7 +8,9 @@ namespace tw {
 
 bool Liveness::review(const Moment& moment) {
   const Duration gap = std::max(moment.now - std::exchange(reviewed_at_, moment.now), Duration{});
-  const double kept = std::exp2(-std::chrono::duration<double>(gap) / timing::kStallHalfLife);
+  const bool is_long = timing::kMarginPerStall * stall_ > timing::kMarginMax;
+  const Duration half_life = is_long ? timing::kLongStallHalfLife : timing::kStallHalfLife;
+  const double kept = std::exp2(-std::chrono::duration<double>(gap) / half_life);
   stall_ = std::chrono::duration_cast<Duration>(stall_ * kept);
   // No margin would have ridden out a longer one.
   if (gap <= timing::kMarginMax) stall_ = std::max(stall_, gap);

@@ -7,8 +7,6 @@ namespace {
 
 using namespace timing;
 
-/// Stalls have a long tail, so the margin is this many times the longest that was seen.
-constexpr int kMarginPerStall = 4;
 /// An echo is this old, beyond the distance, if each end waited for its next pulse and one pulse was lost.
 constexpr Duration kEchoAgeOrdinary = 3 * kPulsePeriod;
 constexpr float kLossWeight = 1.0F / 32;

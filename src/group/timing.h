@@ -13,8 +13,12 @@ inline constexpr Duration kPulsePeriod = 18ms;
 inline constexpr Duration kMarginMin = 60ms;
 /// The most is this less three round trips, which leaves time to resume within a second.
 inline constexpr Duration kMarginMax = 600ms;
+/// Stalls have a long tail, so the margin is this many times the longest that was seen.
+inline constexpr int kMarginPerStall = 4;
 /// A machine that has stalled will do so again, so the margin that it earned wears off slowly.
 inline constexpr Duration kStallHalfLife = 10s;
+/// Or this fast while it is beyond the most, or one long stall would keep it there for many seconds.
+inline constexpr Duration kLongStallHalfLife = 2s;
 /// Pulses stop this long after the last seat has had a use for them.
 inline constexpr Duration kPairIdleAfter = 1s;
 

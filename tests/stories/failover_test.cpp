@@ -171,6 +171,17 @@ TEST(Support, LengthensOnAMachineThatStallsAndShortensWhenItStops) {
   story.conclude();
 }
 
+TEST(Support, BeginsToShortenSoonAfterOneLongStall) {
+  Story story;
+  Fixture& match = story.play(pinned(2));
+  for (const auto& machine : story.machines) fault::pause(story, machine->node(), 300ms);
+  story.run_for(9s);
+  ASSERT_EQ(match.authority(), 0);
+  fault::crash(story, 0, kForGood);
+  EXPECT_TRUE(story.run_until([&] { return match.authority() != 0; }, 450ms));
+  story.conclude();
+}
+
 TEST(Support, OutlastsAStallOfEveryMachineAtOnce) {
   for (const Duration stall : {100ms, 300ms, 900ms, 1500ms}) {
     Story story;
