@@ -54,7 +54,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   if (std::holds_alternative<seat::Append>(message) && group_.log().last() != last) follow_clock(arrival);
   if (!received.wants_poll || state_.broken()) return;
   reconsidering_ = is_candidate();  // It may have won, and taking office is too long to do while reading.
-  reconsidering_ ? heed_election() : poll(moment);
+  if (!reconsidering_) poll(moment);
 }
 
 void Seat::wanted_again(Instant now) {
@@ -144,15 +144,11 @@ void Seat::poll(const Moment& moment) {
   note_condition();
   Follower& follower = standby()->follower;
   follower.poll(moment);
-  heed_election();
+  if (std::exchange(standby()->announced, group_.epoch()) != group_.epoch() && !follower.is_following()) {
+    context_.stay_alert(now_ + timing::kElectionAlert);
+    if (follower.is_candidate()) announce_candidacy();
+  }
   if (follower.is_elected()) take_office(moment);
-}
-
-void Seat::heed_election() {
-  Standby& role = *standby();
-  if (std::exchange(role.announced, group_.epoch()) == group_.epoch() || role.follower.is_following()) return;
-  context_.stay_alert(now_ + timing::kElectionAlert);
-  if (role.follower.is_candidate()) announce_candidacy();
 }
 
 /// Players who are told at once are there for its first frame.

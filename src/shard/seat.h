@@ -119,7 +119,6 @@ class Seat {
   void follow_clock(Instant arrival);
   [[nodiscard]] bool holds_next_frame(const Summary& summary) const;
   void poll(const Moment& moment);
-  void heed_election();
   void announce_candidacy();
   [[nodiscard]] MatchClock inherit_clock(Tick head);
   void take_office(const Moment& moment);
