@@ -10,6 +10,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | [authority-state.md](authority-state.md) | How an authority holds both the decided and the committed match, and what an unfit seat may do |
 | [support-and-succession.md](support-and-succession.md) | One judge of health for each pair of shards, a fixed succession, and a notice of death |
 | [gate.md](gate.md) | Which gate lets a successor keep the window |
+| [last-verdicts.md](last-verdicts.md) | How inputs that are still open when a match is saved get their verdicts |
 | [a-hang-outlasts-support.md](a-hang-outlasts-support.md) | Keeping a hung game from costing its neighbours a takeover |
 | [the-second.md](the-second.md) | Slack in the second within which play must resume |
 | [starved-players.md](starved-players.md) | Players who get no frames while their match goes on |

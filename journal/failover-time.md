@@ -137,3 +137,44 @@ After those changes, 3 of 250,000 seeds missed the second with no bad line at al
 | 70124917 | One standby was cut off and the other's trunk lost a burst, which looked like the first signs of a bad line. The authority resigned, and then refused its only voter for rank | First signs count only if the standbys that are heard make a majority. One that makes way sends its last records, and claims no rank |
 
 My first guess at the last was a deadlock on the longer log. The trace showed equal logs. But a test showed that the deadlock was there too, for 2 s.
+
+## Release 0.4: the player's round trip
+
+On a crowded machine a crash had cost 83 to 248 ms of frames at p99, and a handoff 61 to 108. Most of that was the crowd. With eight cores of its own the
+same code gave 80 to 83 and 38. For what was left I printed each player's longest wait beside the fault and the first commit.
+
+After a crash the heir commits at 24 to 36 ms. But it sends frames only to players whom it has heard, and they speak only once its route has reached
+them. From London to an heir in Frankfurt their answers come at about 35 ms, just after its first frames.
+
+| Found | Cure | In the simulator, p99 of 300 seeds |
+|---|---|---|
+| A player heard just after a frame waited for the next tick | It gets a frame of its own at once, unless the next is 3 ms away or the shard is busy. That is once for each player in an epoch | A crash: 67 to 56 ms |
+| A relay that woke from a pause counted links that its players had dropped. Matches went back to it before those players knew that it had a seat, and their first frames came by detours and out of order | A link counts only if it was heard since the seat was invited | That handoff: 55 to 36 ms |
+
+These are p99s of single trials in ms, on eight or ten cores of a busy machine. The lab kept up in about half of them.
+
+| | Frames | Verdicts | Gap |
+|---|---|---|---|
+| `crashes.toml` before, seeds 22, 101, 102 | 80, 83, 83 | 80, 83, 83 | 149, 183, 178 |
+| The first cure, seeds 101, 102 | 71, 72 | 71, 72 | 169, 179 |
+| Both (886e631), seeds 201 to 203 | 68, 67, 63 | 68, 72, 64 | 174, 179, 184 |
+| `failover.toml`, the same | 138, 139, 134 | 139, 142, 146 | 211, 206, 204 |
+| Handoffs in `restarts.toml`, the same | 39, 36, 36 | 66, 51, 47 | 80, 68, 61 |
+
+Two figures miss their targets: 184 for 180, and 66 for 60. A crash's gap stays at the edge because its tail is a stalled player's. Such a player holds the seal
+for up to 167 ms with no fault at all, and every gap over 175 ms began before the crash. The handoffs behind the 66 were in a run whose bots were up to 47 ms late.
+
+| Option that lost | Why |
+|---|---|
+| A candidate sends its route as it reads the notice, and not in spare time (5bcf9bb) | Frames after a crash were 58, 59 and 65 ms against 68, 67 and 63. But with full relays of one thread they were 86 and 92 against 71 and 80. The lab was behind in those four, so it may deserve a quiet machine |
+| The successor sends first frames unasked, down the links that it has | It would save the rest of the round trip, 5 to 10 ms. But it does not know which verdicts and events each player lacks. Not built |
+
+**Not explained.** In two of six runs of `failover.toml`, all the players of one match waited 196 ms when its authority was cut off from them, where the other
+matches waited about 110.
+
+## One long stall
+
+`narrow.toml` once took 994 ms to resume. Some 650 of that was support: the relay had been paused for 300 ms nine seconds before, and four times that, halved
+once, is still about the most that a margin can be. A stall that earns more than the most now halves in 2 s until it no longer does, which by arithmetic leaves
+370 ms there. A story shows under 450; the trial was not run again. Capping the margin at the stall plus 200 ms would gain as much, but it would also shorten support
+on a machine that is starved right now, which is when a takeover does most harm.
