@@ -37,6 +37,9 @@ constexpr Duration kRumourLife = 2s;
 constexpr Duration kAnswerOutweighsNews = kRumourLife / 2;
 /// News of so many losses at one site may be of all of it.
 constexpr int kLossesOfASite = 3;
+/// Single relays of other sites come and go in proportion to the mesh. News of them beyond this is let pass,
+/// and so goes no further. Their turn will come, and an offer that they leave unanswered has them checked.
+constexpr Rate kLoneNewsRate{3, 30};
 /// News doubles the rate of probes, but no more often than this: in a large mesh some relay is always
 /// flapping.
 constexpr Duration kHurryRest = 20s;
@@ -233,10 +236,11 @@ void Watch::heed(const std::vector<News>& news) {
     // If it is back for good, it will soon probe us itself, or have its turn.
     if (up && subject->second.is_unsteady(context_.now)) continue;
     if (!up && context_.now < subject->second.answered_at + kAnswerOutweighsNews) continue;
+    if (unanswered_.contains(id) || to_check_.contains(id)) continue;
+    const SiteIndex site = context_.mesh->find(id)->site;
     // From far away a check takes a second, so the relay's mates are not left until after it.
-    if (!up && !unanswered_.contains(id) && ++losses[context_.mesh->find(id)->site] == kLossesOfASite)
-      check_site_of(id);
-    check(id);
+    if (!up && ++losses[site] == kLossesOfASite) check_site_of(id);
+    if (site == context_.me().site || lone_news_.take(kLoneNewsRate, context_.now)) check(id);
   }
 }
 

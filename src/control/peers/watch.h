@@ -114,6 +114,7 @@ class Watch {
   RelayId turn_;     ///< The last that was probed in turn.
   RelayId checked_;  ///< The last that was checked.
   double checks_left_ = 0;
+  TokenBucket lone_news_;
   std::set<RelayId> to_check_;             ///< Waiting for the pace to allow it.
   std::map<RelayId, Instant> unanswered_;  ///< When each was first probed.
   std::deque<Rumour> rumours_;
