@@ -48,3 +48,16 @@ disk. The exit waited to join the disk's threads; they now own their state, and 
 Surviving it would need trunks to relays that are not in the file, and that the docs have told the operator to drain. Refusing
 needs only the last layout, which is kept on disk so that a restart is checked too. A second edit is held to the layout
 under which the relay last caught up; that part is in memory, so two restarts in quick succession are not caught.
+
+## Results that outlived their retention
+
+The audit found two causes. A read empties a copy that is due, so neither showed unless something else had happened too.
+
+**Copies were emptied late.** A block of 256 rows was read again only after a hundredth of the retention, to bound the cost of the blocks that repair fills with
+every age. That is 2 s in the audit and 7 hours for 30 days, and lifting the retention meanwhile brought the copy back. Blocks now rest only while more than 32 are due at once.
+I considered finishing the old retention's work after it is lifted. But lifting it is how an operator stops a mistyped one, so that must stay immediate. A large disk that was refilled
+therefore still empties late. The audit's own case, of 2.4 s, fits this and was not traced further.
+
+**A copy was dated twice.** A home that had just restarted had no agreed calendar, and stored a copy with no date. It dated it a second later. A corruption then cost the file its log,
+the row was salvaged without the date, and repair spread the new one, 36 s later than the rest (seeds 110024 and 110030). The result is now sent with the sender's date. Dating
+every copy so would let one relay's wrong calendar expire them all, so a home uses it only if it has none of its own, or if two homes hold the result already.

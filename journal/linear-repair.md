@@ -46,3 +46,20 @@ in bursts, probably because a trunk puts together only 16 messages at a time, an
 burst they took 4.9 s (`mesh_scale repair --results 400000`). The loopback figures above are from before that change.
 
 The simulator counted only single writes as copies, so 11 of 30,000 seeds convicted a result whose second copy came in a batch.
+
+## A day's results
+
+There was room for two copies only of smaller results, so these have 400 bytes and not 500. The source relay's file was in memory, and the refilled relay's on the disk. The three processes had
+three cores, on a machine with a load average of about 50. It ran once.
+
+```
+mesh_scale plant DIR --results 35000000 --bytes 400
+lab/mock_mesh/refill --results 35000000 --bytes 400 --sources 1 --planted DIR
+```
+
+| Results | Time | A second | Written for each | Times their size | Late ticks |
+|---|---|---|---|---|---|
+| 35,000,000 | 458 s | 76,500 | 1,215 bytes | 3.04 | 25 of 540,732 |
+
+The rate was flat: 73,000 a second in the first 20 s, and 69,000 near the end. The bytes miss the target of 3. The file takes 582 for each of these, so the floor is 2.91, against
+2.84 for results of 500 bytes. The late ticks miss the target of none, though their share is under that of the earlier run with no repair.

@@ -62,3 +62,20 @@ spectator is refused.
 - A starved seat that missed the end went on saying that its spool was growing, for five minutes, and held the saved result back (storm seed 982).
 
 Of 3,000 storm seeds with spectators, none now shows a spectator anything wrong or leaves one waiting.
+
+## Seven seconds after a drain
+
+The audit twice saw a spectator wait over 7 s as a drained relay exited. I first suspected the exit itself: a key that was half fetched, or a trunk
+still stalled toward the restarted relay. 300 simulated drains showed no wait over 2.5 s. An audit with nothing but drains, and a line from each relay about each
+spectator that made no progress, showed dozens in four minutes, of two kinds. The drain only made the spectator change its relay.
+
+**A new relay caught up more slowly than the match ran.** It took 110 records in 3 s, of a match that adds 60 a second. A source sends four reels at once,
+and the audit's trunks add up to a millisecond to each datagram, which shuffles them. The relay dropped the first reel that was early and all after it, and asked again
+about half a second later. The simulator's game has smaller records, and so needs fewer reels. A relay now keeps 32 early reels. Pacing them would also have
+worked against this jitter, but not against a larger one.
+
+**After a dip of the links, nobody would have them.** Every relay shed its few spectators, and then stayed shut for 5 s. Each client shunned the relays
+that had refused it for 10 s, unless all had, and a shut relay does not refuse but stays silent. In a story, spectators were still waiting 6 s after the links were back.
+A relay now stays shut for 20 ms for each spectator that it shed, from 1 to 5 s, so a crowd is treated as before. After a round with no answer, a client greets every relay.
+
+The records of the two findings were gone, so which kind they were is not known. Seeds 90000 and 90022 have since run without one.
