@@ -29,10 +29,10 @@ constexpr double kUseWhenThinning = 0.97;
 /// Padding costs time, and a relay that is short of time will not reach its link's limit.
 constexpr double kBusyMax = 0.6;
 
-/// Padding would add to the work of heirs and standbys when they have most. A limit refuses matches
-/// meanwhile, so it waits less long to be tried.
+/// Padding would add to the work of heirs and standbys when they have most. But a link that has been full
+/// keeps matches away until it has been tried, so it waits less long.
 constexpr Duration kRushOfTakeovers = 2s;
-constexpr Duration kRushUnderALimit = 500ms;
+constexpr Duration kRushOnAFullLink = 500ms;
 /// A probe is done and reported within this.
 constexpr Duration kPauseMin = 650ms;
 constexpr Duration kPauseMax = 10s;
@@ -58,12 +58,13 @@ void LinkProber::on(PortIndex port, const report::Load& load) {
   if (std::exchange(takeovers_[port - 1U], load.counters.takeovers) != load.counters.takeovers)
     took_over_at_ = now;
   if (link.full || (link.limited && link.use > kUseWhenThinning * link.proven)) {
-    moved_at_ = now;
+    moved_at_ = full_at_ = now;
     proven_before_ = 0;
     return;
   }
   const double rate = target(link);
-  const Duration rush = link.limited ? kRushUnderALimit : kRushOfTakeovers;
+  const Duration rush =
+      link.limited || now < full_at_ + kRushOfTakeovers ? kRushOnAFullLink : kRushOfTakeovers;
   if (rate == 0 || now < took_over_at_ + rush || now < probed_at_ + pause(link)) return;
   probed_at_ = now;
   proven_before_ = link.limited ? link.proven : rate;

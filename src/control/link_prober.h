@@ -38,6 +38,7 @@ class LinkProber {
   std::vector<Link> shards_;              ///< By port, from 1.
   std::vector<std::uint64_t> takeovers_;  ///< Likewise.
   Instant took_over_at_ = kLongAgo;
+  Instant full_at_ = kLongAgo;
   Instant probed_at_ = kLongAgo;
   /// The expected traffic as it was a moment ago, which shows how fast it grows.
   double expected_lately_ = 0;

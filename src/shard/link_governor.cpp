@@ -81,8 +81,8 @@ bool LinkGovernor::run(const Frames& frames, Instant now) {
   const auto is_congested = [](const LinkLimit& link) { return link.is_tight() || link.was_full_lately(); };
   context_.egress.congested = is_congested(limit_) || is_congested(trunks_link());
   context_.egress.short_of_link =
-      context_.egress.congested &&
-      (!limit_.was_full_lately() || limit_.is_tight() || limit_.is_met() || excess(frames) > 0);
+      limit_.is_untried() || (context_.egress.congested && (!limit_.was_full_lately() || limit_.is_tight() ||
+                                                            limit_.is_met() || excess(frames) > 0));
   using enum Exodus::Link;
   context_.exodus.review(!limit_.was_flooded_lately() ? kNotFlooded
                          : limit_.is_tight()          ? kFlooded

@@ -46,6 +46,8 @@ constexpr double kOvershoot = 0.05;
 constexpr double kUsedToGrow = 0.7;
 /// Times what the link carried when it was last full.
 constexpr double kLifted = 1.3;
+/// Time for a probe, if the relay can make one.
+constexpr Duration kUntriedMax = 1500ms;
 
 /// A full link delivers as much when it is sent less. Paths that deliver less have a delay or a loss of their
 /// own.
@@ -237,6 +239,7 @@ void LinkLimit::advance(double demand, double sent, double loss) {
     if (doubt_) return drop_doubted_limit();
     proven_ = limit_;
     limit_ = limit_probed_ > limit_ ? limit_probed_ : 0;
+    if (limit_ == 0) untried_until_ = at(0).at + kUntriedMax;
   }
 }
 
@@ -331,6 +334,7 @@ void LinkLimit::conclude_probe(bool drained, Instant now) {
     proven_ = std::max(limit_ > 0 ? limit_ : proven_, carried);
     limit_ = limit_ == 0 || carried > kAmple * use_ ? 0 : proven_;
   }
+  if (!doubt_) untried_until_ = kLongAgo;
   limit_probed_ = sure_limit();
   limit_when_full_ = limit_;
 }

@@ -58,6 +58,8 @@ class LinkLimit {
   }
   /// The limit has just been met, so it has not been lifted since.
   [[nodiscard]] bool is_met() const { return limit_ > 0 && at(0).at - full_at_ < kSwing / 4; }
+  /// Frames have outgrown a limit, which may only have been set too low, and no probe has yet shown how far.
+  [[nodiscard]] bool is_untried() const { return at(0).at < untried_until_; }
   /// With a long queue, which a line that is merely bad does not have.
   [[nodiscard]] bool was_flooded_lately() const {
     return was_full_lately() && at(0).at - flooded_at_ < kSwing;
@@ -130,6 +132,7 @@ class LinkLimit {
   Instant surely_full_at_ = kLongAgo;
   Instant slack_at_ = kLongAgo;  ///< When it was last not tight.
   Instant flooded_at_ = kLongAgo;
+  Instant untried_until_ = kLongAgo;
   Instant probe_filled_at_ = kLongAgo;
   bool tight_ = false;
   int lossy_reviews_ = 0;  ///< In a row, and likewise the next.

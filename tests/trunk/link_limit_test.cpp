@@ -192,6 +192,24 @@ TEST(LinkLimit, ALimitThatFramesHaveOutgrownGivesWayToTheOneBeforeAtOnce) {
   EXPECT_NEAR(line.limit.limit() / Line::kDemand, 2, 0.25);
 }
 
+TEST(LinkLimit, ALinkThatFramesHaveOutgrownIsUntriedUntilAProbeEndsOrNoneComes) {
+  for (const bool probes : {true, false}) {
+    Line line;
+    line.run_for(1s);
+    line.capacity = 0.5;
+    line.run_for(3s);
+    line.capacity = 100;
+    while (line.limit.limit() > 0) line.run_for(10ms);
+    if (probes) line.probe(2);
+    line.run_for(300ms);
+    EXPECT_TRUE(line.limit.is_untried());
+    line.run_for(500ms);
+    EXPECT_EQ(line.limit.is_untried(), !probes);
+    line.run_for(1s);
+    EXPECT_FALSE(line.limit.is_untried());
+  }
+}
+
 TEST(LinkLimit, AProbeFindsThatALimitHasBeenLifted) {
   Line line;
   line.capacity = 0.9;
