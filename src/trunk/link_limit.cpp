@@ -231,7 +231,8 @@ void LinkLimit::advance(double demand, double sent, double loss) {
   if (limit_ == 0) {
     proven_ = std::max(proven_, demand);
   } else if (limit_ >= demand * (gain_ > 1 ? 1 : 1 + kOvershoot)) {
-    clear_reviews_ = 0;
+    // The demand leaps about while matches move, and the limit must not start its climb afresh each time.
+    clear_reviews_ = std::max(clear_reviews_ - 1, 0);
   } else if (!waits && loss == 0 && sent > kUsedToGrow * limit_) {
     limit_ = std::min(limit_ + demand * kGrowth * ++clear_reviews_, demand * (1 + kOvershoot));
     if (limit_ < demand * (1 + kOvershoot) || sent < kLifted * limit_when_full_) return;
