@@ -104,7 +104,7 @@ void Seat::follow_clock(Instant arrival) {
 /// While a silent player keeps the whole window open, each frame waits for the record before it to commit. An
 /// answer that left only on our next beat would then be late, at a distance at which a prompt one is not.
 bool Seat::holds_next_frame(const Summary& summary) const {
-  const std::uint32_t tick_rate = charter_.game->table().tick_rate;
+  const auto tick_rate = static_cast<std::uint32_t>(standby()->clock.tick_rate);
   if (summary.head - summary.sealed < window_ticks(tick_rate)) return false;
   const Duration spare = Duration{1s} / tick_rate - standby()->follower.distance();
   return spare > Duration{} && spare < kBeats.due(Tick{1}).time_since_epoch() + 2 * kTrunkJitter;
@@ -214,6 +214,7 @@ double Seat::unjoined_share() {
 void Seat::trace(Footprint& footprint) {
   footprint.add(this, state_.cold_part() - reinterpret_cast<const char*>(this));
   group_.log().trace(footprint);
+  if (standby() != nullptr) footprint.add_object(state_.replica().fit);
   if (is_behind()) state_.trace(footprint);
   if (const Authority* const office = authority()) office->trace(footprint);
 }
