@@ -13,10 +13,7 @@ Role role_of(Seat& seat, Instant now) {
 
 /// The authority's relay, if this standby is next in line.
 std::optional<RelayId> heir_to(const Seat& seat) {
-  const SeatId authority = seat.group().last_authority().id;
-  const std::vector<SeatId>& seats = seat.group().log().seating().seats;
-  const auto heir = std::ranges::find_if(seats, [&](SeatId id) { return id != authority; });
-  return heir != seats.end() && *heir == seat.group().self() ? std::optional(authority.relay) : std::nullopt;
+  return seat.group().is_first_heir() ? std::optional(seat.group().last_authority().id.relay) : std::nullopt;
 }
 
 double size_of(const Seat& seat, SeatMeter& meter) {
