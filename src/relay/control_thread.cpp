@@ -13,7 +13,7 @@ namespace {
 
 /// Twice the largest burst of match starts that a whole mesh is built for.
 constexpr std::size_t kOpenRequestsMax = 4096;
-/// Shards do not ring for their load or their activity: it waits at most this long.
+/// Shards do not ring for routine reports: those wait at most this long.
 constexpr Duration kSleepMax = 50ms;
 /// While datagrams keep coming they are read on this timer, which costs less than waking for each.
 constexpr Duration kPollPeriod = 4ms;
@@ -112,10 +112,10 @@ void ControlThread::run(const std::stop_token& stop) {
 }
 
 void ControlThread::turn() {
-  bool heard = false;
+  std::size_t heard = 0;
   const net::Port::Turn received = port_->receive_turn([&](const net::Datagram& datagram) {
     plane_.receive(datagram.bytes, datagram.arrival, net::now());
-    heard = true;
+    ++heard;
   });
   hear_shards(net::now());
   meter_sleep(net::now());
@@ -136,8 +136,7 @@ void ControlThread::turn() {
   for (const auto& shard : shards_) backlog |= !shard->orders().push_backlog();
   if (received.more || plane_.drained()) return;
   // A lone datagram is not worth a second wake-up to look for another.
-  const bool streaming = heard && now - std::exchange(heard_at_, now) < 2 * kPollPeriod;
-  if (streaming || backlog) return doorbell_.wait(std::min(next, now + kPollPeriod));
+  if (heard > 1 || backlog) return doorbell_.wait(std::min(next, now + kPollPeriod));
   doorbell_.wait(std::min(next, now + kSleepMax), port_->descriptor());
 }
 

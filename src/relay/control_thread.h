@@ -77,7 +77,6 @@ class ControlThread final : private ControlHost {
   RequestId next_request_ = 1;
   RelayLog log_;
   Instant next_log_ = kLongAgo;
-  Instant heard_at_ = kLongAgo;
 
   mutable std::mutex mutex_;  ///< For the next three.
   std::vector<Task> tasks_;
