@@ -105,8 +105,8 @@ bool MockShards::tend(Match& match) {
     match.reported_at = kLongAgo;
   }
   if (now >= match.reported_at + (whereabouts.ending ? kFinishedPeriod : report::kRefreshPeriod)) {
-    match.reported_at = now;
-    tell(match, report::Leading{whereabouts});
+    const bool changed = std::exchange(match.reported_at, now) == kLongAgo;
+    tell(match, report::Leading{whereabouts, !changed});
     if (whereabouts.ending) tell(match, report::Finished{result_of(whereabouts.match)});
   }
   return true;

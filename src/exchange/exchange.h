@@ -132,6 +132,7 @@ inline constexpr Duration kLoadPeriod = 100ms;
 /// every kRefreshPeriod until the result is saved.
 struct Leading {
   Whereabouts whereabouts;
+  bool refresh = false;  ///< Only `head` has changed, so nobody is waiting for it.
 };
 
 /// The shard no longer leads the match.

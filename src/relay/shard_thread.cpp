@@ -17,6 +17,13 @@ constexpr Duration kCountersPeriod = 1s;
 /// Datagrams received: forty matches' worth. With fewer, a millisecond matters more than the work it saves.
 constexpr std::uint64_t kThrongedPerPeriod = 24'000;
 
+/// For the control thread's next turn.
+bool can_wait(const Report& report) {
+  if (const auto* const leading = std::get_if<report::Leading>(&report)) return leading->refresh;
+  return std::holds_alternative<report::Load>(report) || std::holds_alternative<report::Activity>(report) ||
+         std::holds_alternative<recording::Cut>(report);
+}
+
 }  // namespace
 
 ShardThread::ShardThread(const Shard::Settings& settings, std::shared_ptr<const MeshView> view,
@@ -129,9 +136,7 @@ void ShardThread::report(Report report) {
     heap_.note_load(load->busy);
     load->real_time = precedence_.is_held();
   }
-  urgent_news_ |= !std::holds_alternative<report::Load>(report) &&
-                  !std::holds_alternative<report::Activity>(report) &&
-                  !std::holds_alternative<recording::Cut>(report);
+  urgent_news_ |= !can_wait(report);
   news_.send(std::move(report));
 }
 

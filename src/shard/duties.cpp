@@ -106,7 +106,7 @@ void Authority::report_whereabouts(Instant now) {
   }
   reported_ = whereabouts();
   next_refresh_ = now + report::kRefreshPeriod - 2 * kDutiesPeriod;
-  context_.host.report(report::Leading{reported_});
+  context_.host.report(report::Leading{reported_, !changed});
 }
 
 void Authority::see_to_the_end(Instant now) {

@@ -52,5 +52,24 @@ TEST(Repeats, OfAnnouncementsThatNoHomeNotesComeOutOfABudget) {
   EXPECT_LT(bytes_per_second(world, relay, [](const MatchId&) {}), 250'000);
 }
 
+TEST(Refreshes, ShareDatagramsAndKeepTheirMatchesAlive) {
+  World world(europe(3));
+  const RelayId relay = world.relay_at("london");
+  constexpr std::size_t kLed = 200;
+  const auto datagrams_for_a_round = [&](bool refresh) {
+    const std::uint64_t before = world.machine(relay).datagrams_sent;
+    for (std::size_t match = 0; match < kLed; ++match) {
+      const Whereabouts here{.match = numbered_match(match), .epoch = Epoch{1}, .seats = {relay}};
+      world.report(relay, 1, report::Leading{here, refresh});
+      world.run_for(report::kRefreshPeriod / kLed);
+    }
+    return world.machine(relay).datagrams_sent - before;
+  };
+  datagrams_for_a_round(false);
+  const std::uint64_t singly = datagrams_for_a_round(false);
+  for (int round = 0; round < 8; ++round) EXPECT_LT(datagrams_for_a_round(true) + kLed, singly);
+  EXPECT_THAT(std::get<reply::Endings>(world.ask(relay, request::Endings{})).endings, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tw::test

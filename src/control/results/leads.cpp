@@ -4,6 +4,8 @@ namespace tw::control {
 namespace {
 
 constexpr Duration kRepeatPeriod = 350ms;
+/// Refreshes are gathered for this long. Sent singly, each would wake all of its match's homes.
+constexpr Duration kGatheringPeriod = 200ms;
 /// A report that crossed the order to stop reporting must not leave a lead behind.
 constexpr Duration kLeadLife = 4 * report::kRefreshPeriod;
 
@@ -12,11 +14,19 @@ constexpr Duration kLeadLife = 4 * report::kRefreshPeriod;
 void Leads::on(const report::Leading& leading) {
   const Whereabouts& fresh = leading.whereabouts;
   Lead& lead = leads_[fresh.match];
-  if (lead.whereabouts.epoch != fresh.epoch || lead.whereabouts.revision != fresh.revision)
-    lead.informed.clear();
+  const bool reseated = lead.whereabouts.epoch != fresh.epoch || lead.whereabouts.revision != fresh.revision;
+  if (reseated) lead.informed.clear();
   lead.whereabouts = fresh;
   lead.reported_at = context_.now;
-  announce(lead, true);
+  leading.refresh && !reseated ? gathered_.push_back(fresh.match) : announce(lead, true);
+}
+
+void Leads::send_gathered() {
+  gathered_at_ = context_.now;
+  for (const MatchId& match : gathered_) {
+    if (const auto found = leads_.find(match); found != leads_.end()) announce(found->second, true);
+  }
+  gathered_.clear();
 }
 
 void Leads::announce(const Lead& lead, bool refresh) {
@@ -92,6 +102,7 @@ void Leads::mesh_changed() {
 
 void Leads::beat() {
   const Instant now = context_.now;
+  if (now >= gathered_at_ + kGatheringPeriod) send_gathered();
   for (auto entry = announce_at_.begin(); entry != announce_at_.end();) {
     const auto [match, due] = *entry++;
     if (now >= due && repeats_.take(kRepeatRate, now)) announce(leads_.at(match), false);

@@ -43,12 +43,15 @@ class Leads {
   };
 
   void announce(const Lead& lead, bool refresh);
+  void send_gathered();
 
   Context& context_;
   const Watch& watch_;
   Detours& detours_;
   std::map<MatchId, Lead> leads_;
   std::map<MatchId, Instant> announce_at_;  ///< Of those that some home has yet to note.
+  std::vector<MatchId> gathered_;           ///< Those whose refreshes have yet to be sent.
+  Instant gathered_at_ = kLongAgo;
   std::map<std::uint64_t, std::pair<RelayId, Question>> visits_;
   TokenBucket repeats_;
   std::uint64_t next_visit_ = 0;
