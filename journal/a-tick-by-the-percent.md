@@ -85,3 +85,43 @@ In those runs the Box2D game (`image 100`, against `heap 100`) held the service 
 - That memory is most of what is left. Fetching a match all at once, with nothing overlapped, costs only 8%.
 - That short messages would be quicker through narrower routines.
 - That submitting to the ring waits for the ring's own cold lines. Neither cure for that moved it.
+
+## A second search
+
+On a busy Zen 5, over veth at 200 matches, a relay's core was 40% the receiving thread, 8% the shard's system calls and 51% the shard's own code. That added up
+to 27 µs where the benchmark said 29.6. The rest was on other cores: **the relay's other threads**, which a profile of the shard's core does not show.
+
+The control thread woke about 210 times a second, cold, for some 65 µs. Each match's whereabouts are refreshed every five seconds, which woke its own control thread and
+then each home's. And two datagrams within 8 ms started a poll, which after a request and its reply found nothing. Refreshes now wait up to 200 ms to share datagrams, and
+polling starts only when one turn reads several. These are the three relays' control threads over 4 s, two runs of each in turn:
+
+| | Wake-ups before | After | ms before | After |
+|---|---|---|---|---|
+| veth, 160 matches | 2,579, 2,463 | 1,433, 1,363 | 181, 150 | 124, 137 |
+| Loopback, 90 | 2,004, 2,100 | 1,429, 1,415 | 91, 168 | 94, 100 |
+
+That is at most 1% of a relay. The matches a core in those runs, 383 and 413 against 414 and 418, and 254 and 210 against 257 and 242, are within the machine's noise, and none
+of the four over veth held the service level, since the bots had three cores.
+
+The rest, by `tidewater-logic-cost` beside the build before on one core:
+
+| Change | Time | Kept |
+|---|---|---|
+| A standby's append touches nothing outside its footprint. It read the game's tick rate and whether its state is fit | Those two functions fell from 672 samples to 115, about 1.5% of the logic | Yes |
+| That, with the inbox and links fetched first, and inputs stored as wide as they are copied | 0.98 to 1.01 | Only the first |
+| The census fetches sixteen matches at a time | 300 samples to 210 | No: twenty lines for 0.3% |
+| An urgent datagram empties the inbox only if its own player has letters there | Letters opened out of turn fell from 1.8% to 1.2%; not timed | No: it loosens a rule that guards promise 2 |
+| `-march=x86-64-v3` | 0.99 to 1.02 | No |
+| Link-time optimisation guided by a profile | 0.94 to 0.96, and 0.87 once in six | No: about 2.5% of a relay, for a build that must run a workload halfway |
+
+The last row had given nothing on a Xeon ([fetching-ahead.md](fetching-ahead.md)). It is the largest gain that is known and not taken.
+
+**Not built**, with the estimate that decided it:
+
+- *An arena for each match.* Waiting in prefetches is a fifth of the logic, and I guessed that it goes by pages and not by lines. A loop that fetched 480 lines from 8 pages took
+  3.8 to 4.7 µs with its work, and from 40 pages 4.6 to 5.5, so the gain is under 1 µs.
+- *A traffic-control program in place of XDP on a veth*, to spare the copy. By the costs of those functions in other profiles it would pay about 650 ns a packet to save 500, and a card would gain nothing.
+- *Our own AES-GCM*, with compact keys. The cipher is 5% of a relay, which does not justify a primitive of our own.
+- *Ending a standby's alert when its record comes.* Looks between beats are a third to a half of a shard's wake-ups, and under 1% of its time.
+- *Never replaying on the second standby*, which by the profile would take Crates past half of the plain server. It would save only time that nobody wanted
+  ([warm-standbys.md](warm-standbys.md)). At 30 matches the game is 49% of that relay, the kernel 32%, copying and hashing states 7%, and our own code 10%.
