@@ -168,6 +168,20 @@ TEST(LinkLimit, TheUseFollowsTheDemandDuringAProbe) {
   EXPECT_EQ(limit.use(), 1e6);
 }
 
+TEST(LinkLimit, FramesTakeTheRoomThatAProbeIsTrying) {
+  Line line;
+  line.run_for(1s);
+  line.capacity = 0.5;
+  line.run_for(3s);
+  line.capacity = 100;
+  line.run_for(100ms);
+  line.probe(3);
+  line.run_for(250ms);
+  line.run_for(100ms);
+  ASSERT_TRUE(line.limit.is_probing());
+  EXPECT_GT(line.sent_share, 0.999);
+}
+
 TEST(LinkLimit, ALimitThatNothingMeetsAgainIsForgotten) {
   Line line;
   line.capacity = 0.9;
