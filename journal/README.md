@@ -100,6 +100,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | [benchmark.md](benchmark.md) | Making the benchmark fair |
 | [scale.md](scale.md) | Trials across machines, and what limited them |
 | [launch.md](launch.md) | Running the launch, and what real machines found |
+| [control-among-a-thousand.md](control-among-a-thousand.md) | Probes and results among 1,000 bad machines |
 | [wires.md](wires.md) | Joining a machine's bots to its relays without the kernel's UDP path |
 | [scale-runs.md](scale-runs.md) | Runs across machines with releases 0.1 and 0.2 |
 | [figures-of-0.2.1.md](figures-of-0.2.1.md) | What release 0.2.1 measured |
