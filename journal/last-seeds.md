@@ -69,3 +69,8 @@ whatever they got, and a sweep says how often it needed one.
 - **A seat that has missed a seating** votes for the authority that it knows, while that one votes for a newcomer. Each round then takes a second, until
   handicaps settle it. I saw 2.5 s, against the limit of 5.
 - **An authority on a very bad line can stay for 4 s**, if a frame gets through now and then. I did not find out which of its rules for leaving misses it.
+- **Unequal shares** (10108610 at 6ec7c8d). At 128 Hz and 100 ms from its authority, one player of six got 26 frames a second while two got 120. In
+  the twin it got 88. The cause has not been traced. It was the one failure in 40,000 seeds, and the one run that needed a twin.
+- **A wait of 4.7 s** (10133940, likewise) came close to the limit, and has not been traced either.
+
+At fb3e28e, the first 10,000 seeds pass with `--entries`, six of them by a twin.
