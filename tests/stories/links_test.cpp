@@ -77,8 +77,17 @@ TEST(Links, ProbesDoNotWearDownTheLimitOfALinkThatIsHalfFull) {
   story.conclude();
 }
 
-/// Each probe's finding is a tenth out either way, so this takes the mean of many.
 TEST(Links, ProbesCostNoFramesOnALinkThatIsThreeQuartersFull) {
+  const lab::Bottleneck line = line_for_full_relay(1.35);
+  FullRelay story(line);
+  story.run_for(2s);
+  EXPECT_GT(std::ranges::min(Service::during(story, 15s).frames_per_s), 59.5);
+  EXPECT_GT(story.loads().at(0).link_proven_bytes_per_s, 0.85 * line.bit_s / 8);
+  story.conclude();
+}
+
+/// Each probe's finding is a tenth out either way, so this takes the mean of many.
+TEST(Links, ProbesCostNoFramesOnTheMeanOfSuchLinks) {
   const double usual_bit_s = line_for_full_relay(1).bit_s;
   std::vector<double> frames;
   std::vector<double> shares_found;
@@ -296,7 +305,6 @@ class WideMesh : public Story {
 
 /// That is when the probes come that find the limits gone.
 TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
-  std::vector<double> after_a_second;
   for (const std::uint64_t seed : {2, 7, 14}) {
     WideMesh story(seed);
     const Service usual = Service::during(story, 1s);
@@ -310,13 +318,11 @@ TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", look " << look);
       const std::vector<double> frames = Service::during(story, 500ms).frames_per_s;
       EXPECT_GT(std::ranges::min(frames), 0);
-      EXPECT_GT(mean(frames), look == 0 ? before - 2 : std::max(before - 2, 45.0));
+      EXPECT_GT(mean(frames), std::max(before - 2, 45.0));
       before = mean(frames);
-      if (look == 0) after_a_second.push_back(before);
     }
     story.conclude();
   }
-  EXPECT_GT(mean(after_a_second), 45);
 }
 
 }  // namespace
