@@ -18,6 +18,7 @@ on which they were taken. Today's are in [docs/](../docs).
 | [drains.md](drains.md) | When a draining seat may go |
 | [overload.md](overload.md) | Telling a relay that is short of CPU from a dead one |
 | [full-links.md](full-links.md) | How a relay finds its own link's limit, and where it still fails |
+| [false-limits.md](false-limits.md) | Why a stall passed for a full link, and how probes kept frames out |
 | [one-client-and-another.md](one-client-and-another.md) | What one client can do to another, and forwarded frames' leases |
 
 ## The match and the game

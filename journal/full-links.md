@@ -2,7 +2,7 @@
 
 Release 0.2.1 answered loss by sending more. On four relays with 20 Mbit/s lines, asked for just what those carry, it collapsed with no fault at all and
 lost 91 of 93 matches. Release 0.3.0 thinned its frames, but still stalled when every link was halved at once. [docs/congestion.md](../docs/congestion.md)
-says what was built. This says why, and what it does not yet do.
+says what was built. This says why, and what it did not yet do. [false-limits.md](false-limits.md) has what was mended afterwards.
 
 Every figure here is one run on a shared 32-core machine. For those of 0.2.1 and 0.3.0 the bots were often 30 to 80 ms
 late at p99. "Now" is a10b214.
