@@ -42,9 +42,9 @@ more than is promised. The record does not show which kind those standbys were.
 
 Three runs on 2965241 were stopped before they were judged, because that commit lacked the cure.
 
-## 0.4: the released code
+## 0.4: the second candidate
 
-On 2975cc7, 0 seeds passed and 3 failed, over 1,621 matches. `docs/audit.md` has the totals for each promise.
+On 2975cc7, 0 seeds passed and 3 failed, over 1,621 matches. None broke one of the five promises.
 
 | Seed and options | Matches | Longest wait after a single fault | Findings |
 |---|---|---|---|
@@ -63,6 +63,84 @@ audit allows 2 s, and the manual names no bound. The same was seen on 2f47a5f. I
 
 **The crowded core has become a milder fault.** Its crowd runs at nice -10, which was a shard's rank. On sockets a shard now runs in real time,
 and outranks the crowd until its control thread starves. Seed 90009 is the only run here of ordinary shards on sockets.
+
+## 0.4: while those were mended
+
+The audit gained one kind of fault: a relay's link loses 20% of what it sends for 3 s, and later adds 50 ms. Promise 5 counts each as one
+failure, and only the simulator had checked that. Neither has caused a finding. No check or limit was changed.
+
+Twenty-three seeds ran on main as it moved, each once, on four cores of a machine whose load average was about 40 to 55. Twenty passed. The first
+two ran without the new fault.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| 9b7c02f | 110000; 110002 `--io xdp --throng`; 110005 `--relays-per-site 2`; 110006 `--io xdp --narrow --entries` | |
+| e009485 | 110003 `--narrow`; 110007 `--io xdp --step-us 200` | |
+| e7e2cac | 110009 `--step-us 200`; 110012 `--entries` | |
+| e2b5a17 | 110021 `--step-us 200` | |
+| fe7a28e | 110018 `--entries` | 110024 `--io xdp --narrow --entries`: 2 waits, 3 late expiries |
+| 886e631 | 90000 | 90022 `--io xdp --narrow --entries`: 4 waits |
+| 11851ca | 110032 `--narrow` | 110030 `--step-us 200`: 1 late expiry |
+| fb3e28e | 110027 `--io xdp --throng`; 110036 `--io xdp --narrow --entries` | |
+| 2ec2256 | 110038 and 110040, both `--io xdp --narrow --entries` | |
+| 76b57fd | 110041 `--step-us 200`; 110043 `--narrow` | |
+| 22d9e1c | 110046 `--io xdp --narrow --entries`; 110047 `--io xdp --step-us 200` | |
+
+No match was wrongly refused, and no spectator waited. But eight of these seeds ran before either cure, and passed too, so the audit alone
+is weak evidence that those cures work. Their own tests are the better evidence.
+
+**Players of entry relays waited 1.0 to 1.5 s, just after narrowed links had come back.** In five of the six matches there was no takeover, and
+a direct player of the same match, where there was one, got its frames. So the trunk to the entry relay was refusing them. I guessed that each
+player's controller had backed off. The cause was a link's probe, whose padding was charged to the trunk's window (f39c84f) and to the
+frames' budget (fd412d2). That shape failed two runs of three before, and none of four after.
+
+**Results expired at least 11 and 26 s late.** The relays' disks showed why: one home had dated its copy over 30 s after the others. I guessed that
+a save was still being repeated. In fact a home that had just restarted had no calendar yet, and stored the copy undated. Its disk was later corrupted, which
+lost the date that it had added, so it dated the copy again. Since 2ec2256 a result travels with its date.
+
+`audit/sweep` gives each option the same mesh every time. Seeds 110024 and 110030 paired options with other meshes, and so are runs that no
+sweep makes. Do that between releases.
+
+### Tests and checkers that changed meanwhile
+
+| Commit | Change | As strict? |
+|---|---|---|
+| 15b560b | The lab's trunk proxy runs in real time | Yes. It removes only lateness that no scenario asked for. Trials before and after it are not like for like. |
+| 9b7c02f | `TheReachFollowsTheLagOfCommits` follows the rule of 47cbe74 | Yes. It has one more exact point, and the old rule fails it. |
+| 85b689b | `ARelayKeepsToItsPartners` follows a new rule | Yes. |
+| 544cd94 | The simulator dates a link's use by one clock | Yes. It had compared two relays' clocks. |
+| a68091c | The checker gives events eight frames to come | Slightly less, and rightly. A diary's last eight frames go unreplayed if the match has no result. |
+| e7e2cac, e0ac629 | A run that misses its baseline of recovery is held to an undisturbed twin | No. It is a second way to pass, measured by the product itself, and six seeds that failed now pass by it. After review it has a floor of 7.5 frames a second, and a sweep counts its uses. |
+| 9497b69 | All that players are sent counts against an egress budget | Slightly less. A budget that is spent on a lost match's players now excuses a live match's thin frames. |
+| 11851ca, fd412d2 | A new story asks for 85% of the limit on a link that is three quarters full | Less than the 90% that it first asked for, which cost frames. It now forbids losing them. |
+| 1c1eb0d, b6b2472 | Two new stories were judged by means, and then by single runs again | Yes, in the end. Their bounds hold on their own seeds, and not on all. |
+
+## 0.4: the released code
+
+`audit/sweep OUT 120000` ran once on edae4fc, with four cores to each seed, and trials on the machine's other cores. Six seeds passed and two
+failed. `docs/audit.md` has the totals for each promise. The window was judged across a takeover 26,725 times.
+
+| Seed and options | Matches | Longest wait after a single fault | Findings |
+|---|---|---|---|
+| 120000 | 411 | 605 ms | None |
+| 120001 `--step-us 200` | 429 | 560 ms | 1 refused |
+| 120002 `--io xdp --throng` | 511 | 599 ms | None |
+| 120003 `--narrow` | 476 | 380 ms | None |
+| 120004 `--entries` | 444 | 935 ms | None |
+| 120005 `--relays-per-site 2` | 406 | 605 ms | None |
+| 120006 `--io xdp --narrow --entries` | 560 | 431 ms | None |
+| 120007 `--io xdp --step-us 200` | 445 | 393 ms | 1 refused; 1 divergence not reported |
+
+The causes are inferred, and nothing was changed or run again.
+
+**The refusals are not the old ones,** for neither relay that was asked knew of a link limit. Both matches were limited to three sites, and so had no
+choice of standbys. In 120001 one site offered room for five, and the other two offered no spare. One of those was only 22% busy, 3.3 s after a pause of
+1.2 s, which looks like too much caution. In 120007 the three were 40 to 60% busy, with at most 0.05 of a core to spare, and may truly have been
+full. The check takes it for granted that the mesh has room, which is doubtful for a costly game on four cores.
+
+**A divergence went unreported again,** as in seed 90009. The game diverged from tick 39 to its end at tick 278. One standby crashed 0.9 s after it
+began. The other was 48% busy, noted nothing, and stayed to the end. If it was on checkpoints, the manual allows that, but nothing outside a relay shows
+which standbys are. Either way, `"diverged": false` does not prove that a match was deterministic.
 
 The rest of this page is about 0.3.
 
