@@ -74,3 +74,22 @@ whatever they got, and a sweep says how often it needed one.
 - **A wait of 4.7 s** (10133940, likewise) came close to the limit, and has not been traced either.
 
 At fb3e28e, the first 10,000 seeds pass with `--entries`, six of them by a twin.
+
+## A million seeds
+
+At edae4fc, 15 of the million from 10,000,000 failed; [verification.md](../docs/verification.md#what-still-fails) lists them. The first 250,000 had four, against
+six at d0e638a, and the twin accounts for some of that. I read four. None was mended, because any change would have made every other closing measurement stale.
+
+- **10343573, the only complaint about a window.** The successor was starved, and its clock then jumped twice. I first took that for the cause of the loss, but both
+  inputs had been judged before the first jump, at 150.5 and 151.1 ms late by the relay's own clock. The simulator reckoned 144.3 and 144.9. It infers a successor's clock from
+  the leads in its frames, and after the jump the relay dated one arrival 16 ms earlier than the simulator did. That this is what moved the estimate is an inference.
+- **10133940.** An authority on a line that loses 13% handed off to a standby, which handed back, twice. At home it sent frames, but its one player's
+  acknowledgements ran a dozen frames behind. A match should not return to a line that it has just fled.
+- **10198687 and 10346547** each follow a throttle of every relay to under 80 kbit/s, among other faults. In the first, one player stayed out while the match went on.
+  In the second, a takeover came 5 s after the authority's crash.
+
+## A wrong rule that stopped being caught
+
+`publish-at-once` removed the gate's wait for the predecessor's last head, and its story passed. My guess was that takeovers had become slower than the story's
+clock was late, so I tried delays from 30 to 150 ms and sites 2 ms apart. It passed them all. The cause was a second guard: a successor that is told the last head
+also skips it, as no news. The patch now removes both. That is a larger mistake, and so a weaker check: the gate's half alone is caught by two of the referee's tests, and by none of 2,000 seeds.

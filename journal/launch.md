@@ -124,3 +124,9 @@ Two tests of the reserve sit within their own noise. With that mark at 52 or at 
 changes, at most 81%, and in 1 and 5 of 40 with those two marks, at most 78%.
 
 `overload.toml` has 57.6% on time, and 99.97% for its calm matches. It pins more replay on one thread than a core can do, so it cannot hold.
+
+## A thousand relays
+
+At 2975cc7, 1,000 relays ran on 500 one-core machines, which were nearly saturated. A site of 21 was killed and 30 disks were emptied. Only 961 parts reported. One of their 3,611 saved
+results was not read back, and the logs were not kept. A search in the mock mesh later found two ways to get that: a saved result could be answered `presumed_lost`, and a home could lack one for
+300 s. Both are mended, but neither is known to have been the cause. The run has not been repeated, and nor have the 252 machines, for want of machine time.
