@@ -139,3 +139,9 @@ across the controllers, within a noise of 30%. [A later comparison](cost-since-t
 
 The goal of 2.5 times ENet needs a fifth off. Of a relay's time over veth, 40% is the receiving thread, and most of that is the veth copying and freeing
 buffers that the players' cores made, which nothing in the relay can change. Admission now also stops a mesh of three sites near 55% busy, where a match costs more than at 70.
+
+## At the release of 0.4
+
+I chose loads of 200 and 100 for a quiet Zen 3, and both were more than edae4fc admits there, so none of its runs of Skyline Brawl counted. They gave 281 to 394 over veth and 153 to 205 on loopback, against
+0.2.1's 389 to 410 and 184 to 192, which held. ENet missed at 200 too. The Box2D game held at 30 with 58, 63 and 66. The second try, at 160 and 80 on a Zen 5 whose host had become slow, is in
+[performance.md](../docs/performance.md#the-cost-of-a-match). Even 80 was refused there. A fixed load is the wrong tool now that admission keeps a reserve: three sites may use only 47% of their cores.
