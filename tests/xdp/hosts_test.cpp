@@ -175,11 +175,14 @@ TEST_F(Hosts, WhatTheRingHasNoRoomForIsCounted) {
   net::Port& port = *opened.ports[0];
   const auto marker = host().space.inside([&] { return net::open_socket_port(shard(kQueues)); });
   constexpr std::size_t kSent = 4000;
-  for (std::size_t sent = 1; sent <= kSent; ++sent) {
-    send_now(*player, shard(0), pattern(1200));
-    if (sent % 100 != 0) continue;
+  const auto await_marker = [&] {
     send_now(*player, marker->address(), pattern(1));  // By the same queue, so none is lost on the way.
     receive(*marker, 1);
+  };
+  await_marker();  // Until ARP is answered, the sender's kernel keeps fewer than a hundred.
+  for (std::size_t sent = 1; sent <= kSent; ++sent) {
+    send_now(*player, shard(0), pattern(1200));
+    if (sent % 100 == 0) await_marker();
   }
   port.receive_turn([](const net::Datagram&) {}, kSent);
   EXPECT_GT(port.counters().overflowed, 0U);
