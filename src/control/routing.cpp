@@ -83,7 +83,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                  [&](report::Finished& finished) { saver_.save(finished.result); },
                  [&](report::Unsaved& unsaved) { seat_copies_.on(unsaved); },
                  [&](report::Orphaned& orphaned) { home_.on(orphaned); },
-                 [&](report::Seeking& seeking) { inquiries_.seek(seeking.match); },
+                 [&](report::Seeking& seeking) { inquiries_.seek(seeking.match, shard); },
                  [&](report::Details& details) { leads_.on(std::move(details)); },
                  [&](report::Obeyed& obeyed) { detours_.answer(obeyed.asker, obeyed); },
                  [&](report::Load& load) {

@@ -52,12 +52,17 @@ void Inquiries::admit(Inquiry inquiry) {
   open(std::move(inquiry));
 }
 
-void Inquiries::seek(const MatchId& match) {
+void Inquiries::seek(const MatchId& match, PortIndex shard) {
   if (sought_at_.size() >= kSeekingMax && !sought_at_.contains(match)) return;
   const bool first = sought_at_.insert_or_assign(match, context_.now).second;
-  if (seeking_.contains(match) || !(first || repeats_.take(kRepeatRate, context_.now))) return;
-  seeking_.insert(match);
-  open({.purpose = Purpose::kSeek, .match = match});
+  const bool under_way = seeking_.contains(match);
+  if (!under_way && !first && !repeats_.take(kRepeatRate, context_.now)) return;
+  seeking_[match].insert(shard);
+  if (!under_way) open({.purpose = Purpose::kSeek, .match = match});
+}
+
+void Inquiries::tell_seekers(const order::Sighting& sighting) {
+  for (const PortIndex shard : seeking_.at(sighting.match)) context_.host.order(shard, sighting);
 }
 
 void Inquiries::open(Inquiry inquiry) {
@@ -217,8 +222,7 @@ void Inquiries::judge(Open::iterator entry) {
   if (live && inquiry.purpose == Purpose::kSeek) {
     // One home alone may have missed a takeover.
     if (inquiry.told.size() < needed && !evidence.complete) return;
-    context_.host.order(context_.me().port_for(inquiry.match),
-                        order::Sighting{inquiry.match, *evidence.whereabouts});
+    tell_seekers({inquiry.match, *evidence.whereabouts});
     return close(entry);
   }
   if (evidence.copy == nullptr && is_running(inquiry, evidence)) return finish(entry, reply::Running{});
@@ -294,8 +298,7 @@ void Inquiries::finish(Open::iterator entry, Reply reply) {
   } else if (inquiry.purpose != Purpose::kSeek) {
     context_.host.reply(inquiry.id, std::move(reply));
   } else if (std::optional<down::Closed> closed = closure_in(reply)) {
-    context_.host.order(context_.me().port_for(inquiry.match),
-                        order::Sighting{inquiry.match, std::move(*closed)});
+    tell_seekers({inquiry.match, std::move(*closed)});
   }
   close(entry);
 }

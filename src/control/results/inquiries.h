@@ -24,7 +24,7 @@ class Inquiries {
   /// For the control plane itself, which bounds how many it has open.
   void look_up(const MatchId& match, std::function<void(const Reply&)> then);
   /// Answered to the shard, by order::Sighting.
-  void seek(const MatchId& match);
+  void seek(const MatchId& match, PortIndex shard);
 
   void on(RelayId from, Tell tell);
   void on(RelayId from, const Vouch& vouch);
@@ -69,6 +69,7 @@ class Inquiries {
   };
 
   void admit(Inquiry inquiry);
+  void tell_seekers(const order::Sighting& sighting);
   void open(Inquiry inquiry);
   void ask(Open::iterator entry);
   void visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat);
@@ -88,7 +89,7 @@ class Inquiries {
   Detours& detours_;
   Saver& saver_;
   Open open_;
-  std::set<MatchId> seeking_;
+  std::map<MatchId, std::set<PortIndex>> seeking_;  ///< The shards that asked.
   std::map<MatchId, Instant> sought_at_;  ///< When a shard last asked for each match, if that was lately.
   Instant swept_at_ = kLongAgo;
   TokenBucket repeats_;
