@@ -36,6 +36,8 @@ struct Layout {
   std::uint64_t egress_bytes_per_s = 0;  ///< Each shard's budget; 0 for none.
   bool trunks_apart = false;             ///< Relays believe that their trunks have an interface of their own.
   WitnessRules rules;
+  /// If set, it is played in place of Witness. Only a story's own clients can play it, and no Fixture.
+  std::shared_ptr<const Game> game{};
 };
 
 struct Entrant {

@@ -45,7 +45,7 @@ World::World(Layout mesh_layout, std::uint64_t seed, std::ostream* trace)
       timeline(trace),
       dice(seed),
       network(timeline, dice.next()),
-      game(make_witness_game(layout.rules)),
+      game(layout.game ? layout.game : make_witness_game(layout.rules)),
       mesh(mesh_of(layout, draw_secret(dice))),
       wiretap_(mesh, *this) {
   network.on_send = [this](const Datagram& datagram) { wiretap_.sent(datagram, timeline.now()); };

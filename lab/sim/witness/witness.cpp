@@ -156,6 +156,10 @@ std::int64_t take_step_count() {
   return std::exchange(step_count, 0);
 }
 
+void count_steps(std::int64_t steps) {
+  step_count += steps;
+}
+
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at, std::uint32_t fails_at) {
   return encode(may_end_at, fails_at, rules.ballast_bytes);
 }

@@ -62,6 +62,8 @@ void make_noisy(bool noisy);
 
 /// The steps made on this thread since the last call.
 std::int64_t take_step_count();
+/// For another game, whose step takes as long as so many of Witness's.
+void count_steps(std::int64_t steps);
 
 /// The match's blob of setup.
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at = 0xffffffff,
