@@ -13,12 +13,20 @@ constexpr std::size_t kRepeatBytesMax = 1024;
 /// A seat that did not vote for us may lack this many of our predecessor's records without having lost any.
 constexpr std::int64_t kRecordsInFlight = 3;
 constexpr std::uint8_t kTagCount = 64;
+/// Of records kept behind a snapshot. It is nearly a minute of the largest inputs at the highest rate.
+constexpr std::size_t kSeedingBytesMax = 8 << 20;
 /// Records come about this often at 60 Hz. An answer that takes less is in time for the next.
 constexpr Duration kTick = timing::kPulsePeriod;
 
 /// After this, what was sent is taken for lost.
 Duration answer_time(const Leader::Standby& standby) {
   return standby.peer->support_length() - timing::kMarginMin + timing::kRepeatMin;
+}
+
+/// The record after which it needs the log.
+LogIndex needs_after(const Leader::Standby& standby) {
+  const LogIndex known = std::max(standby.held, standby.seed);
+  return known != LogIndex{} ? known : standby.presumed;
 }
 
 /// Play waits for a successor's first commit, so its repeats have the share that even a full link leaves.
@@ -33,18 +41,19 @@ Leader::Leader(Group& group, LogIndex shortest_log, Instant now)
   group.note_authority(group.self());
   const LogIndex presumed = std::min(log_.last() - kRecordsInFlight, shortest_log);
   for (const SeatId id : log_.seating().members()) {
-    if (id != group.self()) add_standby(id).presumed = presumed;
+    if (id != group.self()) add_standby(id, now).presumed = presumed;
   }
   note_halves();
 }
 
-Leader::Standby& Leader::add_standby(SeatId id) {
+Leader::Standby& Leader::add_standby(SeatId id, Instant now) {
   do {
     next_tag_ = static_cast<std::uint8_t>((next_tag_ + 1) % kTagCount);
   } while (std::ranges::count(standbys_, next_tag_, &Standby::tag) != 0);
   Standby& standby = standbys_.emplace_back(Standby{group_.reach(id)});
   standby.tag = next_tag_;
   standby.sent = log_.last();
+  standby.level_at = now;
   return standby;
 }
 
@@ -111,6 +120,10 @@ void Leader::replicate(Standby& standby, Instant now, Traffic traffic) {
     standby.asked = std::min(standby.asked, standby.peer->heard_at());
     standby.peer = group_.reach(standby.id).peer;  // The mesh file may have changed.
     return;
+  }
+  if (standby.snapshot && needs_after(standby) < log_.base()) {
+    standby.snapshot.reset();  // Nothing could follow it.
+    standby.needs_snapshot = true;
   }
   if (standby.snapshot) {
     if (standby.snapshot->pump(group_, standby, heading(standby), 2 * answer_time(standby), now))
@@ -204,7 +217,7 @@ void Leader::take(RelayId from, const seat::Ack& ack, Instant now) {
 void Leader::take(RelayId from, const seat::PartAck& ack, Instant now) {
   Standby* const standby = answering(from, ack.epoch, ack.tag);
   if (standby == nullptr || !standby->snapshot) return;
-  standby->snapshot->acknowledge(ack);
+  if (standby->snapshot->acknowledge(ack)) standby->seeding_at = now;
   if (!standby->snapshot->done()) return;
   standby->sent = std::max(standby->held, standby->snapshot->index());
   standby->snapshot.reset();
@@ -250,6 +263,9 @@ Instant Leader::quorum_heard_at() const {
 }
 
 bool Leader::review(const Moment& moment) {
+  for (Standby& standby : standbys_) {
+    if (keeps_up(standby) || standby.peer->is_silent()) standby.level_at = moment.now;
+  }
   has_lease_ = lease_end() > moment.heard_until;
   // The pledge of a seat that has gone lasts for as long as its shard's term does.
   const Instant asked = quorum_value(kNever, [](const Standby& standby) { return standby.asked; });
@@ -266,8 +282,22 @@ void Leader::send_snapshot(const Snapshot& snapshot, Instant now) {
   for (Standby& standby : standbys_) {
     if (!std::exchange(standby.needs_snapshot, false)) continue;
     standby.snapshot = std::make_unique<SnapshotSender>(snapshot);
+    standby.seed = snapshot.index;
+    standby.seeding_at = now;
     replicate(standby, now);
   }
+}
+
+LogIndex Leader::unwanted(LogIndex spent, Allowance allowance) const {
+  for (const Standby& standby : standbys_) {
+    const LogIndex after = needs_after(standby);
+    if (after >= spent || after < log_.base()) continue;
+    const std::size_t bytes = log_.bytes_after(after);
+    const bool is_cheap = log_.last() - after <= allowance.records && bytes <= allowance.bytes;
+    const bool is_seeding = last_append_ <= standby.seeding_at + timing::kCatchUpMax;
+    if (is_cheap || (is_seeding && bytes <= kSeedingBytesMax)) spent = after;
+  }
+  return spent;
 }
 
 bool Leader::is_caught_up(const Standby& standby) const {
@@ -280,6 +310,17 @@ bool Leader::is_caught_up(const Standby& standby) const {
          last_append_;
 }
 
+bool Leader::keeps_up(const Standby& standby) const {
+  if (standby.held == LogIndex{} || standby.held < log_.base()) return false;
+  return standby.held == log_.last() ||
+         log_.written_at(standby.held + 1) + timing::kAnswerMax + standby.peer->support_length() >
+             last_append_;
+}
+
+bool Leader::is_stuck(const Standby& standby) const {
+  return last_append_ > std::max(standby.level_at, standby.seeding_at) + timing::kCatchUpMax;
+}
+
 bool Leader::is_proven_fit(const Standby& standby) const {
   return standby.condition.fit &&
          (!saw_divergence_ || last_append_ >= standby.seeded_at + timing::kProbation);
@@ -287,7 +328,7 @@ bool Leader::is_proven_fit(const Standby& standby) const {
 
 void Leader::recruit(SeatId id, Instant now) {
   if (id == group_.self() || find(id) != nullptr || standbys_.size() >= 2 * kSeatsMax) return;
-  Standby& standby = add_standby(id);
+  Standby& standby = add_standby(id, now);
   standby.needs_snapshot = true;
   standby.peer->want(now);
 }

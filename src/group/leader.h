@@ -28,6 +28,9 @@ class Leader {
     Instant may_rewind = kLongAgo;  ///< Several answers report one gap; only the first is acted on.
     LogIndex mended;                ///< The end of the last repair. A gap from here on is another.
     Instant seeded_at = kLongAgo;   ///< When it last had a whole snapshot from us.
+    LogIndex seed;                  ///< The last record in the newest snapshot that it was sent.
+    Instant seeding_at = kLongAgo;  ///< When a snapshot for it last began, or gained a part.
+    Instant level_at;               ///< When it last kept up, or was too silent to judge.
     std::unique_ptr<SnapshotSender> snapshot;
 
     [[nodiscard]] bool is_member() const { return halves != 0; }
@@ -58,12 +61,24 @@ class Leader {
 
   [[nodiscard]] bool wants_snapshot() const;
   void send_snapshot(const Snapshot& snapshot, Instant now);
+  /// What is worth keeping for a standby that lags, since it is cheaper than a snapshot.
+  struct Allowance {
+    std::int64_t records = 0;
+    std::size_t bytes = 0;
+  };
+  /// The newest record up to `spent` that no standby is waiting for. One that is being seeded gets more than
+  /// the allowance, or its snapshot would be out of date when it arrived.
+  [[nodiscard]] LogIndex unwanted(LogIndex spent, Allowance allowance) const;
 
   [[nodiscard]] std::span<const Standby> standbys() const { return standbys_; }
   /// Null for a seat that is not among them.
   [[nodiscard]] const Standby* find(SeatId id) const;
   /// It holds every record that it can be expected to by now.
   [[nodiscard]] bool is_caught_up(const Standby& standby) const;
+  /// The same, but it may be mending a loss. A successor could commit with it after a few round trips.
+  [[nodiscard]] bool keeps_up(const Standby& standby) const;
+  /// It answers, but for kCatchUpMax it has neither kept up nor got on with a snapshot.
+  [[nodiscard]] bool is_stuck(const Standby& standby) const;
   /// Some member's state has been wrong in this epoch.
   [[nodiscard]] bool saw_divergence() const { return saw_divergence_; }
   /// Whether its state is right. After a divergence a snapshot alone does not show that: the standby must
@@ -80,7 +95,7 @@ class Leader {
   void change_seats(const std::vector<SeatId>& seats, Instant now);
 
  private:
-  Standby& add_standby(SeatId id);
+  Standby& add_standby(SeatId id, Instant now);
   void note_halves();
   Standby* answering(RelayId from, Epoch epoch, std::uint8_t tag);
   void take(RelayId from, const seat::Ack& ack, Instant now);

@@ -44,6 +44,8 @@ class Log {
   /// Records from `first` on: at least one, and no more than fit.
   [[nodiscard]] Run run_from(LogIndex first, std::size_t bytes_max) const;
 
+  [[nodiscard]] std::size_t bytes_after(LogIndex index) const { return bytes_.size() - end_of(index); }
+
   /// It has no seats until the first snapshot.
   [[nodiscard]] const Seating& seating() const { return seatings_.back(); }
   [[nodiscard]] const Seating& seating_at(LogIndex index) const;

@@ -37,10 +37,11 @@ bool SnapshotSender::pump(Group& group, const Correspondent& to, const seat::Hea
   return sent;
 }
 
-void SnapshotSender::acknowledge(const seat::PartAck& ack) {
-  if (ack.index != index_ || ack.part >= acknowledged_.size() || acknowledged_[ack.part]) return;
+bool SnapshotSender::acknowledge(const seat::PartAck& ack) {
+  if (ack.index != index_ || ack.part >= acknowledged_.size() || acknowledged_[ack.part]) return false;
   acknowledged_[ack.part] = true;
   --missing_;
+  return true;
 }
 
 std::optional<Snapshot> SnapshotReceiver::add(const seat::SnapshotPart& part) {

@@ -28,7 +28,8 @@ class SnapshotSender {
   /// `patience`, then goes over those that were not acknowledged.
   bool pump(Group& group, const Correspondent& to, const seat::Heading& heading, Duration patience,
             Instant now);
-  void acknowledge(const seat::PartAck& ack);
+  /// Whether that was news.
+  bool acknowledge(const seat::PartAck& ack);
 
   [[nodiscard]] LogIndex index() const { return index_; }
   [[nodiscard]] bool done() const { return missing_ == 0; }

@@ -1,5 +1,6 @@
 #include "shard/committed_state.h"
 
+#include "group/timing.h"
 #include "mesh/placement.h"
 
 namespace tw {
@@ -10,7 +11,7 @@ constexpr std::int64_t kRecordsPerBatch = 16;
 /// A warm standby looks this often whether it should ask for a checkpoint.
 constexpr std::int64_t kRecordsPerLook = 3;
 constexpr std::int64_t kBacklogMax = 1024;
-/// Behind the replica, for standbys that lag. One that is further back gets a snapshot.
+/// Behind the replica, for seats that lag when this one takes office.
 constexpr std::int64_t kRecordsKept = 96;
 constexpr std::int64_t kRecordsPerCopy = 64;
 /// After a checkpoint has failed to come, or to fit.
@@ -29,7 +30,7 @@ void CommittedState::found(Bytes state) {
   seeded_ = true;
 }
 
-void CommittedState::adopt(const Snapshot& snapshot) {
+void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   if (fit() && snapshot.index <= index_) return;
   const tw_game& table = charter_.game->table();
   const auto contents = context_.packer.codec.unpack(snapshot.content, table.state_bytes);
@@ -43,6 +44,7 @@ void CommittedState::adopt(const Snapshot& snapshot) {
   index_ = snapshot.index;
   next_turn_ = index_ + kRecordsPerBatch;
   seeded_ = true;
+  adopted_at_ = now;
   fetch_.reset();
 }
 
@@ -57,16 +59,18 @@ void CommittedState::receive(RelayId from, const checkpoint::Message& message, I
   }
 }
 
-LogIndex CommittedState::spent() const {
-  return index_ - kRecordsKept;
+LogIndex CommittedState::spent(const Leader* leader) const {
+  const LogIndex own = index_ - kRecordsKept;
+  return leader != nullptr ? leader->unwanted(own, {kBacklogMax, replica_.state.size()}) : own;
 }
 
 bool CommittedState::is_behind() const {
   return seeded_ && !broken_ && log().committed() >= next_turn_;
 }
 
-bool CommittedState::is_overwhelmed() const {
-  return log().committed() - index_ > kBacklogMax;
+/// All that was written while a snapshot travelled comes at once behind it.
+bool CommittedState::is_overwhelmed(Instant now) const {
+  return log().committed() - index_ > kBacklogMax && now > adopted_at_ + timing::kCatchUpMax;
 }
 
 bool CommittedState::catch_up(std::int64_t records_max, Instant now) {

@@ -1,6 +1,7 @@
 // A seat's copy of its match as of a committed record, and every way in which that copy moves on.
 #pragma once
 
+#include "group/leader.h"
 #include "group/snapshot.h"
 #include "match/referee.h"
 #include "shard/charter.h"
@@ -21,7 +22,7 @@ class CommittedState {
   /// The start of a new match, whose spec is in the charter.
   void found(Bytes state);
   /// The log now continues from this snapshot.
-  void adopt(const Snapshot& snapshot);
+  void adopt(const Snapshot& snapshot, Instant now);
 
   [[nodiscard]] bool seeded() const { return seeded_; }
   /// The log made no sense. The group will replace this seat.
@@ -33,8 +34,9 @@ class CommittedState {
   [[nodiscard]] const Replica& replica() const { return replica_; }
   /// The last record in replica().
   [[nodiscard]] LogIndex index() const { return index_; }
-  /// The log may be cut through this record: neither this seat nor its standbys should need it.
-  [[nodiscard]] LogIndex spent() const;
+  /// The log may be cut through this record: neither this seat nor its standbys should need it. `leader` is
+  /// null unless it leads.
+  [[nodiscard]] LogIndex spent(const Leader* leader) const;
 
   void receive(RelayId from, const checkpoint::Message& message, Instant now);
 
@@ -43,7 +45,7 @@ class CommittedState {
   /// It has something to do, when its shard has nothing more urgent.
   [[nodiscard]] bool is_behind() const;
   /// It cannot keep up with its game, and should ask to be replaced.
-  [[nodiscard]] bool is_overwhelmed() const;
+  [[nodiscard]] bool is_overwhelmed(Instant now) const;
   /// Replays, or sees to its next checkpoint. Says whether there is more to replay.
   bool catch_up(std::int64_t records_max, Instant now);
   /// The same, but it replays even if it was warm.
@@ -91,6 +93,7 @@ class CommittedState {
   bool broken_ = false;
   Replica replica_;
   Instant hot_until_ = kLongAgo;
+  Instant adopted_at_ = kLongAgo;
   Replica draft_;  ///< The authority's next replica_, once draft_index_ commits.
 };
 

@@ -10,7 +10,9 @@ bool Membership::is_heard(const Standby& standby) const {
 }
 
 bool Membership::is_well(const Standby& standby) const {
-  return is_heard(standby) && !standby.condition.leaving && context_.mesh().find(standby.id.relay) != nullptr;
+  const Relay* const relay = context_.mesh().find(standby.id.relay);
+  return is_heard(standby) && !standby.condition.leaving && !leader_.is_stuck(standby) && relay != nullptr &&
+         !relay->entry && charter_.spec.allows(context_.mesh().sites[relay->site].name);
 }
 
 bool Membership::is_counted_on(const Standby& standby) const {
@@ -28,6 +30,32 @@ bool Membership::shares_site(RelayId a, RelayId b) const {
   return first != nullptr && second != nullptr && first->site == second->site;
 }
 
+std::size_t Membership::count_other_sites(std::span<const RelayId> relays) const {
+  std::size_t count = 0;
+  for (auto each = relays.begin(); each != relays.end(); ++each) {
+    const auto is_mate = [&](RelayId other) { return shares_site(*each, other); };
+    count += is_mate(group_.self().relay) || std::any_of(relays.begin(), each, is_mate) ? 0 : 1;
+  }
+  return count;
+}
+
+bool Membership::spans(const std::vector<SeatId>& seats, std::size_t sites) const {
+  std::array<RelayId, kSeatsMax> sound{};
+  std::size_t count = 0;
+  for (const SeatId seat : seats) {
+    const Standby* const standby = leader_.find(seat);
+    if (standby != nullptr && is_counted_on(*standby) && is_well(*standby) && leader_.keeps_up(*standby))
+      sound[count++] = seat.relay;
+  }
+  return count_other_sites(std::span(sound).first(count)) + 1 >= sites;
+}
+
+/// A joint seating needs a majority of each half.
+bool Membership::is_at_full_strength() const {
+  return spans(seating().seats, full_size()) &&
+         (!seating().is_joint() || spans(seating().former, full_size()));
+}
+
 Placing Membership::placing(Instant now) {
   staying_.clear();
   for (const Standby& standby : leader_.standbys()) {
@@ -43,12 +71,12 @@ Placing Membership::placing(Instant now) {
 void Membership::review(const Moment& moment) {
   const Instant now = moment.now;
   heard_until_ = moment.heard_until;
+  whole_ = whole_ && is_at_full_strength();
   if (!leader_.has_lease()) return;  // The fault may be ours.
   if (now >= destination_.until) destination_ = {};
   notice_losses(now);
 
-  const std::size_t wanted = full_size() - 1;
-  while (placing(now).standbys.size() < wanted) {
+  while (count_other_sites(placing(now).standbys) + 1 < full_size()) {
     const std::optional<RelayId> relay = choose_standby(placing(now));
     if (!relay) break;
     invite(*relay, now);
@@ -62,7 +90,7 @@ void Membership::review(const Moment& moment) {
   }));
   const bool settled = leader_.may_change_seats() && !seating().is_joint();
   if (settled && staying_.size() == sound) release_leavers(now);
-  whole_ = sound >= wanted && (whole_ || settled);
+  whole_ = (whole_ || settled) && is_at_full_strength();
   busy_ = !settled || !std::ranges::all_of(standbys, &Standby::is_member);
 }
 
@@ -73,7 +101,8 @@ void Membership::notice_losses(Instant now) {
   const bool short_handed = static_cast<std::size_t>(well_members) + 1 < full_size();
   for (const Standby& standby : leader_.standbys()) {
     if (!standby.is_member()) {
-      if (!is_well(standby) || now - recruited_ > timing::kCatchUpMax) failed_recruit = standby.id;
+      if (!is_well(standby) || now - std::max(recruited_, standby.seeding_at) > timing::kCatchUpMax)
+        failed_recruit = standby.id;
     } else if (is_well(standby)) {
       std::erase(lost_, standby.id);
     } else if (!Seating::is_in(lost_, standby.id)) {
@@ -186,7 +215,7 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
   }
   std::ranges::stable_sort(standbys, {}, [&](const Standby* standby) {
     return std::tuple{!is_heard(*standby) || Seating::is_in(released_, standby->id), !is_well(*standby),
-                      standby->id.relay != destination_.relay,
+                      !leader_.keeps_up(*standby), standby->id.relay != destination_.relay,
                       std::ranges::find(ranking, standby->id.relay) - ranking.begin()};
   });
 
@@ -195,13 +224,20 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
                          shares_site(destination_.relay, group_.self().relay);
   std::vector<SeatId> seats;
   if (!displaced) seats.push_back(group_.self());
-  std::vector<SeatId> spare;
+  // Even a dead seat ranks above a site's second, for it keeps a place open for another site.
+  std::vector<SeatId> seconds;
   for (const Standby* const standby : standbys) {
-    const bool doubled =
-        std::ranges::any_of(seats, [&](SeatId seat) { return shares_site(seat.relay, standby->id.relay); });
-    (doubled || !is_well(*standby) ? spare : seats).push_back(standby->id);
+    const auto is_mate = [&](SeatId seat) { return shares_site(seat.relay, standby->id.relay); };
+    if (std::ranges::none_of(seats, is_mate)) {
+      seats.push_back(standby->id);
+    } else if (standby->is_member()) {
+      seconds.push_back(standby->id);
+    }
   }
-  seats.insert(seats.end(), spare.begin(), spare.end());
+  // Members that the mesh file has put on one site stay until they can be replaced.
+  for (const SeatId second : seconds) {
+    if (seats.size() < seating().seats.size()) seats.push_back(second);
+  }
   seats.resize(std::min(seats.size(), full_size()));
   return seats;
 }

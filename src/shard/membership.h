@@ -39,7 +39,7 @@ class Membership {
   /// It is a member that is heard, and that has not been let go.
   [[nodiscard]] bool is_counted_on(const Standby& standby) const;
 
-  /// The group is at full strength, every seat has answered, and that is committed.
+  /// The group has all its seats, each on a site of its own and holding the log, and that is committed.
   [[nodiscard]] bool whole() const { return whole_; }
   /// Something is under way, so every answer from a standby is worth a review.
   [[nodiscard]] bool busy() const { return busy_; }
@@ -57,10 +57,15 @@ class Membership {
 
   [[nodiscard]] const Seating& seating() const { return group_.log().seating(); }
   [[nodiscard]] std::size_t full_size() const { return group_size(context_.mesh(), charter_.spec); }
-  /// It is heard, and means to stay.
+  /// It is heard, means to stay, may stay, and is not hopelessly behind.
   [[nodiscard]] bool is_well(const Standby& standby) const;
   [[nodiscard]] bool is_ready(const Standby& recruit, Instant now) const;
   [[nodiscard]] bool shares_site(RelayId a, RelayId b) const;
+  /// The sites that these relays are on, ours apart.
+  [[nodiscard]] std::size_t count_other_sites(std::span<const RelayId> relays) const;
+  /// Whether, with us, those of the seats that a successor could count on are on so many sites.
+  [[nodiscard]] bool spans(const std::vector<SeatId>& seats, std::size_t sites) const;
+  [[nodiscard]] bool is_at_full_strength() const;
   /// Also lists the well standbys, recruits and invitations included, in `staying_`.
   [[nodiscard]] Placing placing(Instant now);
   void notice_losses(Instant now);

@@ -47,7 +47,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   note_condition();
   const Follower::Received received = standby()->follower.receive(from, message, arrival, now_);
   if (received.snapshot) {
-    state_.adopt(*received.snapshot);
+    state_.adopt(*received.snapshot, now_);
     note_condition();
     start_tape();
   }
@@ -65,7 +65,7 @@ void Seat::wanted_again(Instant now) {
 
 void Seat::note_condition() {
   group_.condition.fit = state_.fit();
-  group_.condition.leaving = context_.draining || state_.is_overwhelmed();
+  group_.condition.leaving = context_.draining || state_.is_overwhelmed(now_);
 }
 
 void Seat::start_tape() {
@@ -77,7 +77,7 @@ void Seat::start_tape() {
 
 void Seat::trim_log() {
   if (tape_) tape_->follow(group_.log(), authority() != nullptr);
-  group_.log().cut_through(state_.spent());
+  group_.log().cut_through(state_.spent(authority() != nullptr ? &authority()->leader() : nullptr));
 }
 
 void Seat::leave(Instant now) {

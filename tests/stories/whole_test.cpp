@@ -1,0 +1,53 @@
+// A group that is called whole would outlive the loss of any one site.
+#include <set>
+
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+std::size_t sites_seated(const Story& story, const Fixture& match) {
+  std::set<SiteIndex> sites;
+  for (const RelayId seat : match.roll().newest().seats) sites.insert(story.mesh->find(seat)->site);
+  return sites.size();
+}
+
+TEST(Whole, AStandbyThatFallsSilentAndItsSiteMateAreNotBothSeated) {
+  for (Duration away = 500ms; away < 1s; away += 20ms) {
+    SCOPED_TRACE(to_ms(away));
+    Layout layout = region();
+    layout.seats = 5;
+    layout.sites[1].relays = 2;
+    Story story(layout);
+    MatchPlan plan = wired(2);
+    plan.pin = "a";
+    Fixture& match = story.play(plan);
+    const Node doubled = (match.roll().nodes() & 2) != 0 ? 1 : 2;
+    fault::crash(story, 5, 5s);
+    story.run_for(1s);
+    fault::pause(story, doubled, away);
+    story.run_for(3s);
+    EXPECT_FALSE(match.roll().newest().whole);
+    story.run_for(5s);
+    EXPECT_TRUE(match.roll().newest().whole);
+    EXPECT_EQ(sites_seated(story, match), 5);
+    story.conclude();
+  }
+}
+
+TEST(Whole, IsNotSaidByAnAuthorityThatHearsNoStandby) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  Story story(layout);
+  Fixture& match = story.play(wired(2));
+  for (const RelayId seat : std::span(match.roll().newest().seats).subspan(1))
+    fault::pause(story, node_of(seat), 2s);
+  story.run_for(1500ms);
+  EXPECT_FALSE(match.roll().newest().whole);
+  story.run_for(3s);
+  EXPECT_TRUE(match.roll().newest().whole);
+  story.conclude();
+}
+
+}  // namespace
+}  // namespace tw::sim
