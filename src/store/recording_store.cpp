@@ -33,8 +33,12 @@ bool brings_a_piece(const Task& task) {
 
 }  // namespace
 
-RecordingStore::RecordingStore(const fs::path& directory, std::uint64_t budget_bytes, MeasureDisk measure)
-    : path_(directory / "recordings.db"), budget_bytes_(budget_bytes), measure_(std::move(measure)) {}
+RecordingStore::RecordingStore(const fs::path& directory, std::uint64_t budget_bytes, MeasureDisk measure,
+                               Duration read_patience)
+    : path_(directory / "recordings.db"),
+      budget_bytes_(budget_bytes),
+      measure_(std::move(measure)),
+      salvager_(path_, measure_, read_patience) {}
 
 TaskDone RecordingStore::execute(std::span<const Task> tasks) {
   try {
@@ -57,6 +61,11 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
     file_.reset();
     count_as_lost();
   }
+  if (!file_ || salvager_.wants_a_look()) close_and_inspect();
+  if (salvager_.has_work()) {
+    if (!file_) file_.emplace(path_, usage_);
+    salvager_.salvage_into(*file_);
+  }
   const bool exists = file_ || fs::exists(path_);
   fs::space_info disk = measure_(path_.parent_path());
   // Wrecks give way before any recording has to.
@@ -74,19 +83,19 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
   }
   if (!file_) file_.emplace(path_, usage_);
   std::vector<Answer> answers = file_->execute(tasks);
+  if (file_->has_moved()) throw sqlite::Error(SQLITE_IOERR, "it or its log was deleted");
   if (ours > std::max(usage_.bytes, usage_.allowed_bytes)) file_->give_back();
   return answers;
 }
 
 void RecordingStore::recover_from(const sqlite::Error& error) {
+  if (file_ && file_->has_moved()) count_as_lost();
   file_.reset();
   try {
-    if (error.is_corruption()) {
-      ++usage_.damages;
-      set_aside(path_);
-      count_as_lost();
+    if (salvager_.note(error)) {
+      close_and_inspect();
     } else if (error.code() == SQLITE_FULL && measure_(path_.parent_path()).available < kWorkingBytes &&
-               !delete_oldest_wreck(path_)) {
+               !give_up_a_wreck()) {
       // Even eviction needs some room to write in, and results need it more.
       delete_database(path_);
       usage_.evictions += usage_.recordings;
@@ -95,6 +104,21 @@ void RecordingStore::recover_from(const sqlite::Error& error) {
   } catch (const fs::filesystem_error& failure) {
     usage_.trouble = failure.what();
   }
+}
+
+void RecordingStore::close_and_inspect() {
+  file_.reset();
+  if (!salvager_.set_aside_if_damaged()) return;
+  ++usage_.damages;
+  count_as_lost();
+}
+
+/// For a disk that is full, on which even a salvage cannot go on. Returns false if there is none.
+bool RecordingStore::give_up_a_wreck() {
+  if (delete_oldest_wreck(path_)) return true;
+  const std::vector<fs::path> wrecks = unsalvaged_wrecks(path_);
+  if (!wrecks.empty()) delete_database(wrecks.front());
+  return !wrecks.empty();
 }
 
 /// The other relays then make second copies again.

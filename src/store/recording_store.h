@@ -2,7 +2,6 @@
 #pragma once
 
 #include "store/recordings_file.h"
-#include "store/reserve.h"
 
 namespace tw {
 
@@ -14,7 +13,7 @@ class RecordingStore {
   static constexpr std::uint64_t kReserveBytes = 2ULL << 30;
 
   RecordingStore(const std::filesystem::path& directory, std::uint64_t budget_bytes,
-                 MeasureDisk measure = measure_disk);
+                 MeasureDisk measure = measure_disk, Duration read_patience = kReadPatience);
 
   /// With no tasks, it still gives back room that the disk has come to need.
   recording::TaskDone execute(std::span<const recording::Task> tasks);
@@ -22,11 +21,14 @@ class RecordingStore {
  private:
   std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks);
   void recover_from(const sqlite::Error& error);
+  void close_and_inspect();
+  bool give_up_a_wreck();
   void count_as_lost();
 
   std::filesystem::path path_;
   std::uint64_t budget_bytes_;
   MeasureDisk measure_;
+  Salvager salvager_;
   recording::Usage usage_;
   std::optional<RecordingsFile> file_;
 };

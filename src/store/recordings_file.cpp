@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/wire.h"
+#include "recording/format.h"
 
 namespace tw {
 
@@ -33,11 +34,10 @@ constexpr const char* kSchema = R"(
   CREATE TABLE evicted(id BLOB NOT NULL UNIQUE);
 )";
 
-/// A commit outlives the process, and only a checkpoint syncs: against a power cut there is the copy on
-/// another site. Checkpoints are small, so that a result's sync never waits long behind one.
+/// Every commit is synced. Checkpoints are small, so that a result's sync never waits long behind one.
 constexpr const char* kSettings = R"(
   PRAGMA journal_mode = WAL;
-  PRAGMA synchronous = NORMAL;
+  PRAGMA synchronous = FULL;
   PRAGMA wal_autocheckpoint = 512;
   PRAGMA journal_size_limit = 4194304;
   PRAGMA secure_delete = OFF;
@@ -48,6 +48,26 @@ std::int64_t checksum_of(const MatchId& match, Span span, ByteView frame) {
   const Bytes name = encode(match, span);
   return static_cast<std::int64_t>(
       XXH3_64bits_withSeed(frame.data(), frame.size(), XXH3_64bits(name.data(), name.size())));
+}
+
+/// The column's upper half is a check on its lower. It is 0 while the end is not known.
+std::int64_t length_column(const MatchId& match, std::optional<Position> length) {
+  if (!length) return 0;
+  // Two bits are always set, so that no flip of one makes it look like the bare length of an earlier release.
+  constexpr std::uint64_t kAlways = 3ULL << 61;
+  const auto check = static_cast<std::uint64_t>(checksum_of(match, {*length, *length}, {}));
+  return static_cast<std::int64_t>(kAlways | check >> 35 << 32 | *length);
+}
+
+/// No recording is of one item, and SQLite's codes for 0 and 1 are one bit apart.
+bool is_bare_length(std::int64_t column) {
+  return column > 1 && column <= std::numeric_limits<Position>::max();
+}
+
+std::optional<Position> length_in(const MatchId& match, std::int64_t column) {
+  const auto length = static_cast<Position>(column);
+  return is_bare_length(column) || column == length_column(match, length) ? std::optional(length)
+                                                                          : std::nullopt;
 }
 
 Span span_in(const sqlite::Rows& rows) {
@@ -63,6 +83,21 @@ RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
   last_inherited_ = database_.integer("SELECT max(number) FROM recordings");
   writes_ = database_.integer("SELECT max(written) FROM recordings");
   usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
+  database_.watch_log();
+  guard_bare_lengths();
+}
+
+void RecordingsFile::guard_bare_lengths() {
+  std::vector<std::pair<std::int64_t, std::int64_t>> guarded;
+  for (sqlite::Rows rows = database_.query("SELECT number, id, length FROM recordings"); rows.next();) {
+    const std::optional<MatchId> match = decode<MatchId>(rows.blob(1));
+    if (match && is_bare_length(rows.integer(2)))
+      guarded.emplace_back(rows.integer(0), length_column(*match, static_cast<Position>(rows.integer(2))));
+  }
+  database_.run("BEGIN");
+  for (const auto& [number, column] : guarded)
+    database_.run("UPDATE recordings SET length = ? WHERE number = ?", column, number);
+  database_.run("COMMIT");
 }
 
 void RecordingsFile::check_format() {
@@ -99,7 +134,7 @@ Answer RecordingsFile::perform(const Offer& offer) {
   if (!entry && is_evicted(offer.label.match)) return Offered{offer.question, State::kEvicted};
   if (usage_.allowed_bytes < kUsefulBytesMin) return Offered{offer.question, State::kRefused};
   if (offer.frame.empty()) return Offered{offer.question, State::kLacking};
-  add(entry, offer);
+  add(offer.label, offer.frame);
   return Offered{offer.question, State::kHeld};
 }
 
@@ -164,12 +199,25 @@ Answer RecordingsFile::perform(const List& list) {
 }
 
 std::optional<RecordingsFile::Entry> RecordingsFile::find(const MatchId& match) {
-  sqlite::Rows rows =
-      database_.query("SELECT number, length FROM recordings WHERE id = ?", ByteView{match.bytes});
-  if (!rows.next()) return std::nullopt;
-  Entry entry{rows.integer(0)};
-  if (rows.integer(1) != 0) entry.length = static_cast<Position>(rows.integer(1));
+  Entry entry;
+  {
+    sqlite::Rows rows =
+        database_.query("SELECT number, length FROM recordings WHERE id = ?", ByteView{match.bytes});
+    if (!rows.next()) return std::nullopt;
+    entry = {rows.integer(0), length_in(match, rows.integer(1))};
+    if (entry.length || rows.integer(1) == 0) return entry;
+  }
+  ++usage_.damages;
+  ++usage_.losses;
+  database_.run("UPDATE recordings SET length = 0 WHERE number = ?", entry.number);
   return entry;
+}
+
+RecordingsFile::Entry RecordingsFile::find_or_add(const MatchId& match) {
+  if (const std::optional<Entry> entry = find(match)) return *entry;
+  database_.run("INSERT INTO recordings(id, length, written) VALUES(?, 0, 0)", ByteView{match.bytes});
+  ++usage_.recordings;
+  return {database_.last_rowid()};
 }
 
 bool RecordingsFile::is_evicted(const MatchId& match) {
@@ -183,19 +231,53 @@ bool RecordingsFile::holds(const Entry& entry, const Label& label) {
   return reach(spans(entry, {block_of(label.span.first), end}), label.span.first) >= end;
 }
 
-void RecordingsFile::add(std::optional<Entry> entry, const Offer& offer) {
-  const Label& label = offer.label;
-  if (!entry) {
-    database_.run("INSERT INTO recordings(id, length, written) VALUES(?, 0, 0)", ByteView{label.match.bytes});
-    entry = Entry{database_.integer("SELECT last_insert_rowid()")};
-    ++usage_.recordings;
+void RecordingsFile::add(const Label& label, ByteView frame) {
+  Entry entry = find_or_add(label.match);
+  if (label.last) entry.length = std::min(label.span.end, entry.length.value_or(label.span.end));
+  database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
+                length_column(label.match, entry.length), ++writes_, entry.number);
+  if (label.span.first != label.span.end) add_piece(entry, label, frame);
+}
+
+void RecordingsFile::add_piece(const Entry& entry, const Label& label, ByteView frame) {
+  database_.run("INSERT INTO pieces VALUES(?, ?, ?, ?, ?)", entry.number, label.span.first, label.span.end,
+                checksum_of(label.match, label.span, frame), frame);
+}
+
+std::vector<bool> RecordingsFile::take_in(std::span<const LooseRow> rows) {
+  std::vector<bool> taken;
+  database_.run("BEGIN");
+  for (const LooseRow& row : rows) taken.push_back(take_in(row));
+  database_.run("COMMIT");
+  give_back();
+  return taken;
+}
+
+/// The three tables' rows have different numbers of columns, and may come in any order.
+bool RecordingsFile::take_in(const LooseRow& row) {
+  if (row.columns.size() == 1 && decode<MatchId>(row.blob(0))) {
+    database_.run("INSERT OR IGNORE INTO evicted VALUES(?)", row.blob(0));
+    return true;
   }
-  if (label.last) entry->length = std::min(label.span.end, entry->length.value_or(label.span.end));
-  database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?", entry->length.value_or(0),
-                ++writes_, entry->number);
-  if (label.span.first == label.span.end) return;
-  database_.run("INSERT INTO pieces VALUES(?, ?, ?, ?, ?)", entry->number, label.span.first, label.span.end,
-                checksum_of(label.match, label.span, offer.frame), ByteView{offer.frame});
+  if (const std::optional<MatchId> match = decode<MatchId>(row.blob(1)); match && row.columns.size() == 4) {
+    const Entry entry = find_or_add(*match);
+    const auto written = static_cast<std::uint32_t>(row.integer(3));
+    writes_ = std::max<std::int64_t>(writes_, written);
+    database_.run("UPDATE recordings SET length = ?, written = max(written, ?) WHERE number = ?",
+                  length_column(*match, entry.length ? entry.length : length_in(*match, row.integer(2))),
+                  written, entry.number);
+    return true;
+  }
+  // A frame names its match, so a piece needs no other row.
+  const std::optional<Bytes> plain = decompress(row.blob(4));
+  const std::optional<Section> section = plain ? decode<Section>(*plain) : std::nullopt;
+  if (!section) return false;
+  const Label label{section->match,
+                    {static_cast<Position>(row.integer(1)), static_cast<Position>(row.integer(2))}};
+  if (checksum_of(label.match, label.span, row.blob(4)) != row.integer(3)) return false;
+  if (const Entry entry = find_or_add(label.match); !holds(entry, label))
+    add_piece(entry, label, row.blob(4));
+  return true;
 }
 
 std::vector<Span> RecordingsFile::spans(const Entry& entry, Span starts) {

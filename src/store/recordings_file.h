@@ -5,11 +5,11 @@
 #include <set>
 
 #include "recording/messages.h"
-#include "store/sqlite.h"
+#include "store/salvager.h"
 
 namespace tw {
 
-class RecordingsFile {
+class RecordingsFile : public Refuge {
  public:
   /// With less room than this, it takes no pieces.
   static constexpr std::uint64_t kUsefulBytesMin = 256 * 1024;
@@ -24,7 +24,10 @@ class RecordingsFile {
   /// The file only shrinks on disk at a checkpoint. This makes one now.
   void give_back() { database_.run("PRAGMA wal_checkpoint(TRUNCATE)"); }
 
-  [[nodiscard]] bool has_moved() const { return database_.has_moved(); }
+  /// It evicts nothing.
+  std::vector<bool> take_in(std::span<const LooseRow> rows) override;
+
+  [[nodiscard]] bool has_moved() const { return database_.has_moved() || database_.has_lost_log(); }
 
  private:
   struct Entry {
@@ -33,6 +36,8 @@ class RecordingsFile {
   };
 
   void check_format();
+  void guard_bare_lengths();
+  bool take_in(const LooseRow& row);
   recording::Answer perform(const recording::Offer& offer);
   recording::Answer perform(const recording::Seek& seek);
   recording::Answer perform(const recording::Pull& pull);
@@ -45,7 +50,9 @@ class RecordingsFile {
   void drop_damaged(std::int64_t row);
   bool is_evicted(const MatchId& match);
   bool holds(const Entry& entry, const recording::Label& label);
-  void add(std::optional<Entry> entry, const recording::Offer& offer);
+  Entry find_or_add(const MatchId& match);
+  void add(const recording::Label& label, ByteView frame);
+  void add_piece(const Entry& entry, const recording::Label& label, ByteView frame);
   /// Of the pieces that begin within `starts`, joined where they meet.
   std::vector<recording::Span> spans(const Entry& entry, recording::Span starts);
   void make_room();

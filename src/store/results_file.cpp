@@ -23,6 +23,7 @@ ResultsFile::ResultsFile(const std::filesystem::path& file)
     : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) {
   bring_up_to_date(database_);
   read_tallies();
+  database_.watch_log();
   // A crash can leave a commit in the log, readable but never synced. This syncs it.
   checkpoint();
 }
@@ -86,10 +87,14 @@ void ResultsFile::cleanse(Slot slot) {
   const IdRange range{slot};
   Tally found;
   std::vector<std::int64_t> rotten;
+  // SQLite would take the id from the index, and never look at the row's own.
   for (sqlite::Rows rows = database_.query(
-           "SELECT id, settled, checksum, result, stored_at, rowid FROM results WHERE id BETWEEN ? AND ?",
+           "SELECT own.id, own.settled, own.checksum, own.result, own.stored_at, own.rowid, listed.id FROM "
+           "results AS listed LEFT JOIN results AS own ON own.rowid = listed.rowid "
+           "WHERE listed.id BETWEEN ? AND ?",
            ByteView(range.first().bytes), ByteView(range.last().bytes));
        rows.next();) {
+    if (id_in(rows, 0) != id_in(rows, kRowidColumn + 1)) fail_as_corrupt("a row does not match the index");
     if (const std::optional<store::Copy> copy = copy_in(rows)) {
       found = {found.count + 1, found.digest ^ digest_of(copy->match)};
     } else {

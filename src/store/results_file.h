@@ -7,11 +7,11 @@
 
 #include "control/results/store.h"
 #include "store/endings_tables.h"
-#include "store/sqlite.h"
+#include "store/salvager.h"
 
 namespace tw {
 
-class ResultsFile {
+class ResultsFile : public Refuge {
  public:
   /// Makes the file if there is none, and brings one of an earlier format up to date. May throw TooNew.
   explicit ResultsFile(const std::filesystem::path& file);
@@ -34,10 +34,9 @@ class ResultsFile {
   /// Inside the file.
   store::Space space();
 
-  /// Takes every result that can still be read from a corrupt file. Returns how many.
-  std::size_t salvage(const std::filesystem::path& wreck);
+  std::vector<bool> take_in(std::span<const LooseRow> rows) override;
 
-  [[nodiscard]] bool has_moved() const { return database_.has_moved(); }
+  [[nodiscard]] bool has_moved() const { return database_.has_moved() || database_.has_lost_log(); }
 
  private:
   struct Tally {

@@ -48,6 +48,18 @@ std::uint64_t checksum_without_date(const store::Copy& copy) {
   return XXH3_64bits_withSeed(copy.result.data(), copy.result.size(), seed);
 }
 
+std::optional<store::Copy> checked_copy(const auto& row) {
+  const std::optional<MatchId> match = decode<MatchId>(row.blob(0));
+  if (!match) return std::nullopt;
+  const ByteView result = row.blob(3);
+  store::Copy copy{*match, Bytes(result.begin(), result.end()), row.integer(1) != 0, row.integer(4)};
+  const std::int64_t checksum = row.integer(kChecksumColumn);
+  if (checksum == checksum_of(copy)) return copy;
+  if (checksum != static_cast<std::int64_t>(checksum_without_date(copy))) return std::nullopt;
+  if (!is_plausible(copy.stored_at_s)) copy.stored_at_s = store::kUndated;
+  return copy;
+}
+
 }  // namespace
 
 void bring_up_to_date(sqlite::Database& database) {
@@ -92,15 +104,11 @@ std::optional<MatchId> id_in(const sqlite::Rows& rows, int column) {
 }
 
 std::optional<store::Copy> copy_in(const sqlite::Rows& rows) {
-  const std::optional<MatchId> match = id_in(rows, 0);
-  if (!match) return std::nullopt;
-  const ByteView result = rows.blob(3);
-  store::Copy copy{*match, Bytes(result.begin(), result.end()), rows.integer(1) != 0, rows.integer(4)};
-  const std::int64_t checksum = rows.integer(kChecksumColumn);
-  if (checksum == checksum_of(copy)) return copy;
-  if (checksum != static_cast<std::int64_t>(checksum_without_date(copy))) return std::nullopt;
-  if (!is_plausible(copy.stored_at_s)) copy.stored_at_s = store::kUndated;
-  return copy;
+  return checked_copy(rows);
+}
+
+std::optional<store::Copy> copy_in(const LooseRow& row) {
+  return checked_copy(row);
 }
 
 }  // namespace tw::results_format

@@ -3,6 +3,7 @@
 
 #include "control/results/store.h"
 #include "store/sqlite.h"
+#include "store/wreck_pages.h"
 
 namespace tw::results_format {
 
@@ -27,5 +28,6 @@ bool is_plausible(std::int64_t date_s);
 std::optional<MatchId> id_in(const sqlite::Rows& rows, int column);
 /// From the columns id, settled, checksum, result and stored_at. Nothing if the row is damaged.
 std::optional<store::Copy> copy_in(const sqlite::Rows& rows);
+std::optional<store::Copy> copy_in(const LooseRow& row);
 
 }  // namespace tw::results_format

@@ -8,8 +8,27 @@ namespace {
 /// For an operator's own reader, such as a backup.
 constexpr int kBusyTimeoutMs = 1000;
 
+/// Whether a system call has failed on the file or its log. It stays so until the database is closed.
+bool has_disk_failed(sqlite3* handle) {
+  int of_file = 0;
+  int of_log = 0;
+  sqlite3_file* log = nullptr;
+  sqlite3_file_control(handle, "main", SQLITE_FCNTL_LAST_ERRNO, &of_file);
+  sqlite3_file_control(handle, "main", SQLITE_FCNTL_JOURNAL_POINTER, static_cast<void*>(&log));
+  if (log != nullptr && log->pMethods != nullptr)
+    log->pMethods->xFileControl(log, SQLITE_FCNTL_LAST_ERRNO, &of_log);
+  return of_file != 0 || of_log != 0;
+}
+
+/// SQLite reports a read's EIO as SQLITE_CORRUPT, and leaves it out of sqlite3_system_errno().
+Error error_of(sqlite3* handle, int code, const std::string& message) {
+  const Error error(code, message);
+  if (error.is_corruption() && has_disk_failed(handle)) return {SQLITE_IOERR_READ, "the disk failed a read"};
+  return {code == SQLITE_IOERR ? sqlite3_extended_errcode(handle) : code, message};
+}
+
 void check(sqlite3* handle, int code) {
-  if (code != SQLITE_OK) throw Error(code, sqlite3_errmsg(handle));
+  if (code != SQLITE_OK) throw error_of(handle, code, sqlite3_errmsg(handle));
 }
 
 /// Our statements are fixed, so one that does not compile has met a header or a schema that has rotted.
@@ -46,7 +65,8 @@ bool Rows::next() {
   sqlite3* const handle = sqlite3_db_handle(statement_.get());
   const std::string message = sqlite3_errmsg(handle);
   // An index that has lost step with its table shows as a broken constraint.
-  throw Error(code == SQLITE_CONSTRAINT && fails_integrity_check(handle) ? SQLITE_CORRUPT : code, message);
+  throw error_of(handle, code == SQLITE_CONSTRAINT && fails_integrity_check(handle) ? SQLITE_CORRUPT : code,
+                 message);
 }
 
 ByteView Rows::blob(int column) const {
@@ -76,7 +96,7 @@ Database::Database(const std::filesystem::path& file, int open_flags) {
 
 Database::~Database() {
   // SQLite would leave a moved file's log behind, to be replayed into whatever file has taken its place.
-  if (has_moved())
+  if (has_moved() || has_lost_log())
     sqlite3_wal_checkpoint_v2(handle_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
 }
 
@@ -104,6 +124,14 @@ bool Database::has_moved() const {
   int moved = 0;
   sqlite3_file_control(handle_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &moved);
   return moved != 0;
+}
+
+Database::Inodes Database::inodes_of_log() const {
+  const auto inode_of = [file = std::string(sqlite3_db_filename(handle_.get(), "main"))](const char* suffix) {
+    struct stat status {};
+    return ::stat((file + suffix).c_str(), &status) == 0 ? status.st_ino : 0;
+  };
+  return {inode_of("-wal"), inode_of("-shm")};
 }
 
 }  // namespace tw::sqlite

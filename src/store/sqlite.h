@@ -3,9 +3,11 @@
 
 #include <sqlite3.h>
 
+#include <array>
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string_view>
 
@@ -15,12 +17,16 @@ namespace tw::sqlite {
 
 class Error : public std::runtime_error {
  public:
-  Error(int code, const std::string& message) : std::runtime_error(message), code_(code & 0xff) {}
+  Error(int code, const std::string& message) : std::runtime_error(message), code_(code) {}
 
   /// A primary result code, such as SQLITE_FULL.
-  [[nodiscard]] int code() const { return code_; }
+  [[nodiscard]] int code() const { return code_ & 0xff; }
   /// The file itself is damaged, so trying again is of no use.
-  [[nodiscard]] bool is_corruption() const { return code_ == SQLITE_CORRUPT || code_ == SQLITE_NOTADB; }
+  [[nodiscard]] bool is_corruption() const { return code() == SQLITE_CORRUPT || code() == SQLITE_NOTADB; }
+  /// The disk would not give some of the file, which may well be sound. Close it before trying again.
+  [[nodiscard]] bool is_failed_read() const {
+    return code_ == SQLITE_IOERR_READ || code_ == SQLITE_IOERR_CORRUPTFS;
+  }
 
  private:
   int code_;
@@ -84,6 +90,10 @@ class Database {
 
   /// The file was deleted or replaced, so what we write to it will never be read.
   [[nodiscard]] bool has_moved() const;
+  /// Call it once the log is in use.
+  void watch_log() { log_inodes_ = inodes_of_log(); }
+  /// The same for the log. Closing the database moves what is in it into the file.
+  [[nodiscard]] bool has_lost_log() const { return log_inodes_ && log_inodes_ != inodes_of_log(); }
 
  private:
   struct Close {
@@ -91,10 +101,14 @@ class Database {
     void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
   };
 
+  using Inodes = std::array<ino_t, 2>;
+
   sqlite3_stmt* prepare(std::string_view sql);
+  [[nodiscard]] Inodes inodes_of_log() const;
 
   std::unique_ptr<sqlite3, Close> handle_;
   std::map<std::string_view, std::unique_ptr<sqlite3_stmt, Close>> statements_;
+  std::optional<Inodes> log_inodes_;
 };
 
 }  // namespace tw::sqlite

@@ -28,11 +28,12 @@ std::int64_t calendar_ms() {
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
  public:
-  SqliteStore(const fs::path& directory, MeasureDisk measure)
+  SqliteStore(const fs::path& directory, MeasureDisk measure, Duration read_patience)
       : directory_(directory),
         path_(directory / "results.db"),
         reserve_(directory / "results.reserve"),
-        measure_(std::move(measure)) {}
+        measure_(std::move(measure)),
+        salvager_(path_, measure_, read_patience) {}
 
   /// Returns why the relay cannot start, if it cannot.
   std::optional<std::string> start();
@@ -49,10 +50,9 @@ class SqliteStore : public Store {
   fs::path path_;
   Reserve reserve_;
   MeasureDisk measure_;
+  Salvager salvager_;
   std::optional<ResultsFile> file_;
-  bool corrupt_ = false;           ///< The file is to be set aside.
-  std::optional<fs::path> wreck_;  ///< It has been, and is to be salvaged.
-  bool damaged_ = false;           ///< For the next outcome to say.
+  bool damaged_ = false;  ///< For the next outcome to say.
 };
 
 std::optional<std::string> SqliteStore::start() {
@@ -79,14 +79,13 @@ void SqliteStore::open() {
     file_.reset();
     damaged_ = true;
   }
+  if (salvager_.wants_a_look()) file_.reset();
   if (!file_) {
     create_private_directory(path_.parent_path());
-    if (corrupt_) wreck_ = set_aside(path_);
-    corrupt_ = false;
+    damaged_ |= salvager_.set_aside_if_damaged();
     file_.emplace(path_);
   }
-  // Only one try: if the disk is too full for it, repair from the other homes must not be held up for good.
-  if (const std::optional<fs::path> wreck = std::exchange(wreck_, std::nullopt)) file_->salvage(*wreck);
+  if (salvager_.has_work()) damaged_ |= salvager_.salvage_into(*file_);
 }
 
 store::Space SqliteStore::space() {
@@ -101,11 +100,13 @@ store::Space SqliteStore::space() {
 std::vector<store::Outcome> SqliteStore::attempt(const std::vector<store::Job>& jobs,
                                                  std::optional<ResultsFile::Refusal> refusal) {
   open();
-  const store::Space room = space();
+  store::Space room = space();
+  while (room.low && delete_oldest_wreck(path_)) room = space();
   if (room.free_bytes == 0 && !refusal) refusal = {store::Failed{"the disk is full"}};
   // The log must not grow into the last of the room, which the file will need to take the log in.
   if (room.low && !(refusal && refusal->all_writes)) file_->checkpoint();
   std::vector<store::Outcome> outcomes = file_->execute(jobs, refusal);
+  if (file_->has_moved()) throw std::runtime_error("the file or its log was deleted");
   for (store::Outcome& outcome : outcomes) {
     if (auto* const summary = std::get_if<store::Summary>(&outcome.answer)) summary->space = room;
   }
@@ -132,10 +133,10 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
     } catch (const std::runtime_error& error) {
       failure.why = error.what();
       const auto* const from_sqlite = dynamic_cast<const sqlite::Error*>(&error);
-      if (from_sqlite != nullptr && from_sqlite->is_corruption()) {
+      if (from_sqlite != nullptr && salvager_.note(*from_sqlite)) {
         file_.reset();
-        corrupt_ = damaged_ = true;
-      } else {
+        damaged_ |= from_sqlite->is_corruption();
+      } else if (!file_ || !file_->has_moved()) {
         // A disk that takes nothing new may yet let go of something, and one that cannot may yet be read.
         refusal = {failure, refusal.has_value()};
         reserve_.release();
@@ -154,7 +155,8 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
 }  // namespace
 
 std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const fs::path& directory,
-                                                                    MeasureDisk measure) {
+                                                                    MeasureDisk measure,
+                                                                    Duration read_patience) {
   std::error_code error;
   try {
     create_private_directory(directory);
@@ -165,7 +167,7 @@ std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const fs::pa
     error = {errno, std::generic_category()};
   if (error) return fmt::format("{}: cannot keep results there: {}", directory.string(), error.message());
 
-  auto store = std::make_unique<SqliteStore>(directory, std::move(measure));
+  auto store = std::make_unique<SqliteStore>(directory, std::move(measure), read_patience);
   if (std::optional<std::string> why = store->start()) return std::move(*why);
   return store;
 }

@@ -8,7 +8,7 @@
 #include <variant>
 
 #include "control/results/store.h"
-#include "store/reserve.h"
+#include "store/salvager.h"
 
 namespace tw {
 
@@ -16,6 +16,7 @@ namespace tw {
 /// is tried again with each job, so neither stops a relay. Returns why not if only an operator can help:
 /// the directory is not writable or is in use, or the file's format is newer than this release.
 std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const std::filesystem::path& directory,
-                                                                    MeasureDisk measure = measure_disk);
+                                                                    MeasureDisk measure = measure_disk,
+                                                                    Duration read_patience = kReadPatience);
 
 }  // namespace tw

@@ -1,6 +1,7 @@
 #include "store/wrecks.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <charconv>
 #include <set>
@@ -12,12 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path log_of(const fs::path& file) {
-  return file.string() + "-wal";
-}
-
-fs::path log_index_of(const fs::path& file) {
-  return file.string() + "-shm";
+fs::path mark_of(const fs::path& wreck) {
+  return wreck.string() + "-salvaged";
 }
 
 fs::path wreck_of(const fs::path& file, std::uint64_t number) {
@@ -45,32 +42,60 @@ bool are_within_bounds(const fs::path& file, const std::set<std::uint64_t>& numb
 
 }  // namespace
 
+fs::path log_of(const fs::path& file) {
+  return file.string() + "-wal";
+}
+
+fs::path log_index_of(const fs::path& file) {
+  return file.string() + "-shm";
+}
+
 fs::path set_aside(const fs::path& file) {
-  std::set<std::uint64_t> numbers = wreck_numbers(file);
+  const std::set<std::uint64_t> numbers = wreck_numbers(file);
   const std::uint64_t newest = numbers.empty() ? 1 : *numbers.rbegin() + 1;
   fs::path wreck = wreck_of(file, newest);
   if (!fs::exists(file)) return wreck;
 
-  // The log goes first: it must never meet a new file.
+  delete_database(wreck);
   fs::remove(log_index_of(file));
-  if (fs::exists(log_of(file))) fs::rename(log_of(file), log_of(wreck));
+  // Wherever a crash leaves the file, its log is beside it. SQLite deletes a log that it finds beside no
+  // file.
+  std::error_code no_link;
+  fs::create_hard_link(log_of(file), log_of(wreck), no_link);
+  if (no_link && fs::exists(log_of(file))) fs::rename(log_of(file), log_of(wreck));
   fs::rename(file, wreck);
+  fs::remove(log_of(file));
   Directory(file.parent_path()).sync();
 
-  numbers.insert(newest);
-  for (; numbers.size() > 1 && !are_within_bounds(file, numbers); numbers.erase(numbers.begin()))
-    delete_database(wreck_of(file, *numbers.begin()));
+  while (!are_within_bounds(file, wreck_numbers(file)) && delete_oldest_wreck(file)) {
+  }
   return wreck;
 }
 
+std::vector<fs::path> unsalvaged_wrecks(const fs::path& file) {
+  std::vector<fs::path> wrecks;
+  for (const std::uint64_t number : wreck_numbers(file)) {
+    if (!fs::exists(mark_of(wreck_of(file, number)))) wrecks.push_back(wreck_of(file, number));
+  }
+  return wrecks;
+}
+
+void mark_salvaged(const fs::path& wreck) {
+  // Without the mark, the next start only salvages it again.
+  ::mknod(mark_of(wreck).c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+}
+
 bool delete_oldest_wreck(const fs::path& file) {
-  const std::set<std::uint64_t> numbers = wreck_numbers(file);
-  if (!numbers.empty()) delete_database(wreck_of(file, *numbers.begin()));
-  return !numbers.empty();
+  for (const std::uint64_t number : wreck_numbers(file)) {
+    if (!fs::exists(mark_of(wreck_of(file, number)))) continue;
+    delete_database(wreck_of(file, number));
+    return true;
+  }
+  return false;
 }
 
 void delete_database(const fs::path& file) {
-  for (const fs::path& part : {log_of(file), log_index_of(file), file}) fs::remove(part);
+  for (const fs::path& part : {log_of(file), log_index_of(file), file, mark_of(file)}) fs::remove(part);
 }
 
 }  // namespace tw
