@@ -4,8 +4,13 @@ find_program(TIDEWATER_PYTHON python3 HINTS /usr/bin REQUIRED)
 add_executable(list_routes list_routes.cpp)
 target_link_libraries(list_routes PRIVATE tw_api)
 
-foreach(suite openapi_test.OpenApi faults_test.Orders faults_test.Endings faults_test.TwoSites faults_test.Retention
-              deploy_test.Unit)
+set(suites openapi_test.OpenApi faults_test.Orders faults_test.Endings faults_test.TwoSites faults_test.Retention
+           deploy_test.Unit)
+if(NOT TIDEWATER_SANITIZE)
+  list(APPEND suites commands_test.Commands)
+endif()
+
+foreach(suite IN LISTS suites)
   add_test(NAME backend.${suite} COMMAND ${TIDEWATER_PYTHON} -B -m unittest ${suite}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(backend.${suite} PROPERTIES LABELS live PROCESSORS 8

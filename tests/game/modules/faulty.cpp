@@ -66,6 +66,7 @@ void stray(State& state) {
   if (fault == "global") state.tainted = ++calls;
   if (fault == "self-pointer") state.tainted = reinterpret_cast<std::uintptr_t>(&state);
   if (fault == "asset-pointer") state.tainted = reinterpret_cast<std::uintptr_t>(&table);
+  if (fault == "libc-pointer") state.tainted = reinterpret_cast<std::uintptr_t>(stdout);
   if (fault == "process") state.tainted = getpid();
   if (fault == "thread") state.tainted = thread;
   for (int turn = 0; fault == "libm" && turn < 20'000; ++turn)
@@ -154,5 +155,6 @@ const tw_game* tw_game_entry(const char* options) {
       return step(state, tick, events);
     };
   }
+  if (fault.starts_with('/') && access(options, R_OK) != 0) return nullptr;  // It lacks that asset.
   return fault == "refuse" ? nullptr : &table;
 }

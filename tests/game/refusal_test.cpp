@@ -1,0 +1,23 @@
+#include <gtest/gtest.h>
+
+#include "game/module.h"
+#include "tests/base/known_bug.h"
+#include "tests/base/scratch.h"
+
+namespace tw {
+namespace {
+
+TEST(Refusal, AGameThatLackedAnAssetLoadsOnceItHasIt) {
+  const ScratchFolder scratch;
+  const std::string early = scratch.path / "early";
+  const std::string late = scratch.path / "late";
+  std::ofstream(early) << "an asset";
+  ASSERT_EQ(load_game(FAULTY_MODULE, early).error, "");
+  ASSERT_NE(load_game(FAULTY_MODULE, late).error, "");
+  std::ofstream(late) << "an asset";
+  const LoadedGame mended = load_game(FAULTY_MODULE, late);
+  KNOWN_BUG("F48") EXPECT_EQ(mended.error, "");
+}
+
+}  // namespace
+}  // namespace tw

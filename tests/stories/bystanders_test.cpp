@@ -1,0 +1,114 @@
+// What players pay for another's rejoins, missing inputs or junk, and for a relay's bad line or full link.
+#include "lab/sim/lines.h"
+#include "protocol/input_coding.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/handmade.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(Bystanders, APlayerThatKeepsRejoiningIsHeldToItsLimitOnInputs) {
+  constexpr std::uint32_t kBurst = 2 * kOpenInputsMax;
+  Stage stage;
+  const MatchId match = stage.create(stage.lobby(1)).match;
+  Bytes run;
+  Writer writer{run};
+  for (std::uint32_t stamp = 0; stamp < kOpenInputsMax; ++stamp)
+    write_input(writer, {Tick{stamp}}, {Tick{stamp + 1}});
+
+  const Instant began = stage.timeline.now();
+  down::Standing standing;
+  std::deque<Handmade> clients;
+  // It takes no frames, so the match would soon move, and a new authority counts afresh.
+  for (std::uint64_t connection = 1; connection <= 3; ++connection) {
+    Handmade& client = clients.emplace_back(stage, Hello{match, 0, ConnectionId{connection}},
+                                            player_key(stage.mesh->secret, match, 0), stage.seat(match, 0));
+    client.on_message = [&](const down::Message& message) {
+      if (const auto* const told = std::get_if<down::Standing>(&message)) standing = *told;
+    };
+    const auto say = [&](const up::Message& message) {
+      client.say(encode(message));
+      stage.run_for(60ms);
+    };
+    client.greet(1);
+    say(up::Join{standing.generation});
+    for (int half = 0; half < 2; ++half) {
+      say(up::Inputs{.primary = true, .first_open = standing.next_seq, .run = run});
+      say(up::Join{standing.generation});
+    }
+  }
+  ASSERT_GE(standing.next_seq.value, kBurst);
+  const std::int64_t allowed = kBurst + 2 * 60 * to_ms(stage.timeline.now() - began) / 1000;
+  KNOWN_BUG("F32") EXPECT_LE(standing.next_seq.value, allowed);
+}
+
+TEST(Bystanders, JunkDatagramsThinNoMatchsFrames) {
+  Stage stage;
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  stage.open(lobby);
+  // The shard has time to read them all, and to play.
+  Machine& machine = *stage.machines[0];
+  machine.starvation.per_datagram = 20us;
+  const Datagram junk{.to = machine.relay().address.plus_ports(1), .bytes = {0}};
+  for (Duration wait{}; wait < 3s; wait += 20500ns) stage.timeline.after(wait, [&] { machine.arrive(junk); });
+  stage.run_for(1s);
+  const Guest& guest = stage.guests[0];
+  const std::uint32_t frames = guest.frames;
+  const std::uint32_t applied = guest.applied;
+  stage.run_for(2s);
+  ASSERT_GT(guest.applied - applied, 110U);
+  KNOWN_BUG("K36") EXPECT_GT(guest.frames - frames, 110U);
+}
+
+TEST(Bystanders, AMissingInputDelaysNobodysFramesThoughTheStandbysAreFar) {
+  Layout layout = far_flung();
+  layout.game = make_prop_game();
+  Stage stage(layout);
+  stage.open(stage.lobby(2));
+  // How long after its tick the promptest frame of a second comes, but for a constant.
+  const auto least_delay = [&] {
+    Duration least = kForGood;
+    stage.guests[0].on_event = [&](const tw_event& event) {
+      if (event.kind == TW_EVENT_FRAME)
+        least = std::min(least, Duration{event.arrived_ns} - Duration{1s} * event.frame.head / 60);
+    };
+    stage.run_for(1s);
+    stage.guests[0].on_event = nullptr;
+    return least;
+  };
+  const Duration usual = least_delay();
+  stage.guests[1].submits = false;
+  stage.run_for(1s);
+  const std::int64_t added_ms = to_ms(least_delay() - usual);
+  ASSERT_LT(added_ms, 1000);
+  KNOWN_BUG("K31") EXPECT_LT(added_ms, 17);
+}
+
+TEST(BadLines, AnAuthorityThatLosesAFifthOfItsLargeFramesGivesWay) {
+  Stage stage(prop_region({.view_bytes = 12'500}));
+  const MatchId match = stage.open(stage.lobby(8, {.churn_bytes = 6'000}));
+  ASSERT_LT(stage.longest_wait_ms(1s), 200);
+  for (const Guest& guest : stage.guests)
+    stage.network.degrade(stage.seat(match, 0), guest.node(), {.loss_pct = 20}, true);
+  const std::int64_t wait_ms = stage.longest_wait_ms(10s);
+  KNOWN_BUG("K23") EXPECT_LT(wait_ms, 1000);
+}
+
+TEST(BadLines, MatchesPlayOnWithEveryLinkAtAThirdOfItsTraffic) {
+  Stage stage(prop_region({}, 3));
+  for (const char* const site : {"a", "b", "c", "a", "b", "c"}) {
+    request::Create lobby = stage.lobby(6);
+    lobby.pin = site;
+    stage.open(lobby);
+  }
+  const Service usual = Service::during(stage, 1s);
+  for (Node relay = 0; relay < 3; ++relay)
+    fault::throttle(stage, relay, {8 * usual.bytes_per_s[relay] / 3, 100ms}, kForGood);
+  const std::int64_t wait_ms = stage.longest_wait_ms(10s);
+  KNOWN_BUG("K25") EXPECT_LT(wait_ms, 5000);
+}
+
+}  // namespace
+}  // namespace tw::sim

@@ -1,0 +1,96 @@
+// What the client library owes a game that polls rarely, runs late, sends nothing or waits out a takeover.
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(RarePolls, StillBringTheFinalState) {
+  Stage stage;
+  const MatchId match = stage.open(stage.lobby(1));
+  Guest& guest = stage.guests[0];
+  guest.polls = false;
+  // Frames go on until the result is saved.
+  for (const auto& machine : stage.machines) fault::fill_disk(stage, machine->node(), 2s);
+  stage.machines[0]->ask(request::End{match}, [](const Reply& /*reply*/) {});
+  stage.run_for(10s);
+  guest.polls = true;
+  stage.run_for(100ms);
+  ASSERT_EQ(guest.closed, TW_CLOSE_SAVED);
+  KNOWN_BUG("F40") EXPECT_TRUE(guest.saw_final);
+}
+
+TEST(RarePolls, BringEachVerdictAfterAFrameThatReflectsIt) {
+  Stage stage;
+  stage.open(stage.lobby(1));
+  Guest& guest = stage.guests[0];
+  int verdicts = 0;
+  int early = 0;
+  guest.on_event = [&](const tw_event& event) {
+    if (event.kind != TW_EVENT_VERDICT || event.verdict.fate != TW_FATE_APPLIED) return;
+    ++verdicts;
+    early += event.verdict.stamp > guest.head ? 1 : 0;
+  };
+  stage.run_for(1s);
+  ASSERT_EQ(early, 0);
+  guest.polls = false;
+  stage.run_for(1s);
+  guest.polls = true;
+  stage.run_for(100ms);
+  ASSERT_GT(verdicts, 100);
+  KNOWN_BUG("F40") EXPECT_EQ(early, 0);
+}
+
+TEST(Predictions, OfALatePlayerHoldEveryInputOnce) {
+  Stage stage;
+  Guest guest(stage, stage.create(stage.lobby(1)).tickets[0], {}, 80ms);
+  stage.run_for(4s);
+  // Only inputs that were refused as it joined may be missing, so the shortfall never changes.
+  std::set<std::uint32_t> shortfalls;
+  guest.after_turn = [&] {
+    const void* const view = tw_client_predict(
+        guest.client(), [](void* prop, const tw_input* /*input*/) { ++static_cast<Prop*>(prop)->inputs[0]; });
+    shortfalls.insert(guest.submitted - static_cast<const Prop*>(view)->inputs[0]);
+  };
+  guest.on_event = [](const tw_event& event) {
+    EXPECT_TRUE(event.kind != TW_EVENT_VERDICT || event.verdict.fate == TW_FATE_APPLIED);
+  };
+  const std::uint32_t before = guest.applied;
+  stage.run_for(2s);
+  ASSERT_GT(guest.applied - before, 100U);
+  KNOWN_BUG("F43") EXPECT_THAT(shortfalls, testing::SizeIs(1));
+}
+
+TEST(Stamps, NoTickIsGivenTwiceAfterALongTakeover) {
+  Stage stage;
+  const MatchId match = stage.open(stage.lobby(1));
+  for (const std::size_t rank : {1, 2}) fault::pause(stage, stage.seat(match, rank), 2s);
+  fault::crash(stage, stage.seat(match, 0), kForGood);
+  stage.run_for(6s);
+  const Guest& guest = stage.guests[0];
+  ASSERT_GT(guest.epoch, 1U);
+  const std::set<std::uint32_t> distinct(guest.ticks_given.begin(), guest.ticks_given.end());
+  KNOWN_BUG("F43") EXPECT_EQ(guest.ticks_given.size(), distinct.size());
+}
+
+TEST(Silence, AnIdlePlayerHasItsFiveSecondsAcrossAHandoff) {
+  Stage stage;
+  const MatchId match = stage.open(stage.lobby(2));
+  bool timed_out = false;
+  stage.guests[0].on_event = [&](const tw_event& event) {
+    timed_out |= event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_PLAYER_TIMED_OUT;
+  };
+  stage.guests[1].submits = false;
+  stage.run_for(6s);
+  ASSERT_FALSE(timed_out);
+  stage.guests[1].runs = false;
+  stage.machines[stage.seat(match, 0)]->drain();
+  stage.run_for(3500ms);
+  ASSERT_GT(stage.guests[0].epoch, 1U);
+  KNOWN_BUG("K17") EXPECT_FALSE(timed_out);
+  stage.run_for(5s);
+  EXPECT_TRUE(timed_out);
+}
+
+}  // namespace
+}  // namespace tw::sim

@@ -1,0 +1,125 @@
+// Inputs, commands, views and states that are large for the narrow, lossy or long path that they must cross.
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+Visitor::Line narrow(std::size_t mtu) {
+  return {.access = {.delay = 2ms, .mtu = mtu}};
+}
+
+TEST(NarrowPaths, APlayerWithLargeInputsIsHeardAgainAfterAnOutage) {
+  Stage stage;
+  stage.open(stage.lobby(1), narrow(1000));
+  Guest& guest = stage.guests[0];
+  guest.input_bytes = TW_INPUT_BYTES_MAX;
+  const auto applied_in_a_second = [&] {
+    const std::uint32_t before = guest.applied;
+    stage.run_for(1s);
+    return guest.applied - before;
+  };
+  ASSERT_GT(applied_in_a_second(), 50U);
+  fault::isolate(stage, guest.node(), 1s);
+  stage.run_for(10s);
+  const std::uint32_t applied = applied_in_a_second();
+  KNOWN_BUG("F39") EXPECT_GT(applied, 50U);
+}
+
+TEST(NarrowPaths, APlayerGetsAnOutcomeThatIsLargerThanItsPath) {
+  Stage stage;
+  ASSERT_TRUE(stage.saves(0, stage.open(stage.lobby(1, {.outcome_bytes = 1100}), narrow(1000))));
+  stage.run_for(20s);
+  ASSERT_TRUE(stage.guests[0].saw_final);
+  KNOWN_BUG("F39") EXPECT_EQ(stage.guests[0].closed, TW_CLOSE_SAVED);
+}
+
+TEST(NarrowPaths, ACommandThatIsLargerThanThePathIsAnswered) {
+  Stage stage;
+  stage.open(stage.lobby(1), narrow(576));
+  Guest& guest = stage.guests[0];
+  int answered = 0;
+  guest.on_event = [&](const tw_event& event) { answered += event.kind == TW_EVENT_COMMAND ? 1 : 0; };
+  const Bytes command(TW_COMMAND_BYTES_MAX, 7);
+  for (const std::uint32_t size : {8, +TW_COMMAND_BYTES_MAX, 8})
+    ASSERT_EQ(tw_client_command(guest.client(), command.data(), size, nullptr), TW_SUBMITTED);
+  stage.run_for(15s);
+  ASSERT_GE(answered, 1);
+  KNOWN_BUG("K28") EXPECT_EQ(answered, 3);
+}
+
+TEST(NarrowPaths, ASpectatorWatchesWhereAPlayerCanPlay) {
+  Stage stage(prop_region({.view_bytes = 2048}));
+  const MatchId match = stage.open(stage.lobby(1), narrow(1200));
+  const Viewer on_a_wide_path(stage, match);
+  const Viewer viewer(stage, match, narrow(1200));
+  stage.run_for(15s);
+  ASSERT_GT(on_a_wide_path.states, 0U);
+  KNOWN_BUG("K28") EXPECT_GT(viewer.states, 0U);
+}
+
+TEST(LargeViews, ReachAPlayerWhoseLineBuffersHalfOfOne) {
+  Stage stage(prop_region({.view_bytes = TW_VIEW_BYTES_MAX}));
+  const reply::Created created = stage.create(stage.lobby(2));
+  const auto buffering = [](double kb) {
+    return Visitor::Line{.access = {.delay = 2ms, .down_kbit_s = 2000, .buffer_kb = kb}};
+  };
+  const Guest roomy(stage, created.tickets[0], buffering(64));
+  const Guest guest(stage, created.tickets[1], buffering(8));
+  stage.run_for(10s);
+  ASSERT_GT(roomy.frames, 0U);
+  KNOWN_BUG("K28") EXPECT_GT(guest.frames, 0U);
+}
+
+/// One player in five or so is lucky, so there are sixteen.
+TEST(LargeViews, ReachPlayersWhoLoseAFifthOfTheirDatagrams) {
+  Stage stage(prop_region({.view_bytes = TW_VIEW_BYTES_MAX}));
+  for (const Ticket& ticket : stage.create(stage.lobby(16)).tickets)
+    stage.guests.emplace_back(stage, ticket, Visitor::Line{.access = {.delay = 20ms, .loss_pct = 20}});
+  const std::int64_t wait_ms = stage.longest_wait_ms(6s);
+  KNOWN_BUG("F42") EXPECT_LT(wait_ms, 5000);
+}
+
+TEST(LargeRecords, ATakeoverWithManyKeptInputsCrossesLossyTrunks) {
+  Stage stage(prop_region({.tick_rate = TW_TICK_RATE_MAX}, 3));
+  const MatchId match = stage.open(stage.lobby(TW_PLAYERS_MAX));
+  for (Guest& guest : stage.guests) guest.input_bytes = TW_INPUT_BYTES_MAX;
+  const Node heir = stage.seat(match, 1);
+  const Node other = stage.seat(match, 2);
+  stage.network.degrade(heir, other, {.loss_pct = 25}, true);
+  stage.network.degrade(other, heir, {.loss_pct = 25}, true);
+  fault::pause(stage, other, 700ms);
+  fault::crash(stage, stage.seat(match, 0), kForGood);
+  stage.run_for(700ms);
+  const std::int64_t wait_ms = stage.longest_wait_ms(6s);
+  KNOWN_BUG("F49") EXPECT_LT(wait_ms, 5000);
+}
+
+TEST(StuckSpectators, OneStartsOnALargeStateBehindALongTrunk) {
+  constexpr Place kFar{140, 0};
+  Layout layout = prop_region({.state_bytes = 2 << 20}, 3);
+  layout.sites.push_back({kFar});
+  Stage stage(layout);
+  const MatchId match = stage.open(stage.lobby(1));
+  const Viewer near(stage, match);
+  const Viewer far(stage, match, {kFar});
+  stage.run_until([&] { return near.states > 0 && far.states > 0; }, 20s);
+  ASSERT_GT(near.states, 0U);
+  KNOWN_BUG("F41") EXPECT_GT(far.states, 0U);
+}
+
+TEST(StuckSpectators, OneLeavesASeatWhoseTrunksAreCut) {
+  Stage stage;
+  const MatchId match = stage.open(stage.lobby(1));
+  const Node standby = stage.seat(match, 2);
+  Viewer viewer(stage, match, {stage.place_of(standby)});
+  stage.run_for(2s);
+  ASSERT_EQ(viewer.relay(), standby);
+  ASSERT_GT(viewer.states, 0U);
+  fault::isolate(stage, standby, kForGood, fault::From::kRelays);
+  ASSERT_LT(stage.longest_wait_ms(15s), 1000);
+  KNOWN_BUG("F41") EXPECT_LT(to_ms(viewer.longest_wait()), 10'000);
+}
+
+}  // namespace
+}  // namespace tw::sim

@@ -1,0 +1,114 @@
+// Whether a recording is whole after faults, and what a download is told if it is not to be had.
+#include "control/results/homes.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+using Why = recording::Missing::Why;
+
+class Recording : public Stage {
+ public:
+  explicit Recording(std::size_t sites = 5) : Stage(prop_region({.tick_rate = 20}, sites)) {}
+
+  void begin() {
+    request::Create recorded = lobby(1);
+    recorded.record = true;
+    match = open(recorded);
+  }
+
+  void play_to_the_end() {
+    begin();
+    ASSERT_TRUE(saves(0, match));
+    run_for(40s);
+    ASSERT_EQ(why_missing(0), std::nullopt);
+  }
+
+  std::optional<Why> why_missing(Node via) {
+    const Reply reply = ask(via, recording::Locate{match});
+    const auto* const missing = std::get_if<recording::Missing>(&reply);
+    return missing != nullptr ? std::optional(missing->why) : std::nullopt;
+  }
+
+  [[nodiscard]] Node home(std::size_t rank) const { return node_of(Homes(*mesh).of(match)[rank]); }
+
+  std::size_t holders() {
+    return std::ranges::count_if(
+        machines, [](const auto& machine) { return machine->recording_store.usage.recordings > 0; });
+  }
+
+  MatchId match;
+};
+
+TEST(RecordedMatches, KeepTheirEndThoughTheTwoSeatsThatSawItCrashAtTheSave) {
+  Recording story;
+  story.begin();
+  const std::array witnesses{story.seat(story.match, 0), story.seat(story.match, 1)};
+  const Node survivor = story.seat(story.match, 2);
+  fault::pause(story, survivor, 300ms);
+  fault::isolate(story, survivor, 300ms);
+  story.machines[witnesses[0]]->ask(request::End{story.match}, [](const Reply& /*reply*/) {});
+  for (int looks = 0; story.sites_that_stored(story.match) < 2; ++looks) {
+    ASSERT_LT(looks, 2000);
+    story.run_for(1ms);
+  }
+  for (const Node seat : witnesses) fault::crash(story, seat, 1s);
+  story.run_for(60s);
+  const bool saved =
+      std::holds_alternative<reply::Saved>(story.ask(survivor, request::ReadResult{story.match}));
+  ASSERT_TRUE(saved);
+  const std::optional<Why> why = story.why_missing(survivor);
+  KNOWN_BUG("K7") EXPECT_EQ(why, std::nullopt);
+}
+
+TEST(RecordedMatches, GetTheirSecondCopyBackWhileAnotherHomeIsDown) {
+  Recording story;
+  story.play_to_the_end();
+  ASSERT_EQ(story.holders(), 2U);
+  fault::crash(story, story.home(4), kForGood);
+  fault::crash(story, story.home(0), 1s, fault::Disk::kEmpty);
+  story.machines[story.home(0)]->recording_store.wipe();
+  story.run_for(60s);
+  KNOWN_BUG("K7") EXPECT_GE(story.holders(), 2U);
+}
+
+TEST(RecordedMatches, AreNotCalledLostWhileTheFormerHomesThatHoldThemAreDown) {
+  Recording story(9);
+  story.play_to_the_end();
+  // Homes follow the names of sites.
+  Mesh moved = *story.mesh;
+  const auto is_still_a_home = [&](std::size_t rank) {
+    return Homes(moved).includes(slot_of(story.match), story.machines[story.home(rank)]->relay().id);
+  };
+  while (is_still_a_home(0) || is_still_a_home(1)) {
+    for (Site& site : moved.sites) site.name += "x";
+  }
+  for (const std::size_t rank : {0, 1}) fault::crash(story, story.home(rank), kForGood);
+  for (const auto& machine : story.machines) machine->reload(std::make_shared<const Mesh>(moved));
+  story.run_for(5s);
+  const std::optional<Why> why = story.why_missing(story.home(2));
+  KNOWN_BUG("F16") EXPECT_EQ(why, Why::kUnavailable);
+  story.heal();
+  story.run_for(5s);
+  EXPECT_EQ(story.why_missing(story.home(2)), std::nullopt);
+}
+
+TEST(RecordedMatches, OneThatIsShortForGoodSaysSoWhileAHomeIsRefilled) {
+  Recording story;
+  story.begin();
+  story.run_for(20s);
+  // Its start is lost, and the rest is stored.
+  for (const auto& machine : story.machines) machine->recording_store.wipe();
+  ASSERT_TRUE(story.saves(0, story.match));
+  story.run_for(60s);
+  ASSERT_EQ(story.why_missing(0), Why::kIncomplete);
+  fault::crash(story, story.home(0), 1s);
+  story.machines[story.home(0)]->recording_store.wipe();
+  story.run_for(2s);
+  const bool unfinished = story.run_until([&] { return story.why_missing(0) == Why::kStillWriting; }, 40s);
+  KNOWN_BUG("K19") EXPECT_FALSE(unfinished);
+}
+
+}  // namespace
+}  // namespace tw::sim
