@@ -42,7 +42,7 @@ TEST_F(UnnoticedDamage, NothingIsSavedIntoALogThatWasDeleted) {
   fs::copy(folder, scratch.path / "after a crash");
   open(scratch.path / "after a crash");
   const bool lost = saved && !holds(second);
-  KNOWN_BUG("F10") EXPECT_FALSE(lost);
+  EXPECT_FALSE(lost);
 }
 
 TEST_F(UnnoticedDamage, AResultWhoseIdIsDamagedIsLeftForRepairToFetch) {
@@ -59,7 +59,7 @@ TEST_F(UnnoticedDamage, AResultWhoseIdIsDamagedIsLeftForRepairToFetch) {
   run(store::Scrub{slot_of(first)});
   const std::uint64_t readable = holds(first) ? 1 : 0;
   const std::uint64_t counted = std::get<store::Summary>(run(store::Summarize{})).count;
-  KNOWN_BUG("F11") EXPECT_EQ(counted, readable);
+  EXPECT_EQ(counted, readable);
 }
 
 TEST_F(UnnoticedDamage, ADamagedLengthDoesNotShortenARecording) {
