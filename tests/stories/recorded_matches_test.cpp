@@ -94,6 +94,38 @@ TEST(RecordedMatches, AreNotCalledLostWhileTheFormerHomesThatHoldThemAreDown) {
   EXPECT_EQ(story.why_missing(story.home(2)), std::nullopt);
 }
 
+TEST(RecordedMatches, OneThatWasMendedIsStillEvictedBeforeANewerOne) {
+  Recording story(2);
+  MemoryRecordings& disk = story.machines[0]->recording_store;
+  // Each is large enough that its eviction frees some pages.
+  const auto record = [&] {
+    story.begin();
+    for (std::uint8_t number = 0; number < 40; ++number) {
+      BackendOrder order{.key = {number}, .bytes = Bytes(TW_COMMAND_BYTES_MAX)};
+      for (std::uint8_t& byte : order.bytes) byte = static_cast<std::uint8_t>(story.dice.next());
+      story.ask(0, request::Order{story.match, order});
+    }
+    EXPECT_TRUE(story.saves(0, story.match));
+    story.run_for(40s);
+    return story.match;
+  };
+  const auto holds = [&](const MatchId& match) {
+    const recording::Task seek = recording::Seek{0, match};
+    return !std::get<recording::Holdings>(disk.execute({&seek, 1}).answers.at(0)).spans.empty();
+  };
+  const MatchId older = record();
+  disk.wipe();
+  const MatchId newer = record();
+  ++disk.usage.losses;
+  story.why_missing(0);
+  story.run_for(30s);
+  ASSERT_TRUE(holds(older) && holds(newer));
+  disk.usage.allowed_bytes = disk.usage.bytes - 10'000;
+  disk.execute({});
+  ASSERT_NE(holds(older), holds(newer));
+  KNOWN_BUG("F70") EXPECT_TRUE(holds(newer));
+}
+
 TEST(RecordedMatches, OneThatIsShortForGoodSaysSoWhileAHomeIsRefilled) {
   Recording story;
   story.begin();

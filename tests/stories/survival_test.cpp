@@ -26,6 +26,23 @@ TEST(Survival, OneHalfOfFourSitesPlaysOnThoughFiveSeatsWereAskedFor) {
   KNOWN_BUG("F25") EXPECT_LT(wait_ms, 5000);
 }
 
+TEST(Survival, AMatchThatIsLimitedToSitesIsNotWholeWithoutOneThatWasRenamed) {
+  Stage stage(prop_region({}, 3));
+  request::Create lobby = stage.lobby(1);
+  lobby.sites = {"a", "b", "c"};
+  const MatchId match = stage.open(lobby);
+  Machine& renamed = *stage.machines[2];
+  renamed.drain();
+  ASSERT_TRUE(stage.run_until([&] { return !renamed.is_running(); }, 30s));
+  Mesh file = *stage.mesh;
+  file.sites[2].name = "z";
+  for (const auto& machine : stage.machines) machine->reload(std::make_shared<const Mesh>(file));
+  renamed.start();
+  stage.run_for(10s);
+  const Whereabouts& group = stage.roll(match).newest();
+  KNOWN_BUG("F62") EXPECT_EQ(group.whole, group.seats.size() == 3);
+}
+
 TEST(Survival, TheAuthorityDiesWhileItsStandbysCannotReachEachOther) {
   Stage stage;
   const MatchId match = stage.open(stage.lobby(1));

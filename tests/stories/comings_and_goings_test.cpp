@@ -1,0 +1,48 @@
+// Joins, orders and commands that meet each other, or the end of a match.
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+const Visitor::Line kDistant{.access = {.delay = 250ms}};
+
+TEST(Rejoining, AClientThatLostTheAnswerToItsJoinDoesNotOustItsSuccessor) {
+  Stage stage;
+  const reply::Created created = stage.create(stage.lobby(2));
+  Guest onlooker(stage, created.tickets[1]);
+  stage.run_for(1s);
+  bool joined = false;
+  onlooker.on_event = [&](const tw_event& event) {
+    joined |= event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_PLAYER_JOINED;
+  };
+  // The others hear of its join while the answer is still on its way.
+  Guest older(stage, created.tickets[0], kDistant);
+  ASSERT_TRUE(stage.run_until([&] { return joined; }, 5s));
+  older.runs = false;
+  ASSERT_EQ(older.frames + older.submitted, 0U);
+  const Guest newer(stage, created.tickets[0]);
+  stage.run_for(2s);
+  ASSERT_GT(newer.applied, 0U);
+  older.runs = true;
+  stage.run_for(5s);
+  KNOWN_BUG("F66") EXPECT_EQ(newer.closed, std::nullopt);
+}
+
+TEST(QueuedCommands, AreAllAnsweredThoughTheMatchEnds) {
+  Stage stage;
+  const reply::Created created = stage.create(stage.lobby(1));
+  Guest guest(stage, created.tickets[0], kDistant);
+  ASSERT_TRUE(stage.run_until([&] { return guest.states > 0; }, 10s));
+  int answered = 0;
+  guest.on_event = [&](const tw_event& event) { answered += event.kind == TW_EVENT_COMMAND ? 1 : 0; };
+  for (int count = 0; count < TW_OPEN_COMMANDS_MAX; ++count)
+    ASSERT_EQ(tw_client_command(guest.client(), "buy", 3, nullptr), TW_SUBMITTED);
+  ASSERT_TRUE(stage.saves(0, created.match));
+  stage.run_for(15s);
+  ASSERT_EQ(guest.closed, TW_CLOSE_SAVED);
+  KNOWN_BUG("F68") EXPECT_EQ(answered, TW_OPEN_COMMANDS_MAX);
+}
+
+}  // namespace
+}  // namespace tw::sim
