@@ -41,6 +41,45 @@ TEST(RarePolls, BringEachVerdictAfterAFrameThatReflectsIt) {
   KNOWN_BUG("F40") EXPECT_EQ(early, 0);
 }
 
+TEST(RarePolls, BringASpectatorEachEventAfterAStateThatReflectsIt) {
+  Stage stage;
+  Viewer viewer(stage, stage.open(stage.lobby(1, {.events_per_tick = 1})));
+  stage.run_for(1s);
+  std::uint32_t shown = 0;
+  int events = 0;
+  int early = 0;
+  viewer.on_event = [&](const tw_event& event) {
+    if (event.kind == TW_EVENT_CONFIRMED) shown = event.confirmed.tick;
+    if (event.kind != TW_EVENT_MATCH) return;
+    ++events;
+    early += event.match.tick > shown ? 1 : 0;
+  };
+  stage.run_for(1s);
+  ASSERT_EQ(early, 0);
+  viewer.polls = false;
+  stage.run_for(1500ms);
+  viewer.polls = true;
+  stage.run_for(100ms);
+  ASSERT_GT(events, 120);
+  KNOWN_BUG("F73") EXPECT_EQ(early, 0);
+}
+
+/// It is to run in a process of its own, which a crash of the client ends.
+[[noreturn]] void play_by_a_clock_at(Duration offset) {
+  Stage stage;
+  Guest guest(stage, stage.create(stage.lobby(1)).tickets[0]);
+  guest.clock_offset = offset;
+  stage.run_for(2s);
+  _exit(guest.applied > 60 ? 0 : 1);
+}
+
+TEST(Clocks, AGamesClockMayCountFromAnyOrigin) {
+  constexpr Duration kYear = 24h * 365;
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  ASSERT_EXIT(play_by_a_clock_at(50 * kYear), testing::ExitedWithCode(0), "");
+  KNOWN_BUG("F74") EXPECT_EXIT(play_by_a_clock_at(127 * kYear), testing::ExitedWithCode(0), "");
+}
+
 TEST(Predictions, OfALatePlayerHoldEveryInputOnce) {
   Stage stage;
   Guest guest(stage, stage.create(stage.lobby(1)).tickets[0], {}, 80ms);

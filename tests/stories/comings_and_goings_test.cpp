@@ -29,6 +29,37 @@ TEST(Rejoining, AClientThatLostTheAnswerToItsJoinDoesNotOustItsSuccessor) {
   KNOWN_BUG("F66") EXPECT_EQ(newer.closed, std::nullopt);
 }
 
+TEST(Leaving, WhileStillJoiningIsToldToTheMatch) {
+  Stage stage;
+  const reply::Created created = stage.create(stage.lobby(2));
+  Guest onlooker(stage, created.tickets[1]);
+  stage.run_for(1s);
+  std::vector<int> news;
+  onlooker.on_event = [&](const tw_event& event) {
+    if (event.kind == TW_EVENT_MATCH) news.push_back(event.match.kind);
+  };
+  const Guest guest(stage, created.tickets[0], kDistant);
+  ASSERT_TRUE(stage.run_until([&] { return !news.empty(); }, 5s));
+  ASSERT_EQ(guest.frames + guest.submitted, 0U);
+  tw_client_leave(guest.client());
+  stage.run_for(8s);
+  ASSERT_EQ(guest.closed, TW_CLOSE_LEFT);
+  KNOWN_BUG("F72") EXPECT_THAT(news, testing::ElementsAre(TW_MATCH_PLAYER_JOINED, TW_MATCH_PLAYER_LEFT));
+}
+
+TEST(LaterSpectators, StartAtOnceThoughTheFirstHadAShorterDelay) {
+  Stage stage;
+  const MatchId match = stage.open(stage.lobby(1));
+  const Viewer live(stage, match);
+  stage.run_for(20s);
+  ASSERT_GT(live.states, 0U);
+  const Viewer delayed(stage, match, {}, 15);
+  stage.run_for(2s);
+  KNOWN_BUG("F75") EXPECT_GT(delayed.states, 0U);
+  stage.run_for(15s);
+  EXPECT_GT(delayed.states, 0U);
+}
+
 TEST(QueuedCommands, AreAllAnsweredThoughTheMatchEnds) {
   Stage stage;
   const reply::Created created = stage.create(stage.lobby(1));

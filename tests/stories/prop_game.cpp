@@ -25,7 +25,7 @@ const char* init(void* state, const tw_setup* setup) {
   return nullptr;
 }
 
-std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* /*events*/) {
+std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   auto& prop = *static_cast<Prop*>(state);
   const Prop::Script& script = prop.script;
   count_steps(tick->number >= script.slow_from && tick->number < script.slow_until ? script.slowness : 1);
@@ -33,7 +33,8 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* /*events*/) 
   prop.tick = tick->number;
   for (const tw_input& input : std::span(tick->inputs, tick->input_count)) ++prop.inputs[input.player];
   draw_noise(prop, script.churn_bytes);
-  return 0;
+  std::fill_n(events, script.events_per_tick, tw_game_event{.size = 1});
+  return script.events_per_tick;
 }
 
 std::uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* events, std::uint8_t* written) {

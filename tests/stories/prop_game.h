@@ -18,6 +18,7 @@ struct Prop {
     std::uint32_t slow_from = 0;  ///< Each tick from this one until the next costs `slowness` steps.
     std::uint32_t slow_until = 0;
     std::uint32_t slowness = 1;
+    std::uint32_t events_per_tick = 0;
   };
   struct Shape {
     std::uint32_t tick_rate = 60;

@@ -25,6 +25,7 @@ class Visitor : public Host {
 
   bool runs = true;
   bool polls = true;
+  Duration clock_offset{};  ///< To be set before its first turn.
   std::function<void(const tw_event&)> on_event;
 
   std::uint32_t states = 0;  ///< Confirmed ones.
@@ -36,7 +37,9 @@ class Visitor : public Host {
 
   virtual void turn() = 0;
   void note(const tw_event& event);
-  [[nodiscard]] std::int64_t now_ns() const { return world_.timeline.now().time_since_epoch().count(); }
+  [[nodiscard]] std::int64_t now_ns() const {
+    return (world_.timeline.now() + clock_offset).time_since_epoch().count();
+  }
 
   tw_client_options options_{};
 
@@ -79,7 +82,7 @@ class Guest : public Visitor {
 
 class Viewer : public Visitor {
  public:
-  Viewer(World& world, const MatchId& match, const Line& line = {});
+  Viewer(World& world, const MatchId& match, const Line& line = {}, std::uint16_t delay_s = 0);
 
   void arrive(Datagram datagram) override;
   [[nodiscard]] Node relay() const;
