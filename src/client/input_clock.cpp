@@ -42,6 +42,7 @@ std::int32_t at_rank(const std::array<std::int32_t, N>& values, std::size_t rank
 void InputClock::start(Instant origin, Tick first_tick, Instant now) {
   reset(origin);
   next_ = std::max(first_tick, rate_.tick_at(now - send_origin_) + 1);
+  wait_from_ = std::max(now, send_origin_ + rate_.time_of(next_)) + patience();
 }
 
 void InputClock::reset(Instant origin) {
@@ -54,12 +55,17 @@ void InputClock::reset(Instant origin) {
   send_origin_ = target();
 }
 
+Duration InputClock::patience() const {
+  return rate_.time_of(Tick{kOpenInputsMax});
+}
+
 Duration InputClock::target_lead() const {
   if (fixed_lead_) return *fixed_lead_;
   return std::min(kGuard + jitter_ + std::max(long_game_delay_ - usual_game_delay_, Duration{}), kLeadMax);
 }
 
 void InputClock::take_lead(Tick tick, Instant sent, Duration lead) {
+  guessing_ = false;
   unled_heads_ = 0;
   head_origin_ = kNever;
 
@@ -99,6 +105,13 @@ void InputClock::summarise() {
 
 void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
   const Instant seen = arrived - rate_.time_of(head);
+  const Duration silence = arrived + patience() - std::exchange(wait_from_, arrived + patience());
+  const bool may_have_slipped = silence + kStep > rate_.time_of(Tick{} + kOutageTicksMax);
+  if (may_have_slipped && seen - rtt > origin_ + kStep) {
+    guessing_ = true;
+    return reset(seen - rtt);
+  }
+  if (guessing_ && seen - rtt < origin_) return reset(seen - rtt);
   // No tick can be simulated and back here before its deadline.
   if (seen < origin_ - kStep) return reset(seen - rtt);
 
@@ -122,24 +135,23 @@ std::optional<Tick> InputClock::take_tick(Instant now) {
     frame_ = now - std::exchange(asked_at_, now);
     usual_frame_ += std::clamp<Duration>(frame_ - usual_frame_, -500us, 500us);
   }
+  if (now < next_tick_at()) return std::nullopt;
   const Duration delay = now - next_tick_at();
-  if (delay < Duration{}) return std::nullopt;
   note_game_delay(delay);
 
   // An input for a tick that is most of a window old would only be refused.
   const Duration useful = kRewindWindow * 2 / 3;
   const Tick tick = delay > useful ? rate_.tick_at(now - useful - send_origin_) + 1 : next_;
+  if (send_origin_ + rate_.time_of(tick) > wait_from_) {
+    next_ = rate_.tick_at(wait_from_ - send_origin_) + 1;
+    return std::nullopt;
+  }
   next_ = tick + 1;
 
   const Duration error = target() - send_origin_;
   const Duration glide = rate_.period() / kGlideRatio;
   send_origin_ += std::chrono::abs(error) > kStep ? error : std::clamp(error, -glide, glide);
   return tick;
-}
-
-void InputClock::release_stamps_after(Tick accepted, Instant now) {
-  if (next_tick_at() - now <= kStep + rate_.period()) return;
-  next_ = std::min(next_, std::max(accepted, rate_.tick_at(now - send_origin_)) + 1);
 }
 
 }  // namespace tw::client

@@ -31,10 +31,12 @@ class InputClock {
 
   /// Each tick once, when its time has come.
   std::optional<Tick> take_tick(Instant now);
-  [[nodiscard]] Instant next_tick_at() const { return send_origin_ + rate_.time_of(next_); }
-  /// Stamps after `accepted` were refused or never used, so they may be given out again if the match clock
-  /// turns out to be behind them.
-  void release_stamps_after(Tick accepted, Instant now);
+  /// kNever while it waits for a head. A match that makes none may be standing still, and ticks that were
+  /// given ahead of it could not be given again.
+  [[nodiscard]] Instant next_tick_at() const {
+    const Instant due = send_origin_ + rate_.time_of(next_);
+    return due <= wait_from_ ? due : kNever;
+  }
 
   /// Inputs may wait this long to share a datagram, so they are stamped that much sooner.
   void set_batching(Duration wait) { batching_ = wait; }
@@ -55,12 +57,15 @@ class InputClock {
   void add_sample(Instant origin);
   void summarise();
   void note_game_delay(Duration delay);
+  /// How long it goes on giving ticks with no new head.
+  [[nodiscard]] Duration patience() const;
   [[nodiscard]] Instant target() const { return origin_ - target_lead() - usual_game_delay_ - batching_; }
 
   TickRate rate_;
   std::optional<Duration> fixed_lead_;
   Duration batching_{};
   Tick next_;
+  Instant wait_from_;    ///< Unless a new head comes first.
   Instant send_origin_;  ///< When tick 0 would be stamped. It glides toward target().
   Instant origin_;       ///< The median of the samples.
   Duration jitter_{};    ///< How much earlier than that a bad sample is.
@@ -79,6 +84,7 @@ class InputClock {
   /// Heads that arrived since a lead was last reported, and the earliest origin that they imply.
   unsigned unled_heads_ = 0;
   Instant head_origin_ = kNever;
+  bool guessing_ = false;  ///< The origin rests on heads that may have been held up.
 
   std::array<Instant, kSamplesKept> samples_{};
 };

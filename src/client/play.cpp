@@ -43,7 +43,6 @@ void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) 
   clock_.start(arrived - rtt - match_time, standing.first_tick, arrived);
   inputs_ = OpenInputs(standing.next_seq);
   next_lead_ = standing.next_seq;
-  accepted_ = standing.first_tick - 1;
   frame_at_ = arrived + rtt + rate_.period();
   hearing_delay_ = Expectation(rtt + 2 * rate_.period());
   verdict_delay_ = Expectation(rtt + 4 * rate_.period());
@@ -159,10 +158,8 @@ void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
     const InputSeq seq = inputs_.first();
     const Verdict& verdict = verdicts[seq - tail.first_verdict];
     const Tick stamp = inputs_[seq].input.stamp;
-    if (is_accepted(verdict.fate)) accepted_ = std::max(accepted_, stamp);
     events_.push(TW_EVENT_VERDICT, arrived).verdict = to_api(seq, stamp, verdict);
   }
-  if (inputs_.count() == 0) clock_.release_stamps_after(accepted_, arrived);
 }
 
 void Play::refuse_open_inputs(Instant now) {
@@ -174,7 +171,6 @@ void Play::refuse_open_inputs(Instant now) {
 
 std::optional<Tick> Play::take_tick(Instant now) {
   if (over_) return std::nullopt;
-  if (inputs_.count() == 0) clock_.release_stamps_after(accepted_, now);
   return clock_.take_tick(now);
 }
 

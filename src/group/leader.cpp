@@ -75,8 +75,8 @@ const Leader::Standby* Leader::find(SeatId id) const {
   return found != standbys_.end() ? &*found : nullptr;
 }
 
-LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool urgent) {
-  const Record record{group_.epoch(), kind, payload};
+LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool urgent, bool slipped) {
+  const Record record{group_.epoch(), kind, payload, slipped};
   TW_CHECK(log_.append(record, encoder_(record), now));
   if (kind == Record::Kind::kSeats) note_halves();
   const bool routine = !urgent && kind == Record::Kind::kPlay && now - last_append_ < kTick + kTick / 4;

@@ -7,6 +7,7 @@ namespace tw {
 void Log::restart_after(LogIndex index, Epoch epoch, Seating seating) {
   base_ = committed_ = index;
   base_epoch_ = epoch;
+  last_slip_ = {epoch, index};
   slots_.clear();
   bytes_.clear();
   seatings_ = {std::move(seating)};
@@ -21,6 +22,7 @@ bool Log::append(const Record& record, ByteView encoded, Instant written) {
   closed_ = closed_ || record.kind == Record::Kind::kClosed;
   append_with_length(bytes_, encoded);
   slots_.push_back({static_cast<std::uint32_t>(bytes_.size()), record.epoch, written});
+  if (record.slipped) last_slip_ = end();
   return true;
 }
 

@@ -52,6 +52,10 @@ class Log {
   /// Whether it has ever held a kClosed record. That needs no commit: it is written only once true.
   [[nodiscard]] bool closed() const { return closed_; }
 
+  /// The newest record that it has held which says that the clock slipped, or a snapshot that may stand for
+  /// one.
+  [[nodiscard]] Position last_slip() const { return last_slip_; }
+
   /// What the next append will touch.
   void trace(Footprint& footprint) const {
     footprint.add_end(slots_);
@@ -75,6 +79,7 @@ class Log {
   Epoch base_epoch_;
   LogIndex committed_;  ///< base_ <= committed_ <= last().
   bool closed_ = false;
+  Position last_slip_;
   std::vector<Slot> slots_;
   Bytes bytes_;
   std::vector<Seating> seatings_{1};  ///< The one in force at base_, then every later one.

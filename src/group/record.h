@@ -16,12 +16,15 @@ struct Record {
   Epoch epoch;
   Kind kind = Kind::kPlay;
   ByteView payload;
+  bool slipped = false;  ///< Its writer's clock has slipped, so earlier records say nothing of it any more.
 
   void fields(auto& io) {
-    std::uint64_t packed = std::uint64_t{epoch.value} << 2 | static_cast<std::uint8_t>(kind);
+    std::uint64_t packed =
+        std::uint64_t{epoch.value} << 3 | (slipped ? 4U : 0U) | static_cast<std::uint8_t>(kind);
     io(packed, Rest{payload});
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      epoch.value = static_cast<std::uint32_t>(packed >> 2);
+      epoch.value = static_cast<std::uint32_t>(packed >> 3);
+      slipped = (packed & 4) != 0;
       kind = static_cast<Kind>(packed & 3);
     }
   }

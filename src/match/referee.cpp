@@ -5,11 +5,11 @@
 namespace tw {
 namespace {
 
-/// Of an outage, no more than this is played through; the clock slips for the rest. Clients have at most
-/// kOpenInputsMax inputs to fill it with.
-constexpr std::int64_t kOutageTicksMax = 52;
-/// The head waits this far past the confirmed tick, which bounds the states held while commits stall.
-constexpr std::int64_t kUnconfirmedTicksMax = 320;
+/// The head waits rather than hold more states than this, from the confirmed one on.
+constexpr std::int64_t kStatesBytesMax = 4 << 20;
+constexpr std::int64_t kStatesMax = 128;
+/// But it may always hold so many windows of them: one that is open, and two for a commit's round trip.
+constexpr std::int64_t kWindowsHeld = 3;
 constexpr Tick kLastTick{~0U};
 constexpr std::size_t kDraftBytesMax = 48 * 1024;
 /// No silent authority is replaced sooner than this and a round trip, so a reach of as much delays no
@@ -23,7 +23,8 @@ constexpr Duration kUnattendedMax = 60s;
 constexpr Duration kMatchLengthMax = 24h;
 
 static_assert(kOutageTicksMax > window_ticks(TW_TICK_RATE_MAX));
-static_assert(2 * kUnconfirmedTicksMax < Ledger::kOpenTicksMax);
+static_assert(kStatesMax > kOutageTicksMax + 2 * window_ticks(TW_TICK_RATE_MAX));
+static_assert(2 * kStatesMax < Ledger::kOpenTicksMax);
 
 /// From the ledger alone, so that a change of authority does not start the count again.
 std::int64_t unattended_ticks(const Ledger& ledger) {
@@ -40,6 +41,17 @@ Tick least_head_after(const Ledger& ledger, std::optional<Tick> published_max) {
   return std::max(ledger.head(), std::min({ledger.horizon(), published_max.value_or(kLastTick), final_tick}));
 }
 
+/// A log that runs well past its commits has played through some of this outage already.
+Tick first_limit_after(const Ledger& ledger, std::optional<Tick> committed_head, std::int64_t window_ticks) {
+  const Tick stopped = std::min(ledger.head(), committed_head.value_or(ledger.head()) + window_ticks + 1);
+  return std::max(ledger.head(), stopped + kOutageTicksMax);
+}
+
+std::int64_t states_max(const tw_game& table) {
+  return std::clamp(kStatesBytesMax / table.state_bytes, kWindowsHeld * (window_ticks(table.tick_rate) + 1),
+                    kStatesMax);
+}
+
 }  // namespace
 
 Referee::Referee(const Game& game, Replica replica, Succession succession, MatchClock clock, Instant now)
@@ -51,19 +63,27 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       deferral_(game.table().tick_rate),
       gate_(least_head_after(ledger_, succession.published_max)),
       fit_(replica.fit && !ledger_.cut_short()),
+      first_limit_(first_limit_after(ledger_, succession.committed_head, window_ticks_)),
       closed_(ledger_.closed()),
-      due_(std::clamp(clock.tick_at(now), ledger_.head(), ledger_.head() + kOutageTicksMax)),
-      sealed_hash_(rollback_.hash(ledger_.sealed())) {
-  if (due_ < clock.tick_at(now)) clock_ = MatchClock::with(due_, now, clock.tick_rate);
+      sealed_hash_(rollback_.hash(ledger_.sealed())),
+      backlog_(succession.arrived.begin(), succession.arrived.end()) {
+  keep_time(now);
+  due_ = std::max(clock_.tick_at(now), ledger_.head());
+  admit_backlog();
+}
 
-  for (const Offer& offer : succession.arrived) {
-    if (offer.player >= ledger_.players().size()) continue;
-    const Ledger::Player& entrant = ledger_.players()[offer.player];
-    if (entrant.presence == Ledger::Presence::kPresent && entrant.connection == offer.connection &&
-        entrant.pass.admits(offer.ticket) && entrant.next_seq == offer.seq && has_room()) {
-      admit_kept(offer.player, offer.input, offer.arrival);
+void Referee::admit_backlog() {
+  auto offer = backlog_.begin();
+  for (; offer != backlog_.end() && has_room(); ++offer) {
+    if (offer->player >= ledger_.players().size()) continue;
+    const Ledger::Player& entrant = ledger_.players()[offer->player];
+    if (entrant.presence == Ledger::Presence::kPresent && entrant.connection == offer->connection &&
+        entrant.pass.admits(offer->ticket) && entrant.next_seq == offer->seq) {
+      admit_kept(offer->player, offer->input, offer->arrival);
     }
   }
+  backlog_.erase(backlog_.begin(), offer);
+  if (!fit_ || backlog_.empty()) backlog_ = std::vector<Offer>();
 }
 
 bool Referee::has_room() const {
@@ -72,9 +92,9 @@ bool Referee::has_room() const {
 
 Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) const {
   const Tick final_tick = ledger_.ending() ? ledger_.ending()->final_tick : kLastTick;
-  const Tick due = clock_.tick_at(arrival);
-  // A relay that has been paused must not open ticks beyond those that it may simulate.
-  const Tick newest = std::max(due_, std::min(due, head_limit()));
+  const MatchClock clock = clock_at(arrival);
+  const Tick due = clock.tick_at(arrival);
+  const Tick newest = std::max({due_, slipped_to_, due});
   if (input.stamp > final_tick) return {Fate::kMatchOver};
   if (input.stamp <= ledger_.players()[player].last_stamp) return {Fate::kOutOfOrder};
   if (ledger_.outcome()) return {Fate::kMatchOver};  // As a client says itself, if this never reaches it.
@@ -83,7 +103,7 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
   const auto late_ticks = [&](Tick by) {
     return static_cast<std::uint32_t>(std::max<std::int64_t>(0, by + 1 - input.stamp));
   };
-  if (input.stamp > closed_ && arrival < clock_.due(input.stamp) + kRewindWindow) {
+  if (input.stamp > closed_ && arrival < clock.due(input.stamp) + kRewindWindow) {
     return {Fate::kApplied, late_ticks(due)};
   }
   if (input.if_late == IfLate::kRefuse) return {Fate::kTooLate, late_ticks(newest)};
@@ -106,8 +126,23 @@ void Referee::admit_kept(PlayerIndex player, const Input& input, Instant arrival
   admit(player, input, std::min(arrival, clock_.due(input.stamp) + kRewindWindow - 1ms));
 }
 
-Tick Referee::head_limit() const {
-  return (gate_.open() ? gate_.committed().sealed : closed_) + kUnconfirmedTicksMax;
+Tick Referee::clock_limit() const {
+  return gate_.open() ? gate_.committed().head + kOutageTicksMax : first_limit_;
+}
+
+/// It slips by whole ticks, and so stays on its shard's beat.
+MatchClock Referee::clock_at(Instant now) const {
+  const Tick due = clock_.tick_at(now);
+  return due <= clock_limit() ? clock_ : MatchClock::with(clock_limit(), clock_.due(due), clock_.tick_rate);
+}
+
+std::int64_t Referee::keep_time(Instant now) {
+  const std::int64_t excess = clock_.tick_at(now) - clock_limit();
+  if (excess <= 0) return 0;
+  clock_ = clock_at(now);
+  slipped_to_ = clock_limit();
+  slipped_ = true;
+  return excess;
 }
 
 Tick Referee::next_presence_tick(PlayerIndex player) const {
@@ -154,8 +189,12 @@ void Referee::abort(EndReason reason, std::string outcome) {
 }
 
 Referee::Progress Referee::advance(Instant heard_until) {
-  if (fit_) {
-    due_ = std::max(due_, std::min(clock_.tick_at(heard_until), head_limit()));
+  keep_time(heard_until);
+  if (has_backlog()) admit_backlog();
+  // A later successor would take the windows that a new head had ended for closed.
+  const bool plays = fit_ && !has_backlog();
+  if (plays) {
+    due_ = std::max(due_, clock_.tick_at(heard_until));
     fit_reach();
     // The answer to a join tells the verdict of every input before it.
     if (const std::optional<Tick> from = deferral_.release(due_, draft_.seated != 0 || ledger_.ending()))
@@ -163,13 +202,14 @@ Referee::Progress Referee::advance(Instant heard_until) {
   }
   const Tick first_wrong = rollback_.first_wrong();
   const Tick old_head = ledger_.head();
-  if (fit_) simulate();
+  if (plays) simulate();
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;
   return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong,
-          gate_.committed().horizon <= ledger_.head(), old_head + 1 - first_wrong};
+          gate_.committed().horizon <= ledger_.head(), plays ? old_head + 1 - first_wrong : 0,
+          std::exchange(slipped_, false)};
 }
 
 /// A longer reach rides out slower commits, and a shorter one lets a successor publish sooner.
@@ -185,7 +225,8 @@ void Referee::fit_reach() {
 }
 
 void Referee::simulate() {
-  const Tick head = ledger_.ending() ? std::min(due_, ledger_.ending()->final_tick) : due_;
+  const Tick room = std::max(ledger_.head(), rollback_.oldest() + states_max(game_.table()));
+  const Tick head = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
   if (!rollback_.replay(ledger_, head)) {
     // After a takeover, players may have seen the ticks that we inherited leave the window.
     seal_through(deferral_.complete_through(std::min(closed_, rollback_.first_wrong() - 1)));

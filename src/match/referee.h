@@ -30,6 +30,8 @@ class Referee {
     std::optional<Tick> published_max{};
     /// Inputs that have reached this seat and may not be in the log, each player's by seq.
     std::span<const Offer> arrived{};
+    /// The head of the last record that is known to be committed, if the log may go on past it.
+    std::optional<Tick> committed_head{};
 
     static const Succession kOrderly;   ///< After a handoff, or at birth.
     static const Succession kTakeover;  ///< From one that fell silent.
@@ -63,15 +65,23 @@ class Referee {
   /// The same, just after a call into the game has failed on this thread.
   void blame_game(const tw_tick* failed_step = nullptr);
 
+  /// The clock runs only so far ahead of what is committed. Slips it to keep it so, and says by how many
+  /// ticks.
+  std::int64_t keep_time(Instant now);
+
   struct Progress {
     ByteView payload;
     std::int64_t steps = 0;
     bool holds_gate = false;    ///< The next frame cannot go until this record is committed.
     std::int64_t replayed = 0;  ///< Of the steps, those that had been made before.
+    bool slipped = false;       ///< The clock has, since the last record. Standbys must be told.
   };
   /// Every input that arrived before `heard_until` has been admitted.
   Progress advance(Instant heard_until);
   void written(LogIndex index);
+  /// Inputs that came with the succession have found no room in a record yet. The head waits for them, so
+  /// advance again before admitting any other.
+  [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
   /// Whether that was news.
   bool commit_through(LogIndex index);
 
@@ -109,7 +119,10 @@ class Referee {
  private:
   [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant arrival) const;
   [[nodiscard]] Tick next_presence_tick(PlayerIndex player) const;
-  [[nodiscard]] Tick head_limit() const;
+  [[nodiscard]] Tick clock_limit() const;
+  /// What the clock is at that instant, with any slip that is due by then.
+  [[nodiscard]] MatchClock clock_at(Instant now) const;
+  void admit_backlog();
   void fit_reach();
   void simulate();
   void seal_through(Tick tick);
@@ -123,6 +136,9 @@ class Referee {
   Deferral deferral_;
   Gate gate_;
   bool fit_;
+  bool slipped_ = false;              ///< Since the last record.
+  Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
+  Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.
   Tick closed_;                       ///< As of the last record.
   Tick due_;                          ///< The newest tick that is known to be due.
   Tick seal_moved_;                   ///< The tick that was due when the seal last moved.
@@ -137,6 +153,7 @@ class Referee {
   } draft_;
   Bytes payload_;
   std::vector<Offer> uncommitted_;
+  std::vector<Offer> backlog_;
 };
 
 inline constexpr Referee::Succession Referee::Succession::kOrderly{Tick{}};

@@ -22,6 +22,7 @@ class Rollback {
   /// late inputs cost one rewind between them.
   void change(Tick tick) { right_until_ = std::min(right_until_, tick - 1); }
 
+  [[nodiscard]] Tick oldest() const { return oldest_; }
   /// The first tick that a replay would step.
   [[nodiscard]] Tick first_wrong() const { return right_until_ + 1; }
 

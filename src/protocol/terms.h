@@ -18,6 +18,9 @@ inline constexpr std::size_t kDatagramBytesMax = 1200;
 inline constexpr Duration kRewindWindow = 150ms;
 /// Inputs that a player may have without a verdict, and verdicts that a match remembers for it.
 inline constexpr std::uint32_t kOpenInputsMax = 64;
+/// Of an outage, no more than this is played through, and the match's clock slips for the rest. Clients have
+/// at most kOpenInputsMax inputs to fill it with.
+inline constexpr std::int64_t kOutageTicksMax = 52;
 /// How far back a frame may reach for a baseline. A client keeps this many views.
 inline constexpr std::uint32_t kFramesRemembered = 32;
 /// A player from whom the authority hears nothing for this long is logged as timed out.

@@ -21,9 +21,11 @@ Kind accession_of(const Group& group) {
   return release != nullptr && release->is_handoff() ? Kind::kInherited : Kind::kTookOver;
 }
 
-Referee::Succession succession_of(const Group& group, std::span<const Referee::Offer> arrived) {
+Referee::Succession succession_of(const Group& group, const CommittedState& state,
+                                  std::span<const Referee::Offer> arrived) {
   const seat::Release* const release = release_of_predecessor(group);
-  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived};
+  return {release != nullptr ? std::optional(release->head) : std::nullopt, arrived,
+          state.replica().ledger.head()};
 }
 
 }  // namespace
@@ -37,9 +39,9 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       epoch_(group.epoch()),
       accession_(accession_of(group)),
       predecessor_(group.last_authority().id.relay),
-      released_head_(succession_of(group, {}).published_max.value_or(Tick{})),
-      referee_(*charter.game, std::move(inheritance.replica), succession_of(group, inheritance.kept.all()),
-               inheritance.clock, moment.heard_until),
+      released_head_(succession_of(group, state, {}).published_max.value_or(Tick{})),
+      referee_(*charter.game, std::move(inheritance.replica),
+               succession_of(group, state, inheritance.kept.all()), inheritance.clock, moment.heard_until),
       leader_(group, inheritance.shortest_log, moment.now),
       sessions_(referee_, inheritance.kept, charter.id, charter.spec.setup, epoch_, context.egress,
                 context.scratch, moment.now),
@@ -51,7 +53,9 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       membership_(context, charter, group, leader_, moment.now),
       handoff_(context, leader_, membership_, referee_, sessions_),
       next_measurements_(moment.now) {
-  write_record(moment);
+  do {
+    write_record(moment);
+  } while (referee_.has_backlog());
   take_commits(moment.now);
   revise_will();
 }
@@ -72,6 +76,9 @@ seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
 }
 
 std::optional<StepDown> Authority::tick(const Moment& moment) {
+  // A pause is slipped over at once, or each stretch of what came during it would be an outage of its own.
+  const std::int64_t slip = referee_.keep_time(std::max(moment.heard_until, context_.awake_since));
+  for (Tick* const tick : {&last_due_, &last_frame_, &frame_due_}) *tick = *tick - slip;
   const Tick due = referee_.clock().tick_at(moment.heard_until);
   if (due <= last_due_) return std::nullopt;
   if (!leader_.review(moment)) return StepDown{};
@@ -86,7 +93,8 @@ void Authority::make_frame(const Moment& moment) {
   const std::int64_t ticks = last_due_ + 1 - first;
   const bool counts = serving_since_ && !referee_.aborted() && !referee_.ledger().ending();
 
-  sessions_.time_out(moment.heard_until);
+  // What players sent while this thread slept may have been dropped.
+  if (moment.heard_until >= context_.awake_since + kPlayerTimeout) sessions_.time_out(moment.heard_until);
   const Referee::Progress progress = write_record(moment);
   take_commits(moment.now);
   // A slowed match that the gate holds waits for the commit, and does not pay for two frames.
@@ -114,8 +122,8 @@ void Authority::make_frame(const Moment& moment) {
 Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
   const Referee::Progress progress = referee_.advance(moment.heard_until);
-  const LogIndex index =
-      leader_.append(Record::Kind::kPlay, progress.payload, moment.now, progress.holds_gate);
+  const LogIndex index = leader_.append(Record::Kind::kPlay, progress.payload, moment.now,
+                                        progress.holds_gate, progress.slipped);
   holds_gate_ = progress.holds_gate;
   referee_.written(index);
   state_.written(referee_, index);

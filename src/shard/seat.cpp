@@ -97,7 +97,9 @@ void Seat::follow_clock(Instant arrival) {
   const auto summary = Reader(record.payload).read<Summary>();
   const MatchClock seen = MatchClock::with(summary.head, arrival, clock.tick_rate);
   const bool fresh = std::exchange(standby()->clock_epoch, record.epoch) != record.epoch;
-  clock.origin = fresh ? seen.origin : std::min(seen.origin, clock.origin + kClockCreep);
+  const Position slip = group_.log().last_slip();
+  const bool slipped = std::exchange(standby()->clock_slip, slip) != slip;
+  clock.origin = fresh || slipped ? seen.origin : std::min(seen.origin, clock.origin + kClockCreep);
   standby()->awaited = holds_next_frame(summary) ? clock.due(summary.head + 1) : kNever;
 }
 
@@ -162,7 +164,10 @@ void Seat::announce_candidacy() {
 
 /// The log's head was due before this moment, though perhaps not before the shard last read its socket.
 MatchClock Seat::inherit_clock(Tick head) {
-  const MatchClock& known = standby()->clock;
+  // A slip that came with a vote does not say how far.
+  const MatchClock known = standby()->clock_slip == group_.log().last_slip()
+                               ? standby()->clock
+                               : MatchClock::with(head, now_, standby()->clock.tick_rate);
   // Any tick will do for the beat; the origin itself may be before this machine's clock began.
   const Tick lately = std::max(known.tick_at(now_), head);
   const Instant due = std::min(known.due(lately), now_);

@@ -90,11 +90,12 @@ class Seat {
  private:
   struct Standby {
     Standby(Group& group, MatchClock known, Epoch known_in, Instant now)
-        : clock(known), clock_epoch(known_in), follower(group, now) {}
+        : clock(known), clock_epoch(known_in), clock_slip(group.log().last_slip()), follower(group, now) {}
 
     /// The authority's clock: exact if that was this seat, and otherwise late by the trunk's delay.
     MatchClock clock;
     Epoch clock_epoch;
+    Position clock_slip;       ///< The log's last, when the clock was last followed.
     Epoch announced;           ///< The last whose election it has taken note of.
     Instant awaited = kNever;  ///< The soonest that a record can come which should be answered at once.
     Follower follower;

@@ -109,7 +109,7 @@ TEST(Stamps, NoTickIsGivenTwiceAfterALongTakeover) {
   const Guest& guest = stage.guests[0];
   ASSERT_GT(guest.epoch, 1U);
   const std::set<std::uint32_t> distinct(guest.ticks_given.begin(), guest.ticks_given.end());
-  KNOWN_BUG("F43") EXPECT_EQ(guest.ticks_given.size(), distinct.size());
+  EXPECT_EQ(guest.ticks_given.size(), distinct.size());
 }
 
 TEST(Silence, AnIdlePlayerHasItsFiveSecondsAcrossAHandoff) {

@@ -1,0 +1,116 @@
+// A referee whose records do not commit, and one that inherits more inputs than a record holds.
+#include <gmock/gmock.h>
+
+#include "match/referee.h"
+#include "tests/match/summing_game.h"
+
+namespace tw {
+namespace {
+
+constexpr std::int64_t kWindow = window_ticks(60);
+
+/// A full roster that joined for tick 1, and a standby that replays every record.
+class Table {
+ public:
+  explicit Table(std::uint32_t state_bytes = sizeof(summing::State))
+      : game(with_state_of(state_bytes), {}), standby{Ledger(TW_PLAYERS_MAX, 60), Bytes(state_bytes)} {
+    referee.emplace(game, standby, Referee::Succession::kOrderly, clock, clock.origin);
+    for (PlayerIndex player = 0; player < TW_PLAYERS_MAX; ++player) referee->join(player, kConnection);
+    for (Tick tick{1}; tick <= kStart; ++tick) commit(clock.due(tick));
+  }
+
+  void write(Instant now) {
+    EXPECT_TRUE(standby.replay(game, referee->advance(now).payload));
+    referee->written(++index);
+  }
+
+  void commit(Instant now) {
+    write(now);
+    referee->commit_through(index);
+  }
+
+  [[nodiscard]] Tick head() const { return referee->ledger().head(); }
+
+  static constexpr Tick kStart{30};
+  static constexpr ConnectionId kConnection{1};
+
+  const Game game;
+  const MatchClock clock{Instant{1h}, 60};
+  Replica standby;
+  std::optional<Referee> referee;
+  LogIndex index;
+
+ private:
+  static tw_game with_state_of(std::uint32_t bytes) {
+    tw_game table = summing::game().table();
+    table.state_bytes = bytes;
+    return table;
+  }
+};
+
+TEST(Stall, HoldsFewLargeStatesAndThenMakesUpItsTicks) {
+  Table table(TW_UNMARKED_STATE_BYTES_MAX);
+  const Tick confirmed = table.referee->gate().committed().sealed;
+  const Tick end = Table::kStart + 300;
+  for (Tick tick = Table::kStart + 1; tick <= end; ++tick) table.write(table.clock.due(tick));
+  EXPECT_LE(table.head() - confirmed, 3 * (kWindow + 1));
+
+  for (int round = 0; round < 3; ++round) table.commit(table.clock.due(end));
+  EXPECT_EQ(table.head(), Table::kStart + 52);
+  EXPECT_TRUE(table.standby.fit);
+}
+
+TEST(Stall, ASuccessorThatCannotCommitHoldsFewLargeStatesToo) {
+  Table table(TW_UNMARKED_STATE_BYTES_MAX);
+  const Tick inherited = table.standby.ledger.sealed();
+  table.referee.emplace(table.game, table.standby, Referee::Succession::kTakeover, table.clock,
+                        table.clock.due(Tick{60}));
+  for (Tick tick{60}; tick < Tick{300}; ++tick) table.write(table.clock.due(tick));
+  EXPECT_LE(table.head() - inherited, 3 * (kWindow + 1));
+}
+
+TEST(Stall, TheMatchGoesOnWhereItStopped) {
+  Table table;
+  const Instant woke = table.clock.origin + 1min;
+  for (int round = 0; round < 20; ++round) table.commit(woke);
+  EXPECT_EQ(table.head(), Table::kStart + 52);
+  table.commit(woke + 500ms);
+  EXPECT_EQ(table.head(), Table::kStart + 52 + 30);
+}
+
+/// Every player's inputs for the ticks after the start, each as large as may be and unlike the last.
+std::vector<Referee::Offer> kept_inputs(const Table& table) {
+  std::vector<Referee::Offer> kept;
+  for (PlayerIndex player = 0; player < TW_PLAYERS_MAX; ++player) {
+    for (std::uint32_t seq = 0; seq < kOpenInputsMax; ++seq) {
+      Input input{Table::kStart + 1 + seq, IfLate::kRefuse, {.size = TW_INPUT_BYTES_MAX}};
+      input.bytes.data.fill(static_cast<std::uint8_t>(seq + 1));
+      kept.push_back({player, 0, Table::kConnection, InputSeq{seq}, input, table.clock.due(input.stamp)});
+    }
+  }
+  return kept;
+}
+
+/// With so many records of a first successor in its log, a second one has the same inputs and takes over.
+class KeptInputs : public testing::TestWithParam<int> {};
+
+TEST_P(KeptInputs, AllKeepTheirTicksThoughNoRecordHoldsThem) {
+  Table table;
+  const std::vector<Referee::Offer> kept = kept_inputs(table);
+  const Instant now = table.clock.origin + 2s;
+  for (const int records : {GetParam(), 200}) {
+    table.referee.emplace(table.game, table.standby, Referee::Succession{.arrived = kept}, table.clock, now);
+    for (int record = 0; record < records; ++record) table.write(now);
+  }
+  for (const Referee::Offer& offer : kept) {
+    ASSERT_LT(offer.seq, table.standby.ledger.players()[offer.player].next_seq) << int{offer.player};
+    ASSERT_EQ(table.standby.ledger.ruling(offer.player, offer.seq).applied_at, offer.input.stamp);
+  }
+  EXPECT_GE(table.head(), Table::kStart + 52);
+  EXPECT_TRUE(table.standby.fit);
+}
+
+INSTANTIATE_TEST_SUITE_P(RecordsOfTheFirstSuccessor, KeptInputs, testing::Values(0, 1));
+
+}  // namespace
+}  // namespace tw
