@@ -1,9 +1,12 @@
 """How the commands and a relay's process end, when something else has stopped."""
 
 import contextlib
+import http.server
+import json
 import os
 import signal
 import subprocess
+import threading
 
 from known_bug import known_bug
 from mesh import MeshTest, eventually
@@ -60,3 +63,30 @@ class Commands(MeshTest):
         status = status_within(endings, 60)
         with known_bug("F56"):
             self.assertEqual(status, 0)
+
+    def test_an_order_whose_reply_a_proxy_loses_is_repeated_or_can_be(self):
+        mesh = self
+        lost = []
+
+        class Proxy(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                order = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                reply = json.dumps(mesh.ok("POST", self.path, order)).encode()
+                if not lost:
+                    lost.append(order)
+                    return self.send_error(502)
+                self.send_response(200)
+                self.send_header("Content-Length", len(reply))
+                self.end_headers()
+                self.wfile.write(reply)
+
+        proxy = self.enterContext(http.server.HTTPServer((self.host, 0), Proxy))
+        threading.Thread(target=proxy.serve_forever).start()
+        self.addCleanup(proxy.shutdown)
+        match = self.create().rsplit("/", 1)[1]
+        api = f"http://{self.host}:{proxy.server_port}"
+        command = self.spawn("match", "replace", match, "1", "--name", "cy", "--api", api, stderr=subprocess.PIPE)
+        complaint = command.communicate()[1]
+        self.assertEqual(len(lost), 1, complaint)
+        with known_bug("F77"):
+            self.assertTrue(command.returncode == 0 or lost[0]["order_id"] in complaint, complaint)

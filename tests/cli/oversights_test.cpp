@@ -1,4 +1,4 @@
-// What `mesh check` must find in the files that a mesh file names.
+// What `mesh check` must find in a mesh file, the files that it names, and its relays.
 #include <gmock/gmock.h>
 
 #include "api/relay_json.h"
@@ -15,6 +15,49 @@ namespace fs = std::filesystem;
 using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
+
+MeshFile three_sites() {
+  MeshFile file{.sites = {"lima", "oslo", "rome"}};
+  for (const std::string& site : file.sites)
+    file.relays.push_back(
+        {.id = static_cast<RelayId>(file.relays.size() + 1), .name = site + "-1", .site = site});
+  return file;
+}
+
+/// Of relays that are 5 ms apart and well, but for what `status` says.
+std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, reply::Status status = {}) {
+  for (const RelayEntry& relay : file.relays) {
+    status.peers.push_back({.seat = {relay.id, relay.name, relay.site},
+                            .up = true,
+                            .same_mesh = true,
+                            .rtt = 5ms,
+                            .spare_millicores = 400});
+  }
+  const api::Context context{.keyring = api::Keyring(file), .games = games, .mesh_file = file.fingerprint()};
+  std::vector<api::Json> statuses;
+  for (const reply::Status::Peer& peer : status.peers) {
+    status.self = peer.seat;
+    statuses.push_back(api::status_json(status, context));
+  }
+  return statuses;
+}
+
+TEST(Oversights, ASiteOfEntryRelaysIsNotOneOfTheThreeThatAMatchNeeds) {
+  MeshFile file = three_sites();
+  ASSERT_THAT(find_weaknesses(file, {}), IsEmpty());
+  file.relays[2].entry = true;
+  const std::vector<std::string> weaknesses = find_weaknesses(file, {});
+  KNOWN_BUG("F78") EXPECT_THAT(weaknesses, Contains(HasSubstr("2 of the 3 sites")));
+}
+
+TEST(Oversights, ARelayThatCannotStoreRecordingsIsNamed) {
+  const MeshFile file = three_sites();
+  reply::Status status;
+  ASSERT_THAT(find_weaknesses(file, statuses_of(file, {}, status)), IsEmpty());
+  status.recordings.usage.trouble = "its format is too new";
+  const std::vector<std::string> weaknesses = find_weaknesses(file, statuses_of(file, {}, status));
+  KNOWN_BUG("F79") EXPECT_THAT(weaknesses, Contains(HasSubstr("its format is too new")));
+}
 
 TEST(Oversights, ATlsKeyThatEveryUserCanReadIsNamed) {
   const ScratchFolder scratch;
@@ -36,24 +79,9 @@ TEST(Oversights, RelaysThatMissedANewBuildOfAGameAreNamed) {
     fs::create_directory(scratch.path / build);
     std::ofstream(scratch.path / build / "game.so", std::ios::binary) << contents(HEAVY_BRAWL) << build;
   }
-  MeshFile file{.sites = {"lima", "oslo", "rome"}};
+  MeshFile file = three_sites();
   file.games = {{.path = scratch.path / "v1/game.so"}};
-  std::vector<reply::Status::Peer> peers;
-  for (const std::string& site : file.sites) {
-    const auto id = static_cast<RelayId>(peers.size() + 1);
-    file.relays.push_back({.id = id, .name = site + "-1", .site = site});
-    peers.push_back({.seat = {id, site + "-1", site},
-                     .up = true,
-                     .same_mesh = true,
-                     .rtt = 5ms,
-                     .spare_millicores = 400});
-  }
-  const api::Context context{.keyring = api::Keyring(file),
-                             .games = {load_game(file.games[0].path).game},
-                             .mesh_file = file.fingerprint()};
-  std::vector<api::Json> statuses;
-  for (const auto& peer : peers)
-    statuses.push_back(api::status_json({.self = peer.seat, .peers = peers}, context));
+  const std::vector<api::Json> statuses = statuses_of(file, {load_game(file.games[0].path).game});
   ASSERT_THAT(find_weaknesses(file, statuses), IsEmpty());
 
   file.games[0].path = scratch.path / "v2/game.so";
