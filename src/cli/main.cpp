@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <future>
 
 #include "cli/backend_commands.h"
 #include "cli/commands.h"
@@ -164,7 +165,10 @@ void add_replay_command(CLI::App& app, Arguments& args) {
   replay.callback([&args, mesh] {
     // A replay needs no mesh, so the usual file may be absent.
     const bool has_mesh = mesh->count() > 0 || std::filesystem::exists(args.target.mesh);
-    replay_recording(args.file, args.game, has_mesh ? args.target.mesh : "");
+    // On a thread, so that the game has the stack that it had on a relay.
+    std::async(std::launch::async, [&] {
+      replay_recording(args.file, args.game, has_mesh ? args.target.mesh : "");
+    }).get();
   });
 }
 

@@ -132,8 +132,7 @@ class RunningRelay {
       asked_to_reload |= signal == SIGHUP;
       if (!reloading.valid() || reloading.wait_for(0s) == std::future_status::ready) {
         take_up_addresses();
-        if (std::exchange(asked_to_reload, false))
-          reloading = std::async(std::launch::async, [this] { reload(); });
+        if (std::exchange(asked_to_reload, false)) reloading = start_reload();
       }
       if (signal != SIGTERM && signal != SIGINT) continue;
       if (std::exchange(asked_to_drain, true) && signal == SIGINT) {
@@ -190,17 +189,32 @@ class RunningRelay {
             .mesh_file = file.fingerprint()};
   }
 
+  std::future<void> start_reload() {
+    try {
+      return std::async(std::launch::async, [this] { reload(); });
+    } catch (const std::system_error& error) {
+      refuse_reload(fmt::format("cannot start a thread: {}", error.what()));
+      return {};
+    }
+  }
+
   void reload() {
     const std::uint64_t reloads = context_.reloads + 1;
     try {
       take_up(read_mesh_file(path_));
-      spdlog::info("reloaded sites={} relays={} games={} tokens={}", file_.sites.size(), file_.relays.size(),
-                   context_.games.size(), file_.tokens.size() + 1);
     } catch (const std::exception& error) {
-      context_.reload_refusal = error.what();
-      spdlog::error("reload_refused cause={}", api::to_text(context_.reload_refusal));
+      return refuse_reload(error.what());
     }
+    spdlog::info("reloaded sites={} relays={} games={} tokens={}", file_.sites.size(), file_.relays.size(),
+                 context_.games.size(), file_.tokens.size() + 1);
     context_.reloads = reloads;
+    publish();
+  }
+
+  void refuse_reload(std::string cause) {
+    spdlog::error("reload_refused cause={}", api::to_text(cause));
+    context_.reload_refusal = std::move(cause);
+    ++context_.reloads;
     publish();
   }
 

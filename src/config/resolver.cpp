@@ -118,10 +118,18 @@ void Resolver::follow(const MeshFile& file) {
     }
   }
   shared_->names = std::move(names);
-  // Detached, since a look-up cannot be interrupted and must not keep the relay from stopping.
-  for (; threads_ < std::min(kThreadsMax, shared_->names.size()); ++threads_)
-    std::thread([shared = shared_] { shared->work(); }).detach();
+  start_threads();
   shared_->news.notify_all();
+}
+
+void Resolver::start_threads() {
+  try {
+    // Detached, since a look-up cannot be interrupted and must not keep the relay from stopping.
+    for (; threads_ < std::min(kThreadsMax, shared_->names.size()); ++threads_)
+      std::thread([shared = shared_] { shared->work(); }).detach();
+  } catch (const std::system_error&) {
+    return;  // The process is at its limit. take_changes() tries again.
+  }
 }
 
 void Resolver::await_first_answers(Duration patience) const {
@@ -135,6 +143,7 @@ void Resolver::await_first_answers(Duration patience) const {
 
 std::vector<Resolver::Change> Resolver::take_changes() {
   const std::scoped_lock lock(shared_->mutex);
+  start_threads();
   std::vector<Change> changes;
   for (auto& [name, state] : shared_->names) {
     if (std::exchange(state.changed, false)) changes.push_back({name, state.address, state.failure});

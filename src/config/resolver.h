@@ -49,6 +49,9 @@ class Resolver {
 
  private:
   struct Shared;
+
+  /// As many as are missing and can be had. The caller holds the lock.
+  void start_threads();
   std::shared_ptr<Shared> shared_;
   std::size_t threads_ = 0;
 };

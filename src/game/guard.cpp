@@ -15,6 +15,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "game/surroundings.h"
 #include "game/watchdog.h"
 
 namespace tw {
@@ -116,12 +117,19 @@ sigset_t guarded_signals() {
   return signals;
 }
 
-void install_handlers() {
+void handle(int signal, struct sigaction* earlier) {
   struct sigaction action {};
   action.sa_sigaction = on_signal;
   action.sa_mask = guarded_signals();
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
-  for (const int signal : kSignals) TW_CHECK(sigaction(signal, &action, &earlier_actions[signal]) == 0);
+  TW_CHECK(sigaction(signal, &action, earlier) == 0);
+}
+
+void install_handlers() {
+  static std::once_flag installed;
+  std::call_once(installed, [] {
+    for (const int signal : kSignals) handle(signal, &earlier_actions[signal]);
+  });
 }
 
 void unblock_signals() {
@@ -130,9 +138,9 @@ void unblock_signals() {
 }
 
 Caller::Caller() {
-  static std::once_flag installed;
-  std::call_once(installed, install_handlers);
+  install_handlers();
   unblock_signals();
+  use_plain_locale();
   this_caller = this;
 }
 
@@ -176,6 +184,7 @@ std::string describe(const Fault& fault) {
 void leave(Caller& caller) {
   caller.in_game.store(false, std::memory_order_relaxed);
   caller.watched.end_call();
+  reset_float_mode();
 }
 
 [[gnu::cold]] bool fail(const char* name, const std::string& cause) {
@@ -193,6 +202,7 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
     unblock_signals();
     return fail(name, describe(caller.fault));
   }
+  reset_float_mode();
   if (deadline == Deadline::kEnforced) caller.watched.begin_call();
   caller.in_game.store(true, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -208,6 +218,11 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
   std::atomic_signal_fence(std::memory_order_seq_cst);
   leave(caller);
   return true;
+}
+
+void reclaim_signals() {
+  install_handlers();
+  for (const int signal : kSignals) handle(signal, nullptr);
 }
 
 void on_long_call(std::function<void()> notify) {

@@ -32,6 +32,9 @@ template <class Call>
   return run_guarded(name, invoke, &call, deadline);
 }
 
+/// Installs the guard's handlers, also in place of those that a module has installed since.
+void reclaim_signals();
+
 /// Has another thread call `notify` every 10 ms while a call of this thread's drags on, until that call is
 /// due to be abandoned. What it uses must outlive this thread.
 void on_long_call(std::function<void()> notify);

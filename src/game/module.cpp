@@ -1,20 +1,23 @@
 #include "game/module.h"
 
 #include <dlfcn.h>
-#include <elf.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <list>
 #include <map>
 #include <mutex>
 #include <stdexcept>
 
 #include "crypto/keys.h"
+#include "game/elf_file.h"
 #include "game/guard.h"
 #include "game/module_copy.h"
+#include "game/module_trial.h"
+#include "game/surroundings.h"
 
 namespace tw {
 namespace {
@@ -98,44 +101,14 @@ Bytes read_module(const std::filesystem::path& path) {
   return content;
 }
 
-/// The dynamic loader dies of SIGBUS on a file that is only partly copied, so we look first.
-void require_whole_library(ByteView content) {
-  Elf64_Ehdr header;
-  require(content.size() >= sizeof header && text_of(content).starts_with(ELFMAG),
-          "it is not a shared library");
-  std::memcpy(&header, content.data(), sizeof header);
-  require(header.e_ident[EI_CLASS] == ELFCLASS64 && header.e_machine == EM_X86_64,
-          "it was built for another processor than x86-64");
-
-  const auto require_part = [&](std::uint64_t offset, std::uint64_t size) {
-    require(offset <= content.size() && size <= content.size() - offset,
-            "it is cut short at {} bytes: was it copied whole?", content.size());
-  };
-  require_part(header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr));
-  require_part(header.e_phoff, header.e_phnum * sizeof(Elf64_Phdr));
-  for (std::size_t index = 0; index < header.e_phnum; ++index) {
-    Elf64_Phdr segment;
-    std::memcpy(&segment, &content[header.e_phoff + index * sizeof segment], sizeof segment);
-    require_part(segment.p_offset, segment.p_filesz);
-  }
-}
-
-/// The descriptor of a loaded copy stays open for good: the loader knows a library by its path, and
-/// would answer a reused number with the earlier library.
-void* open_copy(ByteView content, const std::string& label) {
-  const int copy = copy_module(content, label);
-  require_os(copy >= 0, "cannot copy it to memory");
-  try {
-    const std::string path = fmt::format("/proc/self/fd/{}", copy);
-    void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-    if (library != nullptr) return library;
-    std::string_view cause = dlerror();  // NOLINT(concurrency-mt-unsafe): glibc's is per thread.
-    if (cause.starts_with(path + ": ")) cause.remove_prefix(path.size() + 2);
-    throw Refusal(std::string(cause));
-  } catch (const Refusal&) {
-    close(copy);
-    throw;
-  }
+void* open_library(const std::string& path) {
+  reclaim_signals();  // So that no handler of the module's is taken for the program's.
+  void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  reclaim_signals();
+  if (library != nullptr) return library;
+  std::string_view cause = dlerror();  // NOLINT(concurrency-mt-unsafe): glibc's is per thread.
+  if (cause.starts_with(path + ": ")) cause.remove_prefix(path.size() + 2);
+  throw Refusal(std::string(cause));
 }
 
 tw_game enter(void* library, const std::string& options) {
@@ -145,57 +118,80 @@ tw_game enter(void* library, const std::string& options) {
   // It may take as long as it likes over its assets: no match waits for it.
   const bool returned = guarded(
       "tw_game_entry", [&] { table = entry(options.c_str()); }, Deadline::kNone);
+  reclaim_signals();
   if (!returned) throw Refusal(Game::last_failure());
   require(table != nullptr, "it refused the options \"{}\"", options);
   return validated(*table);
 }
 
-/// Every copy that was opened, with what came of it.
+/// Any program that loads games can thus be started to try one.
+[[gnu::constructor]] void before_main(int argc, char** argv) {
+  fix_stack_sizes();
+  serve_trial(argc, argv, [](const std::string& path, const std::string& options) -> std::string {
+    try {
+      enter(open_library(path), options);
+    } catch (const Refusal& refusal) {
+      return refusal.what();
+    }
+    return "";
+  });
+}
+
+/// The versions that are loaded. A refusal is not remembered, since its cause may lie outside the file.
 class Modules {
  public:
-  LoadedGame load(const std::filesystem::path& path, const std::string& options) {
-    const Bytes content = read_module(path);
-    require_whole_library(content);
+  std::shared_ptr<const Game> load(const std::filesystem::path& path, const std::string& options) {
+    Bytes content = read_module(path);
     const GameVersion version = version_of(content, options);
+    if (const auto flaw = make_self_contained(content)) throw Refusal(*flaw);
 
     const std::scoped_lock lock(mutex_);
-    if (const auto known = opened_.find(version); known != opened_.end()) return known->second.loaded;
+    if (const auto known = games_.find(version); known != games_.end()) return known->second;
     require(opened_.size() < kLoadedModulesMax, "{} versions are loaded already: restart to load more",
             kLoadedModulesMax);
-    void* const library =
-        open_copy(content, fmt::format("{:.100}-{}.so", path.stem().string(), to_hex(version)));
-    Opened& opened = opened_[version];
-    opened.options = options;
-    try {
-      opened.loaded.game = std::make_shared<const Game>(enter(library, opened.options), version);
-    } catch (const Refusal& refusal) {
-      opened.loaded.error = refusal.what();
-    }
-    return opened.loaded;
+    const KeptSurroundings surroundings;
+    void* const library = open_copy(content, options,
+                                    fmt::format("{:.100}-{}-{}.so", path.stem().string(), to_hex(version),
+                                                std::ranges::count(opened_, version, &Opened::version)));
+    const tw_game table = enter(library, opened_.emplace_back(Opened{version, options}).options);
+    return games_[version] = std::make_shared<const Game>(table, version);
   }
 
  private:
+  /// The loader would answer a second opening of one file with the first, so each attempt has its own.
   struct Opened {
+    GameVersion version;
     std::string options;  ///< The game may keep pointing at them.
-    LoadedGame loaded;
   };
 
+  /// The descriptor of a loaded copy stays open for good: the loader knows a library by its path, and
+  /// would answer a reused number with the earlier library.
+  static void* open_copy(ByteView content, const std::string& options, const std::string& label) {
+    const int copy = copy_module(content, label);
+    require_os(copy >= 0, "cannot copy it to memory");
+    try {
+      if (const auto failure = try_apart(copy, options)) throw Refusal(*failure);
+      return open_library(fmt::format("/proc/self/fd/{}", copy));
+    } catch (const Refusal&) {
+      close(copy);
+      throw;
+    }
+  }
+
   std::mutex mutex_;
-  std::map<GameVersion, Opened> opened_;
+  std::list<Opened> opened_;
+  std::map<GameVersion, std::shared_ptr<const Game>> games_;
 };
 
 }  // namespace
 
 LoadedGame load_game(const std::filesystem::path& path, const std::string& options) {
   static Modules modules;
-  LoadedGame loaded;
   try {
-    loaded = modules.load(path, options);
+    return {.game = modules.load(path, options)};
   } catch (const Refusal& refusal) {
-    loaded.error = refusal.what();
+    return {.error = fmt::format("game module {}: {}", path.string(), refusal.what())};
   }
-  if (!loaded.game) loaded.error = fmt::format("game module {}: {}", path.string(), loaded.error);
-  return loaded;
 }
 
 LoadedGame adopt_game(const tw_game& table) {

@@ -10,6 +10,8 @@ if(NOT TIDEWATER_SANITIZE)
   list(APPEND suites commands_test.Commands renaming_test.Renaming dns_test.Dns)
 endif()
 
+list(APPEND suites reload_test.Reload)
+
 foreach(suite IN LISTS suites)
   add_test(NAME backend.${suite} COMMAND ${TIDEWATER_PYTHON} -B -m unittest ${suite}
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "game/module.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -16,7 +15,7 @@ TEST(Refusal, AGameThatLackedAnAssetLoadsOnceItHasIt) {
   ASSERT_NE(load_game(FAULTY_MODULE, late).error, "");
   std::ofstream(late) << "an asset";
   const LoadedGame mended = load_game(FAULTY_MODULE, late);
-  KNOWN_BUG("F48") EXPECT_EQ(mended.error, "");
+  EXPECT_EQ(mended.error, "");
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "game/check/apart.h"
 #include "game/check/cost.h"
 #include "game/module.h"
+#include "game/module_trial.h"
 
 // This header is written for C alone.
 #ifndef _Bool
@@ -63,6 +64,7 @@ Report report_apart(const std::function<void(Report&)>& work) {
 
 const Game& load(const GameCheckRequest& request) {
   const LoadedGame loaded = load_game(request.module, request.options);
+  if (loaded.error.find(kDiedLoading) != std::string::npos) throw Flaw(loaded.error);
   if (!loaded.game) throw std::runtime_error(loaded.error);
   return *loaded.game;  // Never unloaded.
 }

@@ -1,10 +1,11 @@
 # These crash on purpose, so they are built as a studio's module would be: without our sanitizers.
-foreach(module faulty not_a_game)
+foreach(module faulty neighbour not_a_game)
   add_library(${module} MODULE ${module}.cpp)
   set_target_properties(${module} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_include_directories(${module} PRIVATE ${PROJECT_SOURCE_DIR}/include)
   target_compile_options(${module} PRIVATE -fno-sanitize=all -Wno-uninitialized)
 endforeach()
+set_target_properties(neighbour PROPERTIES CXX_VISIBILITY_PRESET default VISIBILITY_INLINES_HIDDEN OFF)
 
 # Gives a test the modules' paths, as macros.
 add_library(test_modules INTERFACE)
