@@ -51,6 +51,7 @@ class Host : public ControlHost {
   void order(PortIndex /*shard*/, Order /*order*/) override {}
   void store(store::Job job) override { jobs_.push_back(std::move(job)); }
   void reply(RequestId id, Reply /*reply*/) override { TW_CHECK(unanswered_.erase(id) == 1); }
+  void remember(Lineage /*lineage*/) override {}
   void log(Severity /*severity*/, std::string_view /*line*/) override {}
 
   static Request take_request(FuzzedDataProvider& input) {

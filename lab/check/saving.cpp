@@ -10,13 +10,6 @@ using Status = history::ResultAnswer::Status;
 /// An answer is timed by when it was asked for, and a "saved" may be given this much later.
 constexpr Duration kAnswerSlack = 5s;
 
-/// Homes that a fault kept from those that saved the result can only presume that the match is lost.
-bool was_parted(const Facts& facts, Instant saved) {
-  return std::ranges::any_of(facts.history.troubles, [&](const history::Trouble& trouble) {
-    return !trouble.lapse && trouble.from <= saved && saved <= trouble.until + kAnswerSlack;
-  });
-}
-
 }  // namespace
 
 bool same_outcome(const std::string& one, const std::string& other) {
@@ -45,8 +38,7 @@ void check_saving(const Facts& facts, Notebook& notebook) {
     if (answer.status == Status::kSaved && answer.sites && *answer.sites < 2) {
       notebook.broken(Promise::kSavedAndResumed, "it was called saved while {} sites had it", *answer.sites);
     }
-    const bool denied = answer.status == Status::kNoSuchResult ||
-                        (answer.status == Status::kPresumedLost && !was_parted(facts, first.at));
+    const bool denied = answer.status == Status::kNoSuchResult || answer.status == Status::kPresumedLost;
     if (denied && answer.asked > known_saved) {
       notebook.broken(Promise::kSavedAndResumed, "the API denied the result {} ms after it was called saved",
                       to_ms(answer.asked - first.at));

@@ -38,6 +38,8 @@ class MockMesh::Host : public ControlHost {
     });
   }
 
+  void remember(Lineage lineage) override { machine.disk.lineage = std::move(lineage); }
+
   void reply(RequestId request, Reply reply) override {
     const auto waiting = world_.waiting_.extract(request);
     TW_CHECK(!waiting.empty());
@@ -127,7 +129,7 @@ void MockMesh::start(RelayId id) {
   Machine& its = host.machine;
   TW_CHECK(!its.plane);
   its.mesh = mesh_;
-  const ControlPlane::Settings settings{id, derive({}, "mock", dice_.next())};
+  const ControlPlane::Settings settings{id, derive({}, "mock", dice_.next()), its.disk.lineage};
   // Each on a beat of its own.
   its.plane =
       std::make_unique<ControlPlane>(settings, mesh_, its.games, host, now() - dice_.between(0ms, 25ms));
@@ -141,10 +143,15 @@ void MockMesh::rewrite_retention(std::uint32_t retention_s) {
   mesh_ = std::move(mesh);
 }
 
-void MockMesh::reload(RelayId id) {
+std::optional<Refusal> MockMesh::offer_mesh(RelayId id, bool given_up) {
   Machine& its = machine(id);
-  its.mesh = mesh_;
-  TW_CHECK(!its.plane->reload(mesh_, its.games, now()));
+  std::optional<Refusal> refusal = its.plane->reload(mesh_, its.games, now(), given_up);
+  if (!refusal) its.mesh = mesh_;
+  return refusal;
+}
+
+void MockMesh::reload(RelayId id) {
+  TW_CHECK(!offer_mesh(id));
 }
 
 std::uint64_t MockMesh::bytes_sent() const {

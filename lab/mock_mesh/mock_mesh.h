@@ -83,6 +83,8 @@ class MockMesh {
   /// others load it when told to.
   void rewrite_mesh(const std::vector<SitePlan>& plan);
   void rewrite_retention(std::uint32_t retention_s);
+  std::optional<Refusal> offer_mesh(RelayId id, bool given_up = false);
+  /// The relay must take it.
   void reload(RelayId id);
   /// Over all relays, since the start.
   [[nodiscard]] std::uint64_t bytes_sent() const;

@@ -84,8 +84,9 @@ void Fixture::follow_up() {
     any_machine().ask(request::ReadResult{id()}, [this, asked = world_.timeline.now(),
                                                   saved = ever_saved_](const Reply& reply) {
       record(asked, reply);
-      const bool denied =
-          std::holds_alternative<reply::NoSuchMatch>(reply) || std::holds_alternative<reply::Running>(reply);
+      const bool denied = std::holds_alternative<reply::NoSuchMatch>(reply) ||
+                          std::holds_alternative<reply::Running>(reply) ||
+                          std::holds_alternative<reply::PresumedLost>(reply);
       if (!saved || !denied || world_.disk_losses > 1) return;
       world_.failures.add(check::Promise::kSavedAndResumed, "the API denies a saved result");
     });

@@ -126,8 +126,8 @@ class Machine::ControlThread : public Thread, public ControlHost {
  public:
   ControlThread(Machine& machine, Process& process)
       : Thread(machine, process, kControlPort),
-        plane_({machine.relay().id, draw_secret(machine.dice_)}, machine.file_, machine.around_.games, *this,
-               machine.now()) {}
+        plane_({machine.relay().id, draw_secret(machine.dice_), machine.disk.lineage}, machine.file_,
+               machine.around_.games, *this, machine.now()) {}
 
   [[nodiscard]] std::shared_ptr<const MeshView> view() const { return plane_.view(); }
 
@@ -171,6 +171,7 @@ class Machine::ControlThread : public Thread, public ControlHost {
     timeline_.after(
         {}, [answer = std::exchange(answers_[id], nullptr), given = std::move(reply)] { answer(given); });
   }
+  void remember(Lineage lineage) override { machine_.disk.lineage = std::move(lineage); }
   void log(Severity /*severity*/, std::string_view line) override {
     timeline_.note("{} logs: {}", machine_.relay().name, line);
   }
@@ -415,7 +416,8 @@ void Machine::reload(std::shared_ptr<const Mesh> file) {
   file_ = std::move(file);
   if (!is_running()) return;
   process_->control->post([mesh = file_, games = around_.games](ControlPlane& plane, Instant now) {
-    TW_CHECK(!plane.reload(mesh, games, now));
+    // The operator does not wait for repair between two edits, and so overrides the guard.
+    TW_CHECK(!plane.reload(mesh, games, now, true));
   });
 }
 

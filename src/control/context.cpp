@@ -19,6 +19,7 @@ Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const M
       mesh(std::move(first_mesh)),
       games(std::move(first_games)),
       homes(*mesh),
+      custody(self, settings.lineage, *mesh, Random(derive(settings.seed, "stints"))()),
       random(derive(settings.seed, "control")),
       trunks(mesh, {self, kControlPort}, derive(settings.seed, "control trunks"), host),
       now(start),

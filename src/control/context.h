@@ -48,6 +48,7 @@ class Context {
   std::shared_ptr<const Mesh> mesh;
   GameList games;
   Homes homes;
+  Custody custody;
   Calendar calendar;
   Disks disks;
   Random random;

@@ -66,15 +66,20 @@ Instant ControlPlane::run(Instant now) {
   return at(now).run();
 }
 
-std::optional<std::string> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, GameList games,
-                                                Instant now) {
+std::optional<Refusal> ControlPlane::reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
+                                            bool given_up) {
   const Relay& before = parts_->context.me();
   const Relay* const after = mesh->find(before.id);
   if (after == nullptr)
-    return fmt::format("relay \"{}\" is not in the new mesh file: drain it instead", before.name);
+    return Refusal{fmt::format("relay \"{}\" is not in the new mesh file: drain it instead", before.name)};
   if (after->threads != before.threads) {
-    return fmt::format("relay \"{}\" runs {} threads, and needs a restart to run {}", before.name,
-                       before.threads, after->threads);
+    return Refusal{fmt::format("relay \"{}\" runs {} threads, and needs a restart to run {}", before.name,
+                               before.threads, after->threads)};
+  }
+  Custody& custody = parts_->context.custody;
+  if (std::optional<std::string> objection = custody.objection_to(*mesh)) {
+    if (!given_up) return Refusal{std::move(*objection), true};
+    custody.give_up_for(*mesh);
   }
   at(now).reload(std::move(mesh), std::move(games));
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "control/custody/lineage.h"
 #include "control/requests.h"
 #include "control/results/store.h"
 #include "exchange/exchange.h"
@@ -30,10 +31,18 @@ class ControlHost : public Outlet {
   /// Likewise for RecordingStore::execute() and ControlPlane::task_done(). A host with no store may ignore
   /// it.
   virtual void start_task(recording::Task /*task*/) {}  // NOLINT(performance-unnecessary-value-param)
+  /// To be kept with the results, in place of the last, for the next run's Settings.
+  virtual void remember(Lineage lineage) = 0;
   /// May come before ask() has returned.
   virtual void reply(RequestId id, Reply reply) = 0;
   /// For the operator's log: a peer came or went, the disk failed.
   virtual void log(Severity severity, std::string_view line) = 0;
+};
+
+/// Of a mesh file.
+struct Refusal {
+  std::string why;
+  bool for_results = false;  ///< It would be taken if the operator gave some results up.
 };
 
 /// The host's loop is:
@@ -45,8 +54,9 @@ class ControlHost : public Outlet {
 class ControlPlane {
  public:
   struct Settings {
-    RelayId self{};  ///< In the mesh.
-    Secret seed{};   ///< Fresh for each run of the process.
+    RelayId self{};   ///< In the mesh.
+    Secret seed{};    ///< Fresh for each run of the process.
+    Lineage lineage;  ///< As last remembered. Check it with objection_to() first.
   };
 
   /// Makes no call to the host.
@@ -68,9 +78,9 @@ class ControlPlane {
   Instant run(Instant now);
 
   /// Takes a new mesh file, and passes it on to the shards. Changes nothing, and returns why, if the
-  /// file drops this relay or changes its threads.
-  [[nodiscard]] std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameList games,
-                                                  Instant now);
+  /// file drops this relay, changes its threads, or could lose results that the operator has not `given_up`.
+  [[nodiscard]] std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, Instant now,
+                                              bool given_up = false);
 
   /// How many cores the process can use. Until it is told, it assumes one for each thread.
   void set_cores(double cores);

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "control/custody/custody.h"
 #include "control/peers/inspection.h"
 #include "control/results/calendar.h"
 #include "control/results/disks.h"
@@ -54,9 +55,11 @@ struct Beacon {
   std::vector<Hearsay> mates;    ///< A few relays of its own site.
   Calendar::Reading calendar;
   Disks::State disk = Disks::State::kWell;
+  Custody::Standing standing;
 
   void fields(auto& io) {
-    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, costs, news, mates, calendar, disk);
+    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, costs, news, mates, calendar, disk,
+       standing);
   }
 };
 
@@ -130,8 +133,9 @@ struct Noted {
   MatchId match;
   Epoch epoch;
   std::uint32_t revision = 0;
+  bool early = false;  ///< Its disk has yet to take the note.
 
-  void fields(auto& io) { io(match, epoch, revision); }
+  void fields(auto& io) { io(match, epoch, revision, early); }
 };
 
 struct Keep {
@@ -143,8 +147,9 @@ struct Keep {
 /// The copy is durable here, and we are one of the match's homes.
 struct Kept {
   MatchId match;
+  std::uint64_t layout = 0;  ///< Under which we took it.
 
-  void fields(auto& io) { io(match); }
+  void fields(auto& io) { io(match, Fixed<8>(layout)); }
 };
 
 struct Settled {
@@ -179,8 +184,10 @@ struct Tell {
   store::Copy copy;  ///< If it is held.
   std::optional<Whereabouts> whereabouts;
   std::uint32_t silent_ms = 0;  ///< Since an authority refreshed them.
+  std::uint64_t layout = 0;
+  bool leading = false;  ///< This relay is the match's authority.
 
-  void fields(auto& io) { io(question, disk, copy, whereabouts, silent_ms); }
+  void fields(auto& io) { io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading); }
 };
 
 /// Follows a Tell that is unsure only for want of a comparison with some of the match's other homes. If they
@@ -243,9 +250,10 @@ struct Survey {
   std::uint64_t layout = 0;
   Slot first = 0;
   std::uint16_t span = 0;
+  std::vector<std::uint64_t> former_keys;  ///< Of the former rosters that we know.
 
   void fields(auto& io) {
-    io(question, Fixed<8>(layout), first, span);
+    io(question, Fixed<8>(layout), first, span, former_keys);
     io.require(first < kSlotCount && span <= kSlotCount);
   }
 };
@@ -255,8 +263,9 @@ struct Surveyed {
   std::uint16_t covered = 0;  ///< How much of the span this answers.
   std::vector<store::SlotDigest> slots;
   std::uint32_t held_us = 0;  ///< Since the question arrived, as in the other answers.
+  Custody::Legacy legacy;
 
-  void fields(auto& io) { io(question, covered, slots, held_us); }
+  void fields(auto& io) { io(question, covered, slots, held_us, legacy); }
 };
 
 using PartDigests = std::array<Digest, IdRange::kParts>;

@@ -38,6 +38,7 @@ void Parts::beat() {
   inquiries_.beat();
   inspections_.beat();
   repair_.beat();
+  if (std::optional<Lineage> lineage = context.custody.review()) context.host.remember(std::move(*lineage));
   upkeep_.beat();
   home_.beat();
   silent_matches_.beat();
@@ -63,6 +64,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   context.mesh = std::move(mesh);
   context.games = std::move(games);
   context.homes = Homes(*context.mesh);
+  context.custody.take_up(*context.mesh);
   context.trunks.set_mesh(context.mesh);
   watch.mesh_changed();
   upkeep_.mesh_changed();

@@ -66,7 +66,7 @@ class Parts {
   Repair repair_{context, watch};
   Archive archive_{context};
   Upkeep upkeep_{context, watch, repair_};
-  Home home_{context, detours_, repair_};
+  Home home_{context, detours_, repair_, leads_};
   SilentMatches silent_matches_{context, home_, inquiries_};
   EndingsFeed endings_feed_{context, watch};
   FeedReaders feed_readers_{context, watch};

@@ -34,7 +34,10 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](LogRead& read) {
                    if (!feed_readers_.take(read)) endings_feed_.on(from, std::move(read));
                  },
-                 [&](Survey& survey) { archive_.on(from, survey, arrival); },
+                 [&](Survey& survey) {
+                   // With our answer it would go on to deny a match that we have yet to tell it of.
+                   if (!leads_.owes_news_to(from)) archive_.on(from, survey, arrival);
+                 },
                  [&](Surveyed& surveyed) { repair_.on(from, std::move(surveyed), arrival); },
                  [&](Compare& compare) { archive_.on(from, compare, arrival); },
                  [&](Compared& compared) { repair_.on(from, compared, arrival); },
@@ -131,6 +134,7 @@ void Parts::damaged() {
   ++context.counters.store_damages;
   context.host.log(ControlHost::Severity::kWarning, "store_damaged action=repairing");
   saver_.distrust(context.self);
+  context.custody.disk_damaged();
   home_.distrust_disk();
   endings_feed_.start_over();
   repair_.start_over();

@@ -31,9 +31,10 @@ Reply unavailable(const char* why) {
 
 ControlThread::ControlThread(Setup setup)
     : port_(std::move(setup.control_port)),
-      plane_({setup.self, fresh_secret()}, setup.mesh, setup.games, *this, net::now()),
+      plane_({setup.self, fresh_secret(), setup.lineage}, setup.mesh, setup.games, *this, net::now()),
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
       recording_store_(std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)),
+      layout_(std::make_unique<LayoutWriter>(LayoutRecord(setup.data))),
       cpus_(std::move(setup.cpus)),
       real_time_(setup.real_time),
       port_counters_(setup.shard_ports.size()) {
@@ -65,11 +66,12 @@ void ControlThread::ask(Request request, std::function<void(Reply)> done) {
   });
 }
 
-std::optional<std::string> ControlThread::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
-  const auto refusal = std::make_shared<std::promise<std::optional<std::string>>>();
+std::optional<Refusal> ControlThread::reload(std::shared_ptr<const Mesh> mesh, GameList games,
+                                             bool given_up) {
+  const auto refusal = std::make_shared<std::promise<std::optional<Refusal>>>();
   auto answer = refusal->get_future();
-  post([this, refusal, mesh = std::move(mesh), games = std::move(games)](bool running) {
-    refusal->set_value(running ? plane_.reload(mesh, games, net::now()) : kStopped);
+  post([this, refusal, given_up, mesh = std::move(mesh), games = std::move(games)](bool running) {
+    refusal->set_value(running ? plane_.reload(mesh, games, net::now(), given_up) : Refusal{kStopped});
   });
   return answer.get();
 }
@@ -190,6 +192,7 @@ void ControlThread::finish() {
   shards_.clear();
   disk_.reset();
   recording_store_.reset();
+  layout_.reset();
   port_.reset();
   finishing_.set_value();
 }

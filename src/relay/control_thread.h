@@ -7,6 +7,7 @@
 
 #include "control/control_plane.h"
 #include "relay/disk_thread.h"
+#include "relay/layout_record.h"
 #include "relay/recording_thread.h"
 #include "relay/relay_log.h"
 #include "relay/shard_thread.h"
@@ -26,6 +27,8 @@ class ControlThread final : private ControlHost {
     std::vector<int> cpus;
     bool real_time = false;  ///< Its shards may take precedence.
     std::unique_ptr<Store> store;
+    std::filesystem::path data;  ///< For the LayoutRecord.
+    Lineage lineage;
     std::unique_ptr<RecordingStore> recording_store;
     std::unique_ptr<net::Port> control_port;
     std::vector<std::unique_ptr<net::Port>> shard_ports;
@@ -36,7 +39,7 @@ class ControlThread final : private ControlHost {
   ~ControlThread() override { stop(); }
 
   void ask(Request request, std::function<void(Reply)> done);
-  std::optional<std::string> reload(std::shared_ptr<const Mesh> mesh, GameList games);
+  std::optional<Refusal> reload(std::shared_ptr<const Mesh> mesh, GameList games, bool given_up = false);
   void drain();
   void stop();
   bool wait_for(Duration patience) const;
@@ -51,6 +54,7 @@ class ControlThread final : private ControlHost {
   void order(PortIndex shard, Order order) override;
   void store(store::Job job) override;
   void start_task(recording::Task task) override { recording_store_->submit(std::move(task)); }
+  void remember(Lineage lineage) override { layout_->submit(std::move(lineage)); }
   void reply(RequestId id, Reply reply) override;
   void log(Severity severity, std::string_view line) override;
 
@@ -68,6 +72,7 @@ class ControlThread final : private ControlHost {
   ControlPlane plane_;
   std::unique_ptr<DiskThread> disk_;
   std::unique_ptr<RecordingThread> recording_store_;
+  std::unique_ptr<LayoutWriter> layout_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
   std::vector<int> cpus_;
   bool real_time_;  ///< One for each shard, or none.

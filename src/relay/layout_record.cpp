@@ -1,80 +1,145 @@
+// Format 1 is a line for each relay: its id, name and site. Format 2 has such lines under headings:
+//
+//   layout 2 known whole        the format, Lineage::past, and `refilling` or `whole`
+//   roster 2                    the present one, with its number of copies
+//   1 london-1 london
+//   roster 2                    each former one
+//   ...
+//   end
 #include "relay/layout_record.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdio>
 #include <fstream>
+#include <functional>
 
-#include "control/results/homes.h"
+#include "store/directory.h"
 
 namespace tw {
 namespace {
 
-/// The homes of some slot, if `next` has none of them.
-std::vector<std::string> homes_left_out(const Mesh& before, const Mesh& next) {
-  const Homes homes(before);
-  std::vector<std::string> names;
-  for (Slot slot = 0; slot < kSlotCount && names.empty(); ++slot) {
-    if (std::ranges::any_of(homes.of(slot), [&](RelayId home) { return next.find(home) != nullptr; }))
-      continue;
-    for (const RelayId home : homes.of(slot)) names.push_back(before.find(home)->name);
+namespace fs = std::filesystem;
+
+constexpr std::array<std::string_view, 3> kPasts{"unknown", "unreadable", "known"};
+constexpr Duration kRetryPeriod = 1s;
+
+/// Up to the first word that is no id.
+std::optional<Roster> read_roster(std::istream& words, const std::function<bool(RelayId)>& wanted) {
+  Roster roster;
+  while (std::isdigit((words >> std::ws).peek()) != 0) {
+    std::uint16_t id = 0;
+    std::string name;
+    std::string site;
+    if (!(words >> id >> name >> site)) return std::nullopt;
+    if (wanted(RelayId{id})) roster.add(site, {RelayId{id}, name});
   }
-  std::ranges::sort(names);
-  return names;
+  return roster.sites.empty() ? std::nullopt : std::optional(std::move(roster));
+}
+
+std::optional<Lineage> read_format_1(std::istream& words, const Mesh& mesh) {
+  std::optional<Roster> roster =
+      read_roster(words, [&](RelayId id) { return mesh.find(id) == nullptr || holds_results(mesh, id); });
+  if (!roster || !words.eof()) return std::nullopt;
+  // Its writer saved on one disk in a mesh of one site. Nor does it say whether repair had finished.
+  if (roster->sites.size() == 1) roster->copies = 1;
+  return Lineage{*roster, {*roster}, Lineage::Past::kKnown, false};
+}
+
+std::optional<Lineage> read_format_2(std::istream& words) {
+  std::string word;
+  int format = 0;
+  std::string past;
+  std::string disk;
+  words >> word >> format >> past >> disk;
+  const auto* const known = std::ranges::find(kPasts, past);
+  if (word != "layout" || format != 2 || known == kPasts.end()) return std::nullopt;
+  std::vector<Roster> rosters;
+  for (int copies = 0; words >> word && word == "roster" && words >> copies;) {
+    std::optional<Roster> roster = read_roster(words, [](RelayId /*id*/) { return true; });
+    if (!roster || copies < 1 || copies > 2) return std::nullopt;
+    roster->copies = static_cast<std::uint8_t>(copies);
+    rosters.push_back(std::move(*roster));
+  }
+  if (word != "end" || rosters.empty()) return std::nullopt;
+  return Lineage{rosters.front(),
+                 {rosters.begin() + 1, rosters.end()},
+                 static_cast<Lineage::Past>(known - kPasts.begin()),
+                 disk != "whole"};
+}
+
+std::string text_of(const Roster& roster) {
+  std::string text = fmt::format("roster {}\n", unsigned{roster.copies});
+  for (const Roster::Site& site : roster.sites) {
+    for (const auto& [id, name] : site.relays)
+      text += fmt::format("{} {} {}\n", static_cast<unsigned>(id), name, site.name);
+  }
+  return text;
 }
 
 }  // namespace
 
-std::optional<Mesh> LayoutRecord::read() const {
-  Mesh mesh;
-  std::ifstream lines(file_);
-  std::string name;
-  std::string site;
-  for (unsigned id = 0; lines >> id >> name >> site;) {
-    if (!mesh.find_site(site)) mesh.sites.push_back({site});
-    mesh.relays.push_back({.id = static_cast<RelayId>(id), .name = name, .site = *mesh.find_site(site)});
+Lineage LayoutRecord::read(const Mesh& mesh) const {
+  if (is_deleted()) return {};
+  std::ifstream words(file_);
+  const std::optional<Lineage> lineage =
+      std::isdigit(words.peek()) != 0 ? read_format_1(words, mesh) : read_format_2(words);
+  if (!lineage || lineage->past == Lineage::Past::kUnreadable) {
+    spdlog::warn("layout_unreadable file={} advice=\"if no other relay has its own, delete it and restart\"",
+                 file_.string());
   }
-  std::ranges::sort(mesh.relays, {}, &Relay::id);
-  return lines.eof() && !mesh.relays.empty() ? std::optional(std::move(mesh)) : std::nullopt;
+  return lineage.value_or(Lineage{.past = Lineage::Past::kUnreadable});
 }
 
-std::optional<std::string> LayoutRecord::refusal_of(const Mesh& next, bool caught_up) {
-  const std::optional<Mesh> last = read();
-  if (caught_up || !last) unsettled_.clear();
-  if (!last) return std::nullopt;
-  if (unsettled_.empty() || Homes(unsettled_.back()).layout() != Homes(*last).layout())
-    unsettled_.push_back(*last);
-  if (const std::vector<std::string> names = homes_left_out(*last, next); !names.empty()) {
-    return fmt::format(
-        "the mesh file leaves out every relay that holds some results ({}). {}, and remove the rest once the "
-        "others have caught up. To give those results up instead, delete {}",
-        fmt::join(names, ", "), names.size() > 1 ? "Keep one of them" : "Add a relay at another site",
-        file_.string());
-  }
-  for (const Mesh& earlier : unsettled_) {
-    if (const std::vector<std::string> names = homes_left_out(earlier, next); !names.empty()) {
-      return fmt::format(
-          "some results may still be only on relays that the mesh file leaves out ({}). Start any of them "
-          "that this relay waits for, and reload once it has caught up. To give those results up instead, "
-          "delete {}",
-          fmt::join(names, ", "), file_.string());
-    }
-  }
-  return std::nullopt;
-}
+bool LayoutRecord::write(const Lineage& lineage) const {
+  std::string text = fmt::format("layout 2 {} {}\n", kPasts.at(static_cast<std::size_t>(lineage.past)),
+                                 lineage.refilling ? "refilling" : "whole");
+  text += text_of(lineage.current);
+  for (const Roster& roster : lineage.former) text += text_of(roster);
+  text += "end\n";
 
-void LayoutRecord::record(const Mesh& mesh) {
-  namespace fs = std::filesystem;
   const fs::path draft = file_.string() + ".new";
+  const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) return false;
+  const bool synced =
+      ::write(descriptor, text.data(), text.size()) == std::ssize(text) && ::fsync(descriptor) == 0;
+  ::close(descriptor);
+  if (!synced || std::rename(draft.c_str(), file_.c_str()) != 0) return false;
+  Directory(file_.parent_path()).sync();
+  return true;
+}
+
+/// A disk that cannot tell, or a folder that is gone altogether, gives nothing up.
+bool LayoutRecord::is_deleted() const {
   std::error_code error;
-  std::ofstream lines(draft);
-  fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write, error);
-  for (const Relay& relay : mesh.relays)
-    lines << fmt::format("{} {} {}\n", static_cast<unsigned>(relay.id), relay.name,
-                         mesh.sites[relay.site].name);
-  lines.close();
-  if (lines) fs::rename(draft, file_, error);
-  if (!lines || error) spdlog::warn("layout_not_recorded file={}", file_.string());
+  return !fs::exists(file_, error) && !error && fs::exists(file_.parent_path(), error);
+}
+
+std::string LayoutRecord::refusal_for(std::string_view objection) const {
+  return fmt::format("{}. To give those results up instead, delete {}", objection, file_.string());
+}
+
+void LayoutWriter::submit(Lineage lineage) {
+  const std::scoped_lock lock(worker_->mutex);
+  worker_->waiting = std::move(lineage);
+  worker_->submitted.notify_one();
+}
+
+void LayoutWriter::run(DiskWorker<State>::Shared& state, const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "tw-layout");
+  const auto is_waiting = [&] { return state.waiting.has_value(); };
+  std::unique_lock lock(state.mutex);
+  for (bool failing = false; state.submitted.wait(lock, stop, is_waiting);) {
+    Lineage lineage = *std::exchange(state.waiting, std::nullopt);
+    lock.unlock();
+    const bool written = state.record.write(lineage);
+    lock.lock();
+    if (!std::exchange(failing, !written) && failing && !state.abandoned) spdlog::warn("layout_not_recorded");
+    if (failing && !state.submitted.wait_for(lock, stop, kRetryPeriod, is_waiting) && !stop.stop_requested())
+      state.waiting = std::move(lineage);
+  }
 }
 
 }  // namespace tw

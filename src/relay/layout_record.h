@@ -1,33 +1,48 @@
-// Keeps a relay from taking up a mesh file that leaves out every home of some results. Those homes' disks
-// hold the only copies, and repair asks no relay that is not in the file.
+// The file `layout` beside a relay's results, which keeps its Lineage from one run to the next. An operator
+// who deletes it gives up the results that a new mesh file would leave behind.
 #pragma once
 
 #include <filesystem>
-#include <optional>
-#include <string>
-#include <vector>
 
-#include "mesh/mesh.h"
+#include "control/custody/lineage.h"
+#include "relay/disk_worker.h"
 
 namespace tw {
 
-/// The relays and sites that it last ran with, in a file beside its results, so that a restart is checked as
-/// a reload is. An operator who deletes the file gives those results up.
 class LayoutRecord {
  public:
   explicit LayoutRecord(const std::filesystem::path& directory) : file_(directory / "layout") {}
 
-  /// `caught_up`: repair has brought all that it can under the mesh last recorded. Until it has, results may
-  /// still be only where an earlier one put them, or on relays that have only just joined.
-  [[nodiscard]] std::optional<std::string> refusal_of(const Mesh& next, bool caught_up);
-  void record(const Mesh& mesh);
+  /// `mesh` tells which relays are entry relays, which the first format does not.
+  [[nodiscard]] Lineage read(const Mesh& mesh) const;
+  /// Returns whether it is durable. If not, the last one stays.
+  [[nodiscard]] bool write(const Lineage& lineage) const;
+  [[nodiscard]] bool is_deleted() const;
+  /// With the way round it.
+  [[nodiscard]] std::string refusal_for(std::string_view objection) const;
 
  private:
-  [[nodiscard]] std::optional<Mesh> read() const;
-
   std::filesystem::path file_;
-  std::vector<Mesh>
-      unsettled_;  ///< Those recorded since it was last caught up, and the one that it had then.
+};
+
+/// Writes the newest lineage on a thread of its own, and keeps trying while the disk refuses.
+class LayoutWriter {
+ public:
+  explicit LayoutWriter(const LayoutRecord& record) : worker_(run, record) {}
+
+  void submit(Lineage lineage);
+
+ private:
+  struct State {
+    explicit State(LayoutRecord its_record) : record(std::move(its_record)) {}
+
+    LayoutRecord record;
+    std::optional<Lineage> waiting;
+  };
+
+  static void run(DiskWorker<State>::Shared& state, const std::stop_token& stop);
+
+  DiskWorker<State> worker_;
 };
 
 }  // namespace tw

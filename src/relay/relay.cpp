@@ -26,8 +26,7 @@ struct RelayProcess::Parts {
       : io(std::move(chosen)), layout(std::move(record)), control(std::move(setup)) {}
 
   const Io io;
-  std::mutex reloading;
-  LayoutRecord layout;
+  const LayoutRecord layout;
   ControlThread control;
 };
 
@@ -57,8 +56,10 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   setup.watcher = settings.watcher;
   setup.store = open_store(settings.data);
   LayoutRecord layout(settings.data);
-  if (const auto refusal = layout.refusal_of(*setup.mesh, false)) throw std::runtime_error(*refusal);
-  layout.record(*setup.mesh);
+  setup.data = settings.data;
+  setup.lineage = layout.read(*setup.mesh);
+  if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
+    throw std::runtime_error(layout.refusal_for(*objection));
   setup.recording_store = std::make_unique<RecordingStore>(settings.data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
@@ -79,14 +80,12 @@ Reply RelayProcess::ask(Request request) {
 }
 
 std::optional<std::string> RelayProcess::reload(const std::shared_ptr<const Mesh>& mesh, GameList games) {
-  const std::scoped_lock lock(parts_->reloading);
-  const Reply reply = ask(request::Status{});
-  const auto* const status = std::get_if<reply::Status>(&reply);
-  const bool caught_up = status != nullptr && status->caught_up;
-  std::optional<std::string> refusal = parts_->layout.refusal_of(*mesh, caught_up);
-  if (!refusal) refusal = parts_->control.reload(mesh, std::move(games));
-  if (!refusal) parts_->layout.record(*mesh);
-  return refusal;
+  std::optional<Refusal> refusal = parts_->control.reload(mesh, games);
+  // Only now do we turn to the disk, so one that hangs holds up no file that can be taken.
+  if (refusal && refusal->for_results && parts_->layout.is_deleted())
+    refusal = parts_->control.reload(mesh, std::move(games), true);
+  if (!refusal) return std::nullopt;
+  return refusal->for_results ? parts_->layout.refusal_for(refusal->why) : refusal->why;
 }
 
 void RelayProcess::use_addresses(std::shared_ptr<const Mesh> mesh, GameList games) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "control/custody/lineage.h"
 #include "control/results/store.h"
 #include "store/memory_endings.h"
 
@@ -26,6 +27,8 @@ class MemoryStore : public Store {
 
   [[nodiscard]] const std::map<MatchId, store::Copy>& copies() const { return copies_; }
   [[nodiscard]] const std::set<MatchId>& unfinished() const { return unfinished_; }
+
+  Lineage lineage;  ///< As a file beside the results would be.
 
  private:
   store::Answer perform(const store::Put& put);

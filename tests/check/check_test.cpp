@@ -421,11 +421,11 @@ TEST_F(Checker, SavedCatchesAResultThatIsLostOrOnOneSite) {
   expect_broken(Promise::kSavedAndResumed, "denied the result");
 }
 
-TEST_F(Checker, SavedCatchesAPresumedLossUnlessAFaultMetTheSaving) {
+TEST_F(Checker, SavedCatchesAPresumedLossEvenIfAFaultMetTheSaving) {
   match_.answers.push_back({due(3000), ResultAnswer::Status::kPresumedLost});
   expect_broken(Promise::kSavedAndResumed, "denied the result");
   match_.troubles.push_back({due(0), due(3000)});
-  EXPECT_TRUE(check().violations.empty());
+  expect_broken(Promise::kSavedAndResumed, "denied the result");
 }
 
 TEST_F(Checker, ResumedCatchesALongGap) {

@@ -10,22 +10,31 @@ TEST_F(Program, AMeshFileThatLeavesOutEveryHomeOfSomeResultsIsRefused) {
   file_.sites = {"paris"};
   write_mesh_file(file_, path_, IfExists::kReplace);
   start_relays();
-  MeshFile smaller = file_;
-  smaller.relays.pop_back();
-  write_mesh_file(smaller, path_, IfExists::kReplace);
-  EXPECT_THAT(reload("paris-1"), HasSubstr("every relay that holds some results (frankfurt-1)"));
-
+  ASSERT_TRUE(eventually(
+      [&] { return contents(file_.find("paris-1")->data / "layout").starts_with("layout 2 known whole"); }));
+  const auto keep_only = [&](const std::string& name) {
+    MeshFile smaller = file_;
+    smaller.relays = {*file_.find(name)};
+    write_mesh_file(smaller, path_, IfExists::kReplace);
+    ASSERT_TRUE(eventually([&] { return fs::exists(file_.find(name)->data / "layout"); }));
+  };
+  keep_only("london-1");
   relays_.erase("london-1");
   const Outcome restarted = run({"relay", "--name", "london-1"});
   EXPECT_EQ(restarted.ending, kFailure);
   EXPECT_THAT(restarted.output, HasSubstr("frankfurt-1"));
 
+  keep_only("paris-1");
+  EXPECT_THAT(reload("paris-1"), HasSubstr("every relay that holds some results (london-1, frankfurt-1)"));
   fs::remove(file_.find("paris-1")->data / "layout");
   EXPECT_EQ(reload("paris-1"), "");
 }
 
-TEST_F(Program, TheLastOfSomeRelaysThatItNeverComparedWithIsNotDropped) {
+TEST_F(Program, TwoRelaysThatItNeverComparedWithAreNotBothDropped) {
   start_relays();
+  for (const auto& entry : relays_)
+    ASSERT_TRUE(
+        eventually([&] { return client(entry.first).status().body["results"]["caught_up"] == true; }));
   for (RelayEntry relay : std::vector(file_.relays)) {
     relay.id = static_cast<RelayId>(file_.relays.size() + 1);
     relay.name += "-old";
@@ -35,7 +44,7 @@ TEST_F(Program, TheLastOfSomeRelaysThatItNeverComparedWithIsNotDropped) {
     relay.api.port = ports_.tcp();
     file_.relays.push_back(relay);
   }
-  for (; file_.relays.size() > 3; file_.relays.pop_back()) {
+  for (; file_.relays.size() > 4; file_.relays.pop_back()) {
     write_mesh_file(file_, path_, IfExists::kReplace);
     for (const auto& [name, relay] : relays_) ASSERT_EQ(reload(name), "");
     ASSERT_TRUE(eventually([&] { return !client("london-1").status().body["results"]["awaited"].empty(); }));

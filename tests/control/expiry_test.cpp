@@ -112,7 +112,6 @@ TEST(Expiry, ALostMatchIsFedThoughOneOfItsHomesHasADeadDisk) {
   world.run_for(60s);
   ASSERT_FALSE(world.shards().matches().contains(created.match));
   const reply::Endings page = world.read_feed({});
-  KNOWN_BUG("F15")
   EXPECT_THAT(page.endings, testing::Contains(testing::Field(&MatchEnding::match, created.match)));
 }
 

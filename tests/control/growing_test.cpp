@@ -1,5 +1,4 @@
 // What a mesh denies while relays are being added to it.
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -35,7 +34,7 @@ TEST(Growing, FromTwoRelaysToFortyDeniesNoSavedResult) {
   for (const Relay& relay : world.mesh().relays) world.machine(relay.id).disk_delay = 4s;
   grow(world, 5, 8);
   const int count = denials(world, world.relay_at("paris"), matches, 6s);
-  KNOWN_BUG("F63") EXPECT_EQ(count, 0);
+  EXPECT_EQ(count, 0);
 }
 
 TEST(Growing, WhileAMatchsOnlySiteIsMuteDoesNotDenyIt) {
@@ -50,7 +49,7 @@ TEST(Growing, WhileAMatchsOnlySiteIsMuteDoesNotDenyIt) {
   world.machine(world.relay_at("london")).mute = true;
   grow(world, 3, 3);
   const int count = denials(world, asked, matches, 4s);
-  KNOWN_BUG("F65") EXPECT_EQ(count, 0);
+  EXPECT_EQ(count, 0);
 }
 
 }  // namespace

@@ -176,7 +176,7 @@ TEST_F(Repair, WhatHomesSaidUnderTheOldMeshFileDeniesNothing) {
   world.ask(paris, request::ReadResult{match}, [&](Reply given) { reply = std::move(given); });
   world.run_for(1050ms);
   world.rewrite_mesh(europe(4));
-  world.reload(paris);
+  ASSERT_FALSE(world.offer_mesh(paris, true));
   world.run_for(3s);
   EXPECT_TRUE(is<reply::Unavailable>(reply.value()));
 }

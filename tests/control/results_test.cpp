@@ -72,13 +72,13 @@ TEST(Inquiry, TellsAPlayerWhereItsMatchIsOrHowItEnded) {
   EXPECT_EQ(std::get<down::Closed>(sightings[2].answer).why, down::Closed::Why::kNoSuchMatch);
 }
 
-TEST(Inquiry, PresumesASilentMatchLostUntilItIsHeardAgain) {
+TEST(Inquiry, IsUnsureOfASilentMatchUntilItIsHeardAgain) {
   World world(europe(8));
   const reply::Created created = world.create("london");
   for (const reply::Seat& seat : created.seats) world.machine(seat.id).cut_off = true;
   EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::LookUp{created.match})));
   world.run_for(control::kLostAfter);
-  EXPECT_TRUE(is<reply::PresumedLost>(world.ask(world.any(), request::LookUp{created.match})));
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::LookUp{created.match})));
 
   for (const reply::Seat& seat : created.seats) world.machine(seat.id).cut_off = false;
   world.run_for(500ms);
@@ -96,14 +96,14 @@ TEST(Inquiry, RefreshesThatACongestedLinkDropsLoseNoMatch) {
               testing::IsEmpty());
 }
 
-TEST(Inquiry, AMinorityOfHomesIsSlowToPresumeAndTellsNoPlayer) {
+TEST(Inquiry, AMinorityOfHomesPresumesNothingAndTellsNoPlayer) {
   World world;
   const reply::Created created = world.create("london");
   for (const reply::Seat& seat : created.seats) world.kill(seat.id);
   world.run_for(control::kLostAfter);
   EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::LookUp{created.match})));
   world.run_for(control::kLostAfter);
-  EXPECT_TRUE(is<reply::PresumedLost>(world.ask(world.any(), request::LookUp{created.match})));
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(world.any(), request::LookUp{created.match})));
   world.report(world.any(), 1, report::Seeking{created.match});
   world.run_for(5s);
   EXPECT_THAT(world.shards().sightings(), testing::IsEmpty());

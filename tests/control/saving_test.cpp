@@ -10,7 +10,7 @@ TEST(Saving, AMeshOfOneSiteKeepsAResultOnTwoOfItsThreeDisks) {
   const MatchId match = world.play();
   world.run_for(30s);
   ASSERT_GE(world.copies_of(match), 1U);
-  KNOWN_BUG("K9") EXPECT_GE(world.copies_of(match), 2U);
+  EXPECT_GE(world.copies_of(match), 2U);
 }
 
 TEST(Saving, GoesOnWhileThreeSitesAreUpThoughFourHomesAreDown) {

@@ -102,9 +102,9 @@ TEST(Reload, RefusesWhatNeedsARestart) {
   ControlPlane& plane = *world.machine(world.relay_at("london")).plane;
   auto mesh = std::make_shared<Mesh>(world.mesh());
   mesh->relays.front().threads = 2;
-  EXPECT_THAT(plane.reload(mesh, {}, world.now()), testing::Optional(testing::HasSubstr("needs a restart")));
+  EXPECT_THAT(plane.reload(mesh, {}, world.now()).value().why, testing::HasSubstr("needs a restart"));
   mesh->relays.erase(mesh->relays.begin());
-  EXPECT_THAT(plane.reload(mesh, {}, world.now()), testing::Optional(testing::HasSubstr("drain it instead")));
+  EXPECT_THAT(plane.reload(mesh, {}, world.now()).value().why, testing::HasSubstr("drain it instead"));
   EXPECT_EQ(world.create("london").seats.front().site, "london");
 }
 

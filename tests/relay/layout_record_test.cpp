@@ -2,10 +2,15 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "control/custody/custody.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
 namespace {
+
+constexpr RelayId kSelf{8};
 
 /// Sites `first` to 8, with a relay each.
 Mesh sites_from(int first) {
@@ -20,35 +25,71 @@ Mesh sites_from(int first) {
   return mesh;
 }
 
-TEST(LayoutRecord, FiveHomesCannotLeaveAtOnceEvenAcrossARestart) {
-  const ScratchFolder scratch;
-  LayoutRecord(scratch.path).record(sites_from(1));
-  LayoutRecord record(scratch.path);
-  EXPECT_THAT(record.refusal_of(sites_from(6), true).value(),
-              testing::HasSubstr("site-1, site-2, site-3, site-4, site-5"));
-  EXPECT_EQ(record.refusal_of(sites_from(5), true), std::nullopt);
-}
+class LayoutFile : public testing::Test {
+ protected:
+  void holds(std::string_view text) const { std::ofstream(scratch_.path / "layout") << text; }
 
-TEST(LayoutRecord, TheLastHomeCannotLeaveBeforeRepairIsDone) {
-  const ScratchFolder scratch;
-  LayoutRecord record(scratch.path);
-  record.record(sites_from(1));
-  ASSERT_EQ(record.refusal_of(sites_from(5), true), std::nullopt);
-  record.record(sites_from(5));
-  EXPECT_NE(record.refusal_of(sites_from(6), false), std::nullopt);
-  EXPECT_EQ(record.refusal_of(sites_from(6), true), std::nullopt);
-}
-
-TEST(LayoutRecord, RelaysThatCameWithResultsCannotAllLeaveBeforeRepairIsDone) {
-  const ScratchFolder scratch;
-  LayoutRecord record(scratch.path);
-  record.record(sites_from(6));
-  for (const int first : {1, 3, 5}) {
-    ASSERT_EQ(record.refusal_of(sites_from(first), first == 1), std::nullopt);
-    record.record(sites_from(first));
+  /// A run in which no other relay answers.
+  [[nodiscard]] std::optional<std::string> start_with(const Mesh& mesh) const {
+    const Lineage lineage = record_.read(mesh);
+    std::optional<std::string> objection = objection_to(mesh, lineage, kSelf);
+    if (!objection) {
+      EXPECT_TRUE(record_.write(control::Custody(kSelf, lineage, mesh, 1).review().value()));
+    }
+    return objection;
   }
-  EXPECT_NE(record.refusal_of(sites_from(6), false), std::nullopt);
-  EXPECT_EQ(record.refusal_of(sites_from(6), true), std::nullopt);
+
+  const ScratchFolder scratch_;
+  const LayoutRecord record_{scratch_.path};
+};
+
+TEST_F(LayoutFile, GivesBackWhatWasWritten) {
+  const Lineage lineage{Roster::of(sites_from(5)),
+                        {Roster::of(sites_from(1)), Roster::of(sites_from(8))},
+                        Lineage::Past::kKnown,
+                        false};
+  EXPECT_EQ(record_.read(sites_from(5)), Lineage{});
+  ASSERT_TRUE(record_.write(lineage));
+  EXPECT_EQ(record_.read(sites_from(5)), lineage);
+}
+
+TEST_F(LayoutFile, TwoHomesCannotLeaveAtOnceNorInTwoRestartsBeforeRepairIsDone) {
+  ASSERT_TRUE(record_.write({Roster::of(sites_from(1)), {}, Lineage::Past::kKnown, false}));
+  EXPECT_THAT(start_with(sites_from(3)).value(), testing::HasSubstr("(site-1, site-2)"));
+  EXPECT_EQ(start_with(sites_from(2)), std::nullopt);
+  EXPECT_EQ(start_with(sites_from(2)), std::nullopt);
+  EXPECT_THAT(start_with(sites_from(3)).value(), testing::HasSubstr("(site-1, site-2)"));
+}
+
+TEST_F(LayoutFile, OfRelease040GuardsItsHomesAndNotItsEntryRelays) {
+  holds("5 site-5 site-5\n6 site-6 site-6\n7 site-7 site-7\n8 site-8 site-8\n");
+  EXPECT_NE(start_with(sites_from(7)), std::nullopt);
+  Mesh mesh = sites_from(5);
+  mesh.relays[0].entry = mesh.relays[1].entry = true;
+  EXPECT_EQ(start_with(mesh), std::nullopt);
+  EXPECT_EQ(start_with(sites_from(7)), std::nullopt);
+}
+
+TEST_F(LayoutFile, OfRelease040OnOneSiteMeansOneCopyOfEachResult) {
+  holds("7 site-7 home\n8 site-8 home\n");
+  Mesh mesh = sites_from(7);
+  mesh.sites = {{"home"}};
+  mesh.relays[1].site = 0;
+  EXPECT_EQ(start_with(mesh), std::nullopt);
+  mesh.relays.erase(mesh.relays.begin());
+  EXPECT_THAT(start_with(mesh).value(), testing::HasSubstr("(site-7)"));
+}
+
+TEST_F(LayoutFile, ThatIsEmptyOrCutShortProvesNothingAndGivesNothingUp) {
+  for (const char* text : {"", "7 site-7", "layout 2 known whole\nroster 2\n8 site-8 site-8\n"}) {
+    holds(text);
+    const Mesh alone = sites_from(8);
+    control::Custody custody(kSelf, record_.read(alone), alone, 1);
+    custody.review();
+    EXPECT_FALSE(custody.accounts_for_the_past());
+    EXPECT_EQ(start_with(sites_from(5)), std::nullopt);
+    EXPECT_NE(start_with(sites_from(6)), std::nullopt);
+  }
 }
 
 }  // namespace

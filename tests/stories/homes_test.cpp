@@ -91,26 +91,21 @@ TEST(Feed, ReportsALostMatchThatOnlyAnOrphanKnowsOf) {
   EXPECT_GT(unknown, 0);
 }
 
-TEST(Feed, ReportsALostMatchThatWasBornOutOfItsHomesReach) {
-  int unknown = 0;
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+TEST(Feed, ReportsALostMatchThatWasBornInAPartition) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
     Story story(three_pairs(), seed);
     const NodeSet firsts = 0b010101;
     fault::partition(story, firsts, kForGood);
     story.run_for(1s);
     const MatchId id = story.play(wired(2)).id();
-    const NodeSet seated = story.roll(id).nodes();
-    const Homes homes(*story.mesh);
-    if (std::ranges::any_of(homes.of(id), [&](RelayId home) { return (seated >> node_of(home) & 1) != 0; }))
-      continue;
-    ++unknown;
+    const auto knows = [&](const auto& machine) { return machine->disk.unfinished().contains(id); };
+    EXPECT_GE(std::ranges::count_if(story.machines, knows), 2);
     for (const auto& machine : story.machines) fault::crash(story, machine->node(), 1s);
     story.heal();
     story.run_for(20s);
     EXPECT_TRUE(is_reported_lost(story, id));
   }
-  EXPECT_GT(unknown, 0);
 }
 
 TEST(Result, IsNotCalledRunningByAnAuthorityThatSleptThroughItsEnd) {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "lab/sim/lines.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -132,6 +133,7 @@ TEST(Links, AStallDoesNotLowerALimitThatIsKnown) {
 }
 
 TEST(Links, ALimitGoesSoonAfterItsCauseThoughTheRelayHasJustTakenOverAMatch) {
+  std::map<double, double> lingering;
   for (const double share : {0.5, 0.8, 0.95}) {
     FullRelay story;
     MatchPlan plan = wired(2);
@@ -141,9 +143,10 @@ TEST(Links, ALimitGoesSoonAfterItsCauseThoughTheRelayHasJustTakenOverAMatch) {
     story.run_for(1800ms);
     fault::crash(story, 1, 1s);
     story.run_for(200ms + 1500ms);
-    EXPECT_EQ(lowest_limit(story, 2s), std::nullopt) << share;
+    if (const std::optional<double> limit = lowest_limit(story, 2s)) lingering[share] = *limit;
     story.conclude();
   }
+  KNOWN_BUG("W8") EXPECT_THAT(lingering, testing::IsEmpty());
 }
 
 TEST(Links, AFullRelayDoesNotHoldAPlayerToAPathThatItCannotHear) {

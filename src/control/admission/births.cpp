@@ -7,9 +7,9 @@ namespace {
 
 /// Enough to seat standbys across an ocean, after trying one that had just died.
 constexpr Duration kBirthTimeMax = 4s;
-/// Tickets wait this long for homes to note the match. Once two have, nobody can be told that there is no
-/// such match.
-constexpr Duration kWaitForHomes = 1s;
+/// Tickets wait until two homes know of the match, so that nobody can be told that there is no such match.
+/// For their disks they wait only this long.
+constexpr Duration kWaitForDisks = 1s;
 
 /// An offer that waited through a pause of ours has gone elsewhere by now. If not, it will come again.
 constexpr Duration kOfferLife = 300ms;
@@ -41,12 +41,22 @@ std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
   return std::nullopt;
 }
 
-/// Random among the lanes that are this port's, so that relays with other numbers of threads spread them too.
-MatchId Births::mint(PortIndex port) {
-  const unsigned threads = context_.me().threads;
-  const unsigned first = port - 1U;
+/// One whose homes we can reach. The slots are tried in turn, from that of a random id.
+std::optional<MatchId> Births::draw_id() {
   MatchId match;
   context_.random.fill(match.bytes);
+  const auto is_up = [&](RelayId home) { return !watch_.is_lost(home); };
+  for (std::size_t step = 0; step < kSlotCount; ++step) {
+    const auto slot = static_cast<Slot>((slot_of(match) + step) % kSlotCount);
+    if (context_.custody.is_covered(slot, is_up)) return in_slot(match, slot);
+  }
+  return std::nullopt;
+}
+
+/// Random among the lanes that are this port's, so that relays with other numbers of threads spread them too.
+MatchId Births::for_port(MatchId match, PortIndex port) {
+  const unsigned threads = context_.me().threads;
+  const unsigned first = port - 1U;
   match.bytes.back() =
       static_cast<std::uint8_t>(first + threads * (context_.random() % ((255 - first) / threads + 1)));
   return match;
@@ -59,10 +69,12 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     return context_.send(from, known->second);
 
   Founding answer{.question = found.question};
-  if (auto why = excuse(found.spec)) {
+  std::optional<std::string> why = excuse(found.spec);
+  const std::optional<MatchId> id = why ? std::nullopt : draw_id();
+  if (!id) {
     // Just started, it has yet to hear from the others. The offer will come again.
     if (watch_.has_tried_everyone() || context_.draining) answer.state = Founding::State::kUnable;
-    answer.why = std::move(*why);
+    answer.why = why.value_or("too few of the relays that keep results can be reached");
     return context_.send(from, answer);
   }
   const bool pinned = found.spec.pinned_site == context_.mesh->sites[context_.me().site].name;
@@ -73,7 +85,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     if (!soon || !found.patient) answer.state = Founding::State::kNoRoom;
     return context_.send(from, answer);
   }
-  const MatchId match = recording::marked(mint(*port), found.record);
+  const MatchId match = recording::marked(for_port(*id, *port), found.record);
   under_way_.emplace(
       match,
       Birth{
@@ -100,18 +112,18 @@ void Births::review(const MatchId& match) {
   const Duration age = context_.now - birth.started_at;
 
   const Whereabouts* const whereabouts = leads_.whereabouts_of(match);
-  if (whereabouts != nullptr && whereabouts->seats.size() >= seats_needed(birth.needs)) {
+  const bool seated = whereabouts != nullptr && whereabouts->seats.size() >= seats_needed(birth.needs);
+  if (seated && (age >= kWaitForDisks ? leads_.is_known(match) : leads_.is_noted(match))) {
     const auto as_large_as_can_be = [&] {
       const std::size_t able = sites_able_to_host(birth.needs);
       return able < group_size(*context_.mesh, birth.needs) && whereabouts->seats.size() >= able;
     };
-    if ((leads_.is_noted(match) || age >= kWaitForHomes) &&
-        (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())) {
+    if (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())
       conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
-    }
   } else if (age >= kBirthTimeMax) {
     context_.host.order(birth.port, order::End{match});
-    conclude(match, {.state = Founding::State::kUnable, .why = "no standby could be seated"});
+    conclude(match, {.state = Founding::State::kUnable,
+                     .why = seated ? "too few of the match's homes answer" : "no standby could be seated"});
   }
 }
 

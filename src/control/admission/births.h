@@ -40,7 +40,8 @@ class Births {
   [[nodiscard]] std::size_t sites_able_to_host(const MatchSpec& spec) const;
   [[nodiscard]] std::size_t seats_needed(const MatchSpec& spec) const;
   [[nodiscard]] std::optional<std::string> excuse(const MatchSpec& spec) const;
-  [[nodiscard]] MatchId mint(PortIndex port);
+  [[nodiscard]] std::optional<MatchId> draw_id();
+  [[nodiscard]] MatchId for_port(MatchId match, PortIndex port);
   void conclude(MatchId match, Founding answer);
 
   Context& context_;

@@ -113,7 +113,8 @@ Beacon Watch::beacon() {
                 .games = *own_.games,
                 .costs = own_costs_,
                 .calendar = context_.calendar.own(context_.now),
-                .disk = context_.disks.of(context_.self)};
+                .disk = context_.disks.of(context_.self),
+                .standing = context_.custody.standing()};
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
 
@@ -208,7 +209,8 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     if (condition.up) came_back(from, record);
   }
   record.clock_us = beacon.clock_us;
-  if (std::exchange(record.layout, beacon.layout) != beacon.layout && condition.up) {
+  const bool new_stint = context_.custody.hear(from, beacon.layout, beacon.standing);
+  if ((std::exchange(record.layout, beacon.layout) != beacon.layout || new_stint) && condition.up) {
     returned_.push_back(from);
     outdated_ = true;
   }

@@ -17,7 +17,9 @@ void Archive::answer_with(RelayId asker, auto answer, Instant asked_at) {
 }
 
 Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summary& summary) const {
-  Surveyed page{.question = survey.question, .covered = survey.span};
+  Surveyed page{.question = survey.question,
+                .covered = survey.span,
+                .legacy = context_.custody.legacy_for(survey.former_keys)};
   const std::vector<store::SlotDigest>& slots = summary.slots;
   const std::size_t start =
       std::ranges::lower_bound(slots, survey.first, {}, &store::SlotDigest::slot) - slots.begin();

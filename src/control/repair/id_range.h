@@ -29,6 +29,14 @@ constexpr Slot slot_of(const MatchId& id) {
   return static_cast<Slot>(word_at(id, 0) >> (64 - kSlotBits));
 }
 
+/// The id, with its first bits changed.
+constexpr MatchId in_slot(MatchId id, Slot slot) {
+  constexpr unsigned kSpare = 16 - kSlotBits;
+  id.bytes[0] = static_cast<std::uint8_t>(slot >> (kSlotBits - 8));
+  id.bytes[1] = static_cast<std::uint8_t>(slot << kSpare | id.bytes[1] % (1U << kSpare));
+  return id;
+}
+
 constexpr Digest digest_of(const MatchId& id) {
   return scatter(word_at(id, 0), word_at(id, 8));
 }

@@ -31,8 +31,8 @@ constexpr Duration kStrangerGap = 500ms;
 /// When many passes are due, those with fellow homes go first.
 constexpr Duration kFellowHeadStart = 1s;
 
-/// Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere, and then on five
-/// sites. So a few such relays, or those of one site, need not be heard from.
+/// Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere. Custody waits for
+/// every relay once it knows of one, and to learn of it we need not hear from a few, or those of one site.
 constexpr std::size_t kStragglersPerHundred = 5;
 
 std::vector<MatchId> ids_within(const IdRange& range, const std::vector<MatchId>& ids) {
@@ -97,6 +97,10 @@ Duration Repair::routine_period(RelayId peer) const {
   return std::max(kRoutinePeriodMin, round);
 }
 
+bool Repair::lacks_only_what_homes_hold() const {
+  return few_behind_ && !watch_.layouts_differ() && context_.custody.accounts_for_the_past();
+}
+
 bool Repair::is_caught_up(Slot slot) const {
   return lacks_only_what_homes_hold() &&
          std::ranges::none_of(context_.homes.of(slot), [&](RelayId home) { return behind_.contains(home); });
@@ -112,14 +116,17 @@ bool Repair::has_done_what_it_can() const {
 }
 
 bool Repair::is_caught_up() const {
-  return has_done_what_it_can() && awaited().empty();
+  return has_done_what_it_can() && awaited().empty() && context_.custody.is_settled();
 }
 
 std::vector<RelayId> Repair::awaited() const {
   std::vector<RelayId> relays;
   if (!has_done_what_it_can()) return relays;
-  std::ranges::copy_if(behind_, std::back_inserter(relays),
-                       [&](RelayId peer) { return !few_behind_ || fellow_homes_.contains(peer); });
+  for (const Relay& peer : context_.mesh->relays) {
+    const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id));
+    if (needed || (!context_.custody.is_settled() && !peer.entry && watch_.is_lost(peer.id)))
+      relays.push_back(peer.id);
+  }
   return relays;
 }
 
@@ -130,6 +137,8 @@ void Repair::count_stragglers() {
                 std::ranges::all_of(behind_, [&](RelayId id) {
                   return mesh.find(id)->site == mesh.find(*behind_.begin())->site;
                 });
+  if (std::ranges::none_of(fellow_homes_, [&](RelayId home) { return behind_.contains(home); }))
+    context_.custody.refilled();
 }
 
 void Repair::beat() {
@@ -164,7 +173,8 @@ void Repair::begin_due_passes() {
     // It is hurried when either changes.
     if (watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
     const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
-    passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount)});
+    passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount),
+                               context_.custody.stint_of(peer)});
     advance(peer);
   }
 }
@@ -183,7 +193,8 @@ void Repair::advance(RelayId peer) {
     if (may_ask && !pass.surveying && pass.span > 0 && pass.differing.size() < kPageSlotsMax) {
       pass.surveying = true;
       const Question question = open_errand(peer, {});
-      send(errands_.at(question), Survey{question, context_.homes.layout(), pass.first, pass.span});
+      send(errands_.at(question),
+           Survey{question, context_.homes.layout(), pass.first, pass.span, context_.custody.former_keys()});
     } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
       Chore chore = std::move(pass.chores.front());
       pass.chores.pop_front();
@@ -248,10 +259,11 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
   if (!survey) return;
   if (surveyed.covered == 0 || surveyed.covered > survey->span) return end_pass(from, false);
   Pass& pass = passes_.at(from);
-  pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
-  pass.span -= surveyed.covered;
   const Question question = surveyed.question;
   pass.surveying = false;
+  if (!context_.custody.inherit(std::move(surveyed.legacy), *context_.mesh)) return close_errand(question);
+  pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
+  pass.span -= surveyed.covered;
   if (surveyed.slots.empty()) return close_errand(question);
 
   consult<store::Summary>(
@@ -295,10 +307,9 @@ void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
   Claim claim = errands_.at(fetched.question).chore.claim;
   if (!fetched.copies.empty() && !fetched.left_out.empty())
     passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out)});
-  const bool other_site = context_.mesh->find(from)->site != context_.me().site;
   for (store::Copy& copy : fetched.copies) {
     // A copy that a seat kept does not count: an inquiry asks only homes, and must not miss both.
-    copy.settled |= other_site && context_.homes.includes(slot_of(copy.match), from);
+    copy.settled |= context_.homes.includes(slot_of(copy.match), from);
     batch_.bytes += copy.result.size() + kBytesPerCopy;
     batch_.copies.push_back(std::move(copy));
   }
@@ -386,6 +397,7 @@ void Repair::end_pass(RelayId peer, bool complete) {
   const Duration wait = complete ? routine_period(peer) : kRetryPeriod;
   schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
   if (complete && behind_.erase(peer) != 0) count_stragglers();
+  if (complete && !context_.custody.compared(peer, pass.stint)) hurry(peer);
 }
 
 }  // namespace tw::control

@@ -41,8 +41,8 @@ class Repair {
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
   [[nodiscard]] bool is_caught_up(Slot slot) const;
   /// Whether whatever we lack of any slot is with that slot's other homes.
-  [[nodiscard]] bool lacks_only_what_homes_hold() const { return few_behind_ && !watch_.layouts_differ(); }
-  /// For all our slots, and with every relay that is up.
+  [[nodiscard]] bool lacks_only_what_homes_hold() const;
+  /// For all our slots, and with every relay that is up. And the mesh has absorbed every change of its file.
   [[nodiscard]] bool is_caught_up() const;
   /// If there is nothing left to do but wait for some relays that are down: those. Otherwise none.
   [[nodiscard]] std::vector<RelayId> awaited() const;
@@ -62,7 +62,8 @@ class Repair {
 
   struct Pass {
     RequestWindow window;
-    Slot first = 0;  ///< Of the slots left to survey. Passes start at different ones.
+    Slot first = 0;            ///< Of the slots left to survey. Passes start at different ones.
+    Custody::Stint stint = 0;  ///< The peer's, when the pass began.
     std::uint16_t span = kSlotCount;
     bool surveying = false;
     std::deque<store::SlotDigest> differing;  ///< The peer's, and not yet claimed.

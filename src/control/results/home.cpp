@@ -24,11 +24,12 @@ void Home::on(RelayId from, const Announce& announce) {
     entry = {fresh, context_.now, entry.on_disk};
   }
   // Tickets wait for the note. So even if every relay dies, some disk knows of a match that was played.
-  note_birth(
-      entry, fresh.match,
-      [this, from, wanted = announce.wants_note, noted = Noted{fresh.match, fresh.epoch, fresh.revision}] {
-        if (wanted) detours_.answer(from, noted);
-      });
+  const auto answer = [this, from, wanted = announce.wants_note,
+                       noted = Noted{fresh.match, fresh.epoch, fresh.revision}](bool early) {
+    if (wanted) detours_.answer(from, Noted{noted.match, noted.epoch, noted.revision, early});
+  };
+  if (entry.on_disk == Entry::OnDisk::kWriting) answer(true);
+  note_birth(entry, fresh.match, [answer] { answer(false); });
 }
 
 void Home::on(const report::Orphaned& orphaned) {
@@ -89,12 +90,13 @@ void Home::on(RelayId from, Keep keep) {
   // The two copies that save a result go by two relays' dates.
   const std::int64_t date_s = context_.calendar.date_s(context_.now);
   if (!keep.copy.settled && date_s != store::kUndated) keep.copy.stored_at_s = date_s;
-  context_.on_disk(store::Put{std::move(keep.copy)}, [this, match, from](const store::Answer& answer) {
-    writing_.erase({match, from});
-    if (!std::holds_alternative<store::Done>(answer)) return;
-    entries_.erase(match);
-    detours_.answer(from, Kept{match});
-  });
+  context_.on_disk(store::Put{std::move(keep.copy)},
+                   [this, match, from, layout = context_.homes.layout()](const store::Answer& answer) {
+                     writing_.erase({match, from});
+                     if (!std::holds_alternative<store::Done>(answer)) return;
+                     entries_.erase(match);
+                     detours_.answer(from, Kept{match, layout});
+                   });
 }
 
 void Home::on(RelayId /*from*/, const Settled& settled) {
@@ -102,7 +104,9 @@ void Home::on(RelayId /*from*/, const Settled& settled) {
 }
 
 Tell Home::recall(const Ask& ask) const {
-  Tell tell{.question = ask.question};
+  Tell tell{.question = ask.question,
+            .layout = context_.homes.layout(),
+            .leading = leads_.whereabouts_of(ask.match) != nullptr};
   const auto entry = entries_.find(ask.match);
   // Of a match that is only from the disk we know nothing, until it has stayed silent.
   if (entry != entries_.end() && (!entry->second.whereabouts.seats.empty() || is_overdue(entry->second))) {
@@ -152,7 +156,8 @@ void Home::expire_and_tell(RelayId asker, Tell tell) {
 
 Home::Certainty Home::certainty(const Ask& ask) const {
   const auto entry = entries_.find(ask.match);
-  if (entry != entries_.end() && entry->second.whereabouts.seats.empty()) return Certainty::kNone;
+  if (entry != entries_.end() && entry->second.whereabouts.seats.empty() && !is_overdue(entry->second))
+    return Certainty::kNone;
   if (ask.layout != context_.homes.layout() || !repair_.lacks_only_what_homes_hold()) return Certainty::kNone;
   return repair_.is_caught_up(slot_of(ask.match)) ? Certainty::kFull : Certainty::kButForHomes;
 }

@@ -6,6 +6,7 @@
 
 #include "control/peers/detours.h"
 #include "control/repair/repair.h"
+#include "control/results/leads.h"
 
 namespace tw::control {
 
@@ -17,8 +18,8 @@ class Home {
   /// Near this many, the matches that are presumed lost are forgotten early.
   static constexpr std::size_t kEntriesMax = 500'000;
 
-  Home(Context& context, Detours& detours, const Repair& repair)
-      : context_(context), detours_(detours), repair_(repair) {}
+  Home(Context& context, Detours& detours, const Repair& repair, const Leads& leads)
+      : context_(context), detours_(detours), repair_(repair), leads_(leads) {}
 
   void on(RelayId from, const Announce& announce);
   void on(RelayId from, Keep keep);
@@ -60,6 +61,7 @@ class Home {
   Context& context_;
   Detours& detours_;
   const Repair& repair_;
+  const Leads& leads_;
   std::map<MatchId, Entry>
       entries_;  ///< One leaves only when its result is on the disk, or long after it was lost.
   std::set<std::pair<MatchId, RelayId>> writing_;  ///< So that repeats do not bury a slow disk.

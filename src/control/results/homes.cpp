@@ -2,14 +2,16 @@
 
 namespace tw {
 
-Homes::Homes(const Mesh& mesh) : table_(kSlotCount) {
-  for (const Site& site : mesh.sites) sites_.push_back({scatter_text(site.name)});
-  for (const Relay& relay : mesh.relays) {
-    if (relay.entry) continue;
-    sites_[relay.site].relays.push_back(relay.id);
-    layout_ ^= scatter(sites_[relay.site].key, static_cast<std::uint64_t>(relay.id));
+Homes::Homes(const Roster& roster)
+    : copies_(roster.copies), layout_(roster.layout()), key_(roster.key()), table_(kSlotCount) {
+  for (const Roster::Site& site : roster.sites) {
+    if (roster.sites.size() > 1) sites_.push_back({scatter_text(site.name)});
+    for (const Roster::Member& relay : site.relays) {
+      // The relays of a lone site stand in for sites, and rank as they would within it.
+      if (roster.sites.size() == 1) sites_.push_back({static_cast<std::uint64_t>(relay.id)});
+      sites_.back().relays.push_back(relay.id);
+    }
   }
-  std::erase_if(sites_, [](const Candidate& site) { return site.relays.empty(); });
   count_ = std::min(kHomesMax, sites_.size());
 }
 

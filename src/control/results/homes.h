@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "control/custody/roster.h"
 #include "control/repair/id_range.h"
-#include "mesh/mesh.h"
 
 namespace tw {
 
@@ -17,17 +17,19 @@ inline constexpr std::size_t kHomesMax = 5;
 /// Adding or removing either moves only the slots that it wins or loses.
 class Homes {
  public:
-  explicit Homes(const Mesh& mesh);
+  explicit Homes(const Roster& roster);
+  explicit Homes(const Mesh& mesh) : Homes(Roster::of(mesh)) {}
 
-  /// One relay on each of five sites, or on every site if there are fewer.
+  /// One relay on each of five sites, or on every site if there are fewer. A lone site gives up to five.
   [[nodiscard]] std::span<const RelayId> of(Slot slot) const;
   [[nodiscard]] std::span<const RelayId> of(const MatchId& match) const { return of(slot_of(match)); }
   [[nodiscard]] bool includes(Slot slot, RelayId relay) const;
 
-  /// On how many homes a result must be durable to count as saved: two, unless there is only one site.
-  [[nodiscard]] std::size_t copies_needed() const { return std::min<std::size_t>(2, count_); }
+  /// On how many homes a result must be durable to count as saved: two, unless there is only one relay.
+  [[nodiscard]] std::size_t copies_needed() const { return copies_; }
   /// Equal for two mesh files if they give every match the same homes.
   [[nodiscard]] std::uint64_t layout() const { return layout_; }
+  [[nodiscard]] std::uint64_t key() const { return key_; }
 
  private:
   struct Candidate {
@@ -37,7 +39,9 @@ class Homes {
 
   std::vector<Candidate> sites_;
   std::size_t count_ = 0;
-  std::uint64_t layout_ = 0;
+  std::size_t copies_;
+  std::uint64_t layout_;
+  std::uint64_t key_;  ///< Roster::key().
   mutable std::vector<std::array<RelayId, kHomesMax>>
       table_;  ///< A row is filled when it is first asked for.
 };

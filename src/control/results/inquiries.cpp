@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kRepeatPeriod = 200ms;
 /// For a home that answers probes but not questions: its disk may be slow.
 constexpr Duration kWaitForEveryHome = 1s;
-/// For homes that may hold the result of a match which the others take for lost, even if they seem down.
-constexpr Duration kWaitForHolders = 2 * Detours::kPatience;
+/// Seats that have only just come back in touch may be about to elect an authority.
+constexpr Duration kReunionTime = 3s;
 /// Outlasts a takeover, and a restarted home's catching up if it missed little.
 constexpr Duration kInquiryTimeMax = 3s;
 constexpr Duration kRetryAfter = 1s;
@@ -75,6 +75,7 @@ void Inquiries::mesh_changed() {
   for (auto& [question, inquiry] : std::exchange(open_, {})) {
     inquiry.told.clear();
     inquiry.vouched.clear();
+    inquiry.vacant.clear();
     ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
   }
 }
@@ -82,6 +83,7 @@ void Inquiries::mesh_changed() {
 void Inquiries::ask(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
   inquiry.ask_at = context_.now + kRepeatPeriod;
+  inquiry.seats_asked = false;
   for (const RelayId home : context_.homes.of(inquiry.match)) {
     detours_.ask(home, Ask{entry->first, inquiry.match, context_.homes.layout()}, is_slow(inquiry));
   }
@@ -104,7 +106,12 @@ void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool
 
 void Inquiries::on(RelayId from, Tell tell) {
   const auto entry = open_.find(tell.question);
-  if (entry == open_.end() || !context_.homes.includes(slot_of(entry->second.match), from)) return;
+  if (entry == open_.end()) return;
+  if (tell.disk != Tell::Disk::kReading) {
+    entry->second.vacant[from] =
+        !tell.leading && tell.disk != Tell::Disk::kHeld && tell.layout == context_.homes.layout();
+  }
+  if (!context_.homes.includes(slot_of(entry->second.match), from)) return judge(entry);
   Tell& known = entry->second.told[from];
   if (tell.disk == Tell::Disk::kReading) {
     known.whereabouts = std::move(tell.whereabouts);
@@ -153,7 +160,7 @@ void Inquiries::on(const report::Obeyed& obeyed) {
 
 Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   Evidence evidence;
-  std::size_t copies = 0;
+  std::map<std::uint64_t, std::size_t> copies;  // By Custody::party_of().
   std::size_t vouched = 0;
   const bool patient = context_.now < inquiry.started_at + kWaitForEveryHome;
   for (const RelayId home : context_.homes.of(inquiry.match)) {
@@ -163,15 +170,16 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
     if (found == inquiry.told.end()) continue;
 
     const Tell& tell = found->second;
-    evidence.read += read ? 1 : 0;
-    evidence.unreadable |= tell.disk == Tell::Disk::kFailed;
+    evidence.read +=
+        read && tell.disk != Tell::Disk::kFailed && tell.layout == context_.homes.layout() ? 1 : 0;
     evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
     vouched += tell.disk == Tell::Disk::kUnsure && inquiry.vouched.contains(home) ? 1 : 0;
     if (tell.disk == Tell::Disk::kHeld && tell.copy.expired()) {
       ++evidence.expired;
     } else if (tell.disk == Tell::Disk::kHeld) {
       evidence.copy = &tell.copy;
-      evidence.saved |= tell.copy.settled || ++copies >= context_.homes.copies_needed();
+      evidence.saved |= tell.copy.settled ||
+                        ++copies[context_.custody.party_of(tell.layout)] >= context_.homes.copies_needed();
     }
     if (!tell.whereabouts) continue;
     evidence.silent_for = std::min<Duration>(evidence.silent_for, std::chrono::milliseconds(tell.silent_ms));
@@ -181,7 +189,7 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
       evidence.whereabouts = &*tell.whereabouts;
     }
   }
-  const bool all_read = evidence.read == context_.homes.of(inquiry.match).size() && !evidence.unreadable;
+  const bool all_read = evidence.read == context_.homes.of(inquiry.match).size();
   if (all_read && evidence.copy == nullptr) evidence.absent += vouched;
   evidence.unsaved =
       evidence.absent + context_.homes.copies_needed() > context_.homes.of(inquiry.match).size();
@@ -231,26 +239,56 @@ void Inquiries::judge(Open::iterator entry) {
     return;
   }
   if (evidence.copy != nullptr || !evidence.complete) return;
-  if (evidence.whereabouts != nullptr) {
-    // A minority may be the side that is cut off. It waits longer, and never tells a player, who would go for
-    // good.
-    const std::size_t homes = context_.homes.of(inquiry.match).size();
-    const bool majority = 2 * evidence.read > homes;
-    const bool overdue = evidence.read >= needed && evidence.silent_for >= 2 * kLostAfter;
-    // A home that missed the result still remembers the match, and the copies may be on the disks that
-    // failed, or on those that only a detour reaches.
-    if (evidence.unreadable) return;
-    // Our own look-ups only feed the endings, where a result overrides a loss.
-    const bool patient = !inquiry.then && context_.now < inquiry.started_at + kWaitForHolders;
-    if (patient && !evidence.unsaved && evidence.read < homes) {
-      if (context_.draining) give_up(entry, evidence);
-      return;
-    }
-    if (majority || (overdue && inquiry.purpose != Purpose::kSeek))
-      finish(entry, reply::PresumedLost{evidence.silent_for});
-  } else if (evidence.unsaved) {
-    finish(entry, reply::NoSuchMatch{});
+  if (evidence.whereabouts != nullptr) return judge_silence(entry, evidence);
+  if (evidence.unsaved) finish(entry, reply::NoSuchMatch{});
+}
+
+void Inquiries::judge_silence(Open::iterator entry, const Evidence& evidence) {
+  Inquiry& inquiry = entry->second;
+  const bool majority = 2 * evidence.read > context_.homes.of(inquiry.match).size();
+  const reply::PresumedLost lost{evidence.silent_for};
+  // Our own look-ups only feed the endings, where a result overrides a loss, so they need no proof. A
+  // minority may be the side that is cut off, and waits longer.
+  if (inquiry.then) {
+    const bool overdue =
+        evidence.read >= context_.homes.copies_needed() && evidence.silent_for >= 2 * kLostAfter;
+    if (majority || overdue) finish(entry, lost);
+    return;
   }
+  const std::vector<RelayId>& seats = evidence.whereabouts->seats;
+  if (majority && evidence.unsaved && cannot_be_playing(inquiry, seats)) return finish(entry, lost);
+  if (context_.draining) return give_up(entry, evidence);
+  if (std::exchange(inquiry.seats_asked, true)) return;
+  for (const RelayId seat : seats) {
+    if (!context_.homes.includes(slot_of(inquiry.match), seat))
+      context_.send(seat, Ask{entry->first, inquiry.match, context_.homes.layout()});
+  }
+}
+
+bool Inquiries::is_in_steady_touch(const Relay& relay) const {
+  const RelayCondition& condition = watch_.view()->of(relay);
+  return condition.up && context_.now >= condition.since + kReunionTime;
+}
+
+/// Seats that do not answer may be dead, or playing on beyond a partition. So they must be no majority.
+bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const {
+  const Mesh& mesh = *context_.mesh;
+  if (seats.empty()) {
+    // The homes have it only from their disks, so it may sit anywhere.
+    std::set<SiteIndex> unheard;
+    for (const Relay& relay : mesh.relays) {
+      if (!relay.entry && !is_in_steady_touch(relay)) unheard.insert(relay.site);
+    }
+    return 2 * unheard.size() <= mesh.group_size();
+  }
+  std::size_t unheard = 0;
+  for (const RelayId seat : seats) {
+    const Relay* const relay = mesh.find(seat);
+    const auto word = inquiry.vacant.find(seat);
+    if (word != inquiry.vacant.end() && !word->second) return false;
+    unheard += relay != nullptr && (word == inquiry.vacant.end() || !is_in_steady_touch(*relay)) ? 1 : 0;
+  }
+  return 2 * unheard <= seats.size();
 }
 
 void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
@@ -259,7 +297,9 @@ void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
   const char* const why = evidence.copy != nullptr
                               ? "the result is on one site, and no second one has taken it yet"
                           : live ? "the match's authority does not answer"
-                                 : "too few of the match's homes are up and caught up to be sure";
+                          : evidence.unsaved && evidence.whereabouts != nullptr
+                              ? "the match has fallen silent, and too few of its seats answer to be sure"
+                              : "too few of the match's homes are up and caught up to be sure";
   finish(entry, reply::Unavailable{why, kRetryAfter});
 }
 

@@ -44,6 +44,9 @@ class Inquiries {
     Instant ask_at;
     std::map<RelayId, Tell> told;
     std::set<RelayId> vouched;
+    /// Whether each relay that answered neither leads the match nor holds its result, and has our homes.
+    std::map<RelayId, bool> vacant;
+    bool seats_asked = false;               ///< In this round.
     std::optional<Epoch> visited;           ///< The epoch whose seats were last visited.
     std::optional<Whereabouts> first_seen;  ///< As the latest authority to answer first gave them.
     BackendOrder order;
@@ -57,10 +60,9 @@ class Inquiries {
     const store::Copy* copy = nullptr;
     bool saved = false;
     bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
-    bool unreadable = false;                   ///< Some home is up, and its disk is not.
     const Whereabouts* whereabouts = nullptr;  ///< The newest.
     Duration silent_for = Duration::max();     ///< The least.
-    std::size_t read = 0;                      ///< Homes whose disks have answered.
+    std::size_t read = 0;  ///< Homes that go by our mesh file, and could read their disks.
     std::size_t absent = 0;
     std::size_t expired = 0;  ///< Homes whose copies have.
     bool complete = true;     ///< No home that may yet answer is worth waiting for.
@@ -80,6 +82,9 @@ class Inquiries {
   [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
   [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence& evidence);
   void judge(Open::iterator entry);
+  void judge_silence(Open::iterator entry, const Evidence& evidence);
+  [[nodiscard]] bool is_in_steady_touch(const Relay& relay) const;
+  [[nodiscard]] bool cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const;
   void give_up(Open::iterator entry, const Evidence& evidence);
   void finish(Open::iterator entry, Reply reply);
   void close(Open::iterator entry);

@@ -32,21 +32,17 @@ void Leads::send_gathered() {
 void Leads::announce(const Lead& lead, bool refresh) {
   const MatchId& match = lead.whereabouts.match;
   bool awaited = false;
-  for (const RelayId home : context_.homes.of(match)) {
+  // A former home that still goes by its old file would take our silence for the match's loss.
+  std::vector<RelayId> homes = context_.custody.stragglers_of(slot_of(match));
+  homes.insert(homes.begin(), context_.homes.of(match).begin(), context_.homes.of(match).end());
+  for (const RelayId home : homes) {
     const bool wanted = !lead.informed.contains(home) && !watch_.is_lost(home);
     // A refresh goes to a home that seems down too: the fault may be in our link to it.
     const bool round = wanted ? context_.now >= lead.reported_at + Detours::kPatience : watch_.is_lost(home);
     if (wanted || refresh) detours_.ask(home, Announce{lead.whereabouts, wanted}, round);
     awaited |= wanted;
   }
-  // Failing two homes, the seats' relays keep the note, so that some disk knows of the match if it is lost.
-  const bool unnoted = !is_noted(match);
-  if (unnoted && !refresh) {
-    for (const RelayId seat : lead.whereabouts.seats) {
-      if (!context_.homes.includes(slot_of(match), seat)) context_.send(seat, Announce{lead.whereabouts});
-    }
-  }
-  if (awaited || unnoted) {
+  if (awaited || !is_noted(match)) {
     announce_at_[match] = context_.now + kRepeatPeriod;
   } else {
     announce_at_.erase(match);
@@ -54,6 +50,7 @@ void Leads::announce(const Lead& lead, bool refresh) {
 }
 
 void Leads::forget(const MatchId& match) {
+  for (const RelayId home : context_.homes.of(match)) owed_.erase({home, match});
   announce_at_.erase(match);
   leads_.erase(match);
 }
@@ -62,6 +59,9 @@ void Leads::on(RelayId from, const Noted& noted) {
   const auto found = leads_.find(noted.match);
   if (found == leads_.end()) return;
   Lead& lead = found->second;
+  owed_.erase({from, noted.match});
+  lead.told.insert(from);
+  if (noted.early) return;
   lead.aware.insert(from);
   if (noted.epoch == lead.whereabouts.epoch && noted.revision == lead.whereabouts.revision)
     lead.informed.insert(from);
@@ -97,7 +97,19 @@ void Leads::remind(RelayId home) {
 }
 
 void Leads::mesh_changed() {
-  for (const auto& [match, lead] : leads_) announce(lead, false);
+  owed_.clear();
+  for (auto& [match, lead] : leads_) {
+    // One that is a home no longer will forget the match, and must be told anew if it becomes one again.
+    const auto is_dropped = [&, slot = slot_of(match)](RelayId home) {
+      return !context_.homes.includes(slot, home);
+    };
+    for (std::set<RelayId>* const homes : {&lead.informed, &lead.aware, &lead.told})
+      std::erase_if(*homes, is_dropped);
+    for (const RelayId home : context_.homes.of(match)) {
+      if (!lead.told.contains(home)) owed_.emplace(home, match);
+    }
+    announce(lead, false);
+  }
 }
 
 void Leads::beat() {
@@ -127,9 +139,24 @@ std::vector<Whereabouts> Leads::list(const std::optional<MatchId>& after, std::s
   return page;
 }
 
-bool Leads::is_noted(const MatchId& match) const {
+bool Leads::covers(const MatchId& match, std::set<RelayId> Lead::*homes) const {
   const auto found = leads_.find(match);
-  return found != leads_.end() && found->second.aware.size() >= context_.homes.copies_needed();
+  return found != leads_.end() && context_.custody.is_covered(slot_of(match), [&](RelayId home) {
+    return (found->second.*homes).contains(home);
+  });
+}
+
+bool Leads::is_known(const MatchId& match) const {
+  return covers(match, &Lead::told);
+}
+
+bool Leads::is_noted(const MatchId& match) const {
+  return covers(match, &Lead::aware);
+}
+
+bool Leads::owes_news_to(RelayId home) const {
+  const auto first = owed_.lower_bound({home, MatchId{}});
+  return first != owed_.end() && first->first == home;
 }
 
 }  // namespace tw::control

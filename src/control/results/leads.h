@@ -32,7 +32,11 @@ class Leads {
   /// In order of id.
   [[nodiscard]] std::vector<Whereabouts> list(const std::optional<MatchId>& after, std::size_t limit) const;
   /// Enough homes know of the match that no inquiry can miss it.
+  [[nodiscard]] bool is_known(const MatchId& match) const;
+  /// And their disks have been tried.
   [[nodiscard]] bool is_noted(const MatchId& match) const;
+  /// A new mesh file has made it the home of a match that it does not know of yet.
+  [[nodiscard]] bool owes_news_to(RelayId home) const;
 
  private:
   struct Lead {
@@ -40,17 +44,20 @@ class Leads {
     Instant reported_at;
     std::set<RelayId> informed;  ///< Homes that have noted these whereabouts.
     std::set<RelayId> aware;     ///< Homes that have noted any.
+    std::set<RelayId> told;      ///< Those, and the homes that have it only in memory.
   };
 
   void announce(const Lead& lead, bool refresh);
   void send_gathered();
+  [[nodiscard]] bool covers(const MatchId& match, std::set<RelayId> Lead::*homes) const;
 
   Context& context_;
   const Watch& watch_;
   Detours& detours_;
   std::map<MatchId, Lead> leads_;
-  std::map<MatchId, Instant> announce_at_;  ///< Of those that some home has yet to note.
-  std::vector<MatchId> gathered_;           ///< Those whose refreshes have yet to be sent.
+  std::map<MatchId, Instant> announce_at_;      ///< Of those that some home has yet to note.
+  std::set<std::pair<RelayId, MatchId>> owed_;  ///< See owes_news_to().
+  std::vector<MatchId> gathered_;               ///< Those whose refreshes have yet to be sent.
   Instant gathered_at_ = kLongAgo;
   std::map<std::uint64_t, std::pair<RelayId, Question>> visits_;
   TokenBucket repeats_;

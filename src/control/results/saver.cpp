@@ -40,7 +40,7 @@ bool Saver::send(Saving& saving) {
   if (!saving.copy.settled) saving.copy.stored_at_s = context_.calendar.date_s(context_.now);
   bool sent = false;
   for (const RelayId home : context_.homes.of(saving.copy.match)) {
-    if (saving.copy.settled && (saving.kept_at.contains(home) || watch_.is_lost(home))) continue;
+    if (saving.copy.settled && (saving.kept.contains(home) || watch_.is_lost(home))) continue;
     detours_.ask(home, Keep{saving.copy}, context_.now >= saving.go_round_at);
     sent = true;
   }
@@ -53,14 +53,15 @@ void Saver::on(RelayId from, const Kept& kept) {
   const auto entry = open_.find(kept.match);
   if (entry == open_.end()) return;
   Saving& saving = entry->second;
-  saving.kept_at[from] = context_.now;
+  const std::uint64_t party = context_.custody.party_of(kept.layout);
+  saving.kept[from] = {context_.now, party};
   if (saving.copy.settled) return;
 
-  // Homes are on different sites.
   const std::span<const RelayId> homes = context_.homes.of(kept.match);
   const std::size_t copies = std::ranges::count_if(homes, [&](RelayId home) {
-    const auto word = saving.kept_at.find(home);
-    return word != saving.kept_at.end() && context_.now < word->second + kKeptLife;
+    const auto word = saving.kept.find(home);
+    return word != saving.kept.end() && word->second.party == party &&
+           context_.now < word->second.at + kKeptLife;
   });
   if (copies < context_.homes.copies_needed()) return;
 
@@ -74,7 +75,7 @@ void Saver::on(RelayId from, const Kept& kept) {
 }
 
 void Saver::distrust(RelayId home) {
-  for (auto& [match, saving] : open_) saving.kept_at.erase(home);
+  for (auto& [match, saving] : open_) saving.kept.erase(home);
 }
 
 void Saver::beat() {

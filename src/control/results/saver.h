@@ -29,10 +29,15 @@ class Saver {
   [[nodiscard]] std::size_t unsaved() const;
 
  private:
+  struct Word {
+    Instant at;
+    std::uint64_t party = 0;  ///< Custody::party_of().
+  };
+
   struct Saving {
     store::Copy copy;   ///< Settled once it is saved.
     bool ours = false;  ///< A shard is waiting.
-    std::map<RelayId, Instant> kept_at;
+    std::map<RelayId, Word> kept;
     Duration backoff{};
     Instant go_round_at;  ///< From then on, homes are also written to by detours.
     Instant send_at;

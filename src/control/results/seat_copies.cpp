@@ -26,9 +26,10 @@ void SeatCopies::on(const report::Unsaved& unsaved) {
 void SeatCopies::ask_other_sites(Question question, const MatchId& match, const std::vector<RelayId>& seats) {
   std::set<RelayId> holders(seats.begin(), seats.end());
   holders.insert(context_.homes.of(match).begin(), context_.homes.of(match).end());
+  const bool lone_site = context_.mesh->group_size() == 1;
   for (const RelayId id : holders) {
     const Relay* const relay = context_.mesh->find(id);
-    if (relay != nullptr && relay->site != context_.me().site)
+    if (relay != nullptr && id != context_.self && (lone_site || relay->site != context_.me().site))
       detours_.ask(id, Ask{question, match, context_.homes.layout()}, true);
   }
 }

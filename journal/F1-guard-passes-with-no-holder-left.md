@@ -1,0 +1,33 @@
+# F1: the guard passed although no relay that held the results was left
+
+**Found by** the independent test of the operator's tools (`new-sites-pass-guard`), and by the review of known bugs (`k1-new-relays-drop-every-home`,
+`stale-home-passes-guard`).
+
+**How it showed.** Moving to three new sites, one old site at a time, lost 591 of 600 sampled results. Every relay then said that it was caught up.
+
+**Cause.** The guard asked whether *one* home of each slot stayed in the file, under the layouts that this process had run with. A new relay had never run
+with the layout under which the results were saved. And one home is no proof: a result is saved on two of five, and the one that stays may not be either.
+
+**Fix.** Each relay keeps a `Lineage`: the present roster of homes, and every former one whose results have yet to move. Repair's first question brings a
+peer's former rosters, so a newcomer inherits them, and until it has it lets go of no relay that it has not compared with. A file is refused if it leaves out
+as many homes of a slot as a result has copies, under any of those rosters. Former rosters are forgotten on evidence from the whole mesh: each beacon says
+whether its sender has compared with every relay, as a digest of the *stints* (one run, under one layout) in which it did. Two such homes for every slot
+finish the change. `caught_up`, `no_such_match` and `presumed_lost` rest on the same state (`control/custody`).
+
+**Designs that I dropped, on paper.**
+- Letting a relay that is caught up drop two homes. Being caught up says nothing of a result that it missed a moment ago, and relays would disagree, which splits the mesh (F13).
+- Spreading "this layout is finished" by gossip. An operator who takes an edit back makes the same pair of layouts occur twice, and old word would finish the new change. Stints have no such replay.
+- Waiting only for a slot's former homes. It answers sooner while a relay is down, but is wrong for a roster that we have not heard of yet.
+
+**The same mistake elsewhere.** A relay whose disk was emptied counted as a copy while it refilled, so one lost disk and one removal lost everything in a mesh of
+two. It now refuses. And a home that has moved on to a file which the saver lacks no longer makes a pair with one that has not.
+
+**Cost.** Relays of two sites can no longer be removed in one edit. After an edit, `no_such_match` is `unavailable` for as long as any relay in the file is
+down. Two relays that are dead for good, and share a slot, can be removed only by deleting `layout`. Beacons are 16 bytes longer.
+
+**Not covered.** If every relay is replaced at once by ones with empty disks, nobody is left to object.
+
+**Tests.** `Guard.*` in `tests/control/custody_test.cpp`. `NoSavedResultIsDeniedOrLostUnderRandomEdits` draws edits, late reloads, restarts and cuts. The old
+guard lived outside the control plane, where the mock mesh could not reach it, so I saw these fail with its rules put back into the new code: one home is
+enough, and nothing is inherited. The longer beacon also tipped `Links.ALimitGoesSoonAfterItsCause...`, which held only on its own seed (W8). Two older tests
+allowed what is now refused, and were made stricter: `LayoutRecord.*` (now `LayoutFile.*`) and `Program.TheLastOfSomeRelays...`.

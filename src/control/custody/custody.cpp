@@ -1,0 +1,201 @@
+#include "control/custody/custody.h"
+
+#include <fmt/format.h>
+
+namespace tw::control {
+namespace {
+
+using Past = Lineage::Past;
+
+std::uint64_t share_of(RelayId relay, Custody::Stint stint) {
+  return scatter(static_cast<std::uint64_t>(relay), stint);
+}
+
+}  // namespace
+
+Custody::Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first)
+    : self_(self), lineage_(std::move(recorded)), homes_(mesh), stint_(first) {
+  for (const Roster& roster : lineage_.former) formers_.emplace_back(roster);
+  take_up(mesh);
+  begin_stint();
+}
+
+std::optional<std::string> Custody::objection_to(const Mesh& next) const {
+  std::set<RelayId> compared;
+  for (const auto& [id, holder] : holders_) {
+    if (!unseen_.contains(id)) compared.insert(id);
+  }
+  return tw::objection_to(next, lineage_, self_, compared);
+}
+
+void Custody::give_up_for(const Mesh& next) {
+  lineage_ = given_up_for(next, lineage_);
+  formers_ = std::vector<Homes>(lineage_.former.begin(), lineage_.former.end());
+  homes_ = Homes(next);
+  begin_stint();
+}
+
+void Custody::take_up(const Mesh& mesh) {
+  Roster last = std::exchange(lineage_.current, Roster::of(mesh));
+  unwritten_ = true;
+  if (last.sites.empty() || last.key() == lineage_.current.key()) return;
+  add_former(std::move(last));
+  homes_ = Homes(mesh);
+  begin_stint();
+}
+
+void Custody::add_former(Roster roster) {
+  if (std::ranges::count(lineage_.former, roster.key(), &Roster::key) != 0) return;
+  formers_.emplace_back(roster);
+  lineage_.former.push_back(std::move(roster));
+  unwritten_ = true;
+}
+
+void Custody::begin_stint() {
+  stint_ = scatter(stint_);
+  digest_ = lineage_.current.includes(self_) ? share_of(self_, stint_) : 0;
+  std::map<RelayId, Holder> known = std::exchange(holders_, {});
+  unseen_.clear();
+  elsewhere_.clear();
+  for (const Roster::Member& member : lineage_.current.members()) {
+    if (member.id == self_) continue;
+    const Holder& holder = holders_[member.id] = known[member.id];
+    digest_ ^= share_of(member.id, holder.standing.stint);
+    unseen_.insert(member.id);
+    if (holder.layout && holder.layout != homes_.layout()) elsewhere_.insert(member.id);
+  }
+  enough_.reset();
+}
+
+void Custody::disk_damaged() {
+  lineage_.refilling = unwritten_ = true;
+  begin_stint();
+}
+
+void Custody::refilled() {
+  unwritten_ |= std::exchange(lineage_.refilling, false);
+}
+
+bool Custody::hear(RelayId from, std::uint64_t layout, const Standing& standing) {
+  const auto holder = holders_.find(from);
+  if (holder == holders_.end()) return false;
+  holder->second.layout = layout;
+  if (layout == homes_.layout()) {
+    elsewhere_.erase(from);
+  } else {
+    elsewhere_.insert(from);
+  }
+  const Standing before = std::exchange(holder->second.standing, standing);
+  if (before.thorough != standing.thorough) enough_.reset();
+  if (before.stint == standing.stint) return false;
+  digest_ ^= share_of(from, before.stint) ^ share_of(from, standing.stint);
+  unseen_.insert(from);
+  enough_.reset();
+  return true;
+}
+
+Custody::Stint Custody::stint_of(RelayId relay) const {
+  const auto holder = holders_.find(relay);
+  return holder != holders_.end() ? holder->second.standing.stint : 0;
+}
+
+bool Custody::compared(RelayId relay, Stint stint) {
+  if (stint != stint_of(relay)) return false;
+  if (unseen_.erase(relay) != 0) enough_.reset();
+  return true;
+}
+
+std::vector<std::uint64_t> Custody::former_keys() const {
+  std::vector<std::uint64_t> keys(formers_.size());
+  std::ranges::transform(formers_, keys.begin(), &Homes::key);
+  return keys;
+}
+
+Custody::Legacy Custody::legacy_for(const std::vector<std::uint64_t>& keys) const {
+  Legacy legacy{.known = lineage_.past == Past::kKnown};
+  for (std::size_t index = 0; index < formers_.size() && !legacy.more; ++index) {
+    if (std::ranges::count(keys, formers_[index].key()) != 0) continue;
+    legacy.more = legacy.former.has_value();
+    if (!legacy.more) legacy.former = lineage_.former[index];
+  }
+  return legacy;
+}
+
+bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
+  // Otherwise the peer is about to forget it too.
+  if (legacy.former && !enough_are_thorough()) {
+    for (Roster::Site& site : legacy.former->sites) {
+      for (auto& [id, name] : site.relays) {
+        const Relay* const relay = mesh.find(id);
+        name = relay != nullptr ? relay->name : fmt::format("#{}", static_cast<unsigned>(id));
+      }
+    }
+    // Our disk is empty because we have only just joined, and not because it lost anything.
+    if (lineage_.past == Past::kUnknown && !legacy.former->includes(self_)) refilled();
+    add_former(std::move(*legacy.former));
+    if (legacy.more) return false;
+  }
+  if (legacy.known) unwritten_ |= std::exchange(lineage_.past, Past::kKnown) != Past::kKnown;
+  return true;
+}
+
+bool Custody::enough_are_thorough() {
+  const auto says_so = [&](RelayId home) {
+    return home == self_ ? is_thorough() : holders_.at(home).standing.thorough == digest_;
+  };
+  for (Slot slot = 0; slot < kSlotCount && !enough_; ++slot) {
+    if (std::cmp_less(std::ranges::count_if(homes_.of(slot), says_so), homes_.copies_needed()))
+      enough_ = false;
+  }
+  enough_ = enough_.value_or(true);
+  return *enough_;
+}
+
+std::optional<Lineage> Custody::review() {
+  if (lineage_.past == Past::kUnknown && is_thorough()) {
+    lineage_.past = Past::kKnown;
+    unwritten_ = true;
+  }
+  if (!formers_.empty() && enough_are_thorough()) {
+    formers_.clear();
+    lineage_.former.clear();
+    unwritten_ = true;
+  }
+  return std::exchange(unwritten_, false) ? std::optional(lineage_) : std::nullopt;
+}
+
+bool Custody::accounts_for_the_past() const {
+  return elsewhere_.empty() && (is_settled() || (is_thorough() && lineage_.past != Past::kUnreadable));
+}
+
+std::uint64_t Custody::party_of(std::uint64_t layout) const {
+  return std::ranges::count(formers_, layout, &Homes::layout) != 0 ? homes_.layout() : layout;
+}
+
+bool Custody::is_straggler(RelayId relay) const {
+  const auto holder = holders_.find(relay);
+  return holder != holders_.end() && holder->second.layout != homes_.layout();
+}
+
+std::vector<RelayId> Custody::stragglers_of(Slot slot) const {
+  std::set<RelayId> relays;
+  for (const Homes& former : formers_) {
+    for (const RelayId home : former.of(slot)) {
+      if (is_straggler(home) && !homes_.includes(slot, home)) relays.insert(home);
+    }
+  }
+  return {relays.begin(), relays.end()};
+}
+
+bool Custody::is_covered(Slot slot, const std::function<bool(RelayId)>& chosen) const {
+  if (std::cmp_less(std::ranges::count_if(homes_.of(slot), chosen), homes_.copies_needed())) return false;
+  // A home that has left a roster vouches for nothing under it, just as one that knows of the match does not.
+  return std::ranges::all_of(formers_, [&](const Homes& former) {
+    const std::span<const RelayId> homes = former.of(slot);
+    const auto unaware = static_cast<std::size_t>(
+        std::ranges::count_if(homes, [&](RelayId home) { return is_straggler(home) && !chosen(home); }));
+    return unaware + std::min(former.copies_needed(), homes.size()) <= homes.size();
+  });
+}
+
+}  // namespace tw::control

@@ -1,0 +1,100 @@
+// Keeps this relay's Lineage true as the mesh file changes, and says what it proves.
+//
+// A roster that we leave becomes a former one, and repair passes it on to every relay that compares with us.
+// While there is one, a home calls nothing absent until it is *thorough*: it has compared with every relay
+// that holds results, each in its present *stint*. A stint ends when a relay restarts or changes its homes,
+// so no result saved under another roster can have escaped it. Once each slot has enough thorough homes, the
+// results are where the present roster would have saved them, and the former ones are forgotten.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/custody/lineage.h"
+#include "control/results/homes.h"
+
+namespace tw::control {
+
+class Custody {
+ public:
+  using Stint = std::uint64_t;
+
+  /// In every beacon.
+  struct Standing {
+    Stint stint = 0;
+    std::uint64_t thorough = 0;  ///< If it is, a digest of all the stints.
+
+    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough)); }
+  };
+
+  /// What a relay tells one that compares with it.
+  struct Legacy {
+    std::optional<Roster> former;  ///< One that the asker lacks.
+    bool more = false;
+    bool known = false;  ///< Lineage::Past::kKnown.
+
+    void fields(auto& io) { io(former, more, known); }
+  };
+
+  /// `first` is random. Takes `mesh` up, whatever there is to object to it.
+  Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first);
+
+  [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next) const;
+  void give_up_for(const Mesh& next);
+  void take_up(const Mesh& mesh);
+  void disk_damaged();
+  void refilled();
+
+  [[nodiscard]] Standing standing() const { return {stint_, is_thorough() ? digest_ : 0}; }
+  /// Returns whether it has begun another stint.
+  bool hear(RelayId from, std::uint64_t layout, const Standing& standing);
+  [[nodiscard]] Stint stint_of(RelayId relay) const;
+  /// We hold all that it had for us in that stint. Returns false if it has begun another since.
+  bool compared(RelayId relay, Stint stint);
+
+  [[nodiscard]] std::vector<std::uint64_t> former_keys() const;
+  [[nodiscard]] Legacy legacy_for(const std::vector<std::uint64_t>& keys) const;
+  /// Returns false if there is more to ask for.
+  bool inherit(Legacy legacy, const Mesh& mesh);
+
+  /// Once a beat. Returns the lineage if it is to be written to disk.
+  std::optional<Lineage> review();
+
+  /// Every saved result is where the present roster would have put it.
+  [[nodiscard]] bool is_settled() const { return lineage_.past == Lineage::Past::kKnown && formers_.empty(); }
+  /// Whatever we lack was saved under the present roster.
+  [[nodiscard]] bool accounts_for_the_past() const;
+  /// Two homes' copies save a result if this is equal for the layouts that they go by. One that has moved on
+  /// to a file which we lack may have been compared with for good, and that file may leave the other out.
+  [[nodiscard]] std::uint64_t party_of(std::uint64_t layout) const;
+  /// The slot's former homes that may still go by their old file.
+  [[nodiscard]] std::vector<RelayId> stragglers_of(Slot slot) const;
+  /// Whether an inquiry about the slot, under any roster that may be in use, must hear from one of `chosen`.
+  [[nodiscard]] bool is_covered(Slot slot, const std::function<bool(RelayId)>& chosen) const;
+
+ private:
+  struct Holder {
+    Standing standing;
+    std::optional<std::uint64_t> layout;  ///< As it last said.
+  };
+
+  [[nodiscard]] bool is_thorough() const { return unseen_.empty(); }
+  [[nodiscard]] bool is_straggler(RelayId relay) const;
+  [[nodiscard]] bool enough_are_thorough();
+  void add_former(Roster roster);
+  void begin_stint();
+
+  RelayId self_;
+  Lineage lineage_;
+  Homes homes_;                 ///< Of `lineage_.current`.
+  std::vector<Homes> formers_;  ///< Of `lineage_.former`.
+  Stint stint_;
+  std::map<RelayId, Holder> holders_;  ///< The present roster, without us.
+  std::set<RelayId> unseen_;           ///< Those that we have not compared with in their present stints.
+  std::set<RelayId> elsewhere_;        ///< Those that last named another layout.
+  std::uint64_t digest_ = 0;           ///< Of their stints and ours.
+  std::optional<bool> enough_;         ///< The last answer of enough_are_thorough(), until anything changes.
+  bool unwritten_ = true;
+};
+
+}  // namespace tw::control

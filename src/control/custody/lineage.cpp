@@ -1,0 +1,81 @@
+#include "control/custody/lineage.h"
+
+#include <fmt/format.h>
+
+#include "control/results/homes.h"
+
+namespace tw {
+namespace {
+
+using Names = std::vector<std::string>;
+
+/// The homes of some slot that `next` leaves out, if a result may have been saved on no others. `emptied` is
+/// a home that may have lost its copy, and has it again only if it came from one of `compared`.
+Names last_holders(const Roster& roster, const Mesh& next, RelayId emptied = kNoRelay,
+                   const std::set<RelayId>& compared = {}) {
+  const Homes homes(roster);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    std::set<RelayId> leaving;
+    for (const RelayId home : homes.of(slot)) {
+      if (!holds_results(next, home)) leaving.insert(home);
+    }
+    const bool lacking = homes.includes(slot, emptied) && !std::ranges::includes(compared, leaving);
+    if (leaving.size() + (lacking ? 1 : 0) < homes.copies_needed()) continue;
+    Names names;
+    for (const Roster::Member& member : roster.members()) {
+      if (leaving.contains(member.id)) names.push_back(member.name);
+    }
+    return names;
+  }
+  return {};
+}
+
+std::string still_only_on(const Names& names) {
+  return fmt::format(
+      "some results may still be only on relays that the mesh file leaves out ({}). Go back to the last file "
+      "on every relay, start any that they wait for, and try again once all have caught up",
+      fmt::join(names, ", "));
+}
+
+}  // namespace
+
+std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage, RelayId self,
+                                        const std::set<RelayId>& compared) {
+  Names leaving;
+  Names unseen;
+  for (const auto& [id, name] : lineage.current.members()) {
+    if (holds_results(next, id)) continue;
+    leaving.push_back(name);
+    if (!compared.contains(id)) unseen.push_back(name);
+  }
+  if (leaving.empty()) return std::nullopt;
+
+  if (const Names names = last_holders(lineage.current, next); !names.empty()) {
+    return fmt::format("the mesh file leaves out every relay that holds some results ({}). {}",
+                       fmt::join(names, ", "),
+                       names.size() > 1 ? "Remove one at a time, and let all catch up in between"
+                                        : "Add another relay first, and let all catch up");
+  }
+  if (lineage.past != Lineage::Past::kKnown && !unseen.empty()) return still_only_on(unseen);
+
+  const RelayId emptied = lineage.refilling ? self : kNoRelay;
+  Names names = last_holders(lineage.current, next, emptied, compared);
+  for (const Roster& roster : lineage.former) {
+    if (names.empty()) names = last_holders(roster, next, emptied, compared);
+  }
+  return names.empty() ? std::nullopt : std::optional(still_only_on(names));
+}
+
+Lineage given_up_for(const Mesh& next, const Lineage& lineage) {
+  // It is its own former, since whatever the relays that stay hold has yet to reach its new homes.
+  Lineage left{Roster::of(next), {Roster::of(next)}, Lineage::Past::kKnown, false};
+  const auto keep_if_safe = [&](const Roster& roster) {
+    if (roster.key() != left.current.key() && last_holders(roster, next).empty())
+      left.former.push_back(roster);
+  };
+  keep_if_safe(lineage.current);
+  std::ranges::for_each(lineage.former, keep_if_safe);
+  return left;
+}
+
+}  // namespace tw

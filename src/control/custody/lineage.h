@@ -1,0 +1,35 @@
+// Where saved results may be, as far as one relay knows. It is kept on disk beside them.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "control/custody/roster.h"
+
+namespace tw {
+
+/// If `past` is kKnown, every saved result is on `copies` of its homes under `current` or one of `former`.
+struct Lineage {
+  enum class Past : std::uint8_t {
+    kUnknown,     ///< The disk is new. Any relay that we have not compared with may have run without us.
+    kUnreadable,  ///< The record is damaged, so even comparing with every relay in the file proves nothing.
+    kKnown,
+  };
+
+  Roster current;              ///< Empty if there is no record.
+  std::vector<Roster> former;  ///< Those whose results have yet to reach their present homes.
+  Past past = Past::kUnknown;
+  bool refilling = true;  ///< Our disk may have lost copies, and repair has yet to bring them back.
+
+  bool operator==(const Lineage&) const = default;
+};
+
+/// Why taking up `next` could lose the last copy of a result, if it could. `compared`: the relays whose
+/// results `self` has fetched since they last started or changed their homes.
+[[nodiscard]] std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage, RelayId self,
+                                                      const std::set<RelayId>& compared = {});
+
+/// What is left to guard once the operator has given up whatever `next` leaves behind.
+[[nodiscard]] Lineage given_up_for(const Mesh& next, const Lineage& lineage);
+
+}  // namespace tw
