@@ -57,6 +57,15 @@ auto means_state(const MatchId& match, int status, std::string_view state) {
   };
 }
 
+/// For a call that takes no keys. One that was sent, such as `dry_run`, must not be passed over.
+void refuse_keys(const Call& call) {
+  if (call.http.body.empty()) return;
+  const nlohmann::json body = parse_body(call.http.body);
+  if (!body.is_object()) throw BadRequest("the body must be an object, or empty");
+  if (!body.empty())
+    throw BadRequest(fmt::format("{} is an unknown key; this call takes none", excerpt(body.begin().key())));
+}
+
 Outcome create(const Call& call) {
   Creation creation = read_creation(call.http.body, call.context, call.entropy);
   if (!creation.request.pin.empty() &&
@@ -83,6 +92,7 @@ Outcome look_up(const Call& call) {
 }
 
 Outcome end(const Call& call) {
+  refuse_keys(call);
   const MatchId match = match_of(call);
   return ask(request::End{match}, means_state<reply::Ending>(match, 202, "ending"),
              means_state<reply::Saved>(match, 200, "saved"),
@@ -99,7 +109,8 @@ Outcome read_recording(const Call& call) {
   return download_recording(match_of(call));
 }
 
-Outcome ping_ticket(const Call& /*call*/) {
+Outcome ping_ticket(const Call& call) {
+  refuse_keys(call);
   return ask(request::PingTicket{}, [](const reply::PingTicket& ping, const Context&) {
     return json_response(201, {{"ticket", ticket_to_text(ping.ticket)}});
   });
@@ -130,7 +141,8 @@ Outcome activity(const Call& call) {
   });
 }
 
-Outcome drain(const Call& /*call*/) {
+Outcome drain(const Call& call) {
+  refuse_keys(call);
   return ask(request::Drain{}, [](const reply::Status&, const Context&) {
     return json_response(202, {{"draining", true}});
   });
@@ -155,6 +167,7 @@ Outcome inspect_relay(const Call& call) {
 }
 
 Outcome drain_relay(const Call& call) {
+  refuse_keys(call);
   return ask_relay(call, {.drain = true}, [](const Json&) {
     return json_response(202, {{"draining", true}});
   });
