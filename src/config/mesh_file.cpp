@@ -35,6 +35,9 @@ std::set<std::filesystem::path> MeshFile::files_with_secrets(const std::filesyst
   std::set files{secret_file, token_file};
   if (other_secret) files.insert(other_secret_file);
   for (const ScopedToken& entry : tokens) files.insert(entry.file);
+  for (const RelayEntry& relay : relays) {
+    if (relay.tls) files.insert(relay.tls->key);
+  }
   if (files.erase(std::filesystem::path()) != 0) files.insert(own);
   return files;
 }

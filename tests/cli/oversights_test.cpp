@@ -70,7 +70,7 @@ TEST(Oversights, ATlsKeyThatEveryUserCanReadIsNamed) {
   file.relays[0].tls = TlsFiles{scratch.path / "relay.pem", scratch.path / "relay.key"};
   const std::vector<std::string> exposures = exposures_of(file, scratch.path / "mesh.toml");
   ASSERT_THAT(exposures, Contains(HasSubstr("/token")));
-  KNOWN_BUG("F35") EXPECT_THAT(exposures, Contains(HasSubstr("/relay.key")));
+  EXPECT_THAT(exposures, Contains(HasSubstr("/relay.key")));
 }
 
 TEST(Oversights, RelaysThatMissedANewBuildOfAGameAreNamed) {
