@@ -6,6 +6,7 @@
 
 #include <new>
 
+#include "config/discretion.h"
 #include "net/descriptor.h"
 
 namespace tw::api {
@@ -23,7 +24,8 @@ Certificate::Certificate(const TlsFiles& files)
     : credentials_(allocate(), gnutls_certificate_free_credentials) {
   // GnuTLS would say neither which file nor why.
   for (const auto& path : {files.certificate, files.key}) {
-    net::checked(access(path.c_str(), R_OK), "cannot read " + path.string());
+    const std::string what = "cannot read " + path_without_secrets(path);
+    net::checked(access(path.c_str(), R_OK), what);
   }
   const int result = gnutls_certificate_set_x509_key_file(credentials(), files.certificate.c_str(),
                                                           files.key.c_str(), GNUTLS_X509_FMT_PEM);

@@ -70,8 +70,8 @@ std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameList&
     if (wanted.empty() || wanted == game->table().name || wanted == to_hex(game->version())) return game;
     names.insert(game->table().name);
   }
-  match.fail("game",
-             fmt::format("\"{}\" is not hosted here; the games are {}", wanted, fmt::join(names, ", ")));
+  match.fail("game", fmt::format("\"{}\" is not hosted here; the games are {}", excerpt(wanted),
+                                 fmt::join(names, ", ")));
 }
 
 void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation) {
@@ -113,7 +113,7 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
   request.sites = read_sites(match, context.mesh);
   request.pin = match.text("pin", kNameBytesMax);
   if (!request.pin.empty() && !context.mesh.find_site(request.pin)) {
-    match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", request.pin));
+    match.fail("pin", fmt::format("\"{}\" is not a site of this mesh", excerpt(request.pin)));
   }
   const auto holds_seats = [&](const std::string& site) {
     return context.mesh.sites[*context.mesh.find_site(site)].holds_seats;

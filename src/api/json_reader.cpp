@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "api/http.h"
+#include "config/discretion.h"
 #include "crypto/keys.h"
 
 namespace tw::api {
@@ -69,7 +70,8 @@ class Limits {
 
 std::string excerpt(std::string_view text) {
   constexpr std::size_t kBytesMax = 200;
-  return text.size() <= kBytesMax ? std::string(text) : std::string(text.substr(0, kBytesMax)) + "...";
+  const std::string shown = without_secrets(text);
+  return shown.size() <= kBytesMax ? shown : shown.substr(0, kBytesMax) + "...";
 }
 
 json parse_body(std::string_view text) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "config/discretion.h"
 #include "game/module.h"
 
 namespace tw::cli {
@@ -15,6 +16,16 @@ std::filesystem::path find_skyline_brawl() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib/skyline_brawl.so";
 }
 
+/// The loader's complaint repeats what the file says.
+std::string discreet_complaint(std::string complaint, const GameEntry& entry) {
+  for (const auto& [written, shown] : {std::pair(entry.path.string(), path_without_secrets(entry.path)),
+                                       std::pair(entry.options, without_secrets(entry.options))}) {
+    if (const std::size_t at = complaint.find(written); at != std::string::npos)
+      complaint.replace(at, written.size(), shown);
+  }
+  return complaint;
+}
+
 }  // namespace
 
 GameList load_games(const MeshFile& file) {
@@ -22,7 +33,7 @@ GameList load_games(const MeshFile& file) {
   for (const GameEntry& entry :
        file.games.empty() ? std::vector<GameEntry>{{find_skyline_brawl()}} : file.games) {
     LoadedGame loaded = load_game(entry.path, entry.options);
-    if (!loaded.game) throw std::runtime_error(loaded.error);
+    if (!loaded.game) throw std::runtime_error(discreet_complaint(loaded.error, entry));
     if (std::ranges::find(games, loaded.game) == games.end()) games.push_back(std::move(loaded.game));
   }
   return games;

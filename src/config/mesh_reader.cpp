@@ -8,6 +8,7 @@
 #include <map>
 
 #include "config/address_reader.h"
+#include "config/discretion.h"
 #include "config/mesh_file.h"
 #include "config/secret_reader.h"
 #include "config/toml_reader.h"
@@ -229,7 +230,7 @@ void read_sites_and_relays(const TomlTable& top, MeshFile& file) {
   for (const TomlTable& table : top.tables("relays")) {
     const RelayEntry& relay = file.relays.emplace_back(read_relay(table));
     if (std::ranges::find(file.sites, relay.site) == file.sites.end()) {
-      table.fail("site", fmt::format("\"{}\" is not one of [[sites]]", relay.site));
+      table.fail("site", fmt::format("\"{}\" is not one of [[sites]]", without_secrets(relay.site)));
     }
     claims.add(relay, table);
   }
@@ -244,7 +245,7 @@ void read_sites_and_relays(const TomlTable& top, MeshFile& file) {
   if (file.relays.empty()) top.fail("relays", "is missing; a mesh needs at least one [[relays]]");
   for (std::size_t i = 0; i < sites.size(); ++i) {
     if (std::ranges::find(file.relays, file.sites[i], &RelayEntry::site) == file.relays.end()) {
-      sites[i].fail("name", fmt::format("\"{}\" has no relay", file.sites[i]));
+      sites[i].fail("name", fmt::format("\"{}\" has no relay", without_secrets(file.sites[i])));
     }
   }
 }

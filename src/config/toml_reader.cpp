@@ -7,6 +7,8 @@
 #include <fstream>
 #include <system_error>
 
+#include "config/discretion.h"
+
 namespace tw {
 namespace {
 
@@ -51,7 +53,8 @@ TomlTable TomlTable::read(const std::filesystem::path& path) {
   std::string text(kTomlBytesMax + 1, '\0');
   stream.read(text.data(), static_cast<std::streamsize>(text.size()));
   if (!stream.is_open() || stream.bad()) {
-    throw ConfigError(fmt::format("{}: {}", path.string(), std::generic_category().message(errno)));
+    const std::string cause = std::generic_category().message(errno);
+    throw ConfigError(fmt::format("{}: {}", path_without_secrets(path), cause));
   }
   text.resize(static_cast<std::size_t>(stream.gcount()));
   return parse(text, path);
@@ -64,7 +67,7 @@ TomlTable TomlTable::parse(std::string_view text, const std::filesystem::path& p
     return {file, file->root, 1, ""};
   } catch (const toml::parse_error& error) {
     throw ConfigError(fmt::format("{}:{}: not valid TOML in UTF-8: {}", path.string(),
-                                  error.source().begin.line, error.description()));
+                                  error.source().begin.line, without_secrets(error.description())));
   }
 }
 
@@ -108,6 +111,7 @@ std::size_t TomlTable::choice(std::string_view key, std::initializer_list<std::s
 std::filesystem::path TomlTable::path(std::string_view key, std::optional<std::string> fallback) const {
   const std::string written = text(key, std::move(fallback));
   if (written.empty()) fail(key, "must not be empty");
+  if (written.find("-----BEGIN") != std::string::npos) fail(key, "must be a file's path, not what it holds");
   if (written.starts_with('~')) fail(key, "starts with ~, which only a shell expands; write the whole path");
   return std::filesystem::absolute(file_->path).parent_path() / written;
 }
@@ -173,7 +177,8 @@ std::vector<TomlTable> TomlTable::tables(std::string_view key) const {
 }
 
 void TomlTable::fail(std::string_view key, std::string_view complaint) const {
-  throw ConfigError(fmt::format("{}:{}: {}{} {}", file_->path.string(), line(key), prefix_, key, complaint));
+  throw ConfigError(fmt::format("{}:{}: {}{} {}", file_->path.string(), line(key), prefix_,
+                                without_secrets(key), complaint));
 }
 
 unsigned TomlTable::line(std::string_view key) const {
@@ -182,7 +187,7 @@ unsigned TomlTable::line(std::string_view key) const {
 }
 
 TomlTable TomlTable::child(std::string_view key, const toml::table& table, unsigned line) const {
-  return {file_, table, line, fmt::format("{}{}.", prefix_, key)};
+  return {file_, table, line, fmt::format("{}{}.", prefix_, without_secrets(key))};
 }
 
 const toml::node& TomlTable::required(std::string_view key) const {
