@@ -6,6 +6,7 @@
 #include <microhttpd.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -27,7 +28,14 @@ constexpr Duration kGrace = 1s;
 constexpr Duration kSweepPeriod = 100ms;
 /// The kernel would otherwise take megabytes of an unread response, which no budget of ours would see.
 constexpr int kUnsentBytesMax = 64 << 10;
-constexpr Duration kHandshakePatience = 2ms;
+constexpr Duration kLeastPatience = 2ms;
+/// Beside the head, the library keeps here a copy of its cookies, a record for each header, and the reply's
+/// head.
+constexpr std::size_t kPoolBytes = 3 * kHeadBytesMax;
+/// No call takes more than two.
+constexpr std::ptrdiff_t kParametersMax = 64;
+/// A health check's response is smaller, and is never refused for want of room.
+constexpr std::size_t kSmallResponseBytesMax = 1024;
 constexpr std::size_t kChunkBytes = 16U << 10;
 /// Of what a client offers we choose the cheapest, which are as sound as the rest: see
 /// journal/http-server.md.
@@ -50,6 +58,29 @@ int socket_of(MHD_Connection* connection) {
 void repeat_hang_up(MHD_Connection* connection) {
   pollfd watched{socket_of(connection), POLLRDHUP};
   if (poll(&watched, 1, 0) > 0) shutdown(watched.fd, SHUT_RD);
+}
+
+/// Whether the client would get a reset if the socket were closed now, as it is when the process dies.
+void reset_on_close(MHD_Connection* connection, bool reset) {
+  const linger how{.l_onoff = reset ? 1 : 0};
+  setsockopt(socket_of(connection), SOL_SOCKET, SO_LINGER, &how, sizeof how);
+}
+
+/// The library ends every connection in good order, whatever SO_LINGER says. This leaves it nothing to end.
+void reset_now(MHD_Connection* connection) {
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  static_cast<void>(connect(socket_of(connection), &nowhere, sizeof nowhere));
+}
+
+bool has_unread_bytes(MHD_Connection* connection) {
+  int bytes = 0;
+  return ioctl(socket_of(connection), FIONREAD, &bytes) == 0 && bytes > 0;
+}
+
+HttpResponse head_too_large() {
+  return {.status = MHD_HTTP_REQUEST_HEADER_FIELDS_TOO_LARGE,
+          .body = fmt::format("a request's line and headers may have up to {} bytes\n", kHeadBytesMax),
+          .content_type = "text/plain"};
 }
 
 HttpResponse too_full() {
@@ -81,7 +112,14 @@ struct Daemon::Callbacks {
     }
   }
 
-  /// Comes for the head, for each piece of the body, at the body's end, and again after respond().
+  /// If the parameters' records use up the pool, the library neither answers nor closes.
+  static void* on_target(void* /*self*/, const char* target, MHD_Connection* connection) {
+    if (target != nullptr && std::ranges::count(std::string_view(target), '&') >= kParametersMax)
+      shutdown(socket_of(connection), SHUT_RDWR);
+    return nullptr;
+  }
+
+  /// Comes for the head, for each piece of the body, and then once a turn until there is a response.
   static MHD_Result on_request(void* self, MHD_Connection* connection, const char* path, const char* method,
                                const char* version, const char* piece, std::size_t* piece_bytes,
                                void** state) {
@@ -89,23 +127,50 @@ struct Daemon::Callbacks {
     if (*state == nullptr) {
       Exchange& exchange = daemon.begin(connection, read_head(connection, method, path));
       *state = &exchange;
-      if (const std::optional<std::string_view> fault = fault_of_head(connection, version)) {
-        exchange.response = with_header(error_response(kInvalidRequest, *fault), "Connection", "close");
-      } else if (declared_body_bytes(connection) <= kDroppedBytesMax) {
-        return MHD_YES;
-      }
-      if (!exchange.response) exchange.response = body_too_large();
-      return answer(daemon, exchange);
+      exchange.is_read = !wants_body(daemon, exchange, method, version);
+      return exchange.is_read ? serve(daemon, exchange) : MHD_YES;
     }
     Exchange& exchange = *static_cast<Exchange*>(*state);
     if (*piece_bytes != 0) return take(daemon, exchange, {piece, std::exchange(*piece_bytes, 0)});
+    // A connection that is suspended in the turn that read it is read again on resuming, and the library
+    // drops it there if the client has closed its sending half. So the handler gets it a turn later.
+    if (!std::exchange(exchange.is_read, true) && !exchange.response) return MHD_YES;
+    return serve(daemon, exchange);
+  }
+
+  /// If not, the response goes out at once, and the library closes the connection after it.
+  static bool wants_body(Daemon& daemon, Exchange& exchange, const char* method, std::string_view version) {
+    MHD_Connection* const connection = exchange.connection;
+    exchange.takes_chunks = version != MHD_HTTP_VERSION_1_0;
+    if (head_bytes(connection) > kHeadBytesMax) {
+      exchange.response = head_too_large();
+    } else if (const std::optional<std::string_view> fault = fault_of_head(connection, method, version)) {
+      exchange.response = error_response(kInvalidRequest, *fault);
+    } else if (declared_body_bytes(connection) > kDroppedBytesMax) {
+      if (!exchange.response) exchange.response = body_too_large();
+    } else {
+      // The library reads chunks loosely, and can get stuck in them. No stranger's call needs a body.
+      Connection& state = daemon.connections_.at(connection);
+      const bool chunked = has_chunked_body(connection);
+      state.in_chunks = chunked && state.budget == &daemon.backends_;
+      return !chunked || state.in_chunks;
+    }
+    return false;
+  }
+
+  static MHD_Result serve(Daemon& daemon, Exchange& exchange) {
+    Connection& state = daemon.connections_.at(exchange.connection);
+    state.in_chunks = false;
     if (!exchange.response) {
-      daemon.hold(daemon.connections_.at(connection), 0);
+      hold(state, 0);
       exchange.response = daemon.handler_.handle(exchange.key, std::exchange(exchange.request, {}));
+      if (exchange.response && exchange.response->body.size() > kSmallResponseBytesMax &&
+          state.budget == &daemon.strangers_ && state.budget->is_full())
+        exchange.response = too_full();
     }
     if (exchange.response)
       return exchange.response->sequel ? stream(daemon, exchange) : answer(daemon, exchange);
-    suspend(daemon, connection);
+    suspend(daemon, exchange.connection);
     return MHD_YES;
   }
 
@@ -130,38 +195,61 @@ struct Daemon::Callbacks {
     }
     ++daemon.streams_;
     exchange.streamed_by = &daemon;
-    return send(
-        exchange.connection, *exchange.response,
-        MHD_create_response_from_callback(MHD_SIZE_UNKNOWN, kChunkBytes, &on_body, &exchange, nullptr));
+    MHD_Response* const body =
+        MHD_create_response_from_callback(MHD_SIZE_UNKNOWN, kChunkBytes, &on_body, &exchange, nullptr);
+    if (body != nullptr && exchange.wants_head_only) {
+      // Otherwise the library would send the last chunk of the body that it leaves out.
+      MHD_set_response_options(body, MHD_RF_HTTP_VERSION_1_0_ONLY, MHD_RO_END);
+    } else if (!exchange.takes_chunks) {
+      mark_unfinished(exchange, true);
+    }
+    return send(exchange.connection, *exchange.response, body);
+  }
+
+  /// Without chunks, only a reset can tell the client that a body is not whole.
+  static void mark_unfinished(const Exchange& exchange, bool unfinished) {
+    exchange.streamed_by->connections_.at(exchange.connection).ends_by_closing = unfinished;
+    reset_on_close(exchange.connection, unfinished);
+  }
+
+  static ssize_t break_off(const Exchange& exchange) {
+    if (!exchange.takes_chunks) reset_now(exchange.connection);
+    return MHD_CONTENT_READER_END_WITH_ERROR;
   }
 
   /// An error leaves out the last chunk, which tells the client that the body is not whole.
   static ssize_t on_body(void* state, std::uint64_t /*offset*/, char* buffer, std::size_t room) {
     Exchange& exchange = *static_cast<Exchange*>(state);
     HttpResponse& part = *exchange.response;
-    if (part.status != MHD_HTTP_OK) return MHD_CONTENT_READER_END_WITH_ERROR;
+    if (part.status != MHD_HTTP_OK) return break_off(exchange);
     if (const std::size_t copied = part.body.copy(buffer, room, exchange.sent_bytes); copied > 0) {
       exchange.streamed_by->await_client(exchange.connection, part.body.size());
       exchange.sent_bytes += copied;
       return static_cast<ssize_t>(copied);
     }
-    if (!part.sequel) return MHD_CONTENT_READER_END_OF_STREAM;
+    if (!part.sequel) {
+      if (!exchange.takes_chunks) mark_unfinished(exchange, false);
+      return MHD_CONTENT_READER_END_OF_STREAM;
+    }
     if (!exchange.streamed_by->handler_.go_on(exchange.key, std::move(*part.sequel)))
-      return MHD_CONTENT_READER_END_WITH_ERROR;
+      return break_off(exchange);
     suspend(*exchange.streamed_by, exchange.connection);
     return 0;
   }
 
   static MHD_Result take(Daemon& daemon, Exchange& exchange, std::string_view piece) {
+    Connection& state = daemon.connections_.at(exchange.connection);
+    state.unread_since = kNever;
     exchange.body_bytes += piece.size();
     if (!exchange.response && exchange.body_bytes > kBodyBytesMax) exchange.response = body_too_large();
-    if (!exchange.response && daemon.is_full()) exchange.response = too_full();
+    const bool keeps = exchange.request.method == "POST";
+    if (!exchange.response && keeps && state.budget->is_full()) exchange.response = too_full();
     if (exchange.response) {
       std::string{}.swap(exchange.request.body);
-    } else if (exchange.request.method == "POST") {
+    } else if (keeps) {
       exchange.request.body += piece;
     }
-    daemon.hold(daemon.connections_.at(exchange.connection), exchange.request.body.size());
+    hold(state, exchange.request.body.size());
     return exchange.body_bytes <= kDroppedBytesMax ? MHD_YES : MHD_NO;
   }
 
@@ -188,16 +276,18 @@ Daemon::Daemon(const net::Descriptor& listener, unsigned sharers,
     : handler_(handler),
       certificate_(std::move(certificate)),
       connections_max_(affordable_connections() / sharers),
-      held_bytes_max_(kHeldBytesMax / sharers) {
+      backends_{kHeldBytesMax / sharers},
+      strangers_{kStrangersBytesMax / sharers} {
   // clang-format off
   daemon_ = MHD_start_daemon(
       MHD_USE_EPOLL | MHD_ALLOW_SUSPEND_RESUME | (certificate_ ? MHD_USE_TLS : 0), 0, nullptr, nullptr,
       &Callbacks::on_request, this,
       MHD_OPTION_LISTEN_SOCKET, net::checked(fcntl(listener.get(), F_DUPFD_CLOEXEC, 0), "fcntl"),
       MHD_OPTION_CONNECTION_LIMIT, connections_max_,
-      MHD_OPTION_CONNECTION_MEMORY_LIMIT, kHeadBytesMax,
+      MHD_OPTION_CONNECTION_MEMORY_LIMIT, kPoolBytes,
       MHD_OPTION_CONNECTION_TIMEOUT, static_cast<unsigned>(kIdleTimeout.count()),
       MHD_OPTION_NOTIFY_CONNECTION, &Callbacks::on_connection, this,
+      MHD_OPTION_URI_LOG_CALLBACK, &Callbacks::on_target, this,
       MHD_OPTION_NOTIFY_COMPLETED, &Callbacks::on_completed, this,
       MHD_OPTION_HTTPS_CERT_CALLBACK, &Callbacks::no_certificate,
       MHD_OPTION_HTTPS_PRIORITIES, kTlsPriorities,
@@ -207,6 +297,9 @@ Daemon::Daemon(const net::Descriptor& listener, unsigned sharers,
 }
 
 Daemon::~Daemon() {
+  for (const auto& [connection, state] : connections_) {
+    if (state.ends_by_closing) reset_now(connection);
+  }
   MHD_stop_daemon(daemon_);
 }
 
@@ -216,15 +309,23 @@ int Daemon::descriptor() const {
 
 Duration Daemon::patience() const {
   MHD_UNSIGNED_LONG_LONG wait_ms = 0;
-  const Duration most = is_crowded() || connections_.size() >= connections_max_ ? kSweepPeriod : kGrace;
+  const bool crowded =
+      backends_.is_crowded() || strangers_.is_crowded() || connections_.size() >= connections_max_;
+  const Duration most = crowded ? kSweepPeriod : kGrace;
   if (MHD_get_timeout(daemon_, &wait_ms) == MHD_NO) return most;
-  // The library says never to wait while any handshake waits for its client. What that sends wakes us anyway.
-  const Duration least = certificate_ && unused_connections_ > 0 ? kHandshakePatience : Duration{};
+  // The library says never to wait while any handshake waits for its client, or while it is stuck in a
+  // chunked body. What a client sends wakes us anyway.
+  const Duration least =
+      awaits_chunks_ || (certificate_ && unused_connections_ > 0) ? kLeastPatience : Duration{};
   return std::clamp<Duration>(std::chrono::milliseconds(wait_ms), least, most);
 }
 
 void Daemon::run() {
-  close_stalled();
+  if (const Instant now = net::now(); now >= next_sweep_) {
+    next_sweep_ = now + kSweepPeriod;
+    close_stuck(now);
+    close_stalled(now);
+  }
   // At its limit the library stops listening, and only starts again in the turn after one has closed.
   const bool was_full = connections_.size() >= connections_max_;
   MHD_run(daemon_);
@@ -241,13 +342,16 @@ void Daemon::respond(RequestKey key, HttpResponse response) {
 
 bool Daemon::refuse_if_full(RequestKey key) {
   const Exchange& exchange = exchanges_.at(key);
-  if (!is_full() || !exchange.only_reads || exchange.streamed_by != nullptr) return false;
+  if (!backends_.is_full() || !exchange.only_reads || exchange.streamed_by != nullptr) return false;
   respond(key, too_full());
   return true;
 }
 
 void Daemon::opened(MHD_Connection* connection) {
-  connections_[connection] = {certificate_, net::now()};
+  connections_[connection] = {.certificate = certificate_,
+                              .awaited_since = net::now(),
+                              .opened_at = net::now(),
+                              .budget = &strangers_};
   ++unused_connections_;
   if (!certificate_) return;
   void* session = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_GNUTLS_SESSION)->tls_session;
@@ -268,35 +372,59 @@ void Daemon::await_client(MHD_Connection* connection, std::size_t bytes) {
 }
 
 void Daemon::hold(Connection& connection, std::size_t bytes) {
-  held_bytes_ += bytes - std::exchange(connection.held_bytes, bytes);
+  connection.budget->held_bytes += bytes - std::exchange(connection.held_bytes, bytes);
+}
+
+void Daemon::close(MHD_Connection* connection, Connection& state) {
+  state.closing = true;
+  if (state.ends_by_closing) reset_now(connection);
+  shutdown(socket_of(connection), SHUT_RDWR);
+}
+
+/// Given a chunk's size line that fills its buffer, the library reads no more, and keeps the connection.
+void Daemon::close_stuck(Instant now) {
+  awaits_chunks_ = false;
+  for (auto& [connection, state] : connections_) {
+    if (!state.in_chunks || state.closing) continue;
+    awaits_chunks_ = true;
+    state.unread_since = has_unread_bytes(connection) ? std::min(state.unread_since, now) : kNever;
+    if (now - state.unread_since >= kGrace) close(connection, state);
+  }
 }
 
 /// Otherwise clients that say nothing, or say it slowly, or do not listen, could keep every backend out. The
 /// library's own time-out starts again at every byte.
-void Daemon::close_stalled() {
-  const Instant now = net::now();
-  if (now < next_sweep_) return;
-  next_sweep_ = now + kSweepPeriod;
-
-  std::vector<std::pair<MHD_Connection*, Connection*>> stalled;
+void Daemon::close_stalled(Instant now) {
+  std::vector<std::pair<MHD_Connection*, Connection*>> dispensable;
+  std::size_t new_strangers = 0;
   for (auto& [connection, state] : connections_) {
-    if (!state.closing && now - state.awaited_since >= kGrace) stalled.emplace_back(connection, &state);
+    if (state.closing) continue;
+    if (now - state.dispensable_since() >= kGrace) {
+      dispensable.emplace_back(connection, &state);
+    } else if (!state.has_token) {
+      ++new_strangers;
+    }
   }
-  std::ranges::sort(stalled, {}, [](const auto& one) {
-    return std::pair{one.second->has_token, one.second->awaited_since};
+  std::ranges::sort(dispensable, {}, [](const auto& one) {
+    return std::pair{one.second->has_token, one.second->dispensable_since()};
   });
 
   // Enough goes that the next few in line need not wait for another sweep.
   std::size_t places_wanted = connections_.size() >= connections_max_ ? connections_max_ / 8 + 1 : 0;
-  std::size_t bytes_wanted = is_crowded() ? held_bytes_ - held_bytes_max_ / 2 : 0;
-  for (const auto& [connection, state] : stalled) {
-    if (state->held_bytes != 0) repeat_hang_up(connection);
-    const bool overdue = state->in_exchange && now - state->awaited_since > kTransferTimeout;
-    if (!overdue && places_wanted == 0 && (bytes_wanted == 0 || state->held_bytes == 0)) continue;
+  std::size_t backends_bytes_wanted = backends_.bytes_to_free();
+  std::size_t strangers_bytes_wanted = strangers_.bytes_to_free();
+  for (const auto& [connection, state] : dispensable) {
+    const Duration waited = now - state->awaited_since;
+    const bool hoards = state->held_bytes != 0 && waited >= kGrace;
+    if (hoards) repeat_hang_up(connection);
+    std::size_t& bytes_wanted = state->budget == &backends_ ? backends_bytes_wanted : strangers_bytes_wanted;
+    const bool overdue = state->in_exchange && waited > kTransferTimeout;
+    // A backend keeps its place if a stranger's will be free within the grace.
+    const bool in_the_way = places_wanted > (state->has_token ? new_strangers : 0);
+    if (!overdue && !in_the_way && !(hoards && bytes_wanted != 0)) continue;
     places_wanted -= std::min<std::size_t>(places_wanted, 1);
     bytes_wanted -= std::min(bytes_wanted, state->held_bytes);
-    state->closing = true;
-    shutdown(socket_of(connection), SHUT_RDWR);
+    close(connection, *state);
   }
 }
 
@@ -305,16 +433,20 @@ Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
   if (!std::exchange(state.used, true)) --unused_connections_;
   Handler::Screening screening = handler_.screen(head);
   state.has_token = state.has_token || screening.has_token;
+  state.budget = screening.has_token ? &backends_ : &strangers_;
   state.in_exchange = true;
+  state.unread_since = kNever;
   state.awaited_since = net::now();
   // Health checks need no token and little room, and must still be answered.
   const bool only_reads = screening.has_token && head.method == "GET";
-  if (only_reads && is_full() && !screening.refusal) screening.refusal = too_full();
+  if (only_reads && backends_.is_full() && !screening.refusal) screening.refusal = too_full();
+  const bool wants_head_only = head.method == "HEAD";
   const RequestKey key = next_key_++;
   return exchanges_[key] = {.key = key,
                             .connection = connection,
                             .request = std::move(head),
                             .only_reads = only_reads,
+                            .wants_head_only = wants_head_only,
                             .response = std::move(screening.refusal)};
 }
 

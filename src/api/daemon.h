@@ -27,6 +27,8 @@ inline constexpr std::chrono::seconds kIdleTimeout = 120s;
 inline constexpr std::chrono::seconds kTransferTimeout = 30s;
 /// Of bodies that are arriving and responses that wait for their clients, on all connections together.
 inline constexpr std::size_t kHeldBytesMax = 64U << 20;
+/// The same for strangers, whose requests have no valid token. They take nothing from the others' share.
+inline constexpr std::size_t kStrangersBytesMax = 16U << 20;
 
 /// One thread makes every call, and the handler is called only from run().
 class Daemon {
@@ -51,7 +53,7 @@ class Daemon {
   };
 
   /// Plain HTTP without a certificate. It is one of `sharers` that take connections from the listener, and
-  /// has that share of kConnectionsMax and kHeldBytesMax.
+  /// has that share of kConnectionsMax and of the bytes held.
   Daemon(const net::Descriptor& listener, unsigned sharers, std::shared_ptr<const Certificate> certificate,
          Handler& handler);
   Daemon(const Daemon&) = delete;
@@ -74,20 +76,40 @@ class Daemon {
  private:
   struct Callbacks;
 
+  struct Budget {
+    std::size_t bytes_max = 0;
+    std::size_t held_bytes = 0;
+
+    [[nodiscard]] bool is_full() const { return held_bytes >= bytes_max; }
+    [[nodiscard]] bool is_crowded() const { return held_bytes >= bytes_max / 4 * 3; }
+    /// Enough that the next few in line need not wait for another sweep.
+    [[nodiscard]] std::size_t bytes_to_free() const { return is_crowded() ? held_bytes - bytes_max / 2 : 0; }
+  };
   struct Connection {
     std::shared_ptr<const Certificate> certificate;  ///< Kept for as long as TLS refers to it.
     Instant awaited_since;  ///< When the next move became the client's, or kNever while it is ours.
+    Instant opened_at;
+    Instant unread_since = kNever;  ///< Of chunks that the library leaves in the socket.
+    Budget* budget = nullptr;       ///< That of its latest request.
     std::size_t held_bytes = 0;
     bool used = false;  ///< A request has come, so any handshake is over.
     bool has_token = false;
     bool in_exchange = false;
+    bool in_chunks = false;        ///< A chunked body is arriving.
+    bool ends_by_closing = false;  ///< A response is being sent whose end nothing else marks.
     bool closing = false;
+
+    /// A stranger could talk for ever, so it earns nothing by talking.
+    [[nodiscard]] Instant dispensable_since() const { return has_token ? awaited_since : opened_at; }
   };
   struct Exchange {
     RequestKey key = 0;
     MHD_Connection* connection = nullptr;
     HttpRequest request;
     bool only_reads = false;
+    bool wants_head_only = false;
+    bool takes_chunks = false;
+    bool is_read = false;        ///< All of the request has come that ever will be read.
     std::size_t body_bytes = 0;  ///< Kept or not.
     std::optional<HttpResponse> response;
     Daemon* streamed_by = nullptr;
@@ -98,17 +120,18 @@ class Daemon {
   void closed(MHD_Connection* connection);
   /// The next move is the client's, and until then we hold so many bytes for it.
   void await_client(MHD_Connection* connection, std::size_t bytes);
-  void hold(Connection& connection, std::size_t bytes);
-  [[nodiscard]] bool is_full() const { return held_bytes_ >= held_bytes_max_; }
-  [[nodiscard]] bool is_crowded() const { return held_bytes_ >= held_bytes_max_ / 4 * 3; }
-  void close_stalled();
+  static void hold(Connection& connection, std::size_t bytes);
+  static void close(MHD_Connection* connection, Connection& state);
+  void close_stuck(Instant now);
+  void close_stalled(Instant now);
   Exchange& begin(MHD_Connection* connection, HttpRequest head);
 
   Handler& handler_;
   std::shared_ptr<const Certificate> certificate_;
   unsigned connections_max_;
-  std::size_t held_bytes_max_;
-  std::size_t held_bytes_ = 0;
+  Budget backends_;
+  Budget strangers_;
+  bool awaits_chunks_ = false;  ///< As of the last sweep.
   Instant next_sweep_ = kLongAgo;
   std::unordered_map<MHD_Connection*, Connection> connections_;
   std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.

@@ -9,16 +9,59 @@
 namespace tw::api {
 namespace {
 
-std::vector<std::string_view> values_of(MHD_Connection* connection, const char* wanted) {
-  using Search = std::pair<const char*, std::vector<std::string_view>>;
-  Search search{wanted, {}};
-  const auto add = [](void* state, MHD_ValueKind /*kind*/, const char* name, const char* value) {
-    auto& [sought, found] = *static_cast<Search*>(state);
-    if (strcasecmp(name, sought) == 0) found.emplace_back(value == nullptr ? "" : value);
+/// Both point into the library's memory.
+struct Field {
+  std::string_view name;
+  std::string_view value;
+};
+
+/// In the order that they came.
+std::vector<Field> fields_of(MHD_Connection* connection, MHD_ValueKind kind) {
+  const auto add = [](void* fields, MHD_ValueKind /*kind*/, const char* name, const char* value) {
+    static_cast<std::vector<Field>*>(fields)->push_back({name, value == nullptr ? "" : value});
     return MHD_YES;
   };
-  MHD_get_connection_values(connection, MHD_HEADER_KIND, add, &search);
-  return search.second;
+  std::vector<Field> fields;
+  MHD_get_connection_values(connection, kind, add, &fields);
+  return fields;
+}
+
+std::vector<std::string_view> values_of(MHD_Connection* connection, std::string_view wanted) {
+  std::vector<std::string_view> values;
+  for (const auto& [name, value] : fields_of(connection, MHD_HEADER_KIND)) {
+    if (name.size() == wanted.size() && strncasecmp(name.data(), wanted.data(), name.size()) == 0)
+      values.push_back(value);
+  }
+  return values;
+}
+
+bool is_lawful(const Field& header) {
+  constexpr std::string_view kAllowed =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789!#$%&'*+-.^_`|~";
+  return !header.name.empty() && header.name.find_first_not_of(kAllowed) == std::string_view::npos &&
+         header.value.find('\r') == std::string_view::npos;
+}
+
+/// Before 1.0 the library joins a continued line to the header's name, ends any line at a lone LF, cuts a
+/// value at a NUL, and ends the head at a line that starts with a NUL or a colon. It reports none of that.
+/// But it parses in place, so the head was sound only if the headers fill it, with one kind of line end
+/// between them.
+bool headers_fill_head(const std::vector<Field>& headers, std::string_view head, std::string_view version) {
+  const auto fill_with = [&](std::string_view line_end) {
+    const char* end = version.data() + version.size();
+    for (const auto& [name, value] : headers) {
+      if (name.data() - end != std::ssize(line_end)) return false;
+      end = value.data() + value.size();
+    }
+    return head.data() + head.size() - end == 2 * std::ssize(line_end);
+  };
+  return MHD_VERSION >= 0x01000000 || fill_with("\r\n") || fill_with("\n");
+}
+
+bool repeats_a_parameter(MHD_Connection* connection) {
+  std::vector<Field> parameters = fields_of(connection, MHD_GET_ARGUMENT_KIND);
+  std::ranges::sort(parameters, {}, &Field::name);
+  return std::ranges::adjacent_find(parameters, {}, &Field::name) != parameters.end();
 }
 
 /// A proxy sends the whole URL.
@@ -38,15 +81,19 @@ HttpRequest read_head(MHD_Connection* connection, const char* method, const char
   HttpRequest head{.method = method, .path = std::string(path_of(target))};
   if (const auto tokens = values_of(connection, "Authorization"); !tokens.empty())
     head.authorization = tokens[0];
-  const auto add = [](void* request, MHD_ValueKind /*kind*/, const char* name, const char* value) {
-    static_cast<HttpRequest*>(request)->query[name] = value == nullptr ? "" : value;
-    return MHD_YES;
-  };
-  MHD_get_connection_values(connection, MHD_GET_ARGUMENT_KIND, add, &head);
+  for (const auto& [name, value] : fields_of(connection, MHD_GET_ARGUMENT_KIND))
+    head.query.emplace(name, value);
   return head;
 }
 
-std::optional<std::string_view> fault_of_head(MHD_Connection* connection, std::string_view version) {
+std::optional<std::string_view> fault_of_head(MHD_Connection* connection, const char* method,
+                                              std::string_view version) {
+  const std::vector<Field> headers = fields_of(connection, MHD_HEADER_KIND);
+  if (!std::ranges::all_of(headers, is_lawful) ||
+      !headers_fill_head(headers, {method, head_bytes(connection)}, version))
+    return "each header must be a name, a colon and a value, on one line that ends in CR LF";
+  if (repeats_a_parameter(connection)) return "a parameter of the query is repeated";
+
   const std::size_t hosts = values_of(connection, "Host").size();
   if (hosts > 1 || (hosts == 0 && version != MHD_HTTP_VERSION_1_0))
     return "a request needs exactly one Host header";
@@ -56,10 +103,19 @@ std::optional<std::string_view> fault_of_head(MHD_Connection* connection, std::s
     return "the Content-Length headers disagree";
   const std::vector<std::string_view> codings = values_of(connection, "Transfer-Encoding");
   if (codings.empty()) return std::nullopt;
+  if (version == MHD_HTTP_VERSION_1_0) return "HTTP/1.0 has no Transfer-Encoding";
   if (!lengths.empty()) return "a request may have a Content-Length or a Transfer-Encoding, but not both";
   if (codings.size() > 1 || strcasecmp(std::string(codings[0]).c_str(), "chunked") != 0)
     return "the only Transfer-Encoding is chunked";
   return std::nullopt;
+}
+
+std::size_t head_bytes(MHD_Connection* connection) {
+  return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_REQUEST_HEADER_SIZE)->header_size;
+}
+
+bool has_chunked_body(MHD_Connection* connection) {
+  return !values_of(connection, "Transfer-Encoding").empty();
 }
 
 std::uint64_t declared_body_bytes(MHD_Connection* connection) {

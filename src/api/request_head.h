@@ -12,8 +12,15 @@ namespace tw::api {
 
 HttpRequest read_head(MHD_Connection* connection, const char* method, const char* target);
 
-/// What is wrong with a head that a proxy before us might have read differently.
-std::optional<std::string_view> fault_of_head(MHD_Connection* connection, std::string_view version);
+/// What is wrong with a head that a proxy before us might have read differently. `method` and `version` are
+/// the library's own pointers.
+std::optional<std::string_view> fault_of_head(MHD_Connection* connection, const char* method,
+                                              std::string_view version);
+
+/// With the request line and every line end.
+std::size_t head_bytes(MHD_Connection* connection);
+
+[[nodiscard]] bool has_chunked_body(MHD_Connection* connection);
 
 /// Zero if the head gives none.
 std::uint64_t declared_body_bytes(MHD_Connection* connection);

@@ -109,10 +109,22 @@ class Server::Thread final : Daemon::Handler {
       daemon_.use(context_->certificate);
     }
     for (const auto& [key, reply] : mail.replies) {
-      const auto waiter = waiting_.extract(key);
-      if (waiter && !daemon_.refuse_if_full(key)) respond(key, waiter.mapped()(reply, *context_));
+      if (!probes_asked_.empty() && key == probes_asked_.front()) {
+        for (const Daemon::RequestKey probe : std::exchange(probes_asked_, {})) deliver(probe, reply);
+      } else {
+        deliver(key, reply);
+      }
     }
     daemon_.run();
+    if (probes_asked_.empty() && !probes_next_.empty()) {
+      probes_asked_.swap(probes_next_);
+      ask(probes_asked_.front(), request::Status{});
+    }
+  }
+
+  void deliver(Daemon::RequestKey key, const Reply& reply) {
+    const auto waiter = waiting_.extract(key);
+    if (waiter && !daemon_.refuse_if_full(key)) respond(key, waiter.mapped()(reply, *context_));
   }
 
   Screening screen(const HttpRequest& head) override {
@@ -123,7 +135,14 @@ class Server::Thread final : Daemon::Handler {
     if (stopping_) return stopped();
     auto outcome = route(request, *context_, random_());
     if (auto* response = std::get_if<HttpResponse>(&outcome)) return std::move(*response);
-    go_on(key, std::get<Question>(std::move(outcome)));
+    auto& question = std::get<Question>(outcome);
+    if (std::holds_alternative<request::Status>(question.request) &&
+        !context_->keyring.scope_of(request.authorization)) {
+      waiting_.emplace(key, std::move(question.render));
+      probes_next_.push_back(key);
+    } else {
+      go_on(key, std::move(question));
+    }
     return std::nullopt;
   }
 
@@ -135,10 +154,14 @@ class Server::Thread final : Daemon::Handler {
   bool go_on(Daemon::RequestKey key, Question&& question) override {
     if (stopping_) return false;
     waiting_.emplace(key, std::move(question.render));
-    ask_(std::move(question.request), [inbox = inbox_, key](Reply reply) {
+    ask(key, std::move(question.request));
+    return true;
+  }
+
+  void ask(Daemon::RequestKey key, Request request) {
+    ask_(std::move(request), [inbox = inbox_, key](Reply reply) {
       inbox->put([&](Inbox::Contents& contents) { contents.replies.emplace_back(key, std::move(reply)); });
     });
-    return true;
   }
 
   static HttpResponse stopped() { return error_response(kUnavailable, kStopping); }
@@ -148,6 +171,10 @@ class Server::Thread final : Daemon::Handler {
   Ask ask_;
   Random random_{fresh_secret()};
   std::unordered_map<Daemon::RequestKey, Render> waiting_;
+  /// Checks of readiness need no token. They share one question at a time, so that they cannot crowd out the
+  /// calls that have one. Those that come while it is open share the next, so that no answer is stale.
+  std::vector<Daemon::RequestKey> probes_asked_;
+  std::vector<Daemon::RequestKey> probes_next_;
   bool stopping_ = false;
   Daemon daemon_;
   std::jthread thread_;  ///< Last, so that it is joined before the rest goes.

@@ -114,7 +114,7 @@ TEST_F(Strictness, HeadOnARecordingLeavesTheNextReplyAlone) {
       exchange(head("HEAD " + path + "/recording HTTP/1.1", "") + head("GET /readyz HTTP/1.1")).text;
   ASSERT_THAT(text, StartsWith("HTTP/1.1 200"));
   const std::string rest = text.substr(text.find("\r\n\r\n") + 4);
-  KNOWN_BUG("F57") EXPECT_THAT(rest, testing::AnyOf("", StartsWith("HTTP/1.1 200")));
+  EXPECT_THAT(rest, testing::AnyOf("", StartsWith("HTTP/1.1 200")));
 }
 
 TEST_F(Strictness, AHeadMayHaveTwelveKilobytesOfCookies) {
@@ -124,7 +124,7 @@ TEST_F(Strictness, AHeadMayHaveTwelveKilobytesOfCookies) {
   };
   ASSERT_EQ(status_with("Biscuit"), "HTTP/1.1 200");
   const std::string status = status_with("Cookie");
-  KNOWN_BUG("F57") EXPECT_EQ(status, "HTTP/1.1 200");
+  EXPECT_EQ(status, "HTTP/1.1 200");
 }
 
 TEST_F(Strictness, ABrokenDownloadDoesNotEndCleanlyOverHttp10) {
@@ -134,7 +134,7 @@ TEST_F(Strictness, ABrokenDownloadDoesNotEndCleanlyOverHttp10) {
   const Heard heard = exchange(head("GET " + path + "/recording HTTP/1.0"));
   const bool looks_whole =
       !heard.was_reset && heard.text.find(" 200 ") == std::string_view("HTTP/1.x").size();
-  KNOWN_BUG("F57") EXPECT_FALSE(looks_whole);
+  EXPECT_FALSE(looks_whole);
 }
 
 TEST_F(Strictness, InvalidRequestsAreRefused) {
@@ -149,9 +149,9 @@ TEST_F(Strictness, InvalidRequestsAreRefused) {
   const int bad_base64 = command("aGVs\xc3\xa9\xc3\xa9");
   const std::string repeated_key = exchange(head("GET /v1/endings?limit=1&limit=2 HTTP/1.1")).text;
   const int unknown_key = client().post(path + "/end", R"({"dry_run": true})").status;
-  KNOWN_BUG("F58") EXPECT_EQ(bad_base64, 400);
-  KNOWN_BUG("F58") EXPECT_THAT(repeated_key, StartsWith("HTTP/1.1 400"));
-  KNOWN_BUG("F58") EXPECT_EQ(unknown_key, 400);
+  EXPECT_EQ(bad_base64, 400);
+  EXPECT_THAT(repeated_key, StartsWith("HTTP/1.1 400"));
+  EXPECT_EQ(unknown_key, 400);
 }
 
 }  // namespace

@@ -1,0 +1,27 @@
+# F28: clients with no token kept backends out, and made the API spin
+
+**Found by** the independent test of the backend's API (`tokenless-keep-all-out`, `chunk-line-spins-api`).
+
+**How it showed.** Tokenless clients that each sent a line every 0.7 s held every connection, and the relay closed an idle backend to make room. One request with a
+17 kB chunk-size line got no reply, and took a core for 30 s.
+
+**Cause.** Only a connection that had been silent for a second could lose its place, and any request reset that clock. As for the spin, libmicrohttpd 0.9.75 gives up on a
+full read buffer only if it runs its own threads. Under our loop it keeps the connection, and says never to wait.
+
+Reading for the same mistake found three more things that strangers shared with backends, or could jam. Their unread console pages counted against the 64 MiB, so a
+backend's body got `unavailable`. Each `/readyz` put a question of its own to the control thread. A query of very many parameters was neither answered nor closed.
+
+**Fix.**
+- A connection that never showed a token can lose its place a second after it opened, whatever it does. A backend loses its own only if strangers hold too few.
+- Strangers have a budget of bytes of their own, and their checks of readiness share one question at a time.
+- A stranger's chunked request is answered from its head, and closed. A backend's is closed once the library has left its bytes unread for a second, and while any is open the loop waits 2 ms for news.
+- A query of over 64 parameters closes the connection.
+
+**Set aside.** Waiting longer after each turn without progress would also slow a large reply over TLS, which takes many such turns. A deadline alone for strangers' chunks
+would leave the library scanning every stuck buffer in every turn.
+
+**Cost.** A backend that sends chunks with a wrong token may see its write fail before it reads the 401. Strangers may hold 16 MiB more.
+
+**What remains.** A newcomer has shown no token yet, so it queues behind strangers in the kernel's backlog. That drains at about one full set of connections a second.
+
+**Tests.** `Strangers.*`, `Daemon.PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend`, `ServerTest.ClosesOnWhatTheLibraryCannotGetPast`.

@@ -1,0 +1,175 @@
+// What clients that have no token, or that bend HTTP, can do to the server.
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "api/daemon.h"
+#include "tests/api/served.h"
+
+namespace tw::api {
+namespace {
+
+using namespace std::string_literals;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+using Strangers = ServerTest;
+
+const std::string kHealth = "GET /healthz HTTP/1.1\r\nHost: relay\r\n";
+
+std::string status_request() {
+  return fmt::format("GET /v1/status HTTP/1.1\r\nHost: relay\r\nAuthorization: Bearer {}\r\n\r\n", kOperator);
+}
+
+TEST_F(Strangers, ThatKeepTalkingMakeWayBeforeAnIdleBackend) {
+  start_with_few_places();
+  const RawConnection backend(server_->port());
+  backend.write("HEAD" + status_request().substr(3));
+  ASSERT_THAT(backend.read_some(), StartsWith("HTTP/1.1 200"));
+  std::vector<RawConnection> talkers;
+  while (talkers.size() < kFewDescriptors) talkers.emplace_back(server_->port());
+  const std::jthread talking([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) {
+      for (const RawConnection& talker : talkers) talker.write(kHealth + "\r\n");
+    }
+  });
+  EXPECT_TRUE(client().status().ok());
+  backend.write(status_request());
+  EXPECT_THAT(backend.read_some(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Strangers, HaveOneQuestionBeforeTheRelayAtATime) {
+  server_.emplace(loopback(0), std::make_shared<Context>(test_context()), [this](const Request&, Done done) {
+    const std::scoped_lock lock(mutex_);
+    questions_.push_back(std::move(done));
+    asked_.notify_one();
+  });
+  std::vector<RawConnection> probes;
+  while (probes.size() < 50) probes.emplace_back(server_->port()).write("GET /readyz HTTP/1.0\r\n\r\n");
+  for (int turn = 0; turn < 20; ++turn) ASSERT_THAT(exchange(head("GET /healthz")), HasSubstr(" 200 "));
+  const std::vector<Done> first = take_questions(1);
+  ASSERT_EQ(first.size(), 1U);
+  first[0](reply::Status{.ready = true});
+  take_questions(1).at(0)(reply::Status{.ready = true});
+  for (const RawConnection& probe : probes) EXPECT_THAT(probe.read(), HasSubstr(" 200 "));
+}
+
+TEST_F(Strangers, AreAnsweredWithoutTheirChunksBeingRead) {
+  start();
+  for (const char* const line : {"GET /healthz", "GET /readyz", "POST /v1/matches"}) {
+    const std::string reply =
+        exchange(line + " HTTP/1.1\r\nHost: relay\r\nTransfer-Encoding: chunked\r\n\r\n"s);
+    ASSERT_THAT(reply, StartsWith(line[0] == 'G' ? "HTTP/1.1 200" : "HTTP/1.1 401")) << line;
+  }
+}
+
+TEST_F(ServerTest, ClosesOnWhatTheLibraryCannotGetPast) {
+  start();
+  std::string query = "?a";
+  while (query.size() < 8000) query += "&a";
+  for (const std::string& request :
+       {head("POST /v1/matches", "Transfer-Encoding: chunked\r\n") + "1;" + std::string(60'000, 'x'),
+        head("GET /healthz" + query)}) {
+    const auto began = std::chrono::steady_clock::now();
+    exchange(request);
+    EXPECT_LT(std::chrono::steady_clock::now() - began, 10s) << request.substr(0, 20);
+  }
+}
+
+TEST_F(ServerTest, TakesChunksThatComeSlowly) {
+  start();
+  const RawConnection connection(server_->port());
+  connection.write(head("POST /v1/ping-tickets", "Transfer-Encoding: chunked\r\n") + "1\r\n{\r\n");
+  std::this_thread::sleep_for(1500ms);
+  connection.write("1\r\n}\r\n0\r\n\r\n");
+  take_questions(1).at(0)(reply::PingTicket{});
+  EXPECT_THAT(connection.read(), StartsWith("HTTP/1.1 201"));
+}
+
+TEST_F(ServerTest, RefusesAHeadThatHidesALength) {
+  start();
+  const std::string inner = kHealth + "Connection: close\r\n\r\n";
+  for (const std::string& headers :
+       {"Content-Length : 57\r\n"s, "Content-Length\t: 57\r\n"s, "Content-Length:\r\n 57\r\n"s,
+        "Transfer-Encoding : chunked\r\n"s, "Transfer-Encoding:\r\n\tchunked\r\n"s,
+        "Content-: 0\r\n Length\r\n"s, "Other: a\rContent-Length: 0\r\n"s, "Other: a\nContent-Length: 0\r\n"s,
+        "Content-Length: 0\00057\r\n"s, "Other: a\r\n: b"s, "Other: a\r\n\0b"s}) {
+    const std::string reply = exchange(fmt::format("{}{}\r\n{}", kHealth, headers, inner));
+    EXPECT_THAT(reply, StartsWith("HTTP/1.1 400")) << headers;
+    EXPECT_THAT(reply, Not(HasSubstr(" 200 "))) << headers;
+  }
+  EXPECT_THAT(exchange("GET /healthz HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"),
+              HasSubstr(" 400 "));
+  EXPECT_THAT(exchange("GET /healthz HTTP/1.0\nHost: relay\n\n"), HasSubstr(" 200 "));
+  EXPECT_THAT(exchange("\r\n" + head("GET /healthz", "Empty:\r\nBlanks: \t a b \t\r\nTight:a\r\n")),
+              StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(ServerTest, HoldsAHeadToItsLimitWhateverItIsMadeOf) {
+  start();
+  for (std::size_t size = kHeadBytesMax - 400; size < kHeadBytesMax + 400; size += 20) {
+    const std::string request = head("GET /healthz", "Cookie: a=" + std::string(size, 'b') + "\r\n");
+    EXPECT_THAT(exchange(request),
+                StartsWith(request.size() > kHeadBytesMax ? "HTTP/1.1 431" : "HTTP/1.1 200"));
+  }
+}
+
+TEST_F(ServerTest, AnswersAClientThatHasClosedItsSendingHalf) {
+  start();
+  const RawConnection other(server_->port());  // The library treats a lone connection differently.
+  const RawConnection connection(server_->port());
+  connection.write(head("POST /v1/ping-tickets"));
+  const std::vector<Done> questions = take_questions(1);
+  connection.stop_writing();
+  questions.at(0)(reply::PingTicket{});
+  EXPECT_THAT(connection.read(), StartsWith("HTTP/1.1 201"));
+}
+
+TEST_F(ServerTest, QuotesNoTokenThatWasSentInTheWrongPlace) {
+  start();
+  const std::string token = "8d1f03b7a9c24e6f5b70d3e1c4a8962f";
+  for (const Answer& answer :
+       {client().get("/" + token), client().get("/v1/status?" + token), client().get("/v1/relays/" + token),
+        client().post("/v1/matches", "\"" + token), client().post("/v1/matches", to_text({{token, 1}})),
+        client().post("/v1/matches", to_text({{"game", token}}))}) {
+    EXPECT_FALSE(answer.ok());
+    EXPECT_THAT(answer.message(), Not(HasSubstr(token)));
+  }
+  EXPECT_THAT(
+      [&] {
+        Certificate({"/dev/null", "/" + token});
+      },
+      testing::ThrowsMessage<std::runtime_error>(Not(HasSubstr(token))));
+}
+
+/// It gives whoever asks a page of a mebibyte, which a connection cannot take unread.
+class Generous : public Daemon::Handler {
+  Screening screen(const HttpRequest& head) override { return {.has_token = !head.authorization.empty()}; }
+  std::optional<HttpResponse> handle(Daemon::RequestKey /*key*/, const HttpRequest& request) override {
+    return HttpResponse{.body = std::string(request.path == "/page" ? 1U << 20 : 1, ' ')};
+  }
+};
+
+TEST(Daemon, PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend) {
+  Generous handler;
+  const net::Descriptor listener = listen_on(loopback(0));
+  Daemon daemon(listener, 16, nullptr, handler);
+  const auto settle = [&] {
+    for (int turn = 0; turn < 100; ++turn) daemon.run();
+  };
+  std::vector<RawConnection> deaf;
+  while (deaf.size() < 10) deaf.emplace_back(port_of(listener)).write("GET /page HTTP/1.0\r\n\r\n");
+  settle();
+  const RawConnection backend(port_of(listener));
+  backend.write(head("POST /", "Content-Length: 2\r\n") + "{}");
+  const RawConnection check(port_of(listener));
+  check.write(kHealth + "\r\n");
+  settle();
+  EXPECT_THAT(backend.read_some(), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(check.read_some(), StartsWith("HTTP/1.1 200"));
+  EXPECT_TRUE(std::ranges::any_of(
+      deaf, [](const RawConnection& stranger) { return stranger.read_some().starts_with("HTTP/1.1 503"); }));
+}
+
+}  // namespace
+}  // namespace tw::api
