@@ -56,8 +56,8 @@ void give_order(const Target& target, const std::string& match, const std::strin
       api::Answer attempt = client.post(path, api::to_text(body));
       const bool undecided =
           attempt.status == 0 || attempt.status >= 500 || attempt.status == api::kPresumedLost.status;
-      in_doubt = undecided &&
-                 (in_doubt || attempt.code() == "unreachable" || attempt.code() == api::kOutcomeUnknown.code);
+      const bool unheard = is_silence(attempt) && attempt.code() != "refused";
+      in_doubt = undecided && (in_doubt || unheard || attempt.code() == api::kOutcomeUnknown.code);
       return attempt;
     });
     print_json(body_of(std::move(answer)));

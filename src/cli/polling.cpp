@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/errors.h"
+#include "config/discretion.h"
 
 namespace tw::cli {
 namespace {
@@ -13,17 +14,32 @@ constexpr Duration kPollPeriod = 250ms;
 /// With --wait, a failover or the loss of the relay that was asked is no reason to give up.
 constexpr Duration kOutageMax = 30s;
 
+using Clock = std::chrono::steady_clock;
+
+api::Client connect_within(const Target& target, Duration patience) {
+  for (const Clock::time_point began = Clock::now();; std::this_thread::sleep_for(kPollPeriod)) {
+    try {
+      return connect(target);
+    } catch (const Outage&) {
+      if (Clock::now() - began >= patience) throw;
+    }
+  }
+}
+
 }  // namespace
 
 MatchId match_id(const std::string& text) {
   const std::optional<MatchId> match = parse_match_id(text);
   if (!match)
-    throw std::runtime_error(fmt::format("\"{}\" is not a match id, which is 32 hexadecimal digits", text));
+    throw std::runtime_error(
+        fmt::format("\"{}\" is not a match id, which is 32 hexadecimal digits", without_secrets(text)));
   return *match;
 }
 
+Caller::Caller(Target target, bool wait)
+    : target_(std::move(target)), wait_(wait), client_(connect_within(target_, wait ? kOutageMax : 0s)) {}
+
 api::Answer Caller::call(const std::function<api::Answer(api::Client&)>& attempt) {
-  using Clock = std::chrono::steady_clock;
   for (Clock::time_point last_heard = Clock::now();;) {
     api::Answer answer = attempt(client_);
     const bool unfinished = answer.code() == api::kNotFinished.code;
@@ -40,8 +56,7 @@ api::Answer Caller::call(const std::function<api::Answer(api::Client&)>& attempt
 bool Caller::may_pass(const api::Answer& answer) const {
   // A token that has stopped working was rotated, and the mesh file has the new one.
   if (answer.code() == api::kUnauthorized.code) return was_served_;
-  return answer.status == 0 || answer.code() == api::kUnavailable.code ||
-         answer.code() == api::kOutcomeUnknown.code;
+  return is_outage(answer);
 }
 
 void Caller::reconnect() {

@@ -14,8 +14,8 @@ MatchId match_id(const std::string& text);
 class Caller {
  public:
   /// With `wait`, a call is repeated while its match has not finished, and through an outage.
-  /// Throws if no relay answers.
-  Caller(Target target, bool wait) : target_(std::move(target)), wait_(wait), client_(connect(target_)) {}
+  /// Throws if no relay answers, with `wait` only once an outage has lasted.
+  Caller(Target target, bool wait);
 
   api::Answer call(const std::function<api::Answer(api::Client&)>& attempt);
 

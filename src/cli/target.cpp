@@ -5,6 +5,9 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "api/errors.h"
+#include "config/discretion.h"
+
 namespace tw::cli {
 namespace {
 
@@ -17,21 +20,34 @@ api::Client::Settings settings_for(const MeshFile& file, const RelayEntry& relay
 
 }  // namespace
 
+bool is_silence(const api::Answer& answer) {
+  return answer.status == 0 || (answer.status >= 500 && answer.code() == "not_a_relay");
+}
+
+bool is_outage(const api::Answer& answer) {
+  return is_silence(answer) || answer.code() == api::kUnavailable.code ||
+         answer.code() == api::kOutcomeUnknown.code;
+}
+
 const RelayEntry& first_that_serves(const MeshFile& file, const std::filesystem::path& path,
                                     const AskForStatus& ask) {
   const RelayEntry* draining = nullptr;
   std::string first_failure;
+  bool may_pass = false;
   for (const Duration timeout : {kPromptStatusTimeout, kStatusTimeout}) {
     first_failure.clear();
     for (const RelayEntry& relay : file.relays) {
       const api::Answer status = ask(relay, timeout);
       if (status.ok() && !status.body.value("draining", false)) return relay;
       if (status.ok()) draining = &relay;
+      may_pass = may_pass || is_outage(status);
       if (first_failure.empty()) first_failure = status.message();
     }
   }
   if (draining != nullptr) return *draining;
-  throw std::runtime_error(fmt::format("no relay of {} answered. {}", path.string(), first_failure));
+  const std::string complaint = fmt::format("no relay of {} answered. {}", path.string(), first_failure);
+  if (may_pass) throw Outage(complaint);
+  throw std::runtime_error(complaint);
 }
 
 api::Answer status_of(const MeshFile& file, const RelayEntry& relay, const Target& target, Duration timeout) {
@@ -67,15 +83,17 @@ api::Client connect(const Target& target) {
 }
 
 api::Json body_of(api::Answer answer) {
-  if (!answer.ok()) throw std::runtime_error(fmt::format("{} ({})", answer.message(), answer.code()));
-  return std::move(answer.body);
+  if (answer.ok()) return std::move(answer.body);
+  const std::string complaint = fmt::format("{} ({})", answer.message(), answer.code());
+  if (is_outage(answer)) throw Outage(complaint);
+  throw std::runtime_error(complaint);
 }
 
 const RelayEntry& relay_named(const MeshFile& file, const std::string& name,
                               const std::filesystem::path& path) {
   if (const RelayEntry* relay = file.find(name)) return *relay;
   throw std::runtime_error(fmt::format("{} has no relay named \"{}\"; its first is \"{}\"", path.string(),
-                                       name, file.relays.front().name));
+                                       without_secrets(name), file.relays.front().name));
 }
 
 }  // namespace tw::cli

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <stdexcept>
 #include <string>
 
 #include "api/client.h"
@@ -16,6 +17,18 @@ struct Target {
   std::string url;
   std::filesystem::path ca_file;
 };
+
+/// No relay could be reached, which may be otherwise in a moment.
+class Outage : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Whether nothing came, or only a proxy's word that it has no answer. The relay may have acted even so.
+bool is_silence(const api::Answer& answer);
+
+/// Whether the same call may succeed once an outage has passed.
+bool is_outage(const api::Answer& answer);
 
 /// Short, because there may be many relays to try.
 inline constexpr Duration kStatusTimeout = 2s;
@@ -35,7 +48,7 @@ const RelayEntry& first_that_serves(const MeshFile& file, const std::filesystem:
 /// A client for the target, or else for the first relay that serves.
 api::Client connect(const Target& target);
 
-/// The body of a success. Throws the message of anything else.
+/// The body of a success. Throws the message of anything else, as an Outage if it is one.
 api::Json body_of(api::Answer answer);
 
 /// Throws if the file has no such relay.

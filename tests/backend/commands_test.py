@@ -61,8 +61,7 @@ class Commands(MeshTest):
         status_within(endings, 10)
         self.start("oslo")
         status = status_within(endings, 60)
-        with known_bug("F56"):
-            self.assertEqual(status, 0)
+        self.assertEqual(status, 0)
 
     def test_an_order_whose_reply_a_proxy_loses_is_repeated_or_can_be(self):
         mesh = self
@@ -88,5 +87,4 @@ class Commands(MeshTest):
         command = self.spawn("match", "replace", match, "1", "--name", "cy", "--api", api, stderr=subprocess.PIPE)
         complaint = command.communicate()[1]
         self.assertEqual(len(lost), 1, complaint)
-        with known_bug("F77"):
-            self.assertTrue(command.returncode == 0 or lost[0]["order_id"] in complaint, complaint)
+        self.assertTrue(command.returncode == 0 or lost[0]["order_id"] in complaint, complaint)
