@@ -544,6 +544,8 @@ components:
         uptime_us: *count
         ready: {type: boolean}
         draining: {type: boolean}
+        drained: {type: boolean, description: It is about to exit. Its drain failed if it still waits for anything.}
+        drain_waits_for: {type: string, description: What keeps a draining relay from exiting. Empty if nothing does.}
         io: {type: string}
         io_refusal: {type: string}
         mesh_file: {type: string}

@@ -192,7 +192,7 @@ class Machine::ControlThread : public Thread, public ControlHost {
     if (storing_.size() > 1) return;
     timeline_.after(machine_.disk_latency + machine_.recording_store.extra_latency, [this] {
       if (process_.ended) return;
-      post([done = machine_.recording_store.execute(std::exchange(storing_, {}))](
+      post([done = machine_.recording_store.execute(std::exchange(storing_, {}), timeline_.now())](
                ControlPlane& plane, Instant now) { plane.task_done(done, now); });
     });
   }

@@ -8,9 +8,9 @@ namespace tw::sim {
 /// A simulated machine's recordings: the production tables, in memory.
 class MemoryRecordings {
  public:
-  recording::TaskDone execute(std::span<const recording::Task> tasks) {
+  recording::TaskDone execute(std::span<const recording::Task> tasks, Instant now = {}) {
     if (!file_) file_.emplace(":memory:", usage);
-    return {file_->execute(tasks), usage};
+    return {file_->execute(tasks, to_us(now.time_since_epoch())), usage};
   }
 
   void wipe() {

@@ -12,8 +12,6 @@ constexpr Duration kGroupRoundTripMax = 150ms;
 /// With more, a burst on the one trunk that is left can be a second failure.
 constexpr double kTrunkLossPctMax = 2;
 constexpr Duration kLately = 200ms;
-/// A drain gives up on a seat after 17 s of silence, of which the first lease may not show on a trunk.
-constexpr Duration kDrainWaitMin = 15s;
 /// An authority that lets a seat go cannot know of a crash that is newer than this.
 constexpr Duration kCrashKnownAfter = 1s;
 
@@ -41,8 +39,7 @@ bool Watchdog::group_survives() const {
 
 void Watchdog::see_off(const Machine& relay) const {
   const Instant left = fixture_.roll().in_touch_at(relay.node());
-  const bool gave_up = left + kDrainWaitMin < world_.timeline.now() || !world_.leases_trusted;
-  if (gave_up || may_have_expired_ || world_.sites_that_stored(fixture_.id()) >= 2) return;
+  if (!world_.leases_trusted || may_have_expired_ || world_.sites_that_stored(fixture_.id()) >= 2) return;
   if (!fixture_.roll().hangs_on(relay, left - kCrashKnownAfter, world_.machines)) return;
   world_.failures.add("drain", "{} left with the deciding vote of {:02x}", relay.relay().name,
                       fixture_.id().bytes[0]);

@@ -140,6 +140,12 @@ void append_event(std::string& text, const Activity& event, const Mesh& mesh) {
   text += '}';
 }
 
+std::string drain_debt_of(const reply::Status& status) {
+  const auto seats = total(status, &report::Load::leading) + total(status, &report::Load::standing_by);
+  if (!status.draining || seats == 0) return status.recordings.drain_debt;
+  return fmt::format("{} matches to end, or to do without its seats", seats);
+}
+
 }  // namespace
 
 Json status_json(const reply::Status& status, const Context& context) {
@@ -153,6 +159,8 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"uptime_us", to_us(status.uptime)},
           {"ready", status.ready},
           {"draining", status.draining},
+          {"drained", status.drained},
+          {"drain_waits_for", drain_debt_of(status)},
           {"io", network.back_end},
           {"io_refusal", network.shortfall()},
           {"mesh_file", context.mesh_file},

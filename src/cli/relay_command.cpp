@@ -28,6 +28,17 @@ constexpr Duration kDiskPatience = 1s;
 /// How long a start waits for DNS. Later answers are taken up as they come.
 constexpr Duration kNamesPatience = 2s;
 
+/// How long an exit waits for whoever reads standard error.
+constexpr Duration kReaderPatience = 1s;
+/// A relay whose status is being watched keeps its API this long after a drain, to say how that ended.
+constexpr Duration kLastWord = 1s;
+
+/// Exits at once with `status` if `write` does not end soon, as when a pipe is full.
+void write_or_exit(int status, auto write) {
+  const auto writing = std::async(std::launch::async, std::move(write));
+  if (writing.wait_for(kReaderPatience) != std::future_status::ready) std::_Exit(status);
+}
+
 /// While it lives, the log goes to standard error from a thread of its own. If nobody reads it, lines
 /// are dropped and nothing waits.
 class Log {
@@ -39,7 +50,7 @@ class Log {
     spdlog::set_default_logger(logger_);
   }
   Log(const Log&) = delete;
-  ~Log() { spdlog::shutdown(); }
+  ~Log() { write_or_exit(std::uncaught_exceptions() > 0 ? EXIT_FAILURE : EXIT_SUCCESS, spdlog::shutdown); }
 
  private:
   std::shared_ptr<spdlog::logger> logger_;  ///< Outlives the thread that writes for it.
@@ -57,10 +68,12 @@ sigset_t take_over_signals() {
 }
 
 /// Leaves `work` behind, with what it was writing as after a crash, if it does not end soon.
-void finish_or_exit(const auto& work) {
+void finish_or_exit(const auto& work, int status = EXIT_SUCCESS) {
   if (work.wait_for(kDiskPatience) == std::future_status::ready) return;
-  fmt::print(stderr, "tidewater: stopping while a file is still being read or written\n");
-  std::_Exit(EXIT_SUCCESS);
+  write_or_exit(status, [] {
+    fmt::print(stderr, "tidewater: stopping while a file is still being read or written\n");
+  });
+  std::_Exit(status);
 }
 
 /// Runs a step of the start on another thread, since a disk may hang. Signals stay pending for the relay.
@@ -118,7 +131,10 @@ class RunningRelay {
         relay_(settings_of(*file_.find(name_), watcher), std::make_shared<const Mesh>(context_.mesh),
                hosted_),
         server_(file_.find(name_)->api, std::make_shared<const api::Context>(context_),
-                [this](Request request, auto done) { relay_.ask(std::move(request), std::move(done)); }) {
+                [this](Request request, auto done) {
+                  if (std::holds_alternative<request::Status>(request)) status_asked_at_ = net::now();
+                  relay_.ask(std::move(request), std::move(done));
+                }) {
     spdlog::info("serving api={} version={} run={}", file_.find(name_)->api_url(), TIDEWATER_VERSION, run_);
   }
 
@@ -142,7 +158,14 @@ class RunningRelay {
         relay_.drain();
       }
     }
-    if (reloading.valid()) finish_or_exit(reloading);
+    const Reply last = relay_.ask(request::Status{});
+    const auto* const drained = std::get_if<reply::Status>(&last);
+    const std::string debt = drained != nullptr ? drained->recordings.drain_debt : "";
+    if (drained != nullptr && status_asked_at_.load() > drained->now - kLastWord)
+      std::this_thread::sleep_for(kLastWord);
+    if (reloading.valid()) finish_or_exit(reloading, debt.empty() ? EXIT_SUCCESS : EXIT_FAILURE);
+    if (!debt.empty())
+      throw std::runtime_error(fmt::format("the drain gave up waiting for {}: keep this disk", debt));
   }
 
  private:
@@ -241,6 +264,7 @@ class RunningRelay {
   Resolver resolver_;
   api::Context context_;
   GameList hosted_;
+  std::atomic<Instant> status_asked_at_ = kLongAgo;
   RelayProcess relay_;
   api::Server server_;
 };

@@ -6,11 +6,14 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "net/clock.h"
 
 namespace tw::cli {
 namespace {
 
 constexpr Duration kPollPeriod = 200ms;
+/// Longer than a route usually stays away.
+constexpr Duration kRefusedMax = 30s;
 
 std::string text(const api::Json& object, const char* key) {
   return object.at(key).get<std::string>();
@@ -47,6 +50,8 @@ void print_summary(const api::Json& status) {
   fmt::print("  matches  {} leading, {} standing by, {} slowed; {} takeovers, {} handoffs\n",
              count(status, "leading"), count(status, "standing_by"), count(status, "slowed"),
              count(counters, "takeovers"), count(counters, "handoffs"));
+  if (const std::string debt = status.value("drain_waits_for", ""); !debt.empty())
+    fmt::print("  drain    waits for {}\n", debt);
   fmt::print("  ticks    {} due, {} late, {} gated\n", count(counters, "ticks"),
              count(counters, "late_ticks"), count(counters, "gated_ticks"));
   fmt::print("  results  {} stored, {} waiting to be saved{}\n", count(results, "stored"),
@@ -85,12 +90,33 @@ void print_peers(const api::Json& peers) {
   }
 }
 
+/// Only the relay's own word shows that its drain has ended: it may be paused, cut off from here, or killed.
+/// Returns false if it has not, yet.
+bool shows_end_of_drain(const api::Json& status) {
+  if (!status.value("drained", false)) return false;
+  if (const std::string debt = text(status, "drain_waits_for"); !debt.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} stopped while it waited for {}: keep its disk", text(status, "relay"), debt));
+  }
+  return true;
+}
+
 /// Until the process that was drained is gone, even if another has taken its place.
-void await_exit(api::Client& client, const api::Json& run) {
-  for (;; std::this_thread::sleep_for(kPollPeriod)) {
+void await_exit(api::Client& client, const api::Json& first) {
+  // Up to 0.4.0 a relay did not say.
+  bool drained = !first.contains("drained");
+  for (Instant refused_since = kNever;; std::this_thread::sleep_for(kPollPeriod)) {
     const api::Answer status = client.status();
-    if (status.code() == "refused" || (status.ok() && status.body.at("run") != run)) return;
-    // Silence is no proof of an exit: the relay may be paused, or cut off from here.
+    const bool refused = status.code() == "refused";
+    const bool replaced = status.ok() && status.body.at("run") != first.at("run");
+    if (drained && (refused || replaced)) return;
+    refused_since = refused ? std::min(refused_since, net::now()) : kNever;
+    if (replaced || refused_since < net::now() - kRefusedMax) {
+      throw std::runtime_error(fmt::format("{} {} before it said that its drain had ended",
+                                           text(first, "relay"),
+                                           replaced ? "was restarted" : "stopped answering"));
+    }
+    if (status.ok()) drained |= shows_end_of_drain(status.body);
     if (status.status != 0 && status.code() != "unavailable") body_of(status);
   }
 }
@@ -116,7 +142,7 @@ void drain(const Target& target, bool wait) {
   fmt::print("{} is handing over {} matches\n", text(status, "relay"), count(status, "leading"));
   if (!wait) return;
   static_cast<void>(std::fflush(stdout));
-  await_exit(client, status.at("run"));
+  await_exit(client, status);
   fmt::print("{} has exited\n", text(status, "relay"));
 }
 

@@ -1,9 +1,11 @@
 #include "control/recorder.h"
 
+#include <fmt/format.h>
+
 namespace tw::control {
 namespace {
 
-/// Enough to give up on one home and be answered by the next. The other seats have the same records.
+/// For second copies: enough to give up on one home and be answered by the next.
 constexpr Duration kExitWaitMax = 3s;
 
 }  // namespace
@@ -12,33 +14,52 @@ void Recorder::on(RelayId from, recording::Message message) {
   if (auto* const task = std::get_if<recording::Task>(&message.body))
     return keeper.on(from, std::move(*task));
   if (const auto* const lost = std::get_if<recording::Lost>(&message.body)) return mender.on(from, *lost);
+  std::optional<recording::Sweep>& sweep = context_.draining ? hand_over.sweep : mender.sweep;
   std::visit(Overloaded{[&](recording::Offered& offered) { outbox.on(from, offered); },
                         [&](recording::Holdings& holdings) {
-                          mender.on(from, holdings);
+                          if (sweep) sweep->on(from, holdings);
                           searches.on(from, std::move(holdings));
                         },
                         [&](recording::Pulled& pulled) {
                           reads.on(from, pulled);
-                          mender.on(std::move(pulled));
+                          if (sweep) sweep->on(std::move(pulled));
                         },
-                        [&](recording::Listed& listed) { mender.on(listed); }},
+                        [&](recording::Listed& listed) {
+                          if (sweep) sweep->on(listed);
+                        }},
              std::get<recording::Answer>(message.body));
 }
 
 void Recorder::beat() {
   if (context_.draining) {
     outbox.hurry();
-    mender.hand_over();
+    mender.stand_down();
+  } else {
+    mender.beat();
   }
   outbox.beat();
   keeper.beat();
-  mender.beat();
   searches.beat();
   reads.beat();
 }
 
-bool Recorder::may_exit(Instant emptied_at) const {
-  return mender.has_handed_over() && (outbox.empty() || context_.now >= emptied_at + kExitWaitMax);
+bool Recorder::may_exit(Instant emptied_at) {
+  using State = recording::HandOver::State;
+  hand_over.beat();
+  const State state = hand_over.state();
+  figures.drain_debt = hand_over.debt();
+  if (state == State::kOwing || (!outbox.empty() && context_.now < emptied_at + kExitWaitMax)) return false;
+  if (std::exchange(logged_, state) == state) return true;
+  if (state == State::kStuck) {
+    context_.host.log(
+        ControlHost::Severity::kWarning,
+        fmt::format("drain_stuck waited_for=\"{}\" advice=\"keep this disk\"", figures.drain_debt));
+  } else if (state == State::kLastToLeave && figures.usage.recordings > 0) {
+    context_.host.log(
+        ControlHost::Severity::kInfo,
+        fmt::format("recordings_stay count={} why=\"no other relay stays\"", figures.usage.recordings));
+  }
+  return true;
 }
 
 bool Recorder::is_lost(RelayId relay) const {
@@ -46,9 +67,14 @@ bool Recorder::is_lost(RelayId relay) const {
 }
 
 bool Recorder::stays(RelayId relay) const {
-  if (relay == context_.self) return !context_.draining;
+  return !watch_.is_lost(relay) && !is_leaving(relay);
+}
+
+bool Recorder::is_leaving(RelayId relay) const {
+  if (relay == context_.self) return context_.draining;
   const MeshView& view = *watch_.view();
-  return !watch_.is_lost(relay) && !view.of(*view.mesh->find(relay)).draining;
+  const Relay* const listed = view.mesh->find(relay);
+  return listed == nullptr || view.of(*listed).draining;
 }
 
 void Recorder::reply(std::uint64_t request, recording::Reply reply) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/peers/watch.h"
+#include "recording/hand_over.h"
 #include "recording/keeper.h"
 #include "recording/mender.h"
 #include "recording/reads.h"
@@ -15,13 +16,14 @@ class Recorder final : private recording::Host {
 
   void on(RelayId from, recording::Message message);
   void beat();
-  /// Whether a relay whose last seat went at `emptied_at` has done what it can for their pieces.
-  [[nodiscard]] bool may_exit(Instant emptied_at) const;
+  /// Each beat, once a draining relay's last seat has gone, at `emptied_at`. Returns whether it may exit.
+  bool may_exit(Instant emptied_at);
 
   recording::Figures figures;
   recording::Outbox outbox{*this, figures};
   recording::Keeper keeper{*this, figures};
   recording::Mender mender{*this, outbox, figures};
+  recording::HandOver hand_over{*this, outbox, figures};
   recording::Searches searches{*this};
   recording::Reads reads{*this, figures};
 
@@ -34,6 +36,7 @@ class Recorder final : private recording::Host {
   }
   [[nodiscard]] bool is_lost(RelayId relay) const override;
   [[nodiscard]] bool stays(RelayId relay) const override;
+  [[nodiscard]] bool is_leaving(RelayId relay) const override;
   [[nodiscard]] Duration patience_with(RelayId relay) const override { return watch_.patience_with(relay); }
   Question new_question() override { return context_.new_question(); }
   void send(RelayId to, recording::Message message) override { context_.send(to, std::move(message)); }
@@ -42,6 +45,7 @@ class Recorder final : private recording::Host {
 
   Context& context_;
   const Watch& watch_;
+  recording::HandOver::State logged_ = recording::HandOver::State::kOwing;
 };
 
 }  // namespace tw::control

@@ -18,11 +18,13 @@ void Keeper::on(RelayId from, Task task) {
   Job job{.asker = from, .cost_bytes = std::holds_alternative<Pull>(task) ? kPullBytes : kTaskBytes};
   if (const auto* const offer = std::get_if<Offer>(&task)) {
     job.match = offer->label.match;
+    job.from_disk = offer->age_us.has_value();
+    job.frames_sent = offer->frames_sent;
     job.cost_bytes += offer->frame.size();
   } else if (const auto* const seek = std::get_if<Seek>(&task)) {
     job.match = seek->match;
   }
-  if (queued_bytes_ + job.cost_bytes > kQueuedBytesMax) return answer(job, refusal_of(task));
+  if (queued_bytes_ + job.cost_bytes > kQueuedBytesMax) return answer(job, refusal_of(task), true);
   queued_bytes_ += job.cost_bytes;
   jobs_.push_back(job);
   host_.start_task(std::move(task));
@@ -33,18 +35,24 @@ void Keeper::task_done(TaskDone task_done) {
   figures_.usage = std::move(task_done.usage);
   for (Answer& given : task_done.answers) {
     queued_bytes_ -= jobs_.front().cost_bytes;
-    answer(jobs_.front(), std::move(given));
+    answer(jobs_.front(), std::move(given), !figures_.usage.trouble.empty());
     jobs_.pop_front();
   }
 }
 
-void Keeper::answer(const Job& job, Answer answer) {
-  if (const auto* const offered = std::get_if<Offered>(&answer)) {
+void Keeper::answer(const Job& job, Answer answer, bool busy) {
+  const bool leaving = !host_.stays(host_.self());
+  if (auto* const offered = std::get_if<Offered>(&answer)) {
     figures_.pieces_refused += offered->state == Offered::State::kRefused ? 1 : 0;
-    if (offered->state == Offered::State::kHeld && growing_[0].size() < kGrowingMax)
+    if (busy && offered->state == Offered::State::kRefused) offered->state = Offered::State::kBusy;
+    offered->frames_sent = job.frames_sent;
+    offered->leaving = leaving;
+    if (offered->state == Offered::State::kHeld && !job.from_disk && growing_[0].size() < kGrowingMax)
       growing_[0].insert(job.match);
   } else if (auto* const holdings = std::get_if<Holdings>(&answer)) {
     holdings->growing = growing_[0].contains(job.match) || growing_[1].contains(job.match);
+    holdings->room = figures_.usage.room();
+    holdings->leaving = leaving;
   }
   host_.send(job.asker, {std::move(answer)});
 }

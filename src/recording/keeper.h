@@ -10,7 +10,7 @@ namespace tw::recording {
 
 class Keeper {
  public:
-  /// Past this, tasks are refused at once: a slow disk costs recordings, and bounded memory.
+  /// Past this, tasks are turned away at once, so that a slow disk costs bounded memory.
   static constexpr std::size_t kQueuedBytesMax = 8U << 20;
 
   Keeper(Host& host, Figures& figures) : host_(host), figures_(figures) {}
@@ -24,9 +24,11 @@ class Keeper {
     RelayId asker{};
     MatchId match;
     std::size_t cost_bytes = 0;
+    std::uint32_t frames_sent = 0;
+    bool from_disk = false;
   };
 
-  void answer(const Job& job, Answer answer);
+  void answer(const Job& job, Answer answer, bool busy);
 
   Host& host_;
   Figures& figures_;

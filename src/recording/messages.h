@@ -19,9 +19,13 @@ struct Offer {
   Question question = 0;
   Label label;
   Bytes frame;
+  std::uint32_t frames_sent = 0;  ///< To this home so far. The answer repeats it, which dates a kLacking.
+  /// Of the recording, if the piece comes from a disk and not from a seat. A copy is no newer than its
+  /// source.
+  std::optional<std::uint64_t> age_us;
 
   void fields(auto& io) {
-    io(question, label, frame);
+    io(question, label, frame, frames_sent, age_us);
     io.require(frame.size() <= kFrameBytesMax);
   }
 };
@@ -30,15 +34,18 @@ struct Offered {
   enum class State : std::uint8_t {
     kHeld,
     kLacking,
-    kEvicted,  ///< So the rest of the recording is of no use here.
-    kRefused,  ///< Try another home.
-    kLast = kRefused
+    kEvicted,  ///< It has let the recording go, and has no room to spare. Try another home.
+    kRefused,  ///< It has no room at all. Likewise.
+    kBusy,     ///< Its disk is behind, or failing. Try another, and this one later.
+    kLast = kBusy
   };
 
   Question question = 0;
   State state = State::kRefused;
+  std::uint32_t frames_sent = 0;
+  bool leaving = false;  ///< It is draining, and may have looked through its disk for the last time.
 
-  void fields(auto& io) { io(question, state); }
+  void fields(auto& io) { io(question, state, frames_sent, leaving); }
 };
 
 struct Seek {
@@ -52,13 +59,16 @@ struct Holdings {
   static constexpr std::size_t kSpansMax = 4096;
 
   Question question = 0;
-  bool readable = false;  ///< If not, the rest says nothing.
-  bool evicted = false;
+  bool readable = false;           ///< If not, the rest says nothing.
+  bool evicted = false;            ///< At some time. It may have taken pieces again since.
   bool growing = false;            ///< Pieces have come lately.
   std::optional<Position> length;  ///< The least end of any last piece.
   std::vector<Span> spans;
+  std::uint64_t age_us = 0;  ///< Since a seat last added to it.
+  Room room;
+  bool leaving = false;  ///< As in Offered.
 
-  void fields(auto& io) { io(question, readable, evicted, growing, length, spans); }
+  void fields(auto& io) { io(question, readable, evicted, growing, length, spans, age_us, room, leaving); }
 };
 
 /// Of the pieces that hold this item, the one that reaches furthest.
@@ -101,7 +111,7 @@ struct Listed {
 using Task = std::variant<Offer, Seek, Pull, List>;
 using Answer = std::variant<Offered, Holdings, Pulled, Listed>;
 
-/// The sender has lost pieces, and cannot say which. It repeats this under the same number.
+/// The sender may lack pieces, and cannot say which. It repeats this under the same number.
 struct Lost {
   Question number = 0;
 

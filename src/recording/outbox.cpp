@@ -17,6 +17,8 @@ constexpr Duration kLife = 5min;
 constexpr Duration kLifeWithOneCopy = 30s;
 /// Probes and results share the port, and must not queue behind a backlog of pieces.
 constexpr Rate kSendRate{32'000'000, 1'000'000};
+/// A quarter of what a home lets wait for its disk.
+constexpr std::size_t kWindowBytesMax = 2U << 20;
 /// What a parcel costs besides its items.
 constexpr std::size_t kParcelBytes = 512;
 
@@ -29,15 +31,37 @@ void Outbox::add(Cut cut) {
   pursue(entry);
 }
 
-void Outbox::mend(const Label& label, Bytes frame) {
-  ++mending_;
-  pursue(open({.cut = {label}, .frame = std::move(frame), .mends = true}));
+void Outbox::mend(const Label& label, Bytes frame, Errand errand) {
+  pursue(open({.cut = {label}, .frame = std::move(frame), .errand = std::move(errand)}));
+}
+
+bool Outbox::has_room_to_mend() const {
+  return mending_bytes_ < window_bytes_ && figures_.waiting_bytes <= kWaitingBytesMax / 2;
+}
+
+void Outbox::drop_mends() {
+  for (auto next = parcels_.begin(); mending();) {
+    if (const auto entry = next++; entry->second.errand) drop(entry);
+  }
+}
+
+std::size_t Outbox::Parcel::copies(bool staying_only) const {
+  return std::ranges::count_if(attempts, [&](const auto& home) {
+    return home.second.heard == State::kHeld && !(staying_only && home.second.leaving);
+  });
+}
+
+bool Outbox::has_unsafe_piece(bool anywhere) const {
+  return std::ranges::any_of(parcels_, [&](const auto& entry) {
+    return !entry.second.errand && entry.second.copies(!anywhere) == 0;
+  });
 }
 
 Outbox::Parcels::iterator Outbox::open(Parcel parcel) {
   parcel.since = host_.now();
   parcel.cost_bytes = parcel.cut.items.size() + parcel.frame.size() + kParcelBytes;
   figures_.waiting_bytes += parcel.cost_bytes;
+  if (parcel.errand) mending_bytes_ += parcel.cost_bytes;
   while (figures_.waiting_bytes > kWaitingBytesMax) close(parcels_.begin(), false);
   return parcels_.emplace_hint(parcels_.end(), host_.new_question(), std::move(parcel));
 }
@@ -47,38 +71,63 @@ void Outbox::on(RelayId from, const Offered& offered) {
   if (entry == parcels_.end()) return;
   Attempt& attempt = entry->second.attempts[from];
   if (attempt.heard && (attempt.heard != State::kLacking || offered.state == State::kLacking)) return;
-  attempt = {.heard = offered.state};
+  const bool untaken = offered.state == State::kLacking || offered.state == State::kBusy;
+  if (untaken && offered.frames_sent != attempt.frames_sent) return;  // A frame has been sent since.
+  if (untaken && attempt.frames_sent > 0 && entry->second.errand) slow_down(from);
+  attempt = {.heard = offered.state, .leaving = offered.leaving, .frames_sent = attempt.frames_sent};
+  if (offered.state == State::kBusy)
+    attempt = {.frames_sent = attempt.frames_sent, .unanswered = kUnansweredMax};
   pursue(entry);
+}
+
+void Outbox::slow_down(RelayId home) {
+  if (host_.now() < slowed_at_ + host_.patience_with(home) + kDiskPatience) return;
+  slowed_at_ = host_.now();
+  window_bytes_ = std::max(kWindowBytesMin, window_bytes_ / 2);
+}
+
+/// Those that stay come first.
+std::vector<RelayId> Outbox::homes_for(const Parcel& parcel) const {
+  const std::span<const RelayId> homes =
+      parcel.errand ? std::span(parcel.errand->homes) : host_.homes(parcel.cut.label.match);
+  std::vector<RelayId> ranked(homes.begin(), homes.end());
+  std::ranges::stable_sort(ranked, {}, [&](RelayId home) { return !host_.stays(home); });
+  return ranked;
 }
 
 /// Keeps as many offers open as there are copies to make, with the best homes that may yet take one.
 void Outbox::pursue(Parcels::iterator entry) {
   Parcel& parcel = entry->second;
-  const MatchId& match = parcel.cut.label.match;
-  const bool hands_over = parcel.mends && hurried_;
-  const auto counts = [&](RelayId home) { return !hands_over || host_.stays(home); };
-  const std::size_t wanted = hands_over ? 1 : host_.copies_wanted(match);
-  const std::size_t copies = std::ranges::count_if(parcel.attempts, [&](const auto& home) {
-    return (home.second.heard == State::kHeld || home.second.heard == State::kEvicted) && counts(home.first);
-  });
-  if (copies >= wanted) return close(entry, true);
+  const std::vector<RelayId> homes = homes_for(parcel);
+  const std::size_t wanted =
+      parcel.errand ? parcel.errand->wanted : host_.copies_wanted(parcel.cut.label.match);
+  const std::size_t copies = parcel.copies(false);
+  // A draining home's copy is never the only one, and comes second, so that its hand-over can end.
+  const bool unanchored = parcel.copies(true) == 0 && !homes.empty() && host_.stays(homes.front());
+  const std::size_t missing = std::max<std::size_t>(wanted - std::min(copies, wanted), unanchored ? 1 : 0);
+  if (missing == 0) return close(entry, true);
 
   const Instant now = host_.now();
   bool hope = false;
   std::size_t open = 0;
   Instant due = kNever;
-  for (const RelayId home : host_.homes(match)) {
-    if (copies + open == wanted) break;
-    if (!counts(home)) continue;
+  const auto try_home = [&](RelayId home) {
     Attempt& attempt = parcel.attempts[home];
-    if (attempt.heard && attempt.heard != State::kLacking) continue;
+    if (attempt.heard && attempt.heard != State::kLacking) return;
+    // A sweep chooses again from those that are left.
+    if (parcel.errand && (host_.is_lost(home) || (parcel.errand->hands_over && !host_.stays(home)))) return;
     hope = true;
     const bool overdue = now >= attempt.again_at;
-    if (host_.is_lost(home) || (overdue && attempt.unanswered >= kUnansweredMax)) continue;
+    if (host_.is_lost(home) || (overdue && attempt.unanswered >= kUnansweredMax)) return;
     if (overdue) offer(entry, home, attempt);
     due = std::min(due, attempt.again_at);
     ++open;
+  };
+  for (const RelayId home : homes) {
+    if (open < missing && (open == 0 || !unanchored || host_.stays(home))) try_home(home);
   }
+  // A sweep takes it on from our own disk.
+  if (open == 0 && copies == 0 && !parcel.errand) try_home(host_.self());
   if (!hope || now - parcel.since > (copies > 0 ? kLifeWithOneCopy : kLife)) return close(entry, false);
   if (open == 0) {
     for (auto& [home, attempt] : parcel.attempts) attempt.unanswered = 0;
@@ -91,8 +140,11 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
   Parcel& parcel = entry->second;
   const Label& label = parcel.cut.label;
   Offer offer{entry->first, label};
+  if (parcel.errand) offer.age_us = parcel.errand->age_us;
   // A repeat only asks: the home may be slow rather than deaf, and another copy would make it slower.
-  const bool with_frame = attempt.unanswered == 0 && (parcel.cut.leading || attempt.heard == State::kLacking);
+  const bool with_frame =
+      attempt.unanswered == 0 && (parcel.cut.leading || attempt.heard == State::kLacking ||
+                                  (parcel.errand && parcel.errand->hands_over && attempt.frames_sent == 0));
   if (with_frame) {
     if (parcel.frame.empty()) {
       parcel.frame = compress_(
@@ -103,9 +155,12 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
       return;
     }
     offer.frame = parcel.frame;
+    ++attempt.frames_sent;
     figures_.bytes_sent += offer.frame.size();
   }
-  attempt = {.unanswered = attempt.unanswered + 1,
+  offer.frames_sent = attempt.frames_sent;
+  attempt = {.frames_sent = attempt.frames_sent,
+             .unanswered = attempt.unanswered + 1,
              .again_at = host_.now() + host_.patience_with(home) + kDiskPatience};
   host_.send(home, {Task{std::move(offer)}});
 }
@@ -117,6 +172,7 @@ void Outbox::beat() {
 
 void Outbox::hurry() {
   if (std::exchange(hurried_, true)) return;
+  drop_mends();
   for (auto entry = parcels_.begin(); entry != parcels_.end(); ++entry) schedule(entry, host_.now());
 }
 
@@ -127,7 +183,13 @@ void Outbox::schedule(Parcels::iterator entry, Instant due) {
 
 void Outbox::close(Parcels::iterator entry, bool kept) {
   ++(kept ? figures_.pieces_kept : figures_.pieces_short);
-  mending_ -= entry->second.mends ? 1 : 0;
+  if (kept && entry->second.errand)
+    window_bytes_ = std::min(kWindowBytesMax, window_bytes_ + entry->second.cost_bytes / 4);
+  drop(entry);
+}
+
+void Outbox::drop(Parcels::iterator entry) {
+  if (entry->second.errand) mending_bytes_ -= entry->second.cost_bytes;
   figures_.waiting_bytes -= entry->second.cost_bytes;
   agenda_.erase({entry->second.due, entry->first});
   parcels_.erase(entry);

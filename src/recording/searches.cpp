@@ -25,7 +25,7 @@ struct Sum {
       spans.insert(spans.end(), holdings.spans.begin(), holdings.spans.end());
       if (holdings.length) length = std::min(*holdings.length, length.value_or(*holdings.length));
       evicted += holdings.evicted ? 1 : 0;
-      growing |= holdings.growing && !holdings.evicted;
+      growing |= holdings.growing && !(holdings.evicted && holdings.spans.empty());
     }
   }
 };
@@ -101,9 +101,11 @@ void Searches::judge(Open::iterator entry) {
   const Sum sum(search.heard);
   const auto is_silent = [&](RelayId relay) { return find_relay(search.heard, relay) == search.heard.end(); };
   const auto is_awaited = [&](RelayId relay) { return is_silent(relay) && !host_.is_lost(relay); };
-  const bool gone = sum.evicted >= host_.copies_wanted(search.match);
+  // What some homes evict goes to others, so all must be heard.
+  const bool gone = sum.evicted >= host_.copies_wanted(search.match) && !sum.growing &&
+                    std::ranges::none_of(host_.homes(search.match), is_silent);
   const std::vector<RelayId> asked = asked_in(search);
-  if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || (sum.growing && !gone))) {
+  if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || sum.growing)) {
     if (now < search.ask_at) return;
     search.ask_at = now + kRepeatPeriod;
     for (const RelayId relay : asked) {

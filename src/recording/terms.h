@@ -81,6 +81,17 @@ struct Cut {
   Bytes items;           ///< Each after its length.
 };
 
+/// How full a relay's file of recordings is.
+struct Room {
+  std::uint64_t bytes = 0;
+  std::uint64_t allowed_bytes = 0;
+
+  /// It can take more without evicting anything.
+  [[nodiscard]] bool has_spare() const { return bytes < allowed_bytes / 8 * 7; }
+
+  void fields(auto& io) { io(bytes, allowed_bytes); }
+};
+
 /// What a relay's disk holds.
 struct Usage {
   std::uint64_t bytes = 0;
@@ -90,9 +101,11 @@ struct Usage {
   std::uint64_t damages = 0;
   std::uint64_t losses = 0;  ///< Times that it found pieces to be gone that it had not evicted.
   std::string trouble;       ///< Why the disk last failed. Empty if it has worked since.
+
+  [[nodiscard]] Room room() const { return {bytes, allowed_bytes}; }
 };
 
-/// Totals since the relay started, but for the last three.
+/// Totals since the relay started, but for the last four.
 struct Figures {
   std::uint64_t bytes_sent = 0;      ///< Of pieces, to homes.
   std::uint64_t pieces_kept = 0;     ///< Cut here, and known to be on two sites.
@@ -102,6 +115,7 @@ struct Figures {
   std::uint64_t bytes_downloaded = 0;
   std::uint64_t waiting_bytes = 0;
   bool mending = false;
+  std::string drain_debt;  ///< What a drain waits for, once its seats are gone.
   Usage usage;
 };
 

@@ -53,6 +53,8 @@ ControlThread::ControlThread(Setup setup)
 
 void ControlThread::ask(Request request, std::function<void(Reply)> done) {
   post([this, request = std::move(request), done = std::move(done)](bool running) mutable {
+    if (!running && last_status_ && std::holds_alternative<request::Status>(request))
+      return done(*last_status_);
     if (!running) return done(unavailable(kStopped));
     // These are answered at once, and an operator needs them most when the relay is swamped.
     const bool immediate =
@@ -110,6 +112,10 @@ void ControlThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-control");
   while (!stop.stop_requested() && !plane_.drained()) turn();
   spdlog::info("stopping drained={}", plane_.drained());
+  if (plane_.drained()) {
+    open_requests_.emplace(next_request_, [this](Reply status) { last_status_ = std::move(status); });
+    plane_.ask(next_request_, request::Status{}, net::now());
+  }
   finish();
 }
 

@@ -82,6 +82,7 @@ class ControlThread final : private ControlHost {
   RequestId next_request_ = 1;
   RelayLog log_;
   Instant next_log_ = kLongAgo;
+  std::optional<Reply> last_status_;  ///< If it stopped by draining. Set before `running_` is cleared.
 
   mutable std::mutex mutex_;  ///< For the next three.
   std::vector<Task> tasks_;

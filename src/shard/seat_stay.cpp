@@ -6,11 +6,8 @@ namespace tw {
 namespace {
 
 constexpr Duration kAdriftAfter = 1s;
-/// A group that is cut apart waits this long to come together.
+/// A seat that can reach the relays of all the others, and hears of no authority for this long, has no group.
 constexpr Duration kOrphanWait = 5min;
-/// A drain waits only until the match is presumed lost: 15 s, and up to 2 s more before a home looks. Ours
-/// may be the only home left that knows of it, and after a restart it would count from the beginning.
-constexpr Duration kDrainWait = 17s;
 constexpr Duration kSnapshotWait = 10s;
 /// As long as its authority may linger, whose last verdicts still need a majority.
 constexpr Duration kClosedWait = 3s;
@@ -19,6 +16,17 @@ constexpr Duration kReviewPeriod = 1s;
 /// Both outlast a takeover, and any save that has homes to go to.
 constexpr Duration kOrphanedAfter = 5s;
 constexpr Duration kUnsavedAfter = 5s;
+
+/// Since when the relays have all been up, or out of the mesh file. Any that is not may hold a live seat.
+Instant all_in_reach_since(const std::vector<RelayId>& relays, const MeshView& view) {
+  Instant since = kLongAgo;
+  for (const RelayId id : relays) {
+    const Relay* const relay = view.mesh->find(id);
+    if (relay == nullptr || id == view.self) continue;
+    since = std::max(since, view.of(*relay).up ? view.of(*relay).since : kNever);
+  }
+  return since;
+}
 
 }  // namespace
 
@@ -31,7 +39,7 @@ Duration Seat::silence(Instant now) const {
 }
 
 bool Seat::holds_up_drain(Instant now) const {
-  return state_.seeded() && silence(now) <= kDrainWait;
+  return state_.seeded() && !finished(now);
 }
 
 bool Seat::finished(Instant now) const {
@@ -39,8 +47,10 @@ bool Seat::finished(Instant now) const {
   if (authority() != nullptr) return authority()->done();
   if (standby()->follower.dismissed()) return true;
   if (silence(now) <= kClosedWait) return false;
+  if (group_.log().closed()) return true;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
-  return group_.log().closed() || silence(now) > (state_.seeded() ? kOrphanWait : kSnapshotWait);
+  if (!state_.seeded()) return silence(now) > kSnapshotWait;
+  return silence(now) > kOrphanWait && all_in_reach_since(relays(), *context_.view) < now - kOrphanWait;
 }
 
 void Seat::review_stay() {

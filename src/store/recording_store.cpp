@@ -82,7 +82,8 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
     return answers;
   }
   if (!file_) file_.emplace(path_, usage_);
-  std::vector<Answer> answers = file_->execute(tasks);
+  std::vector<Answer> answers =
+      file_->execute(tasks, to_us(std::chrono::system_clock::now().time_since_epoch()));
   if (file_->has_moved()) throw sqlite::Error(SQLITE_IOERR, "it or its log was deleted");
   if (ours > std::max(usage_.bytes, usage_.allowed_bytes)) file_->give_back();
   return answers;

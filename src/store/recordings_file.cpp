@@ -20,6 +20,8 @@ constexpr std::int64_t kPageBytes = 4096;
 /// In one transaction. Pages that move pass through the log, so a large step would need the room that it
 /// frees.
 constexpr std::int64_t kPagesShedMax = 4096;
+/// In microseconds since 1970: the year 2112.
+constexpr std::int64_t kWrittenMax = std::int64_t{1} << 52;
 /// Evicted matches are remembered in about a sixteenth of the room, the latest first.
 constexpr std::uint64_t kBytesPerEvictedId = 1024;
 constexpr std::uint64_t kEvictedIdsMin = 1024;
@@ -66,8 +68,7 @@ bool is_bare_length(std::int64_t column) {
 
 std::optional<Position> length_in(const MatchId& match, std::int64_t column) {
   const auto length = static_cast<Position>(column);
-  return is_bare_length(column) || column == length_column(match, length) ? std::optional(length)
-                                                                          : std::nullopt;
+  return column == length_column(match, length) ? std::optional(length) : std::nullopt;
 }
 
 Span span_in(const sqlite::Rows& rows) {
@@ -85,18 +86,32 @@ RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
   usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
   database_.watch_log();
   guard_bare_lengths();
+  usage_.bytes = database_.integer("PRAGMA page_count") * kPageBytes;
 }
 
+/// `guarded` holds the latest date that we gave. A later one is an earlier release's, with a bare length.
 void RecordingsFile::guard_bare_lengths() {
+  database_.run("BEGIN");
+  database_.run("CREATE TABLE IF NOT EXISTS guarded(only INTEGER PRIMARY KEY, written INTEGER NOT NULL)");
+  const std::int64_t noted = database_.integer("SELECT written FROM guarded");
   std::vector<std::pair<std::int64_t, std::int64_t>> guarded;
-  for (sqlite::Rows rows = database_.query("SELECT number, id, length FROM recordings"); rows.next();) {
+  for (sqlite::Rows rows =
+           database_.query("SELECT number, id, length FROM recordings WHERE written > ?", noted);
+       rows.next();) {
     const std::optional<MatchId> match = decode<MatchId>(rows.blob(1));
     if (match && is_bare_length(rows.integer(2)))
       guarded.emplace_back(rows.integer(0), length_column(*match, static_cast<Position>(rows.integer(2))));
   }
-  database_.run("BEGIN");
   for (const auto& [number, column] : guarded)
     database_.run("UPDATE recordings SET length = ? WHERE number = ?", column, number);
+  has_written_ = writes_ > noted;
+  writes_ = std::max(writes_, noted);
+  commit();
+}
+
+void RecordingsFile::commit() {
+  if (std::exchange(has_written_, false))
+    database_.run("REPLACE INTO guarded SELECT 0, coalesce(max(written), 0) FROM recordings");
   database_.run("COMMIT");
 }
 
@@ -117,13 +132,14 @@ void RecordingsFile::check_format() {
       kPageBytes, kSchema, kApplicationId, kSchemaVersion));
 }
 
-std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks) {
+std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks, std::int64_t calendar_us) {
+  writes_ = std::max(writes_, calendar_us);
   std::vector<Answer> answers;
   database_.run("BEGIN");
   for (const Task& task : tasks)
     answers.push_back(std::visit([this](const auto& kind) { return this->perform(kind); }, task));
   make_room();
-  database_.run("COMMIT");
+  commit();
   return answers;
 }
 
@@ -131,10 +147,11 @@ Answer RecordingsFile::perform(const Offer& offer) {
   using State = Offered::State;
   const std::optional<Entry> entry = find(offer.label.match);
   if (entry && holds(*entry, offer.label)) return Offered{offer.question, State::kHeld};
-  if (!entry && is_evicted(offer.label.match)) return Offered{offer.question, State::kEvicted};
+  if (!entry && is_evicted(offer.label.match) && !usage_.room().has_spare())
+    return Offered{offer.question, State::kEvicted};
   if (usage_.allowed_bytes < kUsefulBytesMin) return Offered{offer.question, State::kRefused};
   if (offer.frame.empty()) return Offered{offer.question, State::kLacking};
-  add(offer.label, offer.frame);
+  add(offer);
   return Offered{offer.question, State::kHeld};
 }
 
@@ -145,7 +162,12 @@ Answer RecordingsFile::perform(const Seek& seek) {
   std::vector<Span> held = spans(*entry, {0, std::numeric_limits<Position>::max()});
   held.resize(std::min(held.size(), Holdings::kSpansMax));
   return Holdings{
-      .question = seek.question, .readable = true, .length = entry->length, .spans = std::move(held)};
+      .question = seek.question,
+      .readable = true,
+      .evicted = is_evicted(seek.match),
+      .length = entry->length,
+      .spans = std::move(held),
+      .age_us = static_cast<std::uint64_t>(writes_ - std::clamp<std::int64_t>(entry->written, 0, writes_))};
 }
 
 Answer RecordingsFile::perform(const Pull& pull) {
@@ -202,9 +224,9 @@ std::optional<RecordingsFile::Entry> RecordingsFile::find(const MatchId& match) 
   Entry entry;
   {
     sqlite::Rows rows =
-        database_.query("SELECT number, length FROM recordings WHERE id = ?", ByteView{match.bytes});
+        database_.query("SELECT number, length, written FROM recordings WHERE id = ?", ByteView{match.bytes});
     if (!rows.next()) return std::nullopt;
-    entry = {rows.integer(0), length_in(match, rows.integer(1))};
+    entry = {rows.integer(0), length_in(match, rows.integer(1)), rows.integer(2)};
     if (entry.length || rows.integer(1) == 0) return entry;
   }
   ++usage_.damages;
@@ -231,12 +253,17 @@ bool RecordingsFile::holds(const Entry& entry, const Label& label) {
   return reach(spans(entry, {block_of(label.span.first), end}), label.span.first) >= end;
 }
 
-void RecordingsFile::add(const Label& label, ByteView frame) {
+void RecordingsFile::add(const Offer& offer) {
+  const Label& label = offer.label;
+  ++writes_;
+  has_written_ = true;
+  const auto age = static_cast<std::int64_t>(std::min<std::uint64_t>(offer.age_us.value_or(0), writes_ - 1));
   Entry entry = find_or_add(label.match);
   if (label.last) entry.length = std::min(label.span.end, entry.length.value_or(label.span.end));
   database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
-                length_column(label.match, entry.length), ++writes_, entry.number);
-  if (label.span.first != label.span.end) add_piece(entry, label, frame);
+                length_column(label.match, entry.length), std::max(entry.written, writes_ - age),
+                entry.number);
+  if (label.span.first != label.span.end) add_piece(entry, label, offer.frame);
 }
 
 void RecordingsFile::add_piece(const Entry& entry, const Label& label, ByteView frame) {
@@ -248,7 +275,8 @@ std::vector<bool> RecordingsFile::take_in(std::span<const LooseRow> rows) {
   std::vector<bool> taken;
   database_.run("BEGIN");
   for (const LooseRow& row : rows) taken.push_back(take_in(row));
-  database_.run("COMMIT");
+  has_written_ = true;
+  commit();
   give_back();
   return taken;
 }
@@ -261,11 +289,13 @@ bool RecordingsFile::take_in(const LooseRow& row) {
   }
   if (const std::optional<MatchId> match = decode<MatchId>(row.blob(1)); match && row.columns.size() == 4) {
     const Entry entry = find_or_add(*match);
-    const auto written = static_cast<std::uint32_t>(row.integer(3));
+    const std::int64_t column = row.integer(2);
+    const std::optional<Position> length =
+        is_bare_length(column) ? static_cast<Position>(column) : length_in(*match, column);
+    const std::int64_t written = row.integer(3) < kWrittenMax ? row.integer(3) : 0;
     writes_ = std::max<std::int64_t>(writes_, written);
     database_.run("UPDATE recordings SET length = ?, written = max(written, ?) WHERE number = ?",
-                  length_column(*match, entry.length ? entry.length : length_in(*match, row.integer(2))),
-                  written, entry.number);
+                  length_column(*match, entry.length ? entry.length : length), written, entry.number);
     return true;
   }
   // A frame names its match, so a piece needs no other row.

@@ -18,8 +18,9 @@ class RecordingsFile : public Refuge {
   RecordingsFile(const std::filesystem::path& file, recording::Usage& usage);
 
   /// One transaction, which ends by shrinking the file to `usage.allowed_bytes`, or a step toward that. If it
-  /// throws, the object is of no further use.
-  std::vector<recording::Answer> execute(std::span<const recording::Task> tasks);
+  /// throws, the object is of no further use. Without a calendar, ages are counted in writes.
+  std::vector<recording::Answer> execute(std::span<const recording::Task> tasks,
+                                         std::int64_t calendar_us = 0);
 
   /// The file only shrinks on disk at a checkpoint. This makes one now.
   void give_back() { database_.run("PRAGMA wal_checkpoint(TRUNCATE)"); }
@@ -33,10 +34,12 @@ class RecordingsFile : public Refuge {
   struct Entry {
     std::int64_t number = 0;
     std::optional<recording::Position> length;
+    std::int64_t written = 0;
   };
 
   void check_format();
   void guard_bare_lengths();
+  void commit();
   bool take_in(const LooseRow& row);
   recording::Answer perform(const recording::Offer& offer);
   recording::Answer perform(const recording::Seek& seek);
@@ -51,7 +54,7 @@ class RecordingsFile : public Refuge {
   bool is_evicted(const MatchId& match);
   bool holds(const Entry& entry, const recording::Label& label);
   Entry find_or_add(const MatchId& match);
-  void add(const recording::Label& label, ByteView frame);
+  void add(const recording::Offer& offer);
   void add_piece(const Entry& entry, const recording::Label& label, ByteView frame);
   /// Of the pieces that begin within `starts`, joined where they meet.
   std::vector<recording::Span> spans(const Entry& entry, recording::Span starts);
@@ -62,7 +65,9 @@ class RecordingsFile : public Refuge {
   recording::Usage& usage_;
   std::int64_t last_inherited_ = 0;
   std::set<std::int64_t> verified_;  ///< Of the recordings numbered up to that.
-  std::int64_t writes_ = 0;          ///< Orders recordings by their newest piece, without trusting a clock.
+  /// Dates pieces, and so orders recordings. It follows the calendar, but never back.
+  std::int64_t writes_ = 0;
+  bool has_written_ = false;  ///< In this transaction.
 };
 
 }  // namespace tw

@@ -24,6 +24,7 @@ fs::path wreck_of(const fs::path& file, std::uint64_t number) {
 /// A higher number is a newer wreck.
 std::set<std::uint64_t> wreck_numbers(const fs::path& file) {
   std::set<std::uint64_t> numbers;
+  if (!fs::exists(file.parent_path())) return numbers;
   for (const fs::directory_entry& entry : fs::directory_iterator(file.parent_path())) {
     const std::string stem = entry.path().stem();
     std::uint64_t number = 0;

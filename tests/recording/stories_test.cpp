@@ -1,5 +1,6 @@
 // Recordings in the simulator: the production shards, control plane and tables, under faults.
 #include "lab/sim/storm.h"
+#include "recording/hand_over.h"
 #include "tests/recording/recorded.h"
 
 namespace tw::sim {
@@ -182,23 +183,14 @@ TEST(Recordings, AreCopiedAgainWhenARunningRelayFindsThatItHasLostThem) {
   EXPECT_EQ(story.verify(match, story.home(match, 2)), std::nullopt);
 }
 
-TEST(Recordings, AreNotCopiedForARestartThatKeptItsDiskNorAfterAnEviction) {
+TEST(Recordings, AreNotCopiedForARestartThatKeptItsDisk) {
   Recorded story;
   Fixture& match = story.play_recorded();
   story.run_for(10s);
   story.finish(match);
-  const Node first = story.home(match, 0);
-  for (const bool evicts : {false, true}) {
-    if (evicts) {
-      MemoryRecordings& recording_store = story.machines[first]->recording_store;
-      const std::uint64_t usual = std::exchange(recording_store.usage.allowed_bytes, 0);
-      ASSERT_EQ(recording_store.execute({}).usage.evictions, 1U);
-      recording_store.usage.allowed_bytes = usual;
-    }
-    fault::crash(story, first, 5s);
-    story.run_for(15s);
-    for (Node relay = 0; relay < 5; ++relay) EXPECT_EQ(story.figures(relay).pieces_mended, 0U);
-  }
+  fault::crash(story, story.home(match, 0), 5s);
+  story.run_for(15s);
+  for (Node relay = 0; relay < 5; ++relay) EXPECT_EQ(story.figures(relay).pieces_mended, 0U);
 }
 
 TEST(Recordings, AreFoundAfterTheirHomesHaveMovedAndThenFollowThem) {
@@ -260,7 +252,13 @@ TEST(Recordings, HoldUpNoDrainThatLeavesACopyBehindOrCouldNotMakeOne) {
       if ((machine->node() == story.home(match, 1)) == own_disk_hangs)
         machine->recording_store.extra_latency = kForGood;
     }
-    story.retire({story.home(match, 1)});
+    // It says what it waits for, and is stuck, not finished, when it leaves.
+    Machine& leaver = *story.machines[story.home(match, 1)];
+    leaver.drain();
+    story.run_for(own_disk_hangs ? 9s : recording::HandOver::kPatience);
+    ASSERT_TRUE(leaver.is_running());
+    EXPECT_NE(story.figures(leaver.node()).drain_debt, "");
+    story.retire({leaver.node()});
   }
 }
 

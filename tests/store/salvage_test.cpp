@@ -314,7 +314,7 @@ TEST_F(Recordings, AnEarlierReleasesLengthsAreKeptAndThenGuarded) {
     sqlite::Database(file, SQLITE_OPEN_READWRITE).run_script(sql);
     open();
   };
-  alter("UPDATE recordings SET length = 10");
+  alter("UPDATE recordings SET length = 10; DROP TABLE guarded");
   EXPECT_EQ(whole(), kCount);
   alter("UPDATE recordings SET length = length & ~8");
   EXPECT_EQ(seek(0).length, std::nullopt);

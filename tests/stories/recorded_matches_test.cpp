@@ -70,7 +70,7 @@ TEST(RecordedMatches, GetTheirSecondCopyBackWhileAnotherHomeIsDown) {
   fault::crash(story, story.home(0), 1s, fault::Disk::kEmpty);
   story.machines[story.home(0)]->recording_store.wipe();
   story.run_for(60s);
-  KNOWN_BUG("K7") EXPECT_GE(story.holders(), 2U);
+  EXPECT_GE(story.holders(), 2U);
 }
 
 TEST(RecordedMatches, AreNotCalledLostWhileTheFormerHomesThatHoldThemAreDown) {
@@ -123,7 +123,7 @@ TEST(RecordedMatches, OneThatWasMendedIsStillEvictedBeforeANewerOne) {
   disk.usage.allowed_bytes = disk.usage.bytes - 10'000;
   disk.execute({});
   ASSERT_NE(holds(older), holds(newer));
-  KNOWN_BUG("F70") EXPECT_TRUE(holds(newer));
+  EXPECT_TRUE(holds(newer));
 }
 
 TEST(RecordedMatches, OneThatIsShortForGoodSaysSoWhileAHomeIsRefilled) {
@@ -139,7 +139,7 @@ TEST(RecordedMatches, OneThatIsShortForGoodSaysSoWhileAHomeIsRefilled) {
   story.machines[story.home(0)]->recording_store.wipe();
   story.run_for(2s);
   const bool unfinished = story.run_until([&] { return story.why_missing(0) == Why::kStillWriting; }, 40s);
-  KNOWN_BUG("K19") EXPECT_FALSE(unfinished);
+  EXPECT_FALSE(unfinished);
 }
 
 }  // namespace

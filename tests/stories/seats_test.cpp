@@ -65,10 +65,25 @@ TEST(Drain, WaitsForASeatWhoseThreadIsStalledWhenItBegins) {
   }
 }
 
-TEST(Drain, GivesUpOnAGroupThatStaysApart) {
+TEST(Drain, WaitsForAGroupThatIsApartForMinutes) {
+  for (const Duration cut : {Duration{22s}, Duration{6min}}) {
+    Story story;
+    Fixture& match = story.play(wired(1));
+    const Machine& leaver = drain_the_deciding_seat(story, match, cut);
+    story.run_for(cut - 1s);
+    EXPECT_TRUE(leaver.is_running());
+    EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 10s));
+    story.conclude();
+    EXPECT_GE(story.sites_that_stored(match.id()), 2);
+  }
+}
+
+TEST(Drain, EndsOnceTheOtherSeatsAreKnownToBeGone) {
   Story story;
-  const Machine& leaver = drain_the_deciding_seat(story, story.play(wired(3)), kForGood);
-  EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 17s));
+  const std::vector<RelayId> seats = story.play(wired(1)).roll().newest().seats;
+  for (const RelayId seat : {seats[0], seats[2]}) fault::crash(story, node_of(seat), 1s);
+  fault::drain(story, node_of(seats[1]), kForGood);
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[node_of(seats[1])]->is_running(); }, 5min + 5s));
   story.conclude();
 }
 

@@ -13,7 +13,7 @@ TEST(Survival, SeatsThatWereApartForSixMinutesGoOn) {
   for (const std::size_t rank : {1, 2}) fault::isolate(stage, stage.seat(match, rank), 6min);
   stage.run_for(6min + 5s);
   const bool saved = stage.saves(0, match);
-  KNOWN_BUG("K4") EXPECT_TRUE(saved);
+  EXPECT_TRUE(saved);
 }
 
 TEST(Survival, OneHalfOfFourSitesPlaysOnThoughFiveSeatsWereAskedFor) {
