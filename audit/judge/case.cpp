@@ -122,7 +122,11 @@ void Case::attribute_verdicts(const Connection& connection,
     Fate& fate = fates[found->second];
     if (fate.verdict == nullptr) {
       fate.verdict = &verdict;
-      if (verdict.frames_seen > 0) fate.told_with = &connection.frames[verdict.frames_seen - 1];
+      // A client that the last frames did not reach takes its last verdicts from the result.
+      const bool from_result = closed_as_saved(connection) && !saw_the_final_state(connection) &&
+                               verdict.frames_seen == connection.frames.size();
+      if (verdict.frames_seen > 0 && !from_result)
+        fate.told_with = &connection.frames[verdict.frames_seen - 1];
       return;
     }
     require("verdict-never-changes",

@@ -33,11 +33,14 @@ inline Place place_of(const Frame& frame) {
   return {frame.epoch, frame.head, frame.marks};
 }
 
-// A client closes on a saved result only with the last of everything, unless frames have stopped for 2 s.
-inline bool saw_the_end(const Connection& connection) {
+// By then it has had every verdict, and every event or a gap. One that never joined is owed neither.
+inline bool closed_as_saved(const Connection& connection) {
   return connection.closing.at != kNever && connection.closing.cause == TW_CLOSE_SAVED &&
-         connection.left == kNever && connection.revoked == kNever && !connection.frames.empty() &&
-         connection.closing.at < connection.frames.back().at + 1900ms;
+         (connection.joined != kNever || connection.player == kSpectator);
+}
+
+inline bool saw_the_final_state(const Connection& connection) {
+  return !connection.confirmed.empty() && connection.confirmed.back().final;
 }
 
 std::string describe(const Answer& answer);
@@ -116,7 +119,7 @@ class Case {
   uint32_t highest_head = 0;  // Of any frame.
   Time saved_at = kNever;     // When anyone was first told so.
   const Answer* result = nullptr;  // The first.
-  bool cut_short = false;          // A broken game ended it at its last sealed tick, or may have.
+  bool cut_short = false;          // A broken game ended it, or may have.
 
  private:
   void attribute_verdicts(const Connection& connection,

@@ -11,8 +11,8 @@ using Identity = std::tuple<uint8_t, uint32_t, uint32_t>;  // The player, the nu
 void check_told(Case& c, const Connection& connection, const std::map<Identity, uint32_t>& ticks) {
   const auto& verdicts = connection.command_verdicts;
   c.require("commands-are-answered",
-            saw_the_end(connection) ? verdicts.size() == connection.commands.size()
-                                    : verdicts.size() <= connection.commands.size(),
+            closed_as_saved(connection) ? verdicts.size() == connection.commands.size()
+                                        : verdicts.size() <= connection.commands.size(),
             [&] {
               return fmt::format("player {} got {} verdicts for {} commands", connection.player,
                                  verdicts.size(), connection.commands.size());

@@ -82,8 +82,7 @@ void check_revocation(Case& c, const Order& order, const Answer& receipt) {
                          describe(receipt));
     });
     const bool was_told = connection.closing.at != kNever && connection.closing.cause == TW_CLOSE_SAVED;
-    // A broken game may end the match before the order's tick.
-    c.require("revoked-gets-no-result", !was_told || c.cut_short, [&] {
+    c.require("revoked-gets-no-result", !was_told, [&] {
       return fmt::format("player {} was told the result at {:.3f} s, after {}", connection.player,
                          seconds(connection.closing.at), describe(receipt));
     });
@@ -143,7 +142,7 @@ void check_orders(Case& c) {
   }
   if (c.match.orders.empty() || c.result == nullptr) return;
   if (!c.cut_short && c.newest.final) check_roster(c, marks.size());
-  // An order that a broken game never got has still revoked its ticket.
+  // A broken game may leave no state that shows its last orders, but it has stepped all that got a receipt.
   if (c.cut_short && receipt_of(c.match.orders.back()) != nullptr) check_roster(c, c.match.orders.size());
 }
 

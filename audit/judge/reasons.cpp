@@ -52,6 +52,11 @@ void check_cut(Case& c, const json& result) {
   c.require("broken-game-keeps-sealed-ticks", final_tick + 1 + kWindowTicks >= c.highest_head, [&] {
     return fmt::format("it ended at tick {}, and head {} had been published", final_tick, c.highest_head);
   });
+  for (const Fate& fate : c.fates) {
+    if (!fate.accepted()) continue;
+    c.require("broken-game-keeps-acknowledged", fate.applied_at() <= final_tick,
+              [&] { return fmt::format("it ended at tick {}, before {}", final_tick, fate.describe()); });
+  }
 }
 
 // An input that was on time shows that its tick was not yet due, and the match's clock never runs fast. Play

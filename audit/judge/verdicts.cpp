@@ -13,7 +13,7 @@ void check_sequence(Case& c, const Connection& connection) {
                          connection.next_seq, i, connection.verdicts[i].seq);
     });
   }
-  if (!saw_the_end(connection)) return;
+  if (!closed_as_saved(connection)) return;
   c.require("none-is-dropped", connection.verdicts.size() == connection.inputs.size(), [&] {
     return fmt::format("player {} closed at {:.3f} s with {} verdicts for {} inputs", connection.player,
                        seconds(connection.closing.at), connection.verdicts.size(), connection.inputs.size());

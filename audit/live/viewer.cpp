@@ -72,14 +72,14 @@ void Viewer::note_shared(const tw_event& event) {
       break;
     case TW_EVENT_MATCH: {
       const tw_match_event& told = event.match;
-      Event noted{told.number, told.tick, told.kind, told.player, 0, std::exchange(gap_, false)};
+      Event noted{told.number, told.tick, told.kind, told.player, 0, std::exchange(log_.in_gap, false)};
       if (told.bytes.size == sizeof noted.digest)
         std::memcpy(&noted.digest, told.bytes.data, told.bytes.size);
       log_.events.push_back(noted);
       break;
     }
     case TW_EVENT_GAP:
-      gap_ = true;
+      log_.in_gap = true;
       break;
     case TW_EVENT_CLOSED:
       log_.closing = {now(), event.closed.cause, event.closed.reason, event.closed.final_tick,

@@ -49,7 +49,6 @@ class Viewer {
 
  private:
   Lineage& lineage_;
-  bool gap_ = false;
 };
 
 }  // namespace audit

@@ -114,6 +114,7 @@ struct Connection {
   std::vector<Frame> frames;
   std::vector<Confirmed> confirmed;
   std::vector<Event> events;
+  bool in_gap = false;  // A gap has been told since the last of them.
   Closing closing;
   std::vector<std::string> oddities;  // What the fields above cannot express, such as an unreadable view.
 };

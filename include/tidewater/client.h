@@ -255,7 +255,8 @@ typedef struct tw_match_event {
   tw_bytes bytes; /* If it is the game's. */
 } tw_match_event;
 
-/* The player was away so long that the match has forgotten events `from` up to, but not including, `to`. */
+/* The events `from` up to, but not including, `to` will never come: the player was away so long that the
+ * match has forgotten them, or has ended and gone. In a last gap, `to` is UINT32_MAX if that is not known. */
 typedef struct tw_gap {
   uint32_t from;
   uint32_t to;
@@ -278,7 +279,9 @@ typedef enum tw_end_reason {
 } tw_end_reason;
 
 typedef enum tw_close_cause {
-  TW_CLOSE_SAVED,         /* The match is over, and its result is durable on two sites. */
+  /* The match is over, and its result is durable on two sites. Every input and command has had its verdict,
+   * and every match event has come or is in a gap. */
+  TW_CLOSE_SAVED,
   TW_CLOSE_LEFT,          /* tw_client_leave was called. */
   TW_CLOSE_REPLACED,      /* The same player joined from another client. */
   TW_CLOSE_PRESUMED_LOST, /* The match lost most of its relays for good. */

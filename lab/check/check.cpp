@@ -54,6 +54,7 @@ Findings check_match(const history::MatchHistory& history, const Game& game) {
   const Tick verified = check_confirmed(facts, notebook);
   check_provisional(facts, verified, notebook);
   check_spectators(facts, verified, notebook);
+  check_closing(facts, verified, notebook);
   check_window(facts, notebook);
   check_successions(facts, notebook);
   check_saving(facts, notebook);

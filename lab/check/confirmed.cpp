@@ -41,7 +41,6 @@ class Comparison {
       notebook_.broken(Promise::kOneHistory, "tick {} was confirmed, yet the result ends at {}",
                        last_confirmed, final_tick);
     }
-    if (game_broke(facts_.saved.front().reason)) return;
     for (std::size_t player = 0; player < facts_.inputs.size(); ++player) {
       for (const InputFact& input : facts_.inputs[player]) {
         if (!input.accepted() || input.landing() <= final_tick) continue;

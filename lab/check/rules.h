@@ -15,6 +15,9 @@ void check_provisional(const Facts& facts, Tick verified, Notebook& notebook);
 /// Holds what spectators were shown to the replay up to that tick, to their audiences and to their delays.
 void check_spectators(const Facts& facts, Tick verified, Notebook& notebook);
 
+/// A client that closes as saved has had every verdict, and every event or a gap in its place.
+void check_closing(const Facts& facts, Tick verified, Notebook& notebook);
+
 /// Holds verdicts, and the lack of them, against the times at which inputs were delivered.
 void check_window(const Facts& facts, Notebook& notebook);
 /// The same for inputs that were open when the match changed hands.

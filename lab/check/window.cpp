@@ -73,10 +73,17 @@ class WindowCheck {
       case Fate::kOutOfOrder:
         return stamp <= passed_ || joins_after(stamp);
       case Fate::kMatchOver:
-        return facts_.saved.empty() || stamp > facts_.saved.front().final_tick;
+        return facts_.saved.empty() || stamp > facts_.saved.front().final_tick || stamp <= passed_ ||
+               may_have_broken_the_game(stamp);
       default:
         return false;
     }
+  }
+
+  /// It asked for a rewind into ticks that had been shown, and that the match then ended on.
+  [[nodiscard]] bool may_have_broken_the_game(Tick stamp) const {
+    const SavedClaim& result = facts_.saved.front();
+    return game_broke(result.reason) && stamp + facts_.window() >= result.final_tick;
   }
 
   [[nodiscard]] bool joins_after(Tick stamp) const {

@@ -70,6 +70,15 @@ void Player::leave() {
   wake_at(timeline_.now());
 }
 
+void Player::command(ByteView bytes) {
+  CommandNumber number;
+  if (!client_ || tw_client_command(client_.get(), bytes.data(), static_cast<std::uint32_t>(bytes.size()),
+                                    &number.value) != TW_SUBMITTED)
+    return;
+  diaries_.back().write(timeline_.now(), history::Commanded{number, {bytes.begin(), bytes.end()}});
+  wake_at(timeline_.now());
+}
+
 bool Player::is_playing() const {
   return client_ && !leaving_ && timeline_.now() >= frozen_until_;
 }
@@ -150,7 +159,10 @@ void Player::note(const tw_event& event) {
   const Instant now = timeline_.now();
   if (event.kind == TW_EVENT_FRAME) ++experience_.frames;
   if (event.kind == TW_EVENT_JOINED) timeline_.note("player {} has joined", info_.player);
+  if (event.kind == TW_EVENT_MATCH && event.match.kind == TW_MATCH_GAME_EVENT) ++experience_.game_events;
+  if (event.kind == TW_EVENT_GAP) ++experience_.gaps;
   if (event.kind == TW_EVENT_CONFIRMED) {
+    experience_.saw_final = event.confirmed.final != 0;
     const Instant previous = std::exchange(experience_.last_confirmation, now);
     if (previous >= started_at_) experience_.longest_gap = std::max(experience_.longest_gap, now - previous);
   }

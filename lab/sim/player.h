@@ -32,6 +32,9 @@ class Player : public Host {
     std::uint32_t on_tick = 0;
     std::uint32_t rewound = 0;  ///< Of those, the ones that came after their tick was due.
     std::uint32_t verdicts = 0;
+    std::uint32_t game_events = 0;
+    std::uint32_t gaps = 0;
+    bool saw_final = false;
     std::optional<tw_close_cause> closed;
   };
 
@@ -47,6 +50,8 @@ class Player : public Host {
   /// As in a debugger: the loop stops, and its socket fills.
   void freeze(Duration span);
   void leave();
+  /// Does nothing if the client does not take it.
+  void command(ByteView bytes);
   void set_frame_rate(std::uint32_t frames_per_s) { tw_client_set_frame_rate(client_.get(), frames_per_s); }
 
   void arrive(Datagram datagram) override;

@@ -17,6 +17,8 @@ constexpr Duration kUnreachableAfter = 120s;
 constexpr Duration kDenialStands = 3s;
 /// After a saved result, how long frames may stay away before the last of them is given up.
 constexpr Duration kLastFrameWait = 2s;
+/// Each comes with a Reckoning. So many without one are no loss, but relays of a release that sends none.
+constexpr unsigned kSavedWithoutReckoningMax = 32;
 constexpr Duration kFinishWait = 1s;
 constexpr Duration kLeaveWait = 2s;
 /// A longer time between updates was the game's pause, and no silence of the match.
@@ -148,21 +150,32 @@ std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
   if (now >= alive_at_ + kUnreachableAfter) return TW_CLOSE_UNREACHABLE;
   if (paths_.size_limit().is_hopeless(now)) return TW_CLOSE_DATAGRAMS_TOO_LARGE;
   if (!ending_) return std::nullopt;
-  const Instant quiet_since = std::max(ending_at_, alive_at_);
-  if (ending_->why == down::Closed::Why::kSaved) {
-    // The news may come just ahead of the last frames, unless the game broke and there are none.
-    const bool done = !is_exchanging() || (play_.is_complete() && commands_.empty()) ||
-                      now >= (game_broke(ending_->reason) ? alive_at_ : quiet_since) + kLastFrameWait;
-    return done ? std::optional(TW_CLOSE_SAVED) : std::nullopt;
-  }
-  if (now < std::max(quiet_since, located_at_) + kDenialStands) return std::nullopt;
+  if (ending_->why == down::Closed::Why::kSaved) return cause_once_saved(now);
+  if (now < std::max({ending_at_, alive_at_, located_at_}) + kDenialStands) return std::nullopt;
   return cause_of(*ending_);
 }
 
+std::optional<tw_close_cause> Client::cause_once_saved(Instant now) const {
+  if (phase_ == Phase::kJoining || (play_.is_complete() && commands_.empty())) return TW_CLOSE_SAVED;
+  if (!reckoning_ && times_told_saved_ < kSavedWithoutReckoningMax) return std::nullopt;
+  // The news may come just ahead of the last frames, unless no seat has a state to make them from.
+  const bool stateless = ending_->reason == EndReason::kNondeterministic;
+  if (is_exchanging() && now < (stateless ? alive_at_ : std::max(ending_at_, alive_at_)) + kLastFrameWait)
+    return std::nullopt;
+  const bool replaced = reckoning_ && reckoning_->account && reckoning_->account->generation > generation_;
+  return replaced ? TW_CLOSE_REPLACED : TW_CLOSE_SAVED;
+}
+
 void Client::close(tw_close_cause cause, Instant now) {
+  if (cause == TW_CLOSE_SAVED && phase_ != Phase::kJoining) {
+    // Or the authority would stay until this player has timed out.
+    if (Path* const primary = paths_.primary(); primary != nullptr && is_exchanging())
+      primary->link.send(encode(up::Message{play_.acknowledgement(now)}), now);
+    const down::Reckoning reckoning = reckoning_.value_or(down::Reckoning{});
+    play_.settle(reckoning, now);
+    if (reckoning.account) commands_.settle(*reckoning.account, now, play_.events());
+  }
   phase_ = Phase::kClosed;
-  // A saved match elects nobody, so an authority that fails then leaves its last inputs unanswered.
-  if (cause == TW_CLOSE_SAVED) play_.refuse_open_inputs(now);
   play_.events().push(TW_EVENT_CLOSED, now).closed = closure(cause, ending_ ? &*ending_ : nullptr);
 }
 
@@ -208,6 +221,11 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](const down::Filler& /*filler*/) { paths_.take_filler(datagram.size()); },
                         [&](const down::Hold& hold) { take_hold(hold, *path, arrived); },
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
+                        [&](down::Reckoning& reckoning) { reckoning_ = std::move(reckoning); },
+                        [&](down::Events& events) {
+                          if (is_exchanging() && play_.take_events(std::move(events), arrived))
+                            alive_at_ = std::max(alive_at_, arrived);
+                        },
                         [](const auto& /*for spectators*/) {}},
              *message);
   return true;
@@ -221,7 +239,7 @@ void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
   if (!news.decoded) return paths_.size_limit().take_fragment(arrived);
   alive_at_ = std::max(alive_at_, arrived);
   paths_.size_limit().take_frame();
-  reports_.take_frame(frame.body, arrived);
+  reports_.take_frame(frame, arrived);
   if (news.hearing) uplink_.take_hearing(*news.hearing, arrived, paths_.rtt(path));
 }
 
@@ -255,6 +273,7 @@ void Client::take_standing(const down::Standing& standing, const Path& path, Ins
 }
 
 void Client::take_closed(down::Closed& closed, Instant arrived) {
+  times_told_saved_ += closed.why == down::Closed::Why::kSaved ? 1 : 0;
   // Saved is surer than presumed lost, and that than unknown.
   if (ending_ && ending_->why <= closed.why) return;
   if (!ending_ || closed.why == down::Closed::Why::kSaved) ending_at_ = arrived;

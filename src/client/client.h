@@ -59,6 +59,7 @@ class Client {
   /// Sends a Join or a Leave, if it is time to.
   void request(Instant now);
   [[nodiscard]] std::optional<tw_close_cause> cause_to_close(Instant now) const;
+  [[nodiscard]] std::optional<tw_close_cause> cause_once_saved(Instant now) const;
   void close(tw_close_cause cause, Instant now);
 
   Phase phase_ = Phase::kJoining;
@@ -77,6 +78,8 @@ class Client {
   /// A relay's word that the match is no more. Only a saved result is beyond doubt.
   std::optional<down::Closed> ending_;
   Instant ending_at_ = kNever;
+  std::optional<down::Reckoning> reckoning_;
+  unsigned times_told_saved_ = 0;
 
   Ticket ticket_;
   LinkContext context_;

@@ -32,14 +32,22 @@ class Commands {
   }
 
   void take(const down::Standing& standing, Instant arrived, EventQueue& events) {
-    if (empty() || standing.next_command != first_ + 1) return;
-    events.push(TW_EVENT_COMMAND, arrived).command = {first_.value, standing.command_tick.value};
+    if (!empty() && standing.next_command == first_ + 1) answer(standing.command_tick, arrived, events);
+  }
+
+  /// No more Standings will come.
+  void settle(const Account& account, Instant now, EventQueue& events) {
+    while (!empty()) answer(account.tick_of(first_), now, events);
+  }
+
+ private:
+  void answer(Tick tick, Instant arrived, EventQueue& events) {
+    events.push(TW_EVENT_COMMAND, arrived).command = {first_.value, tick.value};
     waiting_.erase(waiting_.begin());
     ++first_;
     send_at_ = kLongAgo;
   }
 
- private:
   /// Time for a record to be written and committed.
   static constexpr Duration kRepeatBeyondRtt = 100ms;
 

@@ -81,8 +81,14 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   const std::optional<Hearing> hearing = take_hearing(frame.tail, arrived);
   take_verdicts(frame.tail, arrived);
   events_pending_ = frame.tail.events.has_value();
-  if (frame.tail.events) events_.push_batch(*frame.tail.events, next_event_, arrived);
+  if (frame.tail.events) match_events_.take(*frame.tail.events, events_, arrived);
   return {true, hearing};
+}
+
+bool Play::take_events(down::Events events, Instant arrived) {
+  const EventNumber before = match_events_.next();
+  if (!events_.is_full()) match_events_.take(std::move(events), events_, arrived);
+  return match_events_.next() > before;
 }
 
 void Play::begin_batching() {
@@ -162,10 +168,15 @@ void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
   }
 }
 
-void Play::refuse_open_inputs(Instant now) {
-  for (; over_ && inputs_.count() > 0; inputs_.close_first()) {
+void Play::settle(const down::Reckoning& reckoning, Instant now) {
+  if (!over_ || events_pending_)
+    match_events_.finish(reckoning.event_count.value_or(down::EventBatch::kUnknownEnd), events_, now);
+  // A final frame had the verdict of every input that the match took. Without either, nothing is known.
+  for (; (over_ || reckoning.account) && inputs_.count() > 0; inputs_.close_first()) {
     const InputSeq seq = inputs_.first();
-    events_.push(TW_EVENT_VERDICT, now).verdict = to_api(seq, inputs_[seq].input.stamp, {Fate::kMatchOver});
+    const Verdict verdict =
+        reckoning.account ? reckoning.account->verdict_of(seq) : Verdict{Fate::kMatchOver};
+    events_.push(TW_EVENT_VERDICT, now).verdict = to_api(seq, inputs_[seq].input.stamp, verdict);
   }
 }
 
@@ -181,7 +192,7 @@ up::Inputs Play::acknowledgement(Instant now) const {
   return {.epoch = newest.epoch,
           .frame = newest.number,
           .held_ms = static_cast<std::uint8_t>(std::clamp<std::int64_t>(to_ms(held), 0, 255)),
-          .next_event = next_event_,
+          .next_event = match_events_.next(),
           .first_open = inputs_.first()};
 }
 

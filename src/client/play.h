@@ -5,6 +5,7 @@
 
 #include "client/event_queue.h"
 #include "client/input_clock.h"
+#include "client/match_events.h"
 #include "client/open_inputs.h"
 #include "client/views.h"
 #include "protocol/ticket.h"
@@ -31,11 +32,12 @@ class Play {
   void start(const down::Standing& standing, Instant arrived, Duration rtt);
   /// `spread` is how long its pieces took to arrive.
   News take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt);
+  /// Whether the game has more of them now.
+  bool take_events(down::Events events, Instant arrived);
   /// Until the next frame says otherwise.
   void begin_batching();
-  /// No more frames will come. The final one had the verdict of every input that the match took, so if it
-  /// came, the rest are refused.
-  void refuse_open_inputs(Instant now);
+  /// No more frames will come. Gives the game the verdicts, and the gap, that they have left it without.
+  void settle(const down::Reckoning& reckoning, Instant now);
 
   std::optional<Tick> take_tick(Instant now);
   [[nodiscard]] Instant next_tick_at() const { return over_ ? kNever : clock_.next_tick_at(); }
@@ -98,9 +100,8 @@ class Play {
   bool has_final_view_ = false;
   bool events_pending_ = false;
   std::optional<Tick> confirmed_;  ///< The newest given to the game.
-  Tick accepted_;                  ///< No stamp up to this can be used.
   InputSeq next_lead_;             ///< Leads of earlier inputs have been taken.
-  EventNumber next_event_;
+  MatchEvents match_events_;
   Instant frame_at_ = kLongAgo;
   Duration frame_spread_{};
   Instant verdict_at_ = kLongAgo;

@@ -1,5 +1,6 @@
 // Tells the authority what it cannot see for itself: loss on the way down, the frame rate that the game
-// wants, and that large confirmed views may be fewer. A client with none of these to tell sends nothing.
+// wants, that large confirmed views may be fewer, and that many events may come apart from the frames. A
+// client with none of these to tell sends nothing.
 #pragma once
 
 #include "client/paths.h"
@@ -27,13 +28,19 @@ class Reports {
   /// That datagram was one of `count` that make a message.
   void take_piece(std::uint8_t count) { open_.pieces = std::max<std::int32_t>(open_.pieces, count); }
 
-  void take_frame(const down::FrameBody& body, Instant arrived) {
+  void take_frame(const down::Frame& frame, Instant arrived) {
+    const auto& [body, tail] = frame;
+    crowded_ = crowded_ || (tail.events && tail.events->events.size() >= down::EventBatch::kUsualCount);
     dear_ = body.confirmed_delta.size() > down::FrameBody::kCheapConfirmedBytes;
     if (body.confirms_nothing()) fewer_at_ = arrived + kFewerGap;
   }
 
   void update(const Paths& paths, Epoch epoch, Instant now) {
-    if (std::exchange(epoch_, epoch) != epoch) wish_at_ = fewer_at_ = kLongAgo;
+    if (std::exchange(epoch_, epoch) != epoch) wish_at_ = fewer_at_ = apart_at_ = kLongAgo;
+    if (std::exchange(crowded_, false) && now >= apart_at_ && paths.primary() != nullptr) {
+      paths.primary()->link.send(encode_into(encoded_, up::Message{up::EventsApart{}}), now);
+      apart_at_ = now + kFewerGap;
+    }
     if (std::exchange(dear_, false) && now >= fewer_at_ && paths.primary() != nullptr) {
       paths.primary()->link.send(encode_into(encoded_, up::Message{up::FewerConfirmed{}}), now);
       fewer_at_ = now + kFewerGap;
@@ -87,6 +94,8 @@ class Reports {
   Instant wish_at_ = kLongAgo;
   bool dear_ = false;  ///< The newest frame's confirmed view was.
   Instant fewer_at_ = kLongAgo;
+  bool crowded_ = false;  ///< A frame had as many events as it usually may.
+  Instant apart_at_ = kLongAgo;
   Bytes encoded_;
 };
 

@@ -101,6 +101,7 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
   std::visit(Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
                         [&](down::Programme& programme) { take_programme(programme, arrived); },
                         [&](const down::Challenge& challenge) { challenge_ = challenge.token; },
+                        [&](const down::Reckoning& reckoning) { event_count_ = reckoning.event_count; },
                         [&](down::Closed& closed) {
                           ending_ = std::move(closed);
                           close(cause_of(ending_), arrived);
@@ -155,6 +156,10 @@ void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
 
 void Spectator::close(tw_close_cause cause, Instant now) {
   phase_ = TW_SPECTATOR_CLOSED;
+  if (cause == TW_CLOSE_SAVED) {
+    const EventNumber count = event_count_.value_or(has_final_ ? next_event_ : down::EventBatch::kUnknownEnd);
+    events_.push_batch({count, count}, next_event_, now);
+  }
   events_.push(TW_EVENT_CLOSED, now).closed = closure(cause, &ending_);
 }
 

@@ -56,6 +56,7 @@ class Spectator {
   FrameNumber held_;
   EventNumber next_event_;
   bool has_final_ = false;
+  std::optional<EventNumber> event_count_;
   down::Closed ending_;
   Views views_{TickRate(TW_TICK_RATE_MIN), 0};  ///< Made anew with `live_`.
   EventQueue events_;

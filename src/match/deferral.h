@@ -3,9 +3,7 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <optional>
-#include <span>
 
 #include "protocol/terms.h"
 
@@ -57,10 +55,9 @@ class Deferral {
     return players_ == 0 ? tick : std::min(tick, first_tick_ - 1);
   }
 
-  /// Lowers each player's next seq to the first that is not simulated.
-  void hold_back(std::span<InputSeq> next_seq) const {
-    for (std::uint32_t rest = players_; rest != 0; rest &= rest - 1)
-      next_seq[std::countr_zero(rest)] = first_seq_[std::countr_zero(rest)];
+  [[nodiscard]] bool empty() const { return players_ == 0; }
+  [[nodiscard]] std::optional<InputSeq> first_held(PlayerIndex player) const {
+    return (players_ >> player & 1) != 0 ? std::optional(first_seq_[player]) : std::nullopt;
   }
 
  private:

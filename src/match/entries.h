@@ -118,9 +118,40 @@ struct Diverged {
   void fields(auto& /*io*/) {}
 };
 
+/// Every player who is present has the events before this.
+struct Heard {
+  EventNumber next_event;
+
+  void fields(auto& io) { io(next_event); }
+};
+
+/// Which of a player's inputs are logged but have not been simulated: those from this one on, or none.
+struct Deferred {
+  std::optional<InputSeq> from;
+
+  void fields(auto& io) { io(from); }
+};
+
+/// The game can go no further than `final_tick`. The player's inputs from `from` on are refused after all,
+/// and so are its inputs and its command, and all orders, for later ticks. None of them was acknowledged.
+struct Withdrawn {
+  InputSeq from;
+  Tick final_tick;
+
+  void fields(auto& io) { io(from, final_tick); }
+};
+
+/// Just before Concluded: the players' accounts go into the result as they are now.
+struct Settled {
+  std::optional<EventNumber> event_count;  ///< Logged, because a seat whose state is wrong would miscount.
+
+  void fields(auto& io) { io(event_count); }
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
-                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged>;
+                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
+                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled>;
 
 }  // namespace tw

@@ -4,7 +4,6 @@
 #include <array>
 
 #include "base/recycler.h"
-#include "match/deferral.h"
 #include "match/ledger.h"
 
 namespace tw {
@@ -29,12 +28,11 @@ class Gate {
 
   explicit Gate(Tick least_head) : least_head_(least_head) {}
 
-  void written(LogIndex index, std::uint32_t seated, const Ledger& ledger, const Deferral& deferral) {
+  void written(LogIndex index, std::uint32_t seated, const Ledger& ledger) {
     Mark& mark = pending_.emplace_back(Mark{index, ledger.head(), ledger.horizon(), ledger.sealed(),
                                             ledger.next_event(), ledger.ending().has_value(),
                                             ledger.outcome().has_value(), seated});
-    std::ranges::transform(ledger.players(), mark.next_seq.begin(), &Ledger::Player::next_seq);
-    deferral.hold_back(mark.next_seq);
+    std::ranges::transform(ledger.players(), mark.next_seq.begin(), &Ledger::Player::next_stepped_seq);
   }
 
   /// Whether that was news.

@@ -10,26 +10,13 @@ namespace {
 
 /// Longer than a player can be silent and stay in the match.
 constexpr std::uint32_t kEventsKeptSeconds = 10;
-constexpr std::size_t kEventsKeptMax = 1024;
+/// A copy for another relay has no more, so that a player who lags cannot make snapshots large.
+constexpr std::size_t kEventsSentMax = 8192;
 /// Older open ticks are touched only by a rewind.
 constexpr std::size_t kTracedTicks = 4;
 
 std::uint8_t opening(PlayerIndex player, unsigned form) {
   return static_cast<std::uint8_t>(player << entry::kFormBits | form);
-}
-
-void count(PlayerFigures& figures, Verdict verdict) {
-  if (verdict.fate == Fate::kMatchOver) return;
-  ++figures.inputs;
-  if (verdict == Verdict{}) return;
-  if (verdict.fate == Fate::kApplied) {
-    ++figures.late_inputs;
-    figures.late_ticks += verdict.late_ticks;
-  } else if (verdict.fate == Fate::kMoved) {
-    ++figures.moved_inputs;
-  } else {
-    ++figures.refused_inputs;
-  }
 }
 
 InputBytes input_bytes(ByteView view) {
@@ -45,6 +32,21 @@ tw_command game_command(CommandNumber number, PlayerIndex player, ByteView bytes
 }
 
 }  // namespace
+
+void Ledger::count(PlayerFigures& figures, Verdict verdict, int sign) {
+  if (verdict.fate == Fate::kMatchOver) return;
+  const auto one = static_cast<std::uint32_t>(sign);
+  figures.inputs += one;
+  if (verdict == Verdict{}) return;
+  if (verdict.fate == Fate::kApplied) {
+    figures.late_inputs += one;
+    figures.late_ticks += one * verdict.late_ticks;
+  } else if (verdict.fate == Fate::kMoved) {
+    figures.moved_inputs += one;
+  } else {
+    figures.refused_inputs += one;
+  }
+}
 
 Ledger::Ledger(std::size_t player_count, std::uint32_t tick_rate)
     : tick_rate_(tick_rate),
@@ -101,45 +103,58 @@ bool Ledger::read(Reader& entries) {
 
 bool Ledger::apply(PlayerIndex player, const Entry& entry) {
   Player& entrant = players_[player];
-  return std::visit(Overloaded{
-                        [&](const entry::Judged& judged) {
-                          if (is_accepted(judged.verdict.fate))
-                            entrant.last_bytes = input_bytes(judged.bytes);
-                          return apply_input(player, judged.verdict, judged.stamp);
-                        },
-                        [&](const entry::Joined& joined) {
-                          if (std::exchange(entrant.connection, joined.connection) != joined.connection)
-                            ++entrant.generation;
-                          entrant.last_stamp = joined.tick - 1;
-                          return apply_presence(player, Presence::kPresent, joined.tick);
-                        },
-                        [&](const entry::Left& left) {
-                          return apply_presence(
-                              player, left.timed_out ? Presence::kTimedOut : Presence::kLeft, left.tick);
-                        },
-                        [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
-                        [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
-                        [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
-                        [&](const entry::Measured& measured) {
-                          entrant.figures.rtt_ms = measured.rtt_ms;
-                          entrant.figures.loss_permille = measured.loss_permille;
-                          return true;
-                        },
-                        [&](const entry::Reach& reach) {
-                          reach_ticks_ = reach.ticks;
-                          return reach.ticks <= window_ticks(tick_rate_) + 1;
-                        },
-                        [&](const entry::Ending& ending) {
-                          ending_ = ending;
-                          return true;
-                        },
-                        [&](const entry::Concluded& concluded) {
-                          ending_ = concluded.ending;
-                          outcome_ = concluded.outcome;
-                          return true;
-                        },
-                    },
-                    entry);
+  return std::visit(
+      Overloaded{
+          [&](const entry::Judged& judged) {
+            if (is_accepted(judged.verdict.fate)) entrant.last_bytes = input_bytes(judged.bytes);
+            return apply_input(player, judged.verdict, judged.stamp);
+          },
+          [&](const entry::Joined& joined) {
+            if (std::exchange(entrant.connection, joined.connection) != joined.connection)
+              ++entrant.generation;
+            entrant.last_stamp = joined.tick - 1;
+            return apply_presence(player, Presence::kPresent, joined.tick);
+          },
+          [&](const entry::Left& left) {
+            return apply_presence(player, left.timed_out ? Presence::kTimedOut : Presence::kLeft, left.tick);
+          },
+          [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
+          [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
+          [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
+          [&](const entry::Measured& measured) {
+            entrant.figures.rtt_ms = measured.rtt_ms;
+            entrant.figures.loss_permille = measured.loss_permille;
+            return true;
+          },
+          [&](const entry::Reach& reach) {
+            reach_ticks_ = reach.ticks;
+            return reach.ticks <= window_ticks(tick_rate_) + 1;
+          },
+          [&](const entry::Heard& heard) {
+            heard_until_ = heard.next_event;
+            return true;
+          },
+          [&](const entry::Deferred& deferred) {
+            entrant.deferred_from = deferred.from;
+            deferring_ = deferred.from ? deferring_ | 1U << player : deferring_ & ~(1U << player);
+            return true;
+          },
+          [&](const entry::Withdrawn& withdrawn) { return withdraw(player, withdrawn); },
+          [&](const entry::Settled& settled) {
+            settle(settled);
+            return true;
+          },
+          [&](const entry::Ending& ending) {
+            ending_ = ending;
+            return true;
+          },
+          [&](const entry::Concluded& concluded) {
+            ending_ = concluded.ending;
+            outcome_ = concluded.outcome;
+            return true;
+          },
+      },
+      entry);
 }
 
 void Ledger::end_streak(PlayerIndex player, Ruling ruling) {
@@ -269,8 +284,9 @@ void Ledger::seal_next(std::span<const tw_game_event> emitted) {
   if (next_event_ == first) return;
 
   const Tick oldest = sealed_ - std::int64_t{kEventsKeptSeconds} * tick_rate_;
-  const auto within_bound =
-      events_.end() - static_cast<std::ptrdiff_t>(std::min(events_.size(), kEventsKeptMax));
+  const EventNumber wanted =
+      keeps_all_recent_events_ ? EventNumber{} : std::min(next_event_ - kEventsKeptForAll, heard_until_);
+  const auto within_bound = events_.end() - std::min(std::ssize(events_), next_event_ - wanted);
   events_.erase(events_.begin(), std::find_if(within_bound, events_.end(),
                                               [&](const Event& kept) { return kept.event.tick >= oldest; }));
 }
@@ -291,7 +307,7 @@ void Ledger::trace(Footprint& footprint) const {
 
 void Ledger::Player::fields(auto& io) {
   io(presence, last_bytes.size, last_bytes.data, pass, next_seq, last_stamp, Fixed<8>(connection), figures,
-     generation, presence_tick, next_command, command_tick);
+     generation, presence_tick, next_command, command_tick, deferred_from);
   io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
 }
 
@@ -303,8 +319,11 @@ void Ledger::fields(Writer& io) const {
     for (InputSeq seq = next - std::int64_t{kOpenInputsMax}; seq < next; ++seq)
       rulings[seq.value % kOpenInputsMax * players_.size() + player] = ruling(player, seq);
   }
-  io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
-     events_, diverged_, outcome_, orders_, open_.size());
+  io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_);
+  const std::span<const Event> recent = events().last(std::min(events_.size(), kEventsSentMax));
+  io(recent.size());
+  for (const Event& event : recent) io(event);
+  io(heard_until_, diverged_, outcome_, settlement_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -321,7 +340,7 @@ void Ledger::fields(Writer& io) const {
 void Ledger::fields(Reader& io) {
   std::vector<Ruling> rulings;
   io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
-     events_, diverged_, outcome_, orders_);
+     events_, heard_until_, diverged_, outcome_, settlement_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());
@@ -331,7 +350,10 @@ void Ledger::fields(Reader& io) {
   rulings_.resize(rulings.size());
   for (std::size_t at = 0; io.ok() && at < rulings.size(); ++at)
     rulings_[at % players_.size() * kOpenInputsMax + at / players_.size()] = rulings[at];
-  for (Player& player : players_) player.streak = {player.next_seq};
+  for (PlayerIndex player = 0; io.ok() && player < player_count(); ++player) {
+    players_[player].streak = {players_[player].next_seq};
+    deferring_ |= players_[player].deferred_from ? 1U << player : 0;
+  }
   io.require(sealed_ <= head_ && head_ - sealed_ <= kOpenTicksMax && (ending_ || !outcome_));
   while (io.ok() && open_.size() < open_count) {
     OpenTick& open = open_.push_back();

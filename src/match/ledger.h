@@ -50,6 +50,10 @@ class Ledger {
     Tick presence_tick;            ///< Of its last join or leave, or the last order about it.
     CommandNumber next_command;
     Tick command_tick;  ///< Of its last command.
+    std::optional<InputSeq> deferred_from;
+
+    /// As of a whole record, whose states hold the inputs before this.
+    [[nodiscard]] InputSeq next_stepped_seq() const { return deferred_from.value_or(next_seq); }
 
     void fields(auto& io);
   };
@@ -61,6 +65,14 @@ class Ledger {
     void fields(auto& io) { io(event, audience.scope, audience.index); }
   };
 
+  /// When a place came to its present holder. What was private before is not theirs.
+  struct Tenure {
+    Tick tick;
+    InputSeq seq;
+  };
+
+  /// So many recent events are kept for anyone. There are more while a player who is present lacks them.
+  static constexpr std::int64_t kEventsKeptForAll = 1024;
   /// No entry is for a tick further than this past the seal.
   static constexpr std::int64_t kOpenTicksMax = 1024;
 
@@ -102,12 +114,19 @@ class Ledger {
   /// The recent events of sealed ticks, in order, and the number that the next will have.
   [[nodiscard]] std::span<const Event> events() const { return events_; }
   [[nodiscard]] EventNumber next_event() const { return next_event_; }
+  [[nodiscard]] EventNumber oldest_event() const { return next_event_ - std::ssize(events_); }
+  [[nodiscard]] EventNumber heard_until() const { return heard_until_; }
+  /// For a copy that serves others than the players: it forgets events only for their age.
+  void keep_all_recent_events() { keeps_all_recent_events_ = true; }
+  [[nodiscard]] Tenure tenure(PlayerIndex player) const;
+  [[nodiscard]] bool has_deferred() const { return deferring_ != 0; }
   [[nodiscard]] const std::optional<entry::Ending>& ending() const { return ending_; }
   [[nodiscard]] bool cut_short() const { return ending_ && game_broke(ending_->reason); }
   [[nodiscard]] const OrderBook& orders() const { return orders_; }
   [[nodiscard]] bool diverged() const { return diverged_; }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
+  [[nodiscard]] const Settlement& settlement() const { return settlement_; }
 
   /// What the next entries will touch.
   void trace(Footprint& footprint) const;
@@ -134,6 +153,15 @@ class Ledger {
   [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
   [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
   [[nodiscard]] bool apply_order(PlayerIndex player, const entry::Ordered& ordered);
+  /// Takes back the orders for ticks after this one.
+  void withdraw_orders(Tick final_tick);
+  // ending.cpp
+  [[nodiscard]] bool withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn);
+  [[nodiscard]] Account account_of(PlayerIndex player) const;
+  void settle(const entry::Settled& settled);
+
+  /// Adds a verdict to a player's figures, or with a `sign` of -1 takes it out again.
+  static void count(PlayerFigures& figures, Verdict verdict, int sign = 1);
   OpenTick* open_tick(Tick number) {
     const auto index = static_cast<std::size_t>(number - sealed_ - 1);
     return index < open_.size() ? &open_[index] : open_through(number);
@@ -152,8 +180,12 @@ class Ledger {
   OrderBook orders_;
   EventNumber next_event_;
   std::vector<Event> events_;
+  EventNumber heard_until_;
+  std::uint32_t deferring_ = 0;  ///< One bit for each player that has a `deferred_from`.
+  bool keeps_all_recent_events_ = false;
   bool diverged_ = false;
   std::optional<std::string> outcome_;
+  Settlement settlement_;
 };
 
 }  // namespace tw

@@ -16,7 +16,9 @@ std::span<const tw_order> OrderBook::at(Tick tick) const {
 }
 
 void OrderBook::seal(Tick tick) {
-  open.erase(open.begin(), open.begin() + std::ssize(at(tick)));
+  const std::ptrdiff_t count = std::ssize(at(tick));
+  open.erase(open.begin(), open.begin() + count);
+  before.erase(before.begin(), before.begin() + count);
 }
 
 const std::string& OrderBook::name_of(PlayerIndex player, const MatchSpec& spec) const {
@@ -26,13 +28,13 @@ const std::string& OrderBook::name_of(PlayerIndex player, const MatchSpec& spec)
 }
 
 void OrderBook::fields(Writer& io) const {
-  io(receipts, replacements, open.size());
+  io(receipts, replacements, before);
   for (const tw_order& order : open) io(order.kind, order.player, ByteView{order.bytes, order.size});
 }
 
 void OrderBook::fields(Reader& io) {
-  io(receipts, replacements);
-  const auto open_count = io.read<std::size_t>();
+  io(receipts, replacements, before);
+  const std::size_t open_count = before.size();
   io.require(open_count <= receipts.size() && receipts.size() <= kOrdersMax &&
              std::ranges::is_sorted(receipts, {}, &Receipt::tick));
   while (io.ok() && open.size() < open_count) {

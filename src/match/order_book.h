@@ -33,10 +33,19 @@ struct OrderBook {
     void fields(auto& io) { io(player, tick, first_seq, newcomer, figures); }
   };
 
+  /// What an order changed of its player's place, in case the game never gets as far as its tick.
+  struct Before {
+    Pass pass;
+    bool left = false;
+
+    void fields(auto& io) { io(pass, left); }
+  };
+
   std::vector<Receipt> receipts;  ///< In the order logged, which is that of their ticks.
   std::vector<Replacement> replacements;
   /// What the game has yet to be told in a sealed tick: the orders of the last receipts.
   std::vector<tw_order> open;
+  std::vector<Before> before;  ///< One for each of those.
 
   [[nodiscard]] std::span<const tw_order> at(Tick tick) const;
   void seal(Tick tick);

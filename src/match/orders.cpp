@@ -51,6 +51,7 @@ bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
     return false;
 
   Player& entrant = players_[player];
+  orders_.before.push_back({entrant.pass, entrant.presence == Presence::kLeft});
   if (order.kind != Kind::kCommand) {
     entrant.presence_tick = tick;
     // One whose ticket is reissued is expected back.
@@ -69,6 +70,35 @@ bool Ledger::apply_order(PlayerIndex player, const entry::Ordered& ordered) {
   orders_.receipts.push_back({order.key, content_of(order), tick, entrant.pass.ticket});
   orders_.open.push_back(game_order(order.kind, player, order.bytes));
   return true;
+}
+
+void Ledger::withdraw_orders(Tick final_tick) {
+  while (!orders_.open.empty() && orders_.receipts.back().tick > final_tick) {
+    Player& entrant = players_[orders_.open.back().player];
+    const auto kind = static_cast<Kind>(orders_.open.back().kind);
+    if (kind != Kind::kCommand) {
+      entrant.pass = orders_.before.back().pass;
+      // Its client's next datagram joins it again.
+      if (entrant.presence == Presence::kLeft && !orders_.before.back().left)
+        entrant.presence = Presence::kTimedOut;
+    }
+    if (kind == Kind::kReplace && !orders_.replacements.empty()) {
+      entrant.figures = orders_.replacements.back().figures;
+      orders_.replacements.pop_back();
+    }
+    orders_.receipts.pop_back();
+    orders_.open.pop_back();
+    orders_.before.pop_back();
+  }
+}
+
+Ledger::Tenure Ledger::tenure(PlayerIndex player) const {
+  if (players_[player].pass.empty()) return {};
+  Tenure tenure;
+  for (const OrderBook::Replacement& replacement : orders_.replacements) {
+    if (replacement.player == player) tenure = {replacement.tick, replacement.first_seq};
+  }
+  return tenure;
 }
 
 }  // namespace tw

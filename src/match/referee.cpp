@@ -1,7 +1,5 @@
 #include "match/referee.h"
 
-#include "match/fault_report.h"
-
 namespace tw {
 namespace {
 
@@ -63,10 +61,13 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       deferral_(game.table().tick_rate),
       gate_(least_head_after(ledger_, succession.published_max)),
       fit_(replica.fit && !ledger_.cut_short()),
+      knows_the_events_(replica.fit &&
+                        (!ledger_.outcome() || ledger_.settlement().event_count == ledger_.next_event())),
       first_limit_(first_limit_after(ledger_, succession.committed_head, window_ticks_)),
       closed_(ledger_.closed()),
       sealed_hash_(rollback_.hash(ledger_.sealed())),
       backlog_(succession.arrived.begin(), succession.arrived.end()) {
+  std::ranges::transform(ledger_.players(), inherited_seq_.begin(), &Ledger::Player::next_stepped_seq);
   keep_time(now);
   due_ = std::max(clock_.tick_at(now), ledger_.head());
   admit_backlog();
@@ -95,9 +96,9 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
   const MatchClock clock = clock_at(arrival);
   const Tick due = clock.tick_at(arrival);
   const Tick newest = std::max({due_, slipped_to_, due});
-  if (input.stamp > final_tick) return {Fate::kMatchOver};
+  // Once the result is fixed, a client that no verdict reaches says the same by itself.
+  if (input.stamp > final_tick || ledger_.outcome()) return {Fate::kMatchOver};
   if (input.stamp <= ledger_.players()[player].last_stamp) return {Fate::kOutOfOrder};
-  if (ledger_.outcome()) return {Fate::kMatchOver};  // As a client says itself, if this never reaches it.
   if (input.stamp > newest + ahead_ticks_max(game_.table().tick_rate)) return {Fate::kTooFarAhead};
 
   const auto late_ticks = [&](Tick by) {
@@ -178,16 +179,6 @@ void Referee::end(EndReason reason) {
   ledger_.write(0, entry::Ending{reason, final_tick}, draft_.entries);
 }
 
-void Referee::blame_game(const tw_tick* failed_step) {
-  abort(EndReason::kGameFault, fault_report(Game::last_failure(), failed_step));
-}
-
-void Referee::abort(EndReason reason, std::string outcome) {
-  fit_ = false;
-  if (!ledger_.outcome())
-    ledger_.write(0, entry::Concluded{{reason, ledger_.sealed()}, std::move(outcome)}, draft_.entries);
-}
-
 Referee::Progress Referee::advance(Instant heard_until) {
   keep_time(heard_until);
   if (has_backlog()) admit_backlog();
@@ -203,11 +194,13 @@ Referee::Progress Referee::advance(Instant heard_until) {
   const Tick first_wrong = rollback_.first_wrong();
   const Tick old_head = ledger_.head();
   if (plays) simulate();
+  if (fit_ && !plays) log_deferrals(false);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;
-  return {encode_into(payload_, summary, Rest{entries}), rollback_.first_wrong() - first_wrong,
+  return {encode_into(payload_, summary, Rest{entries}),
+          std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong),
           gate_.committed().horizon <= ledger_.head(), plays ? old_head + 1 - first_wrong : 0,
           std::exchange(slipped_, false)};
 }
@@ -228,12 +221,11 @@ void Referee::simulate() {
   const Tick room = std::max(ledger_.head(), rollback_.oldest() + states_max(game_.table()));
   const Tick head = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
   if (!rollback_.replay(ledger_, head)) {
-    // After a takeover, players may have seen the ticks that we inherited leave the window.
-    seal_through(deferral_.complete_through(std::min(closed_, rollback_.first_wrong() - 1)));
     const tw_tick failed = ledger_.tick(rollback_.first_wrong());
     return blame_game(&failed);
   }
   ledger_.reach(head);
+  log_deferrals(true);
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
   closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
@@ -259,8 +251,7 @@ void Referee::look_for_the_end() {
     if (ledger_.outcome() || ledger_.sealed() < ledger_.ending()->final_tick) return;
     std::optional<std::string> outcome = game_.outcome(sealed);
     if (!outcome) return blame_game();
-    ledger_.write(0, entry::Concluded{*ledger_.ending(), *std::move(outcome)}, draft_.entries);
-    return;
+    return conclude(*ledger_.ending(), *std::move(outcome));
   }
   const std::optional<bool> over = game_.is_over(sealed);
   if (!over) return blame_game();
@@ -276,7 +267,7 @@ void Referee::look_for_the_end() {
 }
 
 void Referee::written(LogIndex index) {
-  gate_.written(index, draft_.seated, ledger_, deferral_);
+  gate_.written(index, draft_.seated, ledger_);
   draft_.entries.clear();
   draft_.seated = 0;
 }

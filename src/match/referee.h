@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/clock.h"
+#include "match/deferral.h"
 #include "match/gate.h"
 #include "match/replica.h"
 #include "match/rollback.h"
@@ -55,12 +56,16 @@ class Referee {
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
   void note(PlayerIndex player, entry::Measured measured);
+  void note(entry::Heard heard) {
+    if (!ledger_.outcome()) ledger_.write(0, heard, draft_.entries);
+  }
   /// Marks the result, unless that is fixed already.
   void note_divergence() {
     if (!ledger_.diverged() && !ledger_.outcome()) ledger_.write(0, entry::Diverged{}, draft_.entries);
   }
   void end(EndReason reason);
-  /// Ends the match at its seal. No further frame may be published.
+  /// Ends the match on what the game has stepped, and refuses the rest. If the result is fixed already, the
+  /// game is called no more.
   void abort(EndReason reason, std::string outcome = {});
   /// The same, just after a call into the game has failed on this thread.
   void blame_game(const tw_tick* failed_step = nullptr);
@@ -112,7 +117,17 @@ class Referee {
   [[nodiscard]] std::span<const Offer> uncommitted() const { return uncommitted_; }
   /// The seal has just moved, and has not paused lately.
   [[nodiscard]] bool seal_flows() const;
+  /// Whatever is logged for this tick may be acknowledged: a committed record has stepped it, or else has
+  /// fixed the result.
+  [[nodiscard]] bool has_played(Tick tick) const {
+    return gate_.committed().concluded || (!ledger_.cut_short() && tick <= gate_.committed().head);
+  }
+  /// It has states to show, and is not taking back verdicts in a record that may yet be lost.
+  [[nodiscard]] bool may_publish() const { return fit_ && has_played({}); }
+  /// It has no state that is right, or its game can show none.
   [[nodiscard]] bool aborted() const { return !fit_; }
+  /// The ledger's events came from states that were right.
+  [[nodiscard]] bool knows_the_events() const { return knows_the_events_; }
   /// Our state is wrong and the match is not over, so only another seat can carry it on.
   [[nodiscard]] bool needs_heir() const { return !fit_ && !ledger_.outcome(); }
 
@@ -127,6 +142,12 @@ class Referee {
   void simulate();
   void seal_through(Tick tick);
   void look_for_the_end();
+  // ending.cpp
+  void conclude(entry::Ending ending, std::string outcome);
+  /// `played` if this record has simulated all but the inputs that are held.
+  void log_deferrals(bool played);
+  /// The first of the player's inputs that the last record's states did not hold.
+  [[nodiscard]] InputSeq first_unstepped(PlayerIndex player) const;
 
   const Game& game_;
   std::uint32_t window_ticks_;
@@ -136,6 +157,7 @@ class Referee {
   Deferral deferral_;
   Gate gate_;
   bool fit_;
+  bool knows_the_events_;
   bool slipped_ = false;              ///< Since the last record.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.
@@ -154,6 +176,7 @@ class Referee {
   Bytes payload_;
   std::vector<Offer> uncommitted_;
   std::vector<Offer> backlog_;
+  std::array<InputSeq, TW_PLAYERS_MAX> inherited_seq_{};  ///< first_unstepped() before our first record.
 };
 
 inline constexpr Referee::Succession Referee::Succession::kOrderly{Tick{}};

@@ -59,7 +59,8 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
                      .final_tick = ledger.ending()->final_tick,
                      .outcome = *ledger.outcome(),
                      .orders = history_of(spec, ledger),
-                     .diverged = ledger.diverged()};
+                     .diverged = ledger.diverged(),
+                     .settlement = ledger.settlement()};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

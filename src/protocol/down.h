@@ -7,6 +7,7 @@
 
 #include "base/address.h"
 #include "base/wire.h"
+#include "protocol/account.h"
 #include "protocol/link.h"
 #include "protocol/pieces.h"
 #include "protocol/terms.h"
@@ -75,6 +76,11 @@ static_assert(kFramesRemembered == 32 && window_ticks(TW_TICK_RATE_MAX) < 64);
 
 /// The events that a player may see, among those numbered from its `next_event` up to `end`.
 struct EventBatch {
+  /// A frame has no more than this many, unless its client is further behind and has not sent EventsApart.
+  static constexpr std::size_t kUsualCount = 32;
+  /// As an `end`: there is no telling how many events the match had.
+  static constexpr EventNumber kUnknownEnd{0xffffffff};
+
   /// Greater than the client's `next_event` if the match no longer remembers some.
   EventNumber begin;
   EventNumber end;
@@ -193,6 +199,21 @@ struct Challenge {
   void fields(auto& io) { io(Fixed<8>(token)); }
 };
 
+/// Goes ahead of a Closed that says saved, for a client that the last frames did not reach. A part is absent
+/// if the result does not have it.
+struct Reckoning {
+  std::optional<EventNumber> event_count;
+  std::optional<Account> account;
+
+  static Reckoning of(const Settlement& settlement, PlayerIndex player) {
+    const std::vector<Account>& accounts = settlement.accounts;
+    return {settlement.event_count,
+            player < accounts.size() ? std::optional(accounts[player]) : std::nullopt};
+  }
+
+  void fields(auto& io) { io(event_count, account); }
+};
+
 /// The match is no more. While it lingers after saving, the authority repeats kSaved, and
 /// keeps answering Inputs: a client should stay until it has the final frame and all its verdicts.
 struct Closed {
@@ -202,8 +223,11 @@ struct Closed {
   EndReason reason = EndReason::kFinished;  ///< This and the rest, if it was saved.
   Tick final_tick;
   std::string outcome;
-  /// Never sent. For a relay that has no seat to ask: how many of each player's tickets were taken back.
-  std::vector<TicketNumber> revoked_tickets{};
+
+  // The rest is never sent in this message. It is for a relay that has no seat to ask.
+  std::vector<TicketNumber> revoked_tickets{};  ///< How many of each player's were taken back.
+  bool tickets_in_doubt = false;                ///< More may have been, and the result does not say.
+  Settlement settlement{};
 
   [[nodiscard]] bool revokes(PlayerIndex player, TicketNumber ticket) const {
     return player < revoked_tickets.size() && ticket < revoked_tickets[player];
@@ -276,11 +300,20 @@ struct Hold {
   void fields(auto& io) { io(epoch); }
 };
 
+/// Confirmed events outside a frame. These may overtake each other, and leave holes that are filled later.
+struct Events {
+  /// The match has forgotten all before the batch, so no hole before it will be filled.
+  bool oldest = false;
+  EventBatch batch;
+
+  void fields(auto& io) { io(oldest, batch); }
+};
+
 /// Enough zeros to pad any datagram.
 inline constexpr std::array<std::uint8_t, kDatagramBytesMax> kPadding{};
 
 /// One that is too large for a datagram is sent as Pieces.
-using Message =
-    std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene, Filler, Hold>;
+using Message = std::variant<Frame, Standing, Route, Echo, Challenge, Closed, Piece, Programme, Scene, Filler,
+                             Hold, Reckoning, Events>;
 
 }  // namespace tw::down

@@ -128,7 +128,13 @@ struct FewerConfirmed {
   void fields(auto& /*io*/) {}
 };
 
-using Message =
-    std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink, FewerConfirmed>;
+/// The client understands down::Events, and its frames bring as many events as they usually may. It holds
+/// until the epoch ends.
+struct EventsApart {
+  void fields(auto& /*io*/) {}
+};
+
+using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
+                             FewerConfirmed, EventsApart>;
 
 }  // namespace tw::up

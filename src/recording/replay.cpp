@@ -52,7 +52,9 @@ void check_result(const MatchResult& result, const MatchResult& saved, const Rep
   const auto require = [](bool same, std::string_view what) {
     if (!same) throw ReplayError(Kind::kDiffers, fmt::format("every state matches, but {}", what));
   };
-  require(result.final_tick == saved.final_tick && replica.ledger.sealed() == saved.final_tick,
+  // No seat may have had the states of a broken game's last ticks.
+  require(result.final_tick == saved.final_tick &&
+              (replica.ledger.sealed() == saved.final_tick || game_broke(result.reason)),
           fmt::format("the match ends at tick {}, and the saved result says {}",
                       replica.ledger.sealed().value, saved.final_tick.value));
   // If the game failed, the outcome is the relay's report of that.

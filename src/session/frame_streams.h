@@ -53,9 +53,17 @@ class FrameStreams {
   [[nodiscard]] std::optional<FrameBodies::Shape> alternative(PlayerIndex player,
                                                               FrameBodies::Shape shape) const;
   void sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now);
+  /// Bytes that went beside the frames, which the next frame's acknowledgement will cover.
+  void sent_apart(PlayerIndex player, std::size_t bytes, Instant now) {
+    streams_[player].controller.sent(bytes, now);
+  }
 
-  [[nodiscard]] bool was_skipped(PlayerIndex player) const {
-    return streams_[player].last.frame != bodies_.number();
+  /// When its last frame went.
+  [[nodiscard]] Instant sent_at(PlayerIndex player) const { return streams_[player].last_at; }
+  /// The match's number for the newest frame that it is known to have.
+  [[nodiscard]] FrameNumber acknowledged(PlayerIndex player) const {
+    const Stream& stream = streams_[player];
+    return stream.acked.own > stream.first ? stream.acked.frame : FrameNumber{};
   }
   /// Its frames are not known to be arriving.
   [[nodiscard]] bool is_wanting(PlayerIndex player) const {

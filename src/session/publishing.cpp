@@ -5,18 +5,14 @@
 namespace tw {
 namespace {
 
-constexpr std::size_t kEventsPerFrameMax = 32;
-/// Events are repeated until they are acknowledged, but no more often than this, however long that takes.
-constexpr int kEventBatchesPerRoundTrip = 6;
 /// A client that is held or searching sends more often than this.
 constexpr Duration kHeardForHold = 300ms;
 /// Most clients that were told of the end are heard for less than this afterwards.
 constexpr Duration kEndTakesEffect = 80ms;
-
-bool includes(tw_audience audience, PlayerIndex player, std::uint8_t team) {
-  return audience.scope == TW_SCOPE_EVERYONE ||
-         audience.index == (audience.scope == TW_SCOPE_TEAM ? team : player);
-}
+/// It holds the outcome, which may be as large as many frames.
+constexpr Duration kEndPeriod = 120ms;
+/// An authority that has made no frame for this long cannot make any.
+constexpr Duration kFramesGoneAfter = 200ms;
 
 }  // namespace
 
@@ -40,6 +36,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
   streams_.keep_views();
   bodies_.begin(terms.head, referee_.take_correction());
   const Gate::Mark& committed = referee_.gate().committed();
+  if (committed.concluded && !first_final_frame_) first_final_frame_ = bodies_.number();
   std::size_t bytes = 0;
   const Order order = serving_order();
   for (const PlayerIndex player : std::span(order).first(player_count())) {
@@ -62,11 +59,16 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
       referee_.blame_game();
       break;
     }
-    const ByteView tail = encode_tail(player, terms.head, now);
+    const ByteView tail = encode_tail(player, terms.head, body->size(), now);
     downlink_.send(path, *body, tail, terms.lease_end);
     const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
     streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
     bytes += size;
+    if (session.events.owes_apart(committed.next_event)) [[unlikely]] {
+      const std::size_t apart = send_events_apart(player, path, now);
+      if (apart != 0) streams_.sent_apart(player, apart, now);
+      bytes += apart;
+    }
   }
   downlink_.finish(match_);
   if (now >= expected_until_) expected_ = 0;
@@ -84,23 +86,15 @@ std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Sha
   return smaller;
 }
 
-Sessions::Start Sessions::held_from(PlayerIndex player) const {
-  if (entrant(player).pass.empty()) return {};
-  Start from;
-  for (const OrderBook::Replacement& replacement : referee_.ledger().orders().replacements) {
-    if (replacement.player == player) from = {replacement.tick, replacement.first_seq};
-  }
-  return from;
-}
-
-ByteView Sessions::encode_tail(PlayerIndex player, Tick head, Instant now) {
-  const Session& session = sessions_[player];
+ByteView Sessions::encode_tail(PlayerIndex player, Tick head, std::size_t body_bytes, Instant now) {
+  Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];
   scratch_.exceptions.clear();
   std::uint8_t count = 0;
   for (; session.first_open + count < committed; ++count) {
     const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
-    if (ruling.applied_at > head) break;  // A verdict is never ahead of the state that reflects it.
+    // A verdict is never ahead of the state that reflects it.
+    if (ruling.applied_at > head || !referee_.has_played(ruling.applied_at)) break;
     if (ruling.verdict != Verdict{})
       Writer{scratch_.exceptions}(down::VerdictException{count, ruling.verdict});
   }
@@ -110,30 +104,22 @@ ByteView Sessions::encode_tail(PlayerIndex player, Tick head, Instant now) {
                       .exceptions = scratch_.exceptions,
                       .heard_count = static_cast<std::uint8_t>(entrant(player).next_seq - session.first_open),
                       .lead = session.lead,
-                      .events = events_for(player, now)});
+                      .events = session.events.for_frame(events_for(player), body_bytes, now)});
 }
 
-std::optional<down::EventBatch> Sessions::events_for(PlayerIndex player, Instant now) {
-  const EventNumber confirmed = referee_.gate().committed().next_event;
-  const EventNumber wanted = sessions_[player].next_event;
-  if (wanted >= confirmed) return std::nullopt;
-  // A final frame with no events says that there are no more.
-  const Duration gap = streams_.controller(player).base_round_trip() / kEventBatchesPerRoundTrip;
-  if (now - sessions_[player].events_sent < gap && !referee_.gate().committed().concluded)
-    return std::nullopt;
-  sessions_[player].events_sent = now;
-  const Tick holder_since = held_from(player).tick;
+EventFeed::Source Sessions::events_for(PlayerIndex player) const {
+  const Gate::Mark& committed = referee_.gate().committed();
+  return {referee_.ledger(),           committed.next_event,        player,
+          setup_.players[player].team, streams_.controller(player), committed.concluded};
+}
 
-  const std::span<const Ledger::Event> kept = referee_.ledger().events();
-  const EventNumber oldest = referee_.ledger().next_event() - std::ssize(kept);
-  down::EventBatch batch{.begin = std::clamp(oldest, wanted, confirmed)};
-  for (batch.end = batch.begin; batch.end < confirmed && batch.events.size() < kEventsPerFrameMax;
-       ++batch.end) {
-    const Ledger::Event& next = kept[batch.end - oldest];
-    if (next.audience.scope != TW_SCOPE_EVERYONE && next.event.tick < holder_since) continue;
-    if (includes(next.audience, player, setup_.players[player].team)) batch.events.push_back(next.event);
-  }
-  return batch;
+std::size_t Sessions::send_events_apart(PlayerIndex player, const Path& path, Instant now) {
+  const auto send = [&](down::Events events) {
+    const ByteView message = scratch_.tail(down::Message{std::move(events)});
+    downlink_.send(path, {}, message, kNever);
+    return DownHeader::datagram_bytes(message.size()) + kPacketHeaderBytes;
+  };
+  return sessions_[player].events.send_apart(events_for(player), send, now);
 }
 
 void Sessions::tell(const Path& path, const down::Message& message) {
@@ -162,18 +148,37 @@ void Sessions::tell_all(const down::Message& message, Instant now) {
   downlink_.finish(match_);
 }
 
-/// It may be as large as many frames. A client that has it falls silent, so only the others are told again.
-void Sessions::tell_end(const down::Closed& end, Instant now) {
-  const ByteView bytes = scratch_.tail(down::Message{end});
+/// A client that has it all falls silent, so only the others are told again, and no more often than their
+/// paths have room for a frame.
+void Sessions::tell_end(Instant now) {
+  const Ledger& ledger = referee_.ledger();
+  const bool frameless = now - published_at_ > kFramesGoneAfter;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     Session& session = sessions_[player];
     if (!session.streaming || now - session.heard >= kPlayerTimeout) continue;
-    if (!referee_.aborted() && streams_.was_skipped(player)) continue;
-    if (session.heard < session.told_end_at + kEndTakesEffect) continue;
+    if (now < session.told_end_at + kEndPeriod || session.heard < session.told_end_at + kEndTakesEffect)
+      continue;
+    if (!frameless && streams_.sent_at(player) <= session.told_end_at) continue;
     session.told_end_at = now;
-    downlink_.send(session.path, bytes, {}, kNever);
+    if (frameless && referee_.knows_the_events()) send_events_apart(player, session.path, now);
+    tell(session.path, down::Reckoning::of(ledger.settlement(), player));
+    tell(session.path,
+         down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));
   }
-  downlink_.finish(match_);
+}
+
+bool Sessions::owes_the_end(Instant now) const {
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Session& session = sessions_[player];
+    const Ledger::Player& who = entrant(player);
+    if (who.presence != Ledger::Presence::kPresent || now - session.heard >= kPlayerTimeout) continue;
+    if (referee_.knows_the_events() && session.events.next() < referee_.ledger().next_event()) return true;
+    if (referee_.aborted()) continue;
+    if (!first_final_frame_ || streams_.acknowledged(player) < *first_final_frame_ ||
+        session.first_open < who.next_seq)
+      return true;
+  }
+  return false;
 }
 
 }  // namespace tw

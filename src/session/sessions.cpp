@@ -20,6 +20,8 @@ constexpr Duration kGraceAfterMove = 2s;
 constexpr Duration kExpectedFor = 250ms;
 /// A player may have been heard this long after its last stamp: it stamped late, or takeovers skipped ticks.
 constexpr Duration kStampSlack = 500ms;
+/// One who joins this soon after the birth was never away.
+constexpr Duration kJoiningFor = 10s;
 
 }  // namespace
 
@@ -73,6 +75,10 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                    if (origin.connection == entrant(origin.player).connection)
                      streams_.confirm_less(origin.player);
                  },
+                 [&](const up::EventsApart& /*wish*/) {
+                   if (origin.connection == entrant(origin.player).connection)
+                     sessions_[origin.player].events.allow_apart();
+                 },
                  [](const auto& /*for the link's own relay*/) {},
              },
              message);
@@ -83,12 +89,12 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   Session& session = sessions_[origin.player];
   const bool fresh = origin.connection != player.connection;
   if (fresh && join.replaces != player.generation)
-    return send_standing(origin.player, origin.path, origin.arrival);
+    return void(send_standing(origin.player, origin.path, origin.arrival));
 
   if (!fresh && player.presence != Presence::kTimedOut && referee_.is_settled(origin.player)) {
     // The first answer was lost, and its path may be dead one way.
     session.heard = std::max(session.heard, origin.arrival);
-    return send_standing(origin.player, origin.path, origin.arrival);
+    return void(send_standing(origin.player, origin.path, origin.arrival));
   }
   if (fresh || player.presence == Presence::kTimedOut) {
     // One join at a time, which limits a player to one for each commit.
@@ -107,7 +113,8 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
 void Sessions::turn_away(const Origin& origin) {
   const Ledger::Player& player = entrant(origin.player);
   // A ticket from the future means that we have been deposed.
-  if (player.pass.revokes(origin.ticket) && referee_.is_settled(origin.player))
+  if (player.pass.revokes(origin.ticket) && referee_.is_settled(origin.player) &&
+      referee_.has_played(player.presence_tick))
     tell(origin.path, down::Standing{.epoch = epoch_, .generation = player.generation, .left = true});
 }
 
@@ -124,7 +131,7 @@ OrderOutcome Sessions::obey(const BackendOrder& order) {
 void Sessions::leave(const Origin& origin) {
   const Ledger::Player& player = entrant(origin.player);
   if (origin.connection != player.connection || player.presence == Presence::kLeft) {
-    return send_standing(origin.player, origin.path, origin.arrival);
+    return void(send_standing(origin.player, origin.path, origin.arrival));
   }
   if (!referee_.has_room()) return;
   log_measurement(origin.player);
@@ -137,7 +144,7 @@ void Sessions::leave(const Origin& origin) {
 void Sessions::take_command(const Origin& origin, const up::Command& command) {
   const Ledger::Player& player = entrant(origin.player);
   if (origin.connection != player.connection || command.number != player.next_command) {
-    return send_standing(origin.player, origin.path, origin.arrival);
+    return void(send_standing(origin.player, origin.path, origin.arrival));
   }
   // Its client repeats one that cannot be taken yet.
   Session& session = sessions_[origin.player];
@@ -181,8 +188,7 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   }
 
   session.first_open = std::max({session.first_open, message.first_open, held_from(origin.player).seq});
-  session.next_event =
-      std::max(session.next_event, std::min(message.next_event, referee_.ledger().next_event()));
+  session.events.acknowledge(std::min(message.next_event, referee_.ledger().next_event()));
   if (message.epoch == epoch_ &&
       streams_.acknowledge(origin.player, message.frame, message.held_ms * 1ms, origin.arrival)) {
     session.acked_at = origin.arrival;
@@ -269,6 +275,20 @@ void Sessions::time_out(Instant heard_until) {
   }
 }
 
+void Sessions::keep_unheard_events() {
+  const Ledger& ledger = referee_.ledger();
+  const EventNumber worth_logging = ledger.heard_until() + Ledger::kEventsKeptForAll / 2;
+  if (ledger.next_event() < worth_logging) return;
+  const bool starting = ledger.head().value < referee_.clock().ticks_in(kJoiningFor);
+  EventNumber heard = ledger.next_event();
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Presence presence = entrant(player).presence;
+    if (presence == Presence::kPresent || (starting && presence == Presence::kNeverJoined))
+      heard = std::min(heard, sessions_[player].events.next());
+  }
+  if (heard >= worth_logging) referee_.note(entry::Heard{heard});
+}
+
 void Sessions::log_measurement(PlayerIndex player) {
   if (const std::optional<entry::Measured> reading = measurement(player)) referee_.note(player, *reading);
 }
@@ -283,34 +303,38 @@ void Sessions::answer_settled(Instant now) {
   if (!std::exchange(standing_awaited_, false)) return;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     Session& session = sessions_[player];
-    if (session.awaits_standing && referee_.is_settled(player)) {
-      session.awaits_standing = false;
-      send_standing(player, session.path, now);
-    }
+    session.awaits_standing = session.awaits_standing && !send_standing(player, session.path, now);
     standing_awaited_ = standing_awaited_ || session.awaits_standing;
   }
 }
 
-void Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) {
-  if (!referee_.is_settled(player)) return;
+/// Like a frame, it acknowledges nothing that the game has yet to step, and might not survive.
+bool Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) {
   const Ledger::Player& who = entrant(player);
+  if (!referee_.is_settled(player) || !referee_.has_played(who.command_tick)) return false;
+  const Ledger::Tenure start = held_from(player);
+  const InputSeq oldest = std::max(start.seq, who.next_seq - std::int64_t{kOpenInputsMax});
+  const InputSeq committed = referee_.gate().committed().next_seq[player];
+  InputSeq told = std::min(oldest, committed);
+  while (told < committed && referee_.has_played(referee_.ledger().ruling(player, told).applied_at)) ++told;
+  // A client that is joining numbers its inputs from this.
+  if (told < committed && !sessions_[player].streaming) return false;
   const Tick due = referee_.clock().tick_at(now);
   down::Standing standing{.epoch = epoch_,
                           .generation = who.generation,
                           .connection = who.connection,
                           .left = who.presence == Presence::kLeft,
-                          .next_seq = referee_.gate().committed().next_seq[player],
+                          .next_seq = told,
                           .first_tick = who.last_stamp + 1,
                           .due = due,
                           .due_for_us = static_cast<std::uint32_t>(
                               std::max<std::int64_t>(0, to_us(now - referee_.clock().due(due))))};
   standing.next_command = who.next_command;
-  const Start start = held_from(player);
   if (who.command_tick >= start.tick) standing.command_tick = who.command_tick;
-  const InputSeq oldest = std::max(start.seq, who.next_seq - std::int64_t{kOpenInputsMax});
   for (InputSeq seq = oldest; seq < standing.next_seq; ++seq)
     standing.earlier_verdicts.push_back(referee_.ledger().ruling(player, seq).verdict);
   tell(path, standing);
+  return true;
 }
 
 Sessions::Attendance Sessions::attendance(Instant since) const {

@@ -6,6 +6,7 @@
 
 #include "base/token_bucket.h"
 #include "session/connection_meter.h"
+#include "session/event_feed.h"
 #include "session/frame_streams.h"
 #include "session/kept_inputs.h"
 
@@ -22,6 +23,8 @@ class Sessions {
   /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
   OrderOutcome obey(const BackendOrder& order);
   void time_out(Instant heard_until);
+  /// Has every seat keep the events that a player who is present still lacks.
+  void keep_unheard_events();
   /// Logs what has been measured of each player's network.
   void log_measurements();
   [[nodiscard]] std::optional<entry::Measured> measurement(PlayerIndex player) const {
@@ -36,7 +39,10 @@ class Sessions {
   /// Sends a frame to each of those players whose path has room, and returns the bytes sent.
   std::size_t publish(const Terms& terms, To to, Instant now);
   void tell_all(const down::Message& message, Instant now);
-  void tell_end(const down::Closed& end, Instant now);
+  /// The result is saved.
+  void tell_end(Instant now);
+  /// A player who is still in the match is not known to have its last frame, verdict or event.
+  [[nodiscard]] bool owes_the_end(Instant now) const;
   void hold_all(Instant now);
   [[nodiscard]] Tick published() const { return bodies_.head(); }
 
@@ -83,14 +89,13 @@ class Sessions {
     Instant primary_heard = kLongAgo;
     Instant heard_directly = kLongAgo;
     Instant acked_at = kLongAgo;
-    Instant events_sent = kLongAgo;
     Instant told_end_at = kLongAgo;
     InputSeq first_open;
-    EventNumber next_event;
     std::optional<std::int16_t> lead;
     TokenBucket inputs;
     ConnectionMeter meter;
     TokenBucket commands;
+    EventFeed events;
   };
 
   void join(const Origin& origin, const up::Join& join);
@@ -107,7 +112,8 @@ class Sessions {
   [[nodiscard]] bool prefers(const Session& session, const Origin& origin, const up::Inputs& message) const;
   void consider_detour(Session& session, const Origin& origin, const up::Inputs& message);
   [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
-  void send_standing(PlayerIndex player, const Path& path, Instant now);
+  /// False if it is too soon to say.
+  bool send_standing(PlayerIndex player, const Path& path, Instant now);
   void tell(const Path& path, const down::Message& message);
   void log_measurement(PlayerIndex player);
 
@@ -115,14 +121,13 @@ class Sessions {
   [[nodiscard]] Order serving_order() const;
   /// Changes the shape, if another saves a datagram or more.
   std::optional<ByteView> make_body(PlayerIndex player, FrameBodies::Shape& shape);
-  [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, Instant now);
-  [[nodiscard]] std::optional<down::EventBatch> events_for(PlayerIndex player, Instant now);
-  struct Start {
-    Tick tick;
-    InputSeq seq;
-  };
-  /// Since when the place has been its present holder's. What was private before is not theirs.
-  [[nodiscard]] Start held_from(PlayerIndex player) const;
+  [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, std::size_t body_bytes, Instant now);
+  [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
+  /// Returns the bytes sent.
+  std::size_t send_events_apart(PlayerIndex player, const Path& path, Instant now);
+  [[nodiscard]] Ledger::Tenure held_from(PlayerIndex player) const {
+    return referee_.ledger().tenure(player);
+  }
   [[nodiscard]] const Ledger::Player& entrant(PlayerIndex player) const {
     return referee_.ledger().players()[player];
   }
@@ -140,6 +145,7 @@ class Sessions {
   std::uint32_t expected_ = 0;     ///< One bit for each player.
   Instant expected_until_;
   Instant published_at_ = kLongAgo;
+  std::optional<FrameNumber> first_final_frame_;
   FrameBodies bodies_;
   FrameStreams streams_;
 };

@@ -121,6 +121,7 @@ void Authority::make_frame(const Moment& moment) {
 
 Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
+  sessions_.keep_unheard_events();
   const Referee::Progress progress = referee_.advance(moment.heard_until);
   const LogIndex index = leader_.append(Record::Kind::kPlay, progress.payload, moment.now,
                                         progress.holds_gate, progress.slipped);
@@ -156,7 +157,7 @@ void Authority::take_commits(Instant now) {
 }
 
 void Authority::publish(bool again) {
-  if (!referee_.gate().open() || referee_.aborted()) return;
+  if (!referee_.gate().open() || !referee_.may_publish()) return;
   const Tick head = referee_.gate().publishable(referee_.ledger().head());
   // Once the head has stopped at the final tick, frames go on carrying verdicts and confirmations.
   const bool repeats = again && referee_.ledger().ending() && head == referee_.ledger().ending()->final_tick;
@@ -171,7 +172,7 @@ void Authority::publish(bool again) {
 void Authority::serve_latecomers() {
   const Tick head = sessions_.published();
   const bool is_busy = pace.stride > 1 || context_.one_path || context_.egress.congested;
-  if (head == Tick{} || head != referee_.ledger().head() || referee_.aborted() || is_busy ||
+  if (head == Tick{} || head != referee_.ledger().head() || !referee_.may_publish() || is_busy ||
       context_.host.now() + kOvertaking > next_tick())
     return;
   send_frames(head, Sessions::To::kLatecomers);

@@ -27,14 +27,18 @@ void Authority::obey(const order::Obey& obey) {
                                       .view_bytes = static_cast<std::uint16_t>(game.view_bytes)}}});
 }
 
+/// A receipt also waits until the game has stepped its tick, since a game that breaks may never get there.
 void Authority::answer_orders() {
-  const auto end = std::ranges::lower_bound(answers_owed_, referee_.gate().committed().index, {},
-                                            &OwedAnswer::decided_after);
-  for (auto owed = answers_owed_.begin(); owed != end; ++owed) {
-    owed->answer.seats = whereabouts().seats;
-    context_.host.report(std::move(owed->answer));
-  }
-  answers_owed_.erase(answers_owed_.begin(), end);
+  std::erase_if(answers_owed_, [&](OwedAnswer& owed) {
+    const auto* const receipt = std::get_if<Receipt>(&owed.answer.outcome);
+    const Tick tick = receipt != nullptr ? receipt->tick : Tick{};
+    if (owed.decided_after >= referee_.gate().committed().index || !referee_.has_played(tick)) return false;
+    if (ledger().cut_short() && tick > ledger().ending()->final_tick)
+      owed.answer.outcome = OrderRefusal::kMatchOver;
+    owed.answer.seats = whereabouts().seats;
+    context_.host.report(std::move(owed.answer));
+    return true;
+  });
 }
 
 }  // namespace tw

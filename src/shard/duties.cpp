@@ -12,12 +12,13 @@ constexpr Duration kDutiesPeriod = 200ms;
 constexpr Duration kUrgentDutiesPeriod = 30ms;
 constexpr Duration kMeasurementPeriod = 10s;
 constexpr Duration kFinishedPeriod = 1s;
-/// It holds the outcome, which may be as large as many frames.
-constexpr Duration kClosedPeriod = 120ms;
 constexpr int kRouteRepeats = 3;
 
 constexpr Duration kLingerMin = 300ms;
-constexpr Duration kLingerMax = 3s;
+constexpr Duration kLingerWhileHeard = 3s;
+/// For a player who is present and lacks some of the end. After that the result has to do, or one client
+/// could hold a match's seats, and a drain, for ever.
+constexpr Duration kLingerMax = 30s;
 
 }  // namespace
 
@@ -112,13 +113,14 @@ void Authority::report_whereabouts(Instant now) {
 void Authority::see_to_the_end(Instant now) {
   const Ledger& ledger = referee_.ledger();
   if (saved_at_) {
-    if (now >= next_finished_ && context_.egress.admits_frames(now - next_finished_)) {
-      next_finished_ = now + kClosedPeriod;
-      sessions_.tell_end(
-          down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()), now);
+    if (context_.egress.admits_frames(now - next_finished_)) {
+      next_finished_ = now;
+      sessions_.tell_end(now);
     }
     const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
-    done_ = now - *saved_at_ > (listened_to ? kLingerMax : kLingerMin);
+    done_ = now - *saved_at_ > (sessions_.owes_the_end(now) ? kLingerMax
+                                : listened_to               ? kLingerWhileHeard
+                                                            : kLingerMin);
   } else if (now >= next_finished_) {
     if (next_finished_ == kLongAgo && ledger.ending()->reason == EndReason::kGameFault) {
       ++context_.counters.game_faults;

@@ -364,10 +364,19 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
   const auto& closed = std::get<down::Closed>(sighting.answer);
   // The homes only presume, and while a seat waits for its majority the match may yet go on.
   if (local->seat && closed.why != down::Closed::Why::kSaved) return;
+  const down::Closed told{closed.why, closed.reason, closed.final_tick,
+                          closed.tickets_in_doubt ? "" : closed.outcome};
   for (Link* const link : local->links) {
-    const bool revoked = closed.revokes(link->hello.player, link->ticket);
-    const down::Message message = revoked ? down::Standing{.left = true} : down::Message{closed};
-    context_.egress.links.send(*link, encode_into(encoded_, message));
+    const auto send = [&](const down::Message& message) {
+      context_.egress.links.send(*link, encode_into(encoded_, message));
+    };
+    if (closed.revokes(link->hello.player, link->ticket)) {
+      send(down::Standing{.left = true});
+      continue;
+    }
+    if (closed.why == down::Closed::Why::kSaved)
+      send(down::Reckoning::of(closed.settlement, link->hello.player));
+    send(told);
   }
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/wire.h"
 #include "game/game.h"
-#include "protocol/terms.h"
+#include "protocol/account.h"
 #include "spec/backend_order.h"
 
 namespace tw {
@@ -102,12 +102,14 @@ struct MatchResult {
   std::vector<Player> players;
   OrderHistory orders;
   bool diverged = false;  ///< At some tick, its seats had different states.
+  Settlement settlement{};
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
     // Stored results and recordings fix these bytes, so each later part is left out unless it says something.
     constexpr Mark kOrdersFollow{0xff, 0xff, 0xff, 0xff, 0x13};
     constexpr Mark kDiverged{0xff, 0xff, 0xff, 0xff, 0x14};
+    constexpr Mark kSettlementFollows{0xff, 0xff, 0xff, 0xff, 0x15};
     if (has_part(io, kOrdersFollow, !orders.empty())) {
       io(orders);
     } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
@@ -115,6 +117,11 @@ struct MatchResult {
     }
     [[maybe_unused]] const bool marked = has_part(io, kDiverged, diverged);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) diverged = marked;
+    if (has_part(io, kSettlementFollows, !settlement.empty())) {
+      io(settlement);
+    } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
+      settlement = {};
+    }
   }
 
  private:

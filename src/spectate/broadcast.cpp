@@ -57,6 +57,7 @@ void Broadcast::start(ByteView key) {
     failures_ = kFailuresMax;
     return stop();
   }
+  key_->replica.ledger.keep_all_recent_events();
   for (auto& [audience, stand] : stands) tune(audience, stand);
 }
 
@@ -114,8 +115,9 @@ const down::Closed* Broadcast::end_for(const Stand& stand, const Spectator& spec
     const bool hopeful = closed_->why == down::Closed::Why::kSaved ? outlook.pending : outlook.more();
     return now >= closed_ripens_at() && !hopeful ? &*closed_ : nullptr;
   }
-  const bool seen =
-      stand.channel && spectator.has_final && spectator.next_event >= stand.channel->events_end();
+  const std::optional<SceneEncoder>& channel = stand.channel;
+  const bool seen = channel && channel->is_last() && spectator.next_event >= channel->events_end() &&
+                    (channel->is_final() ? spectator.has_final : spectator.held >= channel->shown());
   return seen && closed_->why == down::Closed::Why::kSaved ? &*closed_ : nullptr;
 }
 

@@ -20,6 +20,7 @@ struct Spectator {
   Instant sent_at = kLongAgo;
   Instant told_at = kLongAgo;   ///< Of its last Programme.
   Instant named_at = kLongAgo;  ///< When the sources that it names were last heeded.
+  LargeBatches large_batches;
 };
 
 /// The spectators of one audience.

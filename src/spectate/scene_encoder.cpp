@@ -5,7 +5,9 @@
 namespace tw::spectate {
 namespace {
 
-constexpr std::size_t kEventsPerSceneMax = 64;
+constexpr std::size_t kUsualEventsPerScene = 64;
+/// A round trip, and the wait for the next Watch.
+constexpr Duration kAcknowledgedWithin = 4 * watch::kWatchPeriod;
 
 }  // namespace
 
@@ -76,10 +78,11 @@ void SceneEncoder::reveal() {
     tick.value -= tick.value % stride_;
   }
   const FrameNumber number = watch::scene_number(tick, stride_);
-  if (final_ || shot(number) == nullptr || (number <= shown_ && !ledger.outcome())) return;
+  if (last_ || shot(number) == nullptr || (number <= shown_ && !ledger.outcome())) return;
 
   shown_ = number;
-  final_ = ledger.outcome().has_value();
+  last_ = ledger.outcome().has_value();
+  final_ = last_ && tick == ledger.ending()->final_tick;
   encoded_ = 0;
   const std::span<const Ledger::Event> kept = ledger.events();
   const auto later =
@@ -87,23 +90,34 @@ void SceneEncoder::reveal() {
   events_end_ = ledger.next_event() - (kept.end() - later);
 }
 
-ByteView SceneEncoder::scene_for(FrameNumber held, EventNumber next_event, Figures& figures) {
+ByteView SceneEncoder::scene_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
+                                 Figures& figures) {
   const Shot* const showing = shot(shown_);
   if (showing == nullptr) return {};
   const Shot* const baseline = held < shown_ && shown_ - held < kFramesRemembered ? shot(held) : nullptr;
   const auto baseline_age = static_cast<std::uint8_t>(baseline != nullptr ? shown_ - held : 0);
   next_event = std::min(next_event, events_end_);
+  const auto encode_scene = [&](Bytes& out, std::size_t event_bytes) {
+    ++figures.scenes_encoded;
+    const ByteView delta = write_delta(baseline != nullptr ? baseline->view : zeros_, showing->view, delta_);
+    const down::Scene scene{
+        showing->tick, final_, baseline_age, delta,
+        events_from(next_event, std::min(event_bytes, LargeBatches::kMessageBytesMax - delta.size()))};
+    if (event_bytes != 0) large.sent(scene.events->end, events_end_, now);
+    return encode_into(out, down::Message{scene});
+  };
+  if (events_end_ - next_event > std::int64_t{kUsualEventsPerScene}) {
+    if (const std::size_t bytes = large.allowance(next_event, kAcknowledgedWithin, now); bytes != 0)
+      return encode_scene(large_, bytes);
+  }
   for (const Encoding& made : std::span(encodings_).first(std::min(encoded_, kEncodingsMax))) {
     if (made.baseline_age == baseline_age && made.next_event == next_event) return made.bytes;
   }
 
-  ++figures.scenes_encoded;
   Encoding& made = encodings_[encoded_++ % kEncodingsMax];
   made.baseline_age = baseline_age;
   made.next_event = next_event;
-  const ByteView delta = write_delta(baseline != nullptr ? baseline->view : zeros_, showing->view, delta_);
-  return encode_into(made.bytes, down::Message{down::Scene{showing->tick, final_, baseline_age, delta,
-                                                           events_from(next_event)}});
+  return encode_scene(made.bytes, 0);
 }
 
 bool SceneEncoder::may_hear(tw_audience audience) const {
@@ -111,17 +125,10 @@ bool SceneEncoder::may_hear(tw_audience audience) const {
          audience.index == (audience.scope == TW_SCOPE_TEAM ? team_ : player_);
 }
 
-std::optional<down::EventBatch> SceneEncoder::events_from(EventNumber wanted) const {
+std::optional<down::EventBatch> SceneEncoder::events_from(EventNumber wanted, std::size_t bytes) const {
   if (wanted >= events_end_) return std::nullopt;
-  const std::span<const Ledger::Event> kept = replica_->ledger.events();
-  const EventNumber oldest = replica_->ledger.next_event() - std::ssize(kept);
-  const EventNumber begin = std::clamp(oldest, wanted, events_end_);
-  down::EventBatch batch{begin, begin};
-  for (; batch.end < events_end_ && batch.events.size() < kEventsPerSceneMax; ++batch.end) {
-    if (const Ledger::Event& next = kept[batch.end - oldest]; may_hear(next.audience))
-      batch.events.push_back(next.event);
-  }
-  return batch;
+  return event_batch(replica_->ledger, wanted, events_end_, {kUsualEventsPerScene, bytes},
+                     [this](const Ledger::Event& one) { return may_hear(one.audience); });
 }
 
 }  // namespace tw::spectate

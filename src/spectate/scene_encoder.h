@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "protocol/down.h"
+#include "match/event_batches.h"
 #include "spectate/figures.h"
 #include "spectate/letters.h"
 
@@ -23,13 +23,16 @@ class SceneEncoder {
   /// 0 before the first.
   [[nodiscard]] FrameNumber shown() const { return shown_; }
   [[nodiscard]] bool is_final() const { return final_; }
+  /// No later scene will be. It is the final one, unless a broken game left its last ticks without states.
+  [[nodiscard]] bool is_last() const { return last_; }
   /// The events before this belong to the ticks shown.
   [[nodiscard]] EventNumber events_end() const { return events_end_; }
   /// The game crashed in making a view.
   [[nodiscard]] bool failed() const { return failed_; }
 
   /// The down::Message for a spectator who holds this much. Good until the next call.
-  ByteView scene_for(FrameNumber held, EventNumber next_event, Figures& figures);
+  ByteView scene_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
+                     Figures& figures);
 
  private:
   /// Baselines, and the views that are captured but not yet shown.
@@ -53,7 +56,7 @@ class SceneEncoder {
   [[nodiscard]] const Shot* shot(FrameNumber number) const;
   void take_shot();
   [[nodiscard]] bool may_hear(tw_audience audience) const;
-  [[nodiscard]] std::optional<down::EventBatch> events_from(EventNumber wanted) const;
+  [[nodiscard]] std::optional<down::EventBatch> events_from(EventNumber wanted, std::size_t bytes) const;
 
   const Game* game_;
   const Replica* replica_;
@@ -65,6 +68,7 @@ class SceneEncoder {
   std::array<Shot, kViewsKept> shots_;
   FrameNumber shown_;
   EventNumber events_end_;
+  bool last_ = false;
   bool final_ = false;
   bool failed_ = false;
 
@@ -72,6 +76,7 @@ class SceneEncoder {
   std::size_t encoded_ = 0;  ///< Of this scene. Past kEncodingsMax, the oldest is overwritten.
   Bytes zeros_;
   Bytes delta_;
+  Bytes large_;
 };
 
 }  // namespace tw::spectate

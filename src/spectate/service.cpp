@@ -136,7 +136,8 @@ void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
     spectator.named_at = now;
     feed.intake.learn(watch.sources, true, now);
   }
-  if (const down::Closed* const end = feed.end_for(*stand, spectator, now)) return tell(link, *end);
+  if (const down::Closed* const end = feed.end_for(*stand, spectator, now))
+    return tell_end(link, *end, spectator, stand->channel && stand->channel->is_final());
   const bool flowing = watch.sources.empty() && spectator.progressed == now;
   if (flowing && now - spectator.told_at < kProgrammePeriod) return;
   spectator.told_at = now;
@@ -156,6 +157,18 @@ Stand* Service::admit(const Showing& showing, Audience audience, Instant now) {
 
 void Service::tell(Link& link, const down::Message& message) {
   links_.links.send(link, encode_into(encoded_, message));
+}
+
+/// The show may have been cut short, as when the relays that kept its past were restarted. A spectator who
+/// has seen some of it is first told of the gap, by a Scene that shows nothing new.
+void Service::tell_end(Link& link, const down::Closed& end, const Spectator& spectator, bool shown_whole) {
+  if (end.why != down::Closed::Why::kSaved) return tell(link, end);
+  const std::optional<EventNumber> count = end.settlement.event_count;
+  const EventNumber last = count.value_or(shown_whole ? spectator.next_event : down::EventBatch::kUnknownEnd);
+  if (spectator.held != FrameNumber{} && spectator.next_event < last)
+    return tell(link, down::Scene{.baseline_age = 1, .events = down::EventBatch{last, last}});
+  tell(link, down::Reckoning{count});
+  tell(link, end);
 }
 
 bool Service::tend(const Showing& showing, Broadcast& feed, Instant now, Instant deadline) {
@@ -214,7 +227,8 @@ void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Ins
                                                              (channel.is_final() && !spectator.has_final)));
   const bool eager = scene > spectator.sent && now - spectator.progressed < kSlowAfter;
   if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
-  const ByteView message = channel.scene_for(spectator.held, spectator.next_event, figures_);
+  const ByteView message =
+      channel.scene_for(spectator.held, spectator.next_event, spectator.large_batches, now, figures_);
   if (message.empty()) return;
   links_.links.send(link, message);
   allowance_.spend(DownHeader::datagram_bytes(message.size()));

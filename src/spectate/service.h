@@ -61,6 +61,7 @@ class Service {
   void answer(Link& link, const watch::Watch& watch, Instant now);
   Stand* admit(const Showing& showing, Audience audience, Instant now);
   void tell(Link& link, const down::Message& message);
+  void tell_end(Link& link, const down::Closed& end, const Spectator& spectator, bool shown_whole);
   bool tend(const Showing& showing, Broadcast& feed, Instant now, Instant deadline);
   bool go_round(Instant now);
   void serve(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now);

@@ -414,6 +414,11 @@ Forgeries of_reasons() {
          const uint32_t final_tick = result_with(m, "game_fault").at("final_tick");
          steady(m).frames.push_back({.head = final_tick + 11});
        }},
+      {"broken-game-keeps-acknowledged",
+       [](Record&, Match& m) {
+         const uint32_t final_tick = result_with(m, "game_fault").at("final_tick");
+         for (Input& input : steady(m).inputs) input.stamp += final_tick;
+       }},
       {"broken-game-says-why",
        [](Record&, Match& m) {
          json outcome = result_with(m, "game_fault").at("outcome");

@@ -95,6 +95,9 @@ Vectors computed() {
       {"programme", to_hex(encode(down::Message{
                         down::Programme{down::Programme::Status::kLive, 0, 60, 10, 576, sources}}))},
       {"scene", to_hex(encode(down::Message{down::Scene{{300}, false, 3, scene_delta, events}}))},
+      {"reckoning", to_hex(encode(down::Message{down::Reckoning{
+                        EventNumber{7}, Account{1, {133}, {{1, {Fate::kApplied, 3}}}, {4}, {250}}}}))},
+      {"events", to_hex(encode(down::Message{down::Events{false, events}}))},
       {"ticket", ticket_to_text({match, 3, key, 1, 10, 60, 576, 1, 0, {{RelayId{7}, "paris", address}}})},
       {"hello", to_hex(write_hello(hello, key))},
       {"welcome", to_hex(write_welcome(welcome, hello, key))},

@@ -138,7 +138,7 @@ TEST_P(LatePlayer, HasEveryVerdictSettledByItsNextJoin) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, LatePlayer, testing::Values(20, 70, 130, 145, 149));
 
-TEST_F(RefereeTest, AStepThatFailsSealsNoTickWhoseInputWasDeferred) {
+TEST_F(RefereeTest, AStepThatFailsEndsOnAStateThatHasTheDeferredInputs) {
   frames_through(28);
   send(0, 20, 135ms);
   frame(29);
@@ -147,7 +147,9 @@ TEST_F(RefereeTest, AStepThatFailsSealsNoTickWhoseInputWasDeferred) {
   send(1, 31, -1ms, IfLate::kRefuse, summing::kPoison);
   frame(31);
   EXPECT_TRUE(standby.fit);
-  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{21});
+  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{30});
+  EXPECT_EQ(standby.ledger.ruling(1, InputSeq{0}).verdict.fate, Fate::kMatchOver);
+  EXPECT_EQ(summing::state_of(standby.state).inputs, 2U);
 }
 
 TEST_F(RefereeTest, ATickIsSealedAsSoonAsEveryPlayerHasPassedIt) {
@@ -283,10 +285,9 @@ TEST_F(RefereeTest, ASuccessorWhoseGameFailsKeepsTheTicksThatItInherited) {
   send(1, 35, -90ms, IfLate::kRefuse, summing::kPoison);
   frame(30);
   succeed(Referee::Succession::kTakeover, clock.due(Tick{31}));
-  const Tick fixed = standby.ledger.horizon() - (kWindow + 1);
   frame(40);
   EXPECT_EQ(standby.ledger.ending().value().reason, EndReason::kGameFault);
-  EXPECT_EQ(standby.ledger.ending().value().final_tick, fixed);
+  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{34});
   EXPECT_TRUE(standby.fit);
 }
 
@@ -296,7 +297,7 @@ TEST_F(RefereeTest, AStepThatFailsEndsTheMatchWithItsInputsAndNeverReachesAStand
   frame(21);
   EXPECT_TRUE(standby.fit);
   EXPECT_EQ(standby.ledger.ending().value().reason, EndReason::kGameFault);
-  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{20} - kWindow);
+  EXPECT_EQ(standby.ledger.ending().value().final_tick, Tick{20});
   EXPECT_THAT(standby.ledger.outcome().value(),
               testing::AllOf(testing::HasSubstr(R"("tick":21)"),
                              testing::HasSubstr(R"({"player":1,"seq":0,"late_ticks":0,"hex":"dd"})")));

@@ -14,8 +14,10 @@ TEST(Bystanders, APlayerThatKeepsRejoiningIsHeldToItsLimitOnInputs) {
   const MatchId match = stage.create(stage.lobby(1)).match;
   Bytes run;
   Writer writer{run};
-  for (std::uint32_t stamp = 0; stamp < kOpenInputsMax; ++stamp)
-    write_input(writer, {Tick{stamp}}, {Tick{stamp + 1}});
+  // All are refused, so that no answer to a join waits for their ticks.
+  Input previous;
+  for (std::uint32_t stamp = 1000; stamp < 1000 + kOpenInputsMax; ++stamp)
+    write_input(writer, std::exchange(previous, {Tick{stamp}}), {Tick{stamp}});
 
   const Instant began = stage.timeline.now();
   down::Standing standing;

@@ -72,7 +72,7 @@ TEST(QueuedCommands, AreAllAnsweredThoughTheMatchEnds) {
   ASSERT_TRUE(stage.saves(0, created.match));
   stage.run_for(15s);
   ASSERT_EQ(guest.closed, TW_CLOSE_SAVED);
-  KNOWN_BUG("F68") EXPECT_EQ(answered, TW_OPEN_COMMANDS_MAX);
+  EXPECT_EQ(answered, TW_OPEN_COMMANDS_MAX);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <stdexcept>
 
 #include "base/check.h"
 #include "base/wire.h"
@@ -21,6 +22,7 @@ thread_local Glitch glitch;
 /// If it is not 0, every step adds it to the state and raises it.
 thread_local std::uint32_t noise = 0;
 thread_local std::int64_t step_count = 0;
+thread_local Quirks quirks_now;
 
 std::uint32_t mix(std::uint32_t hash, std::uint32_t word) {
   return static_cast<std::uint32_t>(((std::uint64_t{hash} << 32 | word) + 1) * 0x9e3779b97f4a7c15 >> 29) ^
@@ -56,6 +58,7 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
     if (presence.kind == TW_JOINED) witness.joined_at[presence.player] = tick->number;
   }
   for (const tw_input& input : std::span(tick->inputs, tick->input_count)) {
+    if (quirks_now.poison == std::pair{input.player, input.seq}) return TW_EVENTS_PER_TICK_MAX + 1;
     chain = mix(chain, input);
     Witness::Receipt& receipt = witness.receipts[input.player][input.seq % Witness::kInputsKept];
     const auto seq = static_cast<std::uint16_t>(input.seq);
@@ -77,7 +80,12 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
     std::memset(static_cast<std::uint8_t*>(state) + sizeof witness, static_cast<std::uint8_t>(chain),
                 witness.ballast_bytes);
   }
-  if (chain % 29 != 0) return 0;
+  for (std::uint32_t index = 0; index < quirks_now.events_per_tick; ++index) {
+    events[index] = {.audience = {TW_SCOPE_EVERYONE, 0}, .size = quirks_now.event_bytes};
+    const std::uint32_t content = mix(chain, index);
+    std::memcpy(events[index].bytes, &content, sizeof content);
+  }
+  if (quirks_now.events_per_tick != 0 || chain % 29 != 0) return quirks_now.events_per_tick;
   events[0] = {.audience = {static_cast<std::uint8_t>(chain / 29 % 3), 0}, .size = sizeof chain};
   std::memcpy(events[0].bytes, &chain, sizeof chain);
   return 1;
@@ -93,6 +101,9 @@ std::uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* even
 }
 
 void view(const void* state, tw_audience audience, void* out) {
+  if (quirks_now.view_fails_from != 0 &&
+      static_cast<const Witness*>(state)->tick >= quirks_now.view_fails_from)
+    throw std::runtime_error("no view");
   std::memcpy(out, state, sizeof(Witness) + static_cast<const Witness*>(state)->ballast_bytes);
   static_cast<Witness*>(out)->audience = audience.index;
 }
@@ -150,6 +161,14 @@ void plant_glitch(std::uint32_t tick, unsigned right_steps) {
 
 void make_noisy(bool noisy) {
   noise = noisy ? 1 : 0;
+}
+
+QuirkyGame::QuirkyGame(const Quirks& quirks) {
+  quirks_now = quirks;
+}
+
+QuirkyGame::~QuirkyGame() {
+  quirks_now = {};
 }
 
 std::int64_t take_step_count() {

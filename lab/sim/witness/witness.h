@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "game/game.h"
 
@@ -59,6 +60,23 @@ std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);
 void plant_glitch(std::uint32_t tick, unsigned right_steps);
 /// Makes every step come out differently at every seat, in the same way.
 void make_noisy(bool noisy);
+
+/// How the game departs from its usual self, on this thread and while one of these lives.
+struct Quirks {
+  /// For everyone, in every tick, in place of the usual few.
+  std::uint32_t events_per_tick = 0;
+  std::uint8_t event_bytes = 8;
+  /// A step fails if it is given this input, as a player and a seq.
+  std::optional<std::pair<std::uint8_t, std::uint32_t>> poison{};
+  std::uint32_t view_fails_from = 0;  ///< A tick, if not 0.
+};
+class QuirkyGame {
+ public:
+  explicit QuirkyGame(const Quirks& quirks);
+  ~QuirkyGame();
+  QuirkyGame(const QuirkyGame&) = delete;
+  QuirkyGame& operator=(const QuirkyGame&) = delete;
+};
 
 /// The steps made on this thread since the last call.
 std::int64_t take_step_count();

@@ -1,0 +1,107 @@
+// How a match ends: when its game says so, when it is told to, and when its game breaks.
+
+#include "match/fault_report.h"
+#include "match/referee.h"
+
+namespace tw {
+
+void Referee::conclude(entry::Ending ending, std::string outcome) {
+  const entry::Settled settled{knows_the_events_ ? std::optional(ledger_.next_event()) : std::nullopt};
+  ledger_.write(0, settled, draft_.entries);
+  ledger_.write(0, entry::Concluded{ending, std::move(outcome)}, draft_.entries);
+}
+
+void Referee::blame_game(const tw_tick* failed_step) {
+  abort(EndReason::kGameFault, fault_report(Game::last_failure(), failed_step));
+}
+
+/// Whatever was acknowledged is in the history of the last record, through its head and but for the deferred
+/// inputs, and the game has stepped all of that. So the match ends on that history, or on a longer one.
+void Referee::abort(EndReason reason, std::string outcome) {
+  if (ledger_.outcome()) {
+    fit_ = false;
+    return;
+  }
+  // If not, a late input has sent the game back into that history, and the rest must be stepped without it.
+  const bool has_head = fit_ && rollback_.first_wrong() > ledger_.head();
+  const Tick final_tick = has_head ? rollback_.first_wrong() - 1 : ledger_.head();
+  for (PlayerIndex player = 0; player < static_cast<PlayerIndex>(ledger_.players().size()); ++player) {
+    const InputSeq from = has_head ? deferral_.first_held(player).value_or(ledger_.players()[player].next_seq)
+                                   : first_unstepped(player);
+    ledger_.write(player, entry::Withdrawn{from, final_tick}, draft_.entries);
+  }
+  deferral_.release(due_, true);
+  ledger_.reach(final_tick);
+  if (fit_) {
+    if (!has_head) rollback_.change(ledger_.sealed() + 1);
+    fit_ = rollback_.replay(ledger_, final_tick);
+    seal_through(rollback_.first_wrong() - 1);
+  }
+  conclude({reason, final_tick}, std::move(outcome));
+}
+
+InputSeq Referee::first_unstepped(PlayerIndex player) const {
+  if (!gate_.pending().empty()) return gate_.pending().back().next_seq[player];
+  return gate_.open() ? gate_.committed().next_seq[player] : inherited_seq_[player];
+}
+
+/// The gate holds their verdicts back, and a successor can tell them from inputs that may be acknowledged.
+void Referee::log_deferrals(bool played) {
+  if (played && deferral_.empty() && !ledger_.has_deferred()) return;
+  for (PlayerIndex player = 0; player < static_cast<PlayerIndex>(ledger_.players().size()); ++player) {
+    const std::optional<InputSeq> from = played ? deferral_.first_held(player) : first_unstepped(player);
+    if (from != ledger_.players()[player].deferred_from)
+      ledger_.write(player, entry::Deferred{from}, draft_.entries);
+  }
+}
+
+bool Ledger::withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn) {
+  const auto& [from, final_tick] = withdrawn;
+  if (outcome_ || final_tick < sealed_) return false;
+  withdraw_orders(final_tick);
+  for (std::size_t at = 0; at < open_.size(); ++at) {
+    std::erase_if(open_[at].inputs, [&](const tw_input& input) {
+      return input.player == player && input.seq >= withdrawn.from.value;
+    });
+  }
+
+  Player& entrant = players_[player];
+  for (InputSeq seq = entrant.next_seq - std::int64_t{kOpenInputsMax}; seq < entrant.next_seq; ++seq) {
+    Ruling now = ruling(player, seq);
+    if (seq >= from || now.applied_at > final_tick) {
+      count(entrant.figures, now.verdict, -1);
+      now = {.verdict = {Fate::kMatchOver}};
+    }
+    rulings_[ruling_slot(player, seq)] = now;
+  }
+  entrant.streak = {entrant.next_seq};
+  entrant.deferred_from.reset();
+  deferring_ &= ~(1U << player);
+  if (entrant.command_tick > final_tick) entrant.command_tick = {};
+  return true;
+}
+
+Account Ledger::account_of(PlayerIndex player) const {
+  const Player& entrant = players_[player];
+  const Tenure since = tenure(player);
+  Account account{
+      .generation = entrant.generation, .next_seq = entrant.next_seq, .next_command = entrant.next_command};
+  if (entrant.command_tick >= since.tick) account.command_tick = entrant.command_tick;
+  for (InputSeq seq = std::max(since.seq, entrant.next_seq - std::int64_t{kOpenInputsMax});
+       seq < entrant.next_seq; ++seq) {
+    if (const Verdict verdict = ruling(player, seq).verdict; verdict != Verdict{})
+      account.exceptions.push_back({static_cast<std::uint8_t>(entrant.next_seq - seq - 1), verdict});
+  }
+  return account;
+}
+
+void Ledger::settle(const entry::Settled& settled) {
+  settlement_ = {settled.event_count};
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Pass pass = players_[player].pass;
+    settlement_.accounts.push_back(account_of(player));
+    settlement_.revoked_tickets.push_back(pass.kicked ? kTicketsPerPlayerMax : pass.ticket);
+  }
+}
+
+}  // namespace tw

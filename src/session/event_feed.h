@@ -1,0 +1,64 @@
+// How the match's confirmed events get to one player.
+#pragma once
+
+#include <functional>
+
+#include "congestion/controller.h"
+#include "match/event_batches.h"
+
+namespace tw {
+
+/// Frames repeat the events that are not acknowledged, which is quickest while those are few. When they are
+/// many, a client that has sent up::EventsApart gets each once, outside the frames, and again if it has not
+/// been acknowledged in time. Any other client gets large batches in its frames.
+class EventFeed {
+ public:
+  struct Source {
+    const Ledger& ledger;
+    EventNumber confirmed;
+    PlayerIndex player = 0;
+    std::uint8_t team = 0;
+    const congestion::Controller& path;
+    bool final = false;
+  };
+  /// Returns the bytes that it took.
+  using Send = std::function<std::size_t(down::Events)>;
+
+  /// The client has every event before this.
+  [[nodiscard]] EventNumber next() const { return next_; }
+  void acknowledge(EventNumber next) { next_ = std::max(next_, next); }
+  void allow_apart() { apart_ = true; }
+
+  /// For a frame whose body has so many bytes.
+  [[nodiscard]] std::optional<down::EventBatch> for_frame(const Source& source, std::size_t body_bytes,
+                                                          Instant now);
+  /// That frame left some to send_apart().
+  [[nodiscard]] bool owes_apart(EventNumber confirmed) const { return apart_ && is_far_behind(confirmed); }
+  /// Sends what is due. Returns the bytes.
+  std::size_t send_apart(const Source& source, const Send& send, Instant now);
+
+ private:
+  [[nodiscard]] bool is_far_behind(EventNumber confirmed) const {
+    return confirmed - next_ > std::int64_t{down::EventBatch::kUsualCount};
+  }
+
+  EventNumber next_;
+  Instant in_frame_at_ = kLongAgo;
+  bool apart_ = false;
+  LargeBatches large_;
+
+  EventNumber sent_end_;  ///< All before this have been sent apart, or are acknowledged.
+  EventNumber due_end_;   ///< All before this are to be acknowledged by `due_at_`.
+  Instant due_at_ = kLongAgo;
+  EventNumber repeat_from_;  ///< Those up to `repeat_end_` were not, and go again.
+  EventNumber repeat_end_;
+  Instant apart_at_ = kLongAgo;
+  /// Small frames would never show the client that its path drops large datagrams. So batches get smaller for
+  /// a while when repeats have not helped.
+  std::uint8_t size_step_ = 0;
+  Instant resized_at_ = kLongAgo;
+  std::optional<EventNumber> last_hole_;
+  unsigned vain_repeats_ = 0;  ///< Of that one.
+};
+
+}  // namespace tw

@@ -1,0 +1,134 @@
+// A game may emit 32 events a tick, and whoever is present gets them all.
+#include "lab/sim/onlooker.h"
+#include "tests/stories/handmade.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr Quirks kBusiest{.events_per_tick = TW_EVENTS_PER_TICK_MAX, .event_bytes = TW_EVENT_BYTES_MAX};
+
+MatchPlan one_player_on(const lab::Link& line) {
+  MatchPlan plan = wired(1);
+  plan.entrants[0].access = line;
+  return plan;
+}
+
+void expect_every_event(Story& story, Fixture& match, std::uint32_t per_tick) {
+  story.conclude();
+  for (const auto& player : match.players) {
+    EXPECT_EQ(player->experience().closed, TW_CLOSE_SAVED);
+    EXPECT_EQ(player->experience().gaps, 0U);
+    EXPECT_EQ(player->experience().game_events, per_tick * match.result().value().final_tick.value);
+  }
+}
+
+TEST(ManyEvents, AllComeAtAnyRoundTripAndThroughLoss) {
+  const QuirkyGame game(kBusiest);
+  for (const lab::Link& line : {lab::Link{.delay = 60ms}, lab::Link{.delay = 250ms},
+                                lab::Link{.delay = 75ms, .jitter = 10ms, .loss_pct = 8}}) {
+    SCOPED_TRACE(to_ms(line.delay));
+    Story story;
+    Fixture& match = story.play(one_player_on(line));
+    story.run_for(13s);
+    expect_every_event(story, match, kBusiest.events_per_tick);
+  }
+}
+
+TEST(ManyEvents, AllComeAtTheLowestFrameRate) {
+  const QuirkyGame game(kBusiest);
+  Story story;
+  Fixture& match = story.play(wired(1));
+  match.players[0]->set_frame_rate(1);
+  story.run_for(13s);
+  expect_every_event(story, match, kBusiest.events_per_tick);
+}
+
+TEST(ManyEvents, AllComeOnALineThatHasLittleRoomToSpare) {
+  const QuirkyGame game({.events_per_tick = 16, .event_bytes = 32});
+  Story story;
+  Fixture& match = story.play(one_player_on({.delay = 40ms, .down_kbit_s = 600}));
+  story.run_for(25s);
+  expect_every_event(story, match, 16);
+}
+
+TEST(ManyEvents, AllComeOnAPathThatCarriesTheFramesButNothingLarger) {
+  const QuirkyGame game({.events_per_tick = TW_EVENTS_PER_TICK_MAX});
+  Story story;
+  Fixture& match = story.play(one_player_on({.delay = 30ms}));
+  match.players[0]->set_frame_rate(20);
+  story.run_for(1s);
+  fault::degrade(story, match.players[0]->node(), {.mtu = 576}, 15s);
+  story.run_for(14s);
+  expect_every_event(story, match, TW_EVENTS_PER_TICK_MAX);
+}
+
+TEST(ManyEvents, AreKeptByEverySeatForAPlayerWhoHasNotTimedOut) {
+  const QuirkyGame game(kBusiest);
+  Story story;
+  Fixture& match = story.play(wired(2));
+  fault::isolate(story, match.players[1]->node(), 2500ms);
+  story.run_for(2s);
+  fault::crash(story, match.authority(), 3s);
+  story.run_for(4s);
+  expect_every_event(story, match, kBusiest.events_per_tick);
+}
+
+TEST(ManyEvents, AllComeToASpectator) {
+  const QuirkyGame game({.events_per_tick = TW_EVENTS_PER_TICK_MAX, .event_bytes = 16});
+  Story story;
+  Fixture& match = story.play(wired(1));
+  Onlookers crowd(story, match, {}, {.delay = 50ms});
+  const Onlookers::One& one = crowd.add(crowd.ticket());
+  story.run_for(3s);
+  const std::uint32_t gaps_for_coming_late = one.gaps;
+  story.run_for(15s);
+  match.end();
+  EXPECT_TRUE(story.run_until([&] { return one.closed.has_value(); }, 3s));
+  EXPECT_EQ(one.gaps, gaps_for_coming_late);
+  story.conclude();
+}
+
+/// It speaks as the libraries up to 0.4 do: it takes events from frames alone, and acknowledges them late.
+TEST(ManyEvents, AllComeInFramesToAClientThatKnowsNoOtherWay) {
+  const QuirkyGame game({.events_per_tick = 6});
+  Story story;
+  MatchPlan plan = wired(2);
+  plan.entrants[1].joins_after = 1h;
+  Fixture& match = story.play(plan);
+  Handmade client(story, match, 1, match.authority());
+  client.greet(1);
+  client.say(encode(up::Message{up::Join{}}));
+  story.run_for(100ms);
+
+  up::Inputs newest{.primary = true};
+  Tick confirmed;
+  std::uint32_t gaps = 0;
+  Assembler pieces;
+  client.on_message = [&](const down::Message& datagram) {
+    std::optional<down::Message> message = datagram;
+    if (const auto* const piece = std::get_if<Piece>(&datagram)) {
+      const std::optional<ByteView> whole = pieces.add(*piece);
+      message = whole ? decode<down::Message>(*whole) : std::nullopt;
+    }
+    const auto* const frame = message ? std::get_if<down::Frame>(&*message) : nullptr;
+    if (frame == nullptr) return;
+    newest.epoch = frame->body.epoch;
+    newest.frame = frame->body.number;
+    confirmed = frame->body.confirmed;
+    if (!frame->tail.events) return;
+    gaps += frame->tail.events->begin > newest.next_event ? 1 : 0;
+    newest.next_event = std::max(newest.next_event, frame->tail.events->end);
+  };
+  std::deque<up::Inputs> on_their_way(12, newest);
+  for (int step = 0; step < 1000; ++step, on_their_way.pop_front()) {
+    on_their_way.push_back(newest);
+    client.say(encode(up::Message{on_their_way.front()}));
+    story.run_for(10ms);
+  }
+  EXPECT_EQ(gaps, 0U);
+  EXPECT_GT(confirmed.value, 600U);
+  EXPECT_GT(newest.next_event.value, 6 * (confirmed.value - 20));
+}
+
+}  // namespace
+}  // namespace tw::sim
