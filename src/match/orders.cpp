@@ -35,8 +35,11 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
     // After all that was accepted on the old ticket, so that the game never credits any of it to a newcomer.
     const Ledger::Player& entrant = ledger_.players()[order.player];
     tick = std::max({tick, next_presence_tick(order.player), entrant.command_tick + 1});
-    for (InputSeq seq = entrant.next_seq - std::int64_t{kOpenInputsMax}; seq < entrant.next_seq; ++seq)
-      tick = std::max(tick, ledger_.ruling(order.player, seq).applied_at + 1);
+    for (Tick later = tick; later <= ledger_.last_used(); ++later) {
+      const tw_tick open = ledger_.tick(later);
+      if (std::ranges::count(std::span(open.inputs, open.input_count), order.player, &tw_input::player) != 0)
+        tick = later + 1;
+    }
     draft_.seated |= 1U << order.player;
   }
   ledger_.write(order.player, entry::Ordered{tick, order}, draft_.entries);

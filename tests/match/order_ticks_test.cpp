@@ -41,7 +41,7 @@ TEST_F(OrderTicks, AReplacementFollowsAMovedInputHoweverManyWereRefusedSince) {
   ASSERT_GE(moved_to, Tick{30});
   for (std::size_t count = 0; count < kOpenInputsMax; ++count) referee.admit(0, {Tick{6}}, now);
   const std::uint32_t replaced_at = tick_of(Kind::kReplace);
-  KNOWN_BUG("F33") EXPECT_GT(replaced_at, moved_to.value);
+  EXPECT_GT(replaced_at, moved_to.value);
 }
 
 TEST_F(OrderTicks, AReplacementFollowsTheJoinOfThePlayerThatItReplaces) {
