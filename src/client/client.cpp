@@ -216,7 +216,10 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                           paths_.take_route(*path, within_ticket(route, ticket_), arrived);
                         },
                         [&](const down::Standing& standing) { take_standing(standing, *path, arrived); },
-                        [&](const down::Echo& echo) { paths_.take_echo(*path, echo, arrived); },
+                        [&](const down::Echo& echo) {
+                          paths_.take_echo(*path, echo, arrived);
+                          uplink_.take_sign_of_authority(arrived);
+                        },
                         [&](const down::Challenge& challenge) { paths_.take_challenge(*path, challenge); },
                         [&](const down::Filler& /*filler*/) { paths_.take_filler(datagram.size()); },
                         [&](const down::Hold& hold) { take_hold(hold, *path, arrived); },
@@ -240,6 +243,7 @@ void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
   alive_at_ = std::max(alive_at_, arrived);
   paths_.size_limit().take_frame();
   reports_.take_frame(frame, arrived);
+  uplink_.take_sign_of_authority(arrived);
   if (news.hearing) uplink_.take_hearing(*news.hearing, arrived, paths_.rtt(path));
 }
 

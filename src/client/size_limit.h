@@ -76,8 +76,7 @@ class SizeLimit {
   }
 
  private:
-  /// The second fits the packets that all of IPv4 must carry.
-  static constexpr std::array<std::uint16_t, 3> kSteps{kDatagramBytesMax, 548, up::Shrink::kBytesMin};
+  static constexpr auto kSteps = up::kDatagramSteps;
   static constexpr std::size_t kFullWithin = 24;
   static constexpr unsigned kGaps = 3;
   /// A path that has carried this size must show more.

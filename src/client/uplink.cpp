@@ -46,6 +46,10 @@ constexpr Duration kLongSilence = 1s;
 constexpr Duration kLongSilenceGap = 200ms;
 /// Frames of the old authority can trail a handoff by this long, and what it has heard no longer counts.
 constexpr Duration kHandoffSettles = 250ms;
+/// Longer than nearly any round trip. An input is overdue after it, and suspected of its size after twice
+/// that.
+constexpr Duration kUnheardForItsSize = 800ms;
+constexpr Duration kSmallSpellMax = 10min;
 
 /// A thread's clients share these, which keeps them in cache. Nothing stays in them between calls.
 thread_local Bytes run;
@@ -135,6 +139,16 @@ void Uplink::assess(Instant now) {
       send_at_ = now;
     }
   }
+}
+
+void Uplink::take_sign_of_authority(Instant arrived) {
+  const OpenInputs& open = play_.inputs();
+  if (open.heard_end() == open.end() || open[open.heard_end()].sent > arrived - kUnheardForItsSize) return;
+  if (std::exchange(ignored_, open.heard_end()) != open.heard_end() || ignored_at_ == kNever)
+    ignored_at_ = arrived;
+  if (arrived - ignored_at_ < kUnheardForItsSize) return;
+  if (arrived >= small_until_) small_spell_ = std::min(2 * small_spell_, kSmallSpellMax);
+  small_until_ = arrived + small_spell_;
 }
 
 /// A successor can serve a player only once it has heard from it, so it is sent every open input at once.
@@ -237,7 +251,8 @@ void Uplink::copy_to_second_path(const Path& primary, Instant now) {
 
 std::size_t Uplink::transmit(Path& path, InputSeq from, Instant now) {
   const OpenInputs& open = play_.inputs();
-  const std::size_t room = paths_.datagram_bytes_max() - UpHeader::datagram_bytes(kAcknowledgementBytesMax);
+  const std::size_t size = now < small_until_ ? up::kDatagramSteps.back() : paths_.datagram_bytes_max();
+  const std::size_t room = size - UpHeader::datagram_bytes(kAcknowledgementBytesMax);
   up::Inputs inputs = play_.acknowledgement(now);
   inputs.primary = &path == paths_.primary();
   std::size_t bytes = 0;

@@ -19,6 +19,8 @@ class Uplink {
   void take_input(Instant now);
   /// `rtt` is that of the path which brought the news.
   void take_hearing(const Play::Hearing& hearing, Instant arrived, Duration rtt);
+  /// A frame or an echo has come, so the authority is there.
+  void take_sign_of_authority(Instant arrived);
 
   [[nodiscard]] Instant next_update() const { return send_at_; }
   /// Since when frames or verdicts have been overdue; kNever if they are not.
@@ -54,6 +56,12 @@ class Uplink {
   Instant sent_at_ = kLongAgo;
   Instant all_sent_at_ = kLongAgo;  ///< When the primary path last carried every input that was wanted.
   Instant seats_sent_at_ = kLongAgo;
+  /// Small frames say nothing of how large a datagram the path takes upward. So once inputs have gone unheard
+  /// for long, runs are cut to the least size for a spell, which is longer each time.
+  Instant small_until_ = kLongAgo;
+  Duration small_spell_ = 5s;
+  InputSeq ignored_;  ///< It was overdue at `ignored_at_`, though the authority was there.
+  Instant ignored_at_ = kNever;
   std::uint64_t duplicates_ = 0;
 
   congestion::Controller controller_;  ///< Of the primary's interface.

@@ -122,6 +122,9 @@ struct Shrink {
   }
 };
 
+/// The sizes of datagram that a sender falls back through. The second fits what all of IPv4 must carry.
+inline constexpr std::array<std::uint16_t, 3> kDatagramSteps{kDatagramBytesMax, 548, Shrink::kBytesMin};
+
 /// The client understands frames that confirm nothing, and would rather have some of those than a large
 /// confirmed view in every frame. It holds until the epoch ends.
 struct FewerConfirmed {

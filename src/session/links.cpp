@@ -28,6 +28,12 @@ Link* displaced_by(const Hello& hello, TicketNumber ticket, const std::vector<Li
   });
 }
 
+bool tells_the_end(ByteView message) {
+  static const auto kClosed = down::Message{down::Closed{}}.index();
+  static const auto kReckoning = down::Message{down::Reckoning{}}.index();
+  return !message.empty() && (message[0] == kClosed || message[0] == kReckoning);
+}
+
 }  // namespace
 
 void Links::welcome(const Hello& hello, const Secret& player_key, TicketNumber ticket, const Address& from,
@@ -96,7 +102,14 @@ void Links::respond(Link& link, std::uint64_t token) {
 
 void Links::send(Link& link, ByteView first, ByteView second, Instant not_after) {
   if (!link.proven) return;
-  if (DownHeader::datagram_bytes(first.size() + second.size()) <= link.datagram_bytes_max) {
+  const std::size_t bytes = DownHeader::datagram_bytes(first.size() + second.size());
+  std::size_t bytes_max = link.datagram_bytes_max;
+  // A client learns that its path is narrow only from frames, and after the end there are none. These
+  // messages are repeated until it has them, so they take each size in turn.
+  if (bytes > up::kDatagramSteps.back() && tells_the_end(first))
+    bytes_max =
+        std::min<std::size_t>(bytes_max, up::kDatagramSteps[link.ends_sent++ % up::kDatagramSteps.size()]);
+  if (bytes <= bytes_max) {
     return send_datagram(link, link.address, first, second, not_after);
   }
   if (first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
@@ -105,8 +118,7 @@ void Links::send(Link& link, ByteView first, ByteView second, Instant not_after)
       [&](const Piece& piece) {
         send_datagram(link, link.address, encode_into(piece_, down::Message{piece}), {}, not_after);
       },
-      std::min(Piece::kBytesMax,
-               link.datagram_bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes)));
+      std::min(Piece::kBytesMax, bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes)));
 }
 
 void Links::shrink(Link& link, const up::Shrink& request) {

@@ -24,6 +24,7 @@ struct Link {
   bool proven = false;  ///< Nothing but the Welcome is sent until a datagram has come up.
   TicketNumber ticket = 0;
   std::uint16_t datagram_bytes_max = kDatagramBytesMax;
+  std::uint8_t ends_sent = 0;  ///< Large messages about the end of its match.
   Instant heard;
   TokenBucket datagrams;
   Hello hello;

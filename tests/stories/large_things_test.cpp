@@ -23,7 +23,7 @@ TEST(NarrowPaths, APlayerWithLargeInputsIsHeardAgainAfterAnOutage) {
   fault::isolate(stage, guest.node(), 1s);
   stage.run_for(10s);
   const std::uint32_t applied = applied_in_a_second();
-  KNOWN_BUG("F39") EXPECT_GT(applied, 50U);
+  EXPECT_GT(applied, 50U);
 }
 
 TEST(NarrowPaths, APlayerGetsAnOutcomeThatIsLargerThanItsPath) {
@@ -31,7 +31,7 @@ TEST(NarrowPaths, APlayerGetsAnOutcomeThatIsLargerThanItsPath) {
   ASSERT_TRUE(stage.saves(0, stage.open(stage.lobby(1, {.outcome_bytes = 1100}), narrow(1000))));
   stage.run_for(20s);
   ASSERT_TRUE(stage.guests[0].saw_final);
-  KNOWN_BUG("F39") EXPECT_EQ(stage.guests[0].closed, TW_CLOSE_SAVED);
+  EXPECT_EQ(stage.guests[0].closed, TW_CLOSE_SAVED);
 }
 
 TEST(NarrowPaths, ACommandThatIsLargerThanThePathIsAnswered) {
