@@ -18,7 +18,7 @@ class Commands {
 
   CommandNumber add(ByteView bytes) {
     const CommandNumber number = first_ + std::ssize(waiting_);
-    waiting_.push_back(encode(up::Message{up::Command{number, bytes}}));
+    waiting_.emplace_back(bytes.begin(), bytes.end());
     return number;
   }
 
@@ -27,7 +27,17 @@ class Commands {
     if (now < next_update()) return;
     send_at_ = now + kRepeatBeyondRtt;
     if (primary == nullptr) return;
-    primary->link.send(waiting_.front(), now);
+    const ByteView bytes = waiting_.front();
+    // Relays up to release 0.4 know no parts, so the whole is never given up.
+    const bool in_parts = bytes.size() > up::CommandPart::kBytes &&
+                          tries_++ % 2 == (paths.size_limit().was_lowered() ? 0U : 1U);
+    if (!in_parts) primary->link.send(encode(up::Message{up::Command{first_, bytes}}), now);
+    up::CommandPart part{first_, static_cast<std::uint16_t>(bytes.size())};
+    for (; in_parts && part.index < part.count(); ++part.index) {
+      part.bytes =
+          bytes.subspan(part.offset(), std::min(up::CommandPart::kBytes, bytes.size() - part.offset()));
+      primary->link.send(encode(up::Message{part}), now);
+    }
     send_at_ += paths.rtt(*primary);
   }
 
@@ -46,14 +56,16 @@ class Commands {
     waiting_.erase(waiting_.begin());
     ++first_;
     send_at_ = kLongAgo;
+    tries_ = 0;
   }
 
   /// Time for a record to be written and committed.
   static constexpr Duration kRepeatBeyondRtt = 100ms;
 
-  std::vector<Bytes> waiting_;  ///< Encoded, from `first_` on.
+  std::vector<Bytes> waiting_;  ///< From `first_` on.
   Instant send_at_ = kLongAgo;
   CommandNumber first_;
+  unsigned tries_ = 0;  ///< Of the first, if it is large.
 };
 
 }  // namespace tw::client

@@ -86,6 +86,26 @@ struct Command {
   }
 };
 
+/// For a path that may be too narrow for a Command. Once every part has come, they count as that Command.
+struct CommandPart {
+  /// Each but the last has so many, and fits the least size of datagram.
+  static constexpr std::size_t kBytes = 200;
+
+  CommandNumber number;
+  std::uint16_t command_bytes = 0;
+  std::uint8_t index = 0;
+  ByteView bytes;
+
+  [[nodiscard]] std::size_t offset() const { return index * kBytes; }
+  [[nodiscard]] std::size_t count() const { return (command_bytes + kBytes - 1) / kBytes; }
+
+  void fields(auto& io) {
+    io(number, command_bytes, index, bytes);
+    io.require(command_bytes <= TW_COMMAND_BYTES_MAX && offset() < command_bytes &&
+               bytes.size() == std::min(kBytes, command_bytes - offset()));
+  }
+};
+
 /// What the client wants of its frames, and how they fare. It is not answered, and need never be sent.
 struct Report {
   /// Loss is reported for about this many datagrams at a time.
@@ -138,6 +158,6 @@ struct EventsApart {
 };
 
 using Message = std::variant<Where, Join, Inputs, Leave, Probe, Response, Command, Report, Shrink,
-                             FewerConfirmed, EventsApart>;
+                             FewerConfirmed, EventsApart, CommandPart>;
 
 }  // namespace tw::up

@@ -66,6 +66,7 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                  [&](const up::Join& request) { join(origin, request); },
                  [&](const up::Leave& /*leave*/) { leave(origin); },
                  [&](const up::Command& command) { take_command(origin, command); },
+                 [&](const up::CommandPart& part) { take_command_part(origin, part); },
                  [&](const up::Probe& probe) { tell(origin.path, down::Echo{probe.token}); },
                  [&](const up::Report& report) {
                    if (origin.connection == entrant(origin.player).connection)
@@ -155,6 +156,18 @@ void Sessions::take_command(const Origin& origin, const up::Command& command) {
   referee_.command(origin.player, command.bytes);
   if (!session.streaming) session.path = origin.path;
   session.awaits_standing = standing_awaited_ = true;
+}
+
+void Sessions::take_command_part(const Origin& origin, const up::CommandPart& part) {
+  const Ledger::Player& player = entrant(origin.player);
+  if (origin.connection != player.connection || part.number != player.next_command)
+    return void(part.index == 0 && send_standing(origin.player, origin.path, origin.arrival));
+  auto& partial = sessions_[origin.player].partial_command;
+  if (partial.number != part.number || partial.bytes.size() != part.command_bytes)
+    partial = {part.number, 0, Bytes(part.command_bytes)};
+  std::ranges::copy(part.bytes, &partial.bytes[part.offset()]);
+  partial.held |= 1U << part.index;
+  if (partial.held == (1U << part.count()) - 1) take_command(origin, {part.number, partial.bytes});
 }
 
 bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {

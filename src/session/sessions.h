@@ -96,12 +96,18 @@ class Sessions {
     ConnectionMeter meter;
     TokenBucket commands;
     EventFeed events;
+    struct {
+      CommandNumber number;
+      std::uint8_t held = 0;  ///< One bit for each part.
+      Bytes bytes;
+    } partial_command;
   };
 
   void join(const Origin& origin, const up::Join& join);
   void turn_away(const Origin& origin);
   void leave(const Origin& origin);
   void take_command(const Origin& origin, const up::Command& command);
+  void take_command_part(const Origin& origin, const up::CommandPart& part);
   void take_inputs(const Origin& origin, const up::Inputs& message);
   /// Whether it left out none of them.
   bool admit_run(const Origin& origin, const up::Inputs& message);

@@ -21,6 +21,10 @@ struct Spectator {
   Instant told_at = kLongAgo;   ///< Of its last Programme.
   Instant named_at = kLongAgo;  ///< When the sources that it names were last heeded.
   LargeBatches large_batches;
+  /// Since when it has been sent scenes that a narrow path might drop, and has acknowledged nothing.
+  Instant starved_since = kNever;
+  std::uint8_t size_step = 0;  ///< Among up::kDatagramSteps.
+  Instant resized_at = kLongAgo;
 };
 
 /// The spectators of one audience.

@@ -31,6 +31,22 @@ constexpr Duration kFullForEachShed = 20ms;
 constexpr Duration kFullMin = 1s;
 constexpr Duration kFullMax = 5s;
 
+constexpr Duration kStarvedMax = 1200ms;
+/// It may only have been loss, so the full size is tried again.
+constexpr Duration kSmallerFor = 60s;
+
+/// A spectator cannot ask for smaller datagrams. One that is heard, but gets nothing, is sent each size in
+/// turn.
+void fit_size(Link& link, Spectator& spectator, Instant now) {
+  const bool starved = spectator.starved_since < now - kStarvedMax;
+  if (!starved && (spectator.size_step == 0 || now < spectator.resized_at + kSmallerFor)) return;
+  spectator.size_step =
+      static_cast<std::uint8_t>(starved ? (spectator.size_step + 1U) % up::kDatagramSteps.size() : 0);
+  spectator.resized_at = now;
+  spectator.starved_since = kNever;
+  link.datagram_bytes_max = up::kDatagramSteps[spectator.size_step];
+}
+
 }  // namespace
 
 void Service::receive(ByteView datagram, const Address& from, Instant arrival) {
@@ -125,6 +141,9 @@ void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
   figures_.spectators += fresh ? 1 : 0;
   Spectator& spectator = entry->second;
   if (fresh || watch.scene > spectator.held) spectator.progressed = now;
+  if (watch.scene > spectator.held || watch.next_event > spectator.next_event)
+    spectator.starved_since = kNever;
+  fit_size(link, spectator, now);
   spectator.pass = link.hello.connection;
   spectator.held = watch.scene;
   spectator.next_event = watch.next_event;
@@ -232,6 +251,8 @@ void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Ins
   if (message.empty()) return;
   links_.links.send(link, message);
   allowance_.spend(DownHeader::datagram_bytes(message.size()));
+  if (DownHeader::datagram_bytes(message.size()) > up::kDatagramSteps.back())
+    spectator.starved_since = std::min(spectator.starved_since, now);
   spectator.sent = scene;
   spectator.sent_at = now;
 }

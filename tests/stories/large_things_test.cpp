@@ -45,7 +45,7 @@ TEST(NarrowPaths, ACommandThatIsLargerThanThePathIsAnswered) {
     ASSERT_EQ(tw_client_command(guest.client(), command.data(), size, nullptr), TW_SUBMITTED);
   stage.run_for(15s);
   ASSERT_GE(answered, 1);
-  KNOWN_BUG("K28") EXPECT_EQ(answered, 3);
+  EXPECT_EQ(answered, 3);
 }
 
 TEST(NarrowPaths, ASpectatorWatchesWhereAPlayerCanPlay) {
@@ -55,7 +55,7 @@ TEST(NarrowPaths, ASpectatorWatchesWhereAPlayerCanPlay) {
   const Viewer viewer(stage, match, narrow(1200));
   stage.run_for(15s);
   ASSERT_GT(on_a_wide_path.states, 0U);
-  KNOWN_BUG("K28") EXPECT_GT(viewer.states, 0U);
+  EXPECT_GT(viewer.states, 0U);
 }
 
 TEST(LargeViews, ReachAPlayerWhoseLineBuffersHalfOfOne) {

@@ -1,0 +1,16 @@
+# K28: commands, scenes and views that are large for the path
+
+**Found by** the project's own documents, which listed these limits, and shown by the independent test of known faults (`k28-large-command-blocks`,
+`k28-spectator-small-mtu`, `k28-view-larger-than-buffer`).
+
+**How it showed.** On a path of 576 bytes, a command of 1,024 was never answered, nor any behind it. A spectator behind a path of 1,200 got no state at all. Neither closed.
+
+**Cause.** A command was always one datagram, and only players could ask for smaller ones.
+
+**Fix.** Every other try of a large command goes as `CommandPart`s of 200 bytes, which the authority collects across tries. A relay that hears a spectator's
+Watches, while none of its large scenes is acknowledged for 1.2 s, moves on to the next size of datagram. I chose that over giving spectators the players' search for a size, because it
+mends released libraries too.
+
+**Costs.** One optional message. On a narrow path a spectator's picture stops for a second or two each minute, when the full size is tried again.
+
+**Tests.** The third and fourth `NarrowPaths` stories, which were expected to fail until now.
