@@ -10,13 +10,14 @@ std::uint32_t earlier(std::uint32_t a, std::uint32_t b) {
 
 }  // namespace
 
-EventQueue::EventQueue() {
+EventQueue::EventQueue(tw_event_kind state) : state_(state) {
   queue_.reserve(kUsualEvents);
   bytes_.reserve(kUsualBytes);
 }
 
 tw_event& EventQueue::push(tw_event_kind kind, Instant arrived, ViewSerial view, ByteView bytes) {
   if (queue_.empty()) bytes_.clear();
+  if (kind == TW_EVENT_CONFIRMED) last_confirmed_ = queue_.size();
   Waiting& waiting = queue_.emplace_back();
   waiting.event.kind = kind;
   waiting.event.arrived_ns = arrived.time_since_epoch().count();
@@ -41,21 +42,41 @@ void EventQueue::push_batch(const down::EventBatch& batch, EventNumber& next, In
   next = std::max(next, batch.end);
 }
 
+void EventQueue::make_way_for(const down::FrameBody& body, Views& views) {
+  if (!last_confirmed_ || *last_confirmed_ < next_ ||
+      !views.would_drop(queue_[*last_confirmed_].view, body) || !complete(*last_confirmed_, views))
+    return;
+  const auto* const view = static_cast<const std::uint8_t*>(queue_[*last_confirmed_].event.confirmed.view);
+  if (view != saved_view_.data()) saved_view_.assign(view, view + views.view(views.newest()).size());
+  saved_ = last_confirmed_;
+}
+
 bool EventQueue::poll(Views& views, tw_event& event) {
   bool found = false;
   for (; !found && next_ < queue_.size(); ++next_) {
-    found = complete(queue_[next_], views);
-    if (found) event = queue_[next_].event;
+    if (queue_[next_].event.kind != state_) {
+      found = complete(next_, views);
+      if (found) event = queue_[next_].event;
+      continue;
+    }
+    if (next_ < states_from_) continue;
+    // If its view is gone, the oldest that is left takes its place, ahead of what came with the ones between.
+    for (states_from_ = next_; !found && states_from_ < queue_.size(); ++states_from_) {
+      found = queue_[states_from_].event.kind == state_ && complete(states_from_, views);
+      if (found) event = queue_[states_from_].event;
+    }
   }
   if (next_ == queue_.size()) {
     queue_.clear();
-    next_ = 0;
+    next_ = states_from_ = 0;
+    last_confirmed_ = saved_ = std::nullopt;
     if (!found) bytes_.clear();
   }
   return found;
 }
 
-bool EventQueue::complete(Waiting& waiting, Views& views) {
+bool EventQueue::complete(std::size_t index, Views& views) {
+  Waiting& waiting = queue_[index];
   tw_event& event = waiting.event;
   const ByteView bytes = ByteView{bytes_}.subspan(waiting.offset, waiting.size);
   switch (event.kind) {
@@ -66,7 +87,9 @@ bool EventQueue::complete(Waiting& waiting, Views& views) {
       event.frame.view = views.view(waiting.view).data();
       return true;
     case TW_EVENT_CONFIRMED:
-      event.confirmed.view = views.holds(waiting.view) ? views.amended(waiting.view, bytes) : nullptr;
+      event.confirmed.view = saved_ == index             ? saved_view_.data()
+                             : views.holds(waiting.view) ? views.amended(waiting.view, bytes)
+                                                         : nullptr;
       return event.confirmed.view != nullptr;
     case TW_EVENT_MATCH:
       event.match.bytes = {bytes.data(), waiting.size};

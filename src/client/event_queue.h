@@ -16,7 +16,8 @@ class EventQueue {
   static constexpr std::size_t kEventsMax = 4096;
   static constexpr std::size_t kBytesMax = 1 << 20;
 
-  EventQueue();
+  /// Verdicts and match events must follow an event of the kind `state` that reflects them.
+  explicit EventQueue(tw_event_kind state = TW_EVENT_FRAME);
 
   [[nodiscard]] bool is_full() const { return queue_.size() >= kEventsMax || bytes_.size() >= kBytesMax; }
 
@@ -25,6 +26,9 @@ class EventQueue {
   tw_event& push(tw_event_kind kind, Instant arrived, ViewSerial view = 0, ByteView bytes = {});
   /// The match's events from `next` on, after a gap if some are forgotten. Moves `next` past them.
   void push_batch(const down::EventBatch& batch, EventNumber& next, Instant arrived);
+
+  /// Call it before the frame is added. It saves the newest confirmed view, if that still waits to be polled.
+  void make_way_for(const down::FrameBody& body, Views& views);
 
   bool poll(Views& views, tw_event& event);
 
@@ -47,13 +51,18 @@ class EventQueue {
   };
 
   /// Sets the event's pointers. False if newer frames have replaced its view.
-  bool complete(Waiting& waiting, Views& views);
+  bool complete(std::size_t index, Views& views);
 
   alignas(Waiting) std::array<std::byte, kUsualEvents * sizeof(Waiting) + kUsualBytes> near_;
   std::pmr::monotonic_buffer_resource memory_{near_.data(), near_.size(), std::pmr::new_delete_resource()};
   std::pmr::vector<Waiting> queue_{&memory_};
   std::pmr::vector<std::uint8_t> bytes_{&memory_};
   std::size_t next_ = 0;
+  tw_event_kind state_;
+  std::size_t states_from_ = 0;                ///< Those before this are polled, or passed over.
+  std::optional<std::size_t> last_confirmed_;  ///< Its place in the queue.
+  std::optional<std::size_t> saved_;           ///< The one whose view is `saved_view_`.
+  Bytes saved_view_;
   std::uint32_t corrected_from_ = 0;  ///< Of frames that were skipped.
 };
 

@@ -61,6 +61,7 @@ Play::News Play::take_frame(const down::Frame& frame, Instant arrived, Duration 
   const down::FrameBody& body = frame.body;
   const bool first = views_.newest() == 0;
   const Views::Label last = views_.label(views_.newest());
+  events_.make_way_for(body, views_);
   const Views::Added added = events_.is_full() ? Views::Added::kNo : views_.add(body, arrived);
   if (added == Views::Added::kOvertaken) take_confirmed(body, arrived);
   if (added != Views::Added::kNewest)

@@ -59,7 +59,7 @@ class Spectator {
   std::optional<EventNumber> event_count_;
   down::Closed ending_;
   Views views_{TickRate(TW_TICK_RATE_MIN), 0};  ///< Made anew with `live_`.
-  EventQueue events_;
+  EventQueue events_{TW_EVENT_CONFIRMED};
 };
 
 }  // namespace tw::client

@@ -44,6 +44,11 @@ class Views {
   }
   [[nodiscard]] std::optional<ViewSerial> find(Epoch epoch, FrameNumber number) const;
 
+  /// Whether a view that is held would be no longer, once that frame was added.
+  [[nodiscard]] bool would_drop(ViewSerial serial, const down::FrameBody& body) const {
+    return holds(serial) && serial + kFramesRemembered <= place_of(body.epoch, body.number).value_or(0);
+  }
+
   /// Decodes a frame's head.
   [[nodiscard]] Added add(const down::FrameBody& body, Instant arrived);
 

@@ -17,7 +17,7 @@ TEST(RarePolls, StillBringTheFinalState) {
   guest.polls = true;
   stage.run_for(100ms);
   ASSERT_EQ(guest.closed, TW_CLOSE_SAVED);
-  KNOWN_BUG("F40") EXPECT_TRUE(guest.saw_final);
+  EXPECT_TRUE(guest.saw_final);
 }
 
 TEST(RarePolls, BringEachVerdictAfterAFrameThatReflectsIt) {
@@ -38,7 +38,7 @@ TEST(RarePolls, BringEachVerdictAfterAFrameThatReflectsIt) {
   guest.polls = true;
   stage.run_for(100ms);
   ASSERT_GT(verdicts, 100);
-  KNOWN_BUG("F40") EXPECT_EQ(early, 0);
+  EXPECT_EQ(early, 0);
 }
 
 TEST(RarePolls, BringASpectatorEachEventAfterAStateThatReflectsIt) {
@@ -61,7 +61,7 @@ TEST(RarePolls, BringASpectatorEachEventAfterAStateThatReflectsIt) {
   viewer.polls = true;
   stage.run_for(100ms);
   ASSERT_GT(events, 120);
-  KNOWN_BUG("F73") EXPECT_EQ(early, 0);
+  EXPECT_EQ(early, 0);
 }
 
 /// It is to run in a process of its own, which a crash of the client ends.
