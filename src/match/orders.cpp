@@ -7,6 +7,10 @@ namespace {
 
 using Kind = BackendOrder::Kind;
 
+/// A game with a heap is lent a tick's orders, and more than these would not fit the room that it must leave.
+constexpr std::size_t kOrdersPerTickMax = 15;
+static_assert(kOrdersMax / kOrdersPerTickMax < Ledger::kOpenTicksMax / 2);
+
 std::optional<OrderRefusal> refusal_of(const BackendOrder& order, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
   if (ledger.ending()) return OrderRefusal::kMatchOver;
@@ -37,11 +41,17 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
     tick = std::max({tick, next_presence_tick(order.player), entrant.command_tick + 1});
     for (Tick later = tick; later <= ledger_.last_used(); ++later) {
       const tw_tick open = ledger_.tick(later);
-      if (std::ranges::count(std::span(open.inputs, open.input_count), order.player, &tw_input::player) != 0)
+      const auto joins = [&](const tw_presence& one) {
+        return one.player == order.player && one.kind == TW_JOINED;
+      };
+      if (std::ranges::count(std::span(open.inputs, open.input_count), order.player, &tw_input::player) !=
+              0 ||
+          std::ranges::any_of(std::span(open.presence, open.presence_count), joins))
         tick = later + 1;
     }
     draft_.seated |= 1U << order.player;
   }
+  if (ledger_.orders().at(tick).size() >= kOrdersPerTickMax) ++tick;
   ledger_.write(order.player, entry::Ordered{tick, order}, draft_.entries);
   return receipts.back();
 }

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "match/referee.h"
-#include "tests/base/known_bug.h"
 #include "tests/match/summing_game.h"
 
 namespace tw {
@@ -49,7 +48,7 @@ TEST_F(OrderTicks, AReplacementFollowsTheJoinOfThePlayerThatItReplaces) {
   const Tick joined_at = referee.ledger().players()[1].presence_tick;
   ASSERT_GT(joined_at, Tick{30});
   const std::uint32_t replaced_at = tick_of(Kind::kReplace, 1);
-  KNOWN_BUG("F67") EXPECT_GT(replaced_at, joined_at.value);
+  EXPECT_GT(replaced_at, joined_at.value);
 }
 
 TEST_F(OrderTicks, ABurstNeverNeedsMoreOfAHeapGamesRoomThanItMustLeaveSpare) {
@@ -58,7 +57,7 @@ TEST_F(OrderTicks, ABurstNeverNeedsMoreOfAHeapGamesRoomThanItMustLeaveSpare) {
   std::size_t most_bytes = 0;
   for (int count = 0; count < 40; ++count)
     most_bytes = std::max(most_bytes, bytes_by_tick[tick_of(Kind::kCommand)] += sizeof(tw_order));
-  KNOWN_BUG("F64") EXPECT_LE(most_bytes, kSpareBytes);
+  EXPECT_LE(most_bytes, kSpareBytes);
 }
 
 }  // namespace
