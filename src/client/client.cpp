@@ -262,6 +262,7 @@ void Client::take_standing(const down::Standing& standing, const Path& path, Ins
     return;
   }
 
+  if (ours && standing.left) return close(TW_CLOSE_REPLACED, arrived);
   const bool news = std::exchange(generation_, standing.generation) != standing.generation;
   if (ours && !standing.left) {
     phase_ = Phase::kPlaying;

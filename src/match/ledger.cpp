@@ -110,8 +110,8 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             return apply_input(player, judged.verdict, judged.stamp);
           },
           [&](const entry::Joined& joined) {
-            if (std::exchange(entrant.connection, joined.connection) != joined.connection)
-              ++entrant.generation;
+            if (entrant.connection != joined.connection) fence(player);
+            entrant.connection = joined.connection;
             entrant.last_stamp = joined.tick - 1;
             return apply_presence(player, Presence::kPresent, joined.tick);
           },
@@ -212,6 +212,13 @@ bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
   const tw_presence_kind kind = joins ? TW_JOINED : presence == Presence::kLeft ? TW_LEFT : TW_TIMED_OUT;
   open->presence.push_back({player, static_cast<std::uint8_t>(kind)});
   return true;
+}
+
+void Ledger::fence(PlayerIndex player) {
+  if (players_[player].generation++ == 0) return;
+  if (std::ranges::count(fenced_, player, &Fenced::player) == kFencedMax)
+    fenced_.erase(std::ranges::find(fenced_, player, &Fenced::player));
+  fenced_.push_back({player, players_[player].connection});
 }
 
 bool Ledger::apply_command(PlayerIndex player, const entry::Commanded& commanded) {
@@ -323,7 +330,7 @@ void Ledger::fields(Writer& io) const {
   const std::span<const Event> recent = events().last(std::min(events_.size(), kEventsSentMax));
   io(recent.size());
   for (const Event& event : recent) io(event);
-  io(heard_until_, diverged_, outcome_, settlement_, orders_, open_.size());
+  io(heard_until_, diverged_, outcome_, settlement_, fenced_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -340,7 +347,7 @@ void Ledger::fields(Writer& io) const {
 void Ledger::fields(Reader& io) {
   std::vector<Ruling> rulings;
   io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
-     events_, heard_until_, diverged_, outcome_, settlement_, orders_);
+     events_, heard_until_, diverged_, outcome_, settlement_, fenced_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());

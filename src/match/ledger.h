@@ -73,6 +73,8 @@ class Ledger {
 
   /// So many recent events are kept for anyone. There are more while a player who is present lacks them.
   static constexpr std::int64_t kEventsKeptForAll = 1024;
+  /// The last so many of a player's connections that were replaced can never join again.
+  static constexpr std::ptrdiff_t kFencedMax = 16;
   /// No entry is for a tick further than this past the seal.
   static constexpr std::int64_t kOpenTicksMax = 1024;
 
@@ -119,6 +121,9 @@ class Ledger {
   /// For a copy that serves others than the players: it forgets events only for their age.
   void keep_all_recent_events() { keeps_all_recent_events_ = true; }
   [[nodiscard]] Tenure tenure(PlayerIndex player) const;
+  [[nodiscard]] bool has_fenced(PlayerIndex player, ConnectionId connection) const {
+    return std::ranges::count(fenced_, Fenced{player, connection}) != 0;
+  }
   [[nodiscard]] bool has_deferred() const { return deferring_ != 0; }
   [[nodiscard]] const std::optional<entry::Ending>& ending() const { return ending_; }
   [[nodiscard]] bool cut_short() const { return ending_ && game_broke(ending_->reason); }
@@ -135,6 +140,14 @@ class Ledger {
   void fields(Reader& io);
 
  private:
+  struct Fenced {
+    PlayerIndex player = 0;
+    ConnectionId connection{};
+
+    bool operator==(const Fenced&) const = default;
+    void fields(auto& io) { io(player, Fixed<8>(connection)); }
+  };
+
   struct OpenTick {
     std::vector<tw_presence> presence;
     std::vector<tw_input> inputs;
@@ -151,6 +164,7 @@ class Ledger {
   /// If it was accepted, its bytes are already the player's last.
   [[nodiscard]] bool apply_input(PlayerIndex player, Verdict verdict, Tick stamp);
   [[nodiscard]] bool apply_presence(PlayerIndex player, Presence presence, Tick tick);
+  void fence(PlayerIndex player);
   [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
   [[nodiscard]] bool apply_order(PlayerIndex player, const entry::Ordered& ordered);
   /// Takes back the orders for ticks after this one.
@@ -186,6 +200,7 @@ class Ledger {
   bool diverged_ = false;
   std::optional<std::string> outcome_;
   Settlement settlement_;
+  std::vector<Fenced> fenced_;  ///< Oldest first.
 };
 
 }  // namespace tw

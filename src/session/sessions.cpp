@@ -89,6 +89,12 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   const Ledger::Player& player = entrant(origin.player);
   Session& session = sessions_[origin.player];
   const bool fresh = origin.connection != player.connection;
+  if (fresh && referee_.ledger().has_fenced(origin.player, origin.connection)) {
+    // It never heard that it had joined, and would take the place back from the client that followed it.
+    if (referee_.is_settled(origin.player))
+      tell(origin.path, down::Standing{epoch_, player.generation, origin.connection, true});
+    return;
+  }
   if (fresh && join.replaces != player.generation)
     return void(send_standing(origin.player, origin.path, origin.arrival));
 

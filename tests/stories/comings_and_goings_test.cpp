@@ -26,7 +26,8 @@ TEST(Rejoining, AClientThatLostTheAnswerToItsJoinDoesNotOustItsSuccessor) {
   ASSERT_GT(newer.applied, 0U);
   older.runs = true;
   stage.run_for(5s);
-  KNOWN_BUG("F66") EXPECT_EQ(newer.closed, std::nullopt);
+  EXPECT_EQ(newer.closed, std::nullopt);
+  EXPECT_EQ(older.closed, TW_CLOSE_REPLACED);
 }
 
 TEST(Leaving, WhileStillJoiningIsToldToTheMatch) {
