@@ -8,7 +8,6 @@ import signal
 import subprocess
 import threading
 
-from known_bug import known_bug
 from mesh import MeshTest, eventually
 
 
@@ -34,8 +33,7 @@ class Commands(MeshTest):
         self.assertIn("is handing over", drain.stdout.readline())
         self.kill(authority)
         status = status_within(drain, 10)
-        with known_bug("F53"):
-            self.assertNotEqual(status, 0)
+        self.assertNotEqual(status, 0)
 
     def test_a_drained_relay_exits_though_nobody_reads_its_log(self):
         reader, writer = os.pipe()
@@ -52,8 +50,7 @@ class Commands(MeshTest):
         relay.terminate()
         eventually(lambda: self.call("oslo", "GET", "/healthz")[0] == 0)
         status = status_within(relay, 5)
-        with known_bug("F54"):
-            self.assertEqual(status, 0)
+        self.assertEqual(status, 0)
 
     def test_a_command_that_begins_in_an_outage_rides_it_out(self):
         self.kill("oslo")
