@@ -29,13 +29,12 @@ std::optional<Address> choose(std::vector<Address> addresses, const std::optiona
   });
 }
 
-}  // namespace
-
-Resolution resolve_by_system(const std::string& name) {
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+Resolution look_up(const std::string& name, int family) {
+  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
   if (const int error = getaddrinfo(name.c_str(), nullptr, &hints, &first); error != 0)
-    return {.failure = gai_strerror(error)};
+    return {.failure = gai_strerror(error),
+            .ipv4_unknown = error != EAI_NONAME && error != EAI_NODATA && error != EAI_ADDRFAMILY};
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> list(first, freeaddrinfo);
   Resolution resolution;
   for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
@@ -44,6 +43,17 @@ Resolution resolve_by_system(const std::string& name) {
     resolution.addresses.push_back(found.address());
   }
   return resolution;
+}
+
+}  // namespace
+
+Resolution resolve_by_system(const std::string& name) {
+  Resolution both = look_up(name, AF_UNSPEC);
+  if (both.addresses.empty() || std::ranges::any_of(both.addresses, &Address::is_v4)) return both;
+  // That succeeds if either family does, so it does not show that the name has no IPv4 address.
+  Resolution ipv4 = look_up(name, AF_INET);
+  ipv4.addresses.insert(ipv4.addresses.end(), both.addresses.begin(), both.addresses.end());
+  return ipv4;
 }
 
 struct Resolver::Shared {
@@ -77,7 +87,9 @@ struct Resolver::Shared {
   }
 
   void note(Name& name, const Resolution& resolution) const {
-    const std::optional<Address> address = choose(resolution.addresses, name.address);
+    const bool may_still_hold = resolution.ipv4_unknown && name.address && name.address->is_v4();
+    const std::optional<Address> address =
+        may_still_hold ? std::nullopt : choose(resolution.addresses, name.address);
     name.changed |= address ? address != name.address || !name.failure.empty() : name.failure.empty();
     if (address) {
       name.address = address;
@@ -86,7 +98,7 @@ struct Resolver::Shared {
       name.failure = resolution.failure.empty() ? "It has no address to send to" : resolution.failure;
     }
     const Duration round = period * static_cast<int>((names.size() + kNamesPerPeriod - 1) / kNamesPerPeriod);
-    name.due = Clock::now() + (address ? round : round / kRetriesPerPeriod);
+    name.due = Clock::now() + (address && !resolution.ipv4_unknown ? round : round / kRetriesPerPeriod);
     name.being_asked = false;
   }
 

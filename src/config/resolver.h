@@ -11,6 +11,7 @@ namespace tw {
 struct Resolution {
   std::vector<Address> addresses;  ///< Their ports mean nothing.
   std::string failure{};           ///< Why there is none.
+  bool ipv4_unknown = false;       ///< The question for IPv4 addresses failed, so `addresses` may lack some.
 };
 
 /// By getaddrinfo, which may take many seconds.

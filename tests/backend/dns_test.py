@@ -9,7 +9,6 @@ import sys
 import threading
 import time
 
-from known_bug import known_bug
 from mesh import MeshTest
 
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
@@ -63,5 +62,4 @@ class Dns(MeshTest):
             time.sleep(0.05)
         self.assertGreater(self.failures, 0)
         self.assertIn("london", heard)
-        with known_bug("F69"):
-            self.assertIn("paris", heard)
+        self.assertIn("paris", heard)

@@ -1,0 +1,18 @@
+# F69: half an answer from DNS stopped the mesh
+
+**Found by** the independent test of the operator's tools, by reading the resolver.
+
+**How it showed.** While the name server failed for A records and answered for AAAA, relays that bind IPv4 moved to each other's IPv6 addresses, and all play stopped.
+
+**Cause.** One `getaddrinfo` asked for both families, and succeeds if either does. Its answer was taken to mean that the name had no IPv4 address any more.
+
+**Fix.** If that answer has only IPv6 addresses, the resolver asks for IPv4 alone. An IPv4 address in use is given up only if this says for certain that there is none. Otherwise the name counts as failing, keeps
+its address, and is asked for again sooner.
+
+**Set aside.** Calling every such answer a failure would strand names that have only ever had IPv6, behind a server that fails for A. So a name with no address yet still takes the IPv6 one.
+
+**Cost.** A second look-up for each name that has only IPv6 addresses.
+
+**What remains.** If a name's A record is really deleted, relays follow it to IPv6 even if they bind IPv4.
+
+**Test.** `test_a_failure_of_only_the_ipv4_look_up_keeps_the_last_address`.
