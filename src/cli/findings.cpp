@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "cli/games.h"
+
 namespace tw::cli {
 namespace {
 
@@ -22,12 +24,17 @@ std::string name_of(const Json& relay) {
 }
 
 void check_file(const MeshFile& file, Findings& findings) {
-  if (file.sites.size() < 3) {
+  std::set<std::string_view> sites;
+  for (const RelayEntry& relay : file.relays) {
+    if (!relay.entry) sites.insert(relay.site);
+  }
+  const char* const note = sites.size() < file.sites.size() ? "; entry relays hold no seats" : "";
+  if (sites.size() < 3) {
+    findings.insert(fmt::format("the mesh has {} of the 3 sites that a match needs to outlive one{}",
+                                sites.size(), note));
+  } else if (sites.size() < file.seats) {
     findings.insert(
-        fmt::format("the mesh has {} of the 3 sites that a match needs to outlive one", file.sites.size()));
-  } else if (file.sites.size() < file.seats) {
-    findings.insert(
-        fmt::format("seats is {}, but the mesh has only {} sites", file.seats, file.sites.size()));
+        fmt::format("seats is {}, but the mesh has only {} sites{}", file.seats, sites.size(), note));
   }
 }
 
@@ -71,13 +78,19 @@ void check_trunks(const std::vector<Json>& statuses, Findings& findings) {
 }
 
 /// With no standby within a tick, late inputs hold frames back.
-void check_standby(const Json& status, Findings& findings) {
+void check_standby(const MeshFile& file, const Json& status, Findings& findings) {
+  const auto is_entry = [&](const Json& relay) {
+    const RelayEntry* const listed = file.find(name_of(relay));
+    return listed != nullptr && listed->entry;
+  };
+  if (is_entry(status)) return;
   double tick_ms = 1000;
   for (const Json& game : status.at("games"))
     tick_ms = std::min(tick_ms, 1000 / game.at("tick_rate").get<double>());
   const Json* nearest = nullptr;
   for (const Json& peer : status.at("peers")) {
-    if (peer.at("site") == status.at("site") || peer.at("up") != true || peer.at("rtt_ms").is_null())
+    if (peer.at("site") == status.at("site") || peer.at("up") != true || peer.at("rtt_ms").is_null() ||
+        is_entry(peer))
       continue;
     if (nearest == nullptr || peer.at("rtt_ms") < nearest->at("rtt_ms")) nearest = &peer;
   }
@@ -120,6 +133,30 @@ void check_games(const std::vector<Json>& statuses, Findings& findings) {
   }
 }
 
+/// The fingerprint has only the modules' file names, so it cannot tell one build from the next.
+void check_builds(const MeshFile& file, const std::vector<Json>& statuses, Findings& findings) {
+  const auto is_here = [](const GameEntry& game) {
+    std::error_code error;
+    return std::filesystem::exists(game.path, error);
+  };
+  // An operator's machine need not have the modules.
+  if (statuses.empty() || file.games.empty() || !std::ranges::all_of(file.games, is_here)) return;
+  std::vector<std::string> wanted;
+  try {
+    for (const auto& game : load_games(file)) wanted.push_back(to_hex(game->version()));
+  } catch (const std::runtime_error& error) {
+    findings.insert(error.what());
+    return;
+  }
+  const auto version_of = [](const Json& game) { return game.at("version").get<std::string>(); };
+  for (const Json& status : statuses) {
+    if (std::ranges::equal(status.at("games"), wanted, {}, version_of)) continue;
+    findings.insert(
+        fmt::format("{} offers other game versions than this file's modules; copy them there and reload",
+                    name_of(status)));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector<Json>& statuses) {
@@ -127,12 +164,13 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
   check_file(file, findings);
   for (const Json& status : statuses) {
     check_peers(status, findings);
-    check_standby(status, findings);
+    check_standby(file, status, findings);
     check_complaints(status, findings);
   }
   check_copies(file, statuses, findings);
   check_trunks(statuses, findings);
   check_games(statuses, findings);
+  check_builds(file, statuses, findings);
   return {findings.begin(), findings.end()};
 }
 

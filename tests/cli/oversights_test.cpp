@@ -47,7 +47,18 @@ TEST(Oversights, ASiteOfEntryRelaysIsNotOneOfTheThreeThatAMatchNeeds) {
   ASSERT_THAT(find_weaknesses(file, {}), IsEmpty());
   file.relays[2].entry = true;
   const std::vector<std::string> weaknesses = find_weaknesses(file, {});
-  KNOWN_BUG("F78") EXPECT_THAT(weaknesses, Contains(HasSubstr("2 of the 3 sites")));
+  EXPECT_THAT(weaknesses, Contains(HasSubstr("2 of the 3 sites")));
+}
+
+TEST(Oversights, AnEntryRelayIsNoStandbyAndNeedsNone) {
+  MeshFile file = three_sites();
+  file.relays[2].entry = true;
+  std::vector<api::Json> statuses = statuses_of(file, {load_game(HEAVY_BRAWL).game});
+  statuses[0]["peers"][1]["rtt_ms"] = 200;
+  for (api::Json& peer : statuses[2]["peers"]) peer["rtt_ms"] = 200;
+  const std::vector<std::string> weaknesses = find_weaknesses(file, statuses);
+  EXPECT_THAT(weaknesses, Contains(HasSubstr("lima has no near standby")));
+  EXPECT_THAT(weaknesses, testing::Not(Contains(HasSubstr("rome has no near standby"))));
 }
 
 TEST(Oversights, ARelayThatCannotStoreRecordingsIsNamed) {
@@ -86,7 +97,7 @@ TEST(Oversights, RelaysThatMissedANewBuildOfAGameAreNamed) {
 
   file.games[0].path = scratch.path / "v2/game.so";
   const std::vector<std::string> weaknesses = find_weaknesses(file, statuses);
-  KNOWN_BUG("F55") EXPECT_THAT(weaknesses, Contains(HasSubstr("lima-1")));
+  EXPECT_THAT(weaknesses, Contains(HasSubstr("lima-1")));
 }
 
 }  // namespace
