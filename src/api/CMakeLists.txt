@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(http_server REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd gnutls)
-pkg_check_modules(http_client REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+pkg_check_modules(http_client REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib openssl)
 tidewater_component(api tw_config tw_control tw_game tw_net tw_protocol tw_recording tw_spectate
   nlohmann_json::nlohmann_json PkgConfig::http_server PkgConfig::http_client)
 target_compile_definitions(tw_api PUBLIC TIDEWATER_VERSION="${PROJECT_VERSION}")

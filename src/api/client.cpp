@@ -8,6 +8,8 @@
 #include <regex>
 #include <stdexcept>
 
+#include "api/tls_client.h"
+#include "config/discretion.h"
 #include "crypto/keys.h"
 
 namespace tw::api {
@@ -49,14 +51,22 @@ Answer to_answer(const httplib::Result& result, const std::string& url) {
                          fmt::format("{} answered {}, but not as a relay does", url, answer.status));
 }
 
-/// httplib takes any text that is not a URL for a host name.
-std::string checked_url(std::string url) {
-  static const std::regex kUrl(R"(https?://([A-Za-z0-9.-]+|\[[0-9A-Fa-f:]+\])(:[0-9]{1,5})?)");
-  if (url.ends_with('/')) url.pop_back();
-  if (url.size() > kUrlBytesMax || !std::regex_match(url, kUrl)) {
-    throw std::invalid_argument(fmt::format("\"{}\" is not a URL such as http://127.0.0.1:7080", url));
-  }
-  return url;
+/// httplib's own reading of a URL takes what it does not know for a host name, IPv6 with a letter included.
+std::unique_ptr<httplib::ClientImpl> client_for(const std::string& url) {
+  static const std::regex kUrl(R"(http(s?)://(?:([A-Za-z0-9.-]+)|\[([0-9A-Fa-f:]+)\])(?::([0-9]{1,5}))?)");
+  const auto invalid = [&] {
+    return std::invalid_argument(
+        fmt::format("\"{}\" is not a URL such as http://127.0.0.1:7080", without_secrets(url)));
+  };
+  std::smatch parts;
+  if (url.size() > kUrlBytesMax || !std::regex_match(url, parts, kUrl)) throw invalid();
+  const bool secure = parts.length(1) != 0;
+  const std::string host = parts.str(2) + parts.str(3);
+  const int usual_port = secure ? 443 : 80;
+  const int port = parts[4].matched ? std::stoi(parts.str(4)) : usual_port;
+  if (port > UINT16_MAX) throw invalid();
+  if (secure) return std::make_unique<TlsClient>(host, port);
+  return std::make_unique<httplib::ClientImpl>(host, port);
 }
 
 }  // namespace
@@ -74,7 +84,7 @@ std::string Answer::message() const {
 }
 
 Client::Client(const Settings& settings)
-    : url_(checked_url(settings.url)), http_(std::make_unique<httplib::Client>(url_)) {
+    : url_(settings.url.substr(0, settings.url.find_last_not_of('/') + 1)), http_(client_for(url_)) {
   if (!std::ranges::all_of(settings.token, [](char c) { return c > ' ' && c <= '~'; })) {
     throw std::invalid_argument(
         "the token holds a space, a line break or another character that no token has");

@@ -10,7 +10,7 @@
 #include "base/time.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 }
 
 namespace tw::api {
@@ -64,7 +64,7 @@ class Client {
 
  private:
   std::string url_;
-  std::unique_ptr<httplib::Client> http_;
+  std::unique_ptr<httplib::ClientImpl> http_;
 };
 
 }  // namespace tw::api

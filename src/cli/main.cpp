@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/recording_commands.h"
+#include "config/discretion.h"
 #include "game/check/check.h"
 
 namespace tw::cli {
@@ -192,7 +193,10 @@ int run(int argc, char** argv) {
   CLI::App app("Tidewater hosts real-time matches on a mesh of relays.", "tidewater");
   app.set_version_flag("--version", TIDEWATER_VERSION);
   app.require_subcommand(1);
-  app.failure_message(CLI::FailureMessage::help);
+  // The error repeats any word that was not expected, such as the value of a `--token`.
+  app.failure_message([](const CLI::App* command, const CLI::Error& error) {
+    return CLI::FailureMessage::help(command, CLI::Error(error.get_name(), without_secrets(error.what())));
+  });
   Arguments args;
   add_relay_commands(app, args);
   add_mesh_commands(app, args);

@@ -140,6 +140,8 @@ TEST_F(ServerTest, QuotesNoTokenThatWasSentInTheWrongPlace) {
         Certificate({"/dev/null", "/" + token});
       },
       testing::ThrowsMessage<std::runtime_error>(Not(HasSubstr(token))));
+  EXPECT_THAT([&] { Client({.url = "http://me:" + token + "@127.0.0.1"}); },
+              testing::ThrowsMessage<std::invalid_argument>(Not(HasSubstr(token))));
 }
 
 /// It gives whoever asks a page of a mebibyte, which a connection cannot take unread.

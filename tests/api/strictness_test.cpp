@@ -9,7 +9,6 @@
 #include "net/socket_address.h"
 #include "recording/terms.h"
 #include "tests/api/fixtures.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw::api {
@@ -69,8 +68,9 @@ class Strictness : public testing::Test {
         {.url = fmt::format("{}:{}", origin, server->port()), .token = kOperator, .ca_file = ca_file});
   }
 
-  /// Whether a client of 127.0.0.1 talks to a server with such a certificate, from a signer that it trusts.
-  bool accepts(std::string_view common_name, std::string_view other_name) {
+  /// Whether a client talks to a server with such a certificate, from a signer that it trusts.
+  bool accepts(std::string_view common_name, std::string_view other_name,
+               std::string_view origin = "https://127.0.0.1") {
     const TlsFiles files{scratch.path / "relay.pem", scratch.path / "relay.key"};
     const std::string command = fmt::format(
         "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj '/CN={}' {}{} "
@@ -81,7 +81,7 @@ class Strictness : public testing::Test {
     Context context = test_context();
     context.certificate = std::make_shared<Certificate>(files);
     start(context);
-    return client("https://127.0.0.1", files.certificate).status().ok();
+    return client(origin, files.certificate).status().ok();
   }
 
   const MatchId match = recording::marked(parse_match_id(kMatch).value(), true);
@@ -97,16 +97,24 @@ TEST_F(Strictness, TheClientRefusesACertificateForAnotherName) {
   const bool overruled_common_name = accepts("127.0.0.1", "DNS:elsewhere.test");
   const bool wildcard_address = accepts("*.0.0.1", "");
   const bool longer_address = accepts("relay", "IP:7f00:1::5");
-  KNOWN_BUG("F34") EXPECT_FALSE(overruled_common_name);
-  KNOWN_BUG("F34") EXPECT_FALSE(wildcard_address);
-  KNOWN_BUG("F34") EXPECT_FALSE(longer_address);
+  EXPECT_FALSE(overruled_common_name);
+  EXPECT_FALSE(wildcard_address);
+  EXPECT_FALSE(longer_address);
+}
+
+TEST_F(Strictness, TheCommonNameCountsOnlyWhereThereIsNoOther) {
+  EXPECT_TRUE(accepts("127.0.0.1", ""));
+  EXPECT_TRUE(accepts("localhost", "", "https://localhost"));
+  EXPECT_TRUE(accepts("relay", "DNS:localhost", "https://localhost"));
+  EXPECT_FALSE(accepts("localhost", "DNS:elsewhere.test", "https://localhost"));
+  EXPECT_FALSE(accepts("localhost", "IP:192.0.2.1", "https://localhost"));
 }
 
 TEST_F(Strictness, TheClientReachesAnIpv6AddressThatHasALetter) {
   if (net::Descriptor(socket(AF_INET6, SOCK_STREAM, 0)).get() < 0) GTEST_SKIP() << "there is no IPv6 here";
   ASSERT_TRUE(client().status().ok());
   const Answer status = client("http://[::ffff:7f00:1]").status();  // That is 127.0.0.1.
-  KNOWN_BUG("F56") EXPECT_EQ(status.message(), "");
+  EXPECT_EQ(status.message(), "");
 }
 
 TEST_F(Strictness, HeadOnARecordingLeavesTheNextReplyAlone) {

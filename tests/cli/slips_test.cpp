@@ -3,6 +3,7 @@
 
 #include "cli/games.h"
 #include "cli/polling.h"
+#include "tests/cli/program.h"
 
 namespace tw::cli {
 namespace {
@@ -14,6 +15,13 @@ TEST(Slips, NoComplaintQuotesAToken) {
   EXPECT_THAT([&] { relay_named({.relays = {{.name = "oslo-1"}}}, token, "mesh.toml"); }, discreet);
   EXPECT_THAT([&] { load_games({.games = {{.path = "/" + token}}}); }, discreet);
   EXPECT_THAT([&] { load_games({.games = {{.path = HEAVY_BRAWL, .options = token}}}); }, discreet);
+}
+
+TEST_F(Program, DoesNotQuoteATokenThatItDidNotExpect) {
+  const Outcome outcome = run({"status", "--token", file_.token});
+  EXPECT_EQ(outcome.ending, "exited with status 2");
+  EXPECT_THAT(outcome.output, HasSubstr("--token"));
+  EXPECT_THAT(outcome.output, Not(HasSubstr(file_.token)));
 }
 
 }  // namespace
