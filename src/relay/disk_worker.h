@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "relay/failed_mappings.h"
 
 namespace tw {
 
@@ -34,6 +35,7 @@ class DiskWorker {
     ended_ = ending.get_future();
     thread_ = std::jthread(
         [run, shared = shared_, ending = std::move(ending)](const std::stop_token& stop) mutable {
+          stop_thread_on_failed_mapping();
           run(*shared, stop);
           shared.reset();
           ending.set_value();

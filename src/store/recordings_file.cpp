@@ -71,6 +71,13 @@ std::optional<Position> length_in(const MatchId& match, std::int64_t column) {
   return column == length_column(match, length) ? std::optional(length) : std::nullopt;
 }
 
+/// Earlier releases counted writes from 0 in each file, so a wreck's counts go before all of its successor's.
+std::int64_t salvaged_date(std::int64_t written) {
+  constexpr std::int64_t kCountMax = std::int64_t{1} << 40;
+  if (written > 0 && written < kCountMax) return written - kCountMax;
+  return written < kWrittenMax ? written : 0;
+}
+
 Span span_in(const sqlite::Rows& rows) {
   return {static_cast<Position>(rows.integer(0)), static_cast<Position>(rows.integer(1))};
 }
@@ -292,9 +299,9 @@ bool RecordingsFile::take_in(const LooseRow& row) {
     const std::int64_t column = row.integer(2);
     const std::optional<Position> length =
         is_bare_length(column) ? static_cast<Position>(column) : length_in(*match, column);
-    const std::int64_t written = row.integer(3) < kWrittenMax ? row.integer(3) : 0;
+    const std::int64_t written = entry.written != 0 ? entry.written : salvaged_date(row.integer(3));
     writes_ = std::max<std::int64_t>(writes_, written);
-    database_.run("UPDATE recordings SET length = ?, written = max(written, ?) WHERE number = ?",
+    database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
                   length_column(*match, entry.length ? entry.length : length), written, entry.number);
     return true;
   }

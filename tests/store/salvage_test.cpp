@@ -299,6 +299,26 @@ TEST_F(Recordings, ABadPageCostsOnlyItsPiecesOnADiskHalfFull) {
   EXPECT_LT(most_used, disk_bytes);
 }
 
+/// Up to 0.4.0 each file counted its writes from 0, so a wreck's numbers may be the higher.
+TEST_F(Recordings, ThoseOfAnEarlierReleasesWreckAreEvictedBeforeAnyMadeSince) {
+  const auto alter = [&](const char* sql) { sqlite::Database(file, SQLITE_OPEN_READWRITE).run_script(sql); };
+  const fs::path copy = scratch.path / "copy";
+  fs::copy_file(file, copy);
+  alter(
+      "UPDATE recordings SET written = 1000 + number; DELETE FROM recordings WHERE number = 1;"
+      "DELETE FROM pieces WHERE recording = 1; VACUUM");
+  set_aside(file);
+  fs::rename(copy, file);
+  alter(
+      "UPDATE recordings SET written = 1; DELETE FROM recordings WHERE number > 1;"
+      "DELETE FROM pieces WHERE recording > 1; VACUUM");
+  store.emplace(scratch.path, 1U << 20, measure());
+  EXPECT_GT(store->execute({}).usage.evictions, 0U);
+  EXPECT_FALSE(seek(0).evicted);
+  EXPECT_TRUE(seek(1).evicted);
+  EXPECT_FALSE(seek(kCount - 1).evicted);
+}
+
 TEST_F(Recordings, NoFlippedBitOfALengthIsBelieved) {
   sqlite::Database(file, SQLITE_OPEN_READWRITE)
       .run("UPDATE recordings SET length = (length | 1 << number - 1) - (length & 1 << number - 1)");
