@@ -22,3 +22,4 @@ beyond a partition is silent and unsaved.
 mesh file. The feed still reports it after 17 s.
 
 **Tests.** `PresumedLost.*` in `tests/control/proof_test.cpp`. Two tests of `Inquiry` and one of the checker demanded the wrong answer, and now forbid it.
+The story of F76 relied on it too. With a loss that the seats confirm, that story no longer reaches F76, whose cause is untouched.

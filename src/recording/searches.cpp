@@ -125,7 +125,9 @@ void Searches::judge(Open::iterator entry) {
     search.ask_at = now;
     return;
   }
-  if (std::ranges::any_of(host_.homes(search.match), is_silent)) {
+  // Any relay may be a former home, whose pieces have yet to move.
+  const auto may_hold_some = [&](const Relay& relay) { return !relay.entry && is_silent(relay.id); };
+  if (std::ranges::any_of(host_.mesh().relays, may_hold_some)) {
     return finish(entry,
                   Missing{Why::kUnavailable,
                           "some of the recording may be on a relay that is down or cannot read its disk"});

@@ -117,6 +117,25 @@ bool LayoutRecord::is_deleted() const {
   return !fs::exists(file_, error) && !error && fs::exists(file_.parent_path(), error);
 }
 
+std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, RelayId self) const {
+  const Relay& me = *mesh.find(self);
+  std::error_code error;
+  // Only the default folder follows the name.
+  if (me.entry || file_.parent_path().filename() != me.name || fs::exists(file_, error)) return std::nullopt;
+  for (const fs::path& folder : fs::directory_iterator(file_.parent_path().parent_path(), error)) {
+    const std::string name = folder.filename();
+    if (std::ranges::count(mesh.relays, name, &Relay::name) != 0) continue;
+    if (!fs::is_regular_file(LayoutRecord(folder).file_, error)) continue;
+    const Lineage lineage = LayoutRecord(folder).read(mesh);
+    for (const Roster::Site& site : lineage.current.sites) {
+      if (site.name == mesh.sites[me.site].name &&
+          std::ranges::count(site.relays, Roster::Member{self, name}) != 0)
+        return folder;
+    }
+  }
+  return std::nullopt;
+}
+
 std::string LayoutRecord::refusal_for(std::string_view objection) const {
   return fmt::format("{}. To give those results up instead, delete {}", objection, file_.string());
 }

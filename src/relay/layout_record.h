@@ -18,6 +18,9 @@ class LayoutRecord {
   /// Returns whether it is durable. If not, the last one stays.
   [[nodiscard]] bool write(const Lineage& lineage) const;
   [[nodiscard]] bool is_deleted() const;
+  /// If there is no record here: the folder beside ours in which the relay kept one under another name.
+  [[nodiscard]] std::optional<std::filesystem::path> folder_before_renaming(const Mesh& mesh,
+                                                                            RelayId self) const;
   /// With the way round it.
   [[nodiscard]] std::string refusal_for(std::string_view objection) const;
 

@@ -54,8 +54,13 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
     }
   }
   setup.watcher = settings.watcher;
-  setup.store = open_store(settings.data);
   LayoutRecord layout(settings.data);
+  if (const auto folder = layout.folder_before_renaming(*setup.mesh, settings.self)) {
+    throw std::runtime_error(LayoutRecord(*folder).refusal_for(
+        fmt::format("the relay has been renamed, and its results are still in {}. Move that folder to {}",
+                    folder->string(), settings.data.string())));
+  }
+  setup.store = open_store(settings.data);
   setup.data = settings.data;
   setup.lineage = layout.read(*setup.mesh);
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))

@@ -44,7 +44,7 @@ TEST(Expiry, ARestoredBackupBringsNoResultBack) {
   world.restart(home, backup);
   world.run_for(30s);
   const std::size_t giving = world.relays_that_give(match);
-  KNOWN_BUG("F12") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
 }
 
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
@@ -56,7 +56,7 @@ TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
   world.run_for(30s);
   ASSERT_TRUE(world.machine(homes[1]).disk.copies().at(match).expired());
   const std::size_t giving = world.relays_that_give(match);
-  KNOWN_BUG("F12") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
 }
 
 TEST(Expiry, NoResultGoesBeforeItsTime) {

@@ -52,5 +52,26 @@ TEST(Growing, WhileAMatchsOnlySiteIsMuteDoesNotDenyIt) {
   EXPECT_EQ(count, 0);
 }
 
+TEST(Growing, AsAnOrderIsOnItsWayDoesNotSayThatItDidNothing) {
+  World world(europe(3));
+  request::Create lobby = world.lobby_in("london");
+  lobby.sites = {"london"};
+  std::vector<MatchId> matches(24);
+  std::ranges::generate(matches,
+                        [&] { return std::get<reply::Created>(world.ask(world.any(), lobby)).match; });
+  world.run_for(2s);
+  world.machine(world.relay_at("london")).mute = true;
+  std::size_t unknown = 0;
+  for (const MatchId& match : matches) {
+    world.ask(world.relay_at("paris"), request::Order{match, {}},
+              [&](const Reply& reply) { unknown += is<reply::OutcomeUnknown>(reply) ? 1 : 0; });
+  }
+  world.run_for(300ms);
+  world.rewrite_mesh({{"amsterdam", 3}, {"paris", 3}});
+  for (const char* site : {"amsterdam", "paris"}) world.reload(world.relay_at(site));
+  world.run_for(kRequestTimeout);
+  EXPECT_EQ(unknown, matches.size());
+}
+
 }  // namespace
 }  // namespace tw::test

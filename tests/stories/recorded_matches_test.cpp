@@ -88,7 +88,7 @@ TEST(RecordedMatches, AreNotCalledLostWhileTheFormerHomesThatHoldThemAreDown) {
   for (const auto& machine : story.machines) machine->reload(std::make_shared<const Mesh>(moved));
   story.run_for(5s);
   const std::optional<Why> why = story.why_missing(story.home(2));
-  KNOWN_BUG("F16") EXPECT_EQ(why, Why::kUnavailable);
+  EXPECT_EQ(why, Why::kUnavailable);
   story.heal();
   story.run_for(5s);
   EXPECT_EQ(story.why_missing(story.home(2)), std::nullopt);

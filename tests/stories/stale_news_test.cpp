@@ -31,9 +31,11 @@ TEST(StaleNews, ASpectatorIsNotToldOfALossThatWasTakenBack) {
   }
   ASSERT_TRUE(stage.run_until([&] { return viewer.states > 0; }, 15s));
 
+  // A loss needs the word of two seats, so the standbys only lose each other.
   // The stream goes on before the homes hear from the match again.
+  fault::cut(stage, stage.seat(match, 1), stage.seat(match, 2), 22s);
+  fault::pause(stage, stage.seat(match, 0), 20s);
   for (Node seat = 0; seat < kSeats; ++seat) {
-    fault::pause(stage, seat, 20s);
     for (Node other = kSeats; other < kRelays; ++other) {
       if (other != way_in) fault::cut(stage, seat, other, 22s);
     }
@@ -45,7 +47,7 @@ TEST(StaleNews, ASpectatorIsNotToldOfALossThatWasTakenBack) {
   fault::isolate(stage, way_in, 2500ms, fault::From::kRelays);
   stage.run_for(5s);
   ASSERT_TRUE(std::holds_alternative<reply::Live>(stage.ask(0, request::LookUp{match})));
-  KNOWN_BUG("F76") EXPECT_EQ(viewer.closed, std::nullopt);
+  EXPECT_EQ(viewer.closed, std::nullopt);
 }
 
 TEST(StaleNews, AStandbyPassesItsPlayerOnPastADeadTrunk) {

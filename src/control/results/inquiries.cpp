@@ -166,7 +166,7 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   for (const RelayId home : context_.homes.of(inquiry.match)) {
     const auto found = inquiry.told.find(home);
     const bool read = found != inquiry.told.end() && found->second.disk != Tell::Disk::kReading;
-    if (!read && patient && !watch_.is_lost(home)) evidence.complete = false;
+    if (!read && patient && !watch_.is_lost(home)) ++evidence.awaited;
     if (found == inquiry.told.end()) continue;
 
     const Tell& tell = found->second;
@@ -212,7 +212,13 @@ void Inquiries::judge(Open::iterator entry) {
   const Evidence evidence = weigh(inquiry);
   const std::size_t needed = context_.homes.copies_needed();
 
+  // One home's calendar may be wrong, but two outweigh a copy from an old disk or under a longer retention.
+  if (evidence.expired >= needed) return finish(entry, reply::Expired{});
   if (evidence.saved) {
+    const std::int64_t stored_at_s = evidence.copy->stored_at_s;
+    const bool fresh =
+        stored_at_s != store::kUndated && context_.calendar.date_s(context_.now) <= stored_at_s + 1;
+    if (!fresh && evidence.expired + evidence.awaited >= needed) return;
     std::optional<MatchResult> result = unpack_result(evidence.copy->result);
     if (result && inquiry.purpose == Purpose::kOrder) return finish(entry, reply_to(inquiry.order, *result));
     if (result) return finish(entry, reply::Saved{std::move(*result)});
@@ -220,16 +226,12 @@ void Inquiries::judge(Open::iterator entry) {
                   reply::Unavailable{"the result is in a newer format than this relay reads", kRetryAfter});
   }
   if (context_.now >= inquiry.started_at + kInquiryTimeMax) return give_up(entry, evidence);
-  if (evidence.expired > 0) {
-    // One home's calendar may be wrong.
-    if (evidence.complete && evidence.expired >= needed) finish(entry, reply::Expired{});
-    return;
-  }
+  if (evidence.expired > 0) return;
 
   const bool live = evidence.is_live();
   if (live && inquiry.purpose == Purpose::kSeek) {
     // One home alone may have missed a takeover.
-    if (inquiry.told.size() < needed && !evidence.complete) return;
+    if (inquiry.told.size() < needed && evidence.awaited > 0) return;
     tell_seekers({inquiry.match, *evidence.whereabouts});
     return close(entry);
   }
@@ -238,7 +240,7 @@ void Inquiries::judge(Open::iterator entry) {
     if (inquiry.visited < evidence.whereabouts->epoch) visit(entry, *evidence.whereabouts, false);
     return;
   }
-  if (evidence.copy != nullptr || !evidence.complete) return;
+  if (evidence.copy != nullptr || evidence.awaited > 0) return;
   if (evidence.whereabouts != nullptr) return judge_silence(entry, evidence);
   if (evidence.unsaved) finish(entry, reply::NoSuchMatch{});
 }
@@ -330,8 +332,10 @@ void Inquiries::beat() {
 
 void Inquiries::finish(Open::iterator entry, Reply reply) {
   const Inquiry& inquiry = entry->second;
-  const bool undecided =
-      std::holds_alternative<reply::Unavailable>(reply) || std::holds_alternative<reply::PresumedLost>(reply);
+  const bool undecided = std::holds_alternative<reply::Unavailable>(reply) ||
+                         std::holds_alternative<reply::PresumedLost>(reply) ||
+                         std::holds_alternative<reply::NoSuchMatch>(reply) ||
+                         std::holds_alternative<reply::Expired>(reply);
   if (inquiry.purpose == Purpose::kOrder && inquiry.sent && undecided) reply = reply::OutcomeUnknown{};
   if (inquiry.then) {
     inquiry.then(reply);
