@@ -261,12 +261,13 @@ paths:
   /healthz:
     get:
       operationId: checkHealth
-      summary: Whether the process serves
+      summary: Whether the process serves, with no thread stuck
       security: []
       responses:
         "200":
           description: It does.
           content: {application/json: {schema: {type: object, required: [healthy], properties: {healthy: {const: true}}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /readyz:
     get:

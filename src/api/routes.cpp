@@ -17,6 +17,7 @@
 #include "api/recording_route.h"
 #include "api/relay_json.h"
 #include "api/spectator_route.h"
+#include "game/watchdog.h"
 
 namespace tw::api {
 namespace {
@@ -177,11 +178,15 @@ Outcome console(const Call& call) {
   return serve_page(*find_page(console_files(), call.http.path));
 }
 
+constexpr const char* kStuck = "a thread of the relay is stuck";
+
 Outcome health(const Call& /*call*/) {
+  if (is_any_thread_stuck()) return error_response(kUnavailable, kStuck);
   return json_response(200, {{"healthy", true}});
 }
 
 Outcome readiness(const Call& /*call*/) {
+  if (is_any_thread_stuck()) return error_response(kUnavailable, kStuck);
   return ask(request::Status{}, [](const reply::Status& state, const Context&) {
     if (state.draining) return error_response(kUnavailable, "the relay is draining");
     if (!state.ready) return come_back(kUnavailable, "the relay has not yet heard from the mesh", 1s);

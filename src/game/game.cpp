@@ -5,12 +5,50 @@
 #include <algorithm>
 #include <cstring>
 
+#include "game/fence.h"
 #include "game/guard.h"
 
 namespace tw {
 namespace {
 
 constexpr std::size_t kComplaintBytesMax = 256;
+
+/// With room to spare, so that a game which emits too many is told how many.
+constexpr std::size_t kEventsRoom = 8 * TW_EVENTS_PER_TICK_MAX;
+
+/// All that a call may write to. The caller's own memory lies among that of other matches.
+struct Workshop {
+  Fenced state{TW_STATE_BYTES_MAX};
+  Fenced marks{TW_STATE_BYTES_MAX / TW_BLOCK_BYTES};
+  Fenced events{kEventsRoom * sizeof(tw_game_event)};
+  Fenced view{TW_VIEW_BYTES_MAX};
+  Fenced outcome{TW_OUTCOME_BYTES_MAX};
+};
+
+Workshop& own_workshop() {
+  thread_local Workshop workshop;
+  return workshop;
+}
+
+/// Makes `call` on a fenced copy of `own`, and copies that back. It is given the address.
+bool on_copy(const char* name, const char* what, Fenced& room, ByteSpan own, const auto& call) {
+  const ByteSpan copy = room.resize(own.size());
+  std::ranges::copy(own, copy.begin());
+  if (!call(copy.data())) return false;
+  if (room.was_overrun()) {
+    guarded_call_failure() = fmt::format("{} wrote past the end of the {}", name, what);
+    return false;
+  }
+  std::ranges::copy(copy, own.begin());
+  return true;
+}
+
+bool make_view(const char* name, const tw_game& table, ByteSpan view, const auto& write) {
+  std::memset(view.data(), 0, view.size());
+  const auto call = [&](std::uint8_t* out) { return guarded(name, [&] { write(out); }); };
+  if (InPlace::is_wanted()) return call(view.data());
+  return on_copy(name, "view", own_workshop().view, view.first(table.view_bytes), call);
+}
 
 tw_bytes plain(const Bytes& bytes) {
   return {bytes.data(), static_cast<std::uint32_t>(bytes.size())};
@@ -37,11 +75,13 @@ std::optional<std::string> Game::init(const GameSetup& setup, Bytes& state) cons
                        static_cast<std::uint32_t>(players.size())};
   state.assign(table_.state_bytes, 0);
   std::string_view complaint;
-  const bool returned = guarded("init", [&] {
-    // Measured in here, in case it points nowhere.
-    if (const char* const text = table_.init(state.data(), &given)) {
-      complaint = {text, strnlen(text, kComplaintBytesMax)};
-    }
+  const bool returned = on_copy("init", "state", own_workshop().state, state, [&](std::uint8_t* memory) {
+    return guarded("init", [&] {
+      // Measured in here, in case it points nowhere.
+      if (const char* const text = table_.init(memory, &given)) {
+        complaint = {text, strnlen(text, kComplaintBytesMax)};
+      }
+    });
   });
   if (!returned) return last_failure();
   return complaint.data() != nullptr ? std::optional<std::string>(complaint) : std::nullopt;
@@ -49,33 +89,36 @@ std::optional<std::string> Game::init(const GameSetup& setup, Bytes& state) cons
 
 bool Game::step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events,
                 ByteSpan marks) const {
-  // Outside the stack, and with room to spare, so that a game which emits too many does no harm.
-  thread_local std::array<tw_game_event, 8 * TW_EVENTS_PER_TICK_MAX> emitted;
+  Workshop& workshop = own_workshop();
+  auto* const emitted = reinterpret_cast<tw_game_event*>(workshop.events.bytes().data());
   std::uint32_t count = 0;
   events.clear();
-  const auto call = [&] {
-    thread_local std::array<std::uint8_t, TW_STATE_BYTES_MAX / TW_BLOCK_BYTES> unread;
-    count = marks_writes() ? table_.marking_step(state.data(), &tick, emitted.data(),
-                                                 marks.empty() ? unread.data() : marks.data())
-                           : table_.step(state.data(), &tick, emitted.data());
+  const auto call = [&](std::uint8_t* memory) {
+    if (!marks_writes()) return guarded("step", [&] { count = table_.step(memory, &tick, emitted); });
+    const auto mark = [&](std::uint8_t* written) {
+      return guarded("step", [&] { count = table_.marking_step(memory, &tick, emitted, written); });
+    };
+    if (marks.empty()) return mark(workshop.marks.resize(block_count()).data());
+    return on_copy("step", "marks", workshop.marks, marks, mark);
   };
+  // A large state is allowed only because it is never copied whole.
+  const bool in_place = state.size() > TW_UNMARKED_STATE_BYTES_MAX || InPlace::is_wanted();
   const bool stepped =
-      guarded("step", call) && within_limit(count, TW_EVENTS_PER_TICK_MAX, "step returned the event count");
+      (in_place ? call(state.data()) : on_copy("step", "state", workshop.state, state, call)) &&
+      within_limit(count, TW_EVENTS_PER_TICK_MAX, "step returned the event count");
   if (stepped && count == 0) return true;
-  if (stepped) events.assign(emitted.begin(), emitted.begin() + count);
+  if (stepped) events.assign(emitted, emitted + count);
   // A field that a game leaves unset must not carry over from another match.
-  std::fill_n(emitted.begin(), stepped ? count : emitted.size(), tw_game_event{});
+  std::fill_n(emitted, stepped ? count : kEventsRoom, tw_game_event{});
   return stepped && std::ranges::all_of(events, is_well_formed);
 }
 
 bool Game::view(ByteView state, tw_audience audience, ByteSpan view) const {
-  std::memset(view.data(), 0, view.size());
-  return guarded("view", [&] { table_.view(state.data(), audience, view.data()); });
+  return make_view("view", table_, view, [&](void* out) { table_.view(state.data(), audience, out); });
 }
 
 bool Game::public_view(ByteView state, ByteSpan view) const {
-  std::memset(view.data(), 0, view.size());
-  return guarded("public_view", [&] { table_.public_view(state.data(), view.data()); });
+  return make_view("public_view", table_, view, [&](void* out) { table_.public_view(state.data(), out); });
 }
 
 std::optional<bool> Game::is_over(ByteView state) const {
@@ -86,14 +129,15 @@ std::optional<bool> Game::is_over(ByteView state) const {
 }
 
 std::optional<std::string> Game::outcome(ByteView state) const {
-  std::string text(TW_OUTCOME_BYTES_MAX, '\0');
+  const ByteSpan room = own_workshop().outcome.bytes();
+  std::ranges::fill(room, 0);
+  char* const text = reinterpret_cast<char*>(room.data());
   std::uint32_t size = 0;
-  if (!guarded("result", [&] { table_.result(state.data(), text.data(), &size); }) ||
+  if (!guarded("result", [&] { table_.result(state.data(), text, &size); }) ||
       !within_limit(size, TW_OUTCOME_BYTES_MAX, "result gave its outcome the size")) {
     return std::nullopt;
   }
-  text.resize(size);
-  return text;
+  return std::string(text, size);
 }
 
 std::string Game::last_failure() {

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -15,6 +16,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "game/stepping.h"
 #include "game/surroundings.h"
 #include "game/watchdog.h"
 
@@ -24,13 +26,22 @@ namespace {
 constexpr std::array kSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, kPokeSignal};
 constexpr std::size_t kHandlerStackBytes = 256 * 1024;
 constexpr std::uintptr_t kNearStackBytes = 64 * 1024;
+/// How much longer an overdue call has to get back to its own code. One that is asleep seldom will.
+#ifdef TW_THREAD_SANITIZER  // Its own code, which runs our handlers, cannot be stepped through.
+constexpr Duration kGraceAwake{};
+#else
+constexpr Duration kGraceAwake = 50ms;
+#endif
+constexpr Duration kGraceAsleep = std::min(kGraceAwake, kWatchPeriod);
+constexpr int kExit = 0;
 
 /// What the handler saw before it jumped.
 struct Fault {
-  int signal;
+  int signal;  ///< Or kExit.
   std::uintptr_t address;
   std::uintptr_t instruction;
   std::uintptr_t stack;
+  int exit_status;
 };
 
 /// Where the handler runs, since the game may have used up the thread's own stack.
@@ -66,6 +77,8 @@ struct Caller {
   HandlerStack handler_stack;
   WatchedThread watched;
   std::atomic<bool> in_game = false;
+  std::atomic<bool> was_stepped = false;
+  const pid_t process = getpid();
   sigjmp_buf landing{};
   Fault fault{};
 };
@@ -93,21 +106,55 @@ bool is_own_doing(const siginfo_t& info) {
   return info.si_code > 0 || (info.si_code == SI_TKILL && info.si_pid == getpid());
 }
 
-void on_signal(int signal, siginfo_t* info, void* context) {
+[[noreturn]] void abandon(Caller& caller, const Fault& fault) {
+  caller.in_game.store(false, std::memory_order_relaxed);
+  caller.fault = fault;
+  siglongjmp(caller.landing, 1);
+}
+
+/// Lets an overdue call go on for an instruction, and says so, unless it is in the game's own code.
+bool walks_on(Caller& caller, ucontext_t& context) {
+  if (is_in_games_code(context)) return false;
+  caller.was_stepped.store(true, std::memory_order_relaxed);
+  step_once(context);
+  return true;
+}
+
+void on_signal(int signal, siginfo_t* info, void* given) {
+  auto& context = *static_cast<ucontext_t*>(given);
   Caller* const caller = this_caller;
   const bool in_game = caller != nullptr && caller->in_game.load(std::memory_order_relaxed);
   if (WatchedThread::is_poke(*info)) {
-    if (!in_game || caller->watched.charge(*info) < kGameCallTimeMax) return;
+    if (!in_game) return;
+    const Duration overdue = caller->watched.charge(*info) - kGameCallTimeMax;
+    const Duration grace = WatchedThread::found_asleep(*info) ? kGraceAsleep : kGraceAwake;
+    if (overdue < Duration{} || (overdue < grace && walks_on(*caller, context))) return;
+  } else if (signal == SIGTRAP && info->si_code == TRAP_TRACE && caller != nullptr &&
+             caller->was_stepped.load(std::memory_order_relaxed)) {
+    stop_stepping(context);
+    if (!in_game || walks_on(*caller, context)) return;
+    signal = kPokeSignal;
   } else if (!in_game || signal == kPokeSignal || !is_own_doing(*info)) {
-    pass_on(signal, info, context);
+    pass_on(signal, info, given);
     return;
   }
-  caller->in_game.store(false, std::memory_order_relaxed);
-  const greg_t* const registers = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
-  caller->fault = {signal, reinterpret_cast<std::uintptr_t>(info->si_addr),
-                   static_cast<std::uintptr_t>(registers[REG_RIP]),
-                   static_cast<std::uintptr_t>(registers[REG_RSP])};
-  siglongjmp(caller->landing, 1);
+  const greg_t* const registers = context.uc_mcontext.gregs;
+  abandon(*caller,
+          {signal, reinterpret_cast<std::uintptr_t>(info->si_addr),
+           static_cast<std::uintptr_t>(registers[REG_RIP]), static_cast<std::uintptr_t>(registers[REG_RSP])});
+}
+
+/// Returns unless it is a game's call that wants to exit. A process that the game forked may.
+void refuse_exit(int status) {
+  Caller* const caller = this_caller;
+  if (caller != nullptr && caller->in_game.load(std::memory_order_relaxed) && caller->process == getpid())
+    abandon(*caller, {.signal = kExit, .exit_status = status});
+}
+
+template <class Argument>
+[[noreturn]] void call_original(const char* name, Argument argument) {
+  reinterpret_cast<void (*)(Argument)>(dlsym(RTLD_NEXT, name))(argument);
+  std::abort();
 }
 
 sigset_t guarded_signals() {
@@ -168,6 +215,8 @@ std::string describe(const Fault& fault) {
   switch (fault.signal) {
     case kPokeSignal:
       return fmt::format("did not return within {} ms{}", to_ms(kGameCallTimeMax), place);
+    case kExit:
+      return fmt::format("called exit({})", fault.exit_status);
     case SIGABRT:
       return "aborted";
     case SIGFPE:
@@ -229,9 +278,44 @@ void on_long_call(std::function<void()> notify) {
   own_caller().watched.on_long_call(std::move(notify), kGameCallTimeMax);
 }
 
+void note_progress() {
+  own_caller().watched.note_progress();
+}
+
 std::string& guarded_call_failure() {
   thread_local std::string failure;
   return failure;
 }
 
 }  // namespace tw
+
+// The program's definitions come before the C library's, for every module and all that it links.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-*)
+extern "C" {
+
+[[gnu::visibility("default")]] void exit(int status) noexcept {
+  tw::refuse_exit(status);
+  tw::call_original("exit", status);
+}
+
+[[gnu::visibility("default")]] void quick_exit(int status) noexcept {
+  tw::refuse_exit(status);
+  tw::call_original("quick_exit", status);
+}
+
+/// A signal handler or a forked child may call it, so it looks nothing up.
+[[gnu::visibility("default")]] void _exit(int status) {
+  tw::refuse_exit(status);
+  for (;;) syscall(SYS_exit_group, status);
+}
+
+[[gnu::visibility("default")]] void _Exit(int status) noexcept {
+  _exit(status);
+}
+
+[[gnu::visibility("default")]] void pthread_exit(void* value) {
+  tw::refuse_exit(0);
+  tw::call_original("pthread_exit", value);
+}
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-*)

@@ -1,8 +1,8 @@
-// Calls into a game that come back even if the game crashes, throws or never returns.
+// Calls into a game that come back even if the game crashes, throws, exits or never returns.
 //
 // A signal handler jumps back to the start of the call. That is sound because a game's calls are pure:
 // one that is abandoned has changed nothing but the memory that it was given. The guard is no sandbox.
-// It cannot undo a stray write that did not fault, release a lock, or stop a call to exit().
+// It cannot undo a stray write that did not fault, or release a lock of the game's.
 //
 // The first call installs the handlers and starts the watchdog's thread. A signal that no game caused
 // goes to the handler that was there before, or ends the process as it would have.
@@ -38,6 +38,10 @@ void reclaim_signals();
 /// Has another thread call `notify` every 10 ms while a call of this thread's drags on, until that call is
 /// due to be abandoned. What it uses must outlive this thread.
 void on_long_call(std::function<void()> notify);
+
+/// From the first time that a thread calls this, it counts as stuck whenever it has not done so for a while.
+/// See is_any_thread_stuck().
+void note_progress();
 
 /// Why this thread's last failed call into a game failed.
 std::string& guarded_call_failure();

@@ -15,6 +15,10 @@
 namespace tw {
 namespace {
 
+constexpr Duration kStuckAfter = 5s;
+
+constinit std::atomic<bool> any_stuck = false;
+
 /// A poke's value.
 enum Sighting : int { kRunnable = 0x7477'0001, kAsleep };
 
@@ -60,6 +64,8 @@ class Watchdog {
     Duration limit{};
     std::uint64_t last_call = WatchedThread::kNoCall;
     Duration seen_for{};
+    std::uint64_t last_turn = 0;
+    Duration still_for{};
   };
 
   /// Its thread is born deaf, so that it never takes a signal that the program is waiting for.
@@ -72,11 +78,23 @@ class Watchdog {
     TW_CHECK(pthread_sigmask(SIG_SETMASK, &before, nullptr) == 0);
   }
 
+  void look_for_progress() {
+    Duration longest{};
+    for (auto& [thread, watch] : watches_) {
+      const std::uint64_t turn = thread->turns_.load(std::memory_order_relaxed);
+      const bool still = std::exchange(watch.last_turn, turn) == turn && turn != 0;
+      watch.still_for = still ? watch.still_for + kWatchPeriod : Duration{};
+      longest = std::max(longest, watch.still_for);
+    }
+    any_stuck.store(longest >= kStuckAfter, std::memory_order_relaxed);
+  }
+
   [[noreturn]] void patrol() {
     pthread_setname_np(pthread_self(), "game-watchdog");
     for (;;) {
       std::this_thread::sleep_for(kWatchPeriod);
       const std::scoped_lock lock(mutex_);
+      look_for_progress();
       for (auto& [thread, watch] : watches_) {
         const std::uint64_t call = thread->call_.load(std::memory_order_relaxed);
         const bool goes_on = std::exchange(watch.last_call, call) == call && call != WatchedThread::kNoCall;
@@ -93,6 +111,10 @@ class Watchdog {
   std::mutex mutex_;
   std::map<const WatchedThread*, Watch> watches_;
 };
+
+bool is_any_thread_stuck() {
+  return any_stuck.load(std::memory_order_relaxed);
+}
 
 pthread_t watchdog_thread() {
   return Watchdog::instance().thread();
@@ -114,6 +136,10 @@ bool WatchedThread::is_poke(const siginfo_t& info) {
   return info.si_signo == kPokeSignal && info.si_code == SI_QUEUE && info.si_pid == getpid();
 }
 
+bool WatchedThread::found_asleep(const siginfo_t& poke) {
+  return poke.si_value.sival_int == kAsleep;
+}
+
 /// The CPU clock alone could be fooled: a virtual machine that is paused may charge the whole pause to
 /// whichever thread was running. But pokes that are not handled merge into one, so capping what each
 /// may add means that only a thread which really runs, period after period, builds up a charge.
@@ -122,7 +148,7 @@ Duration WatchedThread::charge(const siginfo_t& poke) {
   const Duration used = cpu - std::exchange(cpu_at_last_poke_, cpu);
   const std::uint64_t call = call_.load(std::memory_order_relaxed);
   if (std::exchange(charged_call_, call) != call || call == kNoCall) return charged_ = {};
-  return charged_ += poke.si_value.sival_int == kAsleep ? kWatchPeriod : std::min(used, 2 * kWatchPeriod);
+  return charged_ += found_asleep(poke) ? kWatchPeriod : std::min(used, 2 * kWatchPeriod);
 }
 
 }  // namespace tw

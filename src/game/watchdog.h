@@ -22,6 +22,10 @@ inline constexpr Duration kWatchPeriod = 10ms;
 /// a stuck one never does. This is the one among them that no game raises.
 inline constexpr int kPokeSignal = SIGSYS;
 
+/// Whether a thread that notes its progress has made none for 5 s. Time in which the whole process was
+/// stopped does not count.
+[[nodiscard]] bool is_any_thread_stuck();
+
 /// Starts it, if no thread has been watched yet.
 pthread_t watchdog_thread();
 
@@ -35,13 +39,17 @@ class WatchedThread {
 
   void begin_call() { call_.store(++calls_made_, std::memory_order_relaxed); }
   void end_call() { call_.store(kNoCall, std::memory_order_relaxed); }
+  void note_progress() {
+    turns_.store(turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
 
   /// The watchdog calls `notify` on its own thread each time that it finds a call still going on, for no
   /// longer than `limit` of any one call. When this returns, it has finished with the one before.
   void on_long_call(std::function<void()> notify, Duration limit);
 
-  /// These two are for the handler of kPokeSignal.
+  /// These three are for the handler of kPokeSignal.
   [[nodiscard]] static bool is_poke(const siginfo_t& info);
+  [[nodiscard]] static bool found_asleep(const siginfo_t& poke);
   /// Returns the time that the present call is known to have taken.
   Duration charge(const siginfo_t& poke);
 
@@ -53,6 +61,7 @@ class WatchedThread {
   const pid_t thread_id_;
   std::atomic<std::uint64_t> call_ = kNoCall;
   std::uint64_t calls_made_ = 0;
+  std::atomic<std::uint64_t> turns_ = 0;
 
   // The signal handler's.
   std::uint64_t charged_call_ = kNoCall;

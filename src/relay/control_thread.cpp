@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "game/guard.h"
 #include "net/clock.h"
 #include "relay/usable_cores.h"
 
@@ -110,7 +111,10 @@ void ControlThread::post(Task task) {
 
 void ControlThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "tw-control");
-  while (!stop.stop_requested() && !plane_.drained()) turn();
+  while (!stop.stop_requested() && !plane_.drained()) {
+    note_progress();
+    turn();
+  }
   spdlog::info("stopping drained={}", plane_.drained());
   if (plane_.drained()) {
     open_requests_.emplace(next_request_, [this](Reply status) { last_status_ = std::move(status); });

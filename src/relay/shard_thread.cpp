@@ -65,6 +65,7 @@ void ShardThread::meter_sleep(const net::CoreTimes& core, Instant now) {
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
   while (!stop.stop_requested()) {
+    note_progress();
     std::size_t obeyed = 0;
     orders_.receive(
         [&](Order order) {

@@ -1,4 +1,5 @@
 add_subdirectory(modules)
 tidewater_tests(game tw_game tw_skyline_brawl test_modules)
-add_dependencies(game_test neighbour)
-target_compile_definitions(game_test PRIVATE NEIGHBOUR_MODULE="$<TARGET_FILE:neighbour>")
+add_dependencies(game_test neighbour wrecker)
+target_compile_definitions(game_test PRIVATE
+  NEIGHBOUR_MODULE="$<TARGET_FILE:neighbour>" WRECKER_MODULE="$<TARGET_FILE:wrecker>")

@@ -88,7 +88,7 @@ constexpr auto kCases = std::to_array<Case>({
     {"init-segfault", "tick 0: init made a bad memory access"},
     {"predict-segfault", "tick 1: predict made a bad memory access"},
     {"big-input", "tick 1: bot returned the size 33"},
-    {"exit", "the game called exit\\(3\\)"},
+    {"exit", "tick 20: step called exit\\(3\\)"},
 });
 
 INSTANTIATE_TEST_SUITE_P(Each, BrokenGame, testing::ValuesIn(kCases));

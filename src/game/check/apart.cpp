@@ -49,7 +49,7 @@ Bytes run_apart(const std::function<Bytes()>& work) {
                     strsignal(WTERMSIG(status))));
   }
   if (bytes.empty() || WEXITSTATUS(status) != 0) {
-    throw Flaw(fmt::format("the game called exit({}), which would end a relay: call abort() to end one match",
+    throw Flaw(fmt::format("the game called exit({}) outside its calls, which would end a relay",
                            WEXITSTATUS(status)));
   }
   std::rewind(file.get());

@@ -1,7 +1,6 @@
 #include "game/check/stage.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstring>
@@ -13,14 +12,7 @@
 namespace tw::rehearsal {
 namespace {
 
-constexpr std::size_t kPageBytes = 4096;
-constexpr std::size_t kAlignment = 16;
-constexpr std::uint8_t kCanary = 0xc5;
 constexpr std::size_t kShownBytesMax = 16;
-
-constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
-  return (size + unit - 1) / unit * unit;
-}
 
 /// Leaves something new where the next call's locals will lie, so that reading one unset shows.
 [[gnu::noinline]] void litter_stack() {
@@ -48,27 +40,6 @@ Audiences::Audiences(const tw_game& table, const GameSetup& setup) {
   }
 }
 
-Fenced::Fenced(std::size_t size) {
-  const std::size_t usable = round_up(size, kPageBytes);
-  void* const memory = mmap(nullptr, usable + 2 * kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  TW_CHECK(memory != MAP_FAILED);
-  mapping_ = {static_cast<std::uint8_t*>(memory), usable + 2 * kPageBytes};
-  const ByteSpan pages = mapping_.subspan(kPageBytes, usable);
-  TW_CHECK(mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) == 0);
-  const ByteSpan aligned = pages.last(round_up(size, kAlignment));
-  bytes_ = aligned.first(size);
-  slack_ = aligned.subspan(size);
-  std::ranges::fill(slack_, kCanary);
-}
-
-Fenced::~Fenced() {
-  munmap(mapping_.data(), mapping_.size());
-}
-
-bool Fenced::was_overrun() const {
-  return std::ranges::any_of(slack_, [](std::uint8_t byte) { return byte != kCanary; });
-}
-
 Stage::Stage(const Game& game, const GameSetup& setup)
     : game_(game),
       setup_(setup),
@@ -88,8 +59,6 @@ Stage::Stage(const Game& game, const GameSetup& setup)
 }
 
 void Stage::open() {
-  // `init` is not fenced, so it gets room for any mistake. The first step will show that one.
-  first_state_.reserve(game_.table().state_bytes + TW_UNMARKED_STATE_BYTES_MAX);
   litter_stack();
   if (const std::optional<std::string> complaint = game_.init(setup_, first_state_)) {
     require(*complaint != Game::last_failure());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "game/check/script.h"
+#include "game/fence.h"
 
 namespace tw::rehearsal {
 
@@ -11,23 +12,6 @@ struct Audiences {
 
   std::vector<tw_audience> all;
   std::vector<std::size_t> of_player;
-};
-
-/// Memory that ends at a page which faults. The few bytes left by alignment are watched instead.
-class Fenced {
- public:
-  explicit Fenced(std::size_t size);
-  Fenced(const Fenced&) = delete;
-  Fenced& operator=(const Fenced&) = delete;
-  ~Fenced();
-
-  [[nodiscard]] ByteSpan bytes() const { return bytes_; }
-  [[nodiscard]] bool was_overrun() const;
-
- private:
-  ByteSpan mapping_;
-  ByteSpan bytes_;
-  ByteSpan slack_;
 };
 
 /// A *scene* is one tick's state, events, result and views, end to end and padded as deltas need.
@@ -66,6 +50,7 @@ class Stage {
   const Game& game_;
   const GameSetup& setup_;
   const Audiences audiences_;
+  InPlace in_place_;  ///< So that each stage has the state at an address of its own.
   Fenced state_;
   Fenced view_;
   std::vector<Part> parts_;

@@ -1,5 +1,5 @@
 # These crash on purpose, so they are built as a studio's module would be: without our sanitizers.
-foreach(module faulty neighbour not_a_game)
+foreach(module faulty neighbour not_a_game wrecker)
   add_library(${module} MODULE ${module}.cpp)
   set_target_properties(${module} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_include_directories(${module} PRIVATE ${PROJECT_SOURCE_DIR}/include)

@@ -1,0 +1,40 @@
+// Memory for a game to write in, from which an overrun reaches nothing else.
+#pragma once
+
+#include "base/bytes.h"
+
+namespace tw {
+
+/// Memory that ends at pages which fault. The few bytes left by alignment are watched instead.
+class Fenced {
+ public:
+  explicit Fenced(std::size_t size);
+  Fenced(const Fenced&) = delete;
+  Fenced& operator=(const Fenced&) = delete;
+  ~Fenced();
+
+  /// Up to the size that it was made with. The content is then anything.
+  ByteSpan resize(std::size_t size);
+  [[nodiscard]] ByteSpan bytes() const { return bytes_; }
+  [[nodiscard]] bool was_overrun() const;
+
+ private:
+  ByteSpan mapping_;
+  ByteSpan pages_;
+  ByteSpan bytes_;
+  ByteSpan slack_;
+};
+
+/// While one lives, this thread's games work on states and views where they are, and not on fenced copies.
+/// It is for a caller that has fenced them itself.
+class InPlace {
+ public:
+  InPlace();
+  InPlace(const InPlace&) = delete;
+  InPlace& operator=(const InPlace&) = delete;
+  ~InPlace();
+
+  [[nodiscard]] static bool is_wanted();
+};
+
+}  // namespace tw

@@ -1,0 +1,82 @@
+// A call that would end, damage or lock up its process fails, and does nothing else.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "game/module.h"
+#include "tests/base/known_bug.h"
+
+namespace tw {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+/// Memory that is given to a game, with a neighbour's behind it.
+class Plot {
+ public:
+  explicit Plot(std::size_t size) : size_(size), bytes_(size + 8192) {}
+
+  ByteSpan own() { return std::span(bytes_).first(size_); }
+  [[nodiscard]] bool spared_its_neighbour() const {
+    return std::ranges::all_of(std::span(bytes_).subspan(size_), [](std::uint8_t byte) { return byte == 0; });
+  }
+
+ private:
+  std::size_t size_;
+  Bytes bytes_;
+};
+
+/// Makes each kind of call, and returns the first failure.
+std::string wreck(const std::string& deed) {
+  const std::shared_ptr<const Game> game = load_game(WRECKER_MODULE, deed).game;
+  Bytes first;
+  if (const auto complaint = game->init({.players = {{}}}, first)) return *complaint;
+  Plot state(first.size());
+  Plot marks(game->block_count());
+  Plot view(game->table().view_bytes);
+  std::vector<tw_game_event> events;
+  const bool played = game->step(state.own(), {.number = 1}, events, marks.own()) &&
+                      game->view(state.own(), {}, view.own()) && game->outcome(state.own());
+  if (!state.spared_its_neighbour() || !marks.spared_its_neighbour() || !view.spared_its_neighbour())
+    return "it damaged its neighbour";
+  return played ? "" : Game::last_failure();
+}
+
+TEST(Containment, ExitEndsOnlyTheCall) {
+  EXPECT_EQ(wreck("exit"), "step called exit(3)");
+  EXPECT_EQ(wreck("_exit"), "step called exit(4)");
+  EXPECT_EQ(wreck("_Exit"), "step called exit(5)");
+  EXPECT_EQ(wreck("quick_exit"), "step called exit(6)");
+  EXPECT_EQ(wreck("pthread_exit"), "step called exit(0)");
+  EXPECT_EQ(wreck(""), "");
+}
+
+TEST(Containment, AnOverrunReachesNothing) {
+  EXPECT_THAT(wreck("state"), StartsWith("step made a bad memory access"));
+  EXPECT_EQ(wreck("state-a-little"), "step wrote past the end of the state");
+  EXPECT_THAT(wreck("marks"), StartsWith("step made a bad memory access"));
+  EXPECT_THAT(wreck("view"), StartsWith("view made a bad memory access"));
+  EXPECT_EQ(wreck("view-a-little"), "view wrote past the end of the view");
+  EXPECT_THAT(wreck("init"), StartsWith("init made a bad memory access"));
+  EXPECT_THAT(wreck("events"), StartsWith("step made a bad memory access"));
+  EXPECT_THAT(wreck("outcome"), StartsWith("result made a bad memory access"));
+  EXPECT_EQ(wreck(""), "");
+}
+
+TEST(Containment, AnOverrunOfALargeStateReachesNothing) {
+  const std::string failure = wreck("state-large");
+  KNOWN_BUG("K34") EXPECT_THAT(failure, StartsWith("step made a bad memory access"));
+}
+
+// That sanitizer runs the handler itself, and jumping out of it leaves every signal blocked for good.
+#ifndef TW_THREAD_SANITIZER
+TEST(Containment, AHangIsLeftFromTheGamesOwnCodeAndNotFromTheAllocators) {
+  for (int round = 0; round < 10; ++round)
+    ASSERT_THAT(wreck("allocate"), HasSubstr("did not return within 50 ms at module+"));
+}
+#endif
+
+}  // namespace
+}  // namespace tw
