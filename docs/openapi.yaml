@@ -180,6 +180,7 @@ paths:
         "201":
           description: It joins no match.
           content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -215,6 +216,7 @@ paths:
       x-scope: operate
       responses:
         "202": {$ref: "#/components/responses/Draining"}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -243,6 +245,7 @@ paths:
       x-scope: operate
       responses:
         "202": {$ref: "#/components/responses/Draining"}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
