@@ -28,6 +28,6 @@ down. Two relays that are dead for good, and share a slot, can be removed only b
 **Not covered.** If every relay is replaced at once by ones with empty disks, nobody is left to object.
 
 **Tests.** `Guard.*` in `tests/control/custody_test.cpp`. `NoSavedResultIsDeniedOrLostUnderRandomEdits` draws edits, late reloads, restarts and cuts. The old
-guard lived outside the control plane, where the mock mesh could not reach it, so I saw these fail with its rules put back into the new code: one home is
-enough, and nothing is inherited. The longer beacon also tipped `Links.ALimitGoesSoonAfterItsCause...`, which held only on its own seed (W8). Two older tests
+guard lived outside the control plane, where the mock mesh could not reach it, so I saw these (but for the one of F2) fail with its rules put back into the new code: one home is
+enough, and nothing is inherited or forgotten. The longer beacon also tipped `Links.ALimitGoesSoonAfterItsCause...`, which held only on its own seed (W8). Two older tests
 allowed what is now refused, and were made stricter: `LayoutRecord.*` (now `LayoutFile.*`) and `Program.TheLastOfSomeRelays...`.

@@ -14,4 +14,5 @@ others about whom to compare with, and the change would never finish.
 
 **Cost.** An entry relay that leaves the file in the same step as the upgrade is taken for a home, so two of them may be refused.
 
-**Tests.** `Guard.EntryRelaysAreNoHomes`, and `LayoutFile.OfRelease040GuardsItsHomesAndNotItsEntryRelays`.
+**Tests.** `Guard.EntryRelaysAreNoHomes`, and `LayoutFile.OfRelease040GuardsItsHomesAndNotItsEntryRelays`. Neither can be built against the old guard, so only
+the script was seen to fail without the fix.
