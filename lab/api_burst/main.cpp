@@ -99,7 +99,9 @@ int run(int creations, Duration delay, int sites) {
     return 0;
   }
   SlowMesh mesh(delay);
-  const api::Context context{api::Keyring(file), file.mesh(), {adopt_game(brawl::table()).game}};
+  api::Context context{api::Keyring(file), file.mesh(), {adopt_game(brawl::table()).game}};
+  context.view = [view = std::make_shared<const MeshView>(std::make_shared<const Mesh>(context.mesh),
+                                                          RelayId{1})] { return view; };
   const api::Server server(*Address::parse("127.0.0.1:0"), std::make_shared<api::Context>(context),
                            [&](const Request& /*request*/, auto done) { mesh.ask(std::move(done)); });
   port = server.port();

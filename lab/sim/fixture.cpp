@@ -69,7 +69,8 @@ void Fixture::hand_out(const reply::Created& created) {
   for (std::size_t i = 0; i < players.size(); ++i) {
     NodeSet& ways_in = ways_in_.emplace_back();
     Ticket issued = created.tickets.at(i);
-    if (!plan_.entries.empty()) control::lead_through_entries(issued, {plan_.entries}, *world_.mesh);
+    if (!plan_.entries.empty())
+      control::lead_through_entries(issued, {plan_.entries}, MeshView(world_.mesh, {}));
     for (const TicketRelay& relay : issued.relays) ways_in |= 1U << node_of(relay.relay);
     world_.timeline.after(plan_.entrants[i].joins_after, [this, i, ticket = ticket_to_text(issued)] {
       players[i]->join(ticket, auditor());

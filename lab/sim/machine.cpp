@@ -29,6 +29,7 @@ struct Machine::Process {
   Instant crashed_at = kNever;
   bool ended = false;
   bool draining = false;
+  std::uint8_t threads = 0;
   Instant paused_until = kLongAgo;
   Instant any_thread_stopped_until = kLongAgo;
   std::unique_ptr<ControlThread> control;
@@ -292,7 +293,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   /// The thread stops after it has read the clock, so what it gets is stale.
   Instant now() override {
     worked_ += machine_.step_cost * take_step_count();
-    const bool constructed = process_.shards.size() == machine_.relay().threads;
+    const bool constructed = process_.shards.size() == process_.threads;
     if (machine_.work_per_reading > 0ns && constructed && timeline_.may_suspend()) {
       timeline_.suspend_action_until(timeline_.now() + machine_.dice_.exponential(machine_.work_per_reading));
     }
@@ -350,9 +351,10 @@ void Machine::start() {
   started_at_ = around_.timeline.now();
   process_ = processes_.emplace_back(std::make_unique<Process>()).get();
   process_->started_at = started_at_;
+  process_->threads = file_->find(relay().id)->threads;
   process_->control = std::make_unique<ControlThread>(*this, *process_);
   process_->control->wake_after({});
-  for (PortIndex port = 1; port <= relay().threads; ++port) {
+  for (PortIndex port = 1; port <= process_->threads; ++port) {
     process_->shards.emplace_back(std::make_unique<ShardThread>(*this, *process_, port))->wake_after({});
   }
 }
@@ -431,7 +433,7 @@ void Machine::arrive(Datagram datagram) {
   if (port == kControlPort) {
     process_->control->queue(datagram);
     process_->control->wake_after({});
-  } else if (process_->shards.at(port - 1)->queue(datagram)) {
+  } else if (port <= process_->threads && process_->shards[port - 1]->queue(datagram)) {
     around_.observer.queued(*this, datagram);
   }
 }

@@ -74,7 +74,8 @@ class Machine : public Host {
   /// If `whole_process`, the other threads stop with it.
   void pause_inside(PortIndex port, unsigned readings, Duration span, bool whole_process);
 
-  /// Takes a new mesh file, now and at every later start.
+  /// Takes a new mesh file, now and at every later start. Its own `threads` may differ only while it is
+  /// stopped.
   void reload(std::shared_ptr<const Mesh> file);
 
   /// `answer` is never called if the process is not running, or ends first.

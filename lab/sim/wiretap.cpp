@@ -57,16 +57,15 @@ void Wiretap::read_trunk(const Datagram& datagram) {
       read_forwarded(node_of(datagram.from), receiver, to.port, *down);
     const auto* const bypass = std::get_if<between::Bypass>(&*message);
     if (const auto* const down = bypass != nullptr ? std::get_if<between::Down>(&bypass->message) : nullptr) {
-      const Relay& target = *mesh_->find(bypass->target);
-      read_forwarded(node_of(datagram.from), target, target.port_for(down->match), *down);
+      read_forwarded(node_of(datagram.from), *mesh_->find(bypass->target), bypass->port, *down);
     }
   }
 }
 
 void Wiretap::read_forwarded(Node from, const Relay& via, PortIndex port, const between::Down& down) {
   std::vector<ByteView> parts;
-  for_each_item(down, parts, [&](std::uint32_t handle, ByteView shared, ByteView own) {
-    const Bytes whole = encode(Rest{shared}, Rest{own});
+  for_each_item(down, parts, [&](between::DownItem item, ByteView shared) {
+    const Bytes whole = encode(Rest{shared}, Rest{item.own});
     const std::optional<down::Message> message = decode<down::Message>(whole);
     if (!message || !std::holds_alternative<down::Frame>(*message)) return;
     if (down.lease_left == 0) listener_.misbehaved("a frame crossed a trunk without its lease");
@@ -74,7 +73,7 @@ void Wiretap::read_forwarded(Node from, const Relay& via, PortIndex port, const 
     const Link* newest = nullptr;
     for (const auto& [node, links] : links_) {
       for (const Link& link : links) {
-        const bool fits = link.welcome.handle == handle && link.relay == via.address.plus_ports(port);
+        const bool fits = link.welcome.handle == item.handle && link.relay == via.address.plus_ports(port);
         if (fits && (newest == nullptr || link.made > newest->made)) newest = &link;
       }
     }

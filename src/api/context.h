@@ -56,6 +56,8 @@ struct Context {
   std::map<std::string, Place> places;
   std::string mesh_file;                        ///< The fingerprint of the one that is in force.
   std::vector<std::string> unresolved_names{};  ///< Its DNS names whose last look-up failed.
+  /// Which relays are well, and the ports that they really have. Tickets go by it.
+  std::function<std::shared_ptr<const MeshView>()> view{};
 };
 
 }  // namespace tw::api

@@ -74,7 +74,8 @@ std::shared_ptr<const Game> choose_game(const JsonObject& match, const GameList&
                                  fmt::join(names, ", ")));
 }
 
-void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation) {
+void read_players(const JsonObject& match, const Context& context, Creation& creation) {
+  const Mesh& mesh = context.mesh;
   const tw_game& game = creation.game->table();
   const nlohmann::json* list = match.find("players");
   if (list == nullptr || !list->is_array() || list->empty() || list->size() > game.players_max) {
@@ -91,7 +92,7 @@ void read_players(const JsonObject& match, const Mesh& mesh, Creation& creation)
          .rtt_ms = read_round_trips(player, mesh, creation.ignored_sites)});
     if (auto& wish = creation.entries.emplace_back(read_entries(player, mesh, Unsaid::kDirect))) {
       wish->near = nearest_first(creation.request.players.back().rtt_ms);
-      creation.request.entry_sites.insert(control::first_entry_site(*wish, mesh));
+      creation.request.entry_sites.insert(control::first_entry_site(*wish, *context.view()));
     }
   }
 }
@@ -127,7 +128,7 @@ Creation read_creation(std::string_view body, const Context& context, std::uint6
     if (!record->is_boolean()) match.fail("record", "must be true or false");
     request.record = record->get<bool>();
   }
-  read_players(match, context.mesh, creation);
+  read_players(match, context, creation);
   return creation;
 }
 

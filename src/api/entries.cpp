@@ -26,7 +26,7 @@ std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh
   EntryWish wish;
   if (!value->is_array()) return wish;
   for (const nlohmann::json& name : *value) {
-    if (!name.is_string() || control::find_entry(mesh, name.get<std::string>(), {}) == nullptr) {
+    if (!name.is_string() || !control::is_way_in(mesh, name.get<std::string>())) {
       player.fail(
           "entries",
           fmt::format(
@@ -38,8 +38,8 @@ std::optional<EntryWish> read_entries(const JsonObject& player, const Mesh& mesh
   return wish;
 }
 
-Ticket with_entries(Ticket ticket, const std::optional<EntryWish>& wish, const Mesh& mesh) {
-  if (wish && control::has_entries(mesh)) control::lead_through_entries(ticket, *wish, mesh);
+Ticket with_entries(Ticket ticket, const std::optional<EntryWish>& wish, const MeshView& view) {
+  if (wish && control::has_entries(*view.mesh)) control::lead_through_entries(ticket, *wish, view);
   return ticket;
 }
 

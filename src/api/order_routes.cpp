@@ -65,7 +65,7 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
         json["tick"] = applied.tick.value;
         if (issues_ticket)
           json["ticket"] = applied.ticket
-                               ? Json(ticket_to_text(with_entries(*applied.ticket, entries, context.mesh)))
+                               ? Json(ticket_to_text(with_entries(*applied.ticket, entries, *context.view())))
                                : Json();
         return json_response(200, json);
       },

@@ -77,7 +77,7 @@ Outcome create(const Call& call) {
   return ask(std::move(creation.request), [echo = std::move(echo), entries = std::move(creation.entries)](
                                               reply::Created created, const Context& context) {
     for (Ticket& ticket : created.tickets)
-      ticket = with_entries(ticket, entries.at(ticket.player), context.mesh);
+      ticket = with_entries(ticket, entries.at(ticket.player), *context.view());
     return json_response(201, created_json(created, echo));
   });
 }

@@ -49,7 +49,7 @@ Outcome spectator_tickets(const Call& call) {
   return ask(
       request::LookUp{match_of(call)},
       [wish = read_wish(call)](const reply::Live& live, const Context& context) {
-        return issue(wish, live.details, context.mesh);
+        return issue(wish, live.details, *context.view()->mesh);
       },
       [](const reply::Saved& /*saved*/, const Context& /*context*/) {
         return error_response(kMatchOver, "the match is over");

@@ -209,7 +209,8 @@ class RunningRelay {
             .certificate = tls ? std::make_shared<const api::Certificate>(*tls) : nullptr,
             .network = [this] { return network_of(relay_.io()); },
             .places = file.places,
-            .mesh_file = file.fingerprint()};
+            .mesh_file = file.fingerprint(),
+            .view = [this] { return relay_.view(); }};
   }
 
   std::future<void> start_reload() {

@@ -37,16 +37,6 @@ std::optional<Duration> fixed_lead(const tw_client_options& options) {
   return std::chrono::microseconds{options.fixed_lead_us};
 }
 
-/// Entry relays stand for the seats. Any other way in that such a ticket names is used while it leads.
-down::Route within_ticket(down::Route route, const Ticket& ticket) {
-  if (std::ranges::none_of(ticket.relays, &TicketRelay::is_entry)) return route;
-  route.seats.clear();
-  for (const TicketRelay& way : ticket.relays) {
-    if (way.is_entry() || way.relay == route.authority) route.seats.push_back({way.relay, way.address});
-  }
-  return route;
-}
-
 }  // namespace
 
 Client::Client(Ticket ticket, const tw_transport& transport, const Secret& seed,
@@ -213,7 +203,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         },
                         [&](const down::Route& route) {
                           located_at_ = arrived;
-                          paths_.take_route(*path, within_ticket(route, ticket_), arrived);
+                          paths_.take_route(*path, route, arrived);
                         },
                         [&](const down::Standing& standing) { take_standing(standing, *path, arrived); },
                         [&](const down::Echo& echo) {

@@ -37,6 +37,8 @@ constexpr Duration kAddedPatienceHalfLife = 5s;
 /// Each frame in its turn takes this off, so a line that is quick again soon has none.
 constexpr Duration kPatiencePerFrame = 8ms;
 
+constexpr std::size_t kEntriesMax = 8;
+
 static_assert(3 * kKeepaliveGap < kLinkIdleMax);
 
 /// Marks a probe of a suspect path. Its answer shows that the path works again, but times only the stall.
@@ -54,6 +56,9 @@ Paths::Paths(LinkContext& context, const Ticket& ticket) : context_(context), ti
     route_.seats.push_back({seat.relay, seat.address});
   }
   if (!route_.seats.empty()) route_.authority = route_.seats.front().relay;
+  for (const TicketRelay& way : ticket.relays) {
+    if (way.is_entry()) entries_.push_back({way.relay, way.address});
+  }
 }
 
 Path* Paths::find(std::uint8_t tag) const {
@@ -207,7 +212,44 @@ bool Paths::take_welcome(Path& path, ByteView datagram, Instant arrived) {
   return true;
 }
 
-void Paths::take_route(Path& from, const down::Route& route, Instant arrived) {
+/// An address that has been replaced is kept while there is room: the new one may not work from here.
+void Paths::learn_entries(const Path& from, std::span<const down::SeatAddress> offered) {
+  if (std::ranges::count(entries_, from.relay, &down::SeatAddress::relay) == 0) return;
+  const auto is_dead = [this](const down::SeatAddress& entry) {
+    return std::ranges::none_of(paths_, [&](const auto& path) {
+      return path->link.address() == entry.address && path->link.is_open() && !path->link.is_doubted();
+    });
+  };
+  for (const down::SeatAddress& entry : offered) {
+    const auto is_same = [&](const down::SeatAddress& known) {
+      return known.relay == entry.relay && known.address == entry.address;
+    };
+    if (std::ranges::any_of(entries_, is_same)) continue;
+    if (entries_.size() >= kEntriesMax) {
+      const auto dead = std::ranges::find_if(entries_, is_dead);
+      if (dead == entries_.end()) return;
+      entries_.erase(dead);
+    }
+    entries_.push_back(entry);
+    route_.seats = ways_in(route_.authority);
+    wake();
+  }
+}
+
+/// Entry relays stand for the seats. Any other way in that such a ticket names is used while it leads.
+std::vector<down::SeatAddress> Paths::ways_in(RelayId authority) const {
+  std::vector<down::SeatAddress> ways = entries_;
+  for (const TicketRelay& way : ticket_.relays) {
+    if (!way.is_entry() && way.relay == authority) ways.insert(ways.begin(), {way.relay, way.address});
+  }
+  return ways;
+}
+
+void Paths::take_route(Path& from, down::Route route, Instant arrived) {
+  if (!entries_.empty()) {
+    learn_entries(from, route.seats);
+    route.seats = ways_in(route.authority);
+  }
   // A relay in the midst of an election knows nothing that helps, and its epoch may never get an authority.
   if (route.authority == kNoRelay || route.seats.empty()) return;
   if (route.epoch > from.epoch) wake();
@@ -215,7 +257,7 @@ void Paths::take_route(Path& from, const down::Route& route, Instant arrived) {
   if (std::tie(route.epoch, route.revision) <= std::tie(route_.epoch, route_.revision)) return;
   routed_at_ = arrived;
   const bool is_first = route_.epoch == Epoch{};
-  const RelayId before = std::exchange(route_, route).authority;
+  const RelayId before = std::exchange(route_, std::move(route)).authority;
   wake();
   // A relay that restarted and took a new seat looks the same in a Route, but has forgotten its links.
   for (const auto& path : paths_) {

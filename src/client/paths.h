@@ -82,7 +82,7 @@ class Paths {
     heard_at_ = arrived;
   }
   bool take_welcome(Path& path, ByteView datagram, Instant arrived);
-  void take_route(Path& from, const down::Route& route, Instant arrived);
+  void take_route(Path& from, down::Route route, Instant arrived);
   void take_echo(Path& path, const down::Echo& echo, Instant arrived);
   void take_challenge(Path& path, const down::Challenge& challenge);
   /// False if it is from an authority that has been replaced.
@@ -116,6 +116,8 @@ class Paths {
   void send(Path& path, const up::Message& message, Instant now);
   void review_size(Instant now);
   void ask_everywhere();
+  void learn_entries(const Path& from, std::span<const down::SeatAddress> offered);
+  [[nodiscard]] std::vector<down::SeatAddress> ways_in(RelayId authority) const;
   void doubt_route(Instant arrived);
   /// The least time between two rounds of upkeep on one link.
   [[nodiscard]] Duration rest(Instant now) const;
@@ -153,6 +155,7 @@ class Paths {
   std::uint32_t changes_ = 0;
   std::array<Interface, TW_INTERFACES_MAX> interfaces_{};
   down::Route route_;
+  std::vector<down::SeatAddress> entries_;  ///< The ticket's entry relays, and those that they have offered.
   Bytes scratch_;
   LinkContext& context_;
   const Ticket& ticket_;

@@ -21,7 +21,8 @@ Context::Context(const ControlPlane::Settings& settings, std::shared_ptr<const M
       homes(*mesh),
       custody(self, settings.lineage, *mesh, Random(derive(settings.seed, "stints"))()),
       random(derive(settings.seed, "control")),
-      trunks(mesh, {self, kControlPort}, derive(settings.seed, "control trunks"), host),
+      run(random()),
+      trunks(mesh, {self, kControlPort}, derive(settings.seed, "control trunks"), host, life_of(run)),
       now(start),
       next_question_(random() >> 8) {
   TW_CHECK(mesh->find(self) != nullptr);

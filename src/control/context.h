@@ -52,6 +52,7 @@ class Context {
   Calendar calendar;
   Disks disks;
   Random random;
+  const std::uint64_t run;  ///< Differs for each run of the process.
   Trunks trunks;
   Instant now;
   bool draining = false;

@@ -31,15 +31,20 @@ void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now) {
     ++parts.context.counters.bad_datagrams;
     return;
   }
+  if (delivery->stale_run && delivery->messages.empty()) parts.context.trunks.greet(*delivery);
   for (const ByteView bytes : delivery->messages) {
     std::optional<Message> message;
     if (!bytes.empty() && bytes[0] == kMessageVersion) message = decode<Message>(bytes.subspan(1));
     if (!bytes.empty() && bytes[0] != kMessageVersion)
       parts.foreign_versions.note_messages(delivery->from.relay, bytes[0]);
-    if (message) {
+    // These two begin every acquaintance, and the watch trusts neither until it has seen that it is fresh.
+    const bool introduces =
+        message && (std::holds_alternative<Probe>(*message) || std::holds_alternative<Echo>(*message));
+    if (message && (!delivery->stale_run || introduces)) {
       parts.deliver(delivery->from.relay, *message, arrival);
     } else {
       ++parts.context.counters.bad_datagrams;
+      if (delivery->stale_run) parts.context.trunks.greet(*delivery);
     }
   }
 }

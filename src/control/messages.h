@@ -18,7 +18,7 @@ namespace tw::control {
 
 /// Goes before each message. A release adds messages at the end of the variant, and raises this only
 /// when it changes one.
-inline constexpr std::uint8_t kMessageVersion = 1;
+inline constexpr std::uint8_t kMessageVersion = 2;
 
 /// Pairs an answer with its question. Each run of a relay counts from a random start.
 using Question = std::uint64_t;
@@ -42,12 +42,17 @@ struct Hearsay {
   void fields(auto& io) { io(relay, Fixed<2>(run), clock_us, load); }
 };
 
+inline Life life_of(std::uint64_t run) {
+  return Life{static_cast<std::uint32_t>(run >> 32) | 1U};
+}
+
 /// What a relay says of itself, in every probe and echo.
 struct Beacon {
   std::uint64_t run = 0;     ///< Differs for each run of the process.
   std::uint64_t layout = 0;  ///< Homes::layout().
   std::int64_t clock_us = 0;
   bool draining = false;
+  std::uint8_t threads = 1;
   RelayLoad load;
   std::vector<GameVersion> games;
   std::vector<SeatCosts> costs;  ///< Of those games.
@@ -58,8 +63,9 @@ struct Beacon {
   Custody::Standing standing;
 
   void fields(auto& io) {
-    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, load, games, costs, news, mates, calendar, disk,
-       standing);
+    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, threads, load, games, costs, news, mates,
+       calendar, disk, standing);
+    io.require(threads > 0);
   }
 };
 

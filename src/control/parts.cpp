@@ -28,6 +28,7 @@ Instant Parts::run() {
 void Parts::beat() {
   watch.set_own(capacity_.load(), capacity_.costs());
   watch.beat();
+  if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
   if (watch.view_is_outdated() || context.now >= published_at_ + kViewPeriod) publish();
   ready |= watch.has_tried_everyone();
   creations_.beat();
@@ -61,7 +62,7 @@ void Parts::order_all(const Order& order) {
 
 void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   const std::uint64_t old_layout = context.homes.layout();
-  context.mesh = std::move(mesh);
+  context.mesh = watch.as_run(std::move(mesh));
   context.games = std::move(games);
   context.homes = Homes(*context.mesh);
   context.custody.take_up(*context.mesh);

@@ -246,6 +246,7 @@ struct Load {
   bool link_limit_met = false;  ///< In the last few tenths of a second.
   std::uint32_t leading = 0;
   std::uint32_t standing_by = 0;
+  std::uint32_t last_ways_in = 0;  ///< While an entry relay drains: links whose players may have no other.
   Duration longest_wait{};   ///< The longest that it went without looking at its matches, beyond its sleep.
   std::uint32_t slowed = 0;  ///< Matches sent fewer frames than ticks.
   std::vector<GameLoad> games;
@@ -299,7 +300,7 @@ using Report = std::variant<report::Leading, report::NotLeading, report::Stillbo
 
 /// The shards that judge one shard's health.
 struct Company {
-  std::shared_ptr<const Mesh> mesh;
+  std::shared_ptr<const MeshView> view;
   Peer self;
   std::vector<Peer> peers;
 };

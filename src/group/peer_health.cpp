@@ -66,6 +66,12 @@ void PeerHealth::hear(Instant arrival) {
   contact_at_ = std::max(contact_at_, arrival);
 }
 
+void PeerHealth::hear_restart(Instant arrival) {
+  restarted_at_ = arrival;
+  has_restarted_ = true;
+  static_cast<void>(withdraw(term_));  // So that its seats' standbys have less to wait out.
+}
+
 void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
   // A process that was replaced may have been left running. It is the one that does not answer.
   if (pulse.term.run == replaced_run_ && arrival - echoed_ < kPairIdleAfter) return;
@@ -76,9 +82,7 @@ void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
   if (pulse.term != granted_[0].term && pulse.term != granted_[1].term) {
     if (granted_[0].term.run != 0 && granted_[0].term.run != pulse.term.run) {
       replaced_run_ = granted_[0].term.run;
-      restarted_at_ = arrival;
-      has_restarted_ = true;
-      static_cast<void>(withdraw(term_));  // So that its seats' standbys have less to wait out.
+      hear_restart(arrival);
     }
     granted_ = {{{pulse.term}, granted_[0]}};
   }

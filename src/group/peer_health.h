@@ -126,6 +126,8 @@ class PeerHealth {
   /// Any authentic datagram.
   void hear(Instant arrival);
   void hear(const Pulse& pulse, Instant arrival);
+  /// Its pulses show this too, but a trunk knows it a round trip sooner.
+  void hear_restart(Instant arrival);
   /// Our own thread has just stalled. So, perhaps, did the peer's, and it has not heard from us meanwhile.
   void excuse(Instant now);
   /// Whether its seats should look again: it has got worse, or has restarted.

@@ -25,6 +25,9 @@ using SiteIndex = std::uint16_t;
 using PortIndex = std::uint8_t;
 inline constexpr PortIndex kControlPort = 0;
 
+/// One run of a relay's process: random, and never 0.
+enum class Life : std::uint32_t {};
+
 struct Site {
   std::string name;
   bool holds_seats = true;  ///< False if it has only entry relays.
@@ -34,11 +37,11 @@ struct Relay {
   RelayId id{};
   std::string name;
   SiteIndex site = 0;
-  std::uint8_t threads = 1;
-  Address address;          ///< Where players reach it.
-  Address trunk_address;    ///< Where other relays do.
-  bool entry = false;       ///< It is only a way in for players: it holds no seat and is no home.
-  bool is_private = false;  ///< Players cannot reach it, and are never told its address.
+  std::uint8_t threads = 1;  ///< In a view: as the relay last said, whatever the file does.
+  Address address;           ///< Where players reach it.
+  Address trunk_address;     ///< Where other relays do.
+  bool entry = false;        ///< It is only a way in for players: it holds no seat and is no home.
+  bool is_private = false;   ///< Players cannot reach it, and are never told its address.
 
   /// The port of the shard that serves a match.
   [[nodiscard]] PortIndex port_for(const MatchId& match) const {
@@ -91,6 +94,7 @@ struct RelayCondition {
   std::optional<Duration> rtt;
   RelayLoad load{.room = 1, .free_millicores = 1000};
   std::shared_ptr<const std::vector<GameVersion>> games;  ///< Null if it has not said.
+  Life life{};                                            ///< Zero if it has not said.
 
   [[nodiscard]] bool well() const { return up && !draining; }
   [[nodiscard]] bool can_host(const GameVersion& game) const {

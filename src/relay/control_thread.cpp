@@ -99,6 +99,11 @@ std::vector<net::PortCounters> ControlThread::port_counters() const {
   return port_counters_;
 }
 
+std::shared_ptr<const MeshView> ControlThread::view() const {
+  const std::scoped_lock lock(mutex_);
+  return view_;
+}
+
 void ControlThread::post(Task task) {
   std::unique_lock lock(mutex_);
   if (!running_) {
@@ -216,6 +221,10 @@ void ControlThread::flush() {
 }
 
 void ControlThread::order(PortIndex shard, Order order) {
+  if (const auto* const use = std::get_if<order::UseView>(&order)) {
+    const std::scoped_lock lock(mutex_);
+    view_ = use->view;
+  }
   shards_.at(shard - 1U)->orders().send(std::move(order));
 }
 

@@ -44,6 +44,7 @@ class ControlThread final : private ControlHost {
   void stop();
   bool wait_for(Duration patience) const;
   std::vector<net::PortCounters> port_counters() const;
+  std::shared_ptr<const MeshView> view() const;
 
  private:
   /// Runs on the thread. False if the relay stopped first: the plane is then not to be used.
@@ -84,10 +85,11 @@ class ControlThread final : private ControlHost {
   Instant next_log_ = kLongAgo;
   std::optional<Reply> last_status_;  ///< If it stopped by draining. Set before `running_` is cleared.
 
-  mutable std::mutex mutex_;  ///< For the next three.
+  mutable std::mutex mutex_;  ///< For the next four.
   std::vector<Task> tasks_;
   bool running_ = true;
   std::vector<net::PortCounters> port_counters_;
+  std::shared_ptr<const MeshView> view_ = plane_.view();
 
   std::promise<void> finishing_;
   std::shared_future<void> finished_ = finishing_.get_future();

@@ -102,6 +102,10 @@ void RelayProcess::drain() {
   parts_->control.drain();
 }
 
+std::shared_ptr<const MeshView> RelayProcess::view() const {
+  return parts_->control.view();
+}
+
 void RelayProcess::stop() {
   parts_->control.stop();
 }

@@ -55,6 +55,8 @@ class RelayProcess {
 
   /// Hands every match over, then stops. Returns at once.
   void drain();
+  /// The newest that the control plane has given its shards.
+  [[nodiscard]] std::shared_ptr<const MeshView> view() const;
   /// Stops without handing anything over, which the mesh treats as a crash. Returns at once.
   void stop();
   /// True once the relay has stopped, by either call or by request::Drain. False after `patience`.

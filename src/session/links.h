@@ -36,6 +36,7 @@ struct Link {
   /// Where its client says that the authority is. That counts for this link alone.
   Epoch claimed_epoch{};
   RelayId claimed_authority = kNoRelay;
+  Instant spared_at = kLongAgo;  ///< When its client was last known to need it no more.
 
   struct Move {
     Address to;
@@ -90,6 +91,12 @@ class Links {
   [[nodiscard]] Link* find(std::uint32_t handle) const {
     const Slot* const slot = slot_of(handle);
     return slot != nullptr ? slot->link.get() : nullptr;
+  }
+
+  void for_each(const auto& visit) {
+    for (const Slot& slot : slots_) {
+      if (slot.link) visit(*slot.link);
+    }
   }
 
   /// An authentic datagram came from somewhere else. Frames stay where they are until the new address

@@ -10,10 +10,12 @@ struct Path {
   RelayId via = kNoRelay;         ///< kNoRelay if the link is ours.
   RelayId go_between = kNoRelay;  ///< If that relay cannot reach us itself.
   std::uint32_t handle = 0;
+  TicketNumber ticket = 0;  ///< A handle is given out again, perhaps to the holder of another ticket.
+  /// The shard of `via` that has the link. An old ticket may name another than that of the match's lane.
+  std::uint8_t port = 0;
 
   bool operator==(const Path&) const = default;
   [[nodiscard]] bool direct() const { return via == kNoRelay; }
-  [[nodiscard]] RelayId first_hop() const { return go_between != kNoRelay ? go_between : via; }
 };
 
 /// Who sent a message, and how it came.
@@ -59,13 +61,13 @@ class Downlink {
   [[nodiscard]] virtual bool is_open(const Path& path, const MatchId& match) const = 0;
   /// Whether a frame that is sent down it now will leave.
   [[nodiscard]] bool has_room(const Path& path, const MatchId& match) {
-    return path.direct() || trunk_has_room(path.first_hop(), match);
+    return path.direct() || trunk_has_room(path, match);
   }
 
   PathCensus census;
 
  private:
-  [[nodiscard]] virtual bool trunk_has_room(RelayId to, const MatchId& match) = 0;
+  [[nodiscard]] virtual bool trunk_has_room(const Path& path, const MatchId& match) = 0;
 };
 
 }  // namespace tw

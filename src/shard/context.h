@@ -25,6 +25,8 @@ struct ShardContext {
   FrameBodies::Scratch scratch{};
   ShardCounters counters{};
   bool draining = false;
+  std::uint32_t last_ways_in = 0;  ///< See report::Load.
+  bool readdressed = false;        ///< Some relay's public address has changed since the shard started.
   bool one_path = false;
   /// Trunks have a network interface of their own, so nothing that they meet says anything of the players'
   /// link.

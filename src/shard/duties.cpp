@@ -75,7 +75,7 @@ void Authority::revise_will() {
   const std::span<const SeatId> named = std::span(names).first(count);
   if (std::ranges::equal(named, willed_)) return;
   willed_.assign(named.begin(), named.end());
-  will_.name(named, context_.mesh());
+  will_.name(named, *context_.view);
 }
 
 Whereabouts Authority::whereabouts() const {

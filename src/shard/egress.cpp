@@ -6,20 +6,22 @@ namespace tw {
 namespace {
 
 /// The most that a Bypass, its Down and one of the items add to the bytes that they carry.
-constexpr std::size_t kDownOverheadBytes = 40;
+constexpr std::size_t kDownOverheadBytes = 42;
 
 }  // namespace
 
-Egress::Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, ShardHost& host)
+Egress::Egress(const MeshView& view, PortIndex port, const Secret& seed, ShardHost& host)
     : links(derive(seed, "links"), host),
-      trunks(mesh, self, derive(seed, "trunks"), host),
-      mesh_(std::move(mesh)),
-      self_(self.relay),
-      host_(host) {}
+      trunks(view.mesh, {view.self, port}, derive(seed, "trunks"), host, view.of(view.me()).life),
+      self_{view.self, port},
+      host_(host) {
+  use(view);
+}
 
-void Egress::set_mesh(std::shared_ptr<const Mesh> mesh) {
-  trunks.set_mesh(mesh);
-  mesh_ = std::move(mesh);
+void Egress::use(const MeshView& view) {
+  mesh_ = view.mesh;
+  trunks.set_mesh(mesh_);
+  trunks.introduce_all(view);
 }
 
 Peer Egress::peer_for(RelayId relay, const MatchId& match) const {
@@ -47,45 +49,47 @@ void Egress::send_encoded(Peer to, Traffic traffic, ByteView message) {
 void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
   lookahead.sip();
   if (path.direct()) {
-    if (Link* const link = links.find(path.handle)) links.send(*link, shared, own, not_after);
+    Link* const link = links.find(path.handle);
+    if (link != nullptr && link->ticket == path.ticket) links.send(*link, shared, own, not_after);
     return;
   }
   const auto takes_it = [&](const Bundle& bundle) {
-    return bundle.via == path.via && bundle.go_between == path.go_between &&
+    return bundle.way.via == path.via && bundle.way.port == path.port &&
+           bundle.way.go_between == path.go_between &&
            bundle.items.size() + shared.size() + own.size() + kDownOverheadBytes <= Trunks::kMessageBytesMax;
   };
   const std::span open = std::span(bundles_).first(bundle_count_);
   const auto position = static_cast<std::size_t>(std::ranges::find_if(open, takes_it) - open.begin());
   if (position == bundle_count_ && bundle_count_++ == bundles_.size()) bundles_.emplace_back();
   Bundle& bundle = bundles_[position];
-  bundle.via = path.via;
-  bundle.go_between = path.go_between;
+  bundle.way = path;
   bundles_not_after_ = std::min(bundles_not_after_, not_after);
 
   const auto known = std::ranges::find(bundle.shared, shared.data(), &ByteView::data);
   const bool repeats = known != bundle.shared.end();
   const auto index = static_cast<std::uint8_t>(known - bundle.shared.begin());
   if (!repeats) bundle.shared.push_back(shared);
-  Writer{bundle.items}(between::DownItem{path.handle, index, repeats ? ByteView{} : shared, own});
+  Writer{bundle.items}(
+      between::DownItem{path.handle, path.ticket, index, repeats ? ByteView{} : shared, own});
 }
 
-void Egress::send_down(RelayId next, RelayId source, RelayId target, between::Down down, Instant not_after) {
-  const Peer to = peer_for(next, down.match);
+void Egress::send_down(Peer next, RelayId source, Peer target, between::Down down, Instant not_after) {
   const auto message = [&] {
-    return source == self_ && target == next ? between::Message{down} : between::Bypass{source, target, down};
+    return source == self_.relay && target == next ? between::Message{down}
+                                                   : between::Bypass{source, target.relay, target.port, down};
   };
-  if (not_after == kNever) return send(to, Traffic::kLog, message());
+  if (not_after == kNever) return send(next, Traffic::kLog, message());
   const auto units = (not_after - host_.now()) / between::Down::kLeaseUnit;
-  if (units <= 0 || !trunks.admits(to, Traffic::kFrames)) return;
+  if (units <= 0 || !trunks.admits(next, Traffic::kFrames)) return;
   down.lease_left = static_cast<std::uint8_t>(std::min<std::int64_t>(units, 0xff));
-  trunks.send(to, encoder_(message()), not_after);
+  trunks.send(next, encoder_(message()), not_after);
 }
 
 void Egress::finish(const MatchId& match) {
   const Instant not_after = std::exchange(bundles_not_after_, kNever);
   for (Bundle& bundle : std::span(bundles_).first(std::exchange(bundle_count_, 0))) {
-    const Path path{bundle.via, bundle.go_between};
-    send_down(path.first_hop(), self_, path.via, {match, 0, bundle.items}, not_after);
+    send_down(first_hop(bundle.way, match), self_.relay, {bundle.way.via, bundle.way.port},
+              {match, 0, bundle.items}, not_after);
     bundle.shared.clear();
     bundle.items.clear();
   }

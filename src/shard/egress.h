@@ -14,12 +14,16 @@ namespace tw {
 
 class Egress final : public Downlink {
  public:
-  Egress(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, ShardHost& host);
+  Egress(const MeshView& view, PortIndex port, const Secret& seed, ShardHost& host);
 
-  void set_mesh(std::shared_ptr<const Mesh> mesh);
+  void use(const MeshView& view);
 
-  /// The shard that serves the match at another relay.
+  [[nodiscard]] Peer self() const { return self_; }
+  /// The shard that serves the match at a relay.
   [[nodiscard]] Peer peer_for(RelayId relay, const MatchId& match) const;
+  [[nodiscard]] bool is_self(RelayId relay, const MatchId& match) const {
+    return relay == self_.relay && peer_for(relay, match) == self_;
+  }
 
   /// Whether the trunk and the relay's link have room for so many bytes of this class now. Liveness and the
   /// log always have. A sender of any other class asks first, and skips or postpones what is refused.
@@ -57,11 +61,11 @@ class Egress final : public Downlink {
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
   [[nodiscard]] bool is_open(const Path& path, const MatchId& match) const override {
-    return path.direct() || !trunks.figures(peer_for(path.first_hop(), match)).stalled;
+    return path.direct() || !trunks.figures(first_hop(path, match)).stalled;
   }
-  /// What `source` has for the players behind `target`, to the relay that is next on the way. Frames go only
+  /// What `source` has for the players behind `target`, to the shard that is next on the way. Frames go only
   /// if the trunk has room, and before their lease ends.
-  void send_down(RelayId next, RelayId source, RelayId target, between::Down down, Instant not_after);
+  void send_down(Peer next, RelayId source, Peer target, between::Down down, Instant not_after);
 
   Links links;
   Trunks trunks;
@@ -78,21 +82,23 @@ class Egress final : public Downlink {
  private:
   static constexpr Duration kFullLinkFlushPeriod = 6ms;
 
-  /// What is going to the players behind one relay.
+  /// What is going to the players behind one shard.
   struct Bundle {
-    RelayId via{};
-    RelayId go_between{};
+    Path way;  ///< That of any of them.
     std::vector<ByteView> shared;
     Bytes items;
   };
 
-  [[nodiscard]] bool trunk_has_room(RelayId to, const MatchId& match) override {
-    return trunks.admits(peer_for(to, match), Traffic::kFrames);
+  [[nodiscard]] Peer first_hop(const Path& path, const MatchId& match) const {
+    return path.go_between != kNoRelay ? peer_for(path.go_between, match) : Peer{path.via, path.port};
+  }
+  [[nodiscard]] bool trunk_has_room(const Path& path, const MatchId& match) override {
+    return trunks.admits(first_hop(path, match), Traffic::kFrames);
   }
   void send_encoded(Peer to, Traffic traffic, ByteView message);
 
   std::shared_ptr<const Mesh> mesh_;
-  RelayId self_;
+  Peer self_;
   ShardHost& host_;
   std::vector<Bundle> bundles_;  ///< Those past bundle_count_ are spare.
   std::size_t bundle_count_ = 0;

@@ -78,6 +78,7 @@ void Governor::review(Instant now) {
   give_up_what_does_not_fit();
 
   load.busy = busy_;
+  load.last_ways_in = context_.last_ways_in;
   link_.describe(frames_, load);
   context_.host.report(std::move(load));
 }

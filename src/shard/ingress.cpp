@@ -21,8 +21,8 @@ constexpr Duration kOneBurst = 3ms;
 /// In bytes: what one link's copies may take of the budget that all share.
 constexpr Rate kCopyRate{12'000, 8'000};
 constexpr Duration kSeekPeriod = 200ms;
-/// A little over the period of a client's keepalives.
-constexpr Duration kLinkFresh = 6500ms;
+/// Under the period of a client's keepalives, and over any round trip.
+constexpr Duration kRenewalPeriod = 2s;
 constexpr Duration kLinkCountPeriod = 500ms;
 
 /// Of searches through all of a player's tickets: again about a tenth of the thread's time.
@@ -66,9 +66,11 @@ bool is_route(ByteView message) {
 
 }  // namespace
 
-Ingress::Ingress(ShardContext& context, MatchTable& matches, const Moment& moment, std::uint64_t salt)
+Ingress::Ingress(ShardContext& context, MatchTable& matches, WaysIn& ways_in, const Moment& moment,
+                 std::uint64_t salt)
     : context_(context),
       matches_(matches),
+      ways_in_(ways_in),
       moment_(moment),
       handshakes_(kHandshakeRate, kOwnShare, salt),
       searches_(kSearchRate, kOwnShare, salt) {}
@@ -188,7 +190,12 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
     return answer_where(*link, *where, arrival);
 
   take(*link->local,
-       {link->hello.player, link->hello.connection, {.handle = link->handle}, arrival, lost, link->ticket},
+       {link->hello.player,
+        link->hello.connection,
+        {.handle = link->handle, .ticket = link->ticket},
+        arrival,
+        lost,
+        link->ticket},
        *message);
   if (link->local->authority() == nullptr) pass_on(*link, *message, *payload, arrival);
 }
@@ -200,10 +207,12 @@ void Ingress::take(LocalMatch& local, const Origin& origin, const up::Message& m
   if (inputs != nullptr && (local.seat || !context_.view->me().entry)) local.kept.keep(origin, *inputs);
 }
 
-void Ingress::receive_relayed(RelayId via, RelayId go_between, const between::Up& up, Instant arrival) {
+void Ingress::receive_relayed(Peer via, RelayId go_between, const between::Up& up, Instant arrival) {
   LocalMatch* const local = matches_.find(up.match);
   if (local == nullptr || !local->seat) return;
-  const Origin origin{up.player, up.connection, {via, go_between, up.handle}, arrival, 0, up.ticket};
+  const Origin origin{
+      up.player, up.connection, {via.relay, go_between, up.handle, up.ticket, via.port}, arrival,
+      0,         up.ticket};
   if (!is_urgent(up.message.size()) && up.player < TW_PLAYERS_MAX) {
     encoded_.resize(sizeof origin + up.message.size());
     std::memcpy(encoded_.data(), &origin, sizeof origin);
@@ -233,12 +242,12 @@ void Ingress::receive_down(RelayId from, RelayId go_between, const between::Down
     prefetch_between(link, &link->opener);
     for (const ByteView part : link->sealer.hot_parts()) prefetch_elements(part);
   }
-  const auto deliver = [&](std::uint32_t handle, ByteView shared, ByteView own) {
-    Link* const link = links.find(handle);
-    if (link == nullptr || link->local != local) return;
+  const auto deliver = [&](const between::DownItem& item, ByteView shared) {
+    Link* const link = links.find(item.handle);
+    if (link == nullptr || link->local != local || link->ticket != item.ticket) return;
     if (!is_route(shared)) {
       local->forwarding.note_sender(from, straight, arrival);
-      return links.send(*link, shared, own, not_after);
+      return links.send(*link, shared, item.own, not_after);
     }
     const std::optional<down::Message> message = decode<down::Message>(shared);
     if (!message) return void(++context_.counters.bad_datagrams);
@@ -251,12 +260,26 @@ void Ingress::receive_down(RelayId from, RelayId go_between, const between::Down
 void Ingress::receive_bypass(RelayId from, const between::Bypass& bypass, Instant arrival) {
   const bool ours = bypass.target == context_.view->self;
   if (const auto* const up = std::get_if<between::Up>(&bypass.message)) {
-    if (ours) return receive_relayed(bypass.source, from, *up, arrival);
+    if (ours) return receive_relayed({bypass.source, bypass.port}, from, *up, arrival);
     return context_.egress.send(bypass.target, up->match, Traffic::kLog, bypass);
   }
   const auto& down = std::get<between::Down>(bypass.message);
   if (ours) return receive_down(bypass.source, from, down, arrival);
-  context_.egress.send_down(bypass.target, bypass.source, bypass.target, down, down.not_after(arrival));
+  const Peer target{bypass.target, bypass.port};
+  context_.egress.send_down(target, bypass.source, target, down, down.not_after(arrival));
+}
+
+/// Clients take only a newer Route than they have, and addresses change with no change of seats, at one relay
+/// after another. So the authority's word is kept the newest: each seating's revision is its place in the
+/// log.
+down::Route Ingress::route_from(LocalMatch& seated, Instant now) const {
+  down::Route route = seated.seat->route();
+  if (!context_.readdressed || seated.authority() == nullptr) return route;
+  auto& renewed = seated.renewed;
+  if (renewed.epoch != route.epoch || now >= renewed.at + kRenewalPeriod)
+    renewed = {route.epoch, seated.seat->group().log().last().value, now};
+  route.revision = std::max(route.revision, renewed.revision);
+  return route;
 }
 
 void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
@@ -265,8 +288,9 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
     link.claimed_epoch = where.epoch;
     link.claimed_authority = where.authority;
   }
-  if (local.seat && !local.seat->adrift(now)) return tell(link, local.seat->route());
+  if (local.seat && !local.seat->adrift(now)) return tell(link, route_from(local, now));
   keep_track(link, false, now);
+  if (context_.view->me().entry) ways_in_.report(link);
   if (const down::Route* const route = local.forwarding.route(now)) tell(link, *route);
 }
 
@@ -311,7 +335,7 @@ void Ingress::pass_on(Link& link, const up::Message& message, ByteView bytes, In
   const RelayId authority = informed  ? local.seat->leading_relay()
                             : claimed ? link.claimed_authority
                                       : forwarding.authority();
-  if (authority == kNoRelay || authority == context_.view->self) {
+  if (authority == kNoRelay || context_.egress.is_self(authority, local.match)) {
     if (!informed) seek(local, now);
     return;
   }
@@ -336,12 +360,12 @@ void Ingress::copy_to_standbys(Link& link, ByteView inputs, Instant now) {
 }
 
 void Ingress::send_up(RelayId to, const Link& link, Traffic traffic, ByteView message, RelayId go_between) {
-  const RelayId self = context_.view->self;
-  if (to == self) return;
+  if (context_.egress.is_self(to, link.hello.match)) return;
+  const Peer self = context_.egress.self();
   const between::Up up{link.hello.match,      link.hello.player, link.ticket,
                        link.hello.connection, link.handle,       message};
   if (go_between == kNoRelay) return context_.egress.send(to, up.match, traffic, up);
-  context_.egress.send(go_between, up.match, traffic, between::Bypass{self, to, up});
+  context_.egress.send(go_between, up.match, traffic, between::Bypass{self.relay, to, self.port, up});
 }
 
 void Ingress::seek(LocalMatch& local, Instant now) {
@@ -367,6 +391,7 @@ void Ingress::relay_sighting(const order::Sighting& sighting) {
   const down::Closed told{closed.why, closed.reason, closed.final_tick,
                           closed.tickets_in_doubt ? "" : closed.outcome};
   for (Link* const link : local->links) {
+    WaysIn::spare(*link, moment_.now);
     const auto send = [&](const down::Message& message) {
       context_.egress.links.send(*link, encode_into(encoded_, message));
     };
@@ -387,9 +412,9 @@ void Ingress::tell_route(LocalMatch& local) {
 
 /// Every Route that goes down one of our links passes here. An entry relay keeps the seats to itself.
 void Ingress::tell(Link& link, const down::Route& route) {
-  const down::Message message =
-      context_.view->me().entry ? down::Route{route.epoch, route.revision, route.authority} : route;
-  context_.egress.links.send(link, encode_into(encoded_, message));
+  down::Route told = route;
+  if (context_.view->me().entry) told.seats = ways_in_.to_offer(link.hello.match);
+  context_.egress.links.send(link, encode_into(encoded_, down::Message{std::move(told)}));
 }
 
 void Ingress::sweep(Instant heard_until) {

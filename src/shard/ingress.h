@@ -2,20 +2,21 @@
 #pragma once
 
 #include "base/fair_share.h"
-#include "shard/match_table.h"
+#include "shard/ways_in.h"
 
 namespace tw {
 
 class Ingress {
  public:
-  Ingress(ShardContext& context, MatchTable& matches, const Moment& moment, std::uint64_t salt);
+  Ingress(ShardContext& context, MatchTable& matches, WaysIn& ways_in, const Moment& moment,
+          std::uint64_t salt);
 
   void receive_hello(ByteView datagram, const Address& from, Instant arrival);
   /// Asks for the memory that receive_up() will touch, for a whole batch at once.
   void expect(std::span<const Received> batch);
   void receive_up(const Received& datagram);
-  /// The same from a link that ends at another relay.
-  void receive_relayed(RelayId via, RelayId go_between, const between::Up& up, Instant arrival);
+  /// The same from a link that ends at another shard.
+  void receive_relayed(Peer via, RelayId go_between, const between::Up& up, Instant arrival);
   /// What another relay has for players whose links end here.
   void receive_down(RelayId from, RelayId go_between, const between::Down& down, Instant arrival);
   void receive_bypass(RelayId from, const between::Bypass& bypass, Instant arrival);
@@ -45,6 +46,7 @@ class Ingress {
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
   void take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes);
   void take(LocalMatch& local, const Origin& origin, const up::Message& message) const;
+  [[nodiscard]] down::Route route_from(LocalMatch& seated, Instant now) const;
   void answer_where(Link& link, const up::Where& where, Instant now);
   [[nodiscard]] bool may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
                                  Instant arrival);
@@ -58,6 +60,7 @@ class Ingress {
 
   ShardContext& context_;
   MatchTable& matches_;
+  WaysIn& ways_in_;
   const Moment& moment_;
   FairLimit handshakes_;
   FairLimit searches_;

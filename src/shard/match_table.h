@@ -37,6 +37,21 @@ struct alignas(kCacheLineBytes) LocalMatch {
   Forwarding forwarding;
   KeptInputs kept;
 
+  /// An entry relay at which a client keeps a link.
+  struct WayIn {
+    PlayerIndex player = 0;
+    ConnectionId connection{};
+    RelayId relay{};
+    Instant heard;
+  };
+  std::vector<WayIn> ways_in;
+  /// The revision that the authority's own Routes have at least: see Ingress::route_from.
+  struct {
+    Epoch epoch;
+    std::uint32_t revision = 0;
+    Instant at = kLongAgo;
+  } renewed;
+
   [[nodiscard]] Authority* authority() const { return seat ? seat->authority() : nullptr; }
 
   void prefetch_for_forwarding() const {

@@ -152,8 +152,11 @@ void Membership::send_invitations(Instant now) {
   for (Invitation& invitation : invitations_) {
     if (now < invitation.resend) continue;
     invitation.resend = now + timing::kMarginMin + round_trip_to(*context_.view, invitation.relay);
+    const Relay* const relay = context_.mesh().find(invitation.relay);
+    if (relay == nullptr) continue;
     context_.egress.send(invitation.relay, charter_.id, Traffic::kLog,
-                         between::Invite{charter_.id, group_.self().token, charter_.spec.game});
+                         between::Invite{charter_.id, group_.self().token, charter_.spec.game,
+                                         context_.mesh().sites[relay->site].name});
   }
 }
 

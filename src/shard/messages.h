@@ -5,6 +5,7 @@
 
 #include "game/game.h"
 #include "group/messages.h"
+#include "mesh/mesh.h"
 #include "protocol/link.h"
 #include "shard/checkpoint_messages.h"
 
@@ -22,8 +23,9 @@ struct Invite {
   MatchId match;
   SeatToken from{};
   GameVersion game{};
+  std::string site;  ///< Where the authority's mesh file has the relay, which refuses if it is elsewhere.
 
-  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game); }
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), game, site); }
 };
 
 struct Reply {
@@ -49,11 +51,12 @@ struct Up {
 /// One down::Message in a Down. Its first part may be one that an earlier item carried.
 struct DownItem {
   std::uint32_t handle = 0;
+  TicketNumber ticket = 0;
   std::uint8_t shared_index = 0;  ///< If it is one past the last, `shared` is that part.
   ByteView shared;
   ByteView own;
 
-  void fields(auto& io) { io(Fixed<4>(handle), shared_index, shared, own); }
+  void fields(auto& io) { io(Fixed<4>(handle), ticket, shared_index, shared, own); }
 };
 
 /// Messages for players whose links end at the receiver.
@@ -73,14 +76,14 @@ struct Down {
   void fields(auto& io) { io(match, lease_left, Rest{items}); }
 };
 
-/// Calls `visit(handle, shared, own)` for each item. False if one is malformed. `parts` is scratch space.
+/// Calls `visit(item, shared)` for each item. False if one is malformed. `parts` is scratch space.
 bool for_each_item(const Down& down, std::vector<ByteView>& parts, const auto& visit) {
   parts.clear();
   for (Reader reader(down.items); !reader.empty();) {
     const auto item = reader.read<DownItem>();
     if (!reader.ok() || item.shared_index > parts.size()) return false;
     if (item.shared_index == parts.size()) parts.push_back(item.shared);
-    visit(item.handle, parts[item.shared_index], item.own);
+    visit(item, parts[item.shared_index]);
   }
   return true;
 }
@@ -89,9 +92,28 @@ bool for_each_item(const Down& down, std::vector<ByteView>& parts, const auto& v
 struct Bypass {
   RelayId source{};
   RelayId target{};
+  PortIndex port = 0;  ///< Of the shard that has the players' links: an Up's source, or a Down's target.
   std::variant<Up, Down> message;
 
-  void fields(auto& io) { io(source, target, message); }
+  void fields(auto& io) { io(source, target, port, message); }
+};
+
+/// From an entry relay to the authority: this client keeps a link here.
+struct Way {
+  MatchId match;
+  PlayerIndex player = 0;
+  TicketNumber ticket = 0;
+  ConnectionId connection{};
+  std::uint32_t handle = 0;
+  bool closing = false;  ///< The relay is draining. It is answered by Spared if the client can do without it.
+
+  void fields(auto& io) { io(match, player, ticket, Fixed<8>(connection), Fixed<4>(handle), closing); }
+};
+
+struct Spared {
+  Way way;
+
+  void fields(auto& io) { io(way); }
 };
 
 /// A spectate::Letter. It waits for spare time to be read.
@@ -108,7 +130,7 @@ struct Vouch {
   void fields(auto& io) { io(port); }
 };
 
-using Message =
-    std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass, Vouch>;
+using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass,
+                             Vouch, Way, Spared>;
 
 }  // namespace tw::between

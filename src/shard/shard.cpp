@@ -11,6 +11,13 @@ namespace {
 
 constexpr Duration kGlancePeriod = 150us;
 
+bool is_readdressed(const Mesh& before, const Mesh& after) {
+  return &before != &after && std::ranges::any_of(after.relays, [&](const Relay& relay) {
+    const Relay* const known = before.find(relay.id);
+    return known != nullptr && known->address != relay.address;
+  });
+}
+
 }  // namespace
 
 /// Hands each order and datagram to the part that it is for.
@@ -21,13 +28,14 @@ class Shard::Parts {
       : context_{host,
                  view,
                  std::move(games),
-                 Egress(view->mesh, {view->self, settings.port}, settings.seed, host),
+                 Egress(*view, settings.port, settings.seed, host),
                  ShardTransport(context_.egress, context_.view,
                                 static_cast<std::uint32_t>(Random(derive(settings.seed, "run"))())),
                  Wills(host.will_memory(), {view->self, settings.port})},
         random_(derive(settings.seed, "seats")),
         moment_{host.now(), host.now()},
-        ingress_(context_, matches_, moment_, Random(derive(settings.seed, "ingress"))()),
+        ways_in_(context_, matches_),
+        ingress_(context_, matches_, ways_in_, moment_, Random(derive(settings.seed, "ingress"))()),
         scheduler_(context_, matches_, ingress_, moment_),
         governor_(context_, matches_, settings.egress_bytes_per_s, moment_.now),
         spectators_(context_, matches_, settings.seed, settings.egress_bytes_per_s),
@@ -61,6 +69,7 @@ class Shard::Parts {
   Random random_;
   MatchTable matches_;
   Moment moment_;
+  WaysIn ways_in_;
   Ingress ingress_;
   Scheduler scheduler_;
   Governor governor_;
@@ -74,8 +83,9 @@ void Shard::Parts::obey(Order order) {
   scheduler_.read_clock();
   std::visit(Overloaded{
                  [&](order::UseView& use) {
+                   context_.readdressed |= is_readdressed(context_.mesh(), *use.view->mesh);
                    context_.view = std::move(use.view);
-                   context_.egress.set_mesh(context_.view->mesh);
+                   context_.egress.use(*context_.view);
                    context_.wills.set_secret(context_.mesh().secret);
                  },
                  [&](order::UseGames& use) { context_.games = std::move(use.games); },
@@ -167,6 +177,11 @@ void Shard::Parts::receive(std::span<const Received> batch) {
 void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   const std::optional<Trunks::Delivery> delivery = context_.egress.trunks.receive(datagram, arrival);
   if (!delivery) return void(++context_.counters.bad_datagrams);
+  if (delivery->restarted) context_.transport.peer(delivery->from).hear_restart(arrival);
+  if (delivery->stale_run) {
+    ++context_.counters.duplicate_datagrams;
+    return context_.egress.trunks.greet(*delivery);
+  }
   scheduler_.read_clock();
 
   // Each pass asks for the memory that the next will need, for all the datagram's matches at once.
@@ -198,48 +213,56 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
 
 void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arrival) {
   const RelayId from = sender.peer().relay;
-  std::visit(Overloaded{
-                 [&](const between::ToSeat& envelope) {
-                   LocalMatch* const local =
-                       matches_.find(envelope.to);  // An earlier letter may have ended the seat.
-                   if (local == nullptr) return;
-                   const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
-                   if (ack != nullptr && Ingress::put_aside(*local, from, *ack, arrival)) return;
-                   ingress_.empty_inbox(*local);
-                   local->seat->receive(from, envelope.message, arrival, moment_);
-                   scheduler_.tend(*local);
-                 },
-                 [&](const Pulse& pulse) { sender.hear(pulse, arrival); },
-                 [&](const between::Vouch& vouch) {
-                   context_.transport.peer({from, vouch.port}).hear(arrival);
-                 },
-                 [&](const between::Invite& invite) { answer_invite(from, invite); },
-                 [&](const between::Reply& reply) {
-                   LocalMatch* const local = matches_.find(reply.to);
-                   if (local == nullptr || local->seat->authority() == nullptr) return;
-                   local->seat->authority()->hear_reply(from, reply, moment_.now);
-                   scheduler_.tend(*local);
-                 },
-                 [&](const between::Up& up) { ingress_.receive_relayed(from, kNoRelay, up, arrival); },
-                 [&](const between::Spectating& spectating) {
-                   spectators_.service.receive(from, spectating.letter);
-                 },
-                 [&](const checkpoint::Message& message) {
-                   LocalMatch* const local = matches_.find(message.to);
-                   if (local == nullptr) return;
-                   local->seat->state().receive(from, message, moment_.now);
-                   if (local->seat->is_behind()) scheduler_.tend(*local);
-                 },
-                 [&](const between::Down& down) { ingress_.receive_down(from, kNoRelay, down, arrival); },
-                 [&](const between::Bypass& bypass) { ingress_.receive_bypass(from, bypass, arrival); },
-             },
-             letter.message);
+  std::visit(
+      Overloaded{
+          [&](const between::ToSeat& envelope) {
+            LocalMatch* const local =
+                matches_.find(envelope.to);  // An earlier letter may have ended the seat.
+            if (local == nullptr) return;
+            const auto* const ack = std::get_if<seat::Ack>(&envelope.message);
+            if (ack != nullptr && Ingress::put_aside(*local, from, *ack, arrival)) return;
+            ingress_.empty_inbox(*local);
+            local->seat->receive(from, envelope.message, arrival, moment_);
+            scheduler_.tend(*local);
+          },
+          [&](const Pulse& pulse) { sender.hear(pulse, arrival); },
+          [&](const between::Vouch& vouch) {
+            context_.transport.peer({from, vouch.port}).hear(arrival);
+          },
+          [&](const between::Invite& invite) { answer_invite(from, invite); },
+          [&](const between::Reply& reply) {
+            LocalMatch* const local = matches_.find(reply.to);
+            if (local == nullptr || local->seat->authority() == nullptr) return;
+            local->seat->authority()->hear_reply(from, reply, moment_.now);
+            scheduler_.tend(*local);
+          },
+          [&](const between::Up& up) { ingress_.receive_relayed(sender.peer(), kNoRelay, up, arrival); },
+          [&](const between::Spectating& spectating) {
+            spectators_.service.receive(sender.peer(), spectating.letter);
+          },
+          [&](const checkpoint::Message& message) {
+            LocalMatch* const local = matches_.find(message.to);
+            if (local == nullptr) return;
+            local->seat->state().receive(from, message, moment_.now);
+            if (local->seat->is_behind()) scheduler_.tend(*local);
+          },
+          [&](const between::Down& down) { ingress_.receive_down(from, kNoRelay, down, arrival); },
+          [&](const between::Bypass& bypass) { ingress_.receive_bypass(from, bypass, arrival); },
+          [&](const between::Way& way) { ways_in_.hear(sender.peer(), way, arrival); },
+          [&](const between::Spared& spared) { ways_in_.hear(spared, arrival); },
+      },
+      letter.message);
 }
 
 void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {
   between::Reply reply{.to = invite.from};
   std::shared_ptr<const Game> game = context_.game(invite.game);
-  LocalMatch* const local = game && !context_.draining ? matches_.find_or_add(invite.match) : nullptr;
+  // The authority's mesh file may be older or newer than ours.
+  const Relay& me = context_.view->me();
+  const bool may_sit = !context_.draining && !me.entry &&
+                       context_.mesh().sites[me.site].name == invite.site &&
+                       context_.egress.is_self(me.id, invite.match);
+  LocalMatch* const local = game && may_sit ? matches_.find_or_add(invite.match) : nullptr;
   if (local != nullptr) {
     if (local->seat) local->seat->wanted_again(moment_.now);
     if (!local->seat) matches_.add_seat(*local, context_, std::move(game), random_, moment_.now);
@@ -262,8 +285,8 @@ void Shard::Parts::review_peers(Instant heard_until) {
 
 void Shard::Parts::update_company() {
   const std::vector<Peer>& peers = context_.transport.liveness.active();
-  if (company_.mesh == context_.view->mesh && company_.peers == peers) return;
-  company_.mesh = context_.view->mesh;
+  if (company_.view == context_.view && company_.peers == peers) return;
+  company_.view = context_.view;
   company_.peers = peers;
   context_.host.keep_company(company_);
 }
@@ -275,6 +298,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   update_company();
   scheduler_.run(heard_until, reading);
   ingress_.sweep(moment_.heard_until);
+  if (context_.draining) ways_in_.review_drain(moment_);
   const Duration behind = moment_.now - std::min(moment_.heard_until, scheduler_.next_due());
   const spectate::Service::Worked spare =
       spectators_.run(scheduler_.has_backlog() ? kLongAgo : scheduler_.next_due(), slept);

@@ -47,14 +47,18 @@ class ShardSpectators final : spectate::Host {
 
   Instant now() override { return context_.host.now(); }
   void flush() override { context_.host.flush(); }
-  void send(RelayId to, const MatchId& match, ByteView letter) override {
-    context_.egress.send(to, match, Traffic::kBulk, between::Spectating{letter});
+  void send(Peer to, ByteView letter) override {
+    context_.egress.send(to, Traffic::kBulk, between::Spectating{letter});
   }
-  bool admits(RelayId to, const MatchId& match, std::size_t bytes) override {
-    return context_.egress.admits(to, match, Traffic::kBulk, bytes);
+  bool admits(Peer to, std::size_t bytes) override {
+    return context_.egress.admits(to, Traffic::kBulk, bytes);
   }
   void seek(const MatchId& match) override { context_.host.report(report::Seeking{match}); }
 
+  [[nodiscard]] Peer self() const override { return context_.egress.self(); }
+  [[nodiscard]] Peer shard_for(RelayId relay, const MatchId& match) const override {
+    return context_.egress.peer_for(relay, match);
+  }
   [[nodiscard]] const MeshView& view() const override { return *context_.view; }
   [[nodiscard]] bool draining() const override { return context_.draining; }
   [[nodiscard]] std::shared_ptr<const Game> game(const GameVersion& version) const override {

@@ -31,6 +31,7 @@ void Wills::announce(std::span<const std::byte> memory, const Secret& seed, Outl
 
   // The mesh file may have changed since the relay last read it, so the wills say where everybody is.
   std::map<RelayId, Relay> relays;
+  std::map<RelayId, Life> lives;
   std::vector<std::pair<Peer, Bytes>> notices;
   for (const Slot& slot : slots) {
     const seat::Release release{Epoch{slot.epoch}, Tick{slot.head}, seat::Release::Cause::kDeath};
@@ -40,6 +41,7 @@ void Wills::announce(std::span<const std::byte> memory, const Secret& seed, Outl
       if (to.threads == 0) break;
       const Relay& relay =
           relays[to.relay] = {.id = to.relay, .threads = to.threads, .trunk_address = to.trunk_address};
+      lives[to.relay] = to.life;
       notices.emplace_back(Peer{to.relay, relay.port_for(slot.match)},
                            encode(between::Message{between::ToSeat{to.token, resign}}));
     }
@@ -48,6 +50,7 @@ void Wills::announce(std::span<const std::byte> memory, const Secret& seed, Outl
   for (const auto& [id, relay] : relays) mesh->relays.push_back(relay);
 
   Trunks trunks(mesh, header.self, seed, outlet);
+  for (const auto& [id, life] : lives) trunks.introduce(id, life);
   for (const auto& [to, notice] : notices) trunks.send(to, notice);
   trunks.flush(now);
 }
@@ -69,15 +72,16 @@ Will::~Will() {
   wills_.free_.push_back(slot_);
 }
 
-void Will::name(std::span<const SeatId> standbys, const Mesh& mesh) {
+void Will::name(std::span<const SeatId> standbys, const MeshView& view) {
   if (slot_ == nullptr) return;
   slot_->epoch = 0;
   slot_->standbys = {};
   std::size_t count = 0;
   for (const SeatId seat : standbys) {
-    const Relay* const relay = mesh.find(seat.relay);
+    const Relay* const relay = view.mesh->find(seat.relay);
     if (relay != nullptr && count < slot_->standbys.size())
-      slot_->standbys[count++] = {seat.relay, relay->threads, seat.token, relay->trunk_address};
+      slot_->standbys[count++] = {seat.relay, relay->threads, seat.token, relay->trunk_address,
+                                  view.of(*relay).life};
   }
   slot_->epoch = epoch_.value;
 }

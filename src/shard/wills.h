@@ -35,6 +35,7 @@ class Wills {
     std::uint8_t threads = 0;  ///< Zero in an unused place.
     SeatToken token{};
     Address trunk_address;
+    Life life{};
   };
   /// The thread may die between any two stores, so `epoch` is set last and cleared first.
   struct Slot {
@@ -67,7 +68,7 @@ class Will {
     if (slot_ != nullptr) slot_->head.store(head.value, std::memory_order_release);
   }
   /// The heir first.
-  void name(std::span<const SeatId> standbys, const Mesh& mesh);
+  void name(std::span<const SeatId> standbys, const MeshView& view);
 
   [[nodiscard]] const void* memory() const { return slot_; }
 

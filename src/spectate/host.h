@@ -23,12 +23,15 @@ class Host {
   /// Sends what the outlet holds.
   virtual void flush() = 0;
   /// It leaves with the shard's next beat, among the players' traffic.
-  virtual void send(RelayId to, const MatchId& match, ByteView letter) = 0;
+  virtual void send(Peer to, ByteView letter) = 0;
   /// Whether the trunk and the link have room for so much that can wait.
-  [[nodiscard]] virtual bool admits(RelayId to, const MatchId& match, std::size_t bytes) = 0;
+  [[nodiscard]] virtual bool admits(Peer to, std::size_t bytes) = 0;
   /// Asks the homes where a match is, or how it ended.
   virtual void seek(const MatchId& match) = 0;
 
+  /// This need not be the shard of a match's lane: a ticket from before a change of threads names another.
+  [[nodiscard]] virtual Peer self() const = 0;
+  [[nodiscard]] virtual Peer shard_for(RelayId relay, const MatchId& match) const = 0;
   [[nodiscard]] virtual const MeshView& view() const = 0;
   [[nodiscard]] virtual bool draining() const = 0;
   [[nodiscard]] virtual std::shared_ptr<const Game> game(const GameVersion& version) const = 0;

@@ -6,31 +6,32 @@
 
 namespace tw::spectate {
 
-/// Letters that wait for spare time. One that a relay sends to itself takes the same way.
+/// Letters that wait for spare time. One that a shard sends to itself takes the same way.
 class Mail {
  public:
   static constexpr std::size_t kLettersMax = 8192;
   static constexpr std::size_t kBytesMax = 4 << 20;
 
   struct Delivery {
-    RelayId from{};
+    Peer from;
     Bytes letter;
   };
 
   explicit Mail(Host& host) : host_(host) {}
 
-  void send(RelayId to, const Letter& letter) {
-    if (to != host_.view().self) return host_.send(to, letter.showing.match, encoder_(letter));
+  void send(Peer to, const Letter& letter) {
+    if (to != host_.self()) return host_.send(to, encoder_(letter));
     (void)put(to, encoder_(letter));
   }
+  void send(RelayId seat, const Letter& letter) { send(host_.shard_for(seat, letter.showing.match), letter); }
 
   /// Asked before keys, and before records beyond one reel a visit.
-  [[nodiscard]] bool admits(RelayId to, const MatchId& match, std::size_t bytes) {
-    return to == host_.view().self ? bytes_ < kBytesMax / 2 : host_.admits(to, match, bytes);
+  [[nodiscard]] bool admits(Peer to, std::size_t bytes) {
+    return to == host_.self() ? bytes_ < kBytesMax / 2 : host_.admits(to, bytes);
   }
 
   /// False if there is no room.
-  [[nodiscard]] bool put(RelayId from, ByteView letter) {
+  [[nodiscard]] bool put(Peer from, ByteView letter) {
     if (waiting_.size() == kLettersMax || bytes_ + letter.size() > kBytesMax) return false;
     bytes_ += letter.size();
     waiting_.push_back({from, {letter.begin(), letter.end()}});

@@ -54,7 +54,7 @@ void Service::receive(ByteView datagram, const Address& from, Instant arrival) {
   links_.put(datagram, from, arrival);
 }
 
-void Service::receive(RelayId from, ByteView letter) {
+void Service::receive(Peer from, ByteView letter) {
   idle_ = false;
   if (!mail_.put(from, letter)) ++figures_.dropped;
 }
@@ -124,7 +124,7 @@ void Service::read_letter(Instant now) {
       Overloaded{[&](const Want& want) { supplier_.hear(delivery.from, letter->showing, want, now); },
                  [&](const Fetch& fetch) { supplier_.hear(delivery.from, letter->showing, fetch, now); },
                  [&](const auto& answer) {
-                   if (feed != feeds_.end()) feed->second.intake.hear(delivery.from, answer, now);
+                   if (feed != feeds_.end()) feed->second.intake.hear(delivery.from.relay, answer, now);
                  }},
       letter->body);
 }

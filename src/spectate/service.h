@@ -25,7 +25,7 @@ class Service {
 
   /// A spectator's Hello or Up.
   void receive(ByteView datagram, const Address& from, Instant arrival);
-  void receive(RelayId from, ByteView letter);
+  void receive(Peer from, ByteView letter);
   /// What the homes answered: the match's seats, or its end.
   void hear_homes(const MatchId& match, std::span<const RelayId> seats, const down::Closed* closed);
 

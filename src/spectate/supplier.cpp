@@ -14,12 +14,12 @@ constexpr std::int64_t kUnackedRecordsMax = 512;
 
 }  // namespace
 
-void Supplier::hear(RelayId from, const Showing& showing, const Want& want, Instant now) {
+void Supplier::hear(Peer from, const Showing& showing, const Want& want, Instant now) {
   const std::optional<SeatView> seat = host_.seat(showing.match);
   if (!decks_.contains(showing.match) && (!seat || decks_.size() == kSpoolsMax)) return;
   Deck& deck = decks_[showing.match];
   if (seat) deck.allowed_sites = seat->spec.allowed_sites;
-  if (is_barred(from, deck)) return mail_.send(from, {showing, Offer{.barred = true}});
+  if (is_barred(from.relay, deck)) return mail_.send(from, {showing, Offer{.barred = true}});
   deck.span = std::max(deck.span, showing.delay());
   deck.wanted = now;
   if (seat) follow(deck, *seat, now);
@@ -45,12 +45,12 @@ void Supplier::hear(RelayId from, const Showing& showing, const Want& want, Inst
   mail_.send(from, {showing, std::move(offer)});
 }
 
-void Supplier::hear(RelayId from, const Showing& showing, const Fetch& fetch, Instant now) {
+void Supplier::hear(Peer from, const Showing& showing, const Fetch& fetch, Instant now) {
   const auto deck = decks_.find(showing.match);
   const Spool::Item* const key = deck != decks_.end() ? deck->second.spool.key(fetch.key) : nullptr;
-  if (key == nullptr || key->at + showing.delay() > now || is_barred(from, deck->second)) return;
+  if (key == nullptr || key->at + showing.delay() > now || is_barred(from.relay, deck->second)) return;
   for (const std::uint16_t number : fetch.chunks) {
-    if (number * kChunkBytes >= key->bytes.size() || !mail_.admits(from, showing.match, kChunkBytes)) return;
+    if (number * kChunkBytes >= key->bytes.size() || !mail_.admits(from, kChunkBytes)) return;
     const ByteView rest = ByteView{key->bytes}.subspan(number * kChunkBytes);
     mail_.send(from, {showing, Chunk{fetch.key, number, rest.first(std::min(rest.size(), kChunkBytes))}});
   }
@@ -91,7 +91,7 @@ void Supplier::send_reels(const MatchId& match, const Spool& spool, Stream& stre
   const Showing showing{match, stream.delay_s};
   const LogIndex last = std::min(spool.ripe(now - showing.delay()), stream.acked + kUnackedRecordsMax);
   for (int reels = 0; reels < kReelsPerVisitMax && stream.sent < last; ++reels) {
-    if (reels > 0 && !mail_.admits(stream.to, match, kReelBytes)) return;
+    if (reels > 0 && !mail_.admits(stream.to, kReelBytes)) return;
     LogIndex index = stream.repeat_after;
     payloads_.clear();
     for (; index < last; ++index) {

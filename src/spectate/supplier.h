@@ -20,8 +20,8 @@ class Supplier {
 
   Supplier(Host& host, Mail& mail) : host_(host), mail_(mail) {}
 
-  void hear(RelayId from, const Showing& showing, const Want& want, Instant now);
-  void hear(RelayId from, const Showing& showing, const Fetch& fetch, Instant now);
+  void hear(Peer from, const Showing& showing, const Want& want, Instant now);
+  void hear(Peer from, const Showing& showing, const Fetch& fetch, Instant now);
 
   /// Tends one spool. False if none is due.
   bool step(Instant now);
@@ -31,7 +31,7 @@ class Supplier {
 
  private:
   struct Stream {
-    RelayId to{};
+    Peer to;
     std::uint16_t delay_s = 0;
     Instant wanted;
     LogIndex acked;

@@ -21,6 +21,7 @@ constexpr Evidence kTrouble{12ms, 0.04};
 constexpr Duration kStrainLasts = 2s;
 
 constexpr std::size_t kRunsRemembered = 3;
+constexpr std::size_t kRunsRetiredMax = 1024;
 
 /// A receipt waits this long for a datagram to ride on.
 constexpr Duration kReceiptWaitMax = 20ms;
@@ -28,12 +29,12 @@ constexpr Duration kReceiptWaitMax = 20ms;
 constexpr Duration kQueueToPadMax = 12ms;
 
 constexpr std::size_t kHeaderBytes = 17;
-constexpr int kFlagBits = 3;
+constexpr int kFlagBits = 5;
 constexpr std::uint64_t kDatagramsPerRunMax = std::uint64_t{1} << (40 - kFlagBits);
 constexpr std::size_t kPayloadBytesMax =
     kDatagramBytesMax - kHeaderBytes - TrunkReceipt::kBytesMax - kTagBytes;
 constexpr std::size_t kLengthBytesMax = 2;
-static_assert(Piece::kBytesMax + 10 <= kPayloadBytesMax + TrunkReceipt::kBytesMax,
+static_assert(Piece::kBytesMax + 10 + sizeof(Life) <= kPayloadBytesMax + TrunkReceipt::kBytesMax,
               "A piece carries no receipt");
 static_assert(Trunks::kMessageBytesMax <= Piece::kBytesMax * Piece::kCountMax);
 
@@ -47,8 +48,8 @@ Secret channel_key(const Secret& secret, Peer from, Peer to, std::uint64_t run) 
 
 }  // namespace
 
-/// In the clear. After any receipt, the payload is a row of messages, each after its length, or else an empty
-/// message and then one Piece.
+/// In the clear. After any life and any receipt, the payload is a row of messages, each after its length, or
+/// else an empty message and then one Piece.
 struct Trunks::Header {
   DatagramType type = DatagramType::kTrunk;
   Peer from;
@@ -58,20 +59,35 @@ struct Trunks::Header {
 
   void fields(auto& io) {
     const auto bit = [](bool flag, int place) { return flag ? kDatagramsPerRunMax << place : 0; };
-    std::uint64_t packed = number | bit(flags.asks, 0) | bit(flags.answers, 1) | bit(flags.padding, 2);
+    std::uint64_t packed = number | bit(flags.asks, 0) | bit(flags.answers, 1) | bit(flags.padding, 2) |
+                           bit(flags.greets, 3) | bit(flags.names_life, 4);
     io(type, Fixed<2>(from.relay), from.port, Fixed<8>(run), Fixed<5>(packed));
     io.require(type == DatagramType::kTrunk);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       number = packed % kDatagramsPerRunMax;
-      flags = {(packed & bit(true, 0)) != 0, (packed & bit(true, 1)) != 0, (packed & bit(true, 2)) != 0};
+      const auto is_set = [&](int place) { return (packed & bit(true, place)) != 0; };
+      flags = {is_set(0), is_set(1), is_set(2), is_set(3), is_set(4)};
     }
   }
+};
+
+struct Trunks::Greeting {
+  Life life{};
+  std::uint64_t run = 0;  ///< That it answers. The channel then draws another, so a greeting is good once.
+
+  void fields(auto& io) { io(Fixed<4>(life), Fixed<8>(run)); }
 };
 
 struct Trunks::Outbound {
   Peer to;
   std::uint64_t run;
   Sealer sealer;
+  const Life& introduced;
+  Life heeded = introduced;  ///< What that was when it was last looked at.
+  Life life = introduced;
+  bool accepted =
+      false;  ///< A receipt has shown that this life knows the run, so it need not be named again.
+  std::optional<std::uint64_t> to_greet{};  ///< The peer's run that was for another life of ours.
   Batch lasting{};
   Batch perishable{};  ///< Kept apart, so that nothing else is dropped with it.
   std::uint32_t split_messages = 0;
@@ -90,8 +106,8 @@ struct Trunks::Inbound {
   Assembler assembler{};
 };
 
-Trunks::Trunks(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet)
-    : mesh_(std::move(mesh)), self_(self), random_(seed), outlet_(outlet) {}
+Trunks::Trunks(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet, Life life)
+    : mesh_(std::move(mesh)), self_(self), life_(life), random_(seed), outlet_(outlet) {}
 
 Trunks::~Trunks() = default;
 
@@ -109,17 +125,29 @@ void Trunks::set_mesh(std::shared_ptr<const Mesh> mesh) {
   std::erase_if(outbound_, [&](const auto& entry) { return rekeyed || gone(entry); });
   std::erase_if(inbound_, gone);
   for (auto& [peer, runs] : inbound_) {
-    std::erase_if(runs, [&](const auto& channel) { return !mesh_->accepts(channel->secret); });
+    std::erase_if(runs.open, [&](const auto& channel) { return !mesh_->accepts(channel->secret); });
   }
+}
+
+void Trunks::introduce_all(const MeshView& view) {
+  for (const Relay& relay : view.mesh->relays) introduce(relay.id, view.of(relay).life);
 }
 
 Trunks::Outbound* Trunks::outbound(Peer to) {
   if (const auto found = outbound_.find(key_of(to)); found != outbound_.end()) return found->second.get();
   if (mesh_->find(to.relay) == nullptr) return nullptr;
   const std::uint64_t run = random_();
-  auto channel =
-      std::make_unique<Outbound>(Outbound{to, run, Sealer(channel_key(mesh_->secret, self_, to, run))});
+  auto channel = std::make_unique<Outbound>(
+      Outbound{to, run, Sealer(channel_key(mesh_->secret, self_, to, run)), lives_[to.relay]});
   return outbound_.emplace(key_of(to), std::move(channel)).first->second.get();
+}
+
+void Trunks::reopen(Outbound& channel, Life life) {
+  channel.life = life;
+  channel.accepted = false;
+  channel.run = random_();
+  channel.sealer = Sealer(channel_key(mesh_->secret, self_, channel.to, channel.run));
+  channel.flow = {};
 }
 
 bool Trunks::admits(Peer to, Traffic traffic) {
@@ -171,6 +199,10 @@ void Trunks::flush(Instant now) {
 
 /// Only these datagrams ask for receipts and carry them, since only now is the time known.
 void Trunks::emit_last(Outbound& channel) {
+  if (const std::optional<std::uint64_t> run = std::exchange(channel.to_greet, std::nullopt)) {
+    Batch greeting{encode(Greeting{life_, *run})};
+    emit(channel, greeting, {.greets = true});
+  }
   if (!channel.perishable.payload.empty() && !channel.lasting.payload.empty())
     emit(channel, channel.perishable, {});
   Batch& batch = channel.perishable.payload.empty() ? channel.lasting : channel.perishable;
@@ -191,13 +223,16 @@ void Trunks::emit(Outbound& channel, Batch& batch, Flags flags) {
     channel.owed.reset();
     return;
   }
-  if (channel.sealer.next_number() == kDatagramsPerRunMax) {
-    channel.run = random_();
-    channel.sealer = Sealer(channel_key(mesh_->secret, self_, channel.to, channel.run));
-  }
+  const bool is_news = std::exchange(channel.heeded, channel.introduced) != channel.introduced;
+  if (is_news && channel.life != channel.introduced) reopen(channel, channel.introduced);
+  if (channel.sealer.next_number() == kDatagramsPerRunMax) reopen(channel, channel.life);
+  flags.names_life = !channel.accepted;
+  // The life takes room that is otherwise kept for a receipt, which can wait for another datagram.
+  if (flags.names_life && batch.payload.size() + sizeof(Life) > kPayloadBytesMax) flags.answers = false;
   const Header header{
       .from = self_, .run = channel.run, .number = channel.sealer.next_number(), .flags = flags};
   encode_into(header_, header);
+  if (flags.names_life) Writer{header_}(Fixed<4>(channel.life));
   if (flags.answers) {
     const Duration held = std::clamp<Duration>(now_ - channel.asked_at, {}, 1h);
     channel.owed->held = std::chrono::duration_cast<TrunkReceipt::Held>(held).count();
@@ -261,6 +296,7 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   if (!reader.ok() || mesh_->find(header.from.relay) == nullptr) return std::nullopt;
 
   std::optional<ByteView> payload;
+  std::unique_ptr<Inbound> fresh;
   Inbound* channel = known_run(header.from, header.run);
   std::int64_t missing = 0;
   if (channel != nullptr) {
@@ -283,40 +319,78 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
     TrunkOpener opener = opener_from(secret);
     payload = opener.open(header.number, datagram, kHeaderBytes);
     if (!payload) return std::nullopt;
-    auto& runs = inbound_[key_of(header.from)];
-    if (runs.size() == kRunsRemembered) runs.pop_back();
-    channel =
-        runs.insert(runs.begin(), std::make_unique<Inbound>(Inbound{header.run, opener, secret}))->get();
+    fresh = std::make_unique<Inbound>(Inbound{header.run, opener, secret});
   }
   if (!payload) return std::nullopt;
   Reader contents(*payload);
+  Life named{};
+  if (header.flags.names_life) contents(Fixed<4>(named));
+  // Recordings must not crowd out what is known of the runs that are in use.
+  const bool stale = fresh && is_stale(header, named);
+  if (fresh && !stale) channel = remember(header.from, std::move(fresh));
+  const bool restarted = header.flags.greets && take_greeting(header.from, contents.rest());
   const auto receipt = header.flags.answers ? std::optional(contents.read<TrunkReceipt>()) : std::nullopt;
-  if (!contents.ok() || !unpack(*channel, header.flags.padding ? ByteView{} : contents.rest()))
-    return std::nullopt;
+  const bool has_messages = !header.flags.padding && !header.flags.greets;
+  if (!contents.ok() || !unpack(channel, has_messages ? contents.rest() : ByteView{})) return std::nullopt;
+  if (stale) return Delivery{header.from, delivered_, header.run, restarted};
   ++channel->arrived;
   if (self_.port == kControlPort) return Delivery{header.from, delivered_};
 
   Outbound& back = *outbound(header.from);
   back.flow.hear(missing, arrival);
-  if (receipt && receipt->run == static_cast<std::uint8_t>(back.run))
+  if (receipt && receipt->run == static_cast<std::uint8_t>(back.run)) {
     back.flow.confirm(*receipt, header.run, arrival);
+    back.accepted = true;
+  }
   if (header.flags.asks && missing >= 0) {
     if (!back.owed) back.owed_since = arrival;
     back.owed = TrunkReceipt::of(header.run, header.number, channel->arrived);
     back.asked_at = arrival;
     list(back);
   }
-  return Delivery{header.from, delivered_};
+  return Delivery{header.from, delivered_, std::nullopt, restarted};
 }
 
 Trunks::Inbound* Trunks::known_run(Peer from, std::uint64_t run) {
   const auto runs = inbound_.find(key_of(from));
   if (runs == inbound_.end()) return nullptr;
-  const auto found = std::ranges::find(runs->second, run, [](const auto& channel) { return channel->run; });
-  return found != runs->second.end() ? found->get() : nullptr;
+  const auto& open = runs->second.open;
+  const auto found = std::ranges::find(open, run, [](const auto& channel) { return channel->run; });
+  return found != open.end() ? found->get() : nullptr;
 }
 
-bool Trunks::unpack(Inbound& channel, ByteView payload) {
+bool Trunks::is_stale(const Header& header, Life named) {
+  if (life_ == Life{}) return false;
+  return named != life_ || std::ranges::count(inbound_[key_of(header.from)].retired, header.run) != 0;
+}
+
+Trunks::Inbound* Trunks::remember(Peer from, std::unique_ptr<Inbound> channel) {
+  Runs& runs = inbound_[key_of(from)];
+  if (runs.open.size() == kRunsRemembered) {
+    if (runs.retired.size() == kRunsRetiredMax) runs.retired.pop_front();
+    runs.retired.push_back(runs.open.back()->run);
+    runs.open.pop_back();
+  }
+  return runs.open.insert(runs.open.begin(), std::move(channel))->get();
+}
+
+void Trunks::greet(const Delivery& stale) {
+  Outbound& back = *outbound(stale.from);
+  back.to_greet = stale.stale_run;
+  list(back);
+}
+
+bool Trunks::take_greeting(Peer from, ByteView payload) {
+  const std::optional<Greeting> greeting = decode<Greeting>(payload);
+  Outbound& channel = *outbound(from);
+  if (!greeting || greeting->run != channel.run) return false;
+  const bool restarted = channel.accepted && greeting->life != channel.life;
+  reopen(channel, greeting->life);
+  return restarted;
+}
+
+/// Without a channel, a piece has nowhere to wait for the others.
+bool Trunks::unpack(Inbound* channel, ByteView payload) {
   delivered_.clear();
   Reader reader(payload);
   while (!reader.empty()) {
@@ -327,7 +401,8 @@ bool Trunks::unpack(Inbound& channel, ByteView payload) {
     }
     const std::optional<Piece> piece = decode<Piece>(reader.rest());
     if (!piece) return false;
-    if (const std::optional<ByteView> whole = channel.assembler.add(*piece)) delivered_.push_back(*whole);
+    if (channel == nullptr) break;
+    if (const std::optional<ByteView> whole = channel->assembler.add(*piece)) delivered_.push_back(*whole);
     break;
   }
   return reader.ok();

@@ -1,6 +1,7 @@
 // One port's encrypted, batched, unreliable channels to the ports of other relays.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <unordered_map>
@@ -15,11 +16,13 @@
 namespace tw {
 
 /// Messages for one peer share datagrams, and one too large for a datagram spans several. A message
-/// arrives whole or not at all, and perhaps out of order. Duplicates are dropped, but one that was
-/// recorded can arrive again after either end has restarted, so each must be harmless when it is late.
+/// arrives whole or not at all, and perhaps out of order. Duplicates are dropped.
 ///
-/// There is no handshake. Each channel's key comes from the mesh secret, both its ends and a random
-/// number that the sender draws when it opens the channel, so a restart never repeats a key and nonce.
+/// Each channel's key comes from the mesh secret, both its ends and a random number that the sender draws
+/// when it opens the channel, so a restart never repeats a key and nonce.
+///
+/// A channel names the life of its receiver until that has answered, and is good for no later one. Senders
+/// mostly know that life from the control plane. One that is greeted with another opens the channel again.
 ///
 /// Between shards, a datagram asks for a receipt every 10 ms, and the receipt rides on one that goes back.
 class Trunks {
@@ -29,13 +32,22 @@ class Trunks {
   struct Delivery {
     Peer from;
     std::span<const ByteView> messages;  ///< Good until the next receive().
+    /// Set if it was not written for this life of ours. It may then be a recording, however old.
+    std::optional<std::uint64_t> stale_run{};
+    /// It is a greeting, and so no recording, from a later life than the one that had been answering.
+    bool restarted = false;
   };
 
-  Trunks(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet);
+  /// Without a `life` it takes datagrams for any.
+  Trunks(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet, Life life = {});
   ~Trunks();
 
   /// Forgets the relays that are no longer in it.
   void set_mesh(std::shared_ptr<const Mesh> mesh);
+
+  /// Spares the first datagrams to that relay the wait for a greeting.
+  void introduce(RelayId relay, Life life) { lives_[relay] = life; }
+  void introduce_all(const MeshView& view);
 
   /// Whether the trunk has room for this class now. Ask only with something to send.
   [[nodiscard]] bool admits(Peer to, Traffic traffic);
@@ -50,6 +62,8 @@ class Trunks {
 
   /// Decrypts in place. Nothing if the datagram is malformed, forged or a duplicate.
   std::optional<Delivery> receive(ByteSpan datagram, Instant arrival);
+  /// Tells the sender which life to write for.
+  void greet(const Delivery& stale);
 
   [[nodiscard]] TrunkFigures figures(Peer to) const;
 
@@ -72,6 +86,12 @@ class Trunks {
   struct Outbound;
   struct Inbound;
   struct Header;
+  struct Greeting;
+  /// What has come from one peer.
+  struct Runs {
+    std::vector<std::unique_ptr<Inbound>> open;  ///< The newest first.
+    std::deque<std::uint64_t> retired;           ///< Which of their datagrams came is no longer known.
+  };
   /// The messages for one datagram.
   struct Batch {
     Bytes payload;
@@ -81,23 +101,31 @@ class Trunks {
     bool asks = false;     ///< For a receipt.
     bool answers = false;  ///< The payload starts with one.
     bool padding = false;  ///< The rest of the payload means nothing.
+    bool greets = false;   ///< The payload is a Greeting.
+    bool names_life = false;
   };
 
   Outbound* outbound(Peer to);
+  void reopen(Outbound& channel, Life life);
   void emit(Outbound& channel, Batch& batch, Flags flags);
   void emit_last(Outbound& channel);
   void list(Outbound& channel);
   Inbound* known_run(Peer from, std::uint64_t run);
-  bool unpack(Inbound& channel, ByteView payload);
+  bool is_stale(const Header& header, Life named);
+  Inbound* remember(Peer from, std::unique_ptr<Inbound> channel);
+  /// Whether the peer has restarted.
+  bool take_greeting(Peer from, ByteView payload);
+  bool unpack(Inbound* channel, ByteView payload);
 
   std::shared_ptr<const Mesh> mesh_;
   Peer self_;
+  Life life_;
   Random random_;
   Outlet& outlet_;
   std::unordered_map<std::uint32_t, std::unique_ptr<Outbound>> outbound_;
-  /// For each peer, the channels of its last few runs, the newest first.
-  std::unordered_map<std::uint32_t, std::vector<std::unique_ptr<Inbound>>> inbound_;
-  std::vector<Outbound*> waiting_;  ///< Those with a message queued, or a receipt owed.
+  std::unordered_map<std::uint32_t, Runs> inbound_;
+  std::unordered_map<RelayId, Life> lives_;  ///< As introduced. Channels point into it.
+  std::vector<Outbound*> waiting_;           ///< Those with a message queued, or a receipt owed.
   std::vector<Outbound*> witnesses_;
   std::vector<Evidence> testimonies_;
   std::size_t padded_ = 0;

@@ -42,7 +42,7 @@ class EntriesTest : public testing::Test {
     const std::string player =
         R"({"rtt_ms": {"paris": 12, "oslo": 5, "london": 30}, "entries": )" + entries + "}";
     const Creation creation = read_creation(R"({"players": [)" + player + "]}", context, 0);
-    return ids_in(with_entries(direct, creation.entries.at(0), context.mesh));
+    return ids_in(with_entries(direct, creation.entries.at(0), *context.view()));
   }
 
   MeshFile file = test_mesh_file();
@@ -62,8 +62,23 @@ TEST_F(EntriesTest, ALaterTicketShowsNoSeatUnlessAskedTo) {
   const nlohmann::json silent = nlohmann::json::object();
   const Mesh mesh = file.mesh();
   const auto wish = read_entries({silent, "", {"entries"}}, mesh, Unsaid::kNearest);
-  EXPECT_THAT(ids_in(with_entries(direct, wish, mesh)), ElementsAre(5, AnyOf(3, 4)));
+  EXPECT_THAT(ids_in(with_entries(direct, wish, *test_context(file).view())), ElementsAre(5, AnyOf(3, 4)));
   EXPECT_FALSE(read_entries({silent, "", {"entries"}}, test_mesh_file().mesh(), Unsaid::kNearest));
+}
+
+TEST_F(EntriesTest, ATicketHasTwoWaysInThatAreWell) {
+  const auto ways_in_without = [&](std::initializer_list<int> absent, const control::EntryWish& wish) {
+    MeshView view = *test_context(file).view();
+    for (const int id : absent)
+      (id % 2 == 0 ? view.relays[id - 1].up = false : view.relays[id - 1].draining = true);
+    return ids_in(with_entries(direct, wish, view));
+  };
+  const control::EntryWish nearest{.near = {"oslo", "paris", "london"}};
+  EXPECT_THAT(ways_in_without({3}, nearest), ElementsAre(6, 4));
+  EXPECT_THAT(ways_in_without({4}, nearest), ElementsAre(6, 3));
+  EXPECT_THAT(ways_in_without({3, 6}, nearest), ElementsAre(4, 5));
+  EXPECT_THAT(ways_in_without({3, 6}, {.named = {"entry-6", "entry-5"}}), ElementsAre(6, 5, 4));
+  EXPECT_THAT(ways_in_without({3, 4, 5, 6}, nearest), ElementsAre(6, AnyOf(3, 4)));
 }
 
 TEST_F(EntriesTest, NoTicketNamesAPrivateRelay) {

@@ -24,7 +24,9 @@ inline Context test_context(const MeshFile& file = test_mesh_file()) {
   return {.keyring = Keyring(file),
           .mesh = file.mesh(),
           .games = {adopt_game(brawl::table()).game},
-          .run = "run-1"};
+          .run = "run-1",
+          .view = [view = std::make_shared<const MeshView>(std::make_shared<const Mesh>(file.mesh()),
+                                                           RelayId{1})] { return view; }};
 }
 
 }  // namespace tw::api

@@ -317,8 +317,8 @@ TEST(Saving, AHomeThatCannotTellTheDateTakesTheSenders) {
   World world;
   const RelayId paris = world.relay_at("paris");
   const RelayId milan = world.relay_at("milan");
-  world.machine(paris).mute = true;
-  world.restart(paris, {});
+  world.machine(paris).mute =
+      true;  // It takes every other relay to be down, and so has nobody to agree with.
   world.machine(world.relay_at("london")).calendar_error = -10min;
   world.run_for(3s);
   const MatchId match = numbered_match(1);

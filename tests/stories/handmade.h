@@ -46,6 +46,7 @@ class Handmade : public Host {
   }
   void watch(std::uint16_t link = 1) { say(encode(watch::Message{watch::Watch{{200}}}), link); }
   void speak_from(std::uint16_t port) { port_ = port; }
+  void speak_to(const Address& shard) { relay_ = shard; }
 
   void arrive(Datagram datagram) override {
     received[datagram.to.port] += datagram.bytes.size();

@@ -122,7 +122,7 @@ TEST(Deposed, AnEntryRelayDropsFramesThatOutlivedTheirLeaseOnATrunk) {
   layout.sites.push_back({.place = {-2, 0}, .entries = 1});
   Stage stage(layout);
   reply::Created created = stage.create(stage.lobby(2));
-  control::lead_through_entries(created.tickets[0], {.named = {"f"}}, *stage.mesh);
+  control::lead_through_entries(created.tickets[0], {.named = {"f"}}, MeshView(stage.mesh, {}));
   for (const Ticket& ticket : created.tickets) stage.guests.emplace_back(stage, ticket);
   stage.run_for(2s);
   const Node authority = stage.seat(created.match, 0);

@@ -27,7 +27,8 @@ std::shared_ptr<const Mesh> mesh_of(std::uint8_t relay_count, const Secret& secr
 
 /// One run of one port, with what it has sent.
 struct Port : Outlet {
-  explicit Port(Peer self, std::uint8_t run = 0) : trunks(mesh_of(3), self, Secret{run}, *this) {}
+  explicit Port(Peer self, std::uint8_t run = 0, Life life = {})
+      : trunks(mesh_of(3), self, Secret{run}, *this, life) {}
 
   ByteSpan datagram(const Address& to, std::size_t size, Instant /*not_after*/) override {
     EXPECT_LE(size, kDatagramBytesMax);
@@ -45,7 +46,8 @@ struct Port : Outlet {
     std::vector<Bytes> messages;
     for (Bytes& bytes : datagrams) {
       const std::optional<Trunks::Delivery> delivery = trunks.receive(bytes, {});
-      if (!delivery) continue;
+      if (delivery && delivery->stale_run) trunks.greet(*delivery);
+      if (!delivery || delivery->stale_run) continue;
       last_sender = delivery->from;
       for (const ByteView message : delivery->messages) messages.push_back(copy_of(message));
     }
@@ -139,9 +141,44 @@ TEST_F(Trunk, UnderLossAndSenderRestartsAMessageArrivesWholeAndOnceOrNotAtAll) {
   EXPECT_GT(arrived, 1000U);
 }
 
-TEST_F(Trunk, ARestartedReceiverNeedsNoHandshake) {
-  ASSERT_EQ(bob.take(alice.post(kBob, greeting)), greeting);
-  EXPECT_EQ(Port(kBob, 1).take(alice.post(kBob, greeting)), greeting);
+TEST_F(Trunk, ARestartedReceiverThatWasIntroducedNeedsNoHandshake) {
+  for (std::uint8_t run = 1; run < 3; ++run) {
+    alice.trunks.introduce(kBob.relay, Life{run});
+    EXPECT_EQ(Port(kBob, run, Life{run}).take(alice.post(kBob, greeting)), greeting);
+  }
+}
+
+TEST_F(Trunk, ADatagramIsGoodForOneLifeOfItsReceiverWhichOneGreetingMakesKnown) {
+  Port first(kBob, 1, Life{1});
+  EXPECT_TRUE(first.take(alice.post(kBob, greeting)).empty());
+  const std::vector<Bytes> first_greeting = first.post(kAlice, {});
+  alice.take(first_greeting);
+  const std::vector<Bytes> recorded = alice.post(kBob, greeting);
+  ASSERT_EQ(first.take(recorded), greeting);
+
+  Port second(kBob, 2, Life{2});
+  EXPECT_TRUE(second.take(recorded).empty());
+  alice.take(second.post(kAlice, {}));
+  EXPECT_TRUE(second.take(recorded).empty());
+  // Neither old news nor an old greeting turns the sender back.
+  alice.trunks.introduce(kBob.relay, Life{});
+  alice.take(first_greeting);
+  EXPECT_EQ(second.take(alice.post(kBob, greeting)), greeting);
+}
+
+TEST_F(Trunk, ARunThatNewerOnesDisplacedIsNotTakenAfreshAndItsSenderOpensAnother) {
+  Port receiver(kBob, 1, Life{1});
+  alice.trunks.introduce(kBob.relay, Life{1});
+  const std::vector<Bytes> recorded = alice.post(kBob, greeting);
+  ASSERT_EQ(receiver.take(recorded), greeting);
+  for (std::uint8_t run = 1; run < 10; ++run) {
+    Port other(kAlice, run);
+    other.trunks.introduce(kBob.relay, Life{1});
+    ASSERT_EQ(receiver.take(other.post(kBob, greeting)), greeting);
+  }
+  EXPECT_TRUE(receiver.take(recorded).empty());
+  alice.take(receiver.post(kAlice, {}));
+  EXPECT_EQ(receiver.take(alice.post(kBob, greeting)), greeting);
 }
 
 // One plaintext under one key and nonce would give one ciphertext, whatever the header.

@@ -285,7 +285,7 @@ RelayLoad Capacity::load() {
 bool Capacity::is_empty(Instant since) const {
   return std::ranges::all_of(lanes_, [&](const Lane& lane) {
     return lane.reported_at > since + report::kLoadPeriod &&
-           lane.last.leading + lane.last.standing_by + lane.ordered == 0;
+           lane.last.leading + lane.last.standing_by + lane.last.last_ways_in + lane.ordered == 0;
   });
 }
 

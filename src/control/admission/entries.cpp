@@ -8,17 +8,9 @@
 namespace tw::control {
 namespace {
 
-const Relay* entry_at(const Mesh& mesh, std::string_view site_name, const MatchId& match) {
-  const std::optional<SiteIndex> site = mesh.find_site(site_name);
-  const auto draw = [&](const Relay* relay) {
-    return scatter(digest_of(match), static_cast<std::uint64_t>(relay->id));
-  };
-  const Relay* winner = nullptr;
-  for (const Relay& relay : mesh.relays) {
-    if (relay.entry && relay.site == site && (winner == nullptr || draw(&relay) < draw(winner)))
-      winner = &relay;
-  }
-  return winner;
+const Relay* public_relay(const Mesh& mesh, std::string_view name) {
+  const auto named = std::ranges::find(mesh.relays, name, &Relay::name);
+  return named != mesh.relays.end() && !named->is_private ? &*named : nullptr;
 }
 
 }  // namespace
@@ -31,32 +23,59 @@ bool needs_entries(const Mesh& mesh) {
   return std::ranges::any_of(mesh.relays, &Relay::is_private);
 }
 
-const Relay* find_entry(const Mesh& mesh, std::string_view name, const MatchId& match) {
-  const auto named = std::ranges::find(mesh.relays, name, &Relay::name);
-  return named != mesh.relays.end() && !named->is_private ? &*named : entry_at(mesh, name, match);
+bool is_way_in(const Mesh& mesh, std::string_view name) {
+  const std::optional<SiteIndex> site = mesh.find_site(name);
+  return public_relay(mesh, name) != nullptr || std::ranges::any_of(mesh.relays, [&](const Relay& relay) {
+           return relay.entry && relay.site == site;
+         });
 }
 
-void lead_through_entries(Ticket& ticket, const EntryWish& wish, const Mesh& mesh) {
+const Relay* entry_at(const MeshView& view, std::string_view site, const MatchId& match) {
+  const std::optional<SiteIndex> index = view.mesh->find_site(site);
+  const auto draw = [&](const Relay& relay) {
+    return std::pair{!view.of(relay).well(), scatter(digest_of(match), static_cast<std::uint64_t>(relay.id))};
+  };
+  const Relay* winner = nullptr;
+  for (const Relay& relay : view.mesh->relays) {
+    if (relay.entry && relay.site == index && (winner == nullptr || draw(relay) < draw(*winner)))
+      winner = &relay;
+  }
+  return winner;
+}
+
+void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView& view) {
+  const Mesh& mesh = *view.mesh;
   const std::vector<TicketRelay> before = std::exchange(ticket.relays, {});
-  for (const std::string& name : wish.named) list_in(ticket, find_entry(mesh, name, ticket.match), mesh);
+  for (const std::string& name : wish.named) {
+    const Relay* const named = public_relay(mesh, name);
+    list_in(ticket, named != nullptr ? named : entry_at(view, name, ticket.match), mesh);
+  }
 
   const auto is_entry = [&](const TicketRelay& relay) { return mesh.find(relay.relay)->entry; };
-  std::set<std::string> sites;
-  for (const TicketRelay& relay : ticket.relays) {
-    if (is_entry(relay)) sites.insert(relay.site);
-  }
-  const auto consider = [&](const std::string& site) {
-    if (sites.size() >= 2 || sites.contains(site)) return;
-    const Relay* const entry = entry_at(mesh, site, ticket.match);
-    if (entry != nullptr) sites.insert(site);
-    list_in(ticket, entry, mesh);
-  };
-  for (const std::string& site : wish.near) consider(site);
-  for (const TicketRelay& relay : before) consider(relay.site);
-  for (const Site& site : mesh.sites) consider(site.name);
-  // Where only one site has any, a second relay there is the next best.
-  for (const Relay& relay : mesh.relays) {
-    if (relay.entry && std::ranges::count_if(ticket.relays, is_entry) < 2) list_in(ticket, &relay, mesh);
+  // If too few are well, the ticket may outlast the others' trouble.
+  for (const bool must_be_well : {true, false}) {
+    const auto will_do = [&](const Relay& relay) {
+      return relay.entry && (!must_be_well || view.of(relay).well());
+    };
+    const auto counts = [&](const TicketRelay& relay) { return will_do(*mesh.find(relay.relay)); };
+    std::set<std::string> sites;
+    for (const TicketRelay& relay : ticket.relays) {
+      if (counts(relay)) sites.insert(relay.site);
+    }
+    const auto consider = [&](const std::string& site) {
+      if (sites.size() >= 2 || sites.contains(site)) return;
+      const Relay* const entry = entry_at(view, site, ticket.match);
+      if (entry == nullptr || !will_do(*entry)) return;
+      sites.insert(site);
+      list_in(ticket, entry, mesh);
+    };
+    for (const std::string& site : wish.near) consider(site);
+    for (const TicketRelay& relay : before) consider(relay.site);
+    for (const Site& site : mesh.sites) consider(site.name);
+    // Where only one site has any, a second relay there is the next best.
+    for (const Relay& relay : mesh.relays) {
+      if (will_do(relay) && std::ranges::count_if(ticket.relays, counts) < 2) list_in(ticket, &relay, mesh);
+    }
   }
   for (TicketRelay& relay : ticket.relays) {
     if (is_entry(relay)) relay.site = TicketRelay::kEntry;
@@ -65,9 +84,10 @@ void lead_through_entries(Ticket& ticket, const EntryWish& wish, const Mesh& mes
   ticket.detour_count = 0;
 }
 
-std::string first_entry_site(const EntryWish& wish, const Mesh& mesh) {
+std::string first_entry_site(const EntryWish& wish, const MeshView& view) {
+  const Mesh& mesh = *view.mesh;
   Ticket ticket;
-  lead_through_entries(ticket, wish, mesh);
+  lead_through_entries(ticket, wish, view);
   const auto first = std::ranges::find(ticket.relays, TicketRelay::kEntry, &TicketRelay::site);
   return first != ticket.relays.end() ? mesh.sites[mesh.find(first->relay)->site].name : "";
 }

@@ -20,16 +20,19 @@ struct EntryWish {
 /// Whether some relay is private, so that every player must come through an entry relay.
 [[nodiscard]] bool needs_entries(const Mesh& mesh);
 
-/// The relay of that name unless it is private, or an entry relay at the site of that name, or null. All the
-/// players of a match get the same one of a site's, so that a frame crosses the trunk once.
-[[nodiscard]] const Relay* find_entry(const Mesh& mesh, std::string_view name, const MatchId& match);
+/// Whether it names a relay that is not private, or a site with an entry relay.
+[[nodiscard]] bool is_way_in(const Mesh& mesh, std::string_view name);
 
-/// Replaces the ticket's relays with those that were named. Then it adds entry relays until they are on two
-/// sites, so that a player outlasts the loss of one: at the `near` sites, or else at those that the ticket
-/// named, or else anywhere. The mesh must have an entry relay.
-void lead_through_entries(Ticket& ticket, const EntryWish& wish, const Mesh& mesh);
+/// An entry relay at that site, one that is well if any is, or null. All the players of a match get the same,
+/// so that a frame crosses the trunk once.
+[[nodiscard]] const Relay* entry_at(const MeshView& view, std::string_view site, const MatchId& match);
+
+/// Replaces the ticket's relays with those that were named. Then it adds entry relays until two sites have
+/// one that is well, so that a player outlasts the loss of one: at the `near` sites, or else at those that
+/// the ticket named, or else anywhere. The mesh must have an entry relay.
+void lead_through_entries(Ticket& ticket, const EntryWish& wish, const MeshView& view);
 
 /// The site of the first entry relay that such a ticket would name.
-[[nodiscard]] std::string first_entry_site(const EntryWish& wish, const Mesh& mesh);
+[[nodiscard]] std::string first_entry_site(const EntryWish& wish, const MeshView& view);
 
 }  // namespace tw::control

@@ -210,8 +210,7 @@ Ticket issue_ping_ticket(const MeshView& view, Random& random) {
     const Relay* relay = way_in(view, static_cast<SiteIndex>(site), ticket.match);
     // The ticket may outlast the site's trouble.
     if (relay == nullptr && !view.site_relays[site].empty()) relay = view.site_relays[site].front();
-    if (const Relay* const entry = find_entry(*view.mesh, view.mesh->sites[site].name, ticket.match))
-      relay = entry;
+    if (const Relay* const entry = entry_at(view, view.mesh->sites[site].name, ticket.match)) relay = entry;
     if (relay != nullptr && !relay->is_private)
       ticket.relays.push_back(entry_for(*relay, ticket.match, *view.mesh));
   }

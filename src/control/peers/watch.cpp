@@ -62,7 +62,6 @@ bool Watch::Record::is_unsteady(Instant now) const {
 
 Watch::Watch(Context& context)
     : context_(context),
-      run_(context.random()),
       round_trips_(context.mesh),
       turn_(context.self),
       checked_(context.self),
@@ -89,9 +88,23 @@ void Watch::mesh_changed() {
   for (const auto& game : context_.games) games.push_back(game->version());
   own_.games = std::make_shared<const std::vector<GameVersion>>(std::move(games));
   own_.rtt = Duration{};
+  own_.life = life_of(context_.run);
+  mesh_outdated_ = false;
   neighbours_.clear();
   neighbours_chosen_at_ = kLongAgo;
   tell_all();
+}
+
+std::shared_ptr<const Mesh> Watch::as_run(std::shared_ptr<const Mesh> mesh) const {
+  std::shared_ptr<Mesh> amended;
+  for (const Relay& relay : mesh->relays) {
+    const auto record = records_.find(relay.id);
+    if (record == records_.end() || record->second.threads == 0 || record->second.threads == relay.threads)
+      continue;
+    if (!amended) amended = std::make_shared<Mesh>(*mesh);
+    amended->relays[mesh->index_of(relay)].threads = record->second.threads;
+  }
+  return amended ? amended : std::move(mesh);
 }
 
 void Watch::tell_all() {
@@ -105,10 +118,11 @@ void Watch::check(RelayId id) {
 }
 
 Beacon Watch::beacon() {
-  Beacon beacon{.run = run_,
+  Beacon beacon{.run = context_.run,
                 .layout = context_.homes.layout(),
                 .clock_us = clock_us(context_.now),
                 .draining = context_.draining,
+                .threads = context_.me().threads,
                 .load = own_.load,
                 .games = *own_.games,
                 .costs = own_costs_,
@@ -153,7 +167,7 @@ bool Watch::on(RelayId from, const Probe& probe, Instant arrival) {
                            held_us, probe.wants_distances ? distances_ : std::vector<Distance>{}});
   // That we hear it does not show that it hears us.
   if (!record->second.condition.up) check(from);
-  return known;
+  return known && probe.beacon.clock_us == record->second.clock_us;
 }
 
 /// The relay has restarted, and will soon answer as this run. Or it has a twin, and goes on answering as
@@ -179,7 +193,7 @@ bool Watch::has_twin(RelayId id) const {
 bool Watch::on(RelayId from, const Echo& echo, Instant arrival) {
   const auto found = records_.find(from);
   const std::int64_t arrival_us = clock_us(arrival);
-  if (found == records_.end() || echo.probe_run != static_cast<std::uint16_t>(run_) ||
+  if (found == records_.end() || echo.probe_run != static_cast<std::uint16_t>(context_.run) ||
       echo.probe_clock_us > clock_us(context_.now) || echo.probe_clock_us < arrival_us - to_us(kTripMax)) {
     return false;
   }
@@ -207,6 +221,10 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
   if (std::exchange(record.run, beacon.run) != beacon.run) {
     record.load_clock_us = std::numeric_limits<std::int64_t>::min();
     if (condition.up) came_back(from, record);
+    condition.life = life_of(beacon.run);
+    context_.trunks.introduce(from, condition.life);
+    record.threads = beacon.threads;
+    mesh_outdated_ |= beacon.threads != context_.mesh->find(from)->threads;
   }
   record.clock_us = beacon.clock_us;
   const bool new_stint = context_.custody.hear(from, beacon.layout, beacon.standing);

@@ -22,6 +22,11 @@ class Watch {
   explicit Watch(Context& context);
 
   void mesh_changed();
+  /// The mesh, with each relay's threads as it last told them: a change of them waits for its restart, and
+  /// its restart for nobody's reload. The same object if nothing differs.
+  [[nodiscard]] std::shared_ptr<const Mesh> as_run(std::shared_ptr<const Mesh> mesh) const;
+  /// Some relay has told of other threads than the context's mesh gives it.
+  [[nodiscard]] bool mesh_is_outdated() const { return mesh_outdated_; }
   /// What our beacons say from now on.
   void set_own(const RelayLoad& load, std::vector<SeatCosts> costs) {
     own_.load = load;
@@ -67,6 +72,7 @@ class Watch {
     Instant other_since;
     Instant twin_heard_at = kLongAgo;
     std::uint64_t layout = 0;
+    std::uint8_t threads = 0;        ///< Zero until it has said.
     std::int64_t clock_us = 0;       ///< Of its newest beacon.
     std::int64_t load_clock_us = 0;  ///< Of the beacon that its load came from, perhaps by hearsay.
     Instant probed_at = kLongAgo;
@@ -102,7 +108,6 @@ class Watch {
   [[nodiscard]] bool site_is_silent(RelayId id, Instant since) const;
 
   Context& context_;
-  std::uint64_t run_;
   RelayCondition own_;
   std::vector<SeatCosts> own_costs_;
   RelayTable<Record> records_;  ///< Everybody but us.
@@ -130,6 +135,7 @@ class Watch {
 
   std::shared_ptr<const MeshView> view_;
   bool outdated_ = false;
+  bool mesh_outdated_ = false;
   bool layouts_differ_ = false;
 };
 

@@ -1,0 +1,96 @@
+#include "shard/ways_in.h"
+
+#include "mesh/scatter.h"
+
+namespace tw {
+namespace {
+
+constexpr Duration kReviewPeriod = 250ms;
+/// The other way may fail while this relay waits for somebody else.
+constexpr Duration kSparedFor = 2s;
+constexpr std::size_t kWaysPerPlayerMax = 8;
+
+}  // namespace
+
+void WaysIn::report(const Link& link) {
+  const RelayId authority = link.local->forwarding.authority();
+  if (authority == kNoRelay) return;
+  const Hello& hello = link.hello;
+  context_.egress.send(
+      authority, hello.match, Traffic::kLog,
+      between::Way{hello.match, hello.player, link.ticket, hello.connection, link.handle, context_.draining});
+}
+
+std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match) const {
+  const MeshView& view = *context_.view;
+  const Relay& me = view.me();
+  const auto address_of = [&](const Relay& relay) {
+    return down::SeatAddress{relay.id, relay.address.plus_ports(relay.port_for(match))};
+  };
+  std::vector<down::SeatAddress> ways{address_of(me)};
+  if (!context_.draining) return ways;
+
+  std::vector<const Relay*> others;
+  for (const Relay& relay : view.mesh->relays) {
+    if (relay.entry && relay.id != me.id && view.of(relay).well()) others.push_back(&relay);
+  }
+  std::ranges::sort(others, {}, [&](const Relay* relay) {
+    return std::tuple{relay->site != me.site, view.rtt_ms(me.site, relay->site),
+                      scatter(match.lane(), static_cast<std::uint64_t>(relay->id))};
+  });
+  // Two, on two sites, since the client may have one of them already.
+  if (others.empty()) return ways;
+  ways.push_back(address_of(*others.front()));
+  const auto second =
+      std::ranges::find_if(others, [&](const Relay* relay) { return relay->site != others.front()->site; });
+  if (second != others.end()) ways.push_back(address_of(**second));
+  return ways;
+}
+
+void WaysIn::review_drain(const Moment& moment) {
+  if (!context_.view->me().entry || moment.now < reviewed_at_ + kReviewPeriod) return;
+  reviewed_at_ = moment.now;
+  // Links that we slept through may be alive.
+  const bool has_heard = moment.heard_until - context_.awake_since >= kLinkFresh;
+  context_.last_ways_in = 0;
+  context_.egress.links.for_each([&](const Link& link) {
+    if (!link.proven || (has_heard && moment.heard_until - link.heard > kLinkFresh)) return;
+    report(link);
+    if (moment.now >= link.spared_at + kSparedFor) ++context_.last_ways_in;
+  });
+}
+
+void WaysIn::hear(const between::Spared& spared, Instant arrival) {
+  Link* const link = context_.egress.links.find(spared.way.handle);
+  if (link != nullptr && link->hello.match == spared.way.match &&
+      link->hello.connection == spared.way.connection)
+    spare(*link, arrival);
+}
+
+void WaysIn::hear(Peer from, const between::Way& way, Instant arrival) {
+  LocalMatch* const local = matches_.find(way.match);
+  if (local == nullptr || local->authority() == nullptr || way.player >= TW_PLAYERS_MAX) return;
+  std::vector<LocalMatch::WayIn>& ways = local->ways_in;
+  const auto is_its = [&](const LocalMatch::WayIn& known) {
+    return known.player == way.player && known.connection == way.connection;
+  };
+  std::erase_if(ways, [&](const LocalMatch::WayIn& known) {
+    return arrival - known.heard > kLinkFresh || (is_its(known) && known.relay == from.relay);
+  });
+
+  const bool admitted = local->seat->pass(way.player).admits(way.ticket);
+  if (!way.closing) {
+    const auto count = std::ranges::count(ways, way.player, &LocalMatch::WayIn::player);
+    if (admitted && std::cmp_less(count, kWaysPerPlayerMax))
+      ways.push_back({way.player, way.connection, from.relay, arrival});
+    return;
+  }
+  const auto is_open = [&](const LocalMatch::WayIn& known) {
+    const Relay* const relay = context_.mesh().find(known.relay);
+    return is_its(known) && relay != nullptr && context_.view->of(*relay).well();
+  };
+  if (!admitted || std::ranges::any_of(ways, is_open))
+    context_.egress.send(from, Traffic::kLog, between::Spared{way});
+}
+
+}  // namespace tw

@@ -1,0 +1,39 @@
+// Keeps an entry relay's drain from cutting off a player who has no other way in.
+//
+// Each entry relay tells the authority which clients keep a link to it. One that drains asks, for each of its
+// links, whether the client has another, and stays until all have, or have gone. The authority forgets a way
+// as it is asked about it, so of two relays that drain together, one stays.
+#pragma once
+
+#include "shard/match_table.h"
+
+namespace tw {
+
+/// A little over the period of a client's keepalives.
+inline constexpr Duration kLinkFresh = 6500ms;
+
+class WaysIn {
+ public:
+  WaysIn(ShardContext& context, MatchTable& matches) : context_(context), matches_(matches) {}
+
+  /// At an entry relay: a client has shown that it keeps this link.
+  void report(const Link& link);
+  /// What an entry relay's Routes have in place of seats: its own present address, and while it drains, those
+  /// of relays that could take its place.
+  [[nodiscard]] std::vector<down::SeatAddress> to_offer(const MatchId& match) const;
+  /// Each turn of a drain. Sets ShardContext::last_ways_in.
+  void review_drain(const Moment& moment);
+  void hear(const between::Spared& spared, Instant arrival);
+  /// The link's match is over, or its ticket revoked.
+  static void spare(Link& link, Instant now) { link.spared_at = now; }
+
+  /// At the authority.
+  void hear(Peer from, const between::Way& way, Instant arrival);
+
+ private:
+  ShardContext& context_;
+  MatchTable& matches_;
+  Instant reviewed_at_ = kLongAgo;
+};
+
+}  // namespace tw
