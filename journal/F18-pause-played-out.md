@@ -20,5 +20,10 @@ Nobody is timed out in the 5 s after a thread wakes.
 **Cost.** Commits that take over 52 ticks now slow the match, where they used to delay only its frames. That is 406 ms at 128 Hz, by which
 time clients have nearly run out of open inputs. A record's header takes a second byte from epoch 16, and not from 32.
 
+**The simulator** assumed one clock for each epoch. After a slip it found nothing late, and in seed 167 it convicted a right refusal, having
+taken the slipped clock for the one that the input had met. It now keeps the clocks before and after apart. An input that came before a slip is not
+judged if no lead had yet shown that epoch's clock. Judging it by the time at which the records left was tried, and convicted a right refusal in
+seed 1194: a starved relay had sent them a second late.
+
 **Tests.** `Standstill.*` in `tests/stories/standstill_test.cpp`, and `Stall.TheMatchGoesOnWhereItStopped`. All failed before the fix
 but `ASuccessorDoesNotUndoASlip`, which guards the flag: the old code had no slip to undo.

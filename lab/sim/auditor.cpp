@@ -48,12 +48,22 @@ void Auditor::leads(Node relay, Epoch epoch) {
 
 void Auditor::replicated(Instant clock, const seat::Append& append) {
   successions_.overhear(append);
+  LogIndex index = append.run.previous.index;
   for (Reader records(append.run.records); !records.empty();) {
     const auto record = Reader(records.read<ByteView>()).read<Record>();
+    ++index;
     if (record.epoch != append.heading.epoch || record.kind != Record::Kind::kPlay || record.payload.empty())
       continue;
-    Instant& origin = reigns_[record.epoch].origin;
-    origin = std::min(origin, clock - length_of(Reader(record.payload).read<Tick>()));
+    Reign& reign = reigns_[record.epoch];
+    const Instant seen = clock - length_of(Reader(record.payload).read<Tick>());
+    const Instant before = std::exchange(reign.origin, std::min(reign.origin, seen));
+    if (!record.slipped || index <= reign.slip) continue;
+    reign.slip = index;
+    if (before == kNever) continue;  // The epoch has had no other clock.
+    if (reign.slipped_at == kLongAgo) reign.unslipped_origin = std::min(before, reign.origin_floor);
+    reign.origin = seen;
+    reign.origin_floor = kLongAgo;
+    reign.slipped_at = clock;
   }
 }
 
@@ -112,7 +122,7 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
   if (const std::size_t heard = tail.first_verdict.value + tail.heard_count;
       tail.lead && heard - 1 < inputs.size()) {
     const Submission& last = inputs[heard - 1];
-    if (last.arrival && last.arrival->epoch == body.epoch) {
+    if (last.arrival && last.arrival->epoch == body.epoch && last.arrival->clock > reign.slipped_at) {
       const Instant due = last.arrival->clock + *tail.lead * down::kLeadUnit;
       reign.origin = std::min(reign.origin, due - length_of(last.input.stamp));
       if (last.input.stamp > body.head)
@@ -321,8 +331,10 @@ bool Auditor::hear(const Appeal& appeal) {
 
 std::optional<Duration> Auditor::lateness(const Reign& reign, Tick stamp, Instant arrival) const {
   // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
-  if (reign.origin_floor == kLongAgo || reign.highest_head <= reign.first_head) return std::nullopt;
-  return arrival - (std::min(reign.origin, reign.origin_floor) + length_of(stamp));
+  const Instant origin =
+      arrival <= reign.slipped_at ? reign.unslipped_origin : std::min(reign.origin, reign.origin_floor);
+  if (origin == kLongAgo || reign.highest_head <= reign.first_head) return std::nullopt;
+  return arrival - (origin + length_of(stamp));
 }
 
 Instant Auditor::published_since(Epoch epoch, Tick head) const {

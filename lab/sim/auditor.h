@@ -69,6 +69,10 @@ class Auditor {
     Instant origin = kNever;
     /// And the earliest that it can be, from the leads that frames report.
     Instant origin_floor = kLongAgo;
+    /// The last record that said the clock had slipped, when it left, and the origin before the first such.
+    LogIndex slip;
+    Instant slipped_at = kLongAgo;
+    Instant unslipped_origin = kNever;
     /// When each head first left, unless it was only ever seen on its way through another relay.
     std::map<Tick, Instant> published;
     /// By player, then by number.
