@@ -3,6 +3,9 @@
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Figures here are those of the day
 on which they were taken. Today's are in [docs/](../docs).
 
+Each bug that was fixed since 0.4.0 has a file named with its id, such as [F1](F1-guard-passes-with-no-holder-left.md): who found it, its cause, its fix, the
+wrong guesses and its test. The ids of open bugs are in the [README](../README.md#known-issues).
+
 ## Replication and failover
 
 | File | Decision |
