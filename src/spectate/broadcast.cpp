@@ -44,7 +44,9 @@ void Broadcast::tend(Instant now, Instant deadline) {
   if (now - sought_ < kSeekPeriod || (closed_ && closed_->why == down::Closed::Why::kSaved)) return;
   sought_ = now;
   const bool lost = key_ ? intake.stalled_for(kSeekAfter, now) : !intake.outlook(now).more();
-  if (lost || is_concluded()) host_.seek(showing_.match);
+  if (lost || is_concluded()) return host_.seek(showing_.match);
+  // The homes may take a presumption back, and only those who go on asking would hear of it.
+  closed_.reset();
 }
 
 void Broadcast::start(ByteView key) {
