@@ -37,13 +37,19 @@ namespace Tidewater {
     }
 
     public void Update(long nowNs) => Native.tw_client_update(handle, nowNs);
-    public bool Poll(out ClientEvent next) => Native.tw_client_poll(handle, out next) != 0;
     public uint TickToStamp(long nowNs) => Native.tw_client_tick_to_stamp(handle, nowNs);
     public bool Screen(long nowNs, out Screen screen) => Native.tw_client_screen(handle, nowNs, out screen) !=
                                                          0;
     public void SetFrameRate(uint framesPerS) => Native.tw_client_set_frame_rate(handle, framesPerS);
     public void Leave() => Native.tw_client_leave(handle);
     public void Dispose() => handle.Dispose();
+
+    public bool Poll(out ClientEvent next) {
+      Native.Event lent;
+      bool found = Native.tw_client_poll(handle, out lent) != 0;
+      next = found ? new ClientEvent(ref lent, handle) : default(ClientEvent);
+      return found;
+    }
 
     /// <summary>Sends the first `size` bytes as the input for a tick.</summary>
     public SubmitStatus Submit(long nowNs, uint tick, byte[] bytes, int size, IfLate ifLate, out uint seq) =>

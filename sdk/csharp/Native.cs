@@ -53,6 +53,50 @@ namespace Tidewater {
       public int RttUs;
     }
 
+    [StructLayout(LayoutKind.Sequential)]
+    public struct Joined {
+      public uint NextSeq, FirstTick;
+      public IntPtr EarlierVerdicts;
+      public uint EarlierVerdictCount, NextCommand;
+    }
+
+    [StructLayout(LayoutKind.Sequential)]
+    public struct Closed {
+      public CloseCause Cause;
+      public IntPtr Message;
+      public EndReason Reason;
+      public uint FinalTick;
+      public IntPtr Outcome;
+    }
+
+    [StructLayout(LayoutKind.Explicit)]
+    public struct Event {
+      const int Member = 16;
+
+      [FieldOffset(0)]
+      public EventKind Kind;
+      [FieldOffset(8)]
+      public long ArrivedNs;
+      [FieldOffset(Member)]
+      public Joined Joined;
+      [FieldOffset(Member)]
+      public Frame Frame;
+      [FieldOffset(Member)]
+      public Confirmed Confirmed;
+      [FieldOffset(Member)]
+      public Verdict Verdict;
+      [FieldOffset(Member)]
+      public MatchEvent Match;
+      [FieldOffset(Member)]
+      public Gap Gap;
+      [FieldOffset(Member)]
+      public Lead Lead;
+      [FieldOffset(Member)]
+      public Closed Closed;
+      [FieldOffset(Member)]
+      public CommandVerdict Command;
+    }
+
     public delegate T Opener<T>(ref Options options, byte[] error);
 
     public static T Open<T>(Opener<T> open, string ticket, Multipath multipath)
@@ -104,7 +148,7 @@ namespace Tidewater {
     public static extern SubmitStatus tw_client_command(ClientHandle client, byte[] bytes, uint size,
                                                         out uint number);
     [DllImport(Library)]
-    public static extern int tw_client_poll(ClientHandle client, out ClientEvent next);
+    public static extern int tw_client_poll(ClientHandle client, out Event next);
     [DllImport(Library)]
     public static extern int tw_client_screen(ClientHandle client, long nowNs, out Screen screen);
     [DllImport(Library)]
@@ -119,7 +163,7 @@ namespace Tidewater {
     [DllImport(Library)]
     public static extern void tw_spectator_update(SpectatorHandle spectator, long nowNs);
     [DllImport(Library)]
-    public static extern int tw_spectator_poll(SpectatorHandle spectator, out ClientEvent next);
+    public static extern int tw_spectator_poll(SpectatorHandle spectator, out Event next);
     [DllImport(Library)]
     public static extern int tw_spectator_screen(SpectatorHandle spectator, long nowNs, out Screen screen);
     [DllImport(Library)]

@@ -20,10 +20,16 @@ namespace Tidewater {
     }
 
     public void Update(long nowNs) => Native.tw_spectator_update(handle, nowNs);
-    public bool Poll(out ClientEvent next) => Native.tw_spectator_poll(handle, out next) != 0;
     public bool Screen(long nowNs, out Screen screen) => Native.tw_spectator_screen(handle, nowNs,
                                                                                     out screen) != 0;
     public void Dispose() => handle.Dispose();
+
+    public bool Poll(out ClientEvent next) {
+      Native.Event lent;
+      bool found = Native.tw_spectator_poll(handle, out lent) != 0;
+      next = found ? new ClientEvent(ref lent, handle) : default(ClientEvent);
+      return found;
+    }
   }
 
 }

@@ -1,5 +1,6 @@
 // The structures of tidewater/client.h and tidewater/spectator.h, which say what each field means.
-// An IntPtr points into the library's memory, and is good until the next Update or Poll.
+// An IntPtr points into the library's memory, and is good until the next Update, Poll or Dispose.
+// Everything else is a copy, which may be kept.
 using System;
 using System.Runtime.InteropServices;
 
@@ -54,15 +55,25 @@ namespace Tidewater {
     public uint Number, Tick;
   }
 
-  [StructLayout(LayoutKind.Sequential)]
   public struct Joined {
-    public uint NextSeq, FirstTick;
-    IntPtr earlierVerdicts;
-    public uint EarlierVerdictCount, NextCommand;
+    public uint NextSeq, FirstTick, EarlierVerdictCount, NextCommand;
+    readonly Verdict[] earlierVerdicts;
+
+    internal Joined(Native.Joined lent) {
+      NextSeq = lent.NextSeq;
+      FirstTick = lent.FirstTick;
+      EarlierVerdictCount = lent.EarlierVerdictCount;
+      NextCommand = lent.NextCommand;
+      earlierVerdicts = EarlierVerdictCount == 0 ? null : new Verdict[EarlierVerdictCount];
+      for (int index = 0; index < EarlierVerdictCount; ++index) {
+        IntPtr verdict = lent.EarlierVerdicts + index * Marshal.SizeOf<Verdict>();
+        earlierVerdicts[index] = Marshal.PtrToStructure<Verdict>(verdict);
+      }
+    }
 
     public Verdict EarlierVerdict(int index) {
       if (index < 0 || index >= EarlierVerdictCount) throw new ArgumentOutOfRangeException(nameof(index));
-      return Marshal.PtrToStructure<Verdict>(earlierVerdicts + index * Marshal.SizeOf<Verdict>());
+      return earlierVerdicts[index];
     }
   }
 
@@ -101,45 +112,51 @@ namespace Tidewater {
     public int LeadUs;
   }
 
-  [StructLayout(LayoutKind.Sequential)]
   public struct Closed {
     public CloseCause Cause;
-    IntPtr message;
     public EndReason Reason;
     public uint FinalTick;
-    IntPtr outcome;
 
-    public string Message => Native.Text(message);
-    public string Outcome => Native.Text(outcome);
+    internal Closed(Native.Closed lent) {
+      Cause = lent.Cause;
+      Reason = lent.Reason;
+      FinalTick = lent.FinalTick;
+      Message = Native.Text(lent.Message);
+      Outcome = Native.Text(lent.Outcome);
+    }
+
+    public string Message { get; }
+    public string Outcome { get; }
   }
 
   /// <summary>Kind names the one member that is set. Skip kinds that you don't know.</summary>
-  [StructLayout(LayoutKind.Explicit)]
   public struct ClientEvent {
-    const int Member = 16;
-
-    [FieldOffset(0)]
     public EventKind Kind;
-    [FieldOffset(8)]
     public long ArrivedNs;
-    [FieldOffset(Member)]
     public Joined Joined;
-    [FieldOffset(Member)]
     public Frame Frame;
-    [FieldOffset(Member)]
     public Confirmed Confirmed;
-    [FieldOffset(Member)]
     public Verdict Verdict;
-    [FieldOffset(Member)]
     public MatchEvent Match;
-    [FieldOffset(Member)]
     public Gap Gap;
-    [FieldOffset(Member)]
     public Lead Lead;
-    [FieldOffset(Member)]
     public Closed Closed;
-    [FieldOffset(Member)]
     public CommandVerdict Command;
+
+    internal ClientEvent(ref Native.Event lent, Handle lender) : this() {
+      Kind = lent.Kind;
+      ArrivedNs = lent.ArrivedNs;
+      if (Kind == EventKind.Joined) Joined = new Joined(lent.Joined);
+      if (Kind == EventKind.Frame) Frame = lent.Frame;
+      if (Kind == EventKind.Confirmed) Confirmed = lent.Confirmed;
+      if (Kind == EventKind.Verdict) Verdict = lent.Verdict;
+      if (Kind == EventKind.Match) Match = lent.Match;
+      if (Kind == EventKind.Gap) Gap = lent.Gap;
+      if (Kind == EventKind.Lead) Lead = lent.Lead;
+      if (Kind == EventKind.Closed) Closed = new Closed(lent.Closed);
+      if (Kind == EventKind.Command) Command = lent.Command;
+      GC.KeepAlive(lender);  // Its finalizer frees what is being copied.
+    }
   }
 
   [StructLayout(LayoutKind.Sequential)]

@@ -1,5 +1,5 @@
 // What player.c does, through the C# binding and its sample. It also watches the match, pings the sites, and
-// fails if its frames made any garbage.
+// fails if its frames made any garbage. It reads each result only after Dispose, as a results screen would.
 using System;
 using System.Collections.Generic;
 using System.Runtime.InteropServices;
@@ -17,9 +17,9 @@ static class Player {
   }
 
   static int PrintSizes() {
-    Type[] types = { typeof(Native.Options), typeof(MatchInfo),  typeof(ClientEvent),
-                     typeof(Joined),         typeof(Frame),      typeof(Confirmed),
-                     typeof(Verdict),        typeof(MatchEvent), typeof(Closed),
+    Type[] types = { typeof(Native.Options), typeof(MatchInfo),  typeof(Native.Event),
+                     typeof(Native.Joined),  typeof(Frame),      typeof(Confirmed),
+                     typeof(Verdict),        typeof(MatchEvent), typeof(Native.Closed),
                      typeof(Screen),         typeof(Stats),      typeof(SpectatorStatus) };
     foreach (Type type in types) Console.WriteLine(Marshal.SizeOf(type));
     return 0;
@@ -33,36 +33,40 @@ static class Player {
     return 0;
   }
 
+  static int Report(Closed end) {
+    Console.WriteLine($"result {(end.Cause == CloseCause.Saved ? end.Outcome : end.Message)}");
+    return end.Cause == CloseCause.Saved ? 0 : 1;
+  }
+
   static int Watch(string ticket) {
+    Closed? end = null;
     using (var spectator = new Spectator(ticket)) {
-      for (;; Thread.Sleep(5)) {
+      for (; end == null; Thread.Sleep(5)) {
         spectator.Update(Clock.NowNs);
         for (ClientEvent next; spectator.Poll(out next);) {
           if (next.Kind == EventKind.Confirmed) {
             uint hash = HashOf(next.Confirmed.View, spectator.Status.ViewBytes);
             Console.WriteLine($"confirmed 0 {next.Confirmed.Tick} {hash}");
           }
-          if (next.Kind == EventKind.Closed) {
-            Console.WriteLine($"result {next.Closed.Outcome}");
-            return next.Closed.Cause == CloseCause.Saved ? 0 : 1;
-          }
+          if (next.Kind == EventKind.Closed) end = next.Closed;
         }
       }
     }
+    return Report(end.Value);
   }
 
   static int Play(string ticket) {
     var states = new List<Confirmed>(TicksMax);
     var hashes = new List<uint>(TicksMax);
-    string result = null;
+    Closed? end = null;
     long warm = -1, allocated = 0;
     using (var player = new RubblePlayer(ticket)) {
       player.Confirmed += state => {
         states.Add(state);
         hashes.Add(HashOf(state.View, player.Client.Info.ViewBytes));
       };
-      player.Closed += closed => result = closed.Cause == CloseCause.Saved ? closed.Outcome : closed.Message;
-      for (int frame = 0; result == null; ++frame, Thread.Sleep(5)) {
+      player.Closed += closed => end = closed;
+      for (int frame = 0; end == null; ++frame, Thread.Sleep(5)) {
         allocated = GC.GetAllocatedBytesForCurrentThread();
         if (frame == WarmUpFrames) warm = allocated;
         player.Frame((sbyte)frame, (sbyte)(frame / 3), player.Client.Stats.Frames % 2 == 0);
@@ -71,8 +75,7 @@ static class Player {
     for (int i = 0; i < states.Count; ++i)
       Console.WriteLine($"confirmed {states[i].Epoch} {states[i].Tick} {hashes[i]}");
     Console.WriteLine($"garbage {allocated - warm}");
-    Console.WriteLine($"result {result}");
-    return 0;
+    return Report(end.Value);
   }
 
   static int Main(string[] arguments) {
