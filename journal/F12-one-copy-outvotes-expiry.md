@@ -13,6 +13,7 @@ A copy from the last second or two does not wait.
 needs a new record on disk.
 
 **Still wrong.** The copy is only hidden. It is given out while fewer than two homes with marks answer within the second.
+`Expiry.ARestoredBackupBringsNoResultBackWhileOtherHomesAreDown` shows that, and is expected to fail.
 
 **Cost.** Reading an older result takes the round trip to the fourth-nearest of its five homes, and not to the nearest.
 

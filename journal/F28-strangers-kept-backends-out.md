@@ -24,6 +24,6 @@ would leave the library scanning every stuck buffer in every turn.
 
 **What remains.** A newcomer has shown no token yet, so it queues behind strangers in the kernel's backlog. That drains at about one full set of connections a second.
 Stalled TLS handshakes still cost CPU until they time out, since the library tries each of them in every turn. On three cores, 100 took 0.14 of a core, and 4,000 took 1.8 cores at the API's low priority,
-while `/readyz` answered in 75 ms. No fix was tried, and no test shows it.
+while `/readyz` answered in 75 ms. No fix was tried. `TlsTest.SleepsWhileAHandshakeIsStalled` is expected to fail: one such handshake keeps the loop from sleeping over 2 ms.
 
 **Tests.** `Strangers.*`, `Daemon.PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend`, `ServerTest.ClosesOnWhatTheLibraryCannotGetPast`.

@@ -3,10 +3,12 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include "api/client.h"
 #include "api/daemon.h"
 #include "tests/api/served.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw::api {
@@ -200,6 +202,29 @@ TEST_F(TlsTest, NamesABadCertificate) {
   EXPECT_THAT([&] { Certificate{mixed}; }, ThrowsMessage<std::runtime_error>(HasSubstr("do not match")));
   EXPECT_THAT([&] { Certificate{keyless}; },
               ThrowsMessage<std::runtime_error>(HasSubstr("absent.key: No such file")));
+}
+
+class Unasked : public Daemon::Handler {
+  Screening screen(const HttpRequest& /*head*/) override { return {}; }
+  std::optional<HttpResponse> handle(Daemon::RequestKey /*key*/, const HttpRequest& /*request*/) override {
+    return HttpResponse{};
+  }
+};
+
+TEST_F(TlsTest, SleepsWhileAHandshakeIsStalled) {
+  Unasked handler;
+  const net::Descriptor listener = listen_on(loopback(0));
+  Daemon daemon(listener, 1, std::make_shared<Certificate>(self_signed("relay")), handler);
+  ASSERT_GE(to_ms(daemon.patience()), 100);
+  const RawConnection stranger(port_of(listener));
+  stranger.write("\x16\x03\x01");  // The start of a record's header.
+  pollfd news{daemon.descriptor(), POLLIN};
+  ASSERT_EQ(poll(&news, 1, 30'000), 1);
+  for (int turn = 0; turn < 100; ++turn) daemon.run();
+  ASSERT_FALSE(stranger.is_closed());
+  // Every turn tries every such handshake again, so what they cost is set by how soon the next turn comes.
+  const std::int64_t sleep_ms = to_ms(daemon.patience());
+  KNOWN_BUG("F28") EXPECT_GE(sleep_ms, 100);
 }
 
 TEST(Client, RefusesWhatHttpCannotCarry) {

@@ -47,6 +47,23 @@ TEST(Expiry, ARestoredBackupBringsNoResultBack) {
   EXPECT_EQ(giving, 0U);
 }
 
+TEST(Expiry, ARestoredBackupBringsNoResultBackWhileOtherHomesAreDown) {
+  Aging world;
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  const MemoryStore backup = world.machine(homes[0]).disk;
+  world.age(1h);
+  world.set_retention(1min);
+  world.set_retention({});
+  world.restart(homes[0], backup);
+  world.run_for(30s);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(homes[0], request::ReadResult{match})));
+  // One home with a mark is left.
+  for (std::size_t rank = 2; rank < homes.size(); ++rank) world.kill(homes[rank]);
+  const Reply reply = world.ask(homes[0], request::ReadResult{match});
+  KNOWN_BUG("F12") EXPECT_FALSE(is<reply::Saved>(reply));
+}
+
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
   Aging world;
   const MatchId match = world.play();
