@@ -9,11 +9,13 @@ using namespace tw::client;
 struct tw_client {
   TransportOwner transport;
   Client client;
+  GameClock clock{};
 };
 
 struct tw_ping {
   TransportOwner transport;
   Ping ping;
+  GameClock clock{};
 };
 
 tw_client* tw_client_open(const tw_client_options* options, tw_error* error) {
@@ -38,16 +40,16 @@ void tw_client_info(const tw_client* client, tw_match_info* info) {
 }
 
 void tw_client_update(tw_client* client, int64_t now_ns) {
-  client->client.update(instant(now_ns));
+  client->client.update(client->clock.instant(now_ns));
 }
 
 void tw_client_receive(tw_client* client, int64_t arrived_ns, const uint8_t* data, uint32_t size) {
   Datagram copy;
-  client->client.receive(copy_into(copy, data, size), instant(arrived_ns));
+  client->client.receive(copy_into(copy, data, size), client->clock.instant(arrived_ns));
 }
 
 int64_t tw_client_next_call_ns(const tw_client* client) {
-  return call_ns(client->client.next_call());
+  return client->clock.call_ns(client->client.next_call());
 }
 
 void tw_client_prefetch(const tw_client* client, uint32_t stage) {
@@ -59,7 +61,7 @@ void tw_client_leave(tw_client* client) {
 }
 
 uint32_t tw_client_tick_to_stamp(tw_client* client, int64_t now_ns) {
-  return client->client.take_tick(instant(now_ns)).value_or(Tick{}).value;
+  return client->client.take_tick(client->clock.instant(now_ns)).value_or(Tick{}).value;
 }
 
 tw_submit_status tw_client_submit(tw_client* client, int64_t now_ns, uint32_t tick, const void* bytes,
@@ -69,7 +71,7 @@ tw_submit_status tw_client_submit(tw_client* client, int64_t now_ns, uint32_t ti
   input.bytes.size = static_cast<std::uint8_t>(size);
   std::copy_n(static_cast<const std::uint8_t*>(bytes), size, input.bytes.data.begin());
   InputSeq given;
-  const tw_submit_status status = client->client.submit(input, instant(now_ns), given);
+  const tw_submit_status status = client->client.submit(input, client->clock.instant(now_ns), given);
   if (status == TW_SUBMITTED && seq != nullptr) *seq = given.value;
   return status;
 }
@@ -84,11 +86,11 @@ tw_submit_status tw_client_command(tw_client* client, const void* bytes, uint32_
 }
 
 int tw_client_poll(tw_client* client, tw_event* event) {
-  return client->client.play().poll(*event) ? 1 : 0;
+  return client->clock.give(client->client.play().poll(*event), *event);
 }
 
 int tw_client_screen(tw_client* client, int64_t now_ns, tw_screen* screen) {
-  return give(client->client.play().screen(instant(now_ns)), screen);
+  return give(client->client.play().screen(client->clock.instant(now_ns)), screen);
 }
 
 const void* tw_client_predict(tw_client* client, void (*predict)(void* view, const tw_input* input)) {
@@ -121,11 +123,11 @@ void tw_ping_close(tw_ping* ping) {
 }
 
 int tw_ping_update(tw_ping* ping, int64_t now_ns) {
-  return ping->ping.update(instant(now_ns)) ? 1 : 0;
+  return ping->ping.update(ping->clock.instant(now_ns)) ? 1 : 0;
 }
 
 void tw_ping_receive(tw_ping* ping, int64_t arrived_ns, const uint8_t* data, uint32_t size) {
-  ping->ping.receive({data, size}, instant(arrived_ns));
+  ping->ping.receive({data, size}, ping->clock.instant(arrived_ns));
 }
 
 const tw_site_rtt* tw_ping_sites(const tw_ping* ping, uint32_t* count) {

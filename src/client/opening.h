@@ -33,13 +33,34 @@ enum class Purpose : std::uint8_t { kPlay, kPing, kSpectate };
 /// Nothing if the options are at fault, and `error` then says how.
 std::optional<Opening> prepare(const tw_client_options* options, Purpose purpose, tw_error* error);
 
-inline Instant instant(std::int64_t ns) {
-  return Instant{Duration{ns}};
-}
+/// The game's clock may count from anywhere, but an Instant must lie well between kLongAgo and kNever. So
+/// the whole decades of its first reading are taken off every reading.
+class GameClock {
+ public:
+  Instant instant(std::int64_t ns) {
+    if (!origin_ns_) origin_ns_ = ns - ns % kDecade.count();
+    return Instant{Duration{ns - *origin_ns_}};
+  }
 
-inline std::int64_t call_ns(Instant next) {
-  return next == kNever ? INT64_MAX : next.time_since_epoch().count();
-}
+  [[nodiscard]] std::int64_t call_ns(Instant next) const {
+    return next == kNever ? INT64_MAX : reading(next);
+  }
+
+  /// Puts the event that a poll found, if any, on the game's clock.
+  int give(bool found, tw_event& event) const {
+    if (found) event.arrived_ns = reading(Instant{Duration{event.arrived_ns}});
+    return found ? 1 : 0;
+  }
+
+ private:
+  static constexpr Duration kDecade = 24h * 3650;
+
+  [[nodiscard]] std::int64_t reading(Instant time) const {
+    return time.time_since_epoch().count() + origin_ns_.value_or(0);
+  }
+
+  std::optional<std::int64_t> origin_ns_;
+};
 
 /// A datagram is decrypted in place, and the game's is not ours to change.
 inline ByteSpan copy_into(Datagram& copy, const std::uint8_t* data, std::size_t size) {

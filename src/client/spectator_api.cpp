@@ -8,6 +8,7 @@ using namespace tw::client;
 struct tw_spectator {
   TransportOwner transport;
   Spectator spectator;
+  GameClock clock{};
 };
 
 tw_spectator* tw_spectator_open(const tw_client_options* options, tw_error* error) {
@@ -22,24 +23,24 @@ void tw_spectator_close(tw_spectator* spectator) {
 }
 
 void tw_spectator_update(tw_spectator* spectator, int64_t now_ns) {
-  spectator->spectator.update(instant(now_ns));
+  spectator->spectator.update(spectator->clock.instant(now_ns));
 }
 
 void tw_spectator_receive(tw_spectator* spectator, int64_t arrived_ns, const uint8_t* data, uint32_t size) {
   Datagram copy;
-  spectator->spectator.receive(copy_into(copy, data, size), instant(arrived_ns));
+  spectator->spectator.receive(copy_into(copy, data, size), spectator->clock.instant(arrived_ns));
 }
 
 int64_t tw_spectator_next_call_ns(const tw_spectator* spectator) {
-  return call_ns(spectator->spectator.next_call());
+  return spectator->clock.call_ns(spectator->spectator.next_call());
 }
 
 int tw_spectator_poll(tw_spectator* spectator, tw_event* event) {
-  return spectator->spectator.poll(*event) ? 1 : 0;
+  return spectator->clock.give(spectator->spectator.poll(*event), *event);
 }
 
 int tw_spectator_screen(tw_spectator* spectator, int64_t now_ns, tw_screen* screen) {
-  return give(spectator->spectator.screen(instant(now_ns)), screen);
+  return give(spectator->spectator.screen(spectator->clock.instant(now_ns)), screen);
 }
 
 void tw_spectator_get_status(const tw_spectator* spectator, tw_spectator_status* status) {

@@ -77,7 +77,29 @@ TEST(Clocks, AGamesClockMayCountFromAnyOrigin) {
   constexpr Duration kYear = 24h * 365;
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   ASSERT_EXIT(play_by_a_clock_at(50 * kYear), testing::ExitedWithCode(0), "");
-  KNOWN_BUG("F74") EXPECT_EXIT(play_by_a_clock_at(127 * kYear), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(play_by_a_clock_at(127 * kYear), testing::ExitedWithCode(0), "");
+}
+
+TEST(Clocks, TimesAreGivenBackOnTheGamesClock) {
+  for (const Duration offset : {24h * 365 * 285, 24h * 365 * -285}) {
+    Stage stage;
+    const reply::Created created = stage.create(stage.lobby(1));
+    Guest guest(stage, created.tickets[0]);
+    Viewer viewer(stage, created.match);
+    const auto now_ns = [&] { return (stage.timeline.now() + offset).time_since_epoch().count(); };
+    guest.clock_offset = viewer.clock_offset = offset;
+    guest.on_event = viewer.on_event = [&](const tw_event& event) {
+      EXPECT_LE(event.arrived_ns, now_ns());
+      EXPECT_GT(event.arrived_ns, now_ns() - 100'000'000);
+    };
+    guest.after_turn = [&] {
+      EXPECT_GE(tw_client_next_call_ns(guest.client()), now_ns());
+      EXPECT_LT(tw_client_next_call_ns(guest.client()), now_ns() + 1'000'000'000);
+    };
+    stage.run_for(3s);
+    EXPECT_GT(guest.applied, 60U);
+    EXPECT_GT(viewer.states, 0U);
+  }
 }
 
 TEST(Predictions, OfALatePlayerHoldEveryInputOnce) {
