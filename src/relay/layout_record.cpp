@@ -128,9 +128,7 @@ std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, R
     if (!fs::is_regular_file(LayoutRecord(folder).file_, error)) continue;
     const Lineage lineage = LayoutRecord(folder).read(mesh);
     for (const Roster::Site& site : lineage.current.sites) {
-      if (site.name == mesh.sites[me.site].name &&
-          std::ranges::count(site.relays, Roster::Member{self, name}) != 0)
-        return folder;
+      if (std::ranges::count(site.relays, Roster::Member{self, name}) != 0) return folder;
     }
   }
   return std::nullopt;

@@ -3,7 +3,6 @@
 import os
 import subprocess
 
-from known_bug import known_bug
 from mesh import MeshTest, eventually
 
 
@@ -29,6 +28,4 @@ class Renaming(MeshTest):
             status, _ = self.call("oslo", "GET", match + "/result")
             return status not in (0, 503) and status
 
-        answer = eventually(outcome)
-        with known_bug("F61"):
-            self.assertIn(answer, (200, "it refuses to start"))
+        self.assertIn(eventually(outcome), (200, "it refuses to start"))

@@ -43,6 +43,15 @@ class LayoutFile : public testing::Test {
   const LayoutRecord record_{scratch_.path};
 };
 
+TEST_F(LayoutFile, IsFoundInTheOldFolderOfARelayThatWasRenamedWithItsSite) {
+  Mesh mesh = sites_from(6);
+  const std::filesystem::path old_folder = scratch_.path / "site-8";
+  std::filesystem::create_directory(old_folder);
+  ASSERT_TRUE(LayoutRecord(old_folder).write({Roster::of(mesh)}));
+  mesh.relays.back().name = mesh.sites.back().name = "renamed";
+  EXPECT_EQ(LayoutRecord(scratch_.path / "renamed").folder_before_renaming(mesh, kSelf), old_folder);
+}
+
 TEST_F(LayoutFile, GivesBackWhatWasWritten) {
   const Lineage lineage{Roster::of(sites_from(5)),
                         {Roster::of(sites_from(1)), Roster::of(sites_from(8))},
