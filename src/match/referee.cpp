@@ -179,7 +179,7 @@ void Referee::end(EndReason reason) {
   ledger_.write(0, entry::Ending{reason, final_tick}, draft_.entries);
 }
 
-Referee::Progress Referee::advance(Instant heard_until) {
+Referee::Progress Referee::advance(Instant heard_until, const std::function<bool()>& has_time) {
   keep_time(heard_until);
   if (has_backlog()) admit_backlog();
   // A later successor would take the windows that a new head had ended for closed.
@@ -193,7 +193,7 @@ Referee::Progress Referee::advance(Instant heard_until) {
   }
   const Tick first_wrong = rollback_.first_wrong();
   const Tick old_head = ledger_.head();
-  if (plays) simulate();
+  if (plays) simulate(has_time);
   if (fit_ && !plays) log_deferrals(false);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
@@ -217,10 +217,13 @@ void Referee::fit_reach() {
   if (wanted != ledger_.reach_ticks()) ledger_.write(0, entry::Reach{wanted}, draft_.entries);
 }
 
-void Referee::simulate() {
+void Referee::simulate(const std::function<bool()>& has_time) {
   const Tick room = std::max(ledger_.head(), rollback_.oldest() + states_max(game_.table()));
-  const Tick head = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
-  if (!rollback_.replay(ledger_, head)) {
+  const Tick goal = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
+  Tick head = std::min(goal, ledger_.head() + 1);
+  bool stepped = rollback_.replay(ledger_, head);
+  while (stepped && head < goal && (!has_time || has_time())) stepped = rollback_.replay(ledger_, ++head);
+  if (!stepped) {
     const tw_tick failed = ledger_.tick(rollback_.first_wrong());
     return blame_game(&failed);
   }

@@ -81,8 +81,9 @@ class Referee {
     std::int64_t replayed = 0;  ///< Of the steps, those that had been made before.
     bool slipped = false;       ///< The clock has, since the last record. Standbys must be told.
   };
-  /// Every input that arrived before `heard_until` has been admitted.
-  Progress advance(Instant heard_until);
+  /// Every input that arrived before `heard_until` has been admitted. After one new tick it makes further
+  /// ones only while it `has_time`.
+  Progress advance(Instant heard_until, const std::function<bool()>& has_time = {});
   void written(LogIndex index);
   /// Inputs that came with the succession have found no room in a record yet. The head waits for them, so
   /// advance again before admitting any other.
@@ -139,7 +140,7 @@ class Referee {
   [[nodiscard]] MatchClock clock_at(Instant now) const;
   void admit_backlog();
   void fit_reach();
-  void simulate();
+  void simulate(const std::function<bool()>& has_time);
   void seal_through(Tick tick);
   void look_for_the_end();
   // ending.cpp

@@ -49,6 +49,12 @@ struct Relay {
   }
 };
 
+/// How many of so many sites a group uses. Four seats outlive no more deaths than three, and have more to
+/// suffer.
+constexpr std::size_t seats_on(std::size_t sites) {
+  return sites == 4 ? 3 : sites;
+}
+
 struct Mesh {
   Secret secret{};
   std::uint8_t seats = 3;  ///< In a whole group: 3 or 5, and fewer if there are fewer sites.
@@ -73,7 +79,7 @@ struct Mesh {
     return found != sites.end() ? std::optional(static_cast<SiteIndex>(found - sites.begin())) : std::nullopt;
   }
   [[nodiscard]] std::size_t group_size() const {
-    return std::min<std::size_t>(seats, std::ranges::count(sites, true, &Site::holds_seats));
+    return seats_on(std::min<std::size_t>(seats, std::ranges::count(sites, true, &Site::holds_seats)));
   }
 };
 

@@ -16,9 +16,13 @@ std::optional<RelayId> id_of(const Relay* relay) {
 
 std::size_t group_size(const Mesh& mesh, const MatchSpec& spec) {
   if (spec.allowed_sites.empty()) return mesh.group_size();
-  const auto allowed = std::ranges::count_if(
-      mesh.sites, [&](const Site& site) { return site.holds_seats && spec.allows(site.name); });
-  return std::clamp<std::size_t>(allowed, 1, mesh.group_size());
+  // A site that has left the file or changed its name still counts. The group lacks its seat, and is not
+  // whole.
+  const auto allowed = std::ranges::count_if(spec.allowed_sites, [&](const std::string& name) {
+    const std::optional<SiteIndex> site = mesh.find_site(name);
+    return !site || mesh.sites[*site].holds_seats;
+  });
+  return seats_on(std::clamp<std::size_t>(allowed, 1, mesh.group_size()));
 }
 
 std::optional<RelayId> choose_standby(const Placing& placing) {

@@ -10,6 +10,10 @@ using Kind = report::Activity::Kind;
 /// A frame that leaves this soon after the one that it leans on may well arrive first, and be of no use.
 constexpr Duration kOvertaking = 3ms;
 
+/// A turn begins no further tick after this long, or after a tick's own length if that is more. So a game
+/// that is too slow holds back its own clock, and not its thread's other matches or its pulses.
+constexpr Duration kTurnMax = 20ms;
+
 /// The release that covers every authority whose records are in the log, if that is known.
 const seat::Release* release_of_predecessor(const Group& group) {
   return group.release().epoch >= group.log().end().epoch ? &group.release() : nullptr;
@@ -82,7 +86,8 @@ std::optional<StepDown> Authority::tick(const Moment& moment) {
   const Tick due = referee_.clock().tick_at(moment.heard_until);
   if (due <= last_due_) return std::nullopt;
   if (!leader_.review(moment)) return StepDown{};
-  if (pace.is_frame_due(due - std::exchange(last_due_, due))) make_frame(moment);
+  const bool lags = referee_.ledger().head() < last_frame_ && !referee_.ledger().ending();
+  if (pace.is_frame_due(due - std::exchange(last_due_, due)) || lags) make_frame(moment);
   if (last_due_ >= frame_due_ && context_.egress.congested) publish_or_hold(moment.now);
   tally_.report_if_due(context_.host, moment.now);
   return serving_since_ && moment.now >= next_duties_ ? attend_to_duties(moment) : std::nullopt;
@@ -122,7 +127,10 @@ void Authority::make_frame(const Moment& moment) {
 Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
   sessions_.keep_unheard_events();
-  const Referee::Progress progress = referee_.advance(moment.heard_until);
+  const auto has_time = [&] {
+    return context_.host.now() - moment.now < std::max(kTurnMax, Duration{1s} / clock().tick_rate);
+  };
+  const Referee::Progress progress = referee_.advance(moment.heard_until, has_time);
   const LogIndex index = leader_.append(Record::Kind::kPlay, progress.payload, moment.now,
                                         progress.holds_gate, progress.slipped);
   holds_gate_ = progress.holds_gate;

@@ -76,11 +76,16 @@ void Membership::review(const Moment& moment) {
   if (now >= destination_.until) destination_ = {};
   notice_losses(now);
 
+  const std::size_t invited = invitations_.size();
   while (count_other_sites(placing(now).standbys) + 1 < full_size()) {
     const std::optional<RelayId> relay = choose_standby(placing(now));
     if (!relay) break;
     invite(*relay, now);
   }
+  // A fourth seat is not asked for until a fifth can be.
+  const std::size_t sites = count_other_sites(staying_) + 1;
+  if (seating().seats.size() <= seats_on(sites) && seats_on(sites) < sites && invitations_.size() > invited)
+    invitations_.pop_back();
   send_invitations(now);
   if (leader_.may_change_seats()) seating().is_joint() ? finish_change(now) : begin_change(now);
 
@@ -185,6 +190,8 @@ void Membership::begin_change(Instant now) {
   if (ready == 0 && (size <= full_size() || awaits_a_fit_seat(now))) return;
   // A group that grows takes its new seats together: half way, it might need more of them than at either end.
   if (size < full_size() && lost_.empty() && (ready < recruits || !invitations_.empty())) return;
+  const bool awaits_a_fifth = size < full_size() && seats_on(size + ready) == size;
+  if (awaits_a_fifth && lost_.empty() && destination_.relay == kNoRelay) return;
 
   const std::vector<SeatId> seats = best_seats(now);
   // While it is unknown who is alive, letting the wrong seat go could cost the majority.
@@ -241,7 +248,7 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
   for (const SeatId second : seconds) {
     if (seats.size() < seating().seats.size()) seats.push_back(second);
   }
-  seats.resize(std::min(seats.size(), full_size()));
+  seats.resize(seats_on(std::min(seats.size(), full_size())));
   return seats;
 }
 

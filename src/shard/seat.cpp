@@ -1,6 +1,7 @@
 #include "shard/seat.h"
 
 #include "group/timing.h"
+#include "mesh/renaming.h"
 
 namespace tw {
 namespace {
@@ -16,6 +17,7 @@ Seat::Seat(ShardContext& context, const MatchId& match, const std::vector<Link*>
            std::shared_ptr<const Game> game, SeatToken token, Instant now)
     : context_(context),
       group_({context.view->self, token}, match, context.transport),
+      mesh_(context.view->mesh),
       now_(now),
       role_(std::in_place_type<Standby>, group_, MatchClock{now, game->table().tick_rate}, Epoch{}, now),
       state_(context, charter_, group_),
@@ -126,6 +128,8 @@ bool Seat::reconsider() {
 void Seat::run(const Moment& moment) {
   if (state_.broken()) return;
   now_ = moment.now;
+  if (mesh_ != context_.view->mesh && state_.seeded())
+    follow_renaming(charter_.spec, *std::exchange(mesh_, context_.view->mesh), context_.mesh());
   if (Standby* const role = standby()) {
     if (now_ >= role->awaited) context_.stay_alert(std::exchange(role->awaited, kNever) + kTrunkJitter);
     poll(moment);

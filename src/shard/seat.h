@@ -128,6 +128,7 @@ class Seat {
   ShardContext& context_;
   Group group_;
   std::unique_ptr<recording::Tape> tape_;  ///< If the match is recorded.
+  std::shared_ptr<const Mesh> mesh_;       ///< The one whose names of sites the charter has.
   Instant now_;                            ///< As of the call in progress.
   Instant next_review_ = kLongAgo;
   bool reconsidering_ = false;

@@ -23,24 +23,38 @@ TEST(Survival, OneHalfOfFourSitesPlaysOnThoughFiveSeatsWereAskedFor) {
   stage.open(stage.lobby(1));
   fault::partition(stage, 0b0011, kForGood);
   const std::int64_t wait_ms = stage.longest_wait_ms(8s);
-  KNOWN_BUG("F25") EXPECT_LT(wait_ms, 5000);
+  EXPECT_LT(wait_ms, 5000);
 }
 
-TEST(Survival, AMatchThatIsLimitedToSitesIsNotWholeWithoutOneThatWasRenamed) {
-  Stage stage(prop_region({}, 3));
+/// Drains the relay of site "c" from a match that is limited to three sites, and brings it back on a new one.
+MatchId with_a_site_renamed(Stage& stage, bool readdressed) {
   request::Create lobby = stage.lobby(1);
   lobby.sites = {"a", "b", "c"};
   const MatchId match = stage.open(lobby);
   Machine& renamed = *stage.machines[2];
   renamed.drain();
-  ASSERT_TRUE(stage.run_until([&] { return !renamed.is_running(); }, 30s));
+  EXPECT_TRUE(stage.run_until([&] { return !renamed.is_running(); }, 30s));
   Mesh file = *stage.mesh;
   file.sites[2].name = "z";
+  if (readdressed) file.relays[2].address = file.relays[2].address.plus_ports(100);
   for (const auto& machine : stage.machines) machine->reload(std::make_shared<const Mesh>(file));
-  renamed.start();
+  if (!readdressed) renamed.start();
   stage.run_for(10s);
-  const Whereabouts& group = stage.roll(match).newest();
-  KNOWN_BUG("F62") EXPECT_EQ(group.whole, group.seats.size() == 3);
+  return match;
+}
+
+TEST(Survival, AMatchThatIsLimitedToSitesFollowsOneThatWasRenamed) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = with_a_site_renamed(stage, false);
+  EXPECT_TRUE(stage.roll(match).newest().whole);
+  fault::crash(stage, stage.seat(match, 0), kForGood);
+  EXPECT_LT(stage.longest_wait_ms(3s), 1000);
+}
+
+TEST(Survival, AMatchThatIsLimitedToSitesIsNotWholeWithoutOneThatHasGone) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = with_a_site_renamed(stage, true);
+  EXPECT_FALSE(stage.roll(match).newest().whole);
 }
 
 TEST(Survival, TheAuthorityDiesWhileItsStandbysCannotReachEachOther) {
@@ -90,7 +104,7 @@ TEST(Survival, AMatchWithSlowStepsDoesNotStopItsNeighbour) {
   ASSERT_LT(stage.longest_wait_ms(1s), 200);
   ASSERT_GT(its_player.applied, 0U);
   const std::int64_t wait_ms = stage.longest_wait_ms(15s);
-  KNOWN_BUG("F24") EXPECT_LT(wait_ms, 1000);
+  EXPECT_LT(wait_ms, 1000);
 }
 
 /// The first guest can hear only a deposed authority, and the second has just heard its successor.

@@ -35,6 +35,23 @@ TEST(Whole, AStandbyThatFallsSilentAndItsSiteMateAreNotBothSeated) {
   }
 }
 
+TEST(Whole, AGroupOfFiveWithFourSitesUpHasThreeSeatsUntilTheFifthReturns) {
+  Layout layout = region();
+  layout.seats = 5;
+  Story story(layout);
+  fault::crash(story, 4, 8s);
+  story.run_for(3s);
+  Fixture& match = story.host(wired(2));
+  ASSERT_TRUE(story.run_until([&] { return match.is_created(); }, 2s));
+  story.run_for(2s);
+  EXPECT_EQ(sites_seated(story, match), 3);
+  EXPECT_FALSE(match.roll().newest().whole);
+  story.run_for(6s);
+  EXPECT_EQ(sites_seated(story, match), 5);
+  EXPECT_TRUE(match.roll().newest().whole);
+  story.conclude();
+}
+
 TEST(Whole, IsNotSaidByAnAuthorityThatHearsNoStandby) {
   Layout layout = region();
   layout.sites.resize(3);

@@ -116,7 +116,7 @@ void Births::review(const MatchId& match) {
   if (seated && (age >= kWaitForDisks ? leads_.is_known(match) : leads_.is_noted(match))) {
     const auto as_large_as_can_be = [&] {
       const std::size_t able = sites_able_to_host(birth.needs);
-      return able < group_size(*context_.mesh, birth.needs) && whereabouts->seats.size() >= able;
+      return able < group_size(*context_.mesh, birth.needs) && whereabouts->seats.size() >= seats_on(able);
     };
     if (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())
       conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
