@@ -10,7 +10,7 @@ which moved on with the head.
 **Fix.** The head waits when the states from the oldest on would pass 4 MiB, or three windows of them if that is more. At 60 Hz a
 state of 256 KiB is held 31 times, where a silent player needs 11 anyway. The clock is a separate matter
 ([F18](F18-pause-played-out.md)): it runs on for 52 ticks, inputs for those ticks are accepted ahead of the head, and the head makes them up
-in two or three commits. No input loses its tick to this bound.
+in two or three commits. At first standbys took a waiting head for the clock: see [F84](F84-lagging-head-taken-for-clock.md).
 
 **Considered and dropped.** Stopping the clock at 52 ticks and doing no more would still hold 62 states, and an election can bring all 120
 matches to one relay: 1.9 GiB. Keeping only some states and replaying the rest would need the ledger to keep ticks that it has sealed.

@@ -65,6 +65,7 @@ Duration InputClock::target_lead() const {
 }
 
 void InputClock::take_lead(Tick tick, Instant sent, Duration lead) {
+  if (sent < slipped_at_) return;  // It may have been measured by the clock as it was.
   guessing_ = false;
   unled_heads_ = 0;
   head_origin_ = kNever;
@@ -109,6 +110,7 @@ void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
   const bool may_have_slipped = silence + kStep > rate_.time_of(Tick{} + kOutageTicksMax);
   if (may_have_slipped && seen - rtt > origin_ + kStep) {
     guessing_ = true;
+    slipped_at_ = arrived;
     return reset(seen - rtt);
   }
   if (guessing_ && seen - rtt < origin_) return reset(seen - rtt);

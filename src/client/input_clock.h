@@ -84,7 +84,8 @@ class InputClock {
   /// Heads that arrived since a lead was last reported, and the earliest origin that they imply.
   unsigned unled_heads_ = 0;
   Instant head_origin_ = kNever;
-  bool guessing_ = false;  ///< The origin rests on heads that may have been held up.
+  Instant slipped_at_ = kLongAgo;  ///< When a head last showed that the match's clock had slipped.
+  bool guessing_ = false;          ///< The origin rests on heads that may have been held up.
 
   std::array<Instant, kSamplesKept> samples_{};
 };

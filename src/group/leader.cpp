@@ -75,8 +75,9 @@ const Leader::Standby* Leader::find(SeatId id) const {
   return found != standbys_.end() ? &*found : nullptr;
 }
 
-LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool urgent, bool slipped) {
-  const Record record{group_.epoch(), kind, payload, slipped};
+LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool urgent, bool slipped,
+                        std::uint8_t lag) {
+  const Record record{group_.epoch(), kind, payload, slipped, lag};
   TW_CHECK(log_.append(record, encoder_(record), now));
   if (kind == Record::Kind::kSeats) note_halves();
   const bool routine = !urgent && kind == Record::Kind::kPlay && now - last_append_ < kTick + kTick / 4;

@@ -40,8 +40,8 @@ class Leader {
   Leader(Group& group, LogIndex shortest_log, Instant now);
 
   /// Writes a record and sends it. An urgent one goes to every standby at once.
-  LogIndex append(Record::Kind kind, ByteView payload, Instant now, bool urgent = false,
-                  bool slipped = false);
+  LogIndex append(Record::Kind kind, ByteView payload, Instant now, bool urgent = false, bool slipped = false,
+                  std::uint8_t lag = 0);
 
   /// The message shows that a later epoch has begun. Release the lease, and give the message to a Follower.
   [[nodiscard]] bool is_deposed_by(const seat::Message& message) const;

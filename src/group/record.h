@@ -17,14 +17,16 @@ struct Record {
   Kind kind = Kind::kPlay;
   ByteView payload;
   bool slipped = false;  ///< Its writer's clock has slipped, so earlier records say nothing of it any more.
+  std::uint8_t lag = 0;  ///< The ticks by which its head is behind that clock.
 
   void fields(auto& io) {
     std::uint64_t packed =
-        std::uint64_t{epoch.value} << 3 | (slipped ? 4U : 0U) | static_cast<std::uint8_t>(kind);
-    io(packed, Rest{payload});
+        std::uint64_t{epoch.value} << 3 | (slipped || lag != 0 ? 4U : 0U) | static_cast<std::uint8_t>(kind);
+    io(packed);
+    if ((packed & 4) != 0) io(slipped, lag);
+    io(Rest{payload});
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       epoch.value = static_cast<std::uint32_t>(packed >> 3);
-      slipped = (packed & 4) != 0;
       kind = static_cast<Kind>(packed & 3);
     }
   }

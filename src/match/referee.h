@@ -110,6 +110,10 @@ class Referee {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const MatchClock& clock() const { return clock_; }
+  /// The ticks by which the head is behind the clock, while it waits for memory, time or kept inputs.
+  [[nodiscard]] std::uint8_t lag() const {
+    return static_cast<std::uint8_t>(std::max<std::int64_t>(0, std::max(due_, slipped_to_) - ledger_.head()));
+  }
   /// From the confirmed tick to the head.
   [[nodiscard]] ByteView state(Tick tick) const { return rollback_.state(tick); }
   /// The player's last join, leave or command is committed.

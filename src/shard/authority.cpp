@@ -132,7 +132,7 @@ Referee::Progress Authority::write_record(const Moment& moment) {
   };
   const Referee::Progress progress = referee_.advance(moment.heard_until, has_time);
   const LogIndex index = leader_.append(Record::Kind::kPlay, progress.payload, moment.now,
-                                        progress.holds_gate, progress.slipped);
+                                        progress.holds_gate, progress.slipped, referee_.lag());
   holds_gate_ = progress.holds_gate;
   referee_.written(index);
   state_.written(referee_, index);

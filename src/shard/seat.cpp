@@ -97,7 +97,7 @@ void Seat::follow_clock(Instant arrival) {
   if (record.kind != Record::Kind::kPlay || record.payload.empty()) return;
   MatchClock& clock = standby()->clock;
   const auto summary = Reader(record.payload).read<Summary>();
-  const MatchClock seen = MatchClock::with(summary.head, arrival, clock.tick_rate);
+  const MatchClock seen = MatchClock::with(summary.head + record.lag, arrival, clock.tick_rate);
   const bool fresh = std::exchange(standby()->clock_epoch, record.epoch) != record.epoch;
   const Position slip = group_.log().last_slip();
   const bool slipped = std::exchange(standby()->clock_slip, slip) != slip;
@@ -168,10 +168,12 @@ void Seat::announce_candidacy() {
 
 /// The log's head was due before this moment, though perhaps not before the shard last read its socket.
 MatchClock Seat::inherit_clock(Tick head) {
-  // A slip that came with a vote does not say how far.
-  const MatchClock known = standby()->clock_slip == group_.log().last_slip()
+  // A slip that came with a vote does not say when it was.
+  const Log& log = group_.log();
+  const Tick reached = head + (log.last() > log.base() ? log.record(log.last()).lag : 0);
+  const MatchClock known = standby()->clock_slip == log.last_slip()
                                ? standby()->clock
-                               : MatchClock::with(head, now_, standby()->clock.tick_rate);
+                               : MatchClock::with(reached, now_, standby()->clock.tick_rate);
   // Any tick will do for the beat; the origin itself may be before this machine's clock began.
   const Tick lately = std::max(known.tick_at(now_), head);
   const Instant due = std::min(known.due(lately), now_);

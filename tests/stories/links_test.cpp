@@ -153,7 +153,7 @@ TEST(Links, ALimitGoesSoonAfterItsCauseThoughTheRelayHasJustTakenOverAMatch) {
     if (const std::optional<double> limit = lowest_limit(story, 2s)) lingering[share] = *limit;
     story.conclude();
   }
-  KNOWN_BUG("W8") EXPECT_THAT(lingering, testing::IsEmpty());
+  EXPECT_THAT(lingering, testing::IsEmpty());
 }
 
 TEST(Links, AFullRelayDoesNotHoldAPlayerToAPathThatItCannotHear) {

@@ -1,0 +1,46 @@
+// What players' inputs meet just after their match's clock has slipped.
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(Slips, ASuccessorDoesNotTakeAHeadThatWaitedForMemoryForTheClock) {
+  int takeovers = 0;
+  for (Duration cut = 550ms; cut <= 1200ms; cut += 50ms) {
+    SCOPED_TRACE(to_ms(cut));
+    Layout layout = prop_region({.state_bytes = TW_UNMARKED_STATE_BYTES_MAX}, 3);
+    layout.sites = {{{0, 0}}, {{70, 0}}, {{35, 60}}};
+    Stage stage(layout);
+    stage.open(stage.lobby(1));
+    int too_far_ahead = 0;
+    stage.guests[0].on_event = [&](const tw_event& event) {
+      too_far_ahead += event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_TOO_FAR_AHEAD ? 1 : 0;
+    };
+    for (Node relay = 0; relay < 3; ++relay) fault::isolate(stage, relay, cut, fault::From::kRelays);
+    stage.run_for(cut + 1500ms);
+    EXPECT_EQ(too_far_ahead, 0);
+    takeovers += stage.guests[0].epoch > 1 ? 1 : 0;
+    stage.guests[0].on_event = nullptr;
+  }
+  EXPECT_GT(takeovers, 0);
+}
+
+TEST(Slips, APlayerWhoHasJustJoinedIsGivenNoTickFarAheadOfTheMatch) {
+  for (Duration pause = 2600ms; pause < 2700ms; pause += 10ms) {
+    SCOPED_TRACE(to_ms(pause));
+    Stage stage(prop_region({}, 2));
+    const reply::Created created = stage.create(stage.lobby(1));
+    const Guest guest(stage, created.tickets[0]);
+    stage.run_for(500ms);
+    fault::pause(stage, stage.seat(created.match, 1), pause);
+    std::int64_t furthest = 0;
+    for (Duration run{}; run < pause + 1s; run += 10ms) {
+      stage.run_for(10ms);
+      furthest = std::max(furthest, std::int64_t{guest.ticks_given.back()} - guest.head);
+    }
+    EXPECT_LE(furthest, kOpenInputsMax + 4);
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
