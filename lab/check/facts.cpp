@@ -96,7 +96,7 @@ class DiaryReader {
     input.judged_at = at;
     if (frames_ > 0) input.judged_with = stay_.newest;
     input.judged_with_view = newest_view_;
-    judged_since_frame_.push_back(judged.seq);
+    if (at > stay_.newest_at) judged_after_frame_.push_back(judged.seq);
   }
 
   void take(Instant at, const Provisional& frame) {
@@ -108,7 +108,7 @@ class DiaryReader {
       notebook_.broken(Promise::kOrder, "player {} had seen head {}, and then tick {} was corrected", player_,
                        stay_.newest.head, *frame.corrected_from);
     }
-    judged_since_frame_.clear();
+    judged_after_frame_.clear();
     confirmed_before_[frames_++ % kFramesPerEventBatchMax] = stay_.confirmed;
     stay_.newest = {frame.epoch, frame.head};
     stay_.newest_at = at;
@@ -148,7 +148,9 @@ class DiaryReader {
     facts_.saved.push_back({at, closed.reason, closed.final_tick, closed.outcome});
     // A client that never had the final frame takes its last verdicts from the result.
     if (stay_.confirmed != closed.final_tick) {
-      for (const InputSeq seq : judged_since_frame_) inputs_[seq.value].judged_with.reset();
+      for (const InputSeq seq : judged_after_frame_) {
+        if (inputs_[seq.value].judged_at == at) inputs_[seq.value].judged_with.reset();
+      }
     }
     if (frames_ >= kFramesToCatchUp && stay_.confirmed == closed.final_tick) {
       events_through_ = closed.final_tick;
@@ -168,7 +170,7 @@ class DiaryReader {
   ViewHash newest_view_ = 0;
   std::size_t first_undelivered_ = SIZE_MAX;
   std::optional<InputSeq> next_verdict_;
-  std::vector<InputSeq> judged_since_frame_;
+  std::vector<InputSeq> judged_after_frame_;  ///< Later than the newest frame, and so not by it.
   EventNumber next_event_;
   Tick events_from_;
   Tick events_through_;

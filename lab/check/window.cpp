@@ -73,7 +73,8 @@ class WindowCheck {
       case Fate::kOutOfOrder:
         return stamp <= passed_ || joins_after(stamp);
       case Fate::kMatchOver:
-        return facts_.saved.empty() || stamp > facts_.saved.front().final_tick || stamp <= passed_ ||
+        return facts_.saved.empty() || stamp > facts_.saved.front().final_tick ||
+               (stamp <= passed_ && input.judged_with->head >= facts_.saved.front().final_tick) ||
                may_have_broken_the_game(stamp);
       default:
         return false;

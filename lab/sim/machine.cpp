@@ -433,7 +433,10 @@ void Machine::arrive(Datagram datagram) {
   if (port == kControlPort) {
     process_->control->queue(datagram);
     process_->control->wake_after({});
-  } else if (port <= process_->threads && process_->shards[port - 1]->queue(datagram)) {
+  } else if (port > process_->threads) {
+    // Only a shard that an edit of `threads` has taken away may still be written to.
+    TW_CHECK(std::ranges::any_of(processes_, [&](const auto& earlier) { return port <= earlier->threads; }));
+  } else if (process_->shards[port - 1]->queue(datagram)) {
     around_.observer.queued(*this, datagram);
   }
 }
