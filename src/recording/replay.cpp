@@ -52,9 +52,10 @@ void check_result(const MatchResult& result, const MatchResult& saved, const Rep
   const auto require = [](bool same, std::string_view what) {
     if (!same) throw ReplayError(Kind::kDiffers, fmt::format("every state matches, but {}", what));
   };
-  // No seat may have had the states of a broken game's last ticks.
-  require(result.final_tick == saved.final_tick &&
-              (replica.ledger.sealed() == saved.final_tick || game_broke(result.reason)),
+  // No seat may have had the states of a broken game's last ticks: those whose windows were still open.
+  const std::int64_t unsealed = saved.final_tick - replica.ledger.sealed();
+  const std::int64_t unsealed_max = game_broke(result.reason) ? window_ticks(game.table().tick_rate) + 1 : 0;
+  require(result.final_tick == saved.final_tick && unsealed >= 0 && unsealed <= unsealed_max,
           fmt::format("the match ends at tick {}, and the saved result says {}",
                       replica.ledger.sealed().value, saved.final_tick.value));
   // If the game failed, the outcome is the relay's report of that.
