@@ -258,6 +258,9 @@ TEST(Recordings, HoldUpNoDrainThatLeavesACopyBehindOrCouldNotMakeOne) {
     story.run_for(own_disk_hangs ? 9s : recording::HandOver::kPatience);
     ASSERT_TRUE(leaver.is_running());
     EXPECT_NE(story.figures(leaver.node()).drain_debt, "");
+    if (own_disk_hangs) {
+      EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 6s));
+    }
     story.retire({leaver.node()});
   }
 }

@@ -92,7 +92,7 @@ TEST(Feed, ReportsALostMatchThatOnlyAnOrphanKnowsOf) {
 }
 
 TEST(Feed, ReportsALostMatchThatWasBornInAPartition) {
-  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);
     Story story(three_pairs(), seed);
     const NodeSet firsts = 0b010101;
