@@ -81,6 +81,8 @@ class Seat {
   [[nodiscard]] bool finished(Instant now) const;
   /// Its result is on this relay's disk and another site's, so a drain need not wait for the homes.
   void copy() { copies_ = true; }
+  /// What the homes say. It may show that the match has no more use for this seat.
+  void hear(const order::Sighting& sighting, Instant now);
 
   /// What its next tick or append will touch.
   void trace(Footprint& footprint);
@@ -135,6 +137,7 @@ class Seat {
   bool all_joined_ = false;  ///< Spares each report of load a trip to the ledger.
   bool orphaned_ = false;
   bool copies_ = false;
+  bool left_over_ = false;
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
   KeptInputs& kept_;

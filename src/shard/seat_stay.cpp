@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kAdriftAfter = 1s;
 /// A seat that can reach the relays of all the others, and hears of no authority for this long, has no group.
 constexpr Duration kOrphanWait = 5min;
+/// Homes place a match only by word that is newer than this, and so from after the seat's silence began.
+constexpr Duration kSightingAgeMax = 3 * report::kRefreshPeriod + 2s;
 constexpr Duration kSnapshotWait = 10s;
 /// As long as its authority may linger, whose last verdicts still need a majority.
 constexpr Duration kClosedWait = 3s;
@@ -47,10 +49,20 @@ bool Seat::finished(Instant now) const {
   if (authority() != nullptr) return authority()->done();
   if (standby()->follower.dismissed()) return true;
   if (silence(now) <= kClosedWait) return false;
-  if (group_.log().closed()) return true;
+  if (group_.log().closed() || left_over_) return true;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
   if (!state_.seeded()) return silence(now) > kSnapshotWait;
   return silence(now) > kOrphanWait && all_in_reach_since(relays(), *context_.view) < now - kOrphanWait;
+}
+
+void Seat::hear(const order::Sighting& sighting, Instant now) {
+  if (!orphaned_) return;
+  if (const auto* const where = std::get_if<Whereabouts>(&sighting.answer)) {
+    left_over_ |= silence(now) > kSightingAgeMax && where->revision > group_.log().seating().revision.value &&
+                  std::ranges::count(where->seats, context_.view->self) == 0;
+  } else {
+    left_over_ |= std::get<down::Closed>(sighting.answer).why == down::Closed::Why::kSaved;
+  }
 }
 
 void Seat::review_stay() {
@@ -65,6 +77,8 @@ void Seat::review_stay() {
   const bool orphaned = silence(now_) > kOrphanedAfter;
   if (!std::exchange(orphaned_, orphaned) && orphaned)
     context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
+  // It may have missed its dismissal, and those who could repeat it may have gone.
+  if (orphaned && context_.draining) context_.host.report(report::Seeking{charter_.id});
 
   if (state_.broken() || !state_.replica().ledger.outcome()) return;
   concluded_at_ = std::min(concluded_at_, now_);

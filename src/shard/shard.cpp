@@ -103,6 +103,7 @@ void Shard::Parts::obey(Order order) {
                    if (Seat* const seat = seat_of(copy.match)) seat->copy();
                  },
                  [&](const order::Sighting& sighting) {
+                   if (Seat* const seat = seat_of(sighting.match)) seat->hear(sighting, moment_.now);
                    ingress_.relay_sighting(sighting);
                    spectators_.hear(sighting);
                  },

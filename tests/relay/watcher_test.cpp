@@ -68,7 +68,7 @@ class Watching : public testing::Test {
   }
 
   std::unique_ptr<net::Port> port_ = net::open_socket_port(Address::from_v4({127, 0, 0, 1}, 0));
-  std::shared_ptr<Mesh> mesh_ = std::make_shared<Mesh>();
+  std::shared_ptr<Mesh> mesh_ = std::make_shared<Mesh>(Mesh{.sites = {{"only"}}});
   pid_t relay_ = 0;
 };
 

@@ -1,0 +1,12 @@
+# F88: a seat that nobody needed held a drain for five minutes
+
+**Found by** the audit, in its two drains at once, on its first run after [K3](K3-drain-gave-up-on-a-seat.md) was fixed. One relay stood by for a match that no look-up placed there, until it was
+killed 150 s later. The independent test of the fixes to homes and drains found it at the same time, by cutting a relay off while its matches ended.
+
+**Cause.** A seat that misses its dismissal asks its old fellows, and is dismissed again. If the match has ended or moved on, nobody is left to ask. The limit of 17 s that K3's fix removed had
+covered that. Which match it was in the audit's run is not in the logs, so this cause is inferred, from two stories that show the same.
+
+**Fix.** In a drain, a seat that has heard nothing for 5 s asks the homes. It goes if the result is saved. It also goes if they have a later seating without its relay, but only after 17 s of silence: their word may
+be 15 s old, and the seat could have been taken back since. `presumed_lost` and `no_such_match` do not let it go, as a seat is itself evidence against both.
+
+**Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. Both failed before the fix.

@@ -1,0 +1,47 @@
+// A seat that missed its dismissal, and whose fellows have all gone, so that none can repeat it.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr Duration kCut = 20s;
+
+Machine& cut_off_a_standby(Story& story, const Fixture& match) {
+  const Node standby = node_of(match.roll().newest().seats.at(2));
+  fault::isolate(story, standby, kCut);
+  story.run_for(2s);
+  return *story.machines[standby];
+}
+
+void expect_a_quick_drain(Story& story, Machine& relay) {
+  ASSERT_EQ(story.loads().at(relay.node()).standing_by, 1);
+  relay.drain();
+  EXPECT_TRUE(story.run_until([&] { return !relay.is_running(); }, 5s));
+}
+
+TEST(ALeftOverSeat, OfASavedMatchHoldsUpNoDrain) {
+  Story story;
+  Fixture& match = story.play(wired(1));
+  Machine& relay = cut_off_a_standby(story, match);
+  match.end();
+  story.run_for(kCut);
+  ASSERT_TRUE(match.result());
+  expect_a_quick_drain(story, relay);
+}
+
+TEST(ALeftOverSeat, OfAMatchThatPlaysOnWithoutItHoldsUpNoDrain) {
+  Story story;
+  Fixture& match = story.play(wired(1));
+  const std::vector<RelayId> seats = match.roll().newest().seats;
+  Machine& relay = cut_off_a_standby(story, match);
+  for (const RelayId fellow : {seats[0], seats[1]}) {
+    fault::crash(story, node_of(fellow), 100ms);
+    story.run_for(4s);
+  }
+  story.run_for(kCut - 8s);
+  expect_a_quick_drain(story, relay);
+  story.expect_smooth_play(*match.players[0]);
+}
+
+}  // namespace
+}  // namespace tw::sim
