@@ -34,6 +34,13 @@ bool was_cut_short(const Case& c) {
   return reason == "game_fault" || reason == "nondeterministic";
 }
 
+/// A client that the last frames did not reach takes its last verdicts from the result, as it closes.
+bool came_with_the_result(const Verdict& verdict, const Connection& connection) {
+  return closed_as_saved(connection) && !saw_the_final_state(connection) &&
+         verdict.frames_seen == connection.frames.size() &&
+         connection.closing.at - verdict.at < verdict.at - connection.frames.back().at;
+}
+
 }  // namespace
 
 std::string describe(const Answer& answer) {
@@ -122,10 +129,7 @@ void Case::attribute_verdicts(const Connection& connection,
     Fate& fate = fates[found->second];
     if (fate.verdict == nullptr) {
       fate.verdict = &verdict;
-      // A client that the last frames did not reach takes its last verdicts from the result.
-      const bool from_result = closed_as_saved(connection) && !saw_the_final_state(connection) &&
-                               verdict.frames_seen == connection.frames.size();
-      if (verdict.frames_seen > 0 && !from_result)
+      if (verdict.frames_seen > 0 && !came_with_the_result(verdict, connection))
         fate.told_with = &connection.frames[verdict.frames_seen - 1];
       return;
     }

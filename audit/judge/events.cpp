@@ -61,14 +61,15 @@ void check_stream(Case& c, const Connection& connection, std::map<uint32_t, Cont
     next = found + 1;
   }
   if (!closed_as_saved(connection)) return;
-  c.require("no-event-is-missing", next == due.end() || connection.in_gap, [&] {
-    return fmt::format("player {} closed without the events from tick {}, or a gap", connection.player,
+  // A client that is playing does without the last state and events only once frames have stopped for 2 s.
+  const bool served_to_the_end = connection.left == kNever && connection.revoked == kNever &&
+                                 !connection.frames.empty() &&
+                                 connection.closing.at < connection.frames.back().at + 1900ms;
+  c.require("no-event-is-missing", next == due.end() || (connection.in_gap && !served_to_the_end), [&] {
+    return fmt::format("player {} closed without the events from tick {}", connection.player,
                        std::get<0>(*next));
   });
-  // A client that is playing does without the final state only once frames have stopped for 2 s.
-  if (connection.left != kNever || connection.revoked != kNever || connection.frames.empty() ||
-      connection.closing.at >= connection.frames.back().at + 1900ms)
-    return;
+  if (!served_to_the_end) return;
   c.require("last-state-is-final", saw_the_final_state(connection), [&] {
     return fmt::format("player {} closed at {:.3f} s on a result for tick {}, and saw no state marked final",
                        connection.player, seconds(connection.closing.at), connection.closing.final_tick);
