@@ -142,6 +142,8 @@ void append_event(std::string& text, const Activity& event, const Mesh& mesh) {
 
 std::string drain_debt_of(const reply::Status& status) {
   const auto seats = total(status, &report::Load::leading) + total(status, &report::Load::standing_by);
+  if (const auto links = total(status, &report::Load::last_ways_in); links > 0)
+    return fmt::format("{} players to find another entry relay, or to leave", links);
   if (!status.draining || seats == 0) return status.recordings.drain_debt;
   return fmt::format("{} matches to end, or to do without its seats", seats);
 }

@@ -23,6 +23,8 @@ constexpr Rate kCopyRate{12'000, 8'000};
 constexpr Duration kSeekPeriod = 200ms;
 /// Under the period of a client's keepalives, and over any round trip.
 constexpr Duration kRenewalPeriod = 2s;
+/// An entry relay vouches for a link only as it answers it, since the client may since have dropped it.
+constexpr Duration kReportWithin = 1s;
 constexpr Duration kLinkCountPeriod = 500ms;
 
 /// Of searches through all of a player's tickets: again about a tenth of the thread's time.
@@ -179,7 +181,11 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   ++counters.player_datagrams_in;
 
   link->heard = arrival;
-  if (!std::exchange(link->proven, true)) link->local->links_counted = kLongAgo;
+  if (!std::exchange(link->proven, true)) {
+    link->local->links_counted = kLongAgo;
+    // It might as well have come after we had gone, and newcomers may never stop coming.
+    if (context_.draining) WaysIn::spare(*link, arrival);
+  }
   if (const auto* const response = std::get_if<up::Response>(&*message))
     return Links::respond(*link, response->token);
   if (from != link->address && lost >= 0)
@@ -290,7 +296,6 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
   }
   if (local.seat && !local.seat->adrift(now)) return tell(link, route_from(local, now));
   keep_track(link, false, now);
-  if (context_.view->me().entry) ways_in_.report(link);
   if (const down::Route* const route = local.forwarding.route(now)) tell(link, *route);
 }
 
@@ -413,7 +418,10 @@ void Ingress::tell_route(LocalMatch& local) {
 /// Every Route that goes down one of our links passes here. An entry relay keeps the seats to itself.
 void Ingress::tell(Link& link, const down::Route& route) {
   down::Route told = route;
-  if (context_.view->me().entry) told.seats = ways_in_.to_offer(link.hello.match);
+  if (context_.view->me().entry) {
+    told.seats = ways_in_.to_offer(link.hello.match);
+    if (link.proven && moment_.now - link.heard < kReportWithin) ways_in_.report(link);
+  }
   context_.egress.links.send(link, encode_into(encoded_, down::Message{std::move(told)}));
 }
 

@@ -56,7 +56,8 @@ void WaysIn::review_drain(const Moment& moment) {
   context_.egress.links.for_each([&](const Link& link) {
     if (!link.proven || (has_heard && moment.heard_until - link.heard > kLinkFresh)) return;
     report(link);
-    if (moment.now >= link.spared_at + kSparedFor) ++context_.last_ways_in;
+    // A client that has closed is no longer spoken for, and no longer heard.
+    if (link.heard >= link.spared_at + kSparedFor) ++context_.last_ways_in;
   });
 }
 

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "control/custody/custody.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -50,6 +51,15 @@ TEST_F(LayoutFile, IsFoundInTheOldFolderOfARelayThatWasRenamedWithItsSite) {
   ASSERT_TRUE(LayoutRecord(old_folder).write({Roster::of(mesh)}));
   mesh.relays.back().name = mesh.sites.back().name = "renamed";
   EXPECT_EQ(LayoutRecord(scratch_.path / "renamed").folder_before_renaming(mesh, kSelf), old_folder);
+}
+
+TEST_F(LayoutFile, LetsAnEntryRelayStartThatMissedTwoRemovals) {
+  const auto with_an_entry = [](Mesh mesh) {
+    mesh.relays.back().entry = true;
+    return mesh;
+  };
+  ASSERT_EQ(start_with(with_an_entry(sites_from(1))), std::nullopt);
+  KNOWN_BUG("F89") EXPECT_EQ(start_with(with_an_entry(sites_from(3))), std::nullopt);
 }
 
 TEST_F(LayoutFile, GivesBackWhatWasWritten) {

@@ -224,6 +224,19 @@ TEST(AnEntryRelay, ThatIsAPlayersLastWayInDrainsOnlyOnceThereIsAnother) {
   EXPECT_TRUE(story.run_until(both_gone, 10s));
 }
 
+TEST(AnEntryRelay, DrainsThoughMatchesKeepBeginningAndEnding) {
+  Story story(with_spare_entries());
+  for (const Node spare : {Node{2}, Node{5}}) story.machines[spare]->crash();
+  const Machine& leaver = *story.machines[1];
+  for (std::size_t count = 0; count < 60 && leaver.is_running(); ++count) {
+    story.host(entering_by({"a2", "b2"}));
+    if (count >= 8) story.fixtures[count - 8]->end();
+    if (count == 12) story.machines[1]->drain();
+    story.run_for(250ms);
+  }
+  EXPECT_FALSE(leaver.is_running());
+}
+
 TEST(EntryRelays, CanAllBeReplacedUnderAPlayer) {
   Story story(with_spare_entries());
   Fixture& match = story.play(entering_by({"a2", "b2"}));
