@@ -9,7 +9,14 @@ On a full link any change of a datagram's size draws the run again. So both were
 | Probes on a link three quarters full | Over 59.5 frames a second | 2 | 1 |
 | The same | Over 85% of the link found | 6 or 7 | 6 |
 
-The product had not changed, and the stories were lotteries. Each now keeps its bounds, and runs on 10 or 13 seeds, of which two may miss. The share found is held by its mean.
-A fault that struck three runs in ten would fail 13 seeds four times in five, and the old three seeds two times in three. A rare one is now more likely to pass.
+The product had not changed, and the stories were lotteries.
 
-**Still open.** Why one run in twenty is slow to recover is not known, and the other stories that W8 names are as they were.
+**A wrong answer.** Each was first replaced by a sweep of 10 or 13 seeds, of which two might miss by any amount. A third story, of a limit that must go soon after its cause,
+was marked as a known bug for all its three shares when one failed. A review found all of that weaker than 0.4.0: what the stories asserted was right, and the misses are the product's.
+
+**Now.** All three have every assertion of 0.4.0 again, on their own seeds, and none is marked. The two sweeps stand beside them as tests of their own. Of ten other seeds,
+one may be slow to recover, which is as many as are. The sweeps take some 20 s each, so builds with a sanitizer skip them, and run only the stories.
+
+**Still open.** Nothing was mended: the restored stories pass because later changes of traffic drew their runs again, and the next such change may draw a miss.
+Why one run in ten or twenty is slow to recover is not known (the sweep missed on seeds 4 and 9, and a few commits later on seed 6 alone). Nor is it known why a limit once lingered.
+It did not in 48 further runs, of 16 seeds at each share. The other stories that W8 names are as they were.

@@ -12,6 +12,13 @@ namespace {
 constexpr std::size_t kMatches = 12;
 constexpr std::size_t kPlayers = 6;
 
+/// A sweep takes minutes under a sanitizer, which the story beside it already takes through the same code.
+#ifdef TW_SANITIZED
+constexpr bool kRunsSweeps = false;
+#else
+constexpr bool kRunsSweeps = true;
+#endif
+
 double mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
@@ -78,8 +85,18 @@ TEST(Links, ProbesDoNotWearDownTheLimitOfALinkThatIsHalfFull) {
   story.conclude();
 }
 
-/// About one run in twelve loses a frame a second, and one in four finds less than 85%.
 TEST(Links, ProbesCostNoFramesOnALinkThatIsThreeQuartersFull) {
+  const lab::Bottleneck line = line_for_full_relay(1.35);
+  FullRelay story(line);
+  story.run_for(2s);
+  EXPECT_GT(std::ranges::min(Service::during(story, 15s).frames_per_s), 59.5);
+  EXPECT_GT(story.loads().at(0).link_proven_bytes_per_s, 0.85 * line.bit_s / 8);
+  story.conclude();
+}
+
+/// About one run in twelve loses a frame a second, and one in four finds less than 85%.
+TEST(Links, ProbesCostNoFramesInMostRunsOnSuchALink) {
+  if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
   const lab::Bottleneck line = line_for_full_relay(1.35);
   std::vector<double> shares_found;
   int thinned = 0;
@@ -140,7 +157,6 @@ TEST(Links, AStallDoesNotLowerALimitThatIsKnown) {
 }
 
 TEST(Links, ALimitGoesSoonAfterItsCauseThoughTheRelayHasJustTakenOverAMatch) {
-  std::map<double, double> lingering;
   for (const double share : {0.5, 0.8, 0.95}) {
     FullRelay story;
     MatchPlan plan = wired(2);
@@ -150,10 +166,9 @@ TEST(Links, ALimitGoesSoonAfterItsCauseThoughTheRelayHasJustTakenOverAMatch) {
     story.run_for(1800ms);
     fault::crash(story, 1, 1s);
     story.run_for(200ms + 1500ms);
-    if (const std::optional<double> limit = lowest_limit(story, 2s)) lingering[share] = *limit;
+    EXPECT_EQ(lowest_limit(story, 2s), std::nullopt) << share;
     story.conclude();
   }
-  EXPECT_THAT(lingering, testing::IsEmpty());
 }
 
 TEST(Links, AFullRelayDoesNotHoldAPlayerToAPathThatItCannotHear) {
@@ -313,27 +328,49 @@ class WideMesh : public Story {
   }
 };
 
-/// That is when the probes come that find the limits gone. About one run in twenty is slow to recover for
-/// another cause, which is not known.
-TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
-  std::set<std::uint64_t> missed;
-  for (std::uint64_t seed = 2; seed <= 14; ++seed) {
-    WideMesh story(seed);
-    const Service usual = Service::during(story, 1s);
-    for (const auto& machine : story.machines) {
-      story.network.free_inward(machine->node());
-      fault::throttle(story, machine->node(), {8 * usual.bytes_per_s[machine->node()] / 2, 150ms}, 4s);
-    }
-    story.run_for(4500ms);
-    double before = mean(Service::during(story, 500ms).frames_per_s);
-    for (int look = 0; look < 4; ++look) {
-      const std::vector<double> frames = Service::during(story, 500ms).frames_per_s;
-      if (std::ranges::min(frames) <= 0 || mean(frames) <= std::max(before - 2, 45.0)) missed.insert(seed);
-      before = mean(frames);
-    }
-    story.conclude();
+/// Each player's frames a second, in five half seconds that begin half a second after the links are back.
+std::vector<std::vector<double>> frames_after_every_link_was_halved(std::uint64_t seed) {
+  WideMesh story(seed);
+  const Service usual = Service::during(story, 1s);
+  for (const auto& machine : story.machines) {
+    story.network.free_inward(machine->node());
+    fault::throttle(story, machine->node(), {8 * usual.bytes_per_s[machine->node()] / 2, 150ms}, 4s);
   }
-  EXPECT_THAT(missed, testing::SizeIs(testing::Le(2)));
+  story.run_for(4500ms);
+  std::vector<std::vector<double>> looks(5);
+  for (std::vector<double>& frames : looks) frames = Service::during(story, 500ms).frames_per_s;
+  story.conclude();
+  return looks;
+}
+
+double least_mean_after(const std::vector<double>& frames) {
+  return std::max(mean(frames) - 2, 45.0);
+}
+
+/// That is when the probes come that find the limits gone.
+TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
+  for (const std::uint64_t seed : {2, 7, 14}) {
+    const auto looks = frames_after_every_link_was_halved(seed);
+    for (std::size_t look = 1; look < looks.size(); ++look) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", look " << look);
+      EXPECT_GT(std::ranges::min(looks[look]), 0);
+      EXPECT_GT(mean(looks[look]), least_mean_after(looks[look - 1]));
+    }
+  }
+}
+
+/// One run in ten or twenty is slow to recover for another cause, which is not known.
+TEST(Links, FramesDoNotFallAgainInMostOtherRuns) {
+  if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
+  std::set<std::uint64_t> missed;
+  for (const std::uint64_t seed : {3, 4, 5, 6, 8, 9, 10, 11, 12, 13}) {
+    const auto looks = frames_after_every_link_was_halved(seed);
+    for (std::size_t look = 1; look < looks.size(); ++look) {
+      if (std::ranges::min(looks[look]) <= 0 || mean(looks[look]) <= least_mean_after(looks[look - 1]))
+        missed.insert(seed);
+    }
+  }
+  EXPECT_THAT(missed, testing::SizeIs(testing::Le(1)));
 }
 
 }  // namespace
