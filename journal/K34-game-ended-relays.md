@@ -26,4 +26,6 @@ Wild writes, a bad `free`, a game's own threads and the C library's inner calls 
 **Tests.** In `tests/game/containment_test.cpp`, before the fix, the test of `exit` ended its program, that of overruns damaged its neighbour, and that of the allocator never finished.
 `tests/cli/stuck_test.cpp` got 200 from a stuck relay.
 
+The test of the allocator is skipped under the address sanitizer, whose own allocator it could not step out of in time. The real one can take too long as well, which is F96.
+
 **Changed check.** `tests/game_check/check_test.cpp` expected `the game called exit(3)`, and now expects `tick 20: step called exit(3)`. The check still fails the game.

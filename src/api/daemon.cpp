@@ -321,15 +321,17 @@ Duration Daemon::patience() const {
 }
 
 void Daemon::run() {
-  if (const Instant now = net::now(); now >= next_sweep_) {
+  const Instant now = net::now();
+  const bool sweeps = now >= next_sweep_;
+  if (sweeps) {
     next_sweep_ = now + kSweepPeriod;
-    close_stuck(now);
     close_stalled(now);
   }
   // At its limit the library stops listening, and only starts again in the turn after one has closed.
   const bool was_full = connections_.size() >= connections_max_;
   MHD_run(daemon_);
   if (was_full) MHD_run(daemon_);
+  if (sweeps) close_stuck(now);  // Only now: the bytes that woke us were unread too.
 }
 
 void Daemon::respond(RequestKey key, HttpResponse response) {

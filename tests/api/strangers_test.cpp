@@ -76,6 +76,20 @@ TEST_F(ServerTest, ClosesOnWhatTheLibraryCannotGetPast) {
   }
 }
 
+TEST_F(ServerTest, TakesAChunkWhoseSizeComesSlowly) {
+  start();
+  const RawConnection connection(server_->port());
+  connection.write(head("POST /v1/ping-tickets", "Transfer-Encoding: chunked\r\n"));
+  for (const char* const part : {"2", ";", "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "\r\n"}) {
+    std::this_thread::sleep_for(120ms);
+    connection.write(part);
+  }
+  connection.write("{}\r\n0\r\n\r\n");
+  ASSERT_FALSE(connection.is_closed());
+  take_questions(1).at(0)(reply::PingTicket{});
+  EXPECT_THAT(connection.read(), StartsWith("HTTP/1.1 201"));
+}
+
 TEST_F(ServerTest, TakesChunksThatComeSlowly) {
   start();
   const RawConnection connection(server_->port());

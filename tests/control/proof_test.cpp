@@ -82,6 +82,23 @@ TEST(PresumedLost, IsNotSaidOfAMatchThatPlaysBeyondAPartition) {
   }
 }
 
+TEST(PresumedLost, IsNotSaidOfAMatchOnOneSiteThatIsCutOffWhileItsHomesRestart) {
+  World world(europe(8));
+  const RelayId london = world.relay_at("london");
+  request::Create create = world.lobby_in("london");
+  create.sites = {"london"};
+  std::vector<MatchId> matches(16);
+  for (MatchId& match : matches) match = std::get<reply::Created>(world.ask(london, create)).match;
+  const std::vector<RelayId> rest = part(world, {london});
+  for (const RelayId relay : rest) {
+    world.kill(relay);
+    world.start(relay);
+    world.run_for(2s);
+  }
+  world.run_for(2 * control::kLostAfter + 5s);
+  EXPECT_EQ(denied(world, rest[0], matches), 0);
+}
+
 TEST(PresumedLost, IsSaidOnceTheSeatsAreBackWithoutTheMatch) {
   World world(europe(8));
   const reply::Created created = world.create("london");

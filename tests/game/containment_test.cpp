@@ -1,4 +1,5 @@
 // A call that would end, damage or lock up its process fails, and does nothing else.
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
@@ -73,6 +74,8 @@ TEST(Containment, AnOverrunOfALargeStateReachesNothing) {
 // That sanitizer runs the handler itself, and jumping out of it leaves every signal blocked for good.
 #ifndef TW_THREAD_SANITIZER
 TEST(Containment, AHangIsLeftFromTheGamesOwnCodeAndNotFromTheAllocators) {
+  if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr)
+    GTEST_SKIP() << "The sanitizer's allocator takes longer to step through than the guard allows.";
   for (int round = 0; round < 10; ++round)
     ASSERT_THAT(wreck("allocate"), HasSubstr("did not return within 50 ms at module+"));
 }

@@ -276,12 +276,9 @@ bool Inquiries::is_in_steady_touch(const Relay& relay) const {
 bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const {
   const Mesh& mesh = *context_.mesh;
   if (seats.empty()) {
-    // The homes have it only from their disks, so it may sit anywhere.
-    std::set<SiteIndex> unheard;
-    for (const Relay& relay : mesh.relays) {
-      if (!relay.entry && !is_in_steady_touch(relay)) unheard.insert(relay.site);
-    }
-    return 2 * unheard.size() <= mesh.group_size();
+    // The homes have it only from their disks, so it may sit anywhere, and on one site alone.
+    return std::ranges::all_of(mesh.relays,
+                               [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); });
   }
   std::size_t unheard = 0;
   for (const RelayId seat : seats) {
