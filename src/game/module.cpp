@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 #include <stdexcept>
+#include <vector>
 
 #include "crypto/keys.h"
 #include "game/elf_file.h"
@@ -124,17 +125,23 @@ tw_game enter(void* library, const std::string& options) {
   return validated(*table);
 }
 
+/// An earlier version's assets may be gone by now, and that must not keep its successors out.
+std::string load_on_trial(const std::string& path, const std::string& options, bool earlier) {
+  const KeptSurroundings surroundings;
+  void* library = nullptr;
+  try {
+    library = open_library(path);
+    enter(library, options);
+  } catch (const Refusal& refusal) {
+    if (!earlier || library == nullptr) return refusal.what();
+  }
+  return "";
+}
+
 /// Any program that loads games can thus be started to try one.
 [[gnu::constructor]] void before_main(int argc, char** argv) {
   fix_stack_sizes();
-  serve_trial(argc, argv, [](const std::string& path, const std::string& options) -> std::string {
-    try {
-      enter(open_library(path), options);
-    } catch (const Refusal& refusal) {
-      return refusal.what();
-    }
-    return "";
-  });
+  serve_trial(argc, argv, load_on_trial);
 }
 
 /// The versions that are loaded. A refusal is not remembered, since its cause may lie outside the file.
@@ -166,19 +173,40 @@ class Modules {
 
   /// The descriptor of a loaded copy stays open for good: the loader knows a library by its path, and
   /// would answer a reused number with the earlier library.
-  static void* open_copy(ByteView content, const std::string& options, const std::string& label) {
+  void* open_copy(ByteView content, const std::string& options, const std::string& label) {
     const int copy = copy_module(content, label);
     require_os(copy >= 0, "cannot copy it to memory");
     try {
-      if (const auto failure = try_apart(copy, options)) throw Refusal(*failure);
-      return open_library(fmt::format("/proc/self/fd/{}", copy));
+      const TrialModule module{copy, options};
+      const bool shares = pass_trials(module);
+      void* const library = open_library(fmt::format("/proc/self/fd/{}", copy));
+      if (shares) sharers_.push_back(module);
+      return library;
     } catch (const Refusal&) {
       close(copy);
       throw;
     }
   }
 
+  /// A library is loaded once for all versions, and may not bear what a second one does to it. Returns
+  /// whether the module brings any.
+  [[nodiscard]] bool pass_trials(const TrialModule& module) const {
+    const TrialVerdict alone = try_apart({&module, 1});
+    if (alone.failure) throw Refusal(*alone.failure);
+    if (!alone.brings_libraries || sharers_.empty()) return alone.brings_libraries;
+    std::vector<TrialModule> all = sharers_;
+    all.push_back(module);
+    const TrialVerdict together = try_apart(all);
+    require(
+        !together.failure,
+        "it loads alone, but its trial with the loaded versions that also use shared libraries failed (link "
+        "those statically, or restart): {}",
+        together.failure.value_or(""));
+    return true;
+  }
+
   std::mutex mutex_;
+  std::vector<TrialModule> sharers_;  ///< Those opened that bring libraries, in the order of their loading.
   std::list<Opened> opened_;
   std::map<GameVersion, std::shared_ptr<const Game>> games_;
 };

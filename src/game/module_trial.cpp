@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -10,19 +11,21 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <cstring>
+#include <list>
 #include <system_error>
+#include <vector>
 
 namespace tw {
 namespace {
 
 constexpr const char* kTrialName = "tw-module-trial";
-/// The trial's descriptors. It writes kAnswered to the last, and then what is wrong.
-constexpr int kModule = 3;
-constexpr int kAnswer = 4;
-constexpr char kAnswered = '=';
+/// The trial's descriptors. It writes one of the two marks to kAnswer, and then what is wrong.
+constexpr int kAnswer = 3;
+constexpr int kFirstModule = 4;
+constexpr char kBroughtNone = '=';
+constexpr char kBroughtLibraries = '+';
 constexpr off_t kAnswerBytesMax = 1 << 20;
 constexpr off_t kLastWordsBytesMax = 300;
 
@@ -33,7 +36,7 @@ void require_os(int error) {
 /// A descriptor whose number is none of the trial's, so that they can be put in place in any order.
 class Spare {
  public:
-  explicit Spare(int file) : file_(file < 0 ? file : fcntl(file, F_DUPFD_CLOEXEC, kAnswer + 1)) {
+  Spare(int file, int least) : file_(file < 0 ? file : fcntl(file, F_DUPFD_CLOEXEC, least)) {
     const int error = file_ < 0 ? errno : 0;
     if (file >= 0) close(file);
     require_os(error);
@@ -56,16 +59,24 @@ class Spare {
 };
 
 /// Returns its status.
-int run_trial(const Spare& module, const Spare& output, const Spare& answer, const std::string& options) {
+int run_trial(std::span<const TrialModule> modules, const Spare& output, const Spare& answer,
+              int first_spare) {
+  const std::string parent = std::to_string(getpid());
+  std::vector<const char*> words{kTrialName, parent.c_str()};
+  std::list<Spare> copies;
+  for (const TrialModule& module : modules) {
+    copies.emplace_back(fcntl(module.copy, F_DUPFD_CLOEXEC, 0), first_spare);
+    words.push_back(module.options.c_str());
+  }
+  words.push_back(nullptr);
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_adddup2(&files, output.file(), STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&files, output.file(), STDERR_FILENO);
-  posix_spawn_file_actions_adddup2(&files, module.file(), kModule);
   posix_spawn_file_actions_adddup2(&files, answer.file(), kAnswer);
-  posix_spawn_file_actions_addclosefrom_np(&files, kAnswer + 1);
-  const std::string parent = std::to_string(getpid());
-  const std::array<const char*, 4> words{kTrialName, parent.c_str(), options.c_str(), nullptr};
+  int place = kFirstModule;
+  for (const Spare& copy : copies) posix_spawn_file_actions_adddup2(&files, copy.file(), place++);
+  posix_spawn_file_actions_addclosefrom_np(&files, place);
   pid_t child = 0;
   const int error =
       posix_spawn(&child, "/proc/self/exe", &files, nullptr, const_cast<char**>(words.data()), environ);
@@ -86,30 +97,50 @@ std::string describe_death(int status, std::string last_words) {
                      last_words.empty() ? "" : ", after printing: ", last_words);
 }
 
+int count_loaded_files() {
+  int count = 0;
+  dl_iterate_phdr(
+      [](dl_phdr_info* /*file*/, std::size_t /*size*/, void* total) {
+        ++*static_cast<int*>(total);
+        return 0;
+      },
+      &count);
+  return count;
+}
+
 }  // namespace
 
-std::optional<std::string> try_apart(int copy, const std::string& options) {
+TrialVerdict try_apart(std::span<const TrialModule> modules) {
   try {
-    const Spare module(fcntl(copy, F_DUPFD_CLOEXEC, 0));
-    const Spare output(memfd_create("output", MFD_CLOEXEC));
-    const Spare answer(memfd_create("answer", MFD_CLOEXEC));
-    const int status = run_trial(module, output, answer, options);
+    const int first_spare = kFirstModule + static_cast<int>(modules.size());
+    const Spare output(memfd_create("output", MFD_CLOEXEC), first_spare);
+    const Spare answer(memfd_create("answer", MFD_CLOEXEC), first_spare);
+    const int status = run_trial(modules, output, answer, first_spare);
     const std::string said = answer.tail(kAnswerBytesMax);
-    if (!said.starts_with(kAnswered)) return describe_death(status, output.tail(kLastWordsBytesMax));
-    return said.size() > 1 ? std::optional(said.substr(1)) : std::nullopt;
+    if (!said.starts_with(kBroughtNone) && !said.starts_with(kBroughtLibraries))
+      return {.failure = describe_death(status, output.tail(kLastWordsBytesMax))};
+    if (said.size() > 1) return {.failure = said.substr(1)};
+    return {.brings_libraries = said.starts_with(kBroughtLibraries)};
   } catch (const std::system_error& error) {
-    return error.what();
+    return {.failure = error.what()};
   }
 }
 
 void serve_trial(int argc, char** argv, TrialLoad load) {
-  if (argc != 3 || std::strcmp(argv[0], kTrialName) != 0) return;
+  if (argc < 3 || std::strcmp(argv[0], kTrialName) != 0) return;
   prctl(PR_SET_NAME, kTrialName);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (std::to_string(getppid()) != argv[1]) _exit(EXIT_FAILURE);
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
-  const std::string answer = kAnswered + load(fmt::format("/proc/self/fd/{}", kModule), argv[2]);
+  const std::vector<std::string> options(argv + 2, argv + argc);  // The games may keep pointing at them.
+  const int count = argc - 2;
+  const int files_before = count_loaded_files();
+  std::string wrong;
+  for (int index = 0; index < count && wrong.empty(); ++index)
+    wrong = load(fmt::format("/proc/self/fd/{}", kFirstModule + index), options[index], index + 1 < count);
+  const std::string answer =
+      (count_loaded_files() > files_before + count ? kBroughtLibraries : kBroughtNone) + wrong;
   _exit(write(kAnswer, answer.data(), answer.size()) == std::ssize(answer) ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 

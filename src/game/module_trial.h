@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 
 namespace tw {
@@ -12,11 +13,22 @@ namespace tw {
 /// Part of the refusal of a module that ended its process.
 inline constexpr std::string_view kDiedLoading = "as it loaded";
 
-/// Loads the module at this path, and returns what is wrong with it, or "".
-using TrialLoad = std::string (*)(const std::string& path, const std::string& options);
+/// Loads the module at this path, and returns what is wrong with it, or "". Of an `earlier` version, only
+/// what keeps it out of the process counts as wrong.
+using TrialLoad = std::string (*)(const std::string& path, const std::string& options, bool earlier);
 
-/// `copy` is a descriptor of the module. Returns why it cannot be loaded, if it cannot.
-[[nodiscard]] std::optional<std::string> try_apart(int copy, const std::string& options);
+struct TrialModule {
+  int copy;  ///< A descriptor of the module.
+  std::string options;
+};
+
+struct TrialVerdict {
+  std::optional<std::string> failure;  ///< Why it cannot be loaded, if it cannot.
+  bool brings_libraries = false;       ///< It loaded one that the program does not start with.
+};
+
+/// Loads them in this order into one new process. All but the last are earlier versions.
+[[nodiscard]] TrialVerdict try_apart(std::span<const TrialModule> modules);
 
 /// To be called before main(). In a process that try_apart() started, it calls `load` and never returns.
 void serve_trial(int argc, char** argv, TrialLoad load);

@@ -1,5 +1,7 @@
 add_subdirectory(modules)
 tidewater_tests(game tw_game tw_skyline_brawl test_modules)
-add_dependencies(game_test neighbour wrecker)
-target_compile_definitions(game_test PRIVATE
-  NEIGHBOUR_MODULE="$<TARGET_FILE:neighbour>" WRECKER_MODULE="$<TARGET_FILE:wrecker>")
+foreach(module chess draughts halma ludo neighbour wrecker)
+  string(TOUPPER ${module} name)
+  add_dependencies(game_test ${module})
+  target_compile_definitions(game_test PRIVATE ${name}_MODULE="$<TARGET_FILE:${module}>")
+endforeach()

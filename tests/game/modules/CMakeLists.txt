@@ -1,6 +1,17 @@
-# These crash on purpose, so they are built as a studio's module would be: without our sanitizers.
-foreach(module faulty neighbour not_a_game wrecker)
+add_library(registry SHARED registry.cpp)
+set(enrolled chess draughts halma ludo)
+foreach(module ${enrolled})
+  add_library(${module} MODULE enrolled.cpp)
+  target_compile_definitions(${module} PRIVATE NAME="${module}")
+  target_link_libraries(${module} PRIVATE registry)
+endforeach()
+set(plain faulty neighbour not_a_game wrecker)
+foreach(module ${plain})
   add_library(${module} MODULE ${module}.cpp)
+endforeach()
+
+# These crash on purpose, so they are built as a studio's module would be: without our sanitizers.
+foreach(module registry ${enrolled} ${plain})
   set_target_properties(${module} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_include_directories(${module} PRIVATE ${PROJECT_SOURCE_DIR}/include)
   target_compile_options(${module} PRIVATE -fno-sanitize=all -Wno-uninitialized)
