@@ -4,9 +4,13 @@
 killed 150 s later. The independent test of the fixes to homes and drains found it at the same time, by cutting a relay off while its matches ended.
 
 **Cause.** A seat that misses its dismissal asks its old fellows, and is dismissed again. If the match has ended or moved on, nobody is left to ask. The limit of 17 s that K3's fix removed had
-covered that. Which match it was in the audit's run is not in the logs, so this cause is inferred, from two stories that show the same.
+covered that.
 
 **Fix.** In a drain, a seat that has heard nothing for 5 s asks the homes. It goes if the result is saved. It also goes if they have a later seating without its relay, but only after 17 s of silence: their word may
-be 15 s old, and the seat could have been taken back since. `presumed_lost` and `no_such_match` do not let it go, as a seat is itself evidence against both.
+be 15 s old, and the seat could have been taken back since. 
 
-**Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. Both failed before the fix.
+**A wrong guess.** I took that to be the audit's case too, and the audit went on failing. Its seat belonged to a match that had lost its majority in an earlier double kill. `presumed_lost` alone must not let a seat
+go, since the others may only be apart. So the seat also needs to see that their relays have restarted since it first knew them, and that too few are left for a majority. It waits the 17 s here too: going at once lost the ending
+from the feed, in the story in which it is the only home that knows of the match.
+
+**Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. All three failed before the fix.

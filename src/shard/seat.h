@@ -115,6 +115,8 @@ class Seat {
   [[nodiscard]] Duration silence(Instant now) const;
   /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
   void review_stay();
+  void note_lives();
+  [[nodiscard]] bool has_outlived_its_majority() const;
   [[nodiscard]] std::vector<RelayId> relays() const;
   void note_condition();
   void start_tape();
@@ -138,6 +140,8 @@ class Seat {
   bool orphaned_ = false;
   bool copies_ = false;
   bool left_over_ = false;
+  /// The life of its relay in which each seat of the seating was first seen. It ends with that life.
+  std::vector<std::pair<SeatId, Life>> lives_;
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
   KeptInputs& kept_;

@@ -30,6 +30,11 @@ Instant all_in_reach_since(const std::vector<RelayId>& relays, const MeshView& v
   return since;
 }
 
+Life life_of(RelayId id, const MeshView& view) {
+  const Relay* const relay = view.mesh->find(id);
+  return relay != nullptr ? view.of(*relay).life : Life{};
+}
+
 }  // namespace
 
 bool Seat::adrift(Instant now) const {
@@ -56,18 +61,41 @@ bool Seat::finished(Instant now) const {
 }
 
 void Seat::hear(const order::Sighting& sighting, Instant now) {
-  if (!orphaned_) return;
+  if (!orphaned_ || !context_.draining) return;
   if (const auto* const where = std::get_if<Whereabouts>(&sighting.answer)) {
     left_over_ |= silence(now) > kSightingAgeMax && where->revision > group_.log().seating().revision.value &&
                   std::ranges::count(where->seats, context_.view->self) == 0;
-  } else {
-    left_over_ |= std::get<down::Closed>(sighting.answer).why == down::Closed::Why::kSaved;
+    return;
   }
+  const down::Closed::Why why = std::get<down::Closed>(sighting.answer).why;
+  if (why == down::Closed::Why::kSaved) left_over_ = true;
+  // Seats that are presumed lost may only be apart, and a result that is concluded has yet to be saved. The
+  // wait gives this relay time to feed the loss, if it is the only home that knows of the match.
+  left_over_ |= why == down::Closed::Why::kPresumedLost && silence(now) > kSightingAgeMax &&
+                !state_.replica().ledger.outcome() && has_outlived_its_majority();
+}
+
+void Seat::note_lives() {
+  const Seating& seating = group_.log().seating();
+  std::erase_if(lives_, [&](const auto& known) { return !seating.has(known.first); });
+  for (const SeatId seat : seating.members()) {
+    const Life life = life_of(seat.relay, *context_.view);
+    if (life != Life{} && std::ranges::count(lives_, seat, &std::pair<SeatId, Life>::first) == 0)
+      lives_.emplace_back(seat, life);
+  }
+}
+
+bool Seat::has_outlived_its_majority() const {
+  return !group_.log().seating().is_quorum([&](SeatId seat) {
+    const auto known = std::ranges::find(lives_, seat, &std::pair<SeatId, Life>::first);
+    return known == lives_.end() || known->second == life_of(seat.relay, *context_.view);
+  });
 }
 
 void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
   if (!state_.seeded() || copies_ || group_.log().closed()) return;
+  note_lives();
 
   if (adrift(now_) && standby() != nullptr) {  // No batch will fill now, and no checkpoint will come.
     state_.catch_up_fully(now_);

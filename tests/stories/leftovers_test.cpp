@@ -29,6 +29,20 @@ TEST(ALeftOverSeat, OfASavedMatchHoldsUpNoDrain) {
   expect_a_quick_drain(story, relay);
 }
 
+TEST(ALeftOverSeat, WhoseFellowsDiedTogetherHoldsUpNoDrain) {
+  Layout wider = region();
+  for (const double x : {20.0, 30.0, 40.0}) wider.sites.push_back({{x, 0}});
+  for (const Layout& layout : {region(), wider}) {
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+      Story story(layout, seed);
+      const std::vector<RelayId> seats = story.play(wired(1)).roll().newest().seats;
+      for (const RelayId fellow : {seats[0], seats[1]}) fault::crash(story, node_of(fellow), 1s);
+      story.run_for(kCut);
+      expect_a_quick_drain(story, *story.machines[node_of(seats[2])]);
+    }
+  }
+}
+
 TEST(ALeftOverSeat, OfAMatchThatPlaysOnWithoutItHoldsUpNoDrain) {
   Story story;
   Fixture& match = story.play(wired(1));

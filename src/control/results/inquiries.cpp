@@ -259,7 +259,7 @@ void Inquiries::judge_silence(Open::iterator entry, const Evidence& evidence) {
   }
   const std::vector<RelayId>& seats = evidence.whereabouts->seats;
   if (majority && evidence.unsaved && cannot_be_playing(inquiry, seats)) return finish(entry, lost);
-  if (context_.draining) return give_up(entry, evidence);
+  if (context_.draining && inquiry.purpose != Purpose::kSeek) return give_up(entry, evidence);
   if (std::exchange(inquiry.seats_asked, true)) return;
   for (const RelayId seat : seats) {
     if (!context_.homes.includes(slot_of(inquiry.match), seat))
