@@ -17,14 +17,14 @@ constexpr Rate kWideRate{1000, 4000};
 struct Sum {
   std::vector<Span> spans;
   std::optional<Position> length;
-  std::size_t evicted = 0;
+  bool evicted = false;
   bool growing = false;
 
   explicit Sum(const std::vector<std::pair<RelayId, Holdings>>& heard) {
     for (const auto& [relay, holdings] : heard) {
       spans.insert(spans.end(), holdings.spans.begin(), holdings.spans.end());
       if (holdings.length) length = std::min(*holdings.length, length.value_or(*holdings.length));
-      evicted += holdings.evicted ? 1 : 0;
+      evicted |= holdings.evicted;
       growing |= holdings.growing && !(holdings.evicted && holdings.spans.empty());
     }
   }
@@ -101,9 +101,6 @@ void Searches::judge(Open::iterator entry) {
   const Sum sum(search.heard);
   const auto is_silent = [&](RelayId relay) { return find_relay(search.heard, relay) == search.heard.end(); };
   const auto is_awaited = [&](RelayId relay) { return is_silent(relay) && !host_.is_lost(relay); };
-  // What some homes evict goes to others, so all must be heard.
-  const bool gone = sum.evicted >= host_.copies_wanted(search.match) && !sum.growing &&
-                    std::ranges::none_of(host_.homes(search.match), is_silent);
   const std::vector<RelayId> asked = asked_in(search);
   if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || sum.growing)) {
     if (now < search.ask_at) return;
@@ -114,8 +111,6 @@ void Searches::judge(Open::iterator entry) {
     return;
   }
 
-  const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};
-  if (gone) return finish(entry, evicted);
   if (sum.growing) return finish(entry, Missing{Why::kStillWriting, "the recording is still being written"});
   if (!search.wide && asked.size() < host_.mesh().relays.size()) {
     if (!wide_questions_.take(kWideRate, now, static_cast<std::int64_t>(host_.mesh().relays.size())))
@@ -125,14 +120,15 @@ void Searches::judge(Open::iterator entry) {
     search.ask_at = now;
     return;
   }
-  // Any relay may be a former home, whose pieces have yet to move.
+  // Any relay may be a former home, whose pieces have yet to move, or have taken what the homes evicted.
   const auto may_hold_some = [&](const Relay& relay) { return !relay.entry && is_silent(relay.id); };
   if (std::ranges::any_of(host_.mesh().relays, may_hold_some)) {
     return finish(entry,
                   Missing{Why::kUnavailable,
                           "some of the recording may be on a relay that is down or cannot read its disk"});
   }
-  finish(entry, sum.evicted > 0 ? evicted : incomplete(sum));
+  const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};
+  finish(entry, sum.evicted ? evicted : incomplete(sum));
 }
 
 void Searches::finish(Open::iterator entry, Reply reply) {

@@ -47,11 +47,21 @@ std::vector<Span> short_of(const Holdings& ours, const std::vector<const Holding
   return parts;
 }
 
-/// A home that is full, and has about as much room as we have, evicted it for its age. Ours is soon to
-/// follow.
+/// A home that is full, and has about as much room as we have, evicted it for its age. Further copies go only
+/// into spare room, where they displace nothing.
 bool shows_age(const Holdings& theirs, const Holdings& ours) {
   return theirs.evicted && theirs.spans.empty() && !theirs.room.has_spare() &&
          theirs.room.allowed_bytes >= ours.room.allowed_bytes / 4 * 3;
+}
+
+/// Adds other relays that stay, until there are `count`. Each match starts at a relay of its own.
+void add_stand_ins(const Host& host, const MatchId& match, std::vector<RelayId>& keepers, std::size_t count) {
+  const std::vector<Relay>& relays = host.mesh().relays;
+  for (std::size_t step = 0; step < relays.size() && keepers.size() < count; ++step) {
+    const Relay& relay = relays[(match.bytes.back() + step) % relays.size()];
+    if (!relay.entry && host.stays(relay.id) && std::ranges::count(keepers, relay.id) == 0)
+      keepers.push_back(relay.id);
+  }
 }
 
 }  // namespace
@@ -98,12 +108,7 @@ std::optional<std::vector<RelayId>> Sweep::keepers_of(const MatchId& match) cons
     return keepers;
   }
   std::erase_if(keepers, [&](RelayId home) { return !host_.stays(home); });
-  const std::vector<Relay>& relays = host_.mesh().relays;
-  for (std::size_t step = 0; step < relays.size() && keepers.size() < kKeepersMin; ++step) {
-    const Relay& relay = relays[(match.bytes.back() + step) % relays.size()];
-    if (!relay.entry && host_.stays(relay.id) && std::ranges::count(keepers, relay.id) == 0)
-      keepers.push_back(relay.id);
-  }
+  add_stand_ins(host_, match, keepers, kKeepersMin);
   return keepers;
 }
 
@@ -179,7 +184,7 @@ std::vector<RelayId> Sweep::takers_in(const Check& check, bool old) const {
     // It did not keep what we gave it.
     if (leaving != nullptr && (theirs.leaving || (theirs.evicted && leaving->copied.contains(check.match))))
       return true;
-    const bool needs_spare = old || (theirs.evicted && theirs.spans.empty());
+    const bool needs_spare = theirs.spans.empty() && (old || theirs.evicted);
     return theirs.room.allowed_bytes == 0 || (needs_spare && !theirs.room.has_spare());
   });
   std::ranges::stable_sort(takers, {}, [&](RelayId taker) {
@@ -202,12 +207,21 @@ bool Sweep::conclude(const Check& check) {
 
   const bool old = std::ranges::any_of(copies, [&](const Holdings* copy) { return shows_age(*copy, ours); });
   const std::vector<RelayId> takers = takers_in(check, old);
-  const auto is_excused = [&](RelayId relay) {
-    return is_leaving() && !takers.empty() && tally_.silent.contains(relay);
-  };
+  const auto has_spare = [&](RelayId taker) { return check.heard.at(taker).room.has_spare(); };
+  const auto is_overdue = [&](RelayId relay) { return tally_.silent.contains(relay); };
+  if (is_leaving() && std::ranges::none_of(takers, has_spare) &&
+      std::ranges::all_of(silent_in(check), is_overdue)) {
+    // Any other relay may have room, or a copy from an earlier sweep.
+    std::vector<RelayId>& keepers = checks_.at(ours.question).keepers;
+    const std::size_t asked = keepers.size();
+    add_stand_ins(host_, check.match, keepers, host_.mesh().relays.size());
+    for (const RelayId relay : std::span(keepers).subspan(asked))
+      host_.send(relay, {Task{Seek{ours.question, check.match}}});
+  }
+  const auto is_excused = [&](RelayId relay) { return is_leaving() && !takers.empty() && is_overdue(relay); };
   if (!std::ranges::all_of(silent_in(check), is_excused)) return false;
-  // A full home would only evict it again.
-  if (old && (takers.empty() || !is_leaving())) {
+  // Ours is soon to follow only if we are full too: the relays of a larger site fill more slowly.
+  if (old && takers.empty() && !ours.room.has_spare()) {
     ++tally_.safe;
     return true;
   }

@@ -1,0 +1,111 @@
+// With equal budgets, the lone relay of a small site is full long before the relays of a large one.
+#include "tests/recording/recorded.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr Node kLargeSiteRelays = 4;
+constexpr Node kLoneB = kLargeSiteRelays;
+constexpr Node kLoneC = kLargeSiteRelays + 1;
+
+Layout uneven_sites() {
+  Layout layout = region();
+  layout.sites.resize(3);
+  layout.sites[0].relays = kLargeSiteRelays;
+  return layout;
+}
+
+void set_equal_budgets(Recorded& story) {
+  for (const auto& machine : story.machines) machine->recording_store.usage.allowed_bytes = 4U << 20;
+}
+
+void leave_no_spare_room(Recorded& story, Node relay) {
+  recording::Usage& usage = story.machines[relay]->recording_store.usage;
+  usage.allowed_bytes = usage.bytes / 7 * 8 - 8;
+}
+
+/// Spends its budget on newer recordings, the same on every relay, so that it evicts the match.
+void crowd_out(Recorded& story, Node relay, const Fixture& match) {
+  MemoryRecordings& store = story.machines[relay]->recording_store;
+  std::vector<recording::Task> offers{recording::Offer{0, {match.id(), {0, 1}}, Bytes(100)}};
+  store.execute(offers, story.machines[relay]->now());
+  offers.clear();
+  for (std::uint8_t number = 0; number < 100; ++number) {
+    for (recording::Position first = 0; first < 4; ++first) {
+      offers.emplace_back(recording::Offer{
+          0, {recording::recorded_id(number), {first, first + 1}, first == 3}, Bytes(16'000, number)});
+    }
+  }
+  store.execute(offers, story.machines[relay]->now() + 1s);
+  const recording::Task seek = recording::Seek{0, match.id()};
+  const auto held = std::get<recording::Holdings>(store.execute({&seek, 1}).answers[0]);
+  ASSERT_TRUE(held.evicted && held.spans.empty());
+  ASSERT_FALSE(store.usage.room().has_spare());
+}
+
+struct LastCopy {
+  const Fixture& match;
+  Node holder;
+};
+
+/// A recording that both lone relays have evicted, and that its home in the large site still has.
+LastCopy leave_last_copy(Recorded& story) {
+  set_equal_budgets(story);
+  for (;;) {
+    const Fixture& match = story.play_to_the_end();
+    const Node holder = std::min(story.home(match, 0), story.home(match, 1));
+    if (holder >= kLargeSiteRelays) continue;
+    for (const Node lone : {kLoneB, kLoneC}) crowd_out(story, lone, match);
+    return {match, holder};
+  }
+}
+
+TEST(UnevenSites, ADrainGivesWhatFullHomesEvictedToARelayWithRoom) {
+  for (const bool full : {false, true}) {
+    Recorded story(uneven_sites());
+    const auto [match, holder] = leave_last_copy(story);
+    if (full) leave_no_spare_room(story, holder);
+    ASSERT_EQ(story.verify(match, kLoneB), std::nullopt) << full;
+    story.retire({holder});
+    story.run_for(2s);
+    EXPECT_EQ(story.verify(match, kLoneB), std::nullopt) << full;
+  }
+}
+
+TEST(UnevenSites, ADrainWithRoomToSpareWaitsIfNobodyElseHasAny) {
+  Recorded story(uneven_sites());
+  const Node holder = leave_last_copy(story).holder;
+  for (Node relay = 0; relay < kLargeSiteRelays; ++relay) {
+    if (relay != holder) story.machines[relay]->recording_store.usage.allowed_bytes = 0;
+  }
+  story.machines[holder]->drain();
+  story.run_for(30s);
+  EXPECT_TRUE(story.machines[holder]->is_running());
+}
+
+TEST(UnevenSites, ARecordingIsNotCalledEvictedWhileARelayThatIsNoHomeHasIt) {
+  Recorded story(uneven_sites());
+  const auto [match, holder] = leave_last_copy(story);
+  story.retire({holder});
+  story.machines[holder]->recording_store.usage.allowed_bytes = 0;
+  story.machines[holder]->start();
+  story.run_for(10s);
+  EXPECT_EQ(story.verify(match, kLoneB), std::nullopt);
+}
+
+TEST(UnevenSites, WhatAFullHomeEvictedIsCopiedToAHomeWithRoom) {
+  for (const bool full : {false, true}) {
+    Recorded story;
+    set_equal_budgets(story);
+    const Fixture& match = story.play_to_the_end();
+    if (full) leave_no_spare_room(story, story.home(match, 1));
+    for (const std::size_t rank : {0, 4}) crowd_out(story, story.home(match, rank), match);
+    story.ask(0, recording::Locate{match.id()});  // A simulated disk reports only when it is asked.
+    story.run_for(20s);
+    story.lose_with_its_disk(story.home(match, 1), kForGood);
+    EXPECT_EQ(story.verify(match, story.home(match, 2)), std::nullopt) << full;
+  }
+}
+
+}  // namespace
+}  // namespace tw::sim
