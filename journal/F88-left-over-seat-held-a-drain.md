@@ -11,6 +11,7 @@ be 15 s old, and the seat could have been taken back since.
 
 **A wrong guess.** I took that to be the audit's case too, and the audit went on failing. Its seat belonged to a match that had lost its majority in an earlier double kill. `presumed_lost` alone must not let a seat
 go, since the others may only be apart. So the seat also needs to see that their relays have restarted since it first knew them, and that too few are left for a majority. It waits the 17 s here too: going at once lost the ending
-from the feed, in the story in which it is the only home that knows of the match.
+from the feed, in the story in which it is the only home that knows of the match. The audit then failed once more: lives were noted once a second, and a relay
+can die and be back in less. They are now noted as the seats change.
 
-**Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. All three failed before the fix.
+**Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. All four failed before the fix.

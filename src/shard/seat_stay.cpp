@@ -77,6 +77,7 @@ void Seat::hear(const order::Sighting& sighting, Instant now) {
 
 void Seat::note_lives() {
   const Seating& seating = group_.log().seating();
+  lives_revision_ = seating.revision;
   std::erase_if(lives_, [&](const auto& known) { return !seating.has(known.first); });
   for (const SeatId seat : seating.members()) {
     const Life life = life_of(seat.relay, *context_.view);

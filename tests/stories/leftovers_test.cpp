@@ -43,6 +43,20 @@ TEST(ALeftOverSeat, WhoseFellowsDiedTogetherHoldsUpNoDrain) {
   }
 }
 
+TEST(ALeftOverSeat, WhoseFellowsRestartedJustAfterTheBirthHoldsUpNoDrain) {
+  for (std::size_t survivor = 0; survivor < 3; ++survivor) {
+    Story story;
+    Fixture& match = story.host(wired(1));
+    ASSERT_TRUE(story.run_until([&] { return match.is_created(); }, 5s));
+    const std::vector<RelayId> seats = match.roll().newest().seats;
+    for (const RelayId fellow : seats) {
+      if (fellow != seats[survivor]) fault::crash(story, node_of(fellow), 200ms);
+    }
+    story.run_for(kCut + 3s);
+    expect_a_quick_drain(story, *story.machines[node_of(seats[survivor])]);
+  }
+}
+
 TEST(ALeftOverSeat, OfAMatchThatPlaysOnWithoutItHoldsUpNoDrain) {
   Story story;
   Fixture& match = story.play(wired(1));
