@@ -66,9 +66,12 @@ bool Ledger::withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn) {
   }
 
   Player& entrant = players_[player];
+  bool follows_withdrawn = false;
   for (InputSeq seq = entrant.next_seq - std::int64_t{kOpenInputsMax}; seq < entrant.next_seq; ++seq) {
     Ruling now = ruling(player, seq);
-    if (seq >= from || now.applied_at > final_tick) {
+    const bool lost_its_grounds = follows_withdrawn && now.verdict.fate == Fate::kOutOfOrder;
+    if (seq >= from || now.applied_at > final_tick || lost_its_grounds) {
+      follows_withdrawn = true;
       count(entrant.figures, now.verdict, -1);
       now = {.verdict = {Fate::kMatchOver}};
     }

@@ -291,6 +291,17 @@ TEST_F(RefereeTest, ASuccessorWhoseGameFailsKeepsTheTicksThatItInherited) {
   EXPECT_TRUE(standby.fit);
 }
 
+TEST_F(RefereeTest, NoInputIsOutOfOrderBehindOneThatABrokenGameNeverApplied) {
+  frames_through(20);
+  ASSERT_EQ(send(0, 30, -160ms), Verdict{});
+  ASSERT_EQ(send(0, 21, -1ms).fate, Fate::kOutOfOrder);
+  send(1, 25, -70ms, IfLate::kRefuse, summing::kPoison);
+  frame(25);
+  ASSERT_EQ(standby.ledger.ending().value().final_tick, Tick{24});
+  for (const InputSeq seq : {InputSeq{0}, InputSeq{1}})
+    EXPECT_EQ(standby.ledger.ruling(0, seq).verdict.fate, Fate::kMatchOver);
+}
+
 TEST_F(RefereeTest, AStepThatFailsEndsTheMatchWithItsInputsAndNeverReachesAStandby) {
   frames_through(20);
   send(1, 21, -1ms, IfLate::kRefuse, summing::kPoison);
