@@ -153,6 +153,10 @@ TEST_F(Relays, JunkOnEveryPortIsCountedAndHarmless) {
 
 TEST_F(Relays, AReloadIsTakenWholeOrNotAtAll) {
   RelayProcess& relay = start(settings(0));
+  // A relay that it has never compared with might hold the only copies, and could not be left out.
+  for (std::size_t index = 1; index < kCount; ++index) start(settings(index));
+  ask_until<reply::Status>(relay, request::Status{},
+                           [](const reply::Status& status) { return status.caught_up; });
   auto smaller = std::make_shared<Mesh>(*mesh);
   smaller->relays.pop_back();
   smaller->sites.pop_back();
