@@ -6,12 +6,23 @@ killed 150 s later. The independent test of the fixes to homes and drains found 
 **Cause.** A seat that misses its dismissal asks its old fellows, and is dismissed again. If the match has ended or moved on, nobody is left to ask. The limit of 17 s that K3's fix removed had
 covered that.
 
-**Fix.** In a drain, a seat that has heard nothing for 5 s asks the homes. It goes if the result is saved. It also goes if they have a later seating without its relay, but only after 17 s of silence: their word may
-be 15 s old, and the seat could have been taken back since. 
+**Fix.** A seat in a drain, which has heard from no authority, goes if one of these holds.
 
-**A wrong guess.** I took that to be the audit's case too, and the audit went on failing. Its seat belonged to a match that had lost its majority in an earlier double kill. `presumed_lost` alone must not let a seat
-go, since the others may only be apart. So the seat also needs to see that their relays have restarted since it first knew them, and that too few are left for a majority. It waits the 17 s here too: going at once lost the ending
-from the feed, in the story in which it is the only home that knows of the match. The audit then failed once more: lives were noted once a second, and a relay
-can die and be back in less. They are now noted as the seats change.
+| Evidence | After a silence of | Why so long |
+|---|---|---|
+| The homes have the result | 5 s | |
+| They place the match without this relay, or know of no such match, as after its expiry | 17 s | Their word may be 15 s old, and the seat could have been taken back since |
+| So many of its fellows' relays have restarted that no majority is left | 17 s | This relay may be the only home that knows of the match, and must feed its loss. Going at once failed that story |
 
-**Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. All four failed before the fix.
+`presumed_lost` alone does not let it go, since the others may only be apart.
+
+**Wrong guesses.** The audit failed four more times, and I guessed at each cause where I should have printed the seats at once.
+
+1. I took its seat for that of a saved match. It belonged to one that was lost in an earlier double kill.
+2. Relays' lives were noted once a second, and a relay can die and be back in less. They are now noted as the seats change.
+3. I blamed the homes, whose proof of a loss was also required and is often not to be had while a relay is away. It is no longer required, but that was not the cause.
+4. Printing showed recruits whose founder had died in mid-birth. Their seating had revision 0, which I had taken to mean that the lives were noted already.
+
+**Risk that is left.** A seat that missed two changes of seats, and is still a member, could go by the third rule while it is needed.
+
+**Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. Each of the five failed before its part of the fix. None covers an expired result.

@@ -17,7 +17,7 @@ went from seat to seat, and the sound matches beside it lost their results. Afte
 Poking more often until the thread happens to be in the module is a gamble, since such a loop spends nearly all its time in the allocator.
 Ending whatever ran when an authority died would end innocent matches.
 
-**Cost.** Two more copies of the state for each step, and one of each view: by the earlier measurement 13 us for 256 KiB. A hang inside a library can hold its thread for 50 ms longer.
+**Cost.** Two more copies of the state for each step, and one of each view: by the earlier measurement 13 us for 256 KiB. With all the fixes since 0.4.0, a core hosts 112 matches of a 150 KB game where it hosted 147, and this is the likely cause. A hang inside a library can hold its thread for 50 ms longer.
 
 **Still open.** A state of over 256 KiB is stepped in place, because copying 4 MiB twice a step would undo what `marking_step` is for. It needs fenced pages of its own,
 and so another type than `Bytes` in `Replica` and `StateChanges`. `Containment.AnOverrunOfALargeStateReachesNothing` shows it, and is expected to fail.

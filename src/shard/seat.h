@@ -142,7 +142,7 @@ class Seat {
   bool left_over_ = false;
   /// The life of its relay in which each seat of the seating was first seen. It ends with that life.
   std::vector<std::pair<SeatId, Life>> lives_;
-  LogIndex lives_revision_;
+  std::optional<LogIndex> lives_revision_;
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
   KeptInputs& kept_;

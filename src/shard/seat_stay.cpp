@@ -62,17 +62,15 @@ bool Seat::finished(Instant now) const {
 
 void Seat::hear(const order::Sighting& sighting, Instant now) {
   if (!orphaned_ || !context_.draining) return;
+  const bool is_fresh = silence(now) > kSightingAgeMax;
   if (const auto* const where = std::get_if<Whereabouts>(&sighting.answer)) {
-    left_over_ |= silence(now) > kSightingAgeMax && where->revision > group_.log().seating().revision.value &&
+    left_over_ |= is_fresh && where->revision >= group_.log().seating().revision.value &&
                   std::ranges::count(where->seats, context_.view->self) == 0;
     return;
   }
+  // Seats that are presumed lost may only be apart. A match is unknown once its result has expired.
   const down::Closed::Why why = std::get<down::Closed>(sighting.answer).why;
-  if (why == down::Closed::Why::kSaved) left_over_ = true;
-  // Seats that are presumed lost may only be apart, and a result that is concluded has yet to be saved. The
-  // wait gives this relay time to feed the loss, if it is the only home that knows of the match.
-  left_over_ |= why == down::Closed::Why::kPresumedLost && silence(now) > kSightingAgeMax &&
-                !state_.replica().ledger.outcome() && has_outlived_its_majority();
+  left_over_ |= why == down::Closed::Why::kSaved || (is_fresh && why == down::Closed::Why::kNoSuchMatch);
 }
 
 void Seat::note_lives() {
@@ -108,6 +106,10 @@ void Seat::review_stay() {
     context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
   // It may have missed its dismissal, and those who could repeat it may have gone.
   if (orphaned && context_.draining) context_.host.report(report::Seeking{charter_.id});
+  // The wait gives this relay time to feed the loss, if it is the only home that knows of the match. A result
+  // that is concluded has yet to be saved.
+  left_over_ |= context_.draining && silence(now_) > kSightingAgeMax && !state_.broken() &&
+                !state_.replica().ledger.outcome() && has_outlived_its_majority();
 
   if (state_.broken() || !state_.replica().ledger.outcome()) return;
   concluded_at_ = std::min(concluded_at_, now_);

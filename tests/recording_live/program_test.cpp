@@ -171,6 +171,11 @@ TEST_F(Recordings, OfFortyFiveMinutesComeWholeFromPiecesOnSeveralSitesOrNotAtAll
   const std::string whole = contents(twr_);
   sqlite::Database(file_.find("paris-1")->data / "recordings.db", SQLITE_OPEN_READWRITE)
       .run("UPDATE pieces SET checksum = 0 WHERE first > 100000");
+  // By now london may have been given second copies of frankfurt's pieces.
+  sqlite::Database(file_.find("london-1")->data / "recordings.db", SQLITE_OPEN_READWRITE)
+      .run_script(fmt::format("ATTACH '{}' AS dead; UPDATE main.pieces SET checksum = 0 WHERE first > 100000 "
+                              "AND first IN (SELECT first FROM dead.pieces)",
+                              (file_.find("frankfurt-1")->data / "recordings.db").string()));
   std::ostringstream received;
   EXPECT_THAT(client("london-1").download("/v1/matches/" + match + "/recording", received).message(),
               HasSubstr("broke off"));

@@ -12,11 +12,16 @@ constexpr std::uint32_t kStateBytes = 2 << 20;
 /// Witness, followed by bytes that do not compress.
 std::shared_ptr<const Game> large_game() {
   static const std::shared_ptr<const Game> witness = make_witness_game(kRules);
+  // Drawn out here, since under a sanitizer that takes longer than a game's call may.
+  static const Bytes noise = [] {
+    Bytes bytes(kStateBytes - sizeof(Witness));
+    std::ranges::generate(bytes, std::mt19937{std::uint32_t{kStateBytes}});
+    return bytes;
+  }();
   tw_game table = witness->table();
   table.state_bytes = kStateBytes;
   table.init = [](void* state, const tw_setup* setup) {
-    const std::span bytes(static_cast<std::uint8_t*>(state), kStateBytes);
-    std::ranges::generate(bytes.subspan(sizeof(Witness)), std::mt19937{static_cast<unsigned>(setup->seed)});
+    std::memcpy(static_cast<std::uint8_t*>(state) + sizeof(Witness), noise.data(), noise.size());
     return witness->table().init(state, setup);
   };
   return std::make_shared<const Game>(table, witness->version());

@@ -57,6 +57,28 @@ TEST(ALeftOverSeat, WhoseFellowsRestartedJustAfterTheBirthHoldsUpNoDrain) {
   }
 }
 
+TEST(ALeftOverSeat, WhoseFounderRestartedInMidBirthHoldsUpNoDrain) {
+  int left_over = 0;
+  for (Duration delay = 0ms; delay < 60ms; delay += 4ms) {
+    Story story;
+    MatchPlan plan = wired(1);
+    plan.pin = "a";
+    story.host(plan);
+    story.run_for(delay);
+    fault::crash(story, 0, 200ms);
+    story.run_for(1s);
+    story.fixtures[0]->end();
+    story.run_for(kCut + 10s);
+    for (const auto& machine : story.machines) {
+      if (story.loads().at(machine->node()).standing_by == 0) continue;
+      ++left_over;
+      expect_a_quick_drain(story, *machine);
+      break;
+    }
+  }
+  EXPECT_GT(left_over, 0);
+}
+
 TEST(ALeftOverSeat, OfAMatchThatPlaysOnWithoutItHoldsUpNoDrain) {
   Story story;
   Fixture& match = story.play(wired(1));
