@@ -23,6 +23,7 @@ covered that.
 3. I blamed the homes, whose proof of a loss was also required and is often not to be had while a relay is away. It is no longer required, but that was not the cause.
 4. Printing showed recruits whose founder had died in mid-birth. Their seating had revision 0, which I had taken to mean that the lives were noted already.
 
-**Risk that is left.** A seat that missed two changes of seats, and is still a member, could go by the third rule while it is needed.
+**Risk that is left.** A review found two ways, by reading, in which the third rule could free a seat that is needed. One holds a joint seating, misses its end, and counts the former half as dead.
+Another first sees a fellow before its relay's new beacon, and so takes it for dead from then on. Each also needs a restart, a drain and 17 s apart. Neither has been shown.
 
 **Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. Each of the five failed before its part of the fix. None covers an expired result.
