@@ -24,6 +24,11 @@ asked about it, and the second to ask is left waiting.
 **A wrong guess.** The first version raised the revision always, since that needs no state. But a newer Route makes a client ask down all its other links, and the
 stories of thin uplinks then failed: 57 inputs a second on their ticks, where 59 are required.
 
+**A bug in that fix,** found by reading. The offers took the place of the seats in an ordinary Route. A client that goes direct can have an entry relay in its ticket, if a home
+or a seat has since been made one, and it would then have dropped its links to the seats for that relay alone. Released clients would too, so the cure is the relay's: the offers
+now come in a Route of their own, with no authority, which those ignore. Sending it with every Route added to the load of full links, so it goes every 2 s at most, except in a drain.
+`AnEntryRelay.GivesAClientThatGoesDirectNothingToTakeForSeats` failed before.
+
 **Left.** A released client behind entry relays cannot learn a new address, and a reload has nothing to wait with. Spectators keep their ticket's addresses. Both need a new ticket, as the manual now says.
 
 **Cost.** An entry relay sends the authority 30 bytes for each link every 5 s. Its drain takes seconds, or for a released client's last way in, the rest of the match.

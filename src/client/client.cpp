@@ -92,6 +92,7 @@ Instant Client::next_call() const {
 }
 
 void Client::leave() {
+  if (phase_ == Phase::kJoining && has_asked_) return send_leaves(Phase::kWithdrawing, updated_at_);
   if (phase_ == Phase::kJoining) close(TW_CLOSE_LEFT, updated_at_ == kNever ? Instant{} : updated_at_);
   if (phase_ != Phase::kPlaying) return;
   phase_ = Phase::kFinishing;
@@ -115,7 +116,11 @@ void Client::prefetch(std::uint32_t stage) const {
 void Client::advance_phase(Instant now) {
   if (phase_ != Phase::kFinishing) return;
   if ((play_.inputs().count() > 0 || !commands_.empty()) && now < phase_ends_at_) return;
-  phase_ = Phase::kLeaving;
+  send_leaves(Phase::kLeaving, now);
+}
+
+void Client::send_leaves(Phase phase, Instant now) {
+  phase_ = phase;
   phase_ends_at_ = now + kLeaveWait;
   request_at_ = now;
   requests_ = 0;
@@ -133,9 +138,14 @@ void Client::request(Instant now) {
     if (path.get() == primary || requests_ > 0) path->link.send(payload, now);
   }
   ++requests_;
+  has_asked_ = true;
 }
 
 std::optional<tw_close_cause> Client::cause_to_close(Instant now) const {
+  if (phase_ == Phase::kWithdrawing) {
+    const bool over = ending_ && ending_->why == down::Closed::Why::kSaved;
+    return over || now >= phase_ends_at_ ? std::optional(TW_CLOSE_LEFT) : std::nullopt;
+  }
   if (phase_ == Phase::kLeaving && now >= phase_ends_at_) return TW_CLOSE_LEFT;
   if (now >= alive_at_ + kUnreachableAfter) return TW_CLOSE_UNREACHABLE;
   if (paths_.size_limit().is_hopeless(now)) return TW_CLOSE_DATAGRAMS_TOO_LARGE;
@@ -245,6 +255,11 @@ void Client::take_standing(const down::Standing& standing, const Path& path, Ins
   if (standing.revoked()) return close(TW_CLOSE_REVOKED, arrived);
   if (standing.generation < generation_) return;
   const bool ours = standing.connection == context_.hello.connection;
+  if (phase_ == Phase::kWithdrawing) {
+    // Any other may be the answer to an earlier Join.
+    if (ours ? standing.left : standing.generation > generation_ + 1) close(TW_CLOSE_LEFT, arrived);
+    return;
+  }
   if (phase_ != Phase::kJoining) {
     if (!ours) return close(TW_CLOSE_REPLACED, arrived);
     commands_.take(standing, arrived, play_.events());

@@ -42,6 +42,7 @@ class Client {
     kPlaying,
     kFinishing,  ///< The game has left, and what is open gets a moment for its verdicts.
     kLeaving,
+    kWithdrawing,  ///< The game has left while a Join was unanswered, which the match may have taken.
     kClosed
   };
 
@@ -56,6 +57,7 @@ class Client {
 
   void forgive_pause(Instant now);
   void advance_phase(Instant now);
+  void send_leaves(Phase phase, Instant now);
   /// Sends a Join or a Leave, if it is time to.
   void request(Instant now);
   [[nodiscard]] std::optional<tw_close_cause> cause_to_close(Instant now) const;
@@ -70,6 +72,7 @@ class Client {
   Instant phase_ends_at_ = kNever;
   Instant request_at_ = kLongAgo;
   unsigned requests_ = 0;
+  bool has_asked_ = false;        ///< A request has been sent.
   std::uint32_t generation_ = 0;  ///< Ours once joined; until then, the one to replace.
   std::uint64_t bytes_received_ = 0;
   std::uint64_t datagrams_received_ = 0;

@@ -36,7 +36,8 @@ struct Link {
   /// Where its client says that the authority is. That counts for this link alone.
   Epoch claimed_epoch{};
   RelayId claimed_authority = kNoRelay;
-  Instant spared_at = kLongAgo;  ///< When its client was last known to need it no more.
+  Instant offered_at = kLongAgo;  ///< When an entry relay last told its client of ways in.
+  Instant spared_at = kLongAgo;   ///< When its client was last known to need it no more.
 
   struct Move {
     Address to;

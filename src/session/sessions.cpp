@@ -14,6 +14,8 @@ constexpr Duration kFrameSilenceMax = 200ms;
 /// The fault may be the player's own line, so few frames are spent on finding out.
 constexpr Duration kDetourGap = 200ms;
 constexpr Rate kCommandRate{4, 8};
+/// Each join, and the leave that it allows, is an event for every other player.
+constexpr Rate kJoinRate{2, 8};
 /// The log does not show a player who sends no inputs, so any player gets this long to find a new authority.
 constexpr Duration kGraceAfterMove = 2s;
 /// News of a successor reaches any player who is listening, and its answer comes back, within this.
@@ -89,12 +91,10 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
   const Ledger::Player& player = entrant(origin.player);
   Session& session = sessions_[origin.player];
   const bool fresh = origin.connection != player.connection;
-  if (fresh && referee_.ledger().has_fenced(origin.player, origin.connection)) {
-    // It never heard that it had joined, and would take the place back from the client that followed it.
-    if (referee_.is_settled(origin.player))
-      tell(origin.path, down::Standing{epoch_, player.generation, origin.connection, true});
-    return;
-  }
+  // One that never heard that it had joined would take the place back from the client that followed it.
+  if (fresh && (origin.connection == session.withdrawn ||
+                referee_.ledger().has_fenced(origin.player, origin.connection)))
+    return tell_gone(origin);
   if (fresh && join.replaces != player.generation)
     return void(send_standing(origin.player, origin.path, origin.arrival));
 
@@ -104,17 +104,23 @@ void Sessions::join(const Origin& origin, const up::Join& join) {
     return void(send_standing(origin.player, origin.path, origin.arrival));
   }
   if (fresh || player.presence == Presence::kTimedOut) {
-    // One join at a time, which limits a player to one for each commit.
+    // Its client repeats one that cannot be taken yet.
     if (!referee_.has_room() || !referee_.is_settled(origin.player)) return;
+    if (fresh && !session.limits.joins.take(kJoinRate, origin.arrival)) return;
     referee_.join(origin.player, origin.connection);
     if (fresh) {
-      session = {.meter = session.meter, .commands = session.commands};
+      session = {.limits = session.limits, .meter = session.meter, .withdrawn = session.withdrawn};
       streams_.restart(origin.player);
     }
   }
   session.heard = std::max(session.heard, origin.arrival);
   if (!session.streaming && (!session.awaits_standing || origin.path.direct())) session.path = origin.path;
   session.awaits_standing = standing_awaited_ = true;
+}
+
+void Sessions::tell_gone(const Origin& origin) {
+  if (referee_.is_settled(origin.player))
+    tell(origin.path, down::Standing{epoch_, entrant(origin.player).generation, origin.connection, true});
 }
 
 void Sessions::turn_away(const Origin& origin) {
@@ -137,6 +143,11 @@ OrderOutcome Sessions::obey(const BackendOrder& order) {
 
 void Sessions::leave(const Origin& origin) {
   const Ledger::Player& player = entrant(origin.player);
+  if (origin.connection != player.connection &&
+      !referee_.ledger().has_fenced(origin.player, origin.connection)) {
+    sessions_[origin.player].withdrawn = origin.connection;
+    return tell_gone(origin);
+  }
   if (origin.connection != player.connection || player.presence == Presence::kLeft) {
     return void(send_standing(origin.player, origin.path, origin.arrival));
   }
@@ -156,7 +167,7 @@ void Sessions::take_command(const Origin& origin, const up::Command& command) {
   // Its client repeats one that cannot be taken yet.
   Session& session = sessions_[origin.player];
   if (player.presence != Presence::kPresent || !referee_.has_room() || !referee_.is_settled(origin.player) ||
-      !session.commands.take(kCommandRate, origin.arrival)) {
+      !session.limits.commands.take(kCommandRate, origin.arrival)) {
     return;
   }
   referee_.command(origin.player, command.bytes);
@@ -242,7 +253,7 @@ void Sessions::consider_detour(Session& session, const Origin& origin, const up:
 
 bool Sessions::may_admit(PlayerIndex player, Instant now) {
   const Rate rate{2 * referee_.clock().tick_rate, std::int64_t{2} * kOpenInputsMax};
-  return referee_.has_room() && sessions_[player].inputs.take(rate, now);
+  return referee_.has_room() && sessions_[player].limits.inputs.take(rate, now);
 }
 
 void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
@@ -278,9 +289,9 @@ bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {
     if (waiting == nullptr || !admit(*waiting)) break;
   }
   if (!newest) return whole;
-  using Limits = std::numeric_limits<std::int16_t>;
+  using Range = std::numeric_limits<std::int16_t>;
   const std::int64_t lead = (referee_.clock().due(*newest) - origin.arrival) / down::kLeadUnit;
-  session.lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Limits::min(), Limits::max()));
+  session.lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Range::min(), Range::max()));
   return whole;
 }
 

@@ -77,6 +77,13 @@ class Sessions {
   [[nodiscard]] Service service(Instant since) const;
 
  private:
+  /// What holds a ticket, whichever client uses it.
+  struct Limits {
+    TokenBucket inputs;
+    TokenBucket commands;
+    TokenBucket joins;
+  };
+
   struct Session {
     bool streaming = false;  ///< Its client has said what it holds, so frames can be made for it.
     bool awaits_standing = false;
@@ -92,9 +99,9 @@ class Sessions {
     Instant told_end_at = kLongAgo;
     InputSeq first_open;
     std::optional<std::int16_t> lead;
-    TokenBucket inputs;
+    Limits limits;
     ConnectionMeter meter;
-    TokenBucket commands;
+    ConnectionId withdrawn{};  ///< The last that left without having joined. Its Join may be on its way.
     EventFeed events;
     struct {
       CommandNumber number;
@@ -104,6 +111,8 @@ class Sessions {
   };
 
   void join(const Origin& origin, const up::Join& join);
+  /// To a client that is not the player's present one, and never will be.
+  void tell_gone(const Origin& origin);
   void turn_away(const Origin& origin);
   void leave(const Origin& origin);
   void take_command(const Origin& origin, const up::Command& command);

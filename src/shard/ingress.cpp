@@ -417,12 +417,18 @@ void Ingress::tell_route(LocalMatch& local) {
 
 /// Every Route that goes down one of our links passes here. An entry relay keeps the seats to itself.
 void Ingress::tell(Link& link, const down::Route& route) {
-  down::Route told = route;
-  if (context_.view->me().entry) {
-    told.seats = ways_in_.to_offer(link.hello.match);
-    if (link.proven && moment_.now - link.heard < kReportWithin) ways_in_.report(link);
+  const auto send = [&](down::Route told) {
+    context_.egress.links.send(link, encode_into(encoded_, down::Message{std::move(told)}));
+  };
+  if (!context_.view->me().entry) return send(route);
+  // A client that goes direct may have this relay in its ticket from before it was an entry relay. It would
+  // take ways in for seats, if they came with an authority.
+  if (link.proven && (context_.draining || moment_.now >= link.offered_at + kRenewalPeriod)) {
+    link.offered_at = moment_.now;
+    send({.authority = kNoRelay, .seats = ways_in_.to_offer(link.hello.match)});
   }
-  context_.egress.links.send(link, encode_into(encoded_, down::Message{std::move(told)}));
+  send({route.epoch, route.revision, route.authority});
+  if (link.proven && moment_.now - link.heard < kReportWithin) ways_in_.report(link);
 }
 
 void Ingress::sweep(Instant heard_until) {

@@ -42,7 +42,7 @@ TEST(Bystanders, APlayerThatKeepsRejoiningIsHeldToItsLimitOnInputs) {
   }
   ASSERT_GE(standing.next_seq.value, kBurst);
   const std::int64_t allowed = kBurst + 2 * 60 * to_ms(stage.timeline.now() - began) / 1000;
-  KNOWN_BUG("F32") EXPECT_LE(standing.next_seq.value, allowed);
+  EXPECT_LE(standing.next_seq.value, allowed);
 }
 
 TEST(Bystanders, JunkDatagramsThinNoMatchsFrames) {

@@ -45,7 +45,7 @@ TEST(Leaving, WhileStillJoiningIsToldToTheMatch) {
   tw_client_leave(guest.client());
   stage.run_for(8s);
   ASSERT_EQ(guest.closed, TW_CLOSE_LEFT);
-  KNOWN_BUG("F72") EXPECT_THAT(news, testing::ElementsAre(TW_MATCH_PLAYER_JOINED, TW_MATCH_PLAYER_LEFT));
+  EXPECT_THAT(news, testing::ElementsAre(TW_MATCH_PLAYER_JOINED, TW_MATCH_PLAYER_LEFT));
 }
 
 TEST(LaterSpectators, StartAtOnceThoughTheFirstHadAShorterDelay) {
