@@ -23,7 +23,10 @@ would leave the library scanning every stuck buffer in every turn.
 **Cost.** A backend that sends chunks with a wrong token may see its write fail before it reads the 401. Strangers may hold 16 MiB more.
 
 **What remains.** A newcomer has shown no token yet, so it queues behind strangers in the kernel's backlog. That drains at about one full set of connections a second.
-Stalled TLS handshakes still cost CPU until they time out, since the library tries each of them in every turn. On three cores, 100 took 0.14 of a core, and 4,000 took 1.8 cores at the API's low priority,
-while `/readyz` answered in 75 ms. No fix was tried. `TlsTest.SleepsWhileAHandshakeIsStalled` is expected to fail: one such handshake keeps the loop from sleeping over 2 ms.
 
-**Tests.** `Strangers.*`, `Daemon.PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend`, `ServerTest.ClosesOnWhatTheLibraryCannotGetPast`.
+**Stalled TLS handshakes** were mended later. 100 of them took 0.14 of a core and 4,000 took 1.8. The library clears a connection's "ready" mark only when a plain read finds nothing,
+and a handshake reads through GnuTLS, so it stays ready for ever. The first remedy, a least sleep of 2 ms, only set the rate of the spin. Now `Handshakes` suspends each unfinished one
+after the library's turn, and watches its socket itself. 4,000 take 0.03 of a core, which is the idle relay, and `/healthz` answers in 9 ms. A handshake has 30 s, since a suspended
+connection has no time-out. Suspending every connection that had made no request yet would have been simpler, and was set aside: one that is being told 400 waits to write, and would have slept.
+
+**Tests.** `Strangers.*`, `Daemon.PagesThatStrangersLeaveUnreadTakeNoRoomFromABackend`, `ServerTest.ClosesOnWhatTheLibraryCannotGetPast`, `TlsTest.SleepsWhileAHandshakeIsStalled`.

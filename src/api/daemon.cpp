@@ -11,6 +11,7 @@
 
 #include <algorithm>
 
+#include "api/connection_info.h"
 #include "api/request_head.h"
 #include "api/routes.h"
 #include "net/clock.h"
@@ -48,10 +49,6 @@ unsigned affordable_connections() {
   rlimit descriptors{};
   net::checked(getrlimit(RLIMIT_NOFILE, &descriptors), "getrlimit");
   return static_cast<unsigned>(std::min<rlim_t>(kConnectionsMax, descriptors.rlim_cur / 2));
-}
-
-int socket_of(MHD_Connection* connection) {
-  return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
 
 /// The library misses a client's close that arrives together with its last bytes. This signals it again.
@@ -294,17 +291,15 @@ Daemon::Daemon(const net::Descriptor& listener, unsigned sharers,
       MHD_OPTION_END);
   // clang-format on
   if (daemon_ == nullptr) throw std::runtime_error("cannot start the HTTP server");
+  handshakes_.also_watch(MHD_get_daemon_info(daemon_, MHD_DAEMON_INFO_EPOLL_FD)->epoll_fd);
 }
 
 Daemon::~Daemon() {
   for (const auto& [connection, state] : connections_) {
     if (state.ends_by_closing) reset_now(connection);
   }
+  handshakes_.wake_all();
   MHD_stop_daemon(daemon_);
-}
-
-int Daemon::descriptor() const {
-  return MHD_get_daemon_info(daemon_, MHD_DAEMON_INFO_EPOLL_FD)->epoll_fd;
 }
 
 Duration Daemon::patience() const {
@@ -313,10 +308,8 @@ Duration Daemon::patience() const {
       backends_.is_crowded() || strangers_.is_crowded() || connections_.size() >= connections_max_;
   const Duration most = crowded ? kSweepPeriod : kGrace;
   if (MHD_get_timeout(daemon_, &wait_ms) == MHD_NO) return most;
-  // The library says never to wait while any handshake waits for its client, or while it is stuck in a
-  // chunked body. What a client sends wakes us anyway.
-  const Duration least =
-      awaits_chunks_ || (certificate_ && unused_connections_ > 0) ? kLeastPatience : Duration{};
+  // The library says never to wait while it is stuck in a chunked body. What a client sends wakes us anyway.
+  const Duration least = awaits_chunks_ ? kLeastPatience : Duration{};
   return std::clamp<Duration>(std::chrono::milliseconds(wait_ms), least, most);
 }
 
@@ -329,8 +322,10 @@ void Daemon::run() {
   }
   // At its limit the library stops listening, and only starts again in the turn after one has closed.
   const bool was_full = connections_.size() >= connections_max_;
+  handshakes_.wake_those_with_news();
   MHD_run(daemon_);
   if (was_full) MHD_run(daemon_);
+  handshakes_.suspend_unfinished();
   if (sweeps) close_stuck(now);  // Only now: the bytes that woke us were unread too.
 }
 
@@ -354,16 +349,14 @@ void Daemon::opened(MHD_Connection* connection) {
                               .awaited_since = net::now(),
                               .opened_at = net::now(),
                               .budget = &strangers_};
-  ++unused_connections_;
   if (!certificate_) return;
-  void* session = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_GNUTLS_SESSION)->tls_session;
-  gnutls_credentials_set(static_cast<gnutls_session_t>(session), GNUTLS_CRD_CERTIFICATE,
-                         certificate_->credentials());
+  gnutls_credentials_set(session_of(connection), GNUTLS_CRD_CERTIFICATE, certificate_->credentials());
+  handshakes_.begin(connection);
 }
 
 void Daemon::closed(MHD_Connection* connection) {
   hold(connections_.at(connection), 0);
-  unused_connections_ -= connections_.at(connection).used ? 0 : 1;
+  handshakes_.forget(connection);
   connections_.erase(connection);
 }
 
@@ -420,7 +413,8 @@ void Daemon::close_stalled(Instant now) {
     const bool hoards = state->held_bytes != 0 && waited >= kGrace;
     if (hoards) repeat_hang_up(connection);
     std::size_t& bytes_wanted = state->budget == &backends_ ? backends_bytes_wanted : strangers_bytes_wanted;
-    const bool overdue = state->in_exchange && waited > kTransferTimeout;
+    const bool overdue =
+        (state->in_exchange || handshakes_.is_waiting(connection)) && waited > kTransferTimeout;
     // A backend keeps its place if a stranger's will be free within the grace.
     const bool in_the_way = places_wanted > (state->has_token ? new_strangers : 0);
     if (!overdue && !in_the_way && !(hoards && bytes_wanted != 0)) continue;
@@ -432,7 +426,6 @@ void Daemon::close_stalled(Instant now) {
 
 Daemon::Exchange& Daemon::begin(MHD_Connection* connection, HttpRequest head) {
   Connection& state = connections_.at(connection);
-  if (!std::exchange(state.used, true)) --unused_connections_;
   Handler::Screening screening = handler_.screen(head);
   state.has_token = state.has_token || screening.has_token;
   state.budget = screening.has_token ? &backends_ : &strangers_;

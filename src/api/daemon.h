@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "api/certificate.h"
+#include "api/handshakes.h"
 #include "api/http.h"
 #include "base/address.h"
 #include "base/time.h"
@@ -23,7 +24,8 @@ inline constexpr unsigned kConnectionsMax = 8192;
 inline constexpr std::size_t kStreamsMax = 64;
 inline constexpr std::size_t kHeadBytesMax = 16U << 10;
 inline constexpr std::chrono::seconds kIdleTimeout = 120s;
-/// For a body to arrive once its head has, and for a client to take a response or one part of a download.
+/// For a handshake, for a body to arrive once its head has, and for a client to take a response or one part
+/// of a download.
 inline constexpr std::chrono::seconds kTransferTimeout = 30s;
 /// Of bodies that are arriving and responses that wait for their clients, on all connections together.
 inline constexpr std::size_t kHeldBytesMax = 64U << 20;
@@ -61,7 +63,7 @@ class Daemon {
   ~Daemon();
 
   /// Call run() when this is readable, after respond(), and after patience() at the latest.
-  [[nodiscard]] int descriptor() const;
+  [[nodiscard]] int descriptor() const { return handshakes_.descriptor(); }
   [[nodiscard]] Duration patience() const;
   /// Whether any request has been begun and not yet fully answered.
   [[nodiscard]] bool busy() const { return !exchanges_.empty(); }
@@ -92,7 +94,6 @@ class Daemon {
     Instant unread_since = kNever;  ///< Of chunks that the library leaves in the socket.
     Budget* budget = nullptr;       ///< That of its latest request.
     std::size_t held_bytes = 0;
-    bool used = false;  ///< A request has come, so any handshake is over.
     bool has_token = false;
     bool in_exchange = false;
     bool in_chunks = false;        ///< A chunked body is arriving.
@@ -136,7 +137,7 @@ class Daemon {
   std::unordered_map<MHD_Connection*, Connection> connections_;
   std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.
   std::size_t streams_ = 0;
-  std::size_t unused_connections_ = 0;
+  Handshakes handshakes_;
   RequestKey next_key_ = 0;
   MHD_Daemon* daemon_ = nullptr;
 };

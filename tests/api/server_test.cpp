@@ -8,7 +8,6 @@
 #include "api/client.h"
 #include "api/daemon.h"
 #include "tests/api/served.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw::api {
@@ -224,7 +223,7 @@ TEST_F(TlsTest, SleepsWhileAHandshakeIsStalled) {
   ASSERT_FALSE(stranger.is_closed());
   // Every turn tries every such handshake again, so what they cost is set by how soon the next turn comes.
   const std::int64_t sleep_ms = to_ms(daemon.patience());
-  KNOWN_BUG("F28") EXPECT_GE(sleep_ms, 100);
+  EXPECT_GE(sleep_ms, 100);
 }
 
 TEST(Client, RefusesWhatHttpCannotCarry) {
