@@ -12,8 +12,6 @@
 namespace tw {
 namespace {
 
-/// Twice the largest burst of match starts that a whole mesh is built for.
-constexpr std::size_t kOpenRequestsMax = 4096;
 /// Shards do not ring for routine reports: those wait at most this long.
 constexpr Duration kSleepMax = 50ms;
 /// While datagrams keep coming they are read on this timer, which costs less than waking for each.
@@ -57,12 +55,7 @@ void ControlThread::ask(Request request, std::function<void(Reply)> done) {
     if (!running && last_status_ && std::holds_alternative<request::Status>(request))
       return done(*last_status_);
     if (!running) return done(unavailable(kStopped));
-    // These are answered at once, and an operator needs them most when the relay is swamped.
-    const bool immediate =
-        std::holds_alternative<request::Status>(request) || std::holds_alternative<request::Drain>(request);
-    if (!immediate && open_requests_.size() >= kOpenRequestsMax) {
-      return done(unavailable("this relay has too many requests open"));
-    }
+    // The control plane bounds each kind of request by itself, so that none can crowd out another.
     const RequestId id = next_request_++;
     open_requests_.emplace(id, std::move(done));
     plane_.ask(id, std::move(request), net::now());

@@ -2,7 +2,6 @@
 
 #include "crypto/keys.h"
 #include "relay/relay.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -34,7 +33,7 @@ TEST(OpenRequests, LookUpsThatWaitForAbsentHomesCrowdNothingOut) {
     relay.ask(request::ReadResult{match}, [](const Reply& /*reply*/) {});
   }
   const Reply reply = relay.ask(request::PingTicket{});
-  KNOWN_BUG("F59") EXPECT_TRUE(std::holds_alternative<reply::PingTicket>(reply));
+  EXPECT_TRUE(std::holds_alternative<reply::PingTicket>(reply));
 }
 
 }  // namespace
