@@ -272,7 +272,8 @@ class Machine::ShardThread : public Thread, public ShardHost {
     const Instant heard_until = machine_.now();
     read_inbox([&](Datagram& datagram, Instant at) {
       work_on(datagram.bytes.size(), 1);
-      shard_.receive(datagram.bytes, datagram.from, at);
+      // An empty one stands for a datagram of some match that the story leaves out.
+      if (!datagram.bytes.empty()) shard_.receive(datagram.bytes, datagram.from, at);
     });
     const Instant next = shard_.run(heard_until, slept);
     finished_ = clock_after_work();

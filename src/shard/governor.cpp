@@ -14,6 +14,11 @@ constexpr double kBusyMaxIfPunctual = 0.98;
 /// Above this it withdraws second paths, and once it slows matches it slows them down to this.
 constexpr double kBusyRelieved = 0.81;
 
+/// The scheduler gives due ticks as long as reading took.
+constexpr double kReadingShareMax = 0.5;
+/// Ordinary play has a few datagrams that serve no match, and they are no flood.
+constexpr double kFloodMargin = 0.1;
+
 /// It slows none until it has been too busy for this long. The scheduler rides out a shorter
 /// rush, which would be over before slowing helped.
 constexpr Duration kRushMax = 500ms;
@@ -35,6 +40,19 @@ constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;
 
 }  // namespace
+
+/// Of the period's datagrams, those that served no match: forged, repeated, over a limit or not a player's.
+double Governor::take_junk_share() {
+  const std::uint64_t from_players = context_.counters.player_datagrams_in;
+  const std::uint64_t useful =
+      from_players - std::exchange(from_players_before_, from_players) + std::exchange(from_trunks_, 0);
+  const std::uint64_t read = std::exchange(read_, 0);
+  return read > useful ? 1 - static_cast<double>(useful) / static_cast<double>(read) : 0;
+}
+
+bool Governor::is_flooded() const {
+  return busy_ > kBusyRelieved && own_busy_ < kBusyRelieved - kFloodMargin;
+}
 
 void Governor::thin_inputs(Duration period) {
   const bool swamped =
@@ -63,6 +81,7 @@ void Governor::account(const Turn& turn, Instant now) {
 
 void Governor::review(Instant now) {
   const Duration period = now - std::exchange(period_start_, now);
+  const double junk = take_junk_share() * to_seconds(reading_) / to_seconds(period);
   thin_inputs(period);
   ShardCounters& counters = context_.counters;
   counters.player_datagrams_out = context_.egress.links.datagrams_sent();
@@ -73,7 +92,8 @@ void Governor::review(Instant now) {
   load.longest_wait = std::exchange(longest_wait_, {});
   take_census(matches_, context_.replay_budget, period, now, load);
   take_stock();
-  weigh_time(std::clamp(1 - to_seconds(std::exchange(slept_, {})) / to_seconds(period), 0.0, 1.0), period);
+  const double busy = std::clamp(1 - to_seconds(std::exchange(slept_, {})) / to_seconds(period), 0.0, 1.0);
+  weigh_time(busy, std::min(busy, junk), period);
   ++round_;
   give_up_what_does_not_fit();
 
@@ -83,12 +103,15 @@ void Governor::review(Instant now) {
   context_.host.report(std::move(load));
 }
 
-void Governor::weigh_time(double busy, Duration period) {
+void Governor::weigh_time(double busy, double junk, Duration period) {
   // A period in which the thread was stopped says nothing about its load. Two long ones in a row are its
   // load.
   const bool is_long = period >= 3 * report::kLoadPeriod;
   if (std::exchange(last_period_was_long_, is_long) || !is_long) {
     busy_ += (busy - busy_) / 2;
+    // A flood would take whatever the matches gave up, so they give up nothing while their share is enough.
+    busy = (busy - junk) / (1 - std::min(junk, kReadingShareMax));
+    own_busy_ += (busy - own_busy_) / 2;
     // It is the demand that is smoothed. The load falls when strides lengthen, and a figure that lagged
     // behind that would have them lengthened again.
     for (std::size_t match = 0; match < led_.size(); ++match)
@@ -105,7 +128,7 @@ void Governor::weigh_time(double busy, Duration period) {
 }
 
 void Governor::give_up_what_does_not_fit() {
-  context_.one_path = busy_ > kBusyRelieved || link_.is_full();
+  context_.one_path = own_busy_ > kBusyRelieved || link_.is_full();
   // Chosen afresh each time, so that no match stays slow because of who was costliest earlier.
   thinning_.reset(led_.size());
   thinning_.shed(time_claims_, time_excess_);

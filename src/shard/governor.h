@@ -28,15 +28,23 @@ class Governor {
   /// Reviews the load and reports it, once each report::kLoadPeriod.
   void account(const Turn& turn, Instant now);
 
+  void note_read(std::size_t datagrams) { read_ += datagrams; }
+  /// One of those has proved to be another relay's.
+  void note_from_trunk() { ++from_trunks_; }
+
+  /// The thread is short of time, and would not be but for junk.
+  [[nodiscard]] bool is_flooded() const;
+
   void probe_link(const order::ProbeLink& order) { link_.probe(order.extra_bytes_per_s); }
 
   [[nodiscard]] MatchClock clock_for_new_match(std::int64_t tick_rate, Instant now);
 
  private:
+  [[nodiscard]] double take_junk_share();
   void thin_inputs(Duration period);
   void review(Instant now);
   void take_stock();
-  void weigh_time(double busy, Duration period);
+  void weigh_time(double busy, double junk, Duration period);
   void give_up_what_does_not_fit();
 
   ShardContext& context_;
@@ -47,11 +55,15 @@ class Governor {
   Instant period_start_;
   Duration slept_{};
   Duration reading_{};
+  std::uint64_t read_ = 0;  ///< Datagrams in this period.
+  std::uint64_t from_trunks_ = 0;
+  std::uint64_t from_players_before_ = 0;
   Duration longest_wait_{};
   Duration least_behind_{};
   double inputs_kept_ = 1;
   std::uint64_t late_before_ = 0;
   double busy_ = 0;
+  double own_busy_ = 0;     ///< The same, of the time that a flood of junk leaves to the matches.
   double time_demand_ = 0;  ///< How busy it would be if no match were slowed.
   double time_excess_ = 0;
   Duration time_too_busy_{};  ///< Without a break, until now.

@@ -87,7 +87,8 @@ void Scheduler::keep(const Appointment& appointment, LocalMatch& local) {
                                       : run_seat(local);
   }
   if (local.stormy || moment_.now < local.unsettled_until) return yielding_.push_back(appointment);
-  if (local.is_passed_over() || moment_.now < appointment.when + kStartMax) return run_seat(local);
+  if (local.is_passed_over() || flooded_ || moment_.now < appointment.when + kStartMax)
+    return run_seat(local);
   // It is late already, and need not make others so. At worst its next tick's frame serves for both.
   pass_over(local);
   schedule(local, authority->clock().due(authority->clock().tick_at(appointment.when) + 1));

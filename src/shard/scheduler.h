@@ -23,6 +23,8 @@ class Scheduler {
 
   /// One turn, for which the clock has just been read. `reading` is how long its datagrams took.
   void run(Instant heard_until, Duration reading);
+  /// While junk is what makes ticks late, putting one off makes no other punctual.
+  void set_flooded(bool flooded) { flooded_ = flooded; }
 
   /// After anything that a seat has done: puts it where it now belongs, or ends it.
   void tend(LocalMatch& local);
@@ -77,6 +79,7 @@ class Scheduler {
   std::vector<Appointment> yielding_;  ///< Of the beat that is being served.
   std::deque<Waiter> waiting_;         ///< For spare time, by deadline.
   RecentPeak lag_;
+  bool flooded_ = false;
   Instant flushed_ = kLongAgo;
   Instant trunks_flushed_ = kLongAgo;
 };

@@ -154,6 +154,7 @@ void Shard::Parts::found(order::Found order) {
 
 void Shard::Parts::receive(std::span<const Received> batch) {
   ingress_.expect(batch);
+  governor_.note_read(batch.size());
   for (const Received& datagram : batch) {
     if (ShardSpectators::is_for_spectators(datagram.bytes)) [[unlikely]] {
       spectators_.service.receive(datagram.bytes, datagram.from, datagram.arrival);
@@ -183,6 +184,7 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
     ++context_.counters.duplicate_datagrams;
     return context_.egress.trunks.greet(*delivery);
   }
+  governor_.note_from_trunk();
   scheduler_.read_clock();
 
   // Each pass asks for the memory that the next will need, for all the datagram's matches at once.
@@ -297,6 +299,7 @@ Instant Shard::Parts::run(Instant heard_until, Duration slept) {
   const Duration reading = std::max(moment_.now - turn_ended_ - slept, Duration{});
   review_peers(heard_until);
   update_company();
+  scheduler_.set_flooded(governor_.is_flooded());
   scheduler_.run(heard_until, reading);
   ingress_.sweep(moment_.heard_until);
   if (context_.draining) ways_in_.review_drain(moment_);

@@ -61,7 +61,7 @@ TEST(Bystanders, JunkDatagramsThinNoMatchsFrames) {
   const std::uint32_t applied = guest.applied;
   stage.run_for(2s);
   ASSERT_GT(guest.applied - applied, 110U);
-  KNOWN_BUG("K36") EXPECT_GT(guest.frames - frames, 110U);
+  EXPECT_GT(guest.frames - frames, 110U);
 }
 
 TEST(Bystanders, AMissingInputDelaysNobodysFramesThoughTheStandbysAreFar) {

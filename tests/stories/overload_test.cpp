@@ -35,14 +35,15 @@ TEST(Overload, SlowsFramesButNoVerdictAndEndsWhenItsCauseEnds) {
   story.conclude();
 }
 
-/// Keeps the shard at "a" this much busier, evenly, with junk datagrams that take `each` to read.
+/// Keeps the shard at "a" this much busier, evenly, with the datagrams of other matches, which take `each` to
+/// read.
 void add_reading(Story& story, double share, Duration span, Duration each) {
   Machine& machine = *story.machines[0];
   machine.starvation.per_datagram = each;
-  const Datagram junk{.to = machine.relay().address.plus_ports(1), .bytes = {0}};
+  const Datagram work{.to = machine.relay().address.plus_ports(1)};
   const auto gap = std::chrono::duration_cast<Duration>(each / share);
   for (Duration wait{}; wait < span; wait += gap)
-    story.timeline.after(wait, [&machine, junk] { machine.arrive(junk); });
+    story.timeline.after(wait, [&machine, work] { machine.arrive(work); });
 }
 
 TEST(Overload, AShardThatFillsUpSlowsNothingWhileItIsPunctual) {
