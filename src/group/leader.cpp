@@ -114,6 +114,11 @@ seat::Heading Leader::heading(const Standby& standby) const {
   return {group_.epoch(), standby.tag, !pledged, group_.self().token};
 }
 
+void Leader::pump_snapshot(Standby& standby, Instant now) {
+  if (standby.snapshot->pump(group_, standby, heading(standby), 2 * answer_time(standby), now))
+    standby.asked = std::min(standby.asked, now);
+}
+
 /// Nothing goes to a shard that is lost. The pulses find out when it is back, for all its matches at once.
 void Leader::replicate(Standby& standby, Instant now, Traffic traffic) {
   standby.peer->want(now);
@@ -127,8 +132,7 @@ void Leader::replicate(Standby& standby, Instant now, Traffic traffic) {
     standby.needs_snapshot = true;
   }
   if (standby.snapshot) {
-    if (standby.snapshot->pump(group_, standby, heading(standby), 2 * answer_time(standby), now))
-      standby.asked = std::min(standby.asked, now);
+    pump_snapshot(standby, now);
     if (!standby.is_member()) return;
   }
   if (standby.sent < log_.base()) {
@@ -219,7 +223,8 @@ void Leader::take(RelayId from, const seat::PartAck& ack, Instant now) {
   Standby* const standby = answering(from, ack.epoch, ack.tag);
   if (standby == nullptr || !standby->snapshot) return;
   if (standby->snapshot->acknowledge(ack)) standby->seeding_at = now;
-  if (!standby->snapshot->done()) return;
+  // Each answer makes room for more, whatever the tick rate.
+  if (!standby->snapshot->done()) return pump_snapshot(*standby, now);
   standby->sent = std::max(standby->held, standby->snapshot->index());
   standby->snapshot.reset();
   standby->seeded_at = now;

@@ -102,6 +102,7 @@ class Leader {
   void take(RelayId from, const seat::Ack& ack, Instant now);
   void take(RelayId from, const seat::PartAck& ack, Instant now);
   [[nodiscard]] seat::Heading heading(const Standby& standby) const;
+  void pump_snapshot(Standby& standby, Instant now);
   void replicate(Standby& standby, Instant now, Traffic traffic = Traffic::kLog);
   /// The record after which its next append starts.
   [[nodiscard]] LogIndex start_for(const Standby& standby, Instant now);
