@@ -76,6 +76,9 @@ class Authority {
   [[nodiscard]] bool aborted() const { return referee_.aborted(); }
   [[nodiscard]] std::span<const Referee::Offer> uncommitted() const { return referee_.uncommitted(); }
   [[nodiscard]] report::Details::Live details() const;
+  [[nodiscard]] std::size_t players_heard_since(Instant since) const {
+    return sessions_.attendance(since).count;
+  }
 
   Pace pace;
 

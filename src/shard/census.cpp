@@ -45,7 +45,7 @@ void take_census(MatchTable& matches, const ReplayBudget& budget, Duration perio
       game.heir_to[*authority] += size;
     if (!whole_period) return;
     sum.timed += size;
-    sum.joined += size * (1 - seat.unjoined_share());
+    sum.joined += size * seat.playing_share(now);
     const double saved = replay > Duration{} ? share(replay) * budget.saving(*meter.game) : 0;
     sum.time += share(turns + replay) - saved;
     game.replaying += saved;

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kClockCreep = 20us;
 /// How much later than the quickest a datagram on a trunk is looked for.
 constexpr Duration kTrunkJitter = 1200us;
+/// A player that has been silent for longer makes no packets, and no rewinds.
+constexpr Duration kPlayingSilenceMax = 250ms;
 
 }  // namespace
 
@@ -213,14 +215,15 @@ bool Seat::catch_up(std::int64_t records_max) {
   return more;
 }
 
-double Seat::unjoined_share() {
-  if (all_joined_) return 0;
+double Seat::playing_share(Instant now) const {
   const std::span<const Ledger::Player> players = ledger().players();
-  if (players.empty()) return 1;
-  const auto unjoined =
-      std::ranges::count(players, Ledger::Presence::kNeverJoined, &Ledger::Player::presence);
-  all_joined_ = unjoined == 0;
-  return static_cast<double>(unjoined) / static_cast<double>(players.size());
+  if (players.empty()) return 0;
+  // The ledger calls a player present for seconds after it has fallen silent.
+  const std::size_t playing =
+      authority() != nullptr
+          ? authority()->players_heard_since(now - kPlayingSilenceMax)
+          : std::ranges::count(players, Ledger::Presence::kPresent, &Ledger::Player::presence);
+  return static_cast<double>(playing) / static_cast<double>(players.size());
 }
 
 void Seat::trace(Footprint& footprint) {

@@ -68,8 +68,8 @@ class Seat {
     const auto players = ledger().players();
     return player < players.size() ? players[player].pass : Pass{};
   }
-  /// The share of the roster that has never joined, as far as this seat knows.
-  [[nodiscard]] double unjoined_share();
+  /// The share of the roster that is playing now, as far as this seat knows.
+  [[nodiscard]] double playing_share(Instant now) const;
 
   // seat_stay.cpp
   /// It has heard from no authority for so long that the homes may know more than it does.
@@ -136,7 +136,6 @@ class Seat {
   Instant now_;                            ///< As of the call in progress.
   Instant next_review_ = kLongAgo;
   bool reconsidering_ = false;
-  bool all_joined_ = false;  ///< Spares each report of load a trip to the ledger.
   bool orphaned_ = false;
   bool copies_ = false;
   bool left_over_ = false;

@@ -1,6 +1,5 @@
 // What a relay remembers of a game that it no longer leads.
 #include "games/skyline_brawl/brawl.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -30,7 +29,7 @@ TEST(StaleCosts, OneSlowMatchDoesNotKeepItsGameOutOfAnIdleMesh) {
 
   for (const Relay& relay : world.mesh().relays) ASSERT_LT(world.shards().demand(relay.id), 0.1);
   const Reply reply = world.ask(world.any(), lobby);
-  KNOWN_BUG("F50") EXPECT_FALSE(is<reply::Full>(reply));
+  EXPECT_FALSE(is<reply::Full>(reply));
 }
 
 }  // namespace

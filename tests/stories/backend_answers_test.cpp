@@ -35,7 +35,7 @@ TEST(LargeBirths, AnIdleMeshTakesTheLargestStateAtTheLowestTickRate) {
                .game = make_prop_game({.tick_rate = TW_TICK_RATE_MIN, .state_bytes = TW_STATE_BYTES_MAX})});
   const Reply reply = stage.ask(0, stage.lobby(2));
   ASSERT_FALSE(std::holds_alternative<reply::Invalid>(reply));
-  KNOWN_BUG("F52") EXPECT_TRUE(std::holds_alternative<reply::Created>(reply));
+  EXPECT_TRUE(std::holds_alternative<reply::Created>(reply));
 }
 
 request::Order numbered_order(const MatchId& match, BackendOrder::Kind kind, std::uint8_t number) {
@@ -111,7 +111,21 @@ TEST(Room, ARelayTakesMatchesWhosePlayersAreStillLoading) {
     refused += created != nullptr && created->seats[0].site == "a" ? 0 : 1;
     stage.run_for(250ms);
   }
-  KNOWN_BUG("F51") EXPECT_EQ(refused, 0);
+  EXPECT_EQ(refused, 0);
+}
+
+TEST(Room, AMatchIsNoCheaperOnceThePlayersOfOthersHaveFallenSilent) {
+  Booking stage(5us);
+  for (int count = 0; count < 6; ++count) stage.open(stage.lobby(6));
+  const reply::Status::Peer in_play = stage.first_relay();
+  for (const Guest& guest : stage.guests) fault::isolate(stage, guest.node(), kForGood);
+  for (int look = 0; look < 10; ++look) {
+    stage.run_for(2s);
+    const reply::Status::Peer deserted = stage.first_relay();
+    ASSERT_EQ(deserted.leading, in_play.leading);
+    EXPECT_LT(deserted.room, (in_play.room + in_play.leading) * 4 / 3);
+    EXPECT_GT(deserted.room, in_play.room * 2 / 3);
+  }
 }
 
 TEST(Room, AMatchIsNoCheaperOnceThePlayersOfOthersHaveLeft) {
@@ -123,7 +137,7 @@ TEST(Room, AMatchIsNoCheaperOnceThePlayersOfOthersHaveLeft) {
   stage.run_for(20s);
   const reply::Status::Peer deserted = stage.first_relay();
   ASSERT_EQ(deserted.leading, in_play.leading);
-  KNOWN_BUG("F51") EXPECT_LT(deserted.room, (in_play.room + in_play.leading) * 4 / 3);
+  EXPECT_LT(deserted.room, (in_play.room + in_play.leading) * 4 / 3);
 }
 
 }  // namespace

@@ -199,7 +199,7 @@ bool Capacity::is_ahead_of_probe() const {
 Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
   follow_view();
   const double size = report::GameLoad::size_of(spec.setup.players.size());
-  Cost cost = costs_.of(spec.game);
+  Cost cost = costs_.to_try(spec.game);
   cost = {size * cost.leading, size * cost.standing_by};
   const double doubt = unproven();
   // However dear the last matches were, an empty relay can try another.
@@ -219,7 +219,7 @@ Capacity::Verdict Capacity::admit(const MatchSpec& spec, bool pinned) {
            each.worst_reserve;
   });
   ++lane->ordered;
-  lane->ordered_cost += cost.leading;
+  lane->ordered_cost += size * costs_.of(spec.game).leading;
   fresh_[spec.game] += size;
   founded_at_ = context_.now;
   return {.port = static_cast<PortIndex>(1 + (lane - lanes_.begin()))};

@@ -22,6 +22,13 @@ constexpr double kGuessWeight = 2;
 constexpr double kStandbyPackets = 0.1;
 /// Until its players come, a match is stepped once a tick, and neither rewinds nor makes frames.
 constexpr double kUnjoinedTurn = 0.3;
+/// The packets of a seat without players, which still has its trunks, as a share of a full authority's.
+constexpr double kEmptyPackets = 0.1;
+/// Once a report of this weight has come, the game is judged by matches that have players.
+constexpr double kPlayedWeight = 0.5;
+/// A cost above an unknown game's is believed for as long as it has been measured, within these bounds.
+constexpr double kTrustMinSeconds = 1;
+constexpr double kTrustMaxSeconds = 60;
 /// A standby's turns as a share of an authority's, until there is one to measure.
 constexpr double kStandbyTurn = 0.2;
 /// Below this load, a relay's own costs are too high and too coarse to be remembered, or to overrule a
@@ -31,6 +38,11 @@ constexpr double kSeatsWellMeasured = 5;
 
 std::uint32_t microcores(double cores) {
   return static_cast<std::uint32_t>(std::clamp(1e6 * cores, 1.0, 1e7));
+}
+
+/// How much a report counts. Matches without players say little of what full ones cost.
+double weight_of(double joined, double timed) {
+  return timed > 0 ? std::pow(joined / timed, 2) : 0;
 }
 
 }  // namespace
@@ -50,29 +62,56 @@ double Costs::essential_busy(const report::Load& load) {
   return std::clamp(busy, 0.0, 1.0);
 }
 
+bool Costs::is_dear(const GameCosts& costs) const {
+  return costs.leading.known() && costs.leading.value() + packets() > kUnknownGame;
+}
+
+void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led) const {
+  if (costs.is_doubted()) {
+    costs.leading = {};
+    costs.played = false;
+    costs.peak = 0;
+  }
+  const double weight = weight_of(led.joined, led.timed);
+  costs.played = costs.played || weight > kPlayedWeight;
+  const double smoothing = kSmoothing / threads_ * (costs.played ? weight : 1);
+  if (smoothing == 0) return;
+  costs.leading.note(led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), smoothing);
+  // One period makes up for what note() takes off.
+  const double trust_s = is_dear(costs) ? costs.trust_s + 2 * to_seconds(report::kLoadPeriod) / threads_ : 0;
+  costs.trust_s = std::clamp(trust_s, kTrustMinSeconds, kTrustMaxSeconds);
+}
+
 void Costs::note(const report::Load& load) {
   const double smoothing = kSmoothing / threads_;
   double untimed = load.busy - kIdleBusy;
   double seats = 0;
+  double seats_if_full = 0;
+  double empty = 0;
   for (const report::GameLoad& game : load.games) {
     const report::GameLoad::Role& led = game.leading;
     const report::GameLoad::Role& followed = game.standing_by;
     untimed -= led.time + followed.time + game.replaying;
     seats += led.joined + kStandbyPackets * followed.joined;
+    seats_if_full += led.timed + kStandbyPackets * followed.timed;
+    empty += led.timed - led.joined + (followed.timed - followed.joined) / 2;
     GameCosts& costs = games_[game.game];
-    if (led.timed > 0)
-      costs.leading.note(led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), smoothing);
+    if (led.timed > 0) note_leading(costs, led);
     if (followed.timed == 0) continue;
     costs.standing_by.note(followed.time, followed.timed, smoothing);
     costs.replay.note(game.replaying, followed.timed, smoothing);
     if (costs.replay.seats > kSeatsWellMeasured)
       costs.most_replay = std::max(costs.most_replay, costs.replay.value());
   }
-  packets_.note(untimed, seats, smoothing);
+  if (seats > 0) {
+    packets_.note(untimed * seats / (seats + kEmptyPackets * empty), seats,
+                  smoothing * weight_of(seats, seats_if_full));
+  }
   mean_busy_ = std::lerp(mean_busy_, load.busy, smoothing);
 
   for (auto& [version, costs] : games_) {
     if (!costs.leading.known()) continue;
+    if (is_dear(costs)) costs.trust_s -= to_seconds(report::kLoadPeriod) / threads_;
     const double lately = costs.leading.value() + packets();
     const double faded = std::lerp(costs.peak, lately, kPeakFading / threads_);
     // A lull may take the load below what is well measured, and that is just when the peak is needed.
@@ -87,11 +126,16 @@ void Costs::note(const report::Load& load) {
 void Costs::hear(RelayId peer, std::span<const GameVersion> games, std::span<const SeatCosts> costs) {
   for (std::size_t index = 0; index < std::min(games.size(), costs.size()); ++index) {
     const auto game = games_.find(games[index]);
-    if (game == games_.end() || costs[index].leading == 0) continue;
-    game->second.peers[peer] = costs[index];
+    if (game == games_.end()) continue;
     // The cheapest is the one whose fixed costs are spread over the most matches.
     SeatCosts& least = game->second.least_of_peers;
     RelayId& cheapest = game->second.cheapest_peer;
+    if (costs[index].leading == 0) {
+      game->second.peers.erase(peer);
+      if (cheapest == peer) cheapest = kNoRelay;
+      continue;
+    }
+    game->second.peers[peer] = costs[index];
     if (cheapest == kNoRelay || cheapest == peer || costs[index].leading < least.leading)
       std::tie(cheapest, least) = std::pair(peer, costs[index]);
   }
@@ -119,7 +163,7 @@ Cost Costs::cost_of(const GameCosts& game) const {
   Cost cost{kUnknownGame, kStandbyPackets * kUnknownGame};
   if (const SeatCosts& told = game.least_of_peers; told.leading > 0)
     cost = {1e-6 * told.leading, 1e-6 * told.standing_by};
-  if (game.leading.known()) {
+  if (game.is_measured() || (game.is_doubted() && game.peers.empty())) {
     cost.leading = std::max(game.leading.value() + each, game.peak);
     cost.standing_by = kStandbyPackets * each + kStandbyTurn * game.leading.value();
   }
@@ -133,6 +177,15 @@ Cost Costs::of(const GameVersion& game) const {
   return found != games_.end() ? cost_of(found->second) : cost_of({});
 }
 
+Cost Costs::to_try(const GameVersion& game) const {
+  const Cost cost = of(game);
+  const auto found = games_.find(game);
+  if (found == games_.end() || found->second.is_measured() || !found->second.peers.empty()) return cost;
+  const Cost unknown = cost_of({});
+  return {std::min(cost.leading, unknown.leading), std::min(cost.standing_by, unknown.standing_by),
+          cost.replay};
+}
+
 /// Its own players' lines decide how much its matches rewind. But this machine may be the slower.
 double Costs::to_inherit(RelayId authority, const GameVersion& game) const {
   const auto found = games_.find(game);
@@ -142,7 +195,7 @@ double Costs::to_inherit(RelayId authority, const GameVersion& game) const {
   const auto told = costs.peers.find(authority);
   if (told == costs.peers.end()) return here;
   const double there = 1e-6 * told->second.leading;
-  return costs.leading.known() && is_well_measured() ? std::max(here, there) : there;
+  return costs.is_measured() && is_well_measured() ? std::max(here, there) : there;
 }
 
 std::vector<SeatCosts> Costs::published(const GameList& games) const {
@@ -150,7 +203,7 @@ std::vector<SeatCosts> Costs::published(const GameList& games) const {
   costs.reserve(games.size());
   for (const auto& game : games) {
     const auto found = games_.find(game->version());
-    const bool measured = found != games_.end() && found->second.leading.known();
+    const bool measured = found != games_.end() && found->second.is_measured();
     costs.push_back(measured ? cost_of(found->second).published() : SeatCosts{});
   }
   return costs;

@@ -37,6 +37,9 @@ class Costs {
 
   /// As measured here, or else by a peer, or else so dear that only a few are tried.
   [[nodiscard]] Cost of(const GameVersion& game) const;
+  /// What must be free for one more to be taken. Only a match can show that a dear game has become cheap, so
+  /// once its cost is in doubt this is no more than an unknown game's.
+  [[nodiscard]] Cost to_try(const GameVersion& game) const;
   /// What it would cost here to lead one of the matches that `authority` leads now.
   [[nodiscard]] double to_inherit(RelayId authority, const GameVersion& game) const;
   /// For our beacons, in the order of `games`.
@@ -57,12 +60,21 @@ class Costs {
     Ratio standing_by;
     Ratio replay;
     double most_replay = 0;
-    double peak = 0;  ///< The most that leading has lately cost, packets included.
+    double peak = 0;      ///< The most that leading has lately cost, packets included.
+    bool played = false;  ///< `leading` comes from matches that had players.
+    /// For how much longer `leading` is believed unless it is measured again.
+    double trust_s = 0;
     std::map<RelayId, SeatCosts> peers;
     RelayId cheapest_peer = kNoRelay;
     SeatCosts least_of_peers;
+
+    /// It is dear, and has gone unmeasured for as long as it was seen to be so.
+    [[nodiscard]] bool is_doubted() const { return leading.known() && trust_s <= 0; }
+    [[nodiscard]] bool is_measured() const { return leading.known() && !is_doubted(); }
   };
 
+  void note_leading(GameCosts& costs, const report::GameLoad::Role& led) const;
+  [[nodiscard]] bool is_dear(const GameCosts& costs) const;
   [[nodiscard]] bool is_well_measured() const;
   [[nodiscard]] double packets() const;
   [[nodiscard]] Cost cost_of(const GameCosts& game) const;
