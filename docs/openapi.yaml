@@ -439,7 +439,7 @@ components:
             properties: {name: *name, present: {type: boolean}, network: &network {$ref: "#/components/schemas/Network"}}
     Result:
       type: object
-      required: [match, reference, game, seed, reason, diverged, final_tick, outcome, outcome_text, players, former_players]
+      required: [match, reference, game, seed, reason, diverged, checked, final_tick, outcome, outcome_text, players, former_players]
       properties:
         match: *match
         reference: *name
@@ -448,6 +448,7 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         final_tick: *count
         diverged: {type: boolean, description: "Its relays came to different states at some tick."}
+        checked: {type: boolean, description: "Other seats replayed every tick, and came to the same states and outcome."}
         outcome: {description: "`outcome_text` read as JSON, or null."}
         outcome_text: {type: string}
         players:

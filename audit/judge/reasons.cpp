@@ -46,6 +46,15 @@ void check_crash(Case& c, const json& result) {
             evidence);
 }
 
+// The tracer differs between any two relays in every tick from its flaw on.
+void check_divergence_mark(Case& c, const json& result) {
+  const bool differs = c.match.flaw == Flaw::kDiverge && result.at("final_tick") >= c.match.flaw_tick;
+  const bool diverged = result.value("diverged", false);
+  const bool checked = result.value("checked", false);  // Earlier releases do not say.
+  c.count(diverged ? "results that diverged" : checked ? "results that were checked" : "results left unchecked");
+  c.require("divergence-mark-is-true", differs ? !checked : !diverged, [&] { return result.dump(); });
+}
+
 // What a broken game takes back is only what a correction could have: ticks from the window of a head.
 void check_cut(Case& c, const json& result) {
   const uint32_t final_tick = result.at("final_tick");
@@ -115,6 +124,7 @@ void check_reason(Case& c) {
   for (const Answer& answer : c.match.answers) {
     if (answer.call == Call::kEnd && answer.status == 202) check_end(c, answer, result.at("final_tick"));
   }
+  check_divergence_mark(c, result);
   if (crashes(c.match)) check_crash(c, result);
   if (c.cut_short) check_cut(c, result);
   if (is_left_empty(c.match)) check_emptiness(c, result);

@@ -110,6 +110,7 @@ Json result_json(const MatchResult& result) {
           {"seed", result.seed},
           {"reason", name_of(result.reason)},
           {"diverged", result.diverged || result.reason == EndReason::kNondeterministic},
+          {"checked", result.checked},
           {"final_tick", result.final_tick.value},
           {"outcome", outcome_json(result.outcome)},
           {"outcome_text", result.outcome},

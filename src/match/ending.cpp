@@ -5,6 +5,24 @@
 
 namespace tw {
 
+void Referee::note_checked(Tick after, Tick through) {
+  if (ledger_.ending()) through = std::min(through, ledger_.ending()->final_tick - 1);
+  if (!ledger_.outcome() && after <= ledger_.checked() && ledger_.checked() < through)
+    ledger_.write(0, entry::Checked{through}, draft_.entries);
+}
+
+void Referee::note_outcome(std::uint64_t hash) {
+  if (std::exchange(others_outcome_, hash).value_or(hash) != hash) note_divergence();
+}
+
+/// Equal states need not give equal outcomes, if the game's `result` is not pure.
+void Referee::compare_outcome(const std::string& outcome) {
+  if (!others_outcome_) return;
+  if (*others_outcome_ != hash_of_outcome(outcome)) return note_divergence();
+  if (ledger_.checked() + 1 == ledger_.sealed())
+    ledger_.write(0, entry::Checked{ledger_.sealed()}, draft_.entries);
+}
+
 void Referee::conclude(entry::Ending ending, std::string outcome) {
   const entry::Settled settled{knows_the_events_ ? std::optional(ledger_.next_event()) : std::nullopt};
   ledger_.write(0, settled, draft_.entries);

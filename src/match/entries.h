@@ -148,10 +148,18 @@ struct Settled {
   void fields(auto& io) { io(event_count); }
 };
 
+/// Each tick up to this one has been replayed, to the same state, by another seat than the one that sealed
+/// it. The final tick counts only if that seat also had the same outcome.
+struct Checked {
+  Tick through;
+
+  void fields(auto& io) { io(through); }
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
                            entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
-                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled>;
+                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked>;
 
 }  // namespace tw

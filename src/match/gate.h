@@ -26,11 +26,14 @@ class Gate {
     std::array<InputSeq, TW_PLAYERS_MAX> next_seq{};  ///< Inputs before these are decided and simulated.
   };
 
-  explicit Gate(Tick least_head) : least_head_(least_head) {}
+  Gate(Tick least_head, const Ledger& inherited)
+      : least_head_(least_head), to_confirm_(inherited.sealed(), inherited.next_event()) {}
 
   void written(LogIndex index, std::uint32_t seated, const Ledger& ledger) {
-    Mark& mark = pending_.emplace_back(Mark{index, ledger.head(), ledger.horizon(), ledger.sealed(),
-                                            ledger.next_event(), ledger.ending().has_value(),
+    // Players learn that a tick is the last as it is confirmed, so it waits for the result.
+    if (!ledger.awaits_result()) to_confirm_ = {ledger.sealed(), ledger.next_event()};
+    Mark& mark = pending_.emplace_back(Mark{index, ledger.head(), ledger.horizon(), to_confirm_.first,
+                                            to_confirm_.second, ledger.ending().has_value(),
                                             ledger.outcome().has_value(), seated});
     std::ranges::transform(ledger.players(), mark.next_seq.begin(), &Ledger::Player::next_stepped_seq);
   }
@@ -59,6 +62,7 @@ class Gate {
 
  private:
   Tick least_head_;
+  std::pair<Tick, EventNumber> to_confirm_;
   Mark committed_;
   std::vector<Mark> pending_;
 };

@@ -8,6 +8,9 @@
 namespace tw {
 namespace {
 
+constexpr unsigned kDivergedFlag = 1;
+constexpr unsigned kCheckedFlag = 2;
+
 /// Longer than a player can be silent and stay in the match.
 constexpr std::uint32_t kEventsKeptSeconds = 10;
 /// A copy for another relay has no more, so that a player who lags cannot make snapshots large.
@@ -121,6 +124,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
           [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
           [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
           [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
+          [&](const entry::Checked& checked) {
+            checked_ = checked.through;
+            return true;
+          },
           [&](const entry::Measured& measured) {
             entrant.figures.rtt_ms = measured.rtt_ms;
             entrant.figures.loss_permille = measured.loss_permille;
@@ -330,7 +337,11 @@ void Ledger::fields(Writer& io) const {
   const std::span<const Event> recent = events().last(std::min(events_.size(), kEventsSentMax));
   io(recent.size());
   for (const Event& event : recent) io(event);
-  io(heard_until_, diverged_, outcome_, settlement_, fenced_, orders_, open_.size());
+  const bool has_checked = checked_ != Tick{};
+  io(heard_until_,
+     static_cast<std::uint8_t>((diverged_ ? kDivergedFlag : 0) | (has_checked ? kCheckedFlag : 0)));
+  if (has_checked) io(checked_);
+  io(outcome_, settlement_, fenced_, orders_, open_.size());
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
@@ -347,7 +358,12 @@ void Ledger::fields(Writer& io) const {
 void Ledger::fields(Reader& io) {
   std::vector<Ruling> rulings;
   io(tick_rate_, head_, sealed_, reach_ticks_, within_reach_, ending_, players_, rulings, next_event_,
-     events_, heard_until_, diverged_, outcome_, settlement_, fenced_, orders_);
+     events_, heard_until_);
+  const auto flags = io.read<std::uint8_t>();
+  io.require(flags <= (kDivergedFlag | kCheckedFlag));
+  diverged_ = (flags & kDivergedFlag) != 0;
+  checked_ = (flags & kCheckedFlag) != 0 ? io.read<Tick>() : Tick{};
+  io(outcome_, settlement_, fenced_, orders_);
   for (const tw_order& order : orders_.open) io.require(order.player < players_.size());
   for (const OrderBook::Replacement& replacement : orders_.replacements)
     io.require(replacement.player < players_.size());

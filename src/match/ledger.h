@@ -129,6 +129,14 @@ class Ledger {
   [[nodiscard]] bool cut_short() const { return ending_ && game_broke(ending_->reason); }
   [[nodiscard]] const OrderBook& orders() const { return orders_; }
   [[nodiscard]] bool diverged() const { return diverged_; }
+  /// The final tick is sealed, and the result is not yet fixed.
+  [[nodiscard]] bool awaits_result() const { return ending_ && !outcome_ && sealed_ == ending_->final_tick; }
+  /// See entry::Checked.
+  [[nodiscard]] Tick checked() const { return checked_; }
+  /// The match is over, and other seats have agreed with all of it.
+  [[nodiscard]] bool is_cleared() const {
+    return outcome_ && !cut_short() && !diverged_ && checked_ == ending_->final_tick;
+  }
   /// Present once the result is fixed.
   [[nodiscard]] const std::optional<std::string>& outcome() const { return outcome_; }
   [[nodiscard]] const Settlement& settlement() const { return settlement_; }
@@ -198,6 +206,7 @@ class Ledger {
   std::uint32_t deferring_ = 0;  ///< One bit for each player that has a `deferred_from`.
   bool keeps_all_recent_events_ = false;
   bool diverged_ = false;
+  Tick checked_;
   std::optional<std::string> outcome_;
   Settlement settlement_;
   std::vector<Fenced> fenced_;  ///< Oldest first.

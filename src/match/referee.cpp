@@ -59,7 +59,7 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       ledger_(std::move(replica.ledger)),
       rollback_(game, ledger_.sealed(), std::move(replica.state)),
       deferral_(game.table().tick_rate),
-      gate_(least_head_after(ledger_, succession.published_max)),
+      gate_(least_head_after(ledger_, succession.published_max), ledger_),
       fit_(replica.fit && !ledger_.cut_short()),
       knows_the_events_(replica.fit &&
                         (!ledger_.outcome() || ledger_.settlement().event_count == ledger_.next_event())),
@@ -251,9 +251,10 @@ void Referee::seal_through(Tick tick) {
 void Referee::look_for_the_end() {
   const ByteView sealed = rollback_.state(ledger_.sealed());
   if (ledger_.ending()) {
-    if (ledger_.outcome() || ledger_.sealed() < ledger_.ending()->final_tick) return;
+    if (ledger_.outcome() || ledger_.sealed() < ledger_.ending()->final_tick || result_held_) return;
     std::optional<std::string> outcome = game_.outcome(sealed);
     if (!outcome) return blame_game();
+    compare_outcome(*outcome);
     return conclude(*ledger_.ending(), *std::move(outcome));
   }
   const std::optional<bool> over = game_.is_over(sealed);

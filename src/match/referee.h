@@ -63,6 +63,12 @@ class Referee {
   void note_divergence() {
     if (!ledger_.diverged() && !ledger_.outcome()) ledger_.write(0, entry::Diverged{}, draft_.entries);
   }
+  /// Another seat has replayed the ticks from `after` on, and had our state at `through`.
+  void note_checked(Tick after, Tick through);
+  /// Another seat has replayed the final tick, and its outcome had this hash_of_outcome().
+  void note_outcome(std::uint64_t hash);
+  /// While it is held, a match that has reached its final tick is not concluded. A broken game's is.
+  void hold_result(bool held) { result_held_ = held; }
   void end(EndReason reason);
   /// Ends the match on what the game has stepped, and refuses the rest. If the result is fixed already, the
   /// game is called no more.
@@ -148,6 +154,7 @@ class Referee {
   void seal_through(Tick tick);
   void look_for_the_end();
   // ending.cpp
+  void compare_outcome(const std::string& outcome);
   void conclude(entry::Ending ending, std::string outcome);
   /// `played` if this record has simulated all but the inputs that are held.
   void log_deferrals(bool played);
@@ -163,6 +170,7 @@ class Referee {
   Gate gate_;
   bool fit_;
   bool knows_the_events_;
+  bool result_held_ = false;
   bool slipped_ = false;              ///< Since the last record.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.
@@ -172,6 +180,7 @@ class Referee {
   Tick seal_paused_;                  ///< And when it had last stood still for long enough to be noticed.
   std::optional<Tick> reach_needed_;  ///< And when commits last lagged as far as the reach allows for.
   std::optional<Tick> corrected_from_;
+  std::optional<std::uint64_t> others_outcome_;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
 
   struct Draft {

@@ -1,5 +1,7 @@
 #include "match/replica.h"
 
+#include "crypto/keys.h"
+
 namespace tw {
 namespace {
 
@@ -49,6 +51,13 @@ bool Replica::apply(const Game& game, ByteView payload, std::optional<std::uint3
   return true;
 }
 
+std::uint64_t hash_of_outcome(const std::string& outcome) {
+  const Secret hash = keyed_hash({}, bytes_of(outcome));
+  std::uint64_t start = 0;
+  std::memcpy(&start, hash.data(), sizeof start);
+  return start;
+}
+
 MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& game, const Ledger& ledger) {
   MatchResult result{.match = match,
                      .reference = spec.reference,
@@ -60,7 +69,8 @@ MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& g
                      .outcome = *ledger.outcome(),
                      .orders = history_of(spec, ledger),
                      .diverged = ledger.diverged(),
-                     .settlement = ledger.settlement()};
+                     .settlement = ledger.settlement(),
+                     .checked = ledger.is_cleared()};
   for (std::size_t player = 0; player < ledger.players().size(); ++player) {
     result.players.push_back({ledger.orders().name_of(static_cast<PlayerIndex>(player), spec),
                               spec.setup.players[player].team, ledger.players()[player].figures});

@@ -32,6 +32,8 @@ struct Replica {
   void fields(auto& io) { io(ledger, state, fit); }
 };
 
+[[nodiscard]] std::uint64_t hash_of_outcome(const std::string& outcome);
+
 /// `ledger` has its outcome.
 MatchResult result_of(const MatchId& match, const MatchSpec& spec, const Game& game, const Ledger& ledger);
 

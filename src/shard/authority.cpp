@@ -56,6 +56,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       state_(state),
       membership_(context, charter, group, leader_, moment.now),
       handoff_(context, leader_, membership_, referee_, sessions_),
+      verification_(context, charter, group, leader_, referee_, state),
       next_measurements_(moment.now) {
   do {
     write_record(moment);
@@ -73,7 +74,7 @@ seat::Release Authority::leave_office(const StepDown& decision, Instant now) {
     announce(Kind::kSteppedDown, kNoRelay, now);
   }
   if (!done_) context_.host.flush();  // A frame that waited could follow the release.
-  state_.leave_office();
+  state_.leave_office(referee_.ledger().sealed());
   tally_.report(context_.host, now);
   context_.host.report(report::NotLeading{charter_.id});
   return {epoch_, published_max(), decision.cause};
@@ -127,6 +128,7 @@ void Authority::make_frame(const Moment& moment) {
 Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
   sessions_.keep_unheard_events();
+  if (referee_.ledger().ending()) verification_.review(moment.now);
   const auto has_time = [&] {
     return context_.host.now() - moment.now < std::max(kTurnMax, Duration{1s} / clock().tick_rate);
   };

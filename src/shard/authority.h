@@ -6,6 +6,7 @@
 #include "shard/handoff.h"
 #include "shard/pace.h"
 #include "shard/tally.h"
+#include "shard/verification.h"
 
 namespace tw {
 
@@ -146,6 +147,7 @@ class Authority {
 
   // An ordinary tick touches nothing from here on.
   HandoffPolicy handoff_;
+  Verification verification_;
   Instant held_at_ = kLongAgo;
   Instant next_measurements_;
   Instant next_refresh_ = kLongAgo;

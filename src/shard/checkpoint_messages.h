@@ -1,6 +1,7 @@
-// What a standby that does not replay and its authority say to each other.
+// What a standby and its authority say to each other about states: checkpoints, and how far the two agree.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "group/record.h"
@@ -42,10 +43,27 @@ struct Part {
   }
 };
 
+/// The match is ending. The standby is to replay it at once, and to answer when it has reached that tick.
+struct Verify {
+  Tick final_tick;
+
+  void fields(auto& io) { io(final_tick); }
+};
+
+/// The standby has itself replayed the committed ticks that follow `after`, up to `through`.
+struct Verified {
+  Tick after;
+  Tick through;
+  bool diverged = false;                 ///< In those or earlier.
+  std::optional<std::uint64_t> outcome;  ///< Its hash, in the answer to a Verify.
+
+  void fields(auto& io) { io(after, through, diverged, outcome); }
+};
+
 struct Message {
   SeatToken to{};
   SeatToken from{};
-  std::variant<Ask, Part> body;
+  std::variant<Ask, Part, Verify, Verified> body;
 
   void fields(auto& io) { io(Fixed<kSeatTokenBytes>(to), Fixed<kSeatTokenBytes>(from), body); }
 };

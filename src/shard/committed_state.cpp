@@ -14,6 +14,8 @@ constexpr std::int64_t kBacklogMax = 1024;
 /// Behind the replica, for seats that lag when this one takes office.
 constexpr std::int64_t kRecordsKept = 96;
 constexpr std::int64_t kRecordsPerCopy = 64;
+/// A word of what it has checked is not acknowledged, so it is said after so many batches.
+constexpr int kTestimonyRepeats = 3;
 /// After a checkpoint has failed to come, or to fit.
 constexpr Duration kHotAfterFailure = 2s;
 
@@ -45,6 +47,7 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   next_turn_ = index_ + kRecordsPerBatch;
   seeded_ = true;
   adopted_at_ = now;
+  begin_checking_after(replica_.ledger.sealed());
   fetch_.reset();
 }
 
@@ -53,9 +56,45 @@ void CommittedState::receive(RelayId from, const checkpoint::Message& message, I
     if (!fetch_) return;
     fetch_->receive(*part, index_, now);
     if (fetch_->is_whole()) next_turn_ = std::min(next_turn_, fetch_->name().index);
+  } else if (const auto* const asked = std::get_if<checkpoint::Verify>(&message.body)) {
+    if (!group_.leads()) verify(asked->final_tick, now);
+  } else if (const auto* const said = std::get_if<checkpoint::Verified>(&message.body)) {
+    if (group_.leads()) hear({from, message.from}, *said);
   } else if (group_.leads()) {
     if (!source_) source_ = std::make_unique<CheckpointSource>(context_, charter_.id, group_.self().token);
     source_->receive({from, message.from}, std::get<checkpoint::Ask>(message.body), now);
+  }
+}
+
+void CommittedState::verify(Tick final_tick, Instant now) {
+  if (!seeded_ || broken_) return;
+  final_tick_ = final_tick;
+  fetch_.reset();
+  hot_until_ = std::max(hot_until_, now + kHotAfterFailure);
+  next_turn_ = index_ + 1;
+  if (is_verified()) testify();
+}
+
+void CommittedState::testify() {
+  const SeatId authority = group_.last_authority().id;
+  if (group_.leads() || broken_ || authority.relay == kNoRelay || authority == group_.self()) return;
+  checkpoint::Verified said{checked_after_, replica_.ledger.sealed(), has_diverged() || !fit()};
+  if (is_verified() && fit()) {
+    // If the game fails here and not at the authority, that is a difference like any other.
+    if (!outcome_hash_) outcome_hash_ = hash_of_outcome(charter_.game->outcome(replica_.state).value_or("failed"));
+    said.outcome = outcome_hash_;
+  }
+  context_.egress.send(authority.relay, charter_.id, Traffic::kLog,
+                       checkpoint::Message{authority.token, group_.self().token, said});
+}
+
+void CommittedState::hear(SeatId seat, const checkpoint::Verified& said) {
+  const auto known = std::ranges::find(testimony_, seat, &Testimony::seat);
+  if (known == testimony_.end()) {
+    if (testimony_.size() == 2 * kSeatsMax) testimony_.erase(testimony_.begin());
+    testimony_.push_back({seat, said});
+  } else if (said.diverged || (!known->said.diverged && said.through >= known->said.through)) {
+    known->said = said;
   }
 }
 
@@ -109,6 +148,7 @@ bool CommittedState::keep_warm(Instant now) {
       return false;
     const Duration age = Duration{1s} * (log().committed() - index_) / charter_.game->table().tick_rate;
     fetch_ = std::make_unique<CheckpointFetch>(now - age);
+    if (checked_after_ < replica_.ledger.sealed()) testify();
   }
   const SeatId authority = group_.last_authority().id;
   if (const auto ask = fetch_->ask(index_, first_heir, round_trip_to(*context_.view, authority.relay), now)) {
@@ -143,14 +183,23 @@ bool CommittedState::take_checkpoint() {
   if (&next == &whole) replica_ = std::move(whole);
   replica_.ledger = *std::move(ledger);
   index_ = name.index;
+  begin_checking_after(summary.sealed);
   return true;
 }
 
 void CommittedState::advance_to(LogIndex index, Instant now) {
   const bool was_fit = replica_.fit;
+  const bool was_verified = is_verified();
+  // A newcomer can answer only for what follows its snapshot, and we may be gone before the end. Until the
+  // authority first copies its state, that snapshot is of tick 0.
+  const LogIndex reseated = log().seating().revision;
+  if (index_ < reseated && reseated <= index && reseated >= LogIndex{} + kRecordsPerCopy)
+    testimonies_owed_ = kTestimonyRepeats;
   if (!replay(replica_, index_, index)) return;
   index_ = index;
-  next_turn_ = index_ + kRecordsPerBatch;
+  next_turn_ = index_ + (final_tick_ && !is_verified() ? 1 : kRecordsPerBatch);
+  if (testimonies_owed_ > 0 || (is_verified() && !was_verified)) testify();
+  testimonies_owed_ = std::max(testimonies_owed_ - 1, 0);
   if (!was_fit || replica_.fit) return;
   hot_until_ = kNever;
   ++context_.counters.divergences;
@@ -207,7 +256,10 @@ Snapshot CommittedState::snapshot(bool diverged) {
   return {index_, log().epoch_at(index_), log().seating_at(index_), {content.begin(), content.end()}};
 }
 
-void CommittedState::leave_office() {
+void CommittedState::leave_office(Tick sealed) {
+  begin_checking_after(sealed);
+  final_tick_.reset();
+  testimony_.clear();
   draft_index_ = {};
   source_.reset();
 }

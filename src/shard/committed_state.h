@@ -15,6 +15,11 @@ namespace tw {
 /// copying from its referee. So a seat can send a snapshot, take office or be a standby again at any moment.
 class CommittedState {
  public:
+  struct Testimony {
+    SeatId seat;
+    checkpoint::Verified said;
+  };
+
   /// Empty until found() or adopt(). The latter fills in the charter's spec.
   CommittedState(ShardContext& context, Charter& charter, const Group& group)
       : context_(context), charter_(charter), group_(group) {}
@@ -32,6 +37,8 @@ class CommittedState {
   /// Some seat has, now or earlier, and this one has been told so or has been that seat.
   [[nodiscard]] bool has_diverged() const { return hot_until_ == kNever; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
+  /// It has replayed every later tick that it holds, and sealed none of them itself.
+  [[nodiscard]] Tick checked_after() const { return checked_after_; }
   /// The last record in replica().
   [[nodiscard]] LogIndex index() const { return index_; }
   /// The log may be cut through this record: neither this seat nor its standbys should need it. `leader` is
@@ -65,7 +72,9 @@ class CommittedState {
   void take_commits();
   /// Once any seat has `diverged`, the receiver always replays: nothing else can show that it agrees.
   [[nodiscard]] Snapshot snapshot(bool diverged);
-  void leave_office();
+  /// The furthest that each standby has said that it replayed.
+  [[nodiscard]] std::span<const Testimony> testimony() const { return testimony_; }
+  void leave_office(Tick sealed);
 
   /// What the next batch will touch.
   void trace(Footprint& footprint) const;
@@ -78,6 +87,12 @@ class CommittedState {
   bool keep_warm(Instant now);
   [[nodiscard]] bool take_checkpoint();
   void advance_to(LogIndex index, Instant now);
+  void begin_checking_after(Tick tick) { checked_after_ = std::max(checked_after_, tick); }
+  void verify(Tick final_tick, Instant now);
+  /// Tells the authority how far it agrees.
+  void testify();
+  void hear(SeatId seat, const checkpoint::Verified& said);
+  [[nodiscard]] bool is_verified() const { return final_tick_ == replica_.ledger.sealed(); }
   /// False if a record is malformed.
   [[nodiscard]] bool replay(Replica& replica, LogIndex after, LogIndex through);
 
@@ -94,6 +109,11 @@ class CommittedState {
   Replica replica_;
   Instant hot_until_ = kLongAgo;
   Instant adopted_at_ = kLongAgo;
+  Tick checked_after_;
+  int testimonies_owed_ = 0;
+  std::optional<Tick> final_tick_;  ///< Once it has been asked to verify.
+  std::optional<std::uint64_t> outcome_hash_;
+  std::vector<Testimony> testimony_;
   Replica draft_;  ///< The authority's next replica_, once draft_index_ commits.
 };
 

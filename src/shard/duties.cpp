@@ -41,7 +41,7 @@ std::optional<StepDown> Authority::attend_to_duties(const Moment& moment) {
     membership_.review(moment);
     report_whereabouts(now);
   }
-  if (leader_.saw_divergence() || state_.has_diverged()) referee_.note_divergence();
+  verification_.review(now);
   if (routes_owed_ > 0) {
     --routes_owed_;
     sessions_.tell_all(

@@ -103,6 +103,7 @@ struct MatchResult {
   OrderHistory orders;
   bool diverged = false;  ///< At some tick, its seats had different states.
   Settlement settlement{};
+  bool checked = false;  ///< Other seats replayed every tick, and agreed on the states and the outcome.
 
   void fields(auto& io) {
     io(match, reference, game_name, game, seed, reason, final_tick, outcome, players);
@@ -110,6 +111,7 @@ struct MatchResult {
     constexpr Mark kOrdersFollow{0xff, 0xff, 0xff, 0xff, 0x13};
     constexpr Mark kDiverged{0xff, 0xff, 0xff, 0xff, 0x14};
     constexpr Mark kSettlementFollows{0xff, 0xff, 0xff, 0xff, 0x15};
+    constexpr Mark kChecked{0xff, 0xff, 0xff, 0xff, 0x16};
     if (has_part(io, kOrdersFollow, !orders.empty())) {
       io(orders);
     } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
@@ -122,6 +124,8 @@ struct MatchResult {
     } else if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
       settlement = {};
     }
+    [[maybe_unused]] const bool cleared = has_part(io, kChecked, checked);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) checked = cleared;
   }
 
  private:

@@ -404,6 +404,12 @@ Forgeries of_reasons() {
          m.flaw = Flaw::kDiverge;
          m.activity = {{.status = 200, .body = R"({"events": []})"}};
        }},
+      {"divergence-mark-is-true",
+       [](Record&, Match& m) {
+         m.flaw = Flaw::kDiverge;
+         m.flaw_tick = 1;
+         rewrite_result(m, "checked", true);
+       }},
       {"broken-game-ends-its-match",
        [](Record&, Match& m) {
          m.flaw = Flaw::kAbort;

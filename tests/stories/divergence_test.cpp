@@ -1,5 +1,4 @@
-// A result says that its game did not diverge only if another seat has checked that.
-#include "tests/base/known_bug.h"
+// What becomes of a match whose game is not deterministic.
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -16,7 +15,7 @@ TEST(Divergence, InTheLastTicksIsMarkedInTheResult) {
     if (!match.result()->diverged) unmarked.push_back(seed);
     story.conclude();
   }
-  KNOWN_BUG("K11") EXPECT_THAT(unmarked, testing::IsEmpty());
+  EXPECT_THAT(unmarked, testing::IsEmpty());
 }
 
 }  // namespace

@@ -73,8 +73,10 @@ TEST(Drain, WaitsForAGroupThatIsApartForMinutes) {
     story.run_for(cut - 1s);
     EXPECT_TRUE(leaver.is_running());
     EXPECT_TRUE(story.run_until([&] { return !leaver.is_running(); }, 10s));
+    // Concluding owes no result to a group that was apart for so long, and so does not wait for one.
+    match.end();
+    EXPECT_TRUE(story.run_until([&] { return story.sites_that_stored(match.id()) >= 2; }, 5s));
     story.conclude();
-    EXPECT_GE(story.sites_that_stored(match.id()), 2);
   }
 }
 

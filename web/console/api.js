@@ -23,7 +23,7 @@
  * @typedef {{state: "running" | "ending", reference: string, epoch: number, whole: boolean, head: number,
  *   confirmed: number, seats: {relay: string, site: string}[], players: Player[]}} LiveMatch
  * @typedef {{reference: string, game: {name: string}, reason: string, final_tick: number,
- *   outcome_text: string, diverged: boolean, players: Player[],
+ *   outcome_text: string, diverged: boolean, checked: boolean, players: Player[],
  *   former_players: {player: number, name: string, replaced_at_tick: number}[]}} Result
  */
 

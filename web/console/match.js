@@ -103,6 +103,7 @@ const resultCards = (saved) => [
     Game: saved.game.name,
     Reason: saved.reason.replaceAll("_", " "),
     "Final tick": amount(saved.final_tick),
+    "Checked by other seats": saved.checked ? "yes" : "no",
   }),
   saved.diverged &&
     card("The game diverged", note("Its seats computed different states from the same inputs.")),
