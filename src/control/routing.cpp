@@ -126,6 +126,7 @@ void Parts::ask(RequestId id, Request& request) {
 }
 
 void Parts::saved(const MatchId& match) {
+  births_.saved(match);
   leads_.forget(match);
   context.host.order(context.me().port_for(match), order::Saved{match});
 }

@@ -53,6 +53,7 @@ struct Found {
 /// Ignored unless the shard leads the match. Repeat it until the Whereabouts say `ending`.
 struct End {
   MatchId match;
+  EndReason reason = EndReason::kEndedByBackend;
 };
 
 /// Answers report::Finished: the result is durable on two sites.

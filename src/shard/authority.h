@@ -62,7 +62,7 @@ class Authority {
     referee_.trace(footprint);
   }
 
-  void end() { referee_.end(EndReason::kEndedByBackend); }
+  void end(EndReason reason) { referee_.end(reason); }
   void obey(const order::Obey& obey);
   void saved(Instant now);
   /// The result is saved, and the players have had time to hear so.

@@ -91,7 +91,7 @@ void Shard::Parts::obey(Order order) {
                  [&](order::UseGames& use) { context_.games = std::move(use.games); },
                  [&](order::Found& birth) { found(std::move(birth)); },
                  [&](const order::End& end) {
-                   if (Authority* const authority = authority_of(end.match)) authority->end();
+                   if (Authority* const authority = authority_of(end.match)) authority->end(end.reason);
                  },
                  [&](const order::Obey& obey) {
                    if (Authority* const authority = authority_of(obey.match)) authority->obey(obey);

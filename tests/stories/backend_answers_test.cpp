@@ -15,8 +15,8 @@ TEST(FailedBirths, AreNotFedAsEndedByTheBackend) {
   ASSERT_FALSE(std::holds_alternative<reply::Created>(stage.ask(0, stage.lobby(2))));
   stage.run_for(15s);
   const std::vector<MatchEnding> endings = stage.endings(1);
-  KNOWN_BUG("F26")
   EXPECT_THAT(endings, Not(Contains(Field(&MatchEnding::reason, EndReason::kEndedByBackend))));
+  EXPECT_THAT(endings, Contains(Field(&MatchEnding::reason, EndReason::kExpired)));
 }
 
 TEST(FailedBirths, AGameThatFailsAtItsFirstTickIsTriedOnceAndBlamed) {
@@ -25,9 +25,14 @@ TEST(FailedBirths, AGameThatFailsAtItsFirstTickIsTriedOnceAndBlamed) {
   stage.run_for(1s);
   const Reply reply = stage.ask(0, stage.lobby(2, {.fails_at = 1}));
   stage.run_for(5s);
-  const std::size_t endings = stage.endings(0).size();
-  KNOWN_BUG("F47") EXPECT_FALSE(std::holds_alternative<reply::Unavailable>(reply));
-  KNOWN_BUG("F47") EXPECT_LE(endings, 1U);
+  EXPECT_EQ(stage.endings(0).size(), 1U);
+  const auto* const created = std::get_if<reply::Created>(&reply);
+  ASSERT_NE(created, nullptr);
+  const MatchResult result = std::get<reply::Saved>(stage.ask(1, request::ReadResult{created->match})).result;
+  EXPECT_EQ(result.reason, EndReason::kGameFault);
+  const Guest& guest = stage.guests.emplace_back(stage, created->tickets.at(0));
+  stage.run_for(5s);
+  EXPECT_EQ(guest.closed, TW_CLOSE_SAVED);
 }
 
 TEST(LargeBirths, AnIdleMeshTakesTheLargestStateAtTheLowestTickRate) {

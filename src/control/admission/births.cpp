@@ -105,6 +105,13 @@ void Births::on(const report::NotLeading& gone) {
   conclude(gone.match, {.state = Founding::State::kUnable, .why = "the match moved as it was born"});
 }
 
+/// Its game has ended it, or has broken, before its standbys were seated. It needs none now, and on another
+/// site it would only do the same.
+void Births::saved(const MatchId& match) {
+  if (const Whereabouts* const whereabouts = leads_.whereabouts_of(match))
+    conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
+}
+
 void Births::review(const MatchId& match) {
   const auto found = under_way_.find(match);
   if (found == under_way_.end()) return;
@@ -121,7 +128,8 @@ void Births::review(const MatchId& match) {
     if (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())
       conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
   } else if (age >= kBirthTimeMax) {
-    context_.host.order(birth.port, order::End{match});
+    // Nobody will get its tickets, so this is what would become of it in a minute.
+    context_.host.order(birth.port, order::End{match, EndReason::kExpired});
     conclude(match, {.state = Founding::State::kUnable,
                      .why = seated ? "too few of the match's homes answer" : "no standby could be seated"});
   }

@@ -21,6 +21,8 @@ class Births {
   void on(RelayId from, Found found, Instant arrival);
   void on(const report::Stillborn& stillborn);
   void on(const report::NotLeading& gone);
+  /// Call before its lead is forgotten.
+  void saved(const MatchId& match);
   /// Call when the match's whereabouts change, or a home notes them.
   void review(const MatchId& match);
   void beat();
