@@ -51,10 +51,10 @@ Time right_seat_lost_at(const Case& c) {
     if ((is_beyond_one_fault(episode) || episode.stall) && episode.began + kHeirlessOutageMax <= c.saved_at)
       lost_at = std::min(lost_at, episode.began);
     for (const auto& [kind, relay, away, silent_span] : episode.outages) {
-      const bool drains = kind == Outage::Kind::kDrain;
-      const Time given_up = away.began + (drains ? kHeirlessDrainMax : kHeirlessOutageMax);
-      if (relay == authority && given_up <= std::min(away.ended, c.saved_at))
-        lost_at = std::min(lost_at, drains ? given_up : away.began);
+      // A relay that is killed is not waited for, and one that drains passes its state on.
+      const Time given_up = away.began + (kind == Outage::Kind::kKill ? 0s : kHeirlessOutageMax);
+      if (relay == authority && kind != Outage::Kind::kDrain && given_up <= std::min(away.ended, c.saved_at))
+        lost_at = std::min(lost_at, away.began);
     }
   }
   return lost_at;

@@ -6,7 +6,6 @@
 namespace audit {
 
 constexpr Time kHeirlessOutageMax = 3s;  // Then the match ends.
-constexpr Time kHeirlessDrainMax = 10s;
 
 // The kills, pauses and cuts that struck the match's authority once it had published the flawed tick, and in
 // which no other relay took over.

@@ -51,7 +51,9 @@ void check_divergence_mark(Case& c, const json& result) {
   const bool differs = c.match.flaw == Flaw::kDiverge && result.at("final_tick") >= c.match.flaw_tick;
   const bool diverged = result.value("diverged", false);
   const bool checked = result.value("checked", false);  // Earlier releases do not say.
-  c.count(diverged ? "results that diverged" : checked ? "results that were checked" : "results left unchecked");
+  c.count(diverged  ? "results that diverged"
+          : checked ? "results that were checked"
+                    : "results left unchecked");
   c.require("divergence-mark-is-true", differs ? !checked : !diverged, [&] { return result.dump(); });
 }
 

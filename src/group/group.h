@@ -64,7 +64,11 @@ class Group {
   [[nodiscard]] const seat::Release& release() const { return release_; }
   void note(const seat::Release& release) {
     if (release.epoch > release_.epoch) release_ = release;
+    if (release.cause == seat::Release::Cause::kDeath && release.epoch == last_authority_.epoch)
+      dead_ = last_authority_.id;
   }
+  /// It was the last authority whose process is known to have ended, and so can never be back.
+  [[nodiscard]] bool is_dead(SeatId id) const { return id == dead_; }
   [[nodiscard]] bool leads() const {
     return last_authority_.id == self_ && release_.epoch < last_authority_.epoch;
   }
@@ -101,6 +105,7 @@ class Group {
   Log log_;
   MatchId match_;
   Instant wanted_at_ = kLongAgo;
+  SeatId dead_;
 };
 
 /// Null for a message that is no part of a succession.

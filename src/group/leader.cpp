@@ -294,6 +294,10 @@ void Leader::send_snapshot(const Snapshot& snapshot, Instant now) {
   }
 }
 
+void Leader::reseed(LogIndex index) {
+  for (Standby& standby : standbys_) standby.needs_snapshot |= standby.is_member() && standby.seed < index;
+}
+
 LogIndex Leader::unwanted(LogIndex spent, Allowance allowance) const {
   for (const Standby& standby : standbys_) {
     const LogIndex after = needs_after(standby);

@@ -62,6 +62,8 @@ class Leader {
 
   [[nodiscard]] bool wants_snapshot() const;
   void send_snapshot(const Snapshot& snapshot, Instant now);
+  /// Every member that has not been sent a snapshot of this record, or of a later one, now wants one.
+  void reseed(LogIndex index);
   /// What is worth keeping for a standby that lags, since it is cheaper than a snapshot.
   struct Allowance {
     std::int64_t records = 0;

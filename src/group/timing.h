@@ -61,7 +61,5 @@ inline constexpr Duration kTenureMin = 1s;
 inline constexpr Duration kGoodMomentWait = 400ms;
 /// A relay that gave a match up in trouble is not offered it back sooner.
 inline constexpr Duration kAvoidTroubled = 7s;
-/// A drain waits this long for an heir to a diverging game, and then ends the match.
-inline constexpr Duration kHeirlessDrainMax = 10s;
 
 }  // namespace tw::timing

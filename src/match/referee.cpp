@@ -218,7 +218,8 @@ void Referee::fit_reach() {
 }
 
 void Referee::simulate(const std::function<bool()>& has_time) {
-  const Tick room = std::max(ledger_.head(), rollback_.oldest() + states_max(game_.table()));
+  const std::int64_t states = stands_still_ ? 0 : states_max(game_.table());
+  const Tick room = std::max(ledger_.head(), rollback_.oldest() + states);
   const Tick goal = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
   Tick head = std::min(goal, ledger_.head() + 1);
   bool stepped = rollback_.replay(ledger_, head);
@@ -232,7 +233,7 @@ void Referee::simulate(const std::function<bool()>& has_time) {
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
   closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
-  const Tick seal = deferral_.complete_through(closed_);
+  const Tick seal = stands_still_ ? ledger_.sealed() : deferral_.complete_through(closed_);
   if (seal <= ledger_.sealed() && !ledger_.ending()) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;

@@ -69,6 +69,9 @@ class Referee {
   void note_outcome(std::uint64_t hash);
   /// While it is held, a match that has reached its final tick is not concluded. A broken game's is.
   void hold_result(bool held) { result_held_ = held; }
+  /// While it does, neither the head nor the seal moves. Inputs are judged as ever.
+  void stand_still(bool still) { stands_still_ = still; }
+  [[nodiscard]] bool stands_still() const { return stands_still_; }
   void end(EndReason reason);
   /// Ends the match on what the game has stepped, and refuses the rest. If the result is fixed already, the
   /// game is called no more.
@@ -171,6 +174,7 @@ class Referee {
   bool fit_;
   bool knows_the_events_;
   bool result_held_ = false;
+  bool stands_still_ = false;
   bool slipped_ = false;              ///< Since the last record.
   Tick first_limit_;                  ///< Of the clock, until a record of ours commits.
   Tick slipped_to_;                   ///< It is due, though we may not have heard all that came by then.

@@ -81,7 +81,8 @@ void CommittedState::testify() {
   checkpoint::Verified said{checked_after_, replica_.ledger.sealed(), has_diverged() || !fit()};
   if (is_verified() && fit()) {
     // If the game fails here and not at the authority, that is a difference like any other.
-    if (!outcome_hash_) outcome_hash_ = hash_of_outcome(charter_.game->outcome(replica_.state).value_or("failed"));
+    if (!outcome_hash_)
+      outcome_hash_ = hash_of_outcome(charter_.game->outcome(replica_.state).value_or("failed"));
     said.outcome = outcome_hash_;
   }
   context_.egress.send(authority.relay, charter_.id, Traffic::kLog,
@@ -238,7 +239,9 @@ void CommittedState::written(const Referee& referee, LogIndex index) {
     if (source_->is_unused()) source_.reset();
   }
   // While our state is wrong the log is not cut, or a fit seat that returns would be reseeded from us.
-  if (draft_index_ != LogIndex{} || index - index_ < kRecordsPerCopy || referee.needs_heir()) return;
+  if (draft_index_ != LogIndex{} || referee.needs_heir()) return;
+  const bool is_awaited = referee.stands_still() && replica_.ledger.sealed() != referee.ledger().sealed();
+  if (index - index_ < kRecordsPerCopy && !is_awaited) return;
   referee.copy_to(draft_);
   draft_index_ = index;
 }

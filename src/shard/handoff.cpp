@@ -26,6 +26,13 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   restless_ = is_line_poor() || stalling_ || referee_.needs_heir();
   end_if_heirless(now_);
   const bool troubled = is_in_trouble(moment, behind);
+  const Ledger& ledger = referee_.ledger();
+  const bool passes_its_state =
+      context_.draining && ledger.diverged() && !referee_.aborted() && !ledger.outcome();
+  if (const Standby* const seeded = standstill_.review(passes_its_state && !ledger.ending(), now_))
+    return StepDown{Cause::kHandoff, seeded->id};
+  restless_ = restless_ || referee_.stands_still();
+  if (passes_its_state) return std::nullopt;
   // An heir must be able to win with the seats that it knows.
   if (!leader_.may_change_seats()) return std::nullopt;
 
@@ -125,13 +132,8 @@ void HandoffPolicy::end_if_heirless(Instant now) {
   const auto is_fit = [&](const Standby& standby) {
     return standby.condition.fit && membership_.is_heard(standby);
   };
-  const auto is_proven = [&](const Standby& standby) { return leader_.is_proven_fit(standby); };
-  const bool all_wrong = referee_.needs_heir() && !membership_.awaits_a_fit_seat(now) &&
-                         std::ranges::none_of(leader_.standbys(), is_fit);
-  // A drain that waited for good would be killed, and end the match no better.
-  const bool stuck =
-      context_.draining && leader_.saw_divergence() && std::ranges::none_of(leader_.standbys(), is_proven);
-  if (heirless_.note(stuck, now) > timing::kHeirlessDrainMax || all_wrong)
+  if (referee_.needs_heir() && !membership_.awaits_a_fit_seat(now) &&
+      std::ranges::none_of(leader_.standbys(), is_fit))
     referee_.abort(EndReason::kNondeterministic);
 }
 

@@ -4,6 +4,7 @@
 #include "session/sessions.h"
 #include "shard/membership.h"
 #include "shard/spell.h"
+#include "shard/standstill.h"
 
 namespace tw {
 
@@ -18,9 +19,14 @@ struct StepDown {
 /// it is draining, its players cannot reach it, or a better site has room.
 class HandoffPolicy {
  public:
-  HandoffPolicy(ShardContext& context, const Leader& leader, Membership& membership, Referee& referee,
-                const Sessions& sessions)
-      : context_(context), leader_(leader), membership_(membership), referee_(referee), sessions_(sessions) {}
+  HandoffPolicy(ShardContext& context, Leader& leader, Membership& membership, Referee& referee,
+                const Sessions& sessions, const CommittedState& state)
+      : context_(context),
+        leader_(leader),
+        membership_(membership),
+        referee_(referee),
+        sessions_(sessions),
+        standstill_(leader, membership, referee, state) {}
 
   /// `behind` is how long ago the tick that was just made came due. It ends a match that has no fit seat
   /// left.
@@ -51,6 +57,7 @@ class HandoffPolicy {
   Membership& membership_;
   Referee& referee_;
   const Sessions& sessions_;
+  Standstill standstill_;
   Line line_ = Line::kGood;
   bool losing_ = false;  ///< Some trunk is, which is often the first sign.
   bool stalling_ = false;
@@ -62,7 +69,6 @@ class HandoffPolicy {
   Spell starving_;
   Instant line_doubted_at_ = kLongAgo;
   Spell all_indirect_;
-  Spell heirless_;
   Spell ready_to_go_;
 };
 

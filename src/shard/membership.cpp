@@ -74,6 +74,7 @@ void Membership::review(const Moment& moment) {
   whole_ = whole_ && is_at_full_strength();
   if (!leader_.has_lease()) return;  // The fault may be ours.
   if (now >= destination_.until) destination_ = {};
+  if (awaits_a_fit_seat(now) && awaits_only_the_dead()) awaiting_until_ = kLongAgo;
   notice_losses(now);
 
   const std::size_t invited = invitations_.size();
@@ -271,6 +272,15 @@ void Membership::look_for_better(Instant now) {
     // The succession was drawn up for an earlier authority, or for other loads.
     leader_.change_seats(best_seats(now), now);
   }
+}
+
+bool Membership::awaits_only_the_dead() const {
+  const auto is_dead = [&](const Standby& standby) { return group_.is_dead(standby.id); };
+  const auto is_accounted_for = [&](const Standby& standby) {
+    return !standby.is_member() || is_dead(standby) || (standby.answered && is_heard(standby));
+  };
+  return std::ranges::any_of(leader_.standbys(), is_dead) &&
+         std::ranges::all_of(leader_.standbys(), is_accounted_for);
 }
 
 void Membership::await_a_fit_seat(Instant now) {

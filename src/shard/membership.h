@@ -30,7 +30,7 @@ class Membership {
   [[nodiscard]] RelayId destination() const { return destination_.relay; }
 
   /// For an authority whose state is wrong. A silent member may have the only right one, so for a while none
-  /// gives way to any but a fit recruit.
+  /// gives way to any but a fit recruit, unless it is known to be dead.
   void await_a_fit_seat(Instant now);
   [[nodiscard]] bool awaits_a_fit_seat(Instant now) const { return now <= awaiting_until_; }
 
@@ -66,6 +66,7 @@ class Membership {
   /// Whether, with us, those of the seats that a successor could count on are on so many sites.
   [[nodiscard]] bool spans(const std::vector<SeatId>& seats, std::size_t sites) const;
   [[nodiscard]] bool is_at_full_strength() const;
+  [[nodiscard]] bool awaits_only_the_dead() const;
   /// Also lists the well standbys, recruits and invitations included, in `staying_`.
   [[nodiscard]] Placing placing(Instant now);
   void notice_losses(Instant now);

@@ -5,8 +5,9 @@
 
 namespace tw {
 
-/// Standbys say how far they agree when the seats change, and when they stop replaying. That is logged, so that it outlives them and the authority.
-/// At the end they are asked for the rest, and the result waits a while for their answers.
+/// Standbys say how far they agree when the seats change, and when they stop replaying. That is logged, so
+/// that it outlives them and the authority. At the end they are asked for the rest, and the result waits a
+/// while for their answers.
 class Verification {
  public:
   /// Before the referee's first record. What this seat replayed as a standby counts too.

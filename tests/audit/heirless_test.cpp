@@ -121,7 +121,7 @@ TEST_F(Heirless, AFaultOfAnotherRelayIsNoExcuse) {
 TEST_F(Heirless, ADrainIsNoExcuse) {
   strike(Kind::kDrain, kAuthority);
   end_after(10s);
-  EXPECT_THAT(broken(), ElementsAre(kSecond));
+  EXPECT_THAT(broken(), ElementsAre(kSecond, "end-reason-is-true"));
 }
 
 TEST_F(Heirless, AFaultThatLetsTheAuthorityLeadIsNoExcuse) {
@@ -142,12 +142,13 @@ TEST_F(Heirless, AnHeirThatTakesOverIsHeldToTheSecond) {
   EXPECT_THAT(broken(), ElementsAre(kSecond));
 }
 
-TEST_F(Heirless, TheMatchEndsBetweenThreeAndFourSecondsAfterItsAuthorityFails) {
+TEST_F(Heirless, TheMatchEndsWithinFourSecondsAndWaitsThreeUnlessItsAuthorityWasKilled) {
   for (const auto& [kind, length] :
        {std::pair(Kind::kKill, kNever), {Kind::kPause, 6s}, {Kind::kCut, 3100ms}}) {
     strike(kind, kAuthority, length);
     end_after(2999ms);
-    EXPECT_THAT(broken(), ElementsAre("end-reason-is-true"));
+    EXPECT_EQ(broken(), kind == Kind::kKill ? std::vector<std::string>{}
+                                            : std::vector<std::string>{"end-reason-is-true"});
     end_after(4s);
     EXPECT_THAT(broken(), IsEmpty());
     end_after(4002ms);
@@ -195,13 +196,11 @@ TEST_F(Heirless, TheMatchDoesNotEndForAFaultOfAnotherRelay) {
   EXPECT_THAT(broken(), ElementsAre(kSecond, "end-reason-is-true"));
 }
 
-TEST_F(Heirless, ADrainEndsTheMatchOnlyAfterTenSeconds) {
+TEST_F(Heirless, ADrainNeverEndsTheMatch) {
   strike(Kind::kDrain, kAuthority);
   for (Time wait = 500ms; wait < 10s; wait += 500ms) show(kStruck + wait, 1, kAuthority);
-  end_after(9999ms);
-  EXPECT_THAT(broken(), ElementsAre("end-reason-is-true"));
   end_after(10s);
-  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_THAT(broken(), ElementsAre("end-reason-is-true"));
 }
 
 TEST_F(Heirless, ASpectatorIsOwedTheResultButNoStateFromTheFlawOn) {

@@ -1,5 +1,6 @@
 // What becomes of a match whose game is not deterministic.
-#include "tests/stories/story.h"
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
@@ -16,6 +17,53 @@ TEST(Divergence, InTheLastTicksIsMarkedInTheResult) {
     story.conclude();
   }
   EXPECT_THAT(unmarked, testing::IsEmpty());
+}
+
+TEST(Divergence, AMatchOutlivesTheDrainOfOneAuthorityAfterAnother) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Stage stage(region(), seed);
+    const MatchId match = stage.open(stage.lobby(2));
+    fault::diverge(stage);
+    stage.run_for(2s + seed * 97ms);
+    for (int round = 0; round < 2; ++round) {
+      Machine& leaver = *stage.machines[stage.seat(match, 0)];
+      leaver.drain();
+      EXPECT_LT(stage.longest_wait_ms(5s), 1000);
+      EXPECT_FALSE(leaver.is_running());
+    }
+    stage.heal();
+  }
+}
+
+TEST(Divergence, ADrainWithNobodyToPassTheStateToLetsPlayGoOn) {
+  Stage stage(region());
+  const MatchId match = stage.open(stage.lobby(1));
+  fault::diverge(stage);
+  stage.run_for(2s);
+  Machine& authority = *stage.machines[stage.seat(match, 0)];
+  for (const auto& machine : stage.machines) {
+    if (machine.get() != &authority) machine->drain();
+  }
+  stage.run_for(100ms);
+  authority.drain();
+  EXPECT_LT(stage.longest_wait_ms(15s), 1000);
+  stage.heal();
+}
+
+TEST(Divergence, AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDiesTwoSecondsLater) {
+  Stage stage(region());
+  const MatchId match = stage.open(stage.lobby(1));
+  fault::diverge(stage);
+  stage.run_for(2s);
+  const Node survivor = stage.seat(match, 1);
+  for (const Node victim : {stage.seat(match, 0), stage.seat(match, 2)}) {
+    fault::crash(stage, victim, kForGood);
+    stage.run_for(2s);
+  }
+  const bool saved = stage.saves(survivor, match, 30s);
+  stage.heal();
+  KNOWN_BUG("K6") EXPECT_TRUE(saved);
 }
 
 }  // namespace

@@ -285,12 +285,12 @@ TEST(Unfit, ADrainDoesNotPassAMatchThatKeepsDivergingBackAndForth) {
   story.run_for(2s);
   const Node authority = match.authority();
   fault::drain(story, authority, kForGood);
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[authority]->is_running(); }, 7s));
   story.run_for(8s);
   story.expect_smooth_play(*match.players[0]);
-  EXPECT_EQ(match.roll().newest().epoch, Epoch{1});
-  EXPECT_TRUE(story.run_until([&] { return !story.machines[authority]->is_running(); }, 7s));
-  EXPECT_EQ(match.result().value().reason, EndReason::kNondeterministic);
+  EXPECT_EQ(match.roll().newest().epoch, Epoch{2});
   story.conclude();
+  EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
 }
 
 TEST(Unfit, AMatchWithNoFitSeatLeftEndsAsNondeterministic) {

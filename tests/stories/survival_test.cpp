@@ -79,7 +79,7 @@ TEST(Survival, ADivergingGameGetsAResultThoughTwoSeatsDieTwoSecondsApart) {
   }
   const bool saved = stage.saves(survivor, match, 30s);
   stage.heal();
-  KNOWN_BUG("K6") EXPECT_TRUE(saved);
+  EXPECT_TRUE(saved);
 }
 
 TEST(Survival, ADivergingGamePlaysOnWhileItsAuthorityDrains) {
@@ -91,7 +91,7 @@ TEST(Survival, ADivergingGamePlaysOnWhileItsAuthorityDrains) {
   stage.run_for(20s);
   const std::optional<tw_close_cause> closed = stage.guests[0].closed;
   stage.heal();
-  KNOWN_BUG("K30") EXPECT_EQ(closed, std::nullopt);
+  EXPECT_EQ(closed, std::nullopt);
 }
 
 TEST(Survival, AMatchWithSlowStepsDoesNotStopItsNeighbour) {

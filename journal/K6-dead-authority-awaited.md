@@ -1,0 +1,19 @@
+# K6: a diverging game had no result after two deaths 2 s apart
+
+**Known** from reading, and shown by the independent test of known issues, with two sites to spare.
+
+**Cause.** A successor whose state is wrong keeps the silent authority's seat open for 3 s, since that seat has the only right state and may be back. It did so even when a crash notice had said that the process was gone.
+Meanwhile the group had no seat to spare.
+
+**Fix.** Each seat remembers the authority whose death it was told of, also through later elections. Once every other member has answered, a successor waits no longer:
+it replaces the dead seat, and ends the match as `nondeterministic` unless one of them has a right state.
+
+**Cost.** None. Players get the result about 3 s sooner.
+
+**Still open.** A machine that loses power sends no notice, and cannot be told from one that is paused. Its seat is still kept for 3 s, and a second death in that time loses the match, with a majority of its seats dead.
+To replace it at once and take it back later was worked through and not built: the seats that removed it would dismiss it as soon as it asked for votes, and a recruit is sent a snapshot, which here is of a wrong state.
+Either would destroy the one right copy, and so end a match that today outlives a pause. `Divergence.AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDiesTwoSecondsLater` shows it, and is expected to fail.
+
+**Test.** `Survival.ADivergingGameGetsAResultThoughTwoSeatsDieTwoSecondsApart`, which was expected to fail until now. The bug's script holds.
+
+**Changed check.** The audit called `nondeterministic` untrue if it came within 3 s of the authority's failure. It still does after a pause or a cut, and no longer after a kill.
