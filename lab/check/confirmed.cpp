@@ -69,7 +69,7 @@ class Comparison {
       if (is_certain(replay.tick())) {
         notebook_.broken(
             Promise::kOnce,
-            "confirmed tick {} is {:08x}, but the acknowledged inputs give {:08x}; tick {} agreed",
+            "confirmed tick {} is {:016x}, but the acknowledged inputs give {:016x}; tick {} agreed",
             replay.tick(), sight_->view, expected, verified_);
       }
       return false;

@@ -188,7 +188,7 @@ void compare_confirmed(const Facts& facts, Notebook& notebook) {
     const Sight& one = facts.confirmed[i - 1];
     const Sight& other = facts.confirmed[i];
     if (one.tick != other.tick || one.audience != other.audience) continue;
-    notebook.broken(Promise::kOneHistory, "tick {} was confirmed as both {:08x} and {:08x}", one.tick,
+    notebook.broken(Promise::kOneHistory, "tick {} was confirmed as both {:016x} and {:016x}", one.tick,
                     one.view, other.view);
   }
 }

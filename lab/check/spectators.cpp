@@ -94,8 +94,8 @@ class SpectatorReader {
     const bool known = state.tick.value < views.size();
     ++notebook_.counts(known).spectator_states;
     if (known && views[state.tick.value] != state.view) {
-      notebook_.broken(Promise::kOneHistory, "spectator {} saw tick {} as {:08x}, but it was {:08x}", index_,
-                       state.tick, state.view, views[state.tick.value]);
+      notebook_.broken(Promise::kOneHistory, "spectator {} saw tick {} as {:016x}, but it was {:016x}",
+                       index_, state.tick, state.view, views[state.tick.value]);
     }
   }
 

@@ -10,7 +10,7 @@ static_assert(int{TW_MATCH_GAME_EVENT} == static_cast<int>(MatchEvent::Kind::kGa
 static_assert(int{TW_END_GAME_FAULT} == static_cast<int>(EndReason::kGameFault));
 
 ViewHash hash_of(const void* bytes, std::size_t size) {
-  return static_cast<ViewHash>(XXH3_64bits(bytes, size));
+  return XXH3_64bits(bytes, size);
 }
 
 Judged judged(const tw_verdict& verdict) {

@@ -11,8 +11,8 @@
 
 namespace tw::history {
 
-/// Stands in for a view. A wrong view slips through once in four billion.
-using ViewHash = std::uint32_t;
+/// Stands in for a view. The checker tries billions of guesses in a long sweep, and none may match by chance.
+using ViewHash = std::uint64_t;
 ViewHash hash_view(ByteView view);
 
 /// The match accepted this client.
@@ -63,14 +63,14 @@ struct Provisional {
   /// The earliest tick that the client was told had changed, if any had.
   std::optional<Tick> corrected_from;
 
-  void fields(auto& io) { io(epoch, head, Fixed<4>(view), age_us, corrected_from); }
+  void fields(auto& io) { io(epoch, head, Fixed<8>(view), age_us, corrected_from); }
 };
 
 struct Confirmed {
   Tick tick;
   ViewHash view = 0;
 
-  void fields(auto& io) { io(tick, Fixed<4>(view)); }
+  void fields(auto& io) { io(tick, Fixed<8>(view)); }
 };
 
 /// A confirmed join, leave or game event.
@@ -81,7 +81,7 @@ struct Announced {
   PlayerIndex player = 0;  ///< Unless it is the game's.
   ViewHash bytes = 0;      ///< If it is the game's: hash_view of its bytes.
 
-  void fields(auto& io) { io(number, tick, kind, player, Fixed<4>(bytes)); }
+  void fields(auto& io) { io(number, tick, kind, player, Fixed<8>(bytes)); }
 };
 
 /// The client was told that the match no longer remembers some events.
@@ -133,7 +133,7 @@ using Entry =
     std::variant<Joined, Submitted, Delivered, Judged, Provisional, Confirmed, Announced, MissedEvents,
                  down::Closed, Stopped, Commanded, CommandJudged, CommandsResume, Untimed>;
 
-/// Entries in the order written, packed into some 50 bytes a tick. A restarted bot starts a new diary.
+/// Entries in the order written, packed into some 60 bytes a tick. A restarted bot starts a new diary.
 /// All diaries of a trial share one clock. Times are kept to the microsecond, and need not rise.
 class Diary {
  public:

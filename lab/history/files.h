@@ -11,7 +11,7 @@
 
 namespace tw::history {
 
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 4;
 
 struct FileError : std::runtime_error {
   using std::runtime_error::runtime_error;
