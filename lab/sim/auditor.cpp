@@ -16,8 +16,9 @@ const Witness& witness_in(const Bytes& view) {
   return *reinterpret_cast<const Witness*>(view.data());
 }
 
-Successions::Run run_of(const up::Inputs& inputs, Instant clock, const Hello* link) {
-  Successions::Run run{inputs.first_open + inputs.skipped, inputs.first_open + inputs.skipped, clock, link};
+Successions::Run run_of(const up::Inputs& inputs, Instant at, Instant clock, const Hello* link) {
+  const InputSeq from = inputs.first_open + inputs.skipped;
+  Successions::Run run{from, from, at, clock, link};
   Input input;
   for (Reader reader(inputs.run); !reader.empty(); ++run.end) read_input(reader, input);
   return run;
@@ -25,9 +26,11 @@ Successions::Run run_of(const up::Inputs& inputs, Instant clock, const Hello* li
 
 }  // namespace
 
-Auditor::Auditor(const Timeline& timeline, Failures& failures, const Game& game, const GameSetup& setup)
+Auditor::Auditor(const Timeline& timeline, Failures& failures, const KnownLinks& links, const Game& game,
+                 const GameSetup& setup)
     : timeline_(timeline),
       failures_(failures),
+      links_(links),
       tick_rate_(game.table().tick_rate),
       padded_view_bytes_(padded_view_bytes(game.table().view_bytes)),
       players_(setup.players.size()),
@@ -39,11 +42,12 @@ Auditor::Auditor(const Timeline& timeline, Failures& failures, const Game& game,
   }
 }
 
-void Auditor::leads(Node relay, Epoch epoch) {
-  std::optional<Node>& authority = reigns_[epoch].authority;
-  if (authority.value_or(relay) != relay)
+void Auditor::leads(const Post& post, Epoch epoch) {
+  Reign& reign = reigns_[epoch];
+  if (reign.authority.value_or(post.relay) != post.relay)
     failures_.add(Promise::kOneHistory, "epoch {} has two authorities", epoch);
-  authority = relay;
+  reign.authority = post.relay;
+  reign.process_started = post.process_started;
 }
 
 void Auditor::replicated(Instant clock, const seat::Append& append) {
@@ -60,10 +64,10 @@ void Auditor::replicated(Instant clock, const seat::Append& append) {
     if (!record.slipped || index <= reign.slip) continue;
     reign.slip = index;
     if (before == kNever) continue;  // The epoch has had no other clock.
-    if (reign.slipped_at == kLongAgo) reign.unslipped_origin = std::min(before, reign.origin_floor);
+    // A slip only makes ticks due later, so the floor stands until a lead raises it.
+    reign.origin_floor = std::min(before, reign.origin_floor);
+    reign.unslipped.try_emplace(clock, reign.origin_floor);
     reign.origin = seen;
-    reign.origin_floor = kLongAgo;
-    reign.slipped_at = clock;
   }
 }
 
@@ -77,17 +81,18 @@ void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq
 }
 
 void Auditor::came_up(const Post& post, const Hello& link, const up::Inputs& inputs) {
-  const Successions::Run run = run_of(inputs, post.clock, &link);
+  const Successions::Run run = run_of(inputs, timeline_.now(), post.clock, &link);
   successions_.came_up(post.relay, run);
-  note_arrival(post.relay, link.player, link.connection, run, inputs.skipped > 0);
+  note_arrival(post.relay, post.relay, link.player, link.connection, run, inputs.skipped > 0);
 }
 
-void Auditor::passed_up(const Post& post, PlayerIndex player, ConnectionId connection,
+void Auditor::passed_up(const Post& post, Node via, PlayerIndex player, ConnectionId connection,
                         const up::Inputs& inputs) {
-  note_arrival(post.relay, player, connection, run_of(inputs, post.clock, nullptr), inputs.skipped > 0);
+  note_arrival(post.relay, via, player, connection, run_of(inputs, timeline_.now(), post.clock, nullptr),
+               inputs.skipped > 0);
 }
 
-void Auditor::note_arrival(Node relay, PlayerIndex player, ConnectionId connection,
+void Auditor::note_arrival(Node relay, Node via, PlayerIndex player, ConnectionId connection,
                            const Successions::Run& run, bool skips) {
   if (reigns_.empty()) return;
   const auto& [epoch, reign] = *reigns_.rbegin();
@@ -103,7 +108,7 @@ void Auditor::note_arrival(Node relay, PlayerIndex player, ConnectionId connecti
     Submission& submission = submissions[seq];
     if (submission.connection != connection || submission.reached != epoch) return;
     if (!submission.arrival || submission.arrival->epoch != epoch)
-      submission.arrival = {epoch, run.clock, run.link, timeline_.now() - submission.first_seen_at};
+      submission.arrival = {epoch, run.clock, run.link, run.at - submission.first_seen_at, via, run.at};
   }
 }
 
@@ -116,13 +121,13 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
     reign.first_head = body.head;
   }
   saw_the_end_ |= body.final;
-  link_used_[{post.relay, &link}] = post.clock;
 
   const std::vector<Submission>& inputs = players_[link.player].inputs;
   if (const std::size_t heard = tail.first_verdict.value + tail.heard_count;
       tail.lead && heard - 1 < inputs.size()) {
     const Submission& last = inputs[heard - 1];
-    if (last.arrival && last.arrival->epoch == body.epoch && last.arrival->clock > reign.slipped_at) {
+    if (last.arrival && last.arrival->epoch == body.epoch &&
+        reign.unslipped.lower_bound(last.arrival->clock) == reign.unslipped.end()) {
       const Instant due = last.arrival->clock + *tail.lead * down::kLeadUnit;
       reign.origin = std::min(reign.origin, due - length_of(last.input.stamp));
       if (last.input.stamp > body.head)
@@ -130,7 +135,7 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
             std::max(reign.origin_floor, due - last.arrival->overtaken_by - length_of(last.input.stamp));
     }
   }
-  if (direct) reign.published.try_emplace(body.head, timeline_.now());
+  if (direct) reign.published.try_emplace(body.head, post.lease_trusted ? timeline_.now() : Instant{});
   if (direct) reign.origin = std::min(reign.origin, post.clock - length_of(body.head));
 
   std::array<Verdict, kOpenInputsMax> verdicts;
@@ -142,7 +147,7 @@ void Auditor::sent_down(const Post& post, const Hello& link, const down::Frame& 
                 [&](const Appeal& appeal) { return appeal.loss.epoch == frame.body.epoch && hear(appeal); });
   if (const Published* head = decode_head(link, body)) {
     check_holds_acknowledged(witness_in(head->view), link.player, {body.epoch, body.head, body.number},
-                             direct);
+                             direct, direct && post.lease_trusted);
   }
 }
 
@@ -227,12 +232,12 @@ void Auditor::settle(const Witness& state, Tick through, bool confirmed) {
 }
 
 void Auditor::check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position,
-                                       bool direct) {
+                                       bool direct, bool in_lease) {
   const auto is_owed = [&](const Acknowledged& input, std::size_t owner) {
     // Each player's numbers are its own. Frames that leave the authority itself are seen in order.
     Position with = input.with;
     if (owner != viewer) std::get<FrameNumber>(with) = direct ? FrameNumber{} : FrameNumber{0xffffffff};
-    const bool earlier = with <= position || (direct && leases_trusted_ && input.at < timeline_.now());
+    const bool earlier = with <= position || (in_lease && input.at < timeline_.now());
     return earlier && input.tick.value <= head.tick;
   };
   for (std::size_t index = 0; index < players_.size(); ++index) {
@@ -281,18 +286,22 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   const Submission& submission = player.inputs[seq.value];
   const Reign& reign = reigns_[epoch];
   const Tick stamp = submission.input.stamp;
+  const std::optional<Successions::Loss> loss = successions_.find_loss(index, seq, stamp, verdict, epoch);
+  const bool was_open = loss && stamp > loss->closed;
+  // This needs no clock, and so holds while one slips or is yet to be shown.
+  if (was_open && loss->due + 1 - stamp <= kRewindWindow * tick_rate_ / 1s) {
+    failures_.add(Promise::kWindow, "player {}'s seq {} lost tick {} in epoch {}, when only {} was due",
+                  index, seq, stamp, loss->epoch, loss->due);
+  }
   // An input that is younger than the epoch which tells its verdict was decided in no other. For the rest,
   // the log says which it was.
   if (submission.at <= reign.first_frame) {
-    const std::optional<Successions::Loss> loss = successions_.find_loss(index, seq, stamp, verdict, epoch);
-    if (loss && stamp > loss->closed && !hear({index, seq, *loss})) appeals_.push_back({index, seq, *loss});
+    if (was_open && !hear({index, seq, *loss})) appeals_.push_back({index, seq, *loss});
     return;
   }
   if (!submission.arrival || submission.arrival->epoch != epoch) return;
   const std::optional<Duration> late = lateness(reign, stamp, submission.arrival->clock);
-  const Hello* const link = submission.arrival->link;
-  if (!late || !(link != nullptr ? kept_link(reign, link, submission.arrival->clock) : trunks_trusted_))
-    return;
+  if (!late || !was_readable(*submission.arrival)) return;
   ++arrivals_checked_;
   if (*late >= kRewindWindow - kDueSlack) return;
 
@@ -303,42 +312,47 @@ void Auditor::check_window(PlayerIndex index, InputSeq seq, const Verdict& verdi
   }
 }
 
-bool Auditor::kept_link(const Reign& reign, const Hello* link, Instant since) const {
-  const auto used = link_used_.find({reign.authority.value(), link});
-  return used != link_used_.end() && used->second >= since;
+bool Auditor::was_readable(const Arrival& arrival) const {
+  if (arrival.link != nullptr) return links_.was_held(*arrival.link, arrival.clock);
+  const auto refused = refused_through_.find(arrival.via);
+  return refused == refused_through_.end() || refused->second < arrival.at;
 }
 
 bool Auditor::hear(const Appeal& appeal) {
   const Reign& reign = reigns_[appeal.loss.epoch];
   if (!reign.authority) return false;
   const Submission& submission = players_[appeal.player].inputs[appeal.seq.value];
-  const Successions::Run* const run = successions_.completing(
-      *reign.authority, appeal.player, submission.connection, appeal.loss.first_decided, appeal.seq);
+  const Successions::Run* const run =
+      successions_.completing(*reign.authority, reign.process_started, appeal.player, submission.connection,
+                              appeal.loss.first_decided, appeal.seq);
   if (run == nullptr) return true;
+  // What came before anybody had voted is owed its tick by any clock.
+  const auto vote = first_vote_.find(appeal.loss.epoch);
+  const bool inherited = vote != first_vote_.end() && run->at < vote->second;
   const std::optional<Duration> late = lateness(reign, submission.input.stamp, run->clock);
-  if (!late || !kept_link(reign, run->link, run->clock)) return false;
+  if (!(inherited || late) || !links_.was_held(*run->link, run->clock)) return false;
   ++arrivals_checked_;
-  if (*late < kRewindWindow - kDueSlack) {
-    failures_.add(
-        Promise::kWindow,
-        "player {}'s seq {} reached the authority of epoch {} {} us after tick {} was due, and lost "
-        "its tick, though the inherited log had closed only {}",
-        appeal.player, appeal.seq, appeal.loss.epoch, to_us(*late), submission.input.stamp,
-        appeal.loss.closed);
-  }
+  if (!inherited && *late >= kRewindWindow - kDueSlack) return true;
+  failures_.add(Promise::kWindow,
+                "player {}'s seq {} reached the authority of epoch {} {}, and lost tick {}, though the "
+                "inherited log had closed only {}",
+                appeal.player, appeal.seq, appeal.loss.epoch,
+                inherited ? "before its election" : fmt::format("{} us late", to_us(*late)),
+                submission.input.stamp, appeal.loss.closed);
   return true;
 }
 
 std::optional<Duration> Auditor::lateness(const Reign& reign, Tick stamp, Instant arrival) const {
-  // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
+  const auto slip = reign.unslipped.lower_bound(arrival);
   const Instant origin =
-      arrival <= reign.slipped_at ? reign.unslipped_origin : std::min(reign.origin, reign.origin_floor);
+      slip != reign.unslipped.end() ? slip->second : std::min(reign.origin, reign.origin_floor);
+  // One that took office at the final tick has no clock to speak of: the ticks were due at its predecessor.
   if (origin == kLongAgo || reign.highest_head <= reign.first_head) return std::nullopt;
   return arrival - (origin + length_of(stamp));
 }
 
 Instant Auditor::published_since(Epoch epoch, Tick head) const {
-  if (const auto reign = reigns_.find(epoch); reign != reigns_.end() && leases_trusted_) {
+  if (const auto reign = reigns_.find(epoch); reign != reigns_.end()) {
     if (const auto found = reign->second.published.find(head); found != reign->second.published.end())
       return found->second;
   }

@@ -6,6 +6,7 @@
 
 #include "group/messages.h"
 #include "lab/sim/failures.h"
+#include "lab/sim/known_links.h"
 #include "lab/sim/network.h"
 #include "lab/sim/successions.h"
 #include "lab/sim/witness/witness.h"
@@ -20,27 +21,29 @@ class Auditor {
   struct Post {
     Node relay = 0;
     Instant clock;  ///< Its own.
+    Instant process_started;
+    bool lease_trusted = true;  ///< No clock has lately failed its lease.
   };
 
-  Auditor(const Timeline& timeline, Failures& failures, const Game& game, const GameSetup& setup);
+  Auditor(const Timeline& timeline, Failures& failures, const KnownLinks& links, const Game& game,
+          const GameSetup& setup);
 
   /// A relay has begun to serve as an epoch's authority.
-  void leads(Node relay, Epoch epoch);
+  void leads(const Post& post, Epoch epoch);
+  /// A seat has sent a vote, so an epoch may soon have an authority.
+  void voted(Epoch epoch) { first_vote_.try_emplace(epoch, timeline_.now()); }
   /// `clock` is the sender's. A record tells that its head was due, even while the gate holds frames back.
   void replicated(Instant clock, const seat::Append& append);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);
   void came_up(const Post& post, const Hello& link, const up::Inputs& inputs);
   void asked_for_fewer_confirmed(ConnectionId connection) { want_fewer_confirmed_.insert(connection); }
   /// By way of another relay. These count only at an authority.
-  void passed_up(const Post& post, PlayerIndex player, ConnectionId connection, const up::Inputs& inputs);
+  void passed_up(const Post& post, Node via, PlayerIndex player, ConnectionId connection,
+                 const up::Inputs& inputs);
+  /// That relay is being dropped from the mesh file, so what it has passed up may be refused when it is read.
+  void forget_passed_by(Node via) { refused_through_[via] = timeline_.now(); }
   void sent_down(const Post& post, const Hello& link, const down::Frame& frame);
   void sent_down(const Hello& link, const down::Standing& standing);
-
-  /// A clock has jumped or stood still. Only the lease depends on clocks, so from now on a deposed
-  /// authority may publish stale provisional states. Everything else must still hold.
-  void distrust_leases() { leases_trusted_ = false; }
-  /// What came along a trunk may be refused when it is read.
-  void distrust_trunks() { trunks_trusted_ = false; }
 
   /// The earliest that a frame which a client has just got can have been published.
   [[nodiscard]] Instant published_since(Epoch epoch, Tick head) const;
@@ -62,6 +65,7 @@ class Auditor {
 
   struct Reign {
     std::optional<Node> authority;
+    Instant process_started;  ///< The authority's.
     Instant first_frame = kNever;
     Tick first_head;
     Tick highest_head;
@@ -69,11 +73,11 @@ class Auditor {
     Instant origin = kNever;
     /// And the earliest that it can be, from the leads that frames report.
     Instant origin_floor = kLongAgo;
-    /// The last record that said the clock had slipped, when it left, and the origin before the first such.
-    LogIndex slip;
-    Instant slipped_at = kLongAgo;
-    Instant unslipped_origin = kNever;
-    /// When each head first left, unless it was only ever seen on its way through another relay.
+    LogIndex slip;  ///< The last record that said the clock had slipped.
+    /// By when each such record left: the earliest that the origin can have been until then.
+    std::map<Instant, Instant> unslipped;
+    /// When each head first left, unless it was only ever seen on its way through another relay. It is 0 if
+    /// the lease was in doubt.
     std::map<Tick, Instant> published;
     /// By player, then by number.
     std::map<PlayerIndex, std::array<Published, 2 * kFramesRemembered>> frames;
@@ -85,6 +89,8 @@ class Auditor {
     Instant clock;                ///< The authority's.
     const Hello* link = nullptr;  ///< Null if it came along a trunk.
     Duration overtaken_by{};      ///< An earlier copy may have come this much sooner.
+    Node via = 0;                 ///< The other end of that trunk.
+    Instant at;
   };
 
   struct Submission {
@@ -129,17 +135,18 @@ class Auditor {
     bool confirmed = false;
   };
 
-  void note_arrival(Node relay, PlayerIndex player, ConnectionId connection, const Successions::Run& run,
-                    bool skips);
+  void note_arrival(Node relay, Node via, PlayerIndex player, ConnectionId connection,
+                    const Successions::Run& run, bool skips);
   const Published* decode_head(const Hello& link, const down::FrameBody& body);
   void check_new_frame(const Hello& link, const down::FrameBody& body, const Witness& head);
   void check_joins(const Witness& confirmed);
   void settle(const Witness& state, Tick through, bool confirmed);
-  void check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position, bool direct);
+  void check_holds_acknowledged(const Witness& head, PlayerIndex viewer, Position position, bool direct,
+                                bool in_lease);
   void told(PlayerIndex index, InputSeq seq, const Verdict& verdict, Position with, std::optional<Tick> head);
   void check_window(PlayerIndex index, InputSeq seq, const Verdict& verdict, Epoch epoch);
-  /// Whether the authority has sent a frame down its link since then.
-  [[nodiscard]] bool kept_link(const Reign& reign, const Hello* link, Instant since) const;
+  /// Whether the authority could open the datagram.
+  [[nodiscard]] bool was_readable(const Arrival& arrival) const;
   /// False if it must wait.
   bool hear(const Appeal& appeal);
   /// How long after its tick was due an input came, at most, if the authority's clock is known.
@@ -148,20 +155,18 @@ class Auditor {
 
   const Timeline& timeline_;
   Failures& failures_;
+  const KnownLinks& links_;
   std::uint32_t tick_rate_;
   std::size_t padded_view_bytes_;
   std::vector<Player> players_;
   std::set<ConnectionId> want_fewer_confirmed_;
   std::map<Epoch, Reign> reigns_;
   std::vector<std::optional<Settled>> settled_;  ///< By tick.
-  /// When each relay last sent a frame for each link, on that relay's clock. A link that its own relay has
-  /// not used may have been forgotten.
-  std::map<std::pair<Node, const Hello*>, Instant> link_used_;
+  std::map<Epoch, Instant> first_vote_;
+  std::map<Node, Instant> refused_through_;
   Successions successions_;
   std::vector<Appeal> appeals_;
   Bytes scratch_;
-  bool leases_trusted_ = true;
-  bool trunks_trusted_ = true;
   bool saw_the_end_ = false;
   std::uint64_t frames_checked_ = 0;
   std::uint64_t arrivals_checked_ = 0;

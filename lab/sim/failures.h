@@ -27,6 +27,11 @@ class Failures {
     add(check::name_of(promise), evidence, std::forward<Args>(args)...);
   }
 
+  /// Rewrites a line, if there was room for it, when more is known.
+  void revise(std::size_t index, std::string line) {
+    if (index < lines_.size()) lines_[index] = std::move(line);
+  }
+
   [[nodiscard]] const std::vector<std::string>& lines() const { return lines_; }
 
  private:

@@ -47,6 +47,14 @@ void cut_paths(World& world, const std::string& what, Way way, const Paths& path
   world.begin_fault(what + kWays.at(static_cast<std::size_t>(way)), span, [set] { set(false); });
 }
 
+/// A relay that is stopped or starved reads its file late.
+void await_reloads(World& world) {
+  if (world.site_retired) return;
+  const auto knows_all = [&](const auto& machine) { return machine->knows(*world.mesh); };
+  if (std::ranges::all_of(world.machines, knows_all)) return void(world.dropped = 0);
+  world.timeline.after(kReloadSpread, [&world] { await_reloads(world); });
+}
+
 }  // namespace
 
 void crash(World& world, Node relay, Duration span, Disk disk) {
@@ -96,14 +104,17 @@ void pause_inside(World& world, Node relay, Duration span, bool whole_process) {
 
 void suspend(World& world, Node relay, Duration span) {
   Machine& machine = *world.machines[relay];
-  world.distrust_leases();
+  world.distrust_lease(relay, span);
   machine.pause(span);
   machine.clock.stand_still(world.timeline.now(), span);
   note(world, relay, "is suspended with its clock", span);
 }
 
 void jump_clock(World& world, Node relay, Duration by) {
-  world.distrust_leases();
+  // The support that it has promised ends early.
+  for (const auto& machine : world.machines) {
+    if (machine->node() != relay) world.distrust_lease(machine->node(), {});
+  }
   world.machines[relay]->clock.offset += by;
   note(world, relay, fmt::format("has its clock jump by {} ms", to_ms(by)), {});
 }
@@ -136,7 +147,6 @@ void starve(World& world, Node relay, Starvation starvation, Duration span) {
 
 void retire_site(World& world, Node relay, Duration span) {
   if (world.mesh->sites.size() <= world.mesh->seats || std::exchange(world.site_retired, true)) return;
-  world.distrust_trunks();
   const SiteIndex site = world.mesh->relays[relay].site;
   const auto smaller = std::make_shared<Mesh>(*world.mesh);
   smaller->sites.erase(smaller->sites.begin() + site);
@@ -159,9 +169,13 @@ void retire_site(World& world, Node relay, Duration span) {
   for (const auto& machine : world.machines) {
     if (machine->relay().site == site) isolate(world, machine->node(), span);
   }
+  world.expect_refusals(smaller);
   note(world, relay, "has its site dropped from the mesh file", span, [&world, spread] {
     spread(world.mesh, kReloadSpread);
-    world.timeline.after(kReloadSpread, [&world] { world.site_retired = false; });
+    world.timeline.after(kReloadSpread, [&world] {
+      world.site_retired = false;
+      await_reloads(world);
+    });
   });
 }
 
@@ -191,8 +205,6 @@ void partition(World& world, NodeSet side, Duration span, Way way) {
     }
   }
   cut_paths(world, "the side of " + names + "is parted from the rest", way, paths, span);
-  // Two of five seats can then go deaf together, and a round may be lost waiting for the second.
-  if (way != Way::kBoth && world.mesh->seats > 3) world.excuse_fault();
 }
 
 void degrade(World& world, Node node, const lab::Link& link, Duration span) {

@@ -63,7 +63,7 @@ void Fixture::request() {
 void Fixture::hand_out(const reply::Created& created) {
   world_.timeline.note("the backend has match {:02x}", created.match.bytes[0]);
   history_.match = created.match;
-  auditor_.emplace(world_.timeline, world_.failures, *world_.game, history_.setup);
+  auditor_.emplace(world_.timeline, world_.failures, world_.known_links, *world_.game, history_.setup);
   world_.brief(auditor(), id());
   watchdog_.emplace(world_, *this);
   for (std::size_t i = 0; i < players.size(); ++i) {

@@ -231,8 +231,10 @@ class Machine::ShardThread : public Thread, public ShardHost {
       : Thread(machine, process, port),
         shard_({port, draw_secret(machine.dice_), machine.around_.egress_bytes_per_s,
                 machine.around_.trunks_apart},
-               process.control->view(), machine.around_.games, *this) {}
+               process.control->view(), machine.around_.games, *this),
+        relays_known_(process.control->view()->mesh->relays.size()) {}
 
+  [[nodiscard]] std::size_t relays_known() const { return relays_known_; }
   void post(Order order) { orders_.push_back(std::move(order)); }
   void set_trap(const Trap& trap) { trap_ = trap; }
 
@@ -268,7 +270,11 @@ class Machine::ShardThread : public Thread, public ShardHost {
     const auto slept = std::chrono::duration_cast<Duration>(
         std::min(machine_.now() - finished_, meant_to_sleep_) * (1 - machine_.crowding));
     take_step_count();
-    for (Order& order : std::exchange(orders_, {})) shard_.obey(std::move(order));
+    for (Order& order : std::exchange(orders_, {})) {
+      if (const auto* const use = std::get_if<order::UseView>(&order))
+        relays_known_ = use->view->mesh->relays.size();
+      shard_.obey(std::move(order));
+    }
     const Instant heard_until = machine_.now();
     read_inbox([&](Datagram& datagram, Instant at) {
       work_on(datagram.bytes.size(), 1);
@@ -333,6 +339,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   Duration meant_to_sleep_{};
   std::vector<std::byte> will_memory_ = std::vector<std::byte>(Wills::bytes_for(kWillsMax));
   Shard shard_;
+  std::size_t relays_known_;
 };
 
 void Machine::ControlThread::order(PortIndex shard, Order order) {
@@ -450,6 +457,17 @@ bool Machine::is_working() const {
 Instant Machine::crashed_at(Instant started) const {
   return (*std::ranges::find(processes_.rbegin(), processes_.rend(), started, &Process::started_at))
       ->crashed_at;
+}
+
+Life Machine::life() const {
+  const std::shared_ptr<const MeshView> view = process_->control->view();
+  return view->of(view->me()).life;
+}
+
+bool Machine::knows(const Mesh& file) const {
+  return !is_running() || std::ranges::all_of(process_->shards, [&](const auto& shard) {
+    return shard->relays_known() == file.relays.size();
+  });
 }
 
 bool Machine::is_draining() const {

@@ -88,7 +88,11 @@ class Machine : public Host {
   /// Running, with no thread stopped or strained.
   [[nodiscard]] bool is_working() const;
   [[nodiscard]] bool is_draining() const;
+  /// Whether every shard that runs has taken in a mesh file with as many relays.
+  [[nodiscard]] bool knows(const Mesh& file) const;
   [[nodiscard]] Instant started_at() const { return started_at_; }
+  /// Of the process that runs.
+  [[nodiscard]] Life life() const;
   /// Of the process that started then: kNever while it runs, and kLongAgo if it ended by draining.
   [[nodiscard]] Instant crashed_at(Instant started) const;
   [[nodiscard]] Instant now() const { return clock.read(around_.timeline.now()); }

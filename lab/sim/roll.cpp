@@ -10,14 +10,22 @@ bool Roll::is_majority(const auto& counts) const {
   });
 }
 
+bool Roll::exists_among(const Seat& seat, NodeSet nodes, const Machines& machines) const {
+  const Machine& machine = *machines[seat.node];
+  return (nodes >> seat.node & 1) != 0 && machine.is_running() &&
+         machine.started_at() == seat.process_started &&
+         !(machine.is_draining() && std::ranges::count(dismissed_, seat) > 0);
+}
+
 bool Roll::is_majority(NodeSet nodes, const Machines& machines) const {
-  const auto counts = [&](const Seat& seat) {
-    const Machine& machine = *machines[seat.node];
-    return (nodes >> seat.node & 1) != 0 && machine.is_running() &&
-           machine.started_at() == seat.process_started &&
-           !(machine.is_draining() && std::ranges::count(dismissed_, seat) > 0);
-  };
-  return is_majority(counts);
+  return is_majority([&](const Seat& seat) { return exists_among(seat, nodes, machines); });
+}
+
+bool Roll::has_seat_among(NodeSet nodes, const Machines& machines) const {
+  return std::ranges::all_of(seatings_, [&](const auto& seating) {
+    return std::ranges::any_of(seating.second.front(),
+                               [&](const Seat& seat) { return exists_among(seat, nodes, machines); });
+  });
 }
 
 bool Roll::hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const {

@@ -22,6 +22,8 @@ class Roll {
  public:
   /// Whether the seats that still exist among `nodes` are a majority of every seating that may be in force.
   [[nodiscard]] bool is_majority(NodeSet nodes, const Machines& machines) const;
+  /// Whether every seating that may be in force has a seat that still exists among `nodes`.
+  [[nodiscard]] bool has_seat_among(NodeSet nodes, const Machines& machines) const;
   /// Whether they are a majority with this relay's seat and none without it. A seat that has crashed counts
   /// unless that was before `known_by`, and one whose relay has drained never does.
   [[nodiscard]] bool hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const;
@@ -44,6 +46,7 @@ class Roll {
   };
 
   [[nodiscard]] bool is_majority(const auto& counts) const;
+  [[nodiscard]] bool exists_among(const Seat& seat, NodeSet nodes, const Machines& machines) const;
 
   Whereabouts newest_;
   /// By epoch and record: the one that is committed, and then those proposed since. A joint one has two

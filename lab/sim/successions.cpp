@@ -23,13 +23,13 @@ void Successions::overhear(const seat::Append& append) {
       Reader payload(record.payload);
       const auto summary = payload.read<Summary>();
       closed = std::max(summary.sealed, summary.head - std::int64_t{window_ticks_});
-      if (in_turn) read_entries(payload, office);
+      if (in_turn) read_entries(payload, summary.head + record.lag, office);
     }
     if (closed) closed_[position] = *closed;
   }
 }
 
-void Successions::read_entries(Reader entries, Office& office) {
+void Successions::read_entries(Reader entries, Tick due, Office& office) {
   while (!entries.empty()) {
     const auto opening = entries.read<std::uint8_t>();
     const auto player = static_cast<PlayerIndex>(opening >> entry::kFormBits);
@@ -39,7 +39,7 @@ void Successions::read_entries(Reader entries, Office& office) {
       const auto* const judged = std::get_if<entry::Judged>(&entry);
       if (judged == nullptr) continue;
       if (judged->verdict.fate == Fate::kTooLate || judged->verdict.fate == Fate::kMoved)
-        office.late.push_back({player, judged->stamp, judged->verdict, office.decided[player]});
+        office.late.push_back({player, judged->stamp, judged->verdict, office.decided[player], due});
     } else {
       entries.raw(form == entry::kPlain ? entries.read<std::uint8_t>() & entry::kFormMask : form);
     }
@@ -58,18 +58,19 @@ std::optional<Successions::Loss> Successions::find_loss(PlayerIndex player, Inpu
     if (epoch > told_by || found == office.late.end()) continue;
     // A stray stamp may be used twice, and then its entry does not say which input it is.
     if (!office.inherited_closed || std::count_if(found, office.late.end(), is_this) > 1) break;
-    return Loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed};
+    return Loss{epoch, seq - std::int64_t{found->decided_before}, *office.inherited_closed, found->due};
   }
   return std::nullopt;
 }
 
-const Successions::Run* Successions::completing(Node relay, PlayerIndex player, ConnectionId connection,
-                                                InputSeq first, InputSeq last) const {
+const Successions::Run* Successions::completing(Node relay, Instant since, PlayerIndex player,
+                                                ConnectionId connection, InputSeq first,
+                                                InputSeq last) const {
   const auto runs = runs_.find({relay, player});
   if (runs == runs_.end()) return nullptr;
   std::set<InputSeq> had;
   for (const Run& run : runs->second) {
-    if (run.link->connection != connection) continue;
+    if (run.at < since || run.link->connection != connection) continue;
     for (InputSeq seq = std::max(first, run.from); seq < run.end; ++seq) had.insert(seq);
     while (had.contains(first)) ++first;
     if (first > last) return &run;

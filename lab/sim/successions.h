@@ -19,6 +19,7 @@ class Successions {
   struct Run {
     InputSeq from;
     InputSeq end;
+    Instant at;
     Instant clock;  ///< The relay's.
     const Hello* link = nullptr;
   };
@@ -28,6 +29,7 @@ class Successions {
     Epoch epoch;
     InputSeq first_decided;  ///< The player's first input that the epoch's inherited log lacked.
     Tick closed;             ///< By that log.
+    Tick due;                ///< When the verdict was logged.
   };
 
   explicit Successions(std::uint32_t window_ticks) : window_ticks_(window_ticks) {}
@@ -35,12 +37,13 @@ class Successions {
   void overhear(const seat::Append& append);
   void came_up(Node relay, const Run& run) { runs_[{relay, run.link->player}].push_back(run); }
 
-  /// Nothing if the verdict is not for lateness, or no successor's record was overheard to hold it.
+  /// Nothing if the verdict is not for lateness, or no record was overheard to hold it.
   [[nodiscard]] std::optional<Loss> find_loss(PlayerIndex player, InputSeq seq, Tick stamp,
                                               const Verdict& verdict, Epoch told_by) const;
-  /// The run that gave a relay the last of a connection's inputs from `first` through `last`.
-  [[nodiscard]] const Run* completing(Node relay, PlayerIndex player, ConnectionId connection, InputSeq first,
-                                      InputSeq last) const;
+  /// The run that gave a relay the last of a connection's inputs from `first` through `last`. Those before
+  /// `since` do not count.
+  [[nodiscard]] const Run* completing(Node relay, Instant since, PlayerIndex player, ConnectionId connection,
+                                      InputSeq first, InputSeq last) const;
 
  private:
   struct Lateness {
@@ -48,6 +51,7 @@ class Successions {
     Tick stamp;
     Verdict verdict;
     std::uint32_t decided_before = 0;  ///< Of the player's inputs, in the same epoch.
+    Tick due;
   };
 
   struct Office {
@@ -57,10 +61,11 @@ class Successions {
     std::vector<Lateness> late;
   };
 
-  static void read_entries(Reader entries, Office& office);
+  static void read_entries(Reader entries, Tick due, Office& office);
 
   std::uint32_t window_ticks_;
-  std::map<std::pair<Epoch, LogIndex>, Tick> closed_;  ///< By each record, and those before it.
+  std::map<std::pair<Epoch, LogIndex>, Tick> closed_{
+      {{Epoch{}, LogIndex{}}, Tick{}}};  ///< By each record, and those before it.
   std::map<Epoch, Office> offices_;
   std::map<std::pair<Node, PlayerIndex>, std::vector<Run>> runs_;
 };

@@ -6,14 +6,16 @@ namespace tw::sim {
 namespace {
 
 constexpr Duration kLookPeriod = 25ms;
-constexpr Duration kOrphanedAfter = 25s;
-/// Promise 5's second is for groups that are no wider than this.
-constexpr Duration kGroupRoundTripMax = 150ms;
+constexpr Duration kOrphanedAfter = 5min;
+/// Promise 5's second is for standbys that are no further apart than this.
+constexpr Duration kStandbysRoundTripMax = 150ms;
 /// With more, a burst on the one trunk that is left can be a second failure.
 constexpr double kTrunkLossPctMax = 2;
 constexpr Duration kLately = 200ms;
 /// An authority that lets a seat go cannot know of a crash that is newer than this.
 constexpr Duration kCrashKnownAfter = 1s;
+/// A seat that stays this long after it last heard from its group was not let go, and answers for itself.
+constexpr Duration kDecidesAloneAfter = 15s;
 
 /// The last time by which the player had both a new confirmed tick and a useful verdict.
 Instant last_progress(const Player& player) {
@@ -29,6 +31,7 @@ Watchdog::Watchdog(World& world, Fixture& fixture)
       fixture_(fixture),
       could_play_since_(fixture.players.size(), kNever),
       must_resume_(fixture.players.size()),
+      overdue_(fixture.players.size()),
       together_at_(world.timeline.now()) {
   world_.timeline.after({}, [this] { look(); });
 }
@@ -38,8 +41,10 @@ bool Watchdog::group_survives() const {
 }
 
 void Watchdog::see_off(const Machine& relay) const {
-  const Instant left = fixture_.roll().in_touch_at(relay.node());
-  if (!world_.leases_trusted || may_have_expired_ || world_.sites_that_stored(fixture_.id()) >= 2) return;
+  const Instant now = world_.timeline.now();
+  const Instant in_touch = fixture_.roll().in_touch_at(relay.node());
+  const Instant left = in_touch + kDecidesAloneAfter < now ? now : in_touch;
+  if (may_have_expired_ || world_.sites_that_stored(fixture_.id()) >= 2) return;
   if (!fixture_.roll().hangs_on(relay, left - kCrashKnownAfter, world_.machines)) return;
   world_.failures.add("drain", "{} left with the deciding vote of {:02x}", relay.relay().name,
                       fixture_.id().bytes[0]);
@@ -56,7 +61,8 @@ NodeSet Watchdog::relays_open_to(std::optional<Node> player) const {
 }
 
 bool Watchdog::majority_can_talk(std::optional<Node> also) const {
-  const NodeSet able = relays_open_to(also) & fixture_.roll().nodes();
+  const NodeSet able = relays_open_to(std::nullopt) & fixture_.roll().nodes();
+  const NodeSet reached = relays_open_to(also);
   const auto is_clique = [&](NodeSet nodes) {
     for (Node a = 0; nodes >> a != 0; ++a) {
       for (Node b = 0; b < a; ++b) {
@@ -66,7 +72,9 @@ bool Watchdog::majority_can_talk(std::optional<Node> also) const {
     return true;
   };
   for (NodeSet nodes = able; nodes != 0; nodes = (nodes - 1) & able) {
-    if (fixture_.roll().is_majority(nodes, world_.machines) && is_clique(nodes)) return true;
+    if (fixture_.roll().is_majority(nodes, world_.machines) && is_clique(nodes) &&
+        fixture_.roll().has_seat_among(nodes & reached, world_.machines))
+      return true;
   }
   return false;
 }
@@ -84,13 +92,15 @@ bool Watchdog::reaches_a_majority(std::size_t index) const {
 
 bool Watchdog::is_fit_for_promise() const {
   const Whereabouts& group = fixture_.roll().newest();
-  for (const RelayId a : group.seats) {
-    for (const RelayId b : group.seats) {
-      if (world_.place_of(node_of(a)).round_trip_to(world_.place_of(node_of(b))) > kGroupRoundTripMax)
+  if (!group.whole) return false;
+  const auto standbys = std::span(group.seats).subspan(1);
+  for (const RelayId a : standbys) {
+    for (const RelayId b : standbys) {
+      if (world_.place_of(node_of(a)).round_trip_to(world_.place_of(node_of(b))) > kStandbysRoundTripMax)
         return false;
     }
   }
-  return group.whole && world_.layout.backbone.loss_pct <= kTrunkLossPctMax;
+  return world_.layout.backbone.loss_pct <= kTrunkLossPctMax;
 }
 
 void Watchdog::look() {
@@ -121,12 +131,25 @@ void Watchdog::look_at(std::size_t index, bool is_served) {
   Instant& since = could_play_since_[index];
   since = is_served ? std::min(since, now) : kNever;
   if (!is_served) must_resume_[index] = false;
-  const Duration waited = now - std::max(since, last_progress(*fixture_.players[index]));
-  if (!is_served || waited <= (must_resume_[index] ? kResumeMax : kRecoveryMax)) return;
-  world_.failures.add(must_resume_[index] ? check::name_of(check::Promise::kSavedAndResumed) : "progress",
-                      "player {} of {:02x} has not played for {} ms, though a majority can talk", index,
-                      fixture_.id().bytes[0], to_ms(waited));
-  since = now;
+  const Instant progress = last_progress(*fixture_.players[index]);
+  std::optional<Overdue>& overdue = overdue_[index];
+  if (!overdue) {
+    const Instant waiting_since = std::max(since, progress);
+    if (!is_served || now - waiting_since <= (must_resume_[index] ? kResumeMax : kRecoveryMax)) return;
+    overdue = {waiting_since,
+               must_resume_[index] ? check::name_of(check::Promise::kSavedAndResumed) : "progress",
+               world_.failures.lines().size()};
+    world_.failures.add(overdue->rule, "player {} of {:02x} is kept waiting", index, fixture_.id().bytes[0]);
+  }
+  const bool resumed = progress > overdue->since;
+  world_.failures.revise(
+      overdue->line,
+      fmt::format(
+          "{}: player {} of {:02x} did not play for {}{} ms, though a majority could talk (from {:.4f} s)",
+          overdue->rule, index, fixture_.id().bytes[0], resumed ? "" : "at least ",
+          to_ms((resumed ? progress : now) - overdue->since),
+          std::chrono::duration<double>(overdue->since.time_since_epoch()).count()));
+  if (resumed || !is_served) overdue.reset();
 }
 
 }  // namespace tw::sim

@@ -101,6 +101,7 @@ bool Wiretap::learn_keys(const Datagram& datagram, TicketNumber tickets_tried, I
     if (known) return true;
     links.push_back({*hello, datagram.from, *welcome, now, Opener(up_key(key, *hello, *welcome)),
                      CipherKey(down_key(key, *hello, *welcome))});
+    listener_.welcomed(node_of(datagram.from), links.back().hello);
     return true;
   }
   return false;
@@ -132,11 +133,28 @@ void Wiretap::pass_down(Link& link, ByteView payload) {
   listener_.sent_down(node_of(link.relay), link.hello, *message);
 }
 
-void Wiretap::queued(const Datagram& datagram, Instant process_started) {
-  if (const auto carried = passing_up_.extract(datagram.bytes)) {
-    for (const Bytes& up : carried.mapped())
-      listener_.passed_up(node_of(datagram.to), decode<between::Up>(up).value());
+void Wiretap::queued_on_trunk(const Datagram& datagram, Life life) {
+  const Relay& receiver = mesh_->relays.at(node_of(datagram.to));
+  const Peer to{receiver.id, static_cast<PortIndex>(datagram.to.port - receiver.trunk_address.port)};
+  opened_ = datagram.bytes;
+  const auto delivery =
+      trunk_ends_.try_emplace({to, life}, mesh_, to, Secret{}, static_cast<Outlet&>(*this), life)
+          .first->second.receive(opened_, {});
+  const auto carried = passing_up_.extract(datagram.bytes);
+  if (!carried || !delivery || delivery->stale_run) return;
+  for (const Bytes& up : carried.mapped())
+    listener_.passed_up(node_of(datagram.from), node_of(datagram.to), decode<between::Up>(up).value());
+}
+
+void Wiretap::forget_trunks(const std::shared_ptr<const Mesh>& smaller) {
+  for (auto& [end, trunks] : trunk_ends_) {
+    trunks.set_mesh(smaller);
+    trunks.set_mesh(mesh_);
   }
+}
+
+void Wiretap::queued(const Datagram& datagram, Instant process_started, Life life) {
+  if (DatagramType{datagram.bytes.at(0)} == DatagramType::kTrunk) return queued_on_trunk(datagram, life);
   const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes);
   if (!header) return;
   std::deque<Link>& links = links_[node_of(datagram.from)];

@@ -20,12 +20,13 @@ class Wiretap : Outlet {
   class Listener {
    public:
     virtual ~Listener() = default;
+    virtual void welcomed(Node relay, const Hello& link) = 0;
     /// A frame for a link at another relay is told twice: as it leaves its authority, and that relay.
     virtual void sent_down(Node relay, const Hello& link, const down::Message& message) = 0;
     /// Once for each datagram, however often the network repeats it.
     virtual void came_up(Node relay, const Hello& link, const up::Message& message) = 0;
     /// The same, as it reaches the end of a trunk.
-    virtual void passed_up(Node relay, const between::Up& up) = 0;
+    virtual void passed_up(Node from, Node relay, const between::Up& up) = 0;
     virtual void sent_between(Node from, Node to, const between::Message& message) = 0;
     /// A datagram that no correct relay or client sends.
     virtual void misbehaved(const std::string& what) = 0;
@@ -35,8 +36,11 @@ class Wiretap : Outlet {
       : mesh_(std::move(mesh)), listener_(listener) {}
 
   void sent(const Datagram& datagram, Instant now);
-  /// A relay's socket took it. The relay knows no link that is older than its process.
-  void queued(const Datagram& datagram, Instant process_started);
+  /// A relay's socket took it. The relay knows no link that is older than its process, and takes nothing from
+  /// a trunk that was not written for its `life`.
+  void queued(const Datagram& datagram, Instant process_started, Life life);
+  /// Relays that read this file forget their trunks from those that it lacks, which must open them again.
+  void forget_trunks(const std::shared_ptr<const Mesh>& smaller);
 
  private:
   struct Link {
@@ -57,6 +61,7 @@ class Wiretap : Outlet {
 
   void read_trunk(const Datagram& datagram);
   void read_forwarded(Node from, const Relay& via, PortIndex port, const between::Down& down);
+  void queued_on_trunk(const Datagram& datagram, Life life);
   bool learn_keys(const Datagram& datagram, TicketNumber tickets_tried, Instant now);
   void read_down(const Datagram& datagram);
   void pass_down(Link& link, ByteView payload);
@@ -67,6 +72,8 @@ class Wiretap : Outlet {
   std::map<Node, std::vector<Hello>> hellos_;
   std::map<Node, std::deque<Link>> links_;
   std::map<Peer, Trunks> trunks_;  ///< By receiver.
+  /// The same, but these hear only what arrives, and only for one life.
+  std::map<std::pair<Peer, Life>, Trunks> trunk_ends_;
   /// The players' messages in each trunk datagram that has yet to arrive.
   std::map<Bytes, std::vector<Bytes>> passing_up_;
   std::bitset<256> spectators_;  ///< Nodes whose links are not tapped: their diaries say all that matters.

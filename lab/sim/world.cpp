@@ -10,9 +10,13 @@ namespace tw::sim {
 namespace {
 
 constexpr std::uint16_t kBasePort = 7000;
-constexpr Duration kCalmSpell = 2s;
 constexpr Duration kLookPeriod = 20ms;
 constexpr Duration kSavingMax = 20s;
+/// Once all has healed and every result is saved.
+constexpr Duration kDrainMax = 20s;
+/// A seat of a match that is lost may have to wait this long to be sure of that.
+constexpr Duration kOrphanWait = 5min;
+constexpr Duration kLeaseMax = 2s;
 constexpr std::size_t kEarlyAppendsMax = 64;
 
 std::shared_ptr<const Mesh> mesh_of(const Layout& layout, const Secret& secret) {
@@ -86,8 +90,7 @@ void World::begin_fault(const std::string& what, Duration span, std::function<vo
   const Instant now = timeline.now();
   timeline.note("FAULT {}, {}", what, span == kForGood ? "for good" : fmt::format("for {} ms", to_ms(span)));
   ++tally.faults;
-  const bool lone = faults_in_force_++ == 0 && std::exchange(last_change_, now) + kCalmSpell <= now;
-  lone_fault_since_ = lone ? std::optional(now) : std::nullopt;
+  lone_fault_since_ = faults_in_force_++ == 0 ? std::optional(now) : std::nullopt;
   Fault& fault = faults_.emplace_back(Fault{what, span == kForGood, std::move(undo)});
   if (!fault.lasting) timeline.after(span, [this, &fault] { end_fault(fault); });
 }
@@ -96,7 +99,6 @@ void World::end_fault(Fault& fault) {
   if (!fault.undo) return;
   timeline.note("ENDED {}", fault.what);
   --faults_in_force_;
-  last_change_ = timeline.now();
   std::exchange(fault.undo, nullptr)();
 }
 
@@ -110,18 +112,31 @@ bool World::has_passing_faults() const {
   return std::ranges::any_of(faults_, [](const Fault& fault) { return fault.undo && !fault.lasting; });
 }
 
-void World::distrust_trunks() {
-  trunks_trusted = false;
-  for (const auto& fixture : fixtures) {
-    if (fixture->is_created()) fixture->auditor().distrust_trunks();
+void World::distrust_lease(Node relay, Duration span) {
+  Instant& from = lease_trusted_from_[relay];
+  from = std::max(from, timeline.now() + span + kLeaseMax);
+}
+
+void World::expect_refusals(const std::shared_ptr<const Mesh>& smaller) {
+  wiretap_.forget_trunks(smaller);
+  for (const auto& machine : machines) {
+    if (smaller->find(machine->relay().id) != nullptr) continue;
+    dropped |= 1U << machine->node();
+    for (const auto& fixture : fixtures) {
+      if (fixture->is_created()) fixture->auditor().forget_passed_by(machine->node());
+    }
   }
 }
 
-void World::distrust_leases() {
-  leases_trusted = false;
-  for (const auto& fixture : fixtures) {
-    if (fixture->is_created()) fixture->auditor().distrust_leases();
-  }
+Auditor::Post World::post_of(Node relay) const {
+  const auto distrusted = lease_trusted_from_.find(relay);
+  return {relay, machines[relay]->now(), machines[relay]->started_at(),
+          distrusted == lease_trusted_from_.end() || distrusted->second <= timeline.now()};
+}
+
+bool World::restart_relays() {
+  for (const auto& machine : machines) machine->start();
+  return std::ranges::none_of(machines, &Machine::is_draining);
 }
 
 void World::conclude() {
@@ -129,17 +144,21 @@ void World::conclude() {
   lone_fault_since_.reset();
   heal();
   for (const auto& fixture : fixtures) fixture->end();
-  const Instant patience_end = timeline.now() + kSavingMax / 2;
-  const auto all_settled = [&] {
-    for (const auto& machine : machines) {
-      // Relays that all drain at once have nowhere to hand their matches, and an operator would give up.
-      if (machine->is_draining() && timeline.now() > patience_end) machine->crash();
-      machine->start();
-    }
-    return std::ranges::all_of(fixtures, &Fixture::is_settled);
-  };
-  run_until(all_settled, kSavingMax);
+  run_until(
+      [&] {
+        restart_relays();
+        return std::ranges::all_of(fixtures, &Fixture::is_settled);
+      },
+      kSavingMax);
   for (const auto& fixture : fixtures) fixture->conclude();
+
+  const bool all_saved = std::ranges::all_of(fixtures, [](const auto& match) { return !!match->result(); });
+  const Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
+  run_until([&] { return restart_relays(); }, patience);
+  for (const auto& machine : machines) {
+    if (machine->is_draining())
+      failures.add("drain", "{} has not left {} ms after the end", machine->relay().name, to_ms(patience));
+  }
   check_feed(*this);
   tally.simulated_ms = to_ms(timeline.now().time_since_epoch());
 }
@@ -157,7 +176,7 @@ std::size_t World::sites_that_stored(const MatchId& match) const {
 }
 
 void World::queued(const Machine& machine, const Datagram& datagram) {
-  wiretap_.queued(datagram, machine.started_at());
+  wiretap_.queued(datagram, machine.started_at(), machine.life());
 }
 
 void World::reported(const Machine& machine, const Report& report) {
@@ -166,7 +185,7 @@ void World::reported(const Machine& machine, const Report& report) {
     const Whereabouts& whereabouts = leading->whereabouts;
     rolls_.hear(machine, whereabouts);
     if (Fixture* fixture = fixture_of(whereabouts.match))
-      fixture->auditor().leads(machine.node(), whereabouts.epoch);
+      fixture->auditor().leads(post_of(machine.node()), whereabouts.epoch);
   }
   if (const auto* activity = std::get_if<report::Activity>(&report)) {
     using Kind = report::Activity::Kind;
@@ -201,15 +220,18 @@ void World::drained(const Machine& machine) {
   }
 }
 
+void World::welcomed(Node relay, const Hello& link) {
+  known_links.welcomed(relay, link, machines[relay]->now());
+}
+
 void World::sent_down(Node relay, const Hello& link, const down::Message& message) {
+  known_links.sent_down(relay, link, machines[relay]->now());
   if (layout.egress_bytes_per_s > 0) down_bytes[relay] += DownHeader::datagram_bytes(encode(message).size());
   narrate(timeline, mesh->relays[relay].name, link, message);
   Fixture* fixture = fixture_of(link.match);
   if (fixture == nullptr) return;
   Auditor& auditor = fixture->auditor();
-  std::visit(Overloaded{[&](const down::Frame& frame) {
-                          auditor.sent_down({relay, machines[relay]->now()}, link, frame);
-                        },
+  std::visit(Overloaded{[&](const down::Frame& frame) { auditor.sent_down(post_of(relay), link, frame); },
                         [&](const down::Standing& standing) { auditor.sent_down(link, standing); },
                         [&](const down::Closed& closed) {
                           if (closed.why == down::Closed::Why::kSaved) called_saved(link.match);
@@ -222,36 +244,38 @@ void World::sent_between(Node from, Node to, const between::Message& message) {
   narrate(timeline, mesh->relays[from].name, mesh->relays[to].name, message);
   rolls_.overhear(*machines[from], message, timeline.now());
   const auto* to_seat = std::get_if<between::ToSeat>(&message);
-  const auto* append = to_seat != nullptr ? std::get_if<seat::Append>(&to_seat->message) : nullptr;
-  if (append == nullptr) return;
+  if (to_seat == nullptr) return;
   const MatchId& match = rolls_.match_of(to_seat->to);
-  if (Fixture* fixture = fixture_of(match))
-    return fixture->auditor().replicated(machines[from]->now(), *append);
+  Fixture* const fixture = fixture_of(match);
+  if (const auto* vote = std::get_if<seat::Vote>(&to_seat->message); vote != nullptr && fixture != nullptr)
+    fixture->auditor().voted(vote->standing.epoch);
+  const auto* append = std::get_if<seat::Append>(&to_seat->message);
+  if (append == nullptr) return;
+  if (fixture != nullptr) return fixture->auditor().replicated(machines[from]->now(), *append);
   std::vector<EarlyAppend>& early = early_appends_[match];
   if (early.size() < kEarlyAppendsMax) early.push_back({machines[from]->now(), encode(*append)});
 }
 
 void World::brief(Auditor& auditor, const MatchId& match) {
-  if (!leases_trusted) auditor.distrust_leases();
-  for (const auto& [epoch, node] : roll(match).authorities()) auditor.leads(node, epoch);
+  for (const auto& [epoch, node] : roll(match).authorities()) auditor.leads(post_of(node), epoch);
   for (const auto& [clock, bytes] : early_appends_[match])
     auditor.replicated(clock, decode<seat::Append>(bytes).value());
 }
 
-void World::passed_up(Node relay, const between::Up& up) {
-  if (!trunks_trusted) return;
+void World::passed_up(Node from, Node relay, const between::Up& up) {
+  if ((dropped >> from & 1) != 0) return;
   const std::optional<up::Message> message = decode<up::Message>(up.message);
   const auto* inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
   if (Fixture* fixture = fixture_of(up.match); inputs != nullptr && fixture != nullptr)
-    fixture->auditor().passed_up({relay, machines[relay]->now()}, up.player, up.connection, *inputs);
+    fixture->auditor().passed_up(post_of(relay), from, up.player, up.connection, *inputs);
 }
 
 void World::came_up(Node relay, const Hello& link, const up::Message& message) {
+  known_links.came_up(link, machines[relay]->now());
   narrate(timeline, mesh->relays[relay].name, link, message);
   const auto* inputs = std::get_if<up::Inputs>(&message);
   Fixture* fixture = fixture_of(link.match);
-  if (inputs != nullptr && fixture != nullptr)
-    fixture->auditor().came_up({relay, machines[relay]->now()}, link, *inputs);
+  if (inputs != nullptr && fixture != nullptr) fixture->auditor().came_up(post_of(relay), link, *inputs);
   if (std::holds_alternative<up::FewerConfirmed>(message) && fixture != nullptr)
     fixture->auditor().asked_for_fewer_confirmed(link.connection);
 }

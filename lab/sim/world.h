@@ -54,10 +54,10 @@ class World : MachineObserver, Wiretap::Listener {
   void heal();
   /// Whether any fault is in force that will end by itself.
   [[nodiscard]] bool has_passing_faults() const;
-  /// Heals everything, ends every match, waits for its result, and checks its history.
+  /// Heals everything, ends every match, waits for its result and for every drain, and checks its history.
   void conclude();
 
-  /// When the only fault in force began, if the mesh had been calm for a good while before it.
+  /// When the only fault in force began, if none was in force before it.
   [[nodiscard]] std::optional<Instant> lone_fault_since() const { return lone_fault_since_; }
   [[nodiscard]] const Roll& roll(const MatchId& match) { return rolls_.of(match); }
   /// On how many sites the result has been durable.
@@ -65,9 +65,11 @@ class World : MachineObserver, Wiretap::Listener {
   [[nodiscard]] Place place_of(Node relay) const { return layout.sites[mesh->relays[relay].site].place; }
   /// From a place to each relay that is attached so far.
   [[nodiscard]] std::vector<lab::Link> links_from(const Place& place, const lab::Link& added) const;
-  void distrust_leases();
-  /// The mesh file is changing, so a relay may refuse what another has sent it.
-  void distrust_trunks();
+  /// A clock will be wrong for `span`, in a way that lets this relay overstay the lease that it holds. Until
+  /// that has run out it may publish stale provisional states. Everything else must still hold.
+  void distrust_lease(Node relay, Duration span);
+  /// Relays are about to read this file, and then refuse what comes from those that it lacks.
+  void expect_refusals(const std::shared_ptr<const Mesh>& smaller);
   /// Tells a new auditor what happened before the backend had the match.
   void brief(Auditor& auditor, const MatchId& match);
 
@@ -81,16 +83,17 @@ class World : MachineObserver, Wiretap::Listener {
   Machines machines;
   std::vector<std::unique_ptr<Fixture>> fixtures;
   Tally tally;
+  KnownLinks known_links;
   /// By relay: the datagrams that it has sent to players, if there is a budget for them.
   std::map<Node, std::uint64_t> down_bytes;
   /// Times that a disk lost what it had synced. A saved result must outlive one.
   unsigned disk_losses = 0;
   /// How many disks have lost their note that a match was born.
   std::map<MatchId, unsigned> births_erased;
-  bool leases_trusted = true;
   bool game_trusted = true;
   bool site_retired = false;
-  bool trunks_trusted = true;
+  /// Relays that another's mesh file may lack, so that what they send it may be refused.
+  NodeSet dropped = 0;
   /// Lets faults strike at the moments that matter.
   std::function<void(Node, const Report&)> on_report;
 
@@ -115,22 +118,26 @@ class World : MachineObserver, Wiretap::Listener {
   void called_saved(const MatchId& match) override;
   void made_durable(const Machine& machine, const store::Copy& copy) override;
   void drained(const Machine& machine) override;
+  void welcomed(Node relay, const Hello& link) override;
   void sent_down(Node relay, const Hello& link, const down::Message& message) override;
   void came_up(Node relay, const Hello& link, const up::Message& message) override;
-  void passed_up(Node relay, const between::Up& up) override;
+  void passed_up(Node from, Node relay, const between::Up& up) override;
   void sent_between(Node from, Node to, const between::Message& message) override;
   void misbehaved(const std::string& what) override { failures.add("protocol", "{}", what); }
 
   void end_fault(Fault& fault);
   Fixture* fixture_of(const MatchId& match);
+  [[nodiscard]] Auditor::Post post_of(Node relay) const;
+  /// Restarts those that are down, and says whether no drain is left.
+  bool restart_relays();
 
   Wiretap wiretap_;
   Rolls rolls_;
   std::map<MatchId, Stored> stored_;
   std::map<MatchId, std::vector<EarlyAppend>> early_appends_;
+  std::map<Node, Instant> lease_trusted_from_;
   std::deque<Fault> faults_;
   std::size_t faults_in_force_ = 0;
-  Instant last_change_ = kLongAgo;
   std::optional<Instant> lone_fault_since_;
 };
 

@@ -116,7 +116,7 @@ TEST(Result, IsNotCalledRunningByAnAuthorityThatSleptThroughItsEnd) {
     const Node sleeper = match.authority();
     fault::pause_inside(story, sleeper, 5s, false);
     if (seed % 2 == 0) {
-      story.distrust_leases();
+      story.distrust_lease(sleeper, 4800ms);
       story.timeline.after(100ms,
                            [&] { story.machines[sleeper]->clock.stand_still(story.timeline.now(), 4700ms); });
     }
