@@ -257,9 +257,11 @@ struct Survey {
   Slot first = 0;
   std::uint16_t span = 0;
   std::vector<std::uint64_t> former_keys;  ///< Of the former rosters that we know.
+  std::uint64_t run = 0;
+  bool wants_births = false;
 
   void fields(auto& io) {
-    io(question, Fixed<8>(layout), first, span, former_keys);
+    io(question, Fixed<8>(layout), first, span, former_keys, Fixed<8>(run), wants_births);
     io.require(first < kSlotCount && span <= kSlotCount);
   }
 };
@@ -270,8 +272,10 @@ struct Surveyed {
   std::vector<store::SlotDigest> slots;
   std::uint32_t held_us = 0;  ///< Since the question arrived, as in the other answers.
   Custody::Legacy legacy;
+  std::vector<MatchId>
+      births;  ///< If they are wanted: the matches there that we know of, and have no result of.
 
-  void fields(auto& io) { io(question, covered, slots, held_us, legacy); }
+  void fields(auto& io) { io(question, covered, slots, held_us, legacy, births); }
 };
 
 using PartDigests = std::array<Digest, IdRange::kParts>;

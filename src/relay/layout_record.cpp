@@ -1,6 +1,7 @@
 // Format 1 is a line for each relay: its id, name and site. Format 2 has such lines under headings:
 //
 //   layout 2 known whole        the format, Lineage::past, and `refilling` or `whole`
+//   met 4 1234                  each of Lineage::first_runs
 //   roster 2                    the present one, with its number of copies
 //   1 london-1 london
 //   roster 2                    each former one
@@ -17,6 +18,7 @@
 #include <functional>
 
 #include "store/directory.h"
+#include "store/sqlite_store.h"
 
 namespace tw {
 namespace {
@@ -56,18 +58,20 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   words >> word >> format >> past >> disk;
   const auto* const known = std::ranges::find(kPasts, past);
   if (word != "layout" || format != 2 || known == kPasts.end()) return std::nullopt;
+  Lineage lineage{.past = static_cast<Lineage::Past>(known - kPasts.begin()), .refilling = disk != "whole"};
+  for (std::uint16_t id = 0; words >> word && word == "met" && words >> id;)
+    words >> lineage.first_runs[RelayId{id}];
   std::vector<Roster> rosters;
-  for (int copies = 0; words >> word && word == "roster" && words >> copies;) {
+  for (int copies = 0; word == "roster" && words >> copies; words >> word) {
     std::optional<Roster> roster = read_roster(words, [](RelayId /*id*/) { return true; });
     if (!roster || copies < 1 || copies > 2) return std::nullopt;
     roster->copies = static_cast<std::uint8_t>(copies);
     rosters.push_back(std::move(*roster));
   }
   if (word != "end" || rosters.empty()) return std::nullopt;
-  return Lineage{rosters.front(),
-                 {rosters.begin() + 1, rosters.end()},
-                 static_cast<Lineage::Past>(known - kPasts.begin()),
-                 disk != "whole"};
+  lineage.current = rosters.front();
+  lineage.former = {rosters.begin() + 1, rosters.end()};
+  return lineage;
 }
 
 std::string text_of(const Roster& roster) {
@@ -82,7 +86,8 @@ std::string text_of(const Roster& roster) {
 }  // namespace
 
 Lineage LayoutRecord::read(const Mesh& mesh) const {
-  if (is_deleted()) return {};
+  if (is_absent()) return {};
+  leave_trace();
   std::ifstream words(file_);
   const std::optional<Lineage> lineage =
       std::isdigit(words.peek()) != 0 ? read_format_1(words, mesh) : read_format_2(words);
@@ -96,6 +101,8 @@ Lineage LayoutRecord::read(const Mesh& mesh) const {
 bool LayoutRecord::write(const Lineage& lineage) const {
   std::string text = fmt::format("layout 2 {} {}\n", kPasts.at(static_cast<std::size_t>(lineage.past)),
                                  lineage.refilling ? "refilling" : "whole");
+  for (const auto& [id, run] : lineage.first_runs)
+    text += fmt::format("met {} {}\n", static_cast<unsigned>(id), run);
   text += text_of(lineage.current);
   for (const Roster& roster : lineage.former) text += text_of(roster);
   text += "end\n";
@@ -107,14 +114,31 @@ bool LayoutRecord::write(const Lineage& lineage) const {
       ::write(descriptor, text.data(), text.size()) == std::ssize(text) && ::fsync(descriptor) == 0;
   ::close(descriptor);
   if (!synced || std::rename(draft.c_str(), file_.c_str()) != 0) return false;
+  leave_trace();
   Directory(file_.parent_path()).sync();
   return true;
 }
 
-/// A disk that cannot tell, or a folder that is gone altogether, gives nothing up.
+void LayoutRecord::leave_trace() const {
+  std::error_code error;
+  if (fs::exists(file_, error)) create_empty_file(trace_);
+}
+
+bool LayoutRecord::is_absent() const {
+  std::error_code error;
+  return !fs::exists(file_, error) && !error;
+}
+
 bool LayoutRecord::is_deleted() const {
   std::error_code error;
-  return !fs::exists(file_, error) && !error && fs::exists(file_.parent_path(), error);
+  return is_absent() && fs::exists(trace_, error);
+}
+
+bool LayoutRecord::note_lost_results(const Mesh& mesh) const {
+  std::error_code error;
+  if (fs::exists(results_in(file_.parent_path()), error) || !fs::is_regular_file(file_, error)) return true;
+  Lineage lineage = read(mesh);
+  return std::exchange(lineage.refilling, true) || write(lineage);
 }
 
 std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, RelayId self) const {

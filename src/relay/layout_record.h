@@ -1,5 +1,6 @@
 // The file `layout` beside a relay's results, which keeps its Lineage from one run to the next. An operator
-// who deletes it gives up the results that a new mesh file would leave behind.
+// who deletes it gives up the results that a new mesh file would leave behind. The empty file
+// `layout-written` tells that from a record that was never written, or that went with its folder.
 #pragma once
 
 #include <filesystem>
@@ -11,13 +12,18 @@ namespace tw {
 
 class LayoutRecord {
  public:
-  explicit LayoutRecord(const std::filesystem::path& directory) : file_(directory / "layout") {}
+  explicit LayoutRecord(const std::filesystem::path& directory)
+      : file_(directory / "layout"), trace_(directory / "layout-written") {}
 
   /// `mesh` tells which relays are entry relays, which the first format does not.
   [[nodiscard]] Lineage read(const Mesh& mesh) const;
   /// Returns whether it is durable. If not, the last one stays.
   [[nodiscard]] bool write(const Lineage& lineage) const;
+  /// By the operator.
   [[nodiscard]] bool is_deleted() const;
+  /// Before the store is opened, which makes a file of results if there is none. If there is none, the record
+  /// stops saying that the disk is whole. Returns false if it should, and cannot be written.
+  [[nodiscard]] bool note_lost_results(const Mesh& mesh) const;
   /// If there is no record here: the folder beside ours in which the relay kept one under another name.
   [[nodiscard]] std::optional<std::filesystem::path> folder_before_renaming(const Mesh& mesh,
                                                                             RelayId self) const;
@@ -25,7 +31,11 @@ class LayoutRecord {
   [[nodiscard]] std::string refusal_for(std::string_view objection) const;
 
  private:
+  [[nodiscard]] bool is_absent() const;
+  void leave_trace() const;
+
   std::filesystem::path file_;
+  std::filesystem::path trace_;
 };
 
 /// Writes the newest lineage on a thread of its own, and keeps trying while the disk refuses.

@@ -60,9 +60,11 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
         fmt::format("the relay has been renamed, and its results are still in {}. Move that folder to {}",
                     folder->string(), settings.data.string())));
   }
+  const bool up_to_date = layout.note_lost_results(*setup.mesh);
   setup.store = open_store(settings.data);
   setup.data = settings.data;
   setup.lineage = layout.read(*setup.mesh);
+  setup.lineage.refilling |= !up_to_date;
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
     throw std::runtime_error(layout.refusal_for(*objection));
   setup.recording_store = std::make_unique<RecordingStore>(settings.data, settings.recordings_bytes);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -25,6 +26,11 @@ class Directory {
  private:
   int descriptor_;
 };
+
+/// For its owner alone. It needs no room on the disk, and does nothing if it fails.
+inline void create_empty_file(const std::filesystem::path& path) {
+  ::mknod(path.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+}
 
 /// Makes it, for its owner alone, unless it exists. May throw std::filesystem::filesystem_error.
 inline void create_private_directory(const std::filesystem::path& path) {

@@ -30,7 +30,7 @@ class SqliteStore : public Store {
  public:
   SqliteStore(const fs::path& directory, MeasureDisk measure, Duration read_patience)
       : directory_(directory),
-        path_(directory / "results.db"),
+        path_(results_in(directory)),
         reserve_(directory / "results.reserve"),
         measure_(std::move(measure)),
         salvager_(path_, measure_, read_patience) {}

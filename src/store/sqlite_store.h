@@ -12,6 +12,10 @@
 
 namespace tw {
 
+inline std::filesystem::path results_in(const std::filesystem::path& directory) {
+  return directory / "results.db";
+}
+
 /// Opens `directory`/results.db, and makes both if need be. A corrupt file is set aside and a full disk
 /// is tried again with each job, so neither stops a relay. Returns why not if only an operator can help:
 /// the directory is not writable or is in use, or the file's format is newer than this release.

@@ -1,7 +1,6 @@
 #include "store/wrecks.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <charconv>
 #include <set>
@@ -83,7 +82,7 @@ std::vector<fs::path> unsalvaged_wrecks(const fs::path& file) {
 
 void mark_salvaged(const fs::path& wreck) {
   // Without the mark, the next start only salvages it again.
-  ::mknod(mark_of(wreck).c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+  create_empty_file(mark_of(wreck));
 }
 
 bool delete_oldest_wreck(const fs::path& file) {

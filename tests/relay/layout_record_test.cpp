@@ -66,7 +66,8 @@ TEST_F(LayoutFile, GivesBackWhatWasWritten) {
   const Lineage lineage{Roster::of(sites_from(5)),
                         {Roster::of(sites_from(1)), Roster::of(sites_from(8))},
                         Lineage::Past::kKnown,
-                        false};
+                        false,
+                        {{RelayId{5}, ~std::uint64_t{0}}, {RelayId{6}, 1}}};
   EXPECT_EQ(record_.read(sites_from(5)), Lineage{});
   ASSERT_TRUE(record_.write(lineage));
   EXPECT_EQ(record_.read(sites_from(5)), lineage);

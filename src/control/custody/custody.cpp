@@ -14,7 +14,11 @@ std::uint64_t share_of(RelayId relay, Custody::Stint stint) {
 }  // namespace
 
 Custody::Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first)
-    : self_(self), lineage_(std::move(recorded)), homes_(mesh), stint_(first) {
+    : self_(self),
+      lineage_(std::move(recorded)),
+      homes_(mesh),
+      stint_(first),
+      origin_(lineage_.past == Past::kUnknown ? Origin::kUnknown : Origin::kOld) {
   for (const Roster& roster : lineage_.former) formers_.emplace_back(roster);
   take_up(mesh);
   begin_stint();
@@ -41,6 +45,7 @@ void Custody::take_up(const Mesh& mesh) {
   if (last.sites.empty() || last.key() == lineage_.current.key()) return;
   add_former(std::move(last));
   homes_ = Homes(mesh);
+  refilled_ = false;
   begin_stint();
 }
 
@@ -65,21 +70,25 @@ void Custody::begin_stint() {
     if (holder.layout && holder.layout != homes_.layout()) elsewhere_.insert(member.id);
   }
   enough_.reset();
+  heard_most_.reset();
 }
 
 void Custody::disk_damaged() {
-  lineage_.refilling = unwritten_ = true;
+  set_refilling(true);
+  origin_ = Origin::kOld;
+  refilled_ = false;
   begin_stint();
 }
 
-void Custody::refilled() {
-  unwritten_ |= std::exchange(lineage_.refilling, false);
+void Custody::set_refilling(bool refilling) {
+  unwritten_ |= std::exchange(lineage_.refilling, refilling) != refilling;
 }
 
-bool Custody::hear(RelayId from, std::uint64_t layout, const Standing& standing) {
+bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing) {
   const auto holder = holders_.find(from);
   if (holder == holders_.end()) return false;
-  holder->second.layout = layout;
+  if (!std::exchange(holder->second.layout, layout)) heard_most_.reset();
+  if (!formers_.empty()) unwritten_ |= lineage_.first_runs.try_emplace(from, run).second;
   if (layout == homes_.layout()) {
     elsewhere_.erase(from);
   } else {
@@ -111,8 +120,11 @@ std::vector<std::uint64_t> Custody::former_keys() const {
   return keys;
 }
 
-Custody::Legacy Custody::legacy_for(const std::vector<std::uint64_t>& keys) const {
+Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
+                                    const std::vector<std::uint64_t>& keys) const {
   Legacy legacy{.known = lineage_.past == Past::kKnown};
+  const auto first = lineage_.first_runs.find(asker);
+  legacy.met_before = first != lineage_.first_runs.end() && first->second != run;
   for (std::size_t index = 0; index < formers_.size() && !legacy.more; ++index) {
     if (std::ranges::count(keys, formers_[index].key()) != 0) continue;
     legacy.more = legacy.former.has_value();
@@ -121,7 +133,12 @@ Custody::Legacy Custody::legacy_for(const std::vector<std::uint64_t>& keys) cons
   return legacy;
 }
 
+bool Custody::may_lack_births_from(RelayId relay) const {
+  return unseen_.contains(relay) && (lineage_.refilling || !is_settled());
+}
+
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
+  if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) set_refilling(true);
   // Otherwise the peer is about to forget it too.
   if (legacy.former && !enough_are_thorough()) {
     for (Roster::Site& site : legacy.former->sites) {
@@ -130,8 +147,10 @@ bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
         name = relay != nullptr ? relay->name : fmt::format("#{}", static_cast<unsigned>(id));
       }
     }
-    // Our disk is empty because we have only just joined, and not because it lost anything.
-    if (lineage_.past == Past::kUnknown && !legacy.former->includes(self_)) refilled();
+    if (origin_ == Origin::kUnknown && lineage_.past == Past::kUnknown && !legacy.former->includes(self_)) {
+      origin_ = Origin::kJoined;
+      set_refilling(false);
+    }
     add_former(std::move(*legacy.former));
     if (legacy.more) return false;
   }
@@ -159,8 +178,11 @@ std::optional<Lineage> Custody::review() {
   if (!formers_.empty() && enough_are_thorough()) {
     formers_.clear();
     lineage_.former.clear();
+    lineage_.first_runs.clear();
     unwritten_ = true;
   }
+  // Until then, a copy that we lost as a former home has yet to be made again on the present ones.
+  if (refilled_ && formers_.empty()) set_refilling(false);
   return std::exchange(unwritten_, false) ? std::optional(lineage_) : std::nullopt;
 }
 
@@ -187,7 +209,23 @@ std::vector<RelayId> Custody::stragglers_of(Slot slot) const {
   return {relays.begin(), relays.end()};
 }
 
+bool Custody::has_heard_from_most() const {
+  if (heard_most_) return *heard_most_;
+  const auto is_unheard = [&](RelayId id) { return id != self_ && !holders_.at(id).layout; };
+  std::size_t relays = 0;
+  std::size_t sites = 0;
+  for (const Roster::Site& site : lineage_.current.sites) {
+    const auto unheard =
+        static_cast<std::size_t>(std::ranges::count_if(site.relays, is_unheard, &Roster::Member::id));
+    relays += unheard;
+    sites += lineage_.current.sites.size() > 1 ? std::min<std::size_t>(unheard, 1) : unheard;
+  }
+  return heard_most_.emplace(sites <= 1 || relays * 100 <= (holders_.size() + 1) * kStragglersPerHundred);
+}
+
 bool Custody::is_covered(Slot slot, const std::function<bool(RelayId)>& chosen) const {
+  // Those that do not answer may be a whole mesh, whose file does not name us yet.
+  if (lineage_.past == Past::kUnknown && !has_heard_from_most()) return false;
   if (std::cmp_less(std::ranges::count_if(homes_.of(slot), chosen), homes_.copies_needed())) return false;
   // A home that has left a roster vouches for nothing under it, just as one that knows of the match does not.
   return std::ranges::all_of(formers_, [&](const Homes& former) {

@@ -15,6 +15,9 @@
 
 namespace tw::control {
 
+/// So many relays of a large mesh may stay silent, as may those of one site, and not hold up the rest.
+inline constexpr std::size_t kStragglersPerHundred = 5;
+
 class Custody {
  public:
   using Stint = std::uint64_t;
@@ -31,9 +34,10 @@ class Custody {
   struct Legacy {
     std::optional<Roster> former;  ///< One that the asker lacks.
     bool more = false;
-    bool known = false;  ///< Lineage::Past::kKnown.
+    bool known = false;       ///< Lineage::Past::kKnown.
+    bool met_before = false;  ///< The asker has had an earlier run since the homes changed.
 
-    void fields(auto& io) { io(former, more, known); }
+    void fields(auto& io) { io(former, more, known, met_before); }
   };
 
   /// `first` is random. Takes `mesh` up, whatever there is to object to it.
@@ -43,17 +47,21 @@ class Custody {
   void give_up_for(const Mesh& next);
   void take_up(const Mesh& mesh);
   void disk_damaged();
-  void refilled();
+  /// We have compared with the fellow homes of all our slots.
+  void refilled() { refilled_ = true; }
 
   [[nodiscard]] Standing standing() const { return {stint_, is_thorough() ? digest_ : 0}; }
   /// Returns whether it has begun another stint.
-  bool hear(RelayId from, std::uint64_t layout, const Standing& standing);
+  bool hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing);
   [[nodiscard]] Stint stint_of(RelayId relay) const;
   /// We hold all that it had for us in that stint. Returns false if it has begun another since.
   bool compared(RelayId relay, Stint stint);
 
   [[nodiscard]] std::vector<std::uint64_t> former_keys() const;
-  [[nodiscard]] Legacy legacy_for(const std::vector<std::uint64_t>& keys) const;
+  [[nodiscard]] Legacy legacy_for(RelayId asker, std::uint64_t run,
+                                  const std::vector<std::uint64_t>& keys) const;
+  /// It may know of matches with no result whose home we have become, or that our disk has forgotten.
+  [[nodiscard]] bool may_lack_births_from(RelayId relay) const;
   /// Returns false if there is more to ask for.
   bool inherit(Legacy legacy, const Mesh& mesh);
 
@@ -81,6 +89,8 @@ class Custody {
   [[nodiscard]] bool is_thorough() const { return unseen_.empty(); }
   [[nodiscard]] bool is_straggler(RelayId relay) const;
   [[nodiscard]] bool enough_are_thorough();
+  [[nodiscard]] bool has_heard_from_most() const;
+  void set_refilling(bool refilling);
   void add_former(Roster roster);
   void begin_stint();
 
@@ -94,6 +104,10 @@ class Custody {
   std::set<RelayId> elsewhere_;        ///< Those that last named another layout.
   std::uint64_t digest_ = 0;           ///< Of their stints and ours.
   std::optional<bool> enough_;         ///< The last answer of enough_are_thorough(), until anything changes.
+  mutable std::optional<bool> heard_most_;  ///< Likewise of has_heard_from_most().
+  bool refilled_ = false;                   ///< Since the homes last changed, or the disk was damaged.
+  /// Why a disk that was empty at the start is so: we have only just joined, unless any relay met us before.
+  enum class Origin : std::uint8_t { kUnknown, kJoined, kOld } origin_;
   bool unwritten_ = true;
 };
 

@@ -9,17 +9,26 @@ namespace {
 
 using Names = std::vector<std::string>;
 
+/// It has a lost copy again only if it is still a home of the slot, and has compared with the other holder.
+struct Emptied {
+  RelayId relay;
+  Homes present;
+  std::set<RelayId> compared;
+};
+
 /// The homes of some slot that `next` leaves out, if a result may have been saved on no others. `emptied` is
-/// a home that may have lost its copy, and has it again only if it came from one of `compared`.
-Names last_holders(const Roster& roster, const Mesh& next, RelayId emptied = kNoRelay,
-                   const std::set<RelayId>& compared = {}) {
+/// a home that may have lost its copy.
+Names last_holders(const Roster& roster, const Mesh& next, const std::optional<Emptied>& emptied = {}) {
   const Homes homes(roster);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     std::set<RelayId> leaving;
     for (const RelayId home : homes.of(slot)) {
       if (!holds_results(next, home)) leaving.insert(home);
     }
-    const bool lacking = homes.includes(slot, emptied) && !std::ranges::includes(compared, leaving);
+    if (leaving.empty()) continue;
+    const bool lacking = emptied && homes.includes(slot, emptied->relay) &&
+                         !(emptied->present.includes(slot, emptied->relay) &&
+                           std::ranges::includes(emptied->compared, leaving));
     if (leaving.size() + (lacking ? 1 : 0) < homes.copies_needed()) continue;
     Names names;
     for (const Roster::Member& member : roster.members()) {
@@ -58,10 +67,11 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
   }
   if (lineage.past != Lineage::Past::kKnown && !unseen.empty()) return still_only_on(unseen);
 
-  const RelayId emptied = lineage.refilling ? self : kNoRelay;
-  Names names = last_holders(lineage.current, next, emptied, compared);
+  std::optional<Emptied> emptied;
+  if (lineage.refilling) emptied = Emptied{self, Homes(lineage.current), compared};
+  Names names = last_holders(lineage.current, next, emptied);
   for (const Roster& roster : lineage.former) {
-    if (names.empty()) names = last_holders(roster, next, emptied, compared);
+    if (names.empty()) names = last_holders(roster, next, emptied);
   }
   return names.empty() ? std::nullopt : std::optional(still_only_on(names));
 }

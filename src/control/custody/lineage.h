@@ -1,6 +1,7 @@
 // Where saved results may be, as far as one relay knows. It is kept on disk beside them.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -20,6 +21,8 @@ struct Lineage {
   std::vector<Roster> former;  ///< Those whose results have yet to reach their present homes.
   Past past = Past::kUnknown;
   bool refilling = true;  ///< Our disk may have lost copies, and repair has yet to bring them back.
+  /// While there are former rosters: the run in which we first heard from each relay.
+  std::map<RelayId, std::uint64_t> first_runs;
 
   bool operator==(const Lineage&) const = default;
 };

@@ -227,7 +227,7 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     mesh_outdated_ |= beacon.threads != context_.mesh->find(from)->threads;
   }
   record.clock_us = beacon.clock_us;
-  const bool new_stint = context_.custody.hear(from, beacon.layout, beacon.standing);
+  const bool new_stint = context_.custody.hear(from, beacon.run, beacon.layout, beacon.standing);
   if ((std::exchange(record.layout, beacon.layout) != beacon.layout || new_stint) && condition.up) {
     returned_.push_back(from);
     outdated_ = true;

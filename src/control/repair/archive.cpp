@@ -8,6 +8,14 @@ namespace {
 /// An answer fits a few datagrams.
 constexpr std::size_t kListedIdsMax = 256;
 constexpr std::size_t kFetchedBytesMax = 8 * 1024;
+/// A page ends with the slot in which it has this many.
+constexpr std::size_t kPageBirths = 64;
+/// Fits a message, and is many times a slot's share of all that a home tracks.
+constexpr std::size_t kSlotBirthsMax = 2048;
+
+std::uint16_t offset_in(const Survey& survey, Slot slot) {
+  return static_cast<std::uint16_t>((slot + kSlotCount - survey.first) % kSlotCount);
+}
 
 }  // namespace
 
@@ -16,17 +24,30 @@ void Archive::answer_with(RelayId asker, auto answer, Instant asked_at) {
   context_.send(asker, std::move(answer));
 }
 
+void Archive::add_births(RelayId home, const Survey& survey, Surveyed& page) const {
+  home_.visit_from(survey.first, [&](const MatchId& match) {
+    const Slot slot = slot_of(match);
+    if (page.births.size() >= kPageBirths && slot != slot_of(page.births.back()))
+      page.covered = std::min(page.covered, offset_in(survey, slot));
+    if (offset_in(survey, slot) >= page.covered) return false;
+    if (context_.homes.includes(slot, home) && page.births.size() < kSlotBirthsMax)
+      page.births.push_back(match);
+    return true;
+  });
+}
+
 Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summary& summary) const {
   Surveyed page{.question = survey.question,
                 .covered = survey.span,
-                .legacy = context_.custody.legacy_for(survey.former_keys)};
+                .legacy = context_.custody.legacy_for(home, survey.run, survey.former_keys)};
+  if (survey.wants_births) add_births(home, survey, page);
   const std::vector<store::SlotDigest>& slots = summary.slots;
   const std::size_t start =
       std::ranges::lower_bound(slots, survey.first, {}, &store::SlotDigest::slot) - slots.begin();
   for (std::size_t step = 0; step < slots.size(); ++step) {
     const store::SlotDigest& held = slots[(start + step) % slots.size()];
-    const auto offset = static_cast<std::uint16_t>((held.slot + kSlotCount - survey.first) % kSlotCount);
-    if (offset >= survey.span) break;
+    const std::uint16_t offset = offset_in(survey, held.slot);
+    if (offset >= page.covered) break;
     if (page.slots.size() == kPageSlotsMax) {
       page.covered = offset;
       break;

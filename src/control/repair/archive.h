@@ -5,13 +5,13 @@
 #include <map>
 #include <set>
 
-#include "control/context.h"
+#include "control/results/home.h"
 
 namespace tw::control {
 
 class Archive {
  public:
-  explicit Archive(Context& context) : context_(context) {}
+  Archive(Context& context, const Home& home) : context_(context), home_(home) {}
 
   void on(RelayId from, const Survey& survey, Instant arrival);
   void on(RelayId from, const Compare& compare, Instant arrival);
@@ -26,9 +26,11 @@ class Archive {
   };
 
   void answer_with(RelayId asker, auto answer, Instant asked_at);
+  void add_births(RelayId home, const Survey& survey, Surveyed& page) const;
   [[nodiscard]] Surveyed page_for(RelayId home, const Survey& survey, const store::Summary& summary) const;
 
   Context& context_;
+  const Home& home_;
   std::map<Slot, Stray> strays_;
 };
 

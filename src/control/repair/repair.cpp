@@ -31,10 +31,6 @@ constexpr Duration kStrangerGap = 500ms;
 /// When many passes are due, those with fellow homes go first.
 constexpr Duration kFellowHeadStart = 1s;
 
-/// Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere. Custody waits for
-/// every relay once it knows of one, and to learn of it we need not hear from a few, or those of one site.
-constexpr std::size_t kStragglersPerHundred = 5;
-
 std::vector<MatchId> ids_within(const IdRange& range, const std::vector<MatchId>& ids) {
   return {std::ranges::lower_bound(ids, range.first()), std::ranges::upper_bound(ids, range.last())};
 }
@@ -47,7 +43,8 @@ PartDigests digests_of_parts(const IdRange& range, const std::vector<MatchId>& i
   return digests;
 }
 
-Repair::Repair(Context& context, const Watch& watch) : context_(context), watch_(watch) {
+Repair::Repair(Context& context, const Watch& watch, std::function<void(const MatchId&)> on_birth)
+    : context_(context), watch_(watch), on_birth_(std::move(on_birth)) {
   start_over();
 }
 
@@ -133,6 +130,8 @@ std::vector<RelayId> Repair::awaited() const {
 void Repair::count_stragglers() {
   scheduled_at_ = review_at_ = kLongAgo;
   const Mesh& mesh = *context_.mesh;
+  // Beyond a slot's homes, only a change of the mesh file leaves its saved results anywhere. Custody waits
+  // for every relay once it knows of one, and to learn of it we need not hear from them all.
   few_behind_ = behind_.size() * 100 <= mesh.relays.size() * kStragglersPerHundred ||
                 std::ranges::all_of(behind_, [&](RelayId id) {
                   return mesh.find(id)->site == mesh.find(*behind_.begin())->site;
@@ -194,7 +193,8 @@ void Repair::advance(RelayId peer) {
       pass.surveying = true;
       const Question question = open_errand(peer, {});
       send(errands_.at(question),
-           Survey{question, context_.homes.layout(), pass.first, pass.span, context_.custody.former_keys()});
+           Survey{question, context_.homes.layout(), pass.first, pass.span, context_.custody.former_keys(),
+                  context_.run, context_.custody.may_lack_births_from(peer)});
     } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
       Chore chore = std::move(pass.chores.front());
       pass.chores.pop_front();
@@ -264,7 +264,9 @@ void Repair::on(RelayId from, Surveyed surveyed, Instant arrival) {
   if (!context_.custody.inherit(std::move(surveyed.legacy), *context_.mesh)) return close_errand(question);
   pass.first = static_cast<Slot>((pass.first + surveyed.covered) % kSlotCount);
   pass.span -= surveyed.covered;
-  if (surveyed.slots.empty()) return close_errand(question);
+  std::ranges::for_each(surveyed.births, std::ref(on_birth_));
+  // The next page waits for the disk to have noted them.
+  if (surveyed.slots.empty() && surveyed.births.empty()) return close_errand(question);
 
   consult<store::Summary>(
       question, store::Summarize{},

@@ -24,7 +24,8 @@ inline constexpr std::size_t kPageSlotsMax = 80;
 
 class Repair {
  public:
-  Repair(Context& context, const Watch& watch);
+  /// `on_birth` is called for matches with no result that other relays know of, and this home may not.
+  Repair(Context& context, const Watch& watch, std::function<void(const MatchId&)> on_birth);
 
   /// We can no longer vouch for what we hold: the homes have changed, or the disk was damaged.
   void start_over();
@@ -116,6 +117,7 @@ class Repair {
 
   Context& context_;
   const Watch& watch_;
+  std::function<void(const MatchId&)> on_birth_;
   std::map<RelayId, Instant> due_at_;             ///< Every peer's next pass.
   std::set<std::pair<Instant, RelayId>> agenda_;  ///< The same in order of time, without those under way.
   std::set<RelayId> behind_;                      ///< Peers with no complete pass since we started over.

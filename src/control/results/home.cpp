@@ -74,6 +74,14 @@ std::vector<MatchId> Home::overdue() const {
   return matches;
 }
 
+void Home::visit_from(Slot first, const std::function<bool(const MatchId&)>& visit) const {
+  auto entry = entries_.lower_bound(IdRange{first}.first());
+  for (std::size_t left = entries_.size(); left > 0; --left, ++entry) {
+    if (entry == entries_.end()) entry = entries_.begin();
+    if (!visit(entry->first)) return;
+  }
+}
+
 void Home::mourned(const MatchId& match) {
   if (const auto entry = entries_.find(match); entry != entries_.end()) entry->second.mourned = true;
 }

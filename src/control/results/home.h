@@ -33,6 +33,9 @@ class Home {
 
   /// The matches that have been silent for long enough to be presumed lost, and are not yet logged as that.
   [[nodiscard]] std::vector<MatchId> overdue() const;
+  /// Every match that it knows of, in order from that slot on and wrapping round, until `visit` returns
+  /// false.
+  void visit_from(Slot first, const std::function<bool(const MatchId&)>& visit) const;
   void mourned(const MatchId& match);
   void forget(const MatchId& match);
 

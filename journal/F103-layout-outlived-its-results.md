@@ -1,0 +1,15 @@
+# F103: `layout` called a disk whole after its results were deleted
+
+**Found by** a review of the guard, as a lead, and shown with real relays.
+
+**How it showed.** A stopped relay's `results.db` was deleted. It then started with a file that left out a relay from which it had yet to be refilled.
+
+**Cause.** A running store notices that its file has gone. At a start, a missing file was simply made.
+
+**Fix.** If the file is missing at a start, `layout` is rewritten as `refilling` before the store is opened. Noting it only in memory would let a second start pass.
+
+**What I dropped, on paper.** Distrusting the disk at every start. No relay could then be removed by restarting the others with the new file.
+
+**Not covered.** An older `results.db` that is put beside a newer `layout`. The documented way to restore empties the folder.
+
+**Test.** `Program.ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom`.

@@ -1,0 +1,129 @@
+// What the mesh knows, and what it guards, while its homes change.
+#include "control/results/home.h"
+#include "tests/base/known_bug.h"
+#include "tests/control/operator.h"
+
+namespace tw::test {
+namespace {
+
+void restart_whole(Operator& world, RelayId id) {
+  world.restart(id, MemoryStore(world.machine(id).disk));
+}
+
+TEST(MidChange, ANewcomerThatLosesItsDiskKeepsTheRelayThatHasTheOtherCopy) {
+  Operator world(cities(0, 3));
+  world.stop({"paris"});
+  ASSERT_EQ(world.roll_out(cities(0, 4)), 0);
+  world.run_for(3s);
+  const RelayId amsterdam = world.relay_at("amsterdam");
+  world.machine(amsterdam).cut_off = true;
+  world.save(20);
+  ASSERT_EQ(world.shards().saved().size(), 20);
+  world.stop({"london"});
+  world.machine(amsterdam).cut_off = false;
+  restart_whole(world, amsterdam);
+  world.restart(world.relay_at("frankfurt"), {});
+  world.run_for(3s);
+  EXPECT_EQ(world.roll_out(cities(1, 4)), 1);
+}
+
+TEST(MidChange, AFormerHomeThatLosesItsDiskKeepsTheRelayThatHasTheOtherCopy) {
+  Operator world(cities(0, 2));
+  world.save(50);
+  const auto fill_new_disks = [&](bool full) {
+    for (std::size_t city = 2; city < kCities.size(); ++city)
+      world.machine(world.relay_at(kCities.at(city))).disk.set_full(full);
+  };
+  ASSERT_EQ(world.roll_out(cities(0, kCities.size())), 0);
+  fill_new_disks(true);
+  const RelayId amsterdam = world.relay_at("amsterdam");
+  world.restart(amsterdam, {});
+  world.run_for(5s);
+  world.rewrite_mesh(cities(1, kCities.size()));
+  ASSERT_TRUE(world.offer_mesh(amsterdam));
+
+  world.rewrite_mesh(cities(0, kCities.size()));
+  fill_new_disks(false);
+  ASSERT_TRUE(world.all_catch_up());
+  world.stop({"london"});
+  EXPECT_EQ(world.roll_out(cities(1, kCities.size())), 0);
+  EXPECT_TRUE(world.reads_all());
+}
+
+class Losses : public Operator {
+ public:
+  explicit Losses(std::size_t count) : Operator(cities(0, 3)), matches_(count) {
+    for (MatchId& match : matches_) match = create("london").match;
+    stop({"london", "amsterdam", "paris"});
+    for (const Relay& relay : mesh().relays) start(relay.id);
+    run_for(control::kLostAfter + 5s);
+  }
+
+  template <class Answer>
+  std::size_t count() {
+    return std::ranges::count_if(
+        matches_, [&](const MatchId& match) { return is<Answer>(ask(any(), request::LookUp{match})); });
+  }
+
+ private:
+  std::vector<MatchId> matches_;
+};
+
+TEST(MidChange, ALostMatchIsStillCalledLostWhenAllItsHomesAreNew) {
+  // Over a page of them.
+  constexpr std::size_t kCount = 400;
+  Losses world(kCount);
+  ASSERT_EQ(world.count<reply::PresumedLost>(), kCount);
+  ASSERT_EQ(world.roll_out(cities(0, kCities.size())), 0);
+  ASSERT_TRUE(world.all_catch_up());
+  EXPECT_EQ(world.count<reply::NoSuchMatch>(), 0);
+  world.run_for(control::kLostAfter);
+  EXPECT_EQ(world.count<reply::PresumedLost>(), kCount);
+}
+
+TEST(MidChange, ALostMatchIsStillCalledLostWhenEachDiskHasBeenReplacedInTurn) {
+  Losses world(10);
+  for (const RelayId id : world.running()) {
+    world.restart(id, {});
+    ASSERT_TRUE(world.all_catch_up());
+  }
+  world.run_for(control::kLostAfter);
+  EXPECT_EQ(world.count<reply::PresumedLost>(), 10);
+}
+
+/// Starts the relays of three more sites before any other has their file. Returns how many of their matches
+/// an old relay denies.
+std::size_t denials_after_an_early_start(std::size_t old_sites) {
+  Operator world(cities(0, old_sites));
+  const std::vector<RelayId> old = world.running();
+  world.rewrite_mesh(cities(0, old_sites + 3));
+  world.run_for(3s);
+  const char* const city = kCities.at(old_sites);
+  std::size_t denials = 0;
+  for (int nth = 0; nth < 4; ++nth) {
+    const Reply reply = world.ask(world.relay_at(city), world.lobby_in(city));
+    if (const auto* const created = std::get_if<reply::Created>(&reply))
+      denials += is<reply::NoSuchMatch>(world.ask(old[0], request::LookUp{created->match})) ? 1 : 0;
+  }
+  for (const RelayId id : old) world.reload(id);
+  world.run_for(2s);
+  EXPECT_TRUE(is<reply::Created>(world.ask(world.relay_at(city), world.lobby_in(city))));
+  return denials;
+}
+
+TEST(MidChange, RelaysThatStartBeforeAnyOtherHasReloadedCreateNothingToBeDenied) {
+  EXPECT_EQ(denials_after_an_early_start(2), 0);
+  EXPECT_EQ(denials_after_an_early_start(5), 0);
+  const std::size_t by_a_lone_site = denials_after_an_early_start(1);
+  KNOWN_BUG("F105") EXPECT_EQ(by_a_lone_site, 0);
+}
+
+TEST(MidChange, ANewMeshTakesMatchesThoughOneSiteHasNeverRun) {
+  MockMesh world(cities(0, 3));
+  world.kill(world.relay_at("paris"));
+  world.run_for(2s);
+  EXPECT_TRUE(is<reply::Created>(world.ask(world.relay_at("london"), world.lobby_in("london"))));
+}
+
+}  // namespace
+}  // namespace tw::test
