@@ -29,7 +29,10 @@ or a seat has since been made one, and it would then have dropped its links to t
 now come in a Route of their own, with no authority, which those ignore. Sending it with every Route added to the load of full links, so it goes every 2 s at most, except in a drain.
 `AnEntryRelay.GivesAClientThatGoesDirectNothingToTakeForSeats` failed before.
 
-**Left.** A released client behind entry relays cannot learn a new address, and a reload has nothing to wait with. Spectators keep their ticket's addresses. Both need a new ticket, as the manual now says.
+**Left.** A released client behind entry relays cannot learn a new address, and a reload has nothing to wait with. Nor can a released spectator. Both need a new ticket, as the manual says.
+
+**Spectators** were left out at first. Every 4 s their relay now sends its own address and those of two others that are well, drawn at random, and the client keeps the last eight that its ticket lacks. That is
+about 100 bytes each time. Both spectator stories in `tests/stories/ways_in_test.cpp` failed before.
 
 **Cost.** An entry relay sends the authority 30 bytes for each link every 5 s. Its drain takes seconds, or for a released client's last way in, the rest of the match.
 

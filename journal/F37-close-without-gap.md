@@ -17,7 +17,14 @@ place did not say how many events there had been.
 - An authority that can make no frames sends the events by themselves. For broken games, see [K5](K5-broken-game.md).
 - A spectator is told of the gap by a Scene that shows nothing, which released libraries understand too.
 
-**Not done.** A drain still does not pass a delayed show on, so the spectator gets a gap and not the show.
+**The delayed show** was at first only given its gap. Now a drain waits for it. A spool's `Offer` says that its relay is leaving, and the relay that shows the match answers whether a spool that
+stays has all that is still to come. A relay is spared only after its own word has been heard, so two that drain together cannot each count on the other. In a rolling restart the last keeper stays
+for up to the delay, and any drain of a seat with delayed spectators takes up to a second longer. Handing the spool to another relay would spare the wait, but that is up to 64 MiB, and the spectators would have to be told where it went.
+My first rule compared the spools' last records, and so held the second of three drains too: seats stop at different records after the end. A spool now says that it has the end.
+Three of the four stories in `tests/stories/delayed_shows_test.cpp` failed before, and the fourth is there against a drain that never ends. The story of the gap now crashes the relays that it used to drain.
+
+**Left.** A released player who hears nothing until the authority has gone, 5 s or more, still closes without its last verdicts and events. It reads those only from a frame, and a relay that has only the result has no view to make one
+of. A frame with an old view under the final tick would be a wrong answer, so none is sent.
 
 **A wrong first plan.** I meant the client to wait a fixed time for the `Reckoning`, so as to get on with older relays. An outage just after a `Closed`
 would then have hidden verdicts again. It counts `Closed` messages instead: 32 with no `Reckoning` among them are no accident.

@@ -35,6 +35,10 @@ Duration Link::patience() const {
   return std::min(2 * rtt_ + kPatienceBeyondRtts, kPatienceMax);
 }
 
+bool Link::is_dead() const {
+  return greetings_ >= kQuickGreetings;
+}
+
 Instant Link::update(Instant now) {
   if (is_open() && now < asked_at_ + patience()) return std::min(asked_at_ + patience(), kNever);
   const auto gap = [this] {

@@ -29,6 +29,8 @@ class Link {
   [[nodiscard]] bool is_open() const { return sealer_.has_value(); }
   /// It is open, but a question has gone unanswered.
   [[nodiscard]] bool is_doubted() const { return is_open() && greetings_ > 0; }
+  /// Open or not, it has been greeted in vain for seconds.
+  [[nodiscard]] bool is_dead() const;
   /// To the relay, as the handshake measured it.
   [[nodiscard]] Duration rtt() const { return rtt_; }
   [[nodiscard]] Instant sent_at() const { return sent_at_; }

@@ -212,19 +212,30 @@ bool Paths::take_welcome(Path& path, ByteView datagram, Instant arrived) {
   return true;
 }
 
-/// An address that has been replaced is kept while there is room: the new one may not work from here.
+/// An address that has been replaced is kept while there is room: the new one may not work from here. Other
+/// relays are taken only to make up for one that is dead or leaving, since the backend chose those of the
+/// ticket.
 void Paths::learn_entries(const Path& from, std::span<const down::SeatAddress> offered) {
   if (std::ranges::count(entries_, from.relay, &down::SeatAddress::relay) == 0) return;
   const auto is_dead = [this](const down::SeatAddress& entry) {
-    return std::ranges::none_of(paths_, [&](const auto& path) {
-      return path->link.address() == entry.address && path->link.is_open() && !path->link.is_doubted();
-    });
+    bool dead = false;
+    for (const auto& path : paths_) {
+      if (path->link.address() != entry.address) continue;
+      if (!path->link.is_dead()) return false;
+      dead = true;
+    }
+    return dead;
   };
+  const auto names = [](const auto& list, RelayId relay) {
+    return std::ranges::count(list, relay, &down::SeatAddress::relay) != 0;
+  };
+  const bool is_short =
+      entries_.size() < 2 || !names(offered, from.relay) || std::ranges::any_of(entries_, is_dead);
   for (const down::SeatAddress& entry : offered) {
     const auto is_same = [&](const down::SeatAddress& known) {
       return known.relay == entry.relay && known.address == entry.address;
     };
-    if (std::ranges::any_of(entries_, is_same)) continue;
+    if (std::ranges::any_of(entries_, is_same) || (!is_short && !names(entries_, entry.relay))) continue;
     if (entries_.size() >= kEntriesMax) {
       const auto dead = std::ranges::find_if(entries_, is_dead);
       if (dead == entries_.end()) return;
@@ -247,7 +258,7 @@ std::vector<down::SeatAddress> Paths::ways_in(RelayId authority) const {
 
 void Paths::take_route(Path& from, down::Route route, Instant arrived) {
   if (!entries_.empty()) {
-    learn_entries(from, route.seats);
+    if (route.authority == kNoRelay && route.epoch == Epoch{}) learn_entries(from, route.seats);
     route.seats = ways_in(route.authority);
   }
   // A relay in the midst of an election knows nothing that helps, and its epoch may never get an authority.

@@ -19,6 +19,11 @@ class Scout {
   void update(Instant now);
   /// The position of the relay, if the datagram is its answer to the last round. That ends the round.
   std::optional<std::size_t> take_answer(ByteView datagram);
+  /// The ticket has a new one at that position.
+  void take_relay(std::size_t relay) {
+    shunned_until_.resize(relays_.size());
+    shunned_until_[relay] = kLongAgo;
+  }
   /// It answers, but is of no use for now.
   void shun(std::size_t relay, Instant now);
   /// Scenes are coming: the next search starts afresh.

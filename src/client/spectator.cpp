@@ -16,6 +16,8 @@ constexpr Duration kUnreachableAfter = 120s;
 /// A longer time between updates was the game's pause, and no silence of the match.
 constexpr Duration kPause = 1s;
 constexpr Duration kUpdateGapMax = 100ms;
+/// Beside those of its ticket.
+constexpr std::size_t kOfferedRelaysMax = 8;
 
 }  // namespace
 
@@ -23,7 +25,8 @@ Spectator::Spectator(Ticket ticket, const tw_transport& transport, const Secret&
     : ticket_(std::move(ticket)),
       context_{
           Network(transport), Random(seed), ticket_.key, {ticket_.match, kSpectatorPlayer, ticket_.pass}},
-      scout_(context_, ticket_) {}
+      scout_(context_, ticket_),
+      ticket_relays_(ticket_.relays.size()) {}
 
 void Spectator::update(Instant now) {
   if (phase_ == TW_SPECTATOR_CLOSED) return;
@@ -100,6 +103,7 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
   heard_at_ = arrived;
   std::visit(Overloaded{[&](const down::Scene& scene) { take_scene(scene, arrived); },
                         [&](down::Programme& programme) { take_programme(programme, arrived); },
+                        [&](const down::Route& offer) { learn_relays(offer.seats); },
                         [&](const down::Challenge& challenge) { challenge_ = challenge.token; },
                         [&](const down::Reckoning& reckoning) { event_count_ = reckoning.event_count; },
                         [&](down::Closed& closed) {
@@ -108,6 +112,20 @@ void Spectator::receive(ByteSpan datagram, Instant arrived) {
                         },
                         [](const auto& /*a Piece, or for players*/) {}},
              *message);
+}
+
+void Spectator::learn_relays(std::span<const down::SeatAddress> offered) {
+  std::vector<TicketRelay>& relays = ticket_.relays;
+  for (const down::SeatAddress& way : offered) {
+    if (std::ranges::count(relays, way.address, &TicketRelay::address) != 0) continue;
+    // The oldest makes room, unless it is in use.
+    const auto next_place = [&] { return ticket_relays_ + relays_learned_++ % kOfferedRelaysMax; };
+    std::size_t place = next_place();
+    if (place == relay_) place = next_place();
+    relays.resize(std::max(relays.size(), place + 1));
+    relays[place] = {way.relay, {}, way.address};
+    scout_.take_relay(place);
+  }
 }
 
 void Spectator::take_programme(down::Programme& programme, Instant arrived) {

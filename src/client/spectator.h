@@ -29,6 +29,7 @@ class Spectator {
   void leave_relay(Instant now);
   [[nodiscard]] bool wants_relay(Instant now) const;
   void send_watch(Instant now);
+  void learn_relays(std::span<const down::SeatAddress> offered);
   void take_programme(down::Programme& programme, Instant arrived);
   void take_scene(const down::Scene& scene, Instant arrived);
   void close(tw_close_cause cause, Instant now);
@@ -36,6 +37,8 @@ class Spectator {
   Ticket ticket_;
   LinkContext context_;
   Scout scout_;
+  std::size_t ticket_relays_;  ///< So many of `ticket_.relays` came with it.
+  std::size_t relays_learned_ = 0;
   std::optional<Link> link_;
   std::size_t relay_ = 0;  ///< Of the link, or of the last one.
   std::uint32_t links_made_ = 0;

@@ -91,7 +91,8 @@ void Parts::drain() {
 void Parts::review_drain() {
   if (!capacity_.is_empty(drain_began_at_) || !births_.idle()) return;
   emptied_at_ = std::min(emptied_at_, context.now);
-  if (!recorder.may_exit(emptied_at_)) return;
+  const auto owes_a_show = [](const report::Load& load) { return load.counters.spectating.spools_owed > 0; };
+  if (!recorder.may_exit(emptied_at_) || std::ranges::any_of(capacity_.reports(), owes_a_show)) return;
   drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
 }
 

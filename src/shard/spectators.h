@@ -66,7 +66,10 @@ class ShardSpectators final : spectate::Host {
   }
   [[nodiscard]] std::optional<spectate::SeatView> seat(const MatchId& match) override {
     const LocalMatch* const local = matches_.find(match);
-    return local != nullptr && local->seat ? local->seat->committed() : std::nullopt;
+    if (local == nullptr || !local->seat) return std::nullopt;
+    std::optional<spectate::SeatView> view = local->seat->committed();
+    if (view) view->adrift = local->seat->adrift(now());
+    return view;
   }
 
   ShardContext& context_;

@@ -27,23 +27,25 @@ std::vector<down::SeatAddress> WaysIn::to_offer(const MatchId& match) const {
   const auto address_of = [&](const Relay& relay) {
     return down::SeatAddress{relay.id, relay.address.plus_ports(relay.port_for(match))};
   };
-  std::vector<down::SeatAddress> ways{address_of(me)};
-  if (!context_.draining) return ways;
+  std::vector<down::SeatAddress> ways;
+  if (!context_.draining) ways.push_back(address_of(me));
 
-  std::vector<const Relay*> others;
-  for (const Relay& relay : view.mesh->relays) {
-    if (relay.entry && relay.id != me.id && view.of(relay).well()) others.push_back(&relay);
-  }
-  std::ranges::sort(others, {}, [&](const Relay* relay) {
-    return std::tuple{relay->site != me.site, view.rtt_ms(me.site, relay->site),
-                      scatter(match.lane(), static_cast<std::uint64_t>(relay->id))};
-  });
+  const auto distance = [&](const Relay& relay) {
+    return std::tuple{relay.site != me.site, view.rtt_ms(me.site, relay.site),
+                      scatter(match.lane(), static_cast<std::uint64_t>(relay.id))};
+  };
+  const auto offer_nearest = [&](const Relay* not_beside) {
+    const Relay* best = nullptr;
+    for (const Relay& relay : view.mesh->relays) {
+      if (relay.entry && relay.id != me.id && (not_beside == nullptr || relay.site != not_beside->site) &&
+          view.of(relay).well() && (best == nullptr || distance(relay) < distance(*best)))
+        best = &relay;
+    }
+    if (best != nullptr) ways.push_back(address_of(*best));
+    return best;
+  };
   // Two, on two sites, since the client may have one of them already.
-  if (others.empty()) return ways;
-  ways.push_back(address_of(*others.front()));
-  const auto second =
-      std::ranges::find_if(others, [&](const Relay* relay) { return relay->site != others.front()->site; });
-  if (second != others.end()) ways.push_back(address_of(**second));
+  offer_nearest(offer_nearest(nullptr));
   return ways;
 }
 

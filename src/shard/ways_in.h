@@ -18,8 +18,8 @@ class WaysIn {
 
   /// At an entry relay: a client has shown that it keeps this link.
   void report(const Link& link);
-  /// What an entry relay's Routes have in place of seats: its own present address, and while it drains, those
-  /// of relays that could take its place.
+  /// The ways in that an entry relay tells its clients of: its own present address unless it drains, and
+  /// those of relays that could take its place or another's.
   [[nodiscard]] std::vector<down::SeatAddress> to_offer(const MatchId& match) const;
   /// Each turn of a drain. Sets ShardContext::last_ways_in.
   void review_drain(const Moment& moment);

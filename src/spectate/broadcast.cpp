@@ -97,11 +97,11 @@ down::Programme Broadcast::programme(const Stand& stand, Instant now) const {
     programme.status = Status::kElsewhere;
   } else if (key_ && (!stand.channel || stand.channel->failed())) {
     programme.status = Status::kNoView;
-  } else if (is_live() && (outlook.more() || is_concluded())) {
+  } else if (is_live() && (outlook.flows() || is_concluded())) {
     programme = {Status::kLive, 0, static_cast<std::uint8_t>(game_->table().tick_rate),
                  static_cast<std::uint8_t>(key_->teams.size()),
                  static_cast<std::uint16_t>(game_->table().view_bytes)};
-  } else if (!outlook.more() && !closed_) {
+  } else if (!outlook.flows() && !closed_) {
     programme.status = Status::kSeeking;
   }
   programme.sources = std::move(outlook.sources);

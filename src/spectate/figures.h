@@ -6,9 +6,10 @@ namespace tw::spectate {
 
 /// One shard's work for spectators.
 struct Figures {
-  std::uint64_t spectators = 0;  ///< These three are as of now, and the rest are totals.
+  std::uint64_t spectators = 0;  ///< These four are as of now, and the rest are totals.
   std::uint64_t showings = 0;
   std::uint64_t spool_bytes = 0;
+  std::uint64_t spools_owed = 0;  ///< A delayed show has yet to come from each, so a drain waits.
   std::uint64_t datagrams_out = 0;
   std::uint64_t bytes_out = 0;
   std::uint64_t scenes_encoded = 0;

@@ -13,6 +13,7 @@ struct SeatView {
   const Replica& replica;
   LogIndex replayed;  ///< The last record in `replica`.
   const Log& log;
+  bool adrift = false;  ///< It is out of touch with its group, so the match may be going on without it.
 };
 
 class Host {

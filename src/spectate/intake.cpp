@@ -12,8 +12,11 @@ constexpr Duration kChoiceStands = 400ms;
 /// With none for this long, what lies between is given up for a later key.
 constexpr Duration kSkipAfter = 1500ms;
 constexpr Duration kSourceSilenceMax = 3s;
+/// What a source said is good for this long.
+constexpr Duration kOfferStands = kSourceSilenceMax / 2;
 constexpr Duration kFetchPeriod = 200ms;
 constexpr Duration kDownloadStallMax = 1s;
+constexpr std::size_t kChunksPerFetchMin = 32;
 constexpr std::size_t kEarlyReelsMax = 32;
 
 }  // namespace
@@ -39,12 +42,27 @@ void Intake::tend(Instant now) {
     ask(source, source.relay == streaming_from_ ? Want::Ask::kStream : Want::Ask::kKeep, now);
   }
   if (download_ && now - download_->progressed > kDownloadStallMax) download_.reset();
-  if (download_ && now - download_->asked > kFetchPeriod) fetch(now);
+  if (download_ && now - std::max(download_->asked, download_->progressed) > kFetchPeriod) {
+    download_->window = std::max(download_->window / 2, kChunksPerFetchMin);
+    fetch(now);
+  }
 }
 
 void Intake::ask(Source& source, Want::Ask ask, Instant now) {
   source.asked = now;
-  mail_.send(source.relay, {showing_, Want{ask, received_}});
+  mail_.send(source.relay, {showing_, Want{ask, received_, can_spare(source, now)}});
+}
+
+bool Intake::can_spare(const Source& source, Instant now) const {
+  const Offer& its = source.offer;
+  if (!its.leaving) return false;
+  if (started_ && !its.seated && its.newest <= received_) return true;
+  return std::ranges::any_of(sources_, [&](const Source& other) {
+    const Offer& offer = other.offer;
+    return now - other.heard <= kOfferStands && !offer.leaving && offer.newest > LogIndex{} &&
+           offer.unbroken <= (started_ ? received_ : its.unbroken) &&
+           (offer.concluded || offer.newest >= its.newest || (offer.seated && !offer.adrift));
+  });
 }
 
 void Intake::hear(RelayId from, const Offer& offer, Instant now) {
@@ -69,12 +87,13 @@ void Intake::hear(RelayId from, const Offer& offer, Instant now) {
                Bytes(offer.key_bytes),
                std::vector<bool>((offer.key_bytes + kChunkBytes - 1) / kChunkBytes),
                now};
+  download_->window = kChunksPerFetchMin;
   fetch(now);
 }
 
 void Intake::fetch(Instant now) {
   Fetch fetch{download_->key};
-  for (std::size_t number = 0; number < download_->held.size() && fetch.chunks.size() < kChunksPerFetchMax;
+  for (std::size_t number = 0; number < download_->held.size() && fetch.chunks.size() < download_->window;
        ++number) {
     if (!download_->held[number]) fetch.chunks.push_back(static_cast<std::uint16_t>(number));
   }
@@ -95,8 +114,9 @@ void Intake::hear(RelayId from, const Chunk& chunk, Instant now) {
   download.held[chunk.number] = true;
   download.progressed = now;
   if (std::ranges::count(download.held, false) != 0) {
-    if (--download.awaited == 0) fetch(now);
-    return;
+    if (--download.awaited != 0) return;
+    download.window = std::min(2 * download.window, kChunksPerFetchMax);
+    return fetch(now);
   }
 
   if (!started_ || download.key > received_) {
@@ -154,10 +174,11 @@ void Intake::start_over() {
 Intake::Outlook Intake::outlook(Instant now) const {
   Outlook outlook{.pending = !waiting_.empty()};
   for (const Source& source : sources_) {
-    if (now - source.heard > kSourceSilenceMax / 2) continue;
+    if (now - source.heard > kOfferStands) continue;
     outlook.wait_ms =
         outlook.sources.empty() ? source.offer.wait_ms : std::min(outlook.wait_ms, source.offer.wait_ms);
     outlook.growing = outlook.growing || source.offer.seated;
+    outlook.in_touch = outlook.in_touch || (source.offer.seated && !source.offer.adrift);
     const bool has_a_start = started_ || source.offer.wait_ms > 0 || has_usable_key(source.offer);
     outlook.pending = outlook.pending || (has_a_start && source.offer.newest > received_);
     outlook.barred = outlook.barred || source.offer.barred;

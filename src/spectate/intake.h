@@ -41,11 +41,14 @@ class Intake {
   struct Outlook {
     std::vector<RelayId> sources;
     bool barred = false;
-    bool growing = false;  ///< Some spool still has its seat.
-    bool pending = false;  ///< Some has records that have not been taken yet.
+    bool growing = false;   ///< Some spool still has its seat.
+    bool in_touch = false;  ///< Some such seat hears its group.
+    bool pending = false;   ///< Some has records that have not been taken yet.
     std::uint32_t wait_ms = 0;
 
     [[nodiscard]] bool more() const { return growing || pending; }
+    /// Another relay would do no better.
+    [[nodiscard]] bool flows() const { return in_touch || pending; }
   };
   [[nodiscard]] Outlook outlook(Instant now) const;
 
@@ -67,9 +70,12 @@ class Intake {
     Instant progressed;
     Instant asked = kLongAgo;
     std::size_t awaited = 0;
+    std::size_t window = 0;  ///< Chunks to ask for at a time. It grows while they all come.
   };
 
   void ask(Source& source, Want::Ask ask, Instant now);
+  /// Its relay is leaving, and all that is still to come from it is on the spool of one that stays.
+  [[nodiscard]] bool can_spare(const Source& source, Instant now) const;
   void fetch(Instant now);
   void unreel(const Reel& reel, Instant now);
   [[nodiscard]] bool has_usable_key(const Offer& offer) const {

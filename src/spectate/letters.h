@@ -13,7 +13,7 @@ namespace tw::spectate {
 
 inline constexpr std::size_t kChunkBytes = 1024;
 inline constexpr std::size_t kKeyBytesMax = TW_STATE_BYTES_MAX + (2 << 20);
-inline constexpr std::size_t kChunksPerFetchMax = 32;
+inline constexpr std::size_t kChunksPerFetchMax = 128;
 
 /// Goes to every seat, so that each keeps a spool. Answered by an Offer.
 struct Want {
@@ -25,16 +25,21 @@ struct Want {
   };
 
   Ask ask = Ask::kKeep;
-  LogIndex after;  ///< The sender has every record up to this.
+  LogIndex after;       ///< The sender has every record up to this.
+  bool spares = false;  ///< It has heard that the receiver is leaving, and can do without its spool.
 
-  void fields(auto& io) { io(ask, after); }
+  void fields(auto& io) { io(ask, after, spares); }
 };
 
 /// What a spool holds. A record or a key is *ripe* once it has been on the spool for the delay.
 struct Offer {
-  bool barred = false;   ///< The match is limited to other sites. Nothing else is said.
-  bool follows = false;  ///< The record after Want::after is ripe here.
-  bool seated = false;   ///< The spool is still growing.
+  bool barred = false;     ///< The match is limited to other sites. Nothing else is said.
+  bool follows = false;    ///< The record after Want::after is ripe here.
+  bool seated = false;     ///< The spool is still growing.
+  bool adrift = false;     ///< But its seat is out of touch.
+  bool leaving = false;    ///< Its relay is draining.
+  bool concluded = false;  ///< It has the end of the match.
+  LogIndex unbroken;       ///< It has every record after this, up to `newest`.
   LogIndex ripe;
   LogIndex newest;
   LogIndex key;                 ///< The newest that is ripe.
@@ -43,7 +48,8 @@ struct Offer {
   std::vector<RelayId> seats;
 
   void fields(auto& io) {
-    io(barred, follows, seated, ripe, newest, key, key_bytes, wait_ms, seats);
+    io(barred, follows, seated, adrift, leaving, concluded, unbroken, ripe, newest, key, key_bytes, wait_ms,
+       seats);
     io.require(key_bytes <= kKeyBytesMax && seats.size() <= watch::kSourcesMax);
   }
 };

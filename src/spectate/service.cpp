@@ -1,5 +1,7 @@
 #include "spectate/service.h"
 
+#include "mesh/scatter.h"
+
 namespace tw::spectate {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr Duration kSilenceMax = 2s;
 /// Each relay that a spectator names is asked for a while, so it may name some only this often.
 constexpr Duration kNamingPeriod = 500ms;
 constexpr Duration kProgrammePeriod = 2s;
+/// Two of these fit the time for which an address that is replaced must go on working.
+constexpr Duration kOfferPeriod = 4s;
 /// A spectator who has taken no scene for this long gets one only each kWatchPeriod.
 constexpr Duration kSlowAfter = 1s;
 
@@ -93,6 +97,7 @@ Service::Worked Service::run(const Turn& turn) {
   busy_ += now - start;
   figures_.showings = feeds_.size();
   figures_.spool_bytes = supplier_.bytes();
+  figures_.spools_owed = supplier_.owed();
   figures_.datagrams_out = links_.links.datagrams_sent();
   figures_.bytes_out = links_.links.bytes_sent();
   figures_.busy_us = static_cast<std::uint64_t>(to_us(busy_));
@@ -133,6 +138,7 @@ void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
   // All that decides what a spectator sees comes from its Hello, which the ticket's key vouches for.
   const auto grant = watch::Grant::of(link.hello.connection);
   const Showing showing{link.hello.match, grant.delay_s};
+  if (host_.draining() || now >= link.offered_at + kOfferPeriod) offer_relays(link, now);
   Stand* const stand = admit(showing, {grant.audience.scope, grant.audience.index}, now);
   if (stand == nullptr || (!stand->spectators.contains(link.handle) && !is_admitting(now)))
     return tell(link, down::Programme{Status::kElsewhere});
@@ -161,6 +167,25 @@ void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
   if (flowing && now - spectator.told_at < kProgrammePeriod) return;
   spectator.told_at = now;
   tell(link, feed.programme(*stand, now));
+}
+
+/// The relays of a ticket may all be replaced, or move, while it is in use.
+void Service::offer_relays(Link& link, Instant now) {
+  link.offered_at = now;
+  const MeshView& view = host_.view();
+  down::Route offer{.authority = kNoRelay};
+  const auto add = [&](const Relay& relay) {
+    if (!relay.is_private)
+      offer.seats.push_back({relay.id, relay.address.plus_ports(relay.port_for(link.hello.match))});
+  };
+  add(view.me());
+  const std::vector<Relay>& relays = view.mesh->relays;
+  const std::uint64_t first = scatter(link.handle, link.sealer.next_number()) % relays.size();
+  for (std::size_t step = 0; step < relays.size() && offer.seats.size() < 3; ++step) {
+    const Relay& relay = relays[(first + step) % relays.size()];
+    if (relay.id != view.self && view.of(relay).well()) add(relay);
+  }
+  tell(link, offer);
 }
 
 Stand* Service::admit(const Showing& showing, Audience audience, Instant now) {

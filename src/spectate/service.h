@@ -59,6 +59,7 @@ class Service {
   bool step(Instant now, Instant deadline);
   void read_letter(Instant now);
   void answer(Link& link, const watch::Watch& watch, Instant now);
+  void offer_relays(Link& link, Instant now);
   Stand* admit(const Showing& showing, Audience audience, Instant now);
   void tell(Link& link, const down::Message& message);
   void tell_end(Link& link, const down::Closed& end, const Spectator& spectator, bool shown_whole);

@@ -8,19 +8,22 @@ constexpr Duration kKeyPeriodMin = 2s;
 constexpr int kKeysPerSpan = 16;
 /// How far behind a relay may fall and still go on without a new key.
 constexpr Duration kSlack = 5s;
+/// Time for the relay that has fetched a key to catch up from it.
+constexpr Duration kKeptAfterFetch = 10s;
 
 }  // namespace
 
 void Spool::follow(const SeatView& seat, Duration span, Instant now) {
   if (keys_.empty() || newest_ < seat.log.base()) {
     if (seat.replayed < seat.log.base() || !add_key(seat, now)) return;
-    newest_ = seat.replayed;
+    resumed_ = newest_ = seat.replayed;
   }
   while (newest_ < seat.log.committed()) {
     const Record record = seat.log.record(++newest_);
     const ByteView payload = record.kind == Record::Kind::kPlay ? record.payload : ByteView{};
     add(records_, {newest_, now, {payload.begin(), payload.end()}});
   }
+  concluded_ = concluded_ || (seat.replica.ledger.outcome() && seat.replayed <= newest_);
   if (now - keys_.back().at >= std::max(kKeyPeriodMin, span / kKeysPerSpan) &&
       seat.replayed > keys_.back().index)
     add_key(seat, now);
@@ -35,9 +38,30 @@ bool Spool::add_key(const SeatView& seat, Instant now) {
   return true;
 }
 
-void Spool::trim(Duration span, Instant now) {
-  while (keys_.size() > 1 && keys_[1].at + span + kSlack <= now) drop_first(keys_);
-  while (!records_.empty() && records_.front().index <= keys_.front().index) drop_first(records_);
+void Spool::trim(Duration span, bool has_room, Instant now) {
+  const Duration kept = has_room ? std::chrono::seconds{watch::kDelaySecondsMax} : span;
+  const auto is_surplus = [&](std::size_t place) {
+    if (now < keys_[place].fetched + kKeptAfterFetch) return false;
+    const Duration next_age = now - keys_[place + 1].at;
+    if (next_age >= kept + kSlack) return true;
+    // The older they are, the fewer. One that follows a hole is the only way past it.
+    return place > 0 && keys_[place + 1].at - keys_[place - 1].at <= next_age / kKeysPerSpan &&
+           record(keys_[place].index) != nullptr;
+  };
+  // One at a time, so that a spool gives up no more than there is need for.
+  for (std::size_t place = 0; place + 1 < keys_.size(); ++place) {
+    if (!is_surplus(place)) continue;
+    drop(keys_, place);
+    break;
+  }
+  while (!records_.empty() && records_.front().index <= keys_.front().index) drop(records_, 0);
+}
+
+const Spool::Item* Spool::fetch_key(LogIndex index, Instant ripe_by, Instant now) {
+  const auto key = std::ranges::find(keys_, index, &Item::index);
+  if (key == keys_.end() || key->at > ripe_by) return nullptr;
+  key->fetched = now;
+  return &*key;
 }
 
 LogIndex Spool::ripe(Instant by) const {
@@ -46,7 +70,10 @@ LogIndex Spool::ripe(Instant by) const {
 }
 
 Offer Spool::offer(LogIndex after, Instant ripe_by) const {
-  Offer offer{.ripe = ripe(ripe_by), .newest = newest_};
+  Offer offer{.concluded = concluded_,
+              .unbroken = keys_.empty() ? newest_ : std::max(resumed_, keys_.front().index),
+              .ripe = ripe(ripe_by),
+              .newest = newest_};
   offer.follows = after < offer.ripe && record(after + 1) != nullptr;
   if (const Item* const newest = newest_by(keys_, ripe_by)) {
     offer.key = newest->index;
@@ -72,9 +99,9 @@ void Spool::add(Items& items, Item item) {
   items.push_back(std::move(item));
 }
 
-void Spool::drop_first(Items& items) {
-  bytes_ -= sizeof(Item) + items.front().bytes.size();
-  items.pop_front();
+void Spool::drop(Items& items, std::size_t place) {
+  bytes_ -= sizeof(Item) + items[place].bytes.size();
+  items.erase(items.begin() + static_cast<std::ptrdiff_t>(place));
 }
 
 }  // namespace tw::spectate

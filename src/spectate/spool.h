@@ -16,17 +16,20 @@ class Spool {
     LogIndex index;
     Instant at;
     Bytes bytes;
+    Instant fetched = kLongAgo;  ///< Of a key: when a relay last asked for a part of it.
   };
 
   /// Copies what the seat has committed since the last call. If its log has moved on meanwhile, the spool has
   /// a hole, and goes on from a new key. `span` is the longest delay that the spool must serve.
   void follow(const SeatView& seat, Duration span, Instant now);
-  /// Forgets what no showing with a delay of up to `span` can need.
-  void trim(Duration span, Instant now);
+  /// Forgets some of what no showing with a delay of up to `span` can need. While it `has_room`, it keeps
+  /// enough for any delay that may yet be asked for.
+  void trim(Duration span, bool has_room, Instant now);
 
   /// Null if it is not held. These are payloads, and empty for records that are not the match's own.
   [[nodiscard]] const Item* record(LogIndex index) const { return find(records_, index); }
-  [[nodiscard]] const Item* key(LogIndex index) const { return find(keys_, index); }
+  /// Null unless it is held, and was copied by then. It and the records after it are kept for a while.
+  [[nodiscard]] const Item* fetch_key(LogIndex index, Instant ripe_by, Instant now);
   /// The newest record that was copied by then, or 0.
   [[nodiscard]] LogIndex ripe(Instant by) const;
   [[nodiscard]] Offer offer(LogIndex after, Instant ripe_by) const;
@@ -38,12 +41,14 @@ class Spool {
   static const Item* find(const Items& items, LogIndex index);
   static const Item* newest_by(const Items& items, Instant by);
   void add(Items& items, Item item);
-  void drop_first(Items& items);
+  void drop(Items& items, std::size_t place);
   bool add_key(const SeatView& seat, Instant now);
 
   Items records_;
   Items keys_;
+  LogIndex resumed_;  ///< After its last hole.
   LogIndex newest_;
+  bool concluded_ = false;
   std::size_t bytes_ = 0;
 };
 

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kStreamUnwantedMax = 1500ms;
 /// Long enough for the spectators of a relay that died to turn up at another.
 constexpr Duration kSpoolUnwantedMax = 30s;
+/// And for those of one that drains, which tells them to go.
+constexpr Duration kNeedLasts = 5s;
 
 /// A reel fits one datagram, unless a single record does not.
 constexpr std::size_t kReelBytes = 1000;
@@ -23,6 +25,12 @@ void Supplier::hear(Peer from, const Showing& showing, const Want& want, Instant
   deck.span = std::max(deck.span, showing.delay());
   deck.wanted = now;
   if (seat) follow(deck, *seat, now);
+  const std::tuple showing_at{from.relay, from.port, showing.delay_s};
+  if (want.spares && host_.draining()) {
+    deck.needed.erase(showing_at);
+  } else if (showing.delay_s > 0) {
+    deck.needed[showing_at] = now;
+  }
 
   auto stream = std::ranges::find_if(
       deck.streams, [&](const Stream& one) { return one.to == from && one.delay_s == showing.delay_s; });
@@ -39,6 +47,8 @@ void Supplier::hear(Peer from, const Showing& showing, const Want& want, Instant
 
   Offer offer = deck.spool.offer(want.after, now - showing.delay());
   offer.seated = seat.has_value();
+  offer.adrift = seat && seat->adrift;
+  offer.leaving = host_.draining();
   if (seat) {
     for (const SeatId id : seat->log.seating().members()) offer.seats.push_back(id.relay);
   }
@@ -47,8 +57,9 @@ void Supplier::hear(Peer from, const Showing& showing, const Want& want, Instant
 
 void Supplier::hear(Peer from, const Showing& showing, const Fetch& fetch, Instant now) {
   const auto deck = decks_.find(showing.match);
-  const Spool::Item* const key = deck != decks_.end() ? deck->second.spool.key(fetch.key) : nullptr;
-  if (key == nullptr || key->at + showing.delay() > now || is_barred(from.relay, deck->second)) return;
+  if (deck == decks_.end() || is_barred(from.relay, deck->second)) return;
+  const Spool::Item* const key = deck->second.spool.fetch_key(fetch.key, now - showing.delay(), now);
+  if (key == nullptr) return;
   for (const std::uint16_t number : fetch.chunks) {
     if (number * kChunkBytes >= key->bytes.size() || !mail_.admits(from, kChunkBytes)) return;
     const ByteView rest = ByteView{key->bytes}.subspan(number * kChunkBytes);
@@ -77,10 +88,15 @@ void Supplier::follow(Deck& deck, const SeatView& seat, Instant now) {
 
 bool Supplier::tend(const MatchId& match, Deck& deck, Instant now) {
   if (const std::optional<SeatView> seat = host_.seat(match)) follow(deck, *seat, now);
+  const bool has_room = deck.spool.bytes() < kSpoolBytesMax / 2 && bytes_ < kBytesMax / 2;
   bytes_ -= deck.spool.bytes();
+  owed_ -= deck.owed ? 1 : 0;
   if (now > std::min(deck.wanted, deck.seated + deck.span) + kSpoolUnwantedMax) return false;
-  deck.spool.trim(deck.span, now);
+  deck.spool.trim(deck.span, has_room, now);
+  std::erase_if(deck.needed, [&](const auto& need) { return now - need.second > kNeedLasts; });
+  deck.owed = !deck.needed.empty();
   bytes_ += deck.spool.bytes();
+  owed_ += deck.owed ? 1 : 0;
 
   std::erase_if(deck.streams, [&](const Stream& stream) { return now - stream.wanted > kStreamUnwantedMax; });
   for (Stream& stream : deck.streams) send_reels(match, deck.spool, stream, now);

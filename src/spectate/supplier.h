@@ -9,12 +9,14 @@
 
 namespace tw::spectate {
 
-/// A spool outlives its seat, since delayed spectators have yet to see the end.
+/// A spool outlives its seat, since delayed spectators have yet to see the end. It holds up a drain until
+/// each relay that shows it with a delay can do without it.
 class Supplier {
  public:
   static constexpr std::size_t kSpoolsMax = 4096;
   static constexpr std::size_t kStreamsPerSpoolMax = 1024;
   /// At either bound a spool stops growing until it has been trimmed, and its spectators skip that stretch.
+  /// Up to half of each goes to a past that no spectator has asked for yet.
   static constexpr std::size_t kSpoolBytesMax = 64 << 20;
   static constexpr std::size_t kBytesMax = 256 << 20;
 
@@ -28,6 +30,7 @@ class Supplier {
 
   [[nodiscard]] bool empty() const { return decks_.empty(); }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t owed() const { return owed_; }
 
  private:
   struct Stream {
@@ -46,6 +49,9 @@ class Supplier {
     Instant wanted = kLongAgo;
     Instant seated = kLongAgo;
     std::vector<Stream> streams;
+    /// By relay, port and delay: when each delayed showing last wanted it, and did not spare it.
+    std::map<std::tuple<RelayId, PortIndex, std::uint16_t>, Instant> needed;
+    bool owed = false;  ///< It is counted in `owed_`.
   };
 
   [[nodiscard]] bool is_barred(RelayId relay, const Deck& deck) const;
@@ -58,6 +64,7 @@ class Supplier {
   std::map<MatchId, Deck> decks_;
   RoundRobin<MatchId> rota_;
   std::size_t bytes_ = 0;
+  std::size_t owed_ = 0;
   Bytes payloads_;
 };
 

@@ -288,15 +288,15 @@ TEST(Spectators, OneWhoFallsSilentCostsNothingAndComesBackToAGap) {
   expect_to_see_the_end(story, match, crowd);
 }
 
-TEST(Spectators, ASpoolDoesNotGrowWithTheMatch) {
+TEST(Spectators, ASpoolDoesNotGrowWithTheMatchBeyondTheLongestDelay) {
   Story story;
   Fixture& match = story.play(wired(2));
   Onlookers crowd(story, match, {3, 3});
   crowd.add(crowd.ticket(4));
-  story.run_for(15s);
+  story.run_for(std::chrono::seconds{watch::kDelaySecondsMax} + 60s);
   const auto early = static_cast<double>(figures_of(story, match.authority()).spool_bytes);
-  story.run_for(30s);
-  EXPECT_NEAR(static_cast<double>(figures_of(story, match.authority()).spool_bytes), early, early / 3);
+  story.run_for(150s);
+  EXPECT_NEAR(static_cast<double>(figures_of(story, match.authority()).spool_bytes), early, early / 10);
   expect_to_see_the_end(story, match, crowd, 4s);
 }
 

@@ -83,7 +83,7 @@ TEST(Closing, APlayerWhoAskedForFewFramesHearsOfTheResultAtOnce) {
   }
 }
 
-TEST(Closing, ASpectatorWhoseShowWasLostInARollingRestartIsToldOfTheGap) {
+TEST(Closing, ASpectatorWhoseShowWasLostWithItsKeepersIsToldOfTheGap) {
   const QuirkyGame game(kTalkative);
   Layout layout = region();
   layout.sites.push_back({{90, 0}});
@@ -96,7 +96,7 @@ TEST(Closing, ASpectatorWhoseShowWasLostInARollingRestartIsToldOfTheGap) {
   match.end();
   ASSERT_TRUE(story.run_until([&] { return one.states > 10; }, 10s));
   for (const RelayId seat : seats) {
-    fault::drain(story, node_of(seat), 100ms);
+    fault::crash(story, node_of(seat), 100ms);
     story.run_for(700ms);
   }
   const std::uint32_t gaps = one.gaps;

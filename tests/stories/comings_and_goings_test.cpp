@@ -1,5 +1,4 @@
 // Joins, orders and commands that meet each other, or the end of a match.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -56,7 +55,7 @@ TEST(LaterSpectators, StartAtOnceThoughTheFirstHadAShorterDelay) {
   ASSERT_GT(live.states, 0U);
   const Viewer delayed(stage, match, {}, 15);
   stage.run_for(2s);
-  KNOWN_BUG("F75") EXPECT_GT(delayed.states, 0U);
+  EXPECT_GT(delayed.states, 0U);
   stage.run_for(15s);
   EXPECT_GT(delayed.states, 0U);
 }

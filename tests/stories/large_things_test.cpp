@@ -105,7 +105,7 @@ TEST(StuckSpectators, OneStartsOnALargeStateBehindALongTrunk) {
   const Viewer far(stage, match, {kFar});
   stage.run_until([&] { return near.states > 0 && far.states > 0; }, 20s);
   ASSERT_GT(near.states, 0U);
-  KNOWN_BUG("F41") EXPECT_GT(far.states, 0U);
+  EXPECT_GT(far.states, 0U);
 }
 
 TEST(StuckSpectators, OneLeavesASeatWhoseTrunksAreCut) {
@@ -118,7 +118,7 @@ TEST(StuckSpectators, OneLeavesASeatWhoseTrunksAreCut) {
   ASSERT_GT(viewer.states, 0U);
   fault::isolate(stage, standby, kForGood, fault::From::kRelays);
   ASSERT_LT(stage.longest_wait_ms(15s), 1000);
-  KNOWN_BUG("F41") EXPECT_LT(to_ms(viewer.longest_wait()), 10'000);
+  EXPECT_LT(to_ms(viewer.longest_wait()), 10'000);
 }
 
 }  // namespace
