@@ -51,8 +51,6 @@ constexpr Duration kLossTrialMax = 1s;
 constexpr float kResumption = 0.95F;
 constexpr float kGrowth = 0.3F;
 constexpr Duration kGrowthTimeMax = 2s;
-/// It also grows by this many least rates a second, which evens out the shares of senders in one queue.
-constexpr float kEvenGrowth = 2.5F;
 /// It is lifted once it has grown for this long, to this many times what the sender uses.
 constexpr Duration kClearToLift = 1s;
 constexpr float kAmple = 2;
@@ -267,7 +265,7 @@ void Controller::grow(Duration length, Instant now) {
   const auto clear = static_cast<float>(to_seconds(std::min(now - phase_began_, kGrowthTimeMax)));
   // What is sent now shows only a round trip later, so growth waits for what has passed to follow.
   set_rate(std::max(rate_, passed_ * (1 + kGrowth * clear * clear)) +
-           kEvenGrowth * static_cast<float>(tuning_->rate_min * to_seconds(length)));
+           tuning_->even_growth * static_cast<float>(tuning_->rate_min * to_seconds(length)));
 }
 
 void Controller::enter(Phase phase, float rate, Instant from) {

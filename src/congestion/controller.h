@@ -26,6 +26,8 @@ struct Tuning {
   float loss_tolerance = 0.15F;
   std::uint32_t window_min_bytes = 2400;
   std::uint32_t rate_min = 1000;  ///< Bytes a second.
+  /// A rate also grows by this many least rates a second, which evens out the shares of senders in one queue.
+  float even_growth = 2.5F;
   /// Large probes are spaced by what the path has carried, but no further than this.
   Duration probe_gap_max = 1s;
   /// How far a sender under a rate may catch up. With less than the time between its chances, it never can.

@@ -5,11 +5,13 @@
 namespace tw {
 namespace {
 
+/// One trunk carries many players' frames, so it wins a rate back faster than one player's path would.
 constexpr congestion::Tuning kTuning{.queue_target = 30ms,
                                      .stall_allowance = 80ms,
                                      .loss_tolerance = 0.1F,
                                      .window_min_bytes = 32'000,
-                                     .rate_min = 16'000};
+                                     .rate_min = 16'000,
+                                     .even_growth = 15};
 
 /// Requests thin out while they go unanswered, so that those remembered span any round trip.
 constexpr Duration kRequestGapMin = 10ms;

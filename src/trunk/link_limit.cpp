@@ -67,20 +67,22 @@ constexpr Duration kExhaustedMax = 300ms;
 constexpr double kProbeFrom = 0.7;
 constexpr double kProbeRangeMax = 8;
 constexpr Duration kProbeDoubling = 175ms;
+/// Even a short queue makes frames larger, since their bases are older, and on a link with little room that
+/// can fill it. So a probe rises more slowly near a limit that probes have found, and once any delay shows.
+constexpr int kCautiousDoublings = 3;
+constexpr double kCautiousUse = 0.65;
+constexpr Duration kQueueHinted = 2ms;
 constexpr Duration kProbeHeld = 175ms;
 /// At the first sign of a queue, while it waits to see whether that stands.
 constexpr double kProbeEased = 0.75;
 constexpr double kLoweredByProbe = 0.9;
+/// The same if it met only a short queue, which frames' own bursts can make at any rate.
+constexpr double kLoweredByShortQueue = 0.98;
 constexpr Duration kProbeSlack = 4ms;
 constexpr std::size_t kReviewsPerProbe = 16;
 /// A shaper lets a burst through at any rate, so a shorter span without a queue proves nothing.
 constexpr std::size_t kReviewsToProve = 7;
 constexpr Duration kProbeAnswered = 100ms;
-/// Frames leave in bursts, so a link that is half full has a short queue already, and a probe that stopped at
-/// that would find too low a limit. But a longer one drains slowly from a link with little room, and costs
-/// frames.
-constexpr double kProbeRoomMin = 0.18;
-constexpr double kProbeRoomAmple = 0.35;
 /// A first finding is tried again as soon as its queue has gone, if that is within this.
 constexpr Duration kProbeDrained = 250ms;
 /// A probe that fills the link below this many times the last finding has met the same limit.
@@ -267,17 +269,25 @@ void LinkLimit::probe(double extra, Instant now) {
   if (probe_ || tight_ || now < blind_until_ || (doubt_ && limit_ > 0 && limit_ < use_)) return;
   if (doubt_ && doubt_->limit_before > 0) drop_doubted_limit();
   const double first = std::max({use_, kProbeFrom * proven(), limit_ > 0 ? 0 : extra / kProbeRangeMax});
-  const double room = limit_ > 0 ? 1 - use_ / limit_ : 1;
-  const double borne = std::clamp((room - kProbeRoomMin) / (kProbeRoomAmple - kProbeRoomMin), 0.0, 1.0);
-  probe_ = {std::min(first, use_ + extra), use_ + extra, now,
-            std::chrono::duration_cast<Duration>(borne * standing_queue())};
+  // Frames leave in bursts, so a link that is half full has a short queue already, and a probe that stopped
+  // at that would find too low a limit.
+  probe_ = {std::min(first, use_ + extra), use_ + extra, now, standing_queue()};
+}
+
+Duration LinkLimit::probe_doubling() const {
+  const auto is_near = [&](double rate) {
+    return rate > kLoweredByProbe * limit_ && rate < kLifted * limit_;
+  };
+  const bool near_limit =
+      use_ > kCautiousUse * limit_ && (doubt_ || is_near(limit_probed_)) && is_near(probe_->rate);
+  return kProbeDoubling * (near_limit || queueing() > kQueueHinted ? kCautiousDoublings : 1);
 }
 
 std::size_t LinkLimit::padding_due(std::uint64_t bytes_sent, Instant now) {
   if (!probe_ || probe_->ended != kNever) return 0;
   Probe& probe = *probe_;
   const double elapsed = to_seconds(now - std::exchange(probe.paced_at, now));
-  probe.rate = std::min(probe.rate * std::exp2(elapsed / to_seconds(kProbeDoubling)), probe.top);
+  probe.rate = std::min(probe.rate * std::exp2(elapsed / to_seconds(probe_doubling())), probe.top);
   if (probe.rate == probe.top) probe.topped = std::min(probe.topped, now);
   // What could not go in its time is not made up, since a burst would be a queue of its own.
   const auto sent = static_cast<double>(bytes_sent);
@@ -311,6 +321,9 @@ void LinkLimit::follow_probe(double loss, Instant now) {
   probe.worst_loss = std::max(probe.worst_loss, loss);
   if (now - probe.topped >= kProbeHeld || probe.worst_queueing > Duration{} || loss > 0)
     probe.ended = std::min(probe.ended, now);
+  // What it sent one doubling ago has been heard of, and that was well past the limit.
+  if (probe.ended == kNever && !doubt_ && limit_ > 0 && probe.rate / 2 > kLifted * limit_)
+    proven_ = std::exchange(limit_, 0);
   const bool drained = added <= kQueueBegun && loss == 0;
   if (now - probe.ended >= (drained || limit_ > 0 ? kProbeAnswered : kProbeDrained))
     conclude_probe(drained, now);
@@ -327,7 +340,8 @@ void LinkLimit::conclude_probe(bool drained, Instant now) {
     const bool is_news = sure_limit() == 0 && carried > kSameLimit * limit_;
     doubt_ = is_news ? std::optional(Doubt{}) : std::nullopt;
     // Frames' own bursts can end a probe early, so one probe lowers a known limit only a little.
-    limit_ = std::max({carried, use_, limit_ * kLoweredByProbe});
+    const bool was_short = probe.worst_queueing <= kQueueFull && probe.worst_loss == 0;
+    limit_ = std::max({carried, use_, limit_ * (was_short ? kLoweredByShortQueue : kLoweredByProbe)});
     if (is_news && drained)
       probe_ = {std::max(use_, kProbeFrom * limit_), probe.top, now, probe.usual_queueing};
   } else {

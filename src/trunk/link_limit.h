@@ -115,6 +115,7 @@ class LinkLimit {
   [[nodiscard]] bool is_futile(const Reading& reading, const Passage& passage, Instant now);
   void advance(double demand, double sent, double loss);
   [[nodiscard]] double rate_that_queues(Duration queue, std::size_t span) const;
+  [[nodiscard]] Duration probe_doubling() const;
   void follow_probe(double loss, Instant now);
   void conclude_probe(bool drained, Instant now);
   void drop_doubted_limit();

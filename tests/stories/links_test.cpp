@@ -90,12 +90,11 @@ TEST(Links, ProbesCostNoFramesOnALinkThatIsThreeQuartersFull) {
   FullRelay story(line);
   story.run_for(2s);
   EXPECT_GT(std::ranges::min(Service::during(story, 15s).frames_per_s), 59.5);
-  EXPECT_GT(story.loads().at(0).link_proven_bytes_per_s, 0.85 * line.bit_s / 8);
+  EXPECT_GT(story.loads().at(0).link_proven_bytes_per_s, 0.9 * line.bit_s / 8);
   story.conclude();
 }
 
-/// About one run in twelve loses a frame a second, and one in four finds less than 85%.
-TEST(Links, ProbesCostNoFramesInMostRunsOnSuchALink) {
+TEST(Links, ProbesCostNoFramesInTenRunsOnSuchALink) {
   if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
   const lab::Bottleneck line = line_for_full_relay(1.35);
   std::vector<double> shares_found;
@@ -107,11 +106,11 @@ TEST(Links, ProbesCostNoFramesInMostRunsOnSuchALink) {
     shares_found.push_back(8 * static_cast<double>(story.loads().at(0).link_proven_bytes_per_s) / line.bit_s);
     story.conclude();
   }
-  EXPECT_LE(thinned, 2);
-  EXPECT_GT(mean(shares_found), 0.85);
+  EXPECT_EQ(thinned, 0);
+  EXPECT_GT(std::ranges::min(shares_found), 0.85);
+  EXPECT_GT(mean(shares_found), 0.9);
 }
 
-/// Each probe's finding is a tenth out either way, so this takes the mean of many.
 TEST(Links, ProbesCostNoFramesOnTheMeanOfSuchLinks) {
   const double usual_bit_s = line_for_full_relay(1).bit_s;
   std::vector<double> frames;
@@ -128,7 +127,7 @@ TEST(Links, ProbesCostNoFramesOnTheMeanOfSuchLinks) {
     story.conclude();
   }
   EXPECT_GT(mean(frames), 59.5);
-  EXPECT_GT(mean(shares_found), 0.85);
+  EXPECT_GT(mean(shares_found), 0.9);
 }
 
 /// Everything to and from "a" is 40 ms late for so long, as when its host is busy.
@@ -359,7 +358,7 @@ TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
   }
 }
 
-/// One run in ten or twenty is slow to recover for another cause, which is not known.
+/// About one run in fifty is slower than that, since players' own rates grow back at their own pace.
 TEST(Links, FramesDoNotFallAgainInMostOtherRuns) {
   if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
   std::set<std::uint64_t> missed;
