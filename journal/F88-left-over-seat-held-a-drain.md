@@ -23,7 +23,22 @@ covered that.
 3. I blamed the homes, whose proof of a loss was also required and is often not to be had while a relay is away. It is no longer required, but that was not the cause.
 4. Printing showed recruits whose founder had died in mid-birth. Their seating had revision 0, which I had taken to mean that the lives were noted already.
 
-**Risk that is left.** A review found two ways, by reading, in which the third rule could free a seat that is needed. One holds a joint seating, misses its end, and counts the former half as dead.
-Another first sees a fellow before its relay's new beacon, and so takes it for dead from then on. Each also needs a restart, a drain and 17 s apart. Neither has been shown.
+**Risk that was left.** A review found two ways, by reading, in which the third rule could free a seat that is needed. One holds a joint seating, misses its end, and counts the former half as dead.
+Another first sees a fellow before its relay's new beacon, and so takes it for dead from then on. Each also needs a restart, a drain and 17 s apart.
 
 **Tests.** `ALeftOverSeat.*` in `tests/stories/leftovers_test.cpp`. Each of the five failed before its part of the fix. None covers an expired result.
+
+## The roll call
+
+The risk was real, and needed no joint seating. A story showed it: a standby is cut off, one fellow is replaced, both fellows that it knows restart, and it leaves while the newcomer waits for its vote.
+So the deaths of the seats that a seat knows prove nothing, however well they are established.
+
+The third rule is gone, with the lives that it noted, and so is the rule of five minutes in reach. A seat now asks the shards themselves (`shard/roll_call.h`), and is spare only if every relay that can hold a
+seat has answered within 4 s, and no seat among them could be elected in a seating that has it. Logs are compared as in an election, or two left-over seats of one old seating would keep each other for ever.
+
+**Weighed, and dropped.** Asking only the homes: they hear of a seating after it takes effect. Going after five minutes though some relay has not answered: that one relay may hold the other half of a majority.
+
+**Cost.** While any relay of the mesh is away, a seat of a lost match cannot be shown to be spare, and holds up a drain until that relay is back or out of the file. The call begins 5 s into the silence,
+drain or none, so mostly the answer is known long before. It takes one message to each relay.
+
+**Test.** `ANeededSeat.HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted`.

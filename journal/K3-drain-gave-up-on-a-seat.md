@@ -14,3 +14,11 @@ gone at once, which the promise allows. The only cure is to hold every restart i
 **Cost.** If the other seats really died, a drain waits until their relays have been back for five minutes, or are out of the mesh file. SIGINT cuts it short.
 
 **Test.** `Drain.WaitsForAGroupThatIsApartForMinutes`. It and `Drain.EndsOnceTheOtherSeatsAreKnownToBeGone` replace `Drain.GivesUpOnAGroupThatStaysApart`, which asserted the bug.
+
+## The seat that nobody can replace
+
+It is still open, with a test that is expected to fail: `ANeededSeat.ThatNoSiteCanReplaceOutlastsItsRelaysRestart`. Three cures were weighed, and none was built.
+
+- **Wait for the match to end.** A draining relay takes no new seats, so every match that is born meanwhile would have two, for as long as the longest match lasts. That exposes more matches for longer than a restart of a few seconds does.
+- **Shrink the group to the authority.** It would outlive the other standby's death, but not its own, and would acknowledge inputs that only one relay holds.
+- **Carry the seat across the restart on disk.** This is the real cure. But that seats keep nothing on disk is why none votes twice, and a restored backup would bring one back.

@@ -14,3 +14,8 @@
 admission allows for its memory. A fault that cuts only the shards' ports, and not the control port, still ends seats after five minutes.
 
 **Test.** `Survival.SeatsThatWereApartForSixMinutesGoOn`.
+
+## With only the shards' ports cut
+
+That last fault is mended by the roll call of [F88](F88-left-over-seat-held-a-drain.md#the-roll-call): a seat goes on other shards' answers, and never on their silence or on the control plane's word that a relay is up.
+Test: `ANeededSeat.OutlastsSixMinutesInWhichOnlyTheShardsPortsAreCut`.

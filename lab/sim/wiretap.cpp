@@ -47,9 +47,25 @@ void Wiretap::read_trunk(const Datagram& datagram) {
   if (!delivery)
     return listener_.misbehaved("a trunk's datagram does not open, or repeats a key and a nonce");
   for (const ByteView bytes : delivery->messages) {
-    const std::optional<between::Message> message = between::decode_message(bytes);
+    std::optional<between::Message> message = between::decode_message(bytes);
+    // What a courier carries is sent on its first leg, and arrives on its second.
+    const Relay* target = &receiver;
+    bool is_second_leg = false;
+    if (const auto* const carried = message ? std::get_if<between::Carried>(&*message) : nullptr) {
+      target = mesh_->find(carried->target.relay);
+      is_second_leg = carried->target == to;
+      message = between::decode_message(ByteView{carried->message});
+    }
     if (!message) return listener_.misbehaved("a shard sent another a malformed message");
-    listener_.sent_between(node_of(datagram.from), node_of(datagram.to), *message);
+    if (const auto* const slice = std::get_if<between::Slice>(&*message)) {
+      const auto whole =
+          is_second_leg ? std::nullopt : slices_[{node_of(datagram.from), slice->to}].add(*slice, {});
+      if (!whole) continue;
+      message = between::ToSeat{SeatToken{slice->to}, *whole};
+    }
+    if (!is_second_leg)
+      listener_.sent_between(node_of(datagram.from), static_cast<Node>(mesh_->index_of(*target)), *message);
+    if (target != &receiver) continue;
     // One that went in pieces may never be whole.
     if (const auto* const up = std::get_if<between::Up>(&*message); up != nullptr && lies_in(bytes, opened_))
       passing_up_[datagram.bytes].push_back(encode(*up));
@@ -154,7 +170,8 @@ void Wiretap::forget_trunks(const std::shared_ptr<const Mesh>& smaller) {
 }
 
 void Wiretap::queued(const Datagram& datagram, Instant process_started, Life life) {
-  if (DatagramType{datagram.bytes.at(0)} == DatagramType::kTrunk) return queued_on_trunk(datagram, life);
+  if (!datagram.bytes.empty() && DatagramType{datagram.bytes[0]} == DatagramType::kTrunk)
+    return queued_on_trunk(datagram, life);
   const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes);
   if (!header) return;
   std::deque<Link>& links = links_[node_of(datagram.from)];

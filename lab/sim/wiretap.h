@@ -9,7 +9,7 @@
 #include "protocol/down.h"
 #include "protocol/link.h"
 #include "protocol/up.h"
-#include "shard/messages.h"
+#include "shard/slices.h"
 #include "trunk/trunks.h"
 
 namespace tw::sim {
@@ -77,6 +77,7 @@ class Wiretap : Outlet {
   /// The players' messages in each trunk datagram that has yet to arrive.
   std::map<Bytes, std::vector<Bytes>> passing_up_;
   std::bitset<256> spectators_;  ///< Nodes whose links are not tapped: their diaries say all that matters.
+  std::map<std::pair<Node, SeatToken>, SliceStore> slices_;  ///< By sender and receiver.
   Bytes opened_;
 };
 

@@ -80,7 +80,13 @@ void Follower::accept(const seat::Append& append, Instant now) {
   }
 
   Log& log = group_.log();
-  const std::optional<LogIndex> agreed = log.merge(append.run);
+  EarlyRuns& early = std::get<Following>(role_).early;
+  std::optional<LogIndex> agreed = log.merge(append.run);
+  if (agreed) {
+    agreed = early.merge_into(log, *agreed);
+  } else if (!log.seating().seats.empty()) {
+    early.keep(append.run);
+  }
   if (agreed) log.commit_through(std::min({*agreed, log.last(), append.committed()}));
   // Our last record may be of a dead epoch, but what is committed is in the authority's log too.
   const LogIndex index = agreed ? *agreed : log.end().epoch == group_.epoch() ? log.last() : log.committed();
@@ -110,6 +116,7 @@ std::optional<Snapshot> Follower::accept(const seat::SnapshotPart& part, Instant
     log.commit_through(snapshot->index);
   } else {
     log.restart_after(snapshot->index, snapshot->epoch, snapshot->seating);
+    std::get<Following>(role_).early = {};
   }
   return snapshot;
 }

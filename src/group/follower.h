@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "group/early_runs.h"
 #include "group/group.h"
 #include "group/snapshot.h"
 
@@ -79,6 +80,7 @@ class Follower {
   struct Following {
     LogIndex committed;  ///< The newest that the authority has told of.
     Instant heard;
+    EarlyRuns early;
   };
   struct Voter {
     LogIndex send_after;      ///< The candidate probably has our records up to here.
@@ -95,7 +97,8 @@ class Follower {
   struct Doubts {
     bool sure = false;
     Instant sure_at{};
-    Epoch newest;  ///< That any doubter has entered. Our own doubts then speak of it too.
+    Instant outdated_at = kNever;  ///< When a doubter first showed a newer seating than ours.
+    Epoch newest;                  ///< That any doubter has entered. Our own doubts then speak of it too.
     std::vector<Elector> others{};
     Repeater repeater{};
   };

@@ -96,6 +96,10 @@ void PeerHealth::hear(const Pulse& pulse, Instant arrival) {
   peer_deaf_ = pulse.deaf;
   link_full_ = pulse.link_full;
   take_echo(pulse, arrival);
+  // By its own clock its support is over. If ours says otherwise, ours may have stood still.
+  if (!pulse.echo || pulse.echo->held >= pulse.echo->support) {
+    for (Grant& grant : granted_) grant.until = std::min(grant.until, arrival);
+  }
   hear(arrival);
 }
 

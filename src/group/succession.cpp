@@ -16,6 +16,8 @@ constexpr std::uint8_t kIneligible = 0xff;
 constexpr int kUnfitHandicap = 3;
 constexpr int kSlowHandicap = 2;
 constexpr std::uint8_t kTurnsMax = 200;
+/// Each further vote costs a round trip, and one record can take more than a datagram.
+constexpr std::size_t kVoteBytesMax = 16 << 10;
 /// A log that is further behind takes more than one round trip to complete.
 constexpr std::int64_t kLaggingRecords = 32;
 
@@ -166,6 +168,16 @@ void Follower::choose_successor(const Moment& moment) {
     return;
   }
 
+  // One that knows a newer seating may choose a seat that we have never heard of, and will tell us so.
+  for (const Elector& other : present) {
+    if (other.standing.revision <= own.standing.revision || other.standing.end < own.standing.end) continue;
+    doubts_->outdated_at = std::min(doubts_->outdated_at, moment.now);
+    const Instant told = doubts_->outdated_at + other.seat.peer->support_length();
+    if (moment.now >= told) continue;
+    next_poll_ = std::min(next_poll_, told);
+    return;
+  }
+
   Epoch newest;
   Position longest;
   for (const Elector& elector : present) {
@@ -283,7 +295,7 @@ void Follower::cast_vote(Voter& voter, const Moment& moment) {
     const Log& log = group_.log();
     const LogIndex after = std::clamp(voter.send_after, log.base(), log.last());
     const bool brings_records = after < log.last() && group_.admits(backed_, Traffic::kRepair, 0);
-    const ByteView records = brings_records ? log.run_from(after + 1, Group::kRunBytesMax).bytes : ByteView{};
+    const ByteView records = brings_records ? log.run_from(after + 1, kVoteBytesMax).bytes : ByteView{};
     backed_.peer->want(moment.now);
     if (!backed_.peer->is_silent() || !doubts_ || !doubts_->sure)
       group_.send(backed_, seat::Vote{standing(), {{log.epoch_at(after), after}, records}}, moment.now,

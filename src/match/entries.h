@@ -125,6 +125,13 @@ struct Heard {
   void fields(auto& io) { io(next_event); }
 };
 
+/// The player was heard at this head, which its stamps do not show.
+struct Stirred {
+  Tick head;
+
+  void fields(auto& io) { io(head); }
+};
+
 /// Which of a player's inputs are logged but have not been simulated: those from this one on, or none.
 struct Deferred {
   std::optional<InputSeq> from;
@@ -158,8 +165,9 @@ struct Checked {
 
 }  // namespace entry
 
-using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
-                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
-                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked>;
+using Entry =
+    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded,
+                 entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged, entry::Heard,
+                 entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked, entry::Stirred>;
 
 }  // namespace tw

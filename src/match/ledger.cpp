@@ -128,6 +128,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
             checked_ = checked.through;
             return true;
           },
+          [&](const entry::Stirred& stirred) {
+            entrant.stirred_at = stirred.head;
+            return true;
+          },
           [&](const entry::Measured& measured) {
             entrant.figures.rtt_ms = measured.rtt_ms;
             entrant.figures.loss_permille = measured.loss_permille;
@@ -321,7 +325,7 @@ void Ledger::trace(Footprint& footprint) const {
 
 void Ledger::Player::fields(auto& io) {
   io(presence, last_bytes.size, last_bytes.data, pass, next_seq, last_stamp, Fixed<8>(connection), figures,
-     generation, presence_tick, next_command, command_tick, deferred_from);
+     generation, presence_tick, next_command, command_tick, deferred_from, stirred_at);
   io.require(last_bytes.size <= TW_INPUT_BYTES_MAX);
 }
 

@@ -51,7 +51,10 @@ class Ledger {
     CommandNumber next_command;
     Tick command_tick;  ///< Of its last command.
     std::optional<InputSeq> deferred_from;
+    Tick stirred_at;
 
+    /// The newest tick at which the log shows that it was there.
+    [[nodiscard]] Tick last_sign() const { return std::max({last_stamp, presence_tick, stirred_at}); }
     /// As of a whole record, whose states hold the inputs before this.
     [[nodiscard]] InputSeq next_stepped_seq() const { return deferred_from.value_or(next_seq); }
 

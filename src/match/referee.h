@@ -56,6 +56,9 @@ class Referee {
   /// Logs an order, unless it is a repeat or is refused. Tell nobody the outcome until the draft commits.
   OrderOutcome obey(const BackendOrder& order);
   void note(PlayerIndex player, entry::Measured measured);
+  void note_stirring(PlayerIndex player) {
+    if (!ledger_.ending()) ledger_.write(player, entry::Stirred{ledger_.head()}, draft_.entries);
+  }
   void note(entry::Heard heard) {
     if (!ledger_.outcome()) ledger_.write(0, heard, draft_.entries);
   }

@@ -35,6 +35,8 @@ constexpr Duration kRerouteGap = 50ms;
 /// Beyond a round trip, after which a frame that is not acknowledged counts as missed. With less, a brief
 /// stall of the relay would send all its players' frames by detours.
 constexpr Duration kMissedAfter = 100ms;
+/// A client may read its clock only once in each of its own frames.
+constexpr Duration kHeldSlack = 40ms;
 /// The last numbers are spent the more slowly, the more it would cost to run out.
 constexpr std::int64_t kLastNumbersRate = 8'000;
 constexpr Duration kLastNumbersGapMax = 700ms;
@@ -142,6 +144,14 @@ bool FrameStreams::has_missed_frames(PlayerIndex player, FrameNumber number, Ins
       return age_of(sent.at_us, arrival) > stream.controller.base_round_trip() + kMissedAfter;
   }
   return false;
+}
+
+bool FrameStreams::belies_our_clock(PlayerIndex player, FrameNumber number, Duration held,
+                                    Instant arrival) const {
+  if (held <= kHeldSlack) return false;
+  const Sent& sent = sent_[place_of(player, number)];
+  return sent.numbers.own == number && number > streams_[player].first &&
+         held > age_of(sent.at_us, arrival) + kHeldSlack;
 }
 
 void FrameStreams::adopt_baseline(Stream& stream, Numbers held) const {

@@ -37,6 +37,9 @@ class FrameStreams {
   bool acknowledge(PlayerIndex player, FrameNumber number, Duration held, Instant arrival);
   /// Whether a client that says it holds nothing after `number` should have had more by now.
   [[nodiscard]] bool has_missed_frames(PlayerIndex player, FrameNumber number, Instant arrival) const;
+  /// Whether a client has held that frame for longer than our clock says that it has existed.
+  [[nodiscard]] bool belies_our_clock(PlayerIndex player, FrameNumber number, Duration held,
+                                      Instant arrival) const;
   void take_report(PlayerIndex player, const up::Report& report, Instant arrival);
   void confirm_less(PlayerIndex player) { streams_[player].confirms_less = true; }
 

@@ -42,7 +42,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
   for (const PlayerIndex player : std::span(order).first(player_count())) {
     Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
-    if (to == To::kLatecomers && !is_latecomer(player)) {
+    if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record) {
       streams_.note_corrections(player);
       continue;
     }

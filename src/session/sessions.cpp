@@ -16,12 +16,12 @@ constexpr Duration kDetourGap = 200ms;
 constexpr Rate kCommandRate{4, 8};
 /// Each join, and the leave that it allows, is an event for every other player.
 constexpr Rate kJoinRate{2, 8};
-/// The log does not show a player who sends no inputs, so any player gets this long to find a new authority.
+/// Any player gets this long to find a new authority.
 constexpr Duration kGraceAfterMove = 2s;
 /// News of a successor reaches any player who is listening, and its answer comes back, within this.
 constexpr Duration kExpectedFor = 250ms;
-/// A player may have been heard this long after its last stamp: it stamped late, or takeovers skipped ticks.
-constexpr Duration kStampSlack = 500ms;
+/// A player may have been heard this long after its last sign in the log. Any later, and that is logged.
+constexpr Duration kSignSlack = 500ms;
 /// One who joins this soon after the birth was never away.
 constexpr Duration kJoiningFor = 10s;
 
@@ -43,8 +43,8 @@ Sessions::Sessions(Referee& referee, KeptInputs& kept, const MatchId& match, con
   // A silence goes on across a change of authority, or a match that moved often would time nobody out.
   const MatchClock& clock = referee.clock();
   for (PlayerIndex player = 0; player < player_count(); ++player) {
-    const Tick last_sign = std::max(entrant(player).last_stamp, entrant(player).presence_tick);
-    const Duration silence = clock.due(referee.ledger().head()) - clock.due(last_sign) - kStampSlack;
+    const Duration silence =
+        clock.due(referee.ledger().head()) - clock.due(entrant(player).last_sign()) - kSignSlack;
     sessions_[player].heard = now - std::clamp(silence, Duration{}, kPlayerTimeout - kGraceAfterMove);
     expected_ |= entrant(player).presence == Presence::kPresent ? 1U << player : 0;
   }
@@ -220,6 +220,11 @@ bool Sessions::take_acks(const Origin& origin, const up::Inputs& message) {
   session.first_open = std::max({session.first_open, message.first_open, held_from(origin.player).seq});
   session.events.acknowledge(std::min(message.next_event, referee_.ledger().next_event()));
   if (message.epoch == epoch_ &&
+      streams_.belies_our_clock(origin.player, message.frame, message.held_ms * 1ms, origin.arrival)) {
+    const Gate& gate = referee_.gate();
+    session.vouching_record = (gate.pending().empty() ? gate.committed() : gate.pending().back()).index + 1;
+  }
+  if (message.epoch == epoch_ &&
       streams_.acknowledge(origin.player, message.frame, message.held_ms * 1ms, origin.arrival)) {
     session.acked_at = origin.arrival;
     session.detour.reset();
@@ -259,8 +264,12 @@ bool Sessions::may_admit(PlayerIndex player, Instant now) {
 void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
   // What it cannot judge may follow a gap, or a join or a verdict of a successor that it has not heard of.
   // And until the player's join and a record of its own commit, the verdicts before them may yet be lost.
-  if (!take_acks(origin, message) || !admit_run(origin, message) || !referee_.is_settled(origin.player))
-    return keep(origin, message);
+  const bool is_present = take_acks(origin, message);
+  const bool admitted = is_present && admit_run(origin, message);
+  if (is_present && referee_.has_room() &&
+      referee_.ledger().head() - entrant(origin.player).last_sign() >= referee_.clock().ticks_in(kSignSlack))
+    referee_.note_stirring(origin.player);
+  if (!admitted || !referee_.is_settled(origin.player)) return keep(origin, message);
   bool& has_kept = sessions_[origin.player].has_kept;
   has_kept = has_kept && kept_.forget_before(origin.player, message.first_open);
 }

@@ -97,6 +97,9 @@ class Sessions {
     Instant heard_directly = kLongAgo;
     Instant acked_at = kLongAgo;
     Instant told_end_at = kLongAgo;
+    /// Its clock says that ours has stood still, and so our lease may be over. It gets no frame until this
+    /// record, which was written afterwards, has committed. Nobody else waits on one player's word.
+    LogIndex vouching_record;
     InputSeq first_open;
     std::optional<std::int16_t> lead;
     Limits limits;

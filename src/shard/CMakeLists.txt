@@ -1,2 +1,3 @@
 find_package(absl REQUIRED)
-tidewater_component(shard tw_exchange tw_group tw_recording tw_session tw_spectate tw_trunk absl::flat_hash_map)
+tidewater_component(shard tw_exchange tw_group tw_recording tw_session tw_spectate tw_trunk absl::flat_hash_map
+                    PkgConfig::xxhash)

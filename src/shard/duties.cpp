@@ -30,6 +30,7 @@ void Authority::begin_serving(Instant now) {
   announce(accession_, accession_ == Kind::kBorn ? kNoRelay : predecessor_, now);
   if (accession_ == Kind::kInherited && group_.release().cause == seat::Release::Cause::kTrouble) {
     membership_.avoid(predecessor_, now + timing::kAvoidTroubled);
+    handoff_.note_troubled_predecessor(now);
     unannounced_ = true;
   }
   report_whereabouts(now);

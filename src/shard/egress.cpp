@@ -1,12 +1,13 @@
 #include "shard/egress.h"
 
 #include "shard/brief_forms.h"
+#include "shard/slices.h"
 
 namespace tw {
 namespace {
 
-/// The most that a Bypass, its Down and one of the items add to the bytes that they carry.
-constexpr std::size_t kDownOverheadBytes = 42;
+/// The most that a Bypass, its Down and one of the items add to the bytes that they carry, and a courier too.
+constexpr std::size_t kDownOverheadBytes = 46 + between::Carried::kOverheadBytes;
 
 }  // namespace
 
@@ -30,20 +31,30 @@ Peer Egress::peer_for(RelayId relay, const MatchId& match) const {
 }
 
 bool Egress::admits(Peer to, Traffic traffic, std::size_t /*bytes*/) {
-  return budgets.admits(traffic) && trunks.admits(to, traffic);
+  return budgets.admits(traffic) && trunks.admits(couriers.next_hop(to), traffic);
 }
 
 void Egress::send(Peer to, Traffic traffic, const between::Message& message) {
-  send_encoded(to, traffic, encoder_(message));
+  send_by(couriers.next_hop(to), to, traffic, message);
+}
+
+void Egress::send_by(Peer hop, Peer to, Traffic traffic, const between::Message& message) {
+  send_encoded(hop, to, traffic, encoder_(message));
 }
 
 void Egress::send(Peer to, SeatToken seat, Traffic traffic, const seat::Message& message) {
-  send_encoded(to, traffic, between::encode_to_seat(encoder_, seat, message));
+  const auto send_slice = [&](const between::Slice& slice) { send(to, traffic, slice); };
+  if (send_in_slices(seat, message, std::ref(send_slice))) return;
+  send_encoded(couriers.next_hop(to), to, traffic, between::encode_to_seat(encoder_, seat, message));
 }
 
-void Egress::send_encoded(Peer to, Traffic traffic, ByteView message) {
+void Egress::send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message) {
+  if (hop != to) [[unlikely]] {
+    if (message.size() + between::Carried::kOverheadBytes > Trunks::kMessageBytesMax) return;
+    message = wrapper_(between::Message{between::Carried{self_, to, traffic > Traffic::kRepair, message}});
+  }
   budgets.charge(traffic, message.size());
-  trunks.send(to, message);
+  trunks.send(hop, message);
 }
 
 void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_after) {
@@ -79,7 +90,9 @@ void Egress::send_down(Peer next, RelayId source, Peer target, between::Down dow
                                                    : between::Bypass{source, target.relay, target.port, down};
   };
   if (not_after == kNever) return send(next, Traffic::kLog, message());
-  const auto units = (not_after - host_.now()) / between::Down::kLeaseUnit;
+  const Instant now = host_.now();
+  if (source == self_.relay) down.sent_ms = between::Down::stamp_of(now);
+  const auto units = (not_after - now) / between::Down::kLeaseUnit;
   if (units <= 0 || !trunks.admits(next, Traffic::kFrames)) return;
   down.lease_left = static_cast<std::uint8_t>(std::min<std::int64_t>(units, 0xff));
   trunks.send(next, encoder_(message()), not_after);

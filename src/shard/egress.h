@@ -6,6 +6,7 @@
 #include "exchange/exchange.h"
 #include "session/links.h"
 #include "session/path.h"
+#include "shard/couriers.h"
 #include "shard/messages.h"
 #include "trunk/budgets.h"
 #include "trunk/trunks.h"
@@ -58,6 +59,9 @@ class Egress final : public Downlink {
     send(peer_for(to.relay, match), to.token, traffic, message);
   }
 
+  /// The same by way of `hop`, which may be `to` itself, whatever courier that has.
+  void send_by(Peer hop, Peer to, Traffic traffic, const between::Message& message);
+
   void send(const Path& path, ByteView shared, ByteView own, Instant not_after) override;
   void finish(const MatchId& match) override;
   [[nodiscard]] bool is_open(const Path& path, const MatchId& match) const override {
@@ -69,6 +73,7 @@ class Egress final : public Downlink {
 
   Links links;
   Trunks trunks;
+  Couriers couriers;
   Budgets budgets;
   /// The relay's link has a queue or loses datagrams, or was full a moment ago.
   bool congested = false;
@@ -89,13 +94,15 @@ class Egress final : public Downlink {
     Bytes items;
   };
 
+  /// A courier gets a Down as a go-between does, and so minds its lease.
   [[nodiscard]] Peer first_hop(const Path& path, const MatchId& match) const {
-    return path.go_between != kNoRelay ? peer_for(path.go_between, match) : Peer{path.via, path.port};
+    return path.go_between != kNoRelay ? peer_for(path.go_between, match)
+                                       : couriers.next_hop({path.via, path.port});
   }
   [[nodiscard]] bool trunk_has_room(const Path& path, const MatchId& match) override {
     return trunks.admits(first_hop(path, match), Traffic::kFrames);
   }
-  void send_encoded(Peer to, Traffic traffic, ByteView message);
+  void send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message);
 
   std::shared_ptr<const Mesh> mesh_;
   Peer self_;
@@ -104,6 +111,7 @@ class Egress final : public Downlink {
   std::size_t bundle_count_ = 0;
   Instant bundles_not_after_ = kNever;
   Encoder encoder_;
+  Encoder wrapper_;
 };
 
 }  // namespace tw

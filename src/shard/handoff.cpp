@@ -51,8 +51,8 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
 
 const Standby* HandoffPolicy::heir(RelayId preferred) const {
   const auto drawbacks = [&](const Standby& standby) {
-    return std::tuple{standby.peer->state() == PeerHealth::State::kLost, standby.condition.leaving,
-                      !leader_.is_caught_up(standby), standby.id.relay != preferred};
+    return std::tuple{is_cut_off(standby), standby.condition.leaving, !leader_.is_caught_up(standby),
+                      standby.id.relay != preferred};
   };
   const Standby* best = nullptr;
   for (const Standby& standby : leader_.standbys()) {
@@ -60,6 +60,11 @@ const Standby* HandoffPolicy::heir(RelayId preferred) const {
     if (best == nullptr || drawbacks(standby) < drawbacks(*best)) best = &standby;
   }
   return best;
+}
+
+bool HandoffPolicy::is_cut_off(const Standby& standby) const {
+  return standby.peer->state() == PeerHealth::State::kLost ||
+         context_.egress.couriers.carries(standby.peer->peer());
 }
 
 bool HandoffPolicy::is_ready(const Standby* heir) const {
@@ -98,8 +103,8 @@ bool HandoffPolicy::is_line_stalling() const {
   bool sound = false;
   for (const Standby& standby : leader_.standbys()) {
     if (!standby.is_member() || now_ - standby.asked > timing::kTenureMin) continue;
-    stalled = stalled || standby.peer->is_line_delayed() || standby.peer->state() == PeerHealth::State::kLost;
-    sound = sound || standby.peer->state() == PeerHealth::State::kSound;
+    stalled = stalled || standby.peer->is_line_delayed() || is_cut_off(standby);
+    sound = sound || (standby.peer->state() == PeerHealth::State::kSound && !is_cut_off(standby));
   }
   return stalled && sound &&
          sessions_.has_one_last_served(now_ - timing::kTenureMin, now_ - timing::kHarmAfter);
@@ -121,6 +126,7 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
   if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
   if (starves_players()) return true;
+  if (now_ < blames_no_line_until_) return false;
   if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;
   // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting. A line
   // may also stall each path by itself, and then one trunk will do, with a longer wait than a radio causes.
@@ -165,7 +171,7 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
   const Standby* const better = heir(membership_.destination());
   if (better == nullptr || better->id.relay != membership_.destination()) return std::nullopt;
   // Placement goes by distance. A relay whose line is losing or delaying pulses would lead badly.
-  const bool steady = !is_poor(*better->peer) && !better->peer->is_link_full() &&
+  const bool steady = !is_poor(*better->peer) && !is_cut_off(*better) && !better->peer->is_link_full() &&
                       now_ > better->peer->lost_badly_at() + timing::kSeatWaitMax;
   if (!steady || better->condition.linked_players < attendance.direct) return std::nullopt;
   return to(better, Cause::kHandoff);

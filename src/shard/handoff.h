@@ -1,6 +1,7 @@
 // Whether an authority should give up a match that it could keep, and to whom.
 #pragma once
 
+#include "group/timing.h"
 #include "session/sessions.h"
 #include "shard/membership.h"
 #include "shard/spell.h"
@@ -32,6 +33,9 @@ class HandoffPolicy {
   /// left.
   [[nodiscard]] std::optional<StepDown> review(const Moment& moment, Duration tenure, Duration behind);
 
+  /// The match came from a relay in trouble. If our line seems bad too, it is more likely that all are.
+  void note_troubled_predecessor(Instant now) { blames_no_line_until_ = now + timing::kSeatWaitMax; }
+
   /// The standby that is best able to lead, or the one at `preferred` if it is as able. Null if none is fit.
   [[nodiscard]] const Leader::Standby* heir(RelayId preferred = kNoRelay) const;
 
@@ -46,6 +50,8 @@ class HandoffPolicy {
   [[nodiscard]] Line grade_line() const;
   [[nodiscard]] bool is_line_stalling() const;
   [[nodiscard]] bool is_pressed(const Leader::Standby& standby, Instant now) const;
+  /// Its trunk is dead, though a courier may stand in.
+  [[nodiscard]] bool is_cut_off(const Leader::Standby& standby) const;
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
   [[nodiscard]] bool starves_players();
   [[nodiscard]] bool is_in_trouble(const Moment& moment, Duration behind);
@@ -68,6 +74,7 @@ class HandoffPolicy {
   Duration first_behind_{};  ///< When that spell began.
   Spell starving_;
   Instant line_doubted_at_ = kLongAgo;
+  Instant blames_no_line_until_ = kLongAgo;
   Spell all_indirect_;
   Spell ready_to_go_;
 };

@@ -241,7 +241,7 @@ void Ingress::take_relayed(LocalMatch& local, const Origin& origin, ByteView byt
 void Ingress::receive_down(RelayId from, RelayId go_between, const between::Down& down, Instant arrival) {
   LocalMatch* const local = matches_.find(down.match);
   if (local == nullptr) return;
-  const Instant not_after = down.not_after(arrival);
+  const Instant not_after = trunk_delays_.not_after(*context_.view, from, down, arrival);
   const bool straight = go_between == kNoRelay;
   Links& links = context_.egress.links;
   for (const Link* const link : local->links) {

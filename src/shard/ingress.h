@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/fair_share.h"
+#include "shard/trunk_delays.h"
 #include "shard/ways_in.h"
 
 namespace tw {
@@ -64,6 +65,7 @@ class Ingress {
   const Moment& moment_;
   FairLimit handshakes_;
   FairLimit searches_;
+  TrunkDelays trunk_delays_;
   Bytes encoded_;
   std::vector<ByteView> shared_parts_;
   std::vector<std::pair<const Links::Slot*, bool>> expected_;  ///< And whether it is urgent.

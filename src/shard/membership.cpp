@@ -10,6 +10,8 @@ bool Membership::is_heard(const Standby& standby) const {
 }
 
 bool Membership::is_well(const Standby& standby) const {
+  // One that needs a courier would be lost with that relay too.
+  if (context_.egress.couriers.carries(standby.peer->peer())) return false;
   const Relay* const relay = context_.mesh().find(standby.id.relay);
   return is_heard(standby) && !standby.condition.leaving && !leader_.is_stuck(standby) && relay != nullptr &&
          !relay->entry && charter_.spec.allows(context_.mesh().sites[relay->site].name);

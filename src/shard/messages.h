@@ -18,6 +18,27 @@ struct ToSeat {
   void fields(auto& io) { io(Fixed<kSeatTokenBytes>(to), message); }
 };
 
+/// A part of a ToSeat's records: see slices.h.
+struct Slice {
+  static constexpr std::size_t kBytesMax = 1024;
+  static constexpr std::size_t kCountMax = 128;
+
+  SeatToken to{};
+  std::uint64_t hash = 0;  ///< Of all the records, like the next.
+  std::uint32_t total_bytes = 0;
+  std::uint8_t index = 0;
+  ByteView message;  ///< The seat::Message without them.
+  ByteView bytes{};
+
+  [[nodiscard]] std::size_t offset() const { return index * kBytesMax; }
+  [[nodiscard]] std::size_t size() const { return std::min(total_bytes - offset(), kBytesMax); }
+
+  void fields(auto& io) {
+    io(Fixed<kSeatTokenBytes>(to), Fixed<8>(hash), total_bytes, index, message, Rest{bytes});
+    io.require(total_bytes <= kCountMax * kBytesMax && offset() < total_bytes && bytes.size() == size());
+  }
+};
+
 /// An authority asks a relay to take a seat. One that has a seat in the match already offers that.
 struct Invite {
   MatchId match;
@@ -65,15 +86,23 @@ struct Down {
 
   MatchId match;
   /// For frames, what was left of their lease, in units and rounded down; 0 for anything else. Clocks differ,
-  /// so the receiver counts it from their arrival.
+  /// so the receiver counts it from their arrival, less what TrunkDelays finds.
   std::uint8_t lease_left = 0;
   ByteView items;
+  std::uint32_t sent_ms = 0;  ///< For frames, the authority's clock.
 
+  [[nodiscard]] static std::uint32_t stamp_of(Instant time) {
+    return static_cast<std::uint32_t>(to_ms(time.time_since_epoch()));
+  }
   [[nodiscard]] Instant not_after(Instant arrival) const {
     return lease_left > 0 ? arrival + lease_left * kLeaseUnit : kNever;
   }
 
-  void fields(auto& io) { io(match, lease_left, Rest{items}); }
+  void fields(auto& io) {
+    io(match, lease_left);
+    if (lease_left > 0) io(Fixed<4>(sent_ms));
+    io(Rest{items});
+  }
 };
 
 /// Calls `visit(item, shared)` for each item. False if one is malformed. `parts` is scratch space.
@@ -130,7 +159,49 @@ struct Vouch {
   void fields(auto& io) { io(port); }
 };
 
+/// Tries a way to a shard, which answers by the same way.
+struct Knock {
+  std::uint8_t number = 0;
+  bool answers = false;
+
+  void fields(auto& io) { io(number, answers); }
+};
+
+/// Any other message, on its way round a dead trunk. The courier passes it straight to its target.
+struct Carried {
+  /// The most that it adds to that message.
+  static constexpr std::size_t kOverheadBytes = 12;
+
+  Peer source;
+  Peer target;
+  bool can_wait = false;  ///< It is dropped if the courier's trunk has no room.
+  ByteView message;
+
+  void fields(auto& io) { io(source.relay, source.port, target.relay, target.port, can_wait, Rest{message}); }
+};
+
+/// From a seat that has lost its group: what does the receiver hold of the match?
+struct Call {
+  MatchId match{};
+  SeatToken from{};
+  std::int64_t called_ms = 0;  ///< The sender's clock.
+
+  void fields(auto& io) { io(match, Fixed<kSeatTokenBytes>(from), called_ms); }
+};
+
+struct Present {
+  SeatToken to{};
+  std::int64_t called_ms = 0;
+  SeatToken seat{};  ///< Zero if it holds none.
+  Position end{};    ///< Of that seat's log.
+  std::optional<Seating> seating{};
+
+  void fields(auto& io) {
+    io(Fixed<kSeatTokenBytes>(to), called_ms, Fixed<kSeatTokenBytes>(seat), end, seating);
+  }
+};
+
 using Message = std::variant<ToSeat, Invite, Reply, Up, Down, Spectating, Pulse, checkpoint::Message, Bypass,
-                             Vouch, Way, Spared>;
+                             Vouch, Way, Spared, Knock, Carried, Call, Present, Slice>;
 
 }  // namespace tw::between

@@ -137,7 +137,6 @@ void Seat::run(const Moment& moment) {
     poll(moment);
     if (group_.log().closed()) trim_log();  // No batch will fill now, and the tape needs its end.
   }
-  if (state_.seeded() && lives_revision_ != group_.log().seating().revision) note_lives();
   if (now_ >= next_review_) review_stay();
   Authority* const office = authority();
   if (office == nullptr) return;

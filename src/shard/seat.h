@@ -8,6 +8,8 @@
 #include "group/follower.h"
 #include "recording/tape.h"
 #include "shard/authority.h"
+#include "shard/roll_call.h"
+#include "shard/slices.h"
 #include "spectate/host.h"
 
 namespace tw {
@@ -23,6 +25,7 @@ class Seat {
   void found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& moment);
 
   void receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment);
+  [[nodiscard]] SliceStore& slices() { return slices_; }
 
   /// Does what is due.
   void run(const Moment& moment);
@@ -83,6 +86,9 @@ class Seat {
   void copy() { copies_ = true; }
   /// What the homes say. It may show that the match has no more use for this seat.
   void hear(const order::Sighting& sighting, Instant now);
+  void hear(RelayId from, const between::Present& present) {
+    if (roll_call_) roll_call_->hear(from, present);
+  }
 
   /// What its next tick or append will touch.
   void trace(Footprint& footprint);
@@ -115,8 +121,7 @@ class Seat {
   [[nodiscard]] Duration silence(Instant now) const;
   /// Tells the control plane of a group that has fallen silent, and of a result that no homes take.
   void review_stay();
-  void note_lives();
-  [[nodiscard]] bool has_outlived_its_majority() const;
+  [[nodiscard]] bool wants_to_go(Instant now) const;
   [[nodiscard]] std::vector<RelayId> relays() const;
   void note_condition();
   void start_tape();
@@ -136,12 +141,9 @@ class Seat {
   Instant now_;                            ///< As of the call in progress.
   Instant next_review_ = kLongAgo;
   bool reconsidering_ = false;
-  bool orphaned_ = false;
   bool copies_ = false;
   bool left_over_ = false;
-  /// The life of its relay in which each seat of the seating was first seen. It ends with that life.
-  std::vector<std::pair<SeatId, Life>> lives_;
-  std::optional<LogIndex> lives_revision_;
+  std::unique_ptr<RollCall> roll_call_;  ///< While it is orphaned.
   std::variant<Standby, std::unique_ptr<Authority>> role_;
   CommittedState state_;
   KeptInputs& kept_;
@@ -149,6 +151,7 @@ class Seat {
   Instant invited_at_;
   const std::vector<Link*>& links_;
   Charter charter_;
+  SliceStore slices_;
 };
 
 }  // namespace tw

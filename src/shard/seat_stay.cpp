@@ -6,7 +6,7 @@ namespace tw {
 namespace {
 
 constexpr Duration kAdriftAfter = 1s;
-/// A seat that can reach the relays of all the others, and hears of no authority for this long, has no group.
+/// A seat that nobody needs stays this long, unless its relay drains. It may have a result to save.
 constexpr Duration kOrphanWait = 5min;
 /// Homes place a match only by word that is newer than this, and so from after the seat's silence began.
 constexpr Duration kSightingAgeMax = 3 * report::kRefreshPeriod + 2s;
@@ -18,22 +18,6 @@ constexpr Duration kReviewPeriod = 1s;
 /// Both outlast a takeover, and any save that has homes to go to.
 constexpr Duration kOrphanedAfter = 5s;
 constexpr Duration kUnsavedAfter = 5s;
-
-/// Since when the relays have all been up, or out of the mesh file. Any that is not may hold a live seat.
-Instant all_in_reach_since(const std::vector<RelayId>& relays, const MeshView& view) {
-  Instant since = kLongAgo;
-  for (const RelayId id : relays) {
-    const Relay* const relay = view.mesh->find(id);
-    if (relay == nullptr || id == view.self) continue;
-    since = std::max(since, view.of(*relay).up ? view.of(*relay).since : kNever);
-  }
-  return since;
-}
-
-Life life_of(RelayId id, const MeshView& view) {
-  const Relay* const relay = view.mesh->find(id);
-  return relay != nullptr ? view.of(*relay).life : Life{};
-}
 
 }  // namespace
 
@@ -57,11 +41,18 @@ bool Seat::finished(Instant now) const {
   if (group_.log().closed() || left_over_) return true;
   // Once it has a snapshot, a recruit may be in a seating that has not reached it.
   if (!state_.seeded()) return silence(now) > kSnapshotWait;
-  return silence(now) > kOrphanWait && all_in_reach_since(relays(), *context_.view) < now - kOrphanWait;
+  if (!roll_call_ || !roll_call_->is_spare()) return false;
+  // The shorter wait gives this relay time to feed the loss, if it is the only home that knows of the match.
+  const bool hurries = context_.draining && !state_.replica().ledger.outcome();
+  return silence(now) > (hurries ? kSightingAgeMax : kOrphanWait);
+}
+
+bool Seat::wants_to_go(Instant now) const {
+  return context_.draining || silence(now) > kOrphanWait;
 }
 
 void Seat::hear(const order::Sighting& sighting, Instant now) {
-  if (!orphaned_ || !context_.draining) return;
+  if (!roll_call_ || !wants_to_go(now)) return;
   const bool is_fresh = silence(now) > kSightingAgeMax;
   if (const auto* const where = std::get_if<Whereabouts>(&sighting.answer)) {
     left_over_ |= is_fresh && where->revision >= group_.log().seating().revision.value &&
@@ -73,43 +64,26 @@ void Seat::hear(const order::Sighting& sighting, Instant now) {
   left_over_ |= why == down::Closed::Why::kSaved || (is_fresh && why == down::Closed::Why::kNoSuchMatch);
 }
 
-void Seat::note_lives() {
-  const Seating& seating = group_.log().seating();
-  lives_revision_ = seating.revision;
-  std::erase_if(lives_, [&](const auto& known) { return !seating.has(known.first); });
-  for (const SeatId seat : seating.members()) {
-    const Life life = life_of(seat.relay, *context_.view);
-    if (life != Life{} && std::ranges::count(lives_, seat, &std::pair<SeatId, Life>::first) == 0)
-      lives_.emplace_back(seat, life);
-  }
-}
-
-bool Seat::has_outlived_its_majority() const {
-  return !group_.log().seating().is_quorum([&](SeatId seat) {
-    const auto known = std::ranges::find(lives_, seat, &std::pair<SeatId, Life>::first);
-    return known == lives_.end() || known->second == life_of(seat.relay, *context_.view);
-  });
-}
-
 void Seat::review_stay() {
   next_review_ = now_ + kReviewPeriod;
-  if (!state_.seeded() || copies_ || group_.log().closed()) return;
-  note_lives();
+  slices_.expire(now_);
+  if (!state_.seeded() || group_.log().closed()) return;
+  if (silence(now_) <= kOrphanedAfter) {
+    roll_call_.reset();
+  } else if (!roll_call_) {
+    roll_call_ = std::make_unique<RollCall>(context_, charter_.id, group_);
+    if (!copies_) context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
+  }
+  if (roll_call_) roll_call_->review(now_);
+  // It may have missed its dismissal, and those who could repeat it may have gone.
+  if (roll_call_ && wants_to_go(now_)) context_.host.report(report::Seeking{charter_.id});
+  if (copies_) return;
 
   if (adrift(now_) && standby() != nullptr) {  // No batch will fill now, and no checkpoint will come.
     state_.catch_up_fully(now_);
     note_condition();
     trim_log();
   }
-  const bool orphaned = silence(now_) > kOrphanedAfter;
-  if (!std::exchange(orphaned_, orphaned) && orphaned)
-    context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
-  // It may have missed its dismissal, and those who could repeat it may have gone.
-  if (orphaned && context_.draining) context_.host.report(report::Seeking{charter_.id});
-  // The wait gives this relay time to feed the loss, if it is the only home that knows of the match. A result
-  // that is concluded has yet to be saved.
-  left_over_ |= context_.draining && silence(now_) > kSightingAgeMax && !state_.broken() &&
-                !state_.replica().ledger.outcome() && has_outlived_its_majority();
 
   if (state_.broken() || !state_.replica().ledger.outcome()) return;
   concluded_at_ = std::min(concluded_at_, now_);

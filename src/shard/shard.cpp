@@ -58,6 +58,8 @@ class Shard::Parts {
   void found(order::Found order);
   void receive_trunk(ByteSpan datagram, Instant arrival);
   void handle(PeerHealth& sender, const Letter& letter, Instant arrival);
+  void take_carried(Peer hop, const between::Carried& carried, Instant arrival);
+  void answer_call(Peer from, const between::Call& call);
   void review_peers(Instant heard_until);
   void update_company();
   void answer_invite(RelayId from, const between::Invite& invite);
@@ -228,6 +230,12 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
             local->seat->receive(from, envelope.message, arrival, moment_);
             scheduler_.tend(*local);
           },
+          [&](const between::Slice& slice) {
+            LocalMatch* const local = matches_.find(slice.to);
+            if (local == nullptr) return;
+            if (const std::optional<seat::Message> whole = local->seat->slices().add(slice, moment_.now))
+              handle(sender, {between::ToSeat{slice.to, *whole}}, arrival);
+          },
           [&](const Pulse& pulse) { sender.hear(pulse, arrival); },
           [&](const between::Vouch& vouch) {
             context_.transport.peer({from, vouch.port}).hear(arrival);
@@ -253,8 +261,44 @@ void Shard::Parts::handle(PeerHealth& sender, const Letter& letter, Instant arri
           [&](const between::Bypass& bypass) { ingress_.receive_bypass(from, bypass, arrival); },
           [&](const between::Way& way) { ways_in_.hear(sender.peer(), way, arrival); },
           [&](const between::Spared& spared) { ways_in_.hear(spared, arrival); },
+          [&](const between::Knock& knock) {
+            context_.transport.hear(sender.peer(), sender.peer(), knock, arrival);
+          },
+          [&](const between::Carried& carried) { take_carried(sender.peer(), carried, arrival); },
+          [&](const between::Call& call) { answer_call(sender.peer(), call); },
+          [&](const between::Present& present) {
+            if (LocalMatch* const local = matches_.find(present.to)) local->seat->hear(from, present);
+          },
       },
       letter.message);
+}
+
+void Shard::Parts::take_carried(Peer hop, const between::Carried& carried, Instant arrival) {
+  Egress& egress = context_.egress;
+  if (carried.target != egress.self()) {
+    const Traffic traffic = carried.can_wait ? Traffic::kBulk : Traffic::kLog;
+    if (hop == carried.source && egress.admits(carried.target, traffic, carried.message.size()))
+      egress.send_by(carried.target, carried.target, traffic, carried);
+    return;
+  }
+  const std::optional<between::Message> message = between::decode_message(carried.message);
+  if (!message || std::holds_alternative<between::Carried>(*message) ||
+      context_.mesh().find(carried.source.relay) == nullptr)
+    return void(++context_.counters.bad_datagrams);
+  // A knock is no sign of health: its sender's pulses, which may say that it is deaf, still go nowhere.
+  if (const auto* const knock = std::get_if<between::Knock>(&*message))
+    return context_.transport.hear(carried.source, hop, *knock, arrival);
+  PeerHealth& sender = context_.transport.peer(carried.source);
+  sender.hear(arrival);
+  handle(sender, {*message}, arrival);
+}
+
+/// Only the shard that would hold the seat can say that there is none.
+void Shard::Parts::answer_call(Peer from, const between::Call& call) {
+  if (!context_.egress.is_self(context_.view->self, call.match)) return;
+  const Seat* const seat = seat_of(call.match);
+  context_.egress.send(from, Traffic::kLog,
+                       RollCall::answer(call, seat != nullptr ? &seat->group() : nullptr));
 }
 
 void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {

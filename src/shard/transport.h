@@ -30,10 +30,20 @@ class ShardTransport final : public Transport {
 
   /// Pulses come last, so that they ride on whatever else is going.
   void send_pulses(Instant now) {
+    egress_.couriers.expire(now);
     liveness.send_pulses(now, [&](Peer to, Pulse pulse) {
+      egress_.couriers.review(peer(to), *view_, now, [this, to](Peer hop, between::Knock knock) {
+        egress_.send_by(hop, to, Traffic::kLiveness, knock);
+      });
       pulse.link_full = egress_.short_of_link;
       egress_.send(to, Traffic::kLiveness, pulse);
     });
+  }
+
+  /// `hop` is the shard that it came from last.
+  void hear(Peer from, Peer hop, between::Knock knock, Instant arrival) {
+    if (knock.answers) return egress_.couriers.hear_answer(from, hop, knock, arrival);
+    egress_.send_by(hop, from, Traffic::kLiveness, between::Knock{knock.number, true});
   }
 
   Liveness liveness;

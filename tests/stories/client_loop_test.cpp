@@ -148,7 +148,7 @@ TEST(Silence, AnIdlePlayerHasItsFiveSecondsAcrossAHandoff) {
   stage.machines[stage.seat(match, 0)]->drain();
   stage.run_for(3500ms);
   ASSERT_GT(stage.guests[0].epoch, 1U);
-  KNOWN_BUG("K17") EXPECT_FALSE(timed_out);
+  EXPECT_FALSE(timed_out);
   stage.run_for(5s);
   EXPECT_TRUE(timed_out);
 }

@@ -92,7 +92,7 @@ TEST(LargeRecords, ATakeoverWithManyKeptInputsCrossesLossyTrunks) {
   fault::crash(stage, stage.seat(match, 0), kForGood);
   stage.run_for(700ms);
   const std::int64_t wait_ms = stage.longest_wait_ms(6s);
-  KNOWN_BUG("F49") EXPECT_LT(wait_ms, 5000);
+  EXPECT_LT(wait_ms, 5000);
 }
 
 TEST(StuckSpectators, OneStartsOnALargeStateBehindALongTrunk) {

@@ -1,5 +1,4 @@
 // Relays that pass a match on, and go by what is no longer so.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -17,7 +16,7 @@ TEST(StaleNews, AStandbyPassesItsPlayerOnPastADeadTrunk) {
   ASSERT_EQ(stage.seat(match, 0), authority);
   fault::cut(stage, way_in, authority, kForGood);
   const std::int64_t wait_ms = stage.longest_wait_ms(12s);
-  KNOWN_BUG("F81") EXPECT_LT(wait_ms, 1000);
+  EXPECT_LT(wait_ms, 1000);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // A match outlives whatever leaves a majority of its seats alive.
 #include "control/admission/entries.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -64,7 +63,7 @@ TEST(Survival, TheAuthorityDiesWhileItsStandbysCannotReachEachOther) {
   ASSERT_LT(stage.longest_wait_ms(5s), 1000);
   fault::crash(stage, stage.seat(match, 0), kForGood);
   const std::int64_t wait_ms = stage.longest_wait_ms(8s);
-  KNOWN_BUG("K24") EXPECT_LT(wait_ms, 5000);
+  EXPECT_LT(wait_ms, 1000);
 }
 
 TEST(Survival, ADivergingGameGetsAResultThoughTwoSeatsDieTwoSecondsApart) {
@@ -127,7 +126,7 @@ TEST(Deposed, AnAuthorityWhoseClockStoodStillSendsNoMoreFrames) {
   fault::suspend(stage, authority, 2s);
   stage.run_for(1500ms);
   const std::uint32_t stale = stale_frames_in(stage, 2s);
-  KNOWN_BUG("K14") EXPECT_EQ(stale, 0U);
+  EXPECT_EQ(stale, 0U);
 }
 
 TEST(Deposed, AnEntryRelayDropsFramesThatOutlivedTheirLeaseOnATrunk) {
@@ -148,7 +147,7 @@ TEST(Deposed, AnEntryRelayDropsFramesThatOutlivedTheirLeaseOnATrunk) {
   fault::crash(stage, authority, kForGood);
   stage.run_for(1500ms);
   const std::uint32_t stale = stale_frames_in(stage, 2s);
-  KNOWN_BUG("K14") EXPECT_EQ(stale, 0U);
+  EXPECT_EQ(stale, 0U);
 }
 
 }  // namespace

@@ -1,0 +1,70 @@
+#include "shard/roll_call.h"
+
+#include <set>
+
+namespace tw {
+namespace {
+
+/// Answers must show the whole mesh at about one time, and a few may have to be asked for again.
+constexpr Duration kAnswerLife = 4s;
+
+std::int64_t stamp_of(Instant time) {
+  return to_ms(time.time_since_epoch());
+}
+
+}  // namespace
+
+between::Present RollCall::answer(const between::Call& call, const Group* group) {
+  between::Present present{.to = call.from, .called_ms = call.called_ms};
+  if (group == nullptr) return present;
+  present.seat = group->self().token;
+  present.end = group->log().end();
+  if (!group->log().seating().seats.empty()) present.seating = group->log().seating();
+  return present;
+}
+
+void RollCall::hear(RelayId from, const between::Present& present) {
+  between::Present& known = answers_.try_emplace(from, present).first->second;
+  if (present.called_ms > known.called_ms) known = present;
+}
+
+bool RollCall::could_win_with_us(const between::Present& candidate) const {
+  const auto could_vote = [&](SeatId seat) {
+    const auto found = answers_.find(seat.relay);
+    if (found == answers_.end()) return context_.mesh().find(seat.relay) != nullptr;
+    return found->second.seat == seat.token && found->second.end <= candidate.end;
+  };
+  return candidate.seating && candidate.seating->has(group_.self()) &&
+         candidate.seating->is_quorum(could_vote);
+}
+
+void RollCall::review(Instant now) {
+  if (spare_) return;
+  std::erase_if(answers_,
+                [&](const auto& entry) { return entry.second.called_ms < stamp_of(now - kAnswerLife); });
+  answers_[group_.self().relay] = answer({.called_ms = stamp_of(now)}, &group_);
+
+  std::set<RelayId> to_call;
+  for (const auto& [relay, present] : answers_) {
+    if (!could_win_with_us(present)) continue;
+    for (const SeatId seat : present.seating->members()) to_call.insert(seat.relay);
+  }
+  // The whole mesh is troubled only when that could settle the matter.
+  if (to_call.empty()) {
+    for (const Relay& relay : context_.mesh().relays) {
+      if (relay.entry || answers_.contains(relay.id)) continue;
+      if (!context_.view->of(relay).up) return;
+      to_call.insert(relay.id);
+    }
+    spare_ = to_call.empty();
+  }
+  for (const RelayId relay : to_call) call(relay, now);
+}
+
+void RollCall::call(RelayId relay, Instant now) {
+  if (relay == group_.self().relay) return;
+  context_.egress.send(relay, match_, Traffic::kLog,
+                       between::Call{match_, group_.self().token, stamp_of(now)});
+}
+
+}  // namespace tw

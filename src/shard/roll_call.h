@@ -1,0 +1,40 @@
+// How a seat that has lost its group finds out whether anybody can still need its vote.
+//
+// Its own seating may be out of date, so the death of the seats that it knows proves nothing: others may have
+// taken their places, and count on it. Nor does any silence. It is spare only when every relay that can hold
+// a seat has just said what it holds, and none of those seats could be elected in a seating that has it.
+#pragma once
+
+#include <map>
+
+#include "shard/context.h"
+
+namespace tw {
+
+class RollCall {
+ public:
+  RollCall(ShardContext& context, const MatchId& match, const Group& group)
+      : context_(context), match_(match), group_(group) {}
+
+  /// What a shard answers. `group` is that of its seat in the match, or null.
+  [[nodiscard]] static between::Present answer(const between::Call& call, const Group* group);
+
+  /// About once a second.
+  void review(Instant now);
+  void hear(RelayId from, const between::Present& present);
+  /// Once true, it stays so.
+  [[nodiscard]] bool is_spare() const { return spare_; }
+
+ private:
+  /// A seat whose relay has not answered counts as alive.
+  [[nodiscard]] bool could_win_with_us(const between::Present& candidate) const;
+  void call(RelayId relay, Instant now);
+
+  ShardContext& context_;
+  const MatchId& match_;
+  const Group& group_;
+  std::map<RelayId, between::Present> answers_;  ///< Ours too.
+  bool spare_ = false;
+};
+
+}  // namespace tw

@@ -1,0 +1,50 @@
+// Seats whose trunk is dead, while other relays reach them both.
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+MatchId open_on_three_sites(Stage& stage) {
+  request::Create lobby = stage.lobby(1);
+  lobby.sites = {"a", "b", "c"};
+  return stage.open(lobby);
+}
+
+TEST(Couriers, CarryAnElectionThatOnlyOneRelayCan) {
+  for (const fault::Way way : {fault::Way::kBoth, fault::Way::kOutOnly, fault::Way::kInOnly}) {
+    Stage stage;
+    const MatchId match = open_on_three_sites(stage);
+    const Node heir = stage.seat(match, 1);
+    fault::cut(stage, heir, stage.seat(match, 2), kForGood, way);
+    fault::cut(stage, heir, 3, kForGood, way);
+    fault::crash(stage, stage.seat(match, 0), kForGood);
+    EXPECT_LT(stage.longest_wait_ms(5s), 1000);
+    EXPECT_TRUE(stage.saves(4, match));
+  }
+}
+
+TEST(Couriers, AreReplacedWhenTheyDie) {
+  Stage stage;
+  const MatchId match = open_on_three_sites(stage);
+  fault::cut(stage, 1, 2, kForGood);
+  fault::crash(stage, 0, kForGood);
+  EXPECT_LT(stage.longest_wait_ms(3s), 1000);
+  for (const Node courier : {Node{3}, Node{4}}) {
+    fault::crash(stage, courier, 2s);
+    EXPECT_LT(stage.longest_wait_ms(5s), 1500);
+  }
+  EXPECT_FALSE(stage.roll(match).newest().whole);
+}
+
+TEST(Couriers, DoNotMakeAGroupWholeAndGoWhenTheTrunkIsBack) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  fault::cut(stage, stage.seat(match, 0), stage.seat(match, 2), 4s);
+  EXPECT_LT(stage.longest_wait_ms(3s), 200);
+  EXPECT_FALSE(stage.roll(match).newest().whole);
+  EXPECT_LT(stage.longest_wait_ms(2s), 200);
+  EXPECT_TRUE(stage.roll(match).newest().whole);
+}
+
+}  // namespace
+}  // namespace tw::sim

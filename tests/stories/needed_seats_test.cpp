@@ -1,0 +1,70 @@
+// A seat that has heard nothing for long, and whose vote its match will yet need.
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+TEST(ANeededSeat, HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted) {
+  Layout layout = prop_region({.tick_rate = 20}, 3);
+  layout.sites[1].relays = 2;
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  const MatchId match = stage.open(lobby);
+  constexpr Node kSleeper = 3;
+  const Node replaced = std::min(stage.seat(match, 1), stage.seat(match, 2));
+  const Node newcomer = replaced == 1 ? 2 : 1;
+
+  fault::isolate(stage, kSleeper, 8s);
+  stage.run_for(1s);
+  fault::drain(stage, replaced, 1s);
+  stage.run_for(6s);
+  ASSERT_THAT(stage.roll(match).newest().seats, testing::Contains(stage.mesh->relays[newcomer].id));
+  fault::isolate(stage, newcomer, 40s);
+  fault::crash(stage, 0, 200ms);
+  stage.run_for(2s);
+  stage.machines[kSleeper]->drain();
+  stage.run_for(36s);
+  EXPECT_TRUE(stage.machines[kSleeper]->is_running());
+  stage.run_for(5s);
+  EXPECT_TRUE(stage.saves(0, match));
+  EXPECT_TRUE(stage.run_until([&] { return !stage.machines[kSleeper]->is_running(); }, 30s));
+}
+
+TEST(ANeededSeat, OutlastsSixMinutesInWhichOnlyTheShardsPortsAreCut) {
+  Stage stage(prop_region({.tick_rate = 20}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  stage.guests[0].runs = false;
+  const Instant healed = stage.timeline.now() + 6min;
+  std::map<std::pair<Node, Node>, bool> is_cut;
+  const auto tap = stage.network.on_send;
+  stage.network.on_send = [&](const Datagram& datagram) {
+    tap(datagram);
+    const Node from = node_of(datagram.from);
+    const Node to = node_of(datagram.to);
+    if (std::max(from, to) >= stage.machines.size()) return;
+    const bool drops = datagram.to != stage.mesh->relays[to].trunk_address && stage.timeline.now() < healed;
+    if (std::exchange(is_cut[{from, to}], drops) != drops) stage.network.cut(from, to, drops);
+  };
+  stage.run_for(6min + 5s);
+  EXPECT_GT(stage.roll(match).newest().epoch, Epoch{1});
+  EXPECT_TRUE(stage.saves(0, match));
+  stage.network.on_send = tap;
+}
+
+TEST(ANeededSeat, ThatNoSiteCanReplaceOutlastsItsRelaysRestart) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  const Node authority = stage.seat(match, 0);
+  Machine& leaver = *stage.machines[stage.seat(match, 2)];
+  leaver.drain();
+  stage.run_until([&] { return !leaver.is_running(); }, 30s);
+  fault::crash(stage, authority, kForGood);
+  if (!leaver.is_running()) leaver.start();
+  const std::int64_t wait_ms = stage.longest_wait_ms(8s);
+  KNOWN_BUG("K3") EXPECT_LT(wait_ms, 5000);
+}
+
+}  // namespace
+}  // namespace tw::sim
