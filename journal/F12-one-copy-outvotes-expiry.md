@@ -9,12 +9,15 @@
 **Fix.** Two expired marks now outweigh a copy. So a look-up that has found a copy waits until two marks are no longer possible among the homes that are up, for 1 s at most.
 A copy from the last second or two does not wait.
 
-**What I did not do.** Erase the live copy. Repair copies marks, so two of them may come from one relay's mistake. Nor did I keep a horizon that never moves back, which
-needs a new record on disk.
+**What I did not do.** Erase the live copy. Repair copies marks, so two of them may come from one relay's mistake.
 
-**Still wrong.** The copy is only hidden. It is given out while fewer than two homes with marks answer within the second.
-`Expiry.ARestoredBackupBringsNoResultBackWhileOtherHomesAreDown` shows that, and is expected to fail.
+**The second fix.** The copy was still given out while fewer than two homes with marks answered. Now each relay keeps, in `layout`, the latest date that has ever been due, and repair passes it on.
+A copy that old is given out only once two marks are impossible among all its homes, up or down. Otherwise the answer is `unavailable`. Under a steady retention no live copy is that old.
+
+I dropped, on paper, expiring copies by that date. A calendar that was wrong for a moment would then go on destroying results. As it is, such a date costs only availability, and one in the future is discarded.
+
+**Still wrong.** With two homes there is only one mark to find, and one is not believed. And a restored relay that has reached no other cannot know.
 
 **Cost.** Reading an older result takes the round trip to the fourth-nearest of its five homes, and not to the nearest.
 
-**Tests.** `Expiry.ARestoredBackupBringsNoResultBack` and `Expiry.AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt`.
+**Tests.** `Expiry.ARestoredBackupBringsNoResultBack`, `...WhileOtherHomesAreDown` and `Expiry.AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt`.

@@ -22,5 +22,9 @@ Each batch now ends with a checkpoint.
 **Cost.** A salvage that was interrupted starts from the first page again. On a file system that cannot punch holes, a half-full disk leaves the store failing
 until room is made. The list of unfinished matches and endings without a result are still not salvaged, since they have no checksum of their own.
 
+**The lengths.** One page of the table `recordings` holds the lengths and dates of about a hundred, so losing it left them incomplete though all their pieces were saved. Each end now also has a row among
+the pieces, with an empty span and a checksum, which a salvage reads. Files of 0.4.0 get those rows when they are first opened. Finding the end in the last piece would have needed no row, but a record cannot be parsed
+without all those before it. `Recordings.ABadPageOfTheirListCostsNoLength` shows it.
+
 **Tests.** `tests/store/salvage_test.cpp`: `ASalvageGoesOnAfterAStop`, `...AfterAWriteHasFailed`, `NothingIsDeniedWhileAWreckCannotBeRead`,
 `ABadFirstPageCostsNoRow`, `ABadRootCostsNoRowEvenOfThoseInTheLog`, `ASalvageNeedsNoRoomForTwoFiles`, and two for recordings.

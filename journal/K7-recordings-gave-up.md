@@ -11,8 +11,14 @@ for one of a match's first two homes, and for five minutes at most.
 
 **Cost.** Up to ten syncs a second on a home, and new copies of its share when a relay stays down for over five minutes.
 
-**Still open.** A recording loses its end if the two seats that saw the end crash at the save. The last piece is cut only when the log closes. I did not try the fix, which is to cut it
-when the conclusion commits. That leaves a window too, unless the result waits for the piece.
+**The end.** A recording lost its end if the two seats that saw it crashed at the save, because the last piece was cut only after the save. The authority now cuts it when the conclusion commits, so it
+leaves with the result. The two homes that it is offered to may be those very seats, so the other homes get a spare. They hold it in memory as a standby does, ask after two seconds, and nearly always drop it.
+That costs up to three more pieces on the trunks for each recorded match.
+
+I dropped two designs on paper. Making the result wait for the piece breaks the promise that results never wait for a recording. A third copy on disk would leave fragments that count as recordings.
+
+**Still open.** The end is lost if no home but the two that crash gets its datagram.
 
 **Tests.** `RecordedMatches.GetTheirSecondCopyBackWhileAnotherHomeIsDown`, `Absences.OfAHomeHoldUpMendingForMinutesOnly` and `Refusals.ByEveryHomeLeavePiecesOnTheSeatsOwnDisks`.
-Only the script shows the sync. `KeepTheirEndThoughTheTwoSeatsThatSawItCrashAtTheSave` is expected to fail.
+Only the script shows the sync. `KeepTheirEndThoughTheTwoSeatsThatSawItCrashAtTheSave` shows the end.
+`Recordings.StandbysSupplyWhatAnAuthorityTookWithIt` destroyed every authority that cut a last piece. The first now dies before the save, so it has a successor, and the test destroys only the first.

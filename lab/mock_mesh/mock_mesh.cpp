@@ -40,10 +40,11 @@ class MockMesh::Host : public ControlHost {
 
   void remember(Lineage lineage) override { machine.disk.lineage = std::move(lineage); }
 
-  /// It holds no recordings, and a drain must be told so.
+  /// It holds no recordings, and a drain or a search must be told so.
   void start_task(recording::Task task) override {
     recording::Answer answer = recording::refusal_of(task);
     if (auto* const listed = std::get_if<recording::Listed>(&answer)) listed->readable = true;
+    if (auto* const holdings = std::get_if<recording::Holdings>(&answer)) holdings->readable = true;
     world_.visit(*this, world_.now(),
                  [this, answer](ControlPlane& plane) { plane.task_done({{answer}}, world_.now()); });
   }

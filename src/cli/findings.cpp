@@ -110,6 +110,8 @@ void check_complaints(const Json& status, Findings& findings) {
     findings.insert(fmt::format("{} cannot resolve {}", name_of(status), name));
   const auto trouble = status.at("results").at("trouble").get<std::string>();
   if (!trouble.empty()) findings.insert(fmt::format("{} cannot write results: {}", name_of(status), trouble));
+  if (const std::string why = status.value("recordings_trouble", ""); !why.empty())
+    findings.insert(fmt::format("{} cannot store recordings: {}", name_of(status), why));
   const Json& results = status.at("results");
   const Json days_left = results.value("disk_days_left", Json());
   if (results.value("disk_low", false)) {

@@ -58,6 +58,8 @@ void print_summary(const api::Json& status) {
              count(results, "unsaved"), catching_up(results));
   print_room(results);
   if (!text(results, "trouble").empty()) fmt::print("  disk     FAILING: {}\n", text(results, "trouble"));
+  if (const std::string why = status.value("recordings_trouble", ""); !why.empty())
+    fmt::print("  disk     NOT STORING RECORDINGS: {}\n", why);
   const std::string io_refusal = status.value("io_refusal", "");
   fmt::print("  network  {}{}{}\n", text(status, "io"),
              io_refusal.empty() ? "" : ", NOT USING AF_XDP: ", io_refusal);

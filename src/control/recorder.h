@@ -31,6 +31,7 @@ class Recorder final : private recording::Host {
   [[nodiscard]] RelayId self() const override { return context_.self; }
   [[nodiscard]] Instant now() const override { return context_.now; }
   [[nodiscard]] const Mesh& mesh() const override { return *context_.mesh; }
+  [[nodiscard]] bool knows_every_relay() const override { return context_.custody.is_agreed(); }
   [[nodiscard]] std::span<const RelayId> homes(const MatchId& match) const override {
     return context_.homes.of(match);
   }

@@ -17,6 +17,8 @@ class Host {
   [[nodiscard]] virtual RelayId self() const = 0;
   [[nodiscard]] virtual Instant now() const = 0;
   [[nodiscard]] virtual const Mesh& mesh() const = 0;
+  /// No relay was last seen with other homes, and so perhaps with relays that our mesh file lacks.
+  [[nodiscard]] virtual bool knows_every_relay() const = 0;
   /// In order of rank, each on a different site.
   [[nodiscard]] virtual std::span<const RelayId> homes(const MatchId& match) const = 0;
   [[nodiscard]] virtual bool is_lost(RelayId relay) const = 0;

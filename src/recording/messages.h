@@ -118,8 +118,19 @@ struct Lost {
   void fields(auto& io) { io(number); }
 };
 
+/// A piece from the end of a match. Hold it as a standby would, in case its seats crash with it.
+struct Spare {
+  Label label;
+  Bytes frame;
+
+  void fields(auto& io) {
+    io(label, frame);
+    io.require(!frame.empty() && frame.size() <= Offer::kFrameBytesMax);
+  }
+};
+
 struct Message {
-  std::variant<Task, Answer, Lost> body;
+  std::variant<Task, Answer, Lost, Spare> body;
 
   void fields(auto& io) { io(body); }
 };

@@ -26,9 +26,42 @@ constexpr std::size_t kParcelBytes = 512;
 
 void Outbox::add(Cut cut) {
   const bool waits = !cut.leading && !hurried_;
+  const std::optional<MatchId> ended = cut.leading && cut.label.last ? std::optional(cut.label.match) : std::nullopt;
   const auto entry = open({.cut = std::move(cut)});
   if (waits) return schedule(entry, host_.now() + kStandbyWait);
   pursue(entry);
+  if (ended) send_spares(*ended);
+}
+
+/// Of its recent pieces that are not yet on two disks, to the homes that have not been offered them.
+void Outbox::send_spares(const MatchId& match) {
+  for (auto entry = parcels_.rbegin(); entry != parcels_.rend(); ++entry) {
+    Parcel& parcel = entry->second;
+    if (host_.now() >= parcel.since + kStandbyWait) return;
+    if (parcel.cut.label.match != match || !parcel.cut.leading) continue;
+    for (const RelayId home : host_.homes(match)) {
+      if (home == host_.self() || !host_.stays(home) || parcel.attempts.contains(home)) continue;
+      const Bytes& frame = frame_of(parcel);
+      if (!sent_bytes_.take(kSendRate, host_.now(), std::ssize(frame))) return;
+      figures_.bytes_sent += frame.size();
+      host_.send(home, {Spare{parcel.cut.label, frame}});
+    }
+  }
+}
+
+/// It must not crowd out a piece of our own seats, or hold up a drain.
+void Outbox::hold(Spare spare) {
+  if (hurried_ || figures_.waiting_bytes > kWaitingBytesMax / 2) return;
+  schedule(open({.cut = {spare.label}, .frame = std::move(spare.frame)}), host_.now() + kStandbyWait);
+}
+
+const Bytes& Outbox::frame_of(Parcel& parcel) {
+  const Label& label = parcel.cut.label;
+  if (parcel.frame.empty()) {
+    parcel.frame = compress_(
+        Section{Section::Kind::kItems, label.match, label.span.first, std::exchange(parcel.cut.items, {})});
+  }
+  return parcel.frame;
 }
 
 void Outbox::mend(const Label& label, Bytes frame, Errand errand) {
@@ -146,11 +179,7 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
       attempt.unanswered == 0 && (parcel.cut.leading || attempt.heard == State::kLacking ||
                                   (parcel.errand && parcel.errand->hands_over && attempt.frames_sent == 0));
   if (with_frame) {
-    if (parcel.frame.empty()) {
-      parcel.frame = compress_(
-          Section{Section::Kind::kItems, label.match, label.span.first, std::exchange(parcel.cut.items, {})});
-    }
-    if (!sent_bytes_.take(kSendRate, host_.now(), static_cast<std::int64_t>(parcel.frame.size()))) {
+    if (!sent_bytes_.take(kSendRate, host_.now(), std::ssize(frame_of(parcel)))) {
       attempt.again_at = host_.now() + kPacedPause;
       return;
     }

@@ -2,7 +2,8 @@
 //
 // The authority's relay sends a piece at once. A standby's waits, then asks the homes whether they have it,
 // and nearly always drops it without ever compressing it. Nothing has to be handed over when an authority
-// fails, because nobody was relying on it.
+// fails, because nobody was relying on it. The result does not wait for the last pieces, and a standby may lack
+// them, so the other homes get spares to hold in the same way.
 #pragma once
 
 #include <map>
@@ -30,6 +31,7 @@ class Outbox {
   Outbox(Host& host, Figures& figures) : host_(host), figures_(figures) {}
 
   void add(Cut cut);
+  void hold(Spare spare);
   /// A piece from our own disk. With no frame, it only says where the recording ends.
   void mend(const Label& label, Bytes frame, Errand errand);
   [[nodiscard]] bool mending() const { return mending_bytes_ > 0; }
@@ -69,6 +71,8 @@ class Outbox {
   using Parcels = std::map<Question, Parcel>;  ///< The oldest first.
 
   Parcels::iterator open(Parcel parcel);
+  const Bytes& frame_of(Parcel& parcel);
+  void send_spares(const MatchId& match);
   void pursue(Parcels::iterator entry);
   [[nodiscard]] std::vector<RelayId> homes_for(const Parcel& parcel) const;
   void slow_down(RelayId home);

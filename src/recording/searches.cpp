@@ -127,6 +127,8 @@ void Searches::judge(Open::iterator entry) {
                   Missing{Why::kUnavailable,
                           "some of the recording may be on a relay that is down or cannot read its disk"});
   }
+  if (!host_.knows_every_relay())
+    return finish(entry, Missing{Why::kUnavailable, "the relays do not all have the same mesh file"});
   const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};
   finish(entry, sum.evicted ? evicted : incomplete(sum));
 }

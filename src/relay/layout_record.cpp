@@ -1,6 +1,7 @@
 // Format 1 is a line for each relay: its id, name and site. Format 2 has such lines under headings:
 //
 //   layout 2 known whole        the format, Lineage::past, and `refilling` or `whole`
+//   expired 1790000000          Lineage::expired_through_s, unless it is 0
 //   met 4 1234                  each of Lineage::first_runs
 //   roster 2                    the present one, with its number of copies
 //   1 london-1 london
@@ -59,7 +60,8 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   const auto* const known = std::ranges::find(kPasts, past);
   if (word != "layout" || format != 2 || known == kPasts.end()) return std::nullopt;
   Lineage lineage{.past = static_cast<Lineage::Past>(known - kPasts.begin()), .refilling = disk != "whole"};
-  for (std::uint16_t id = 0; words >> word && word == "met" && words >> id;)
+  if (words >> word && word == "expired") words >> lineage.expired_through_s >> word;
+  for (std::uint16_t id = 0; word == "met" && words >> id; words >> word)
     words >> lineage.first_runs[RelayId{id}];
   std::vector<Roster> rosters;
   for (int copies = 0; word == "roster" && words >> copies; words >> word) {
@@ -101,6 +103,7 @@ Lineage LayoutRecord::read(const Mesh& mesh) const {
 bool LayoutRecord::write(const Lineage& lineage) const {
   std::string text = fmt::format("layout 2 {} {}\n", kPasts.at(static_cast<std::size_t>(lineage.past)),
                                  lineage.refilling ? "refilling" : "whole");
+  if (lineage.expired_through_s != 0) text += fmt::format("expired {}\n", lineage.expired_through_s);
   for (const auto& [id, run] : lineage.first_runs)
     text += fmt::format("met {} {}\n", static_cast<unsigned>(id), run);
   text += text_of(lineage.current);

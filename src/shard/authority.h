@@ -65,6 +65,8 @@ class Authority {
   void end(EndReason reason) { referee_.end(reason); }
   void obey(const order::Obey& obey);
   void saved(Instant now);
+  /// The record that fixes the result is committed.
+  [[nodiscard]] bool has_concluded() const { return referee_.gate().committed().concluded; }
   /// The result is saved, and the players have had time to hear so.
   [[nodiscard]] bool done() const { return done_; }
 

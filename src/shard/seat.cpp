@@ -81,6 +81,8 @@ void Seat::start_tape() {
 
 void Seat::trim_log() {
   if (tape_) tape_->follow(group_.log(), authority() != nullptr);
+  // The last piece leaves with the result, and not after it is saved.
+  if (tape_ && authority() != nullptr && authority()->has_concluded()) tape_->conclude(group_.log());
   group_.log().cut_through(state_.spent(authority() != nullptr ? &authority()->leader() : nullptr));
 }
 

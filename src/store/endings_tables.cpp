@@ -9,6 +9,9 @@ std::int64_t stored(std::uint64_t word) {
   return static_cast<std::int64_t>(word);
 }
 
+/// In `pulled`, in place of a relay: the log is EndingsPage::partial.
+constexpr std::int64_t kPartial = -1;
+
 constexpr std::uint64_t kDateMask = 0xffff'ffff;
 
 /// The chain does not cover a row's date, so its upper half is a check on its lower.
@@ -66,7 +69,8 @@ void EndingsTables::add(const MatchEnding& ending, std::int64_t now_s) {
 
 LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
   if (task.stretch) {
-    const auto& [after, end] = *task.stretch;
+    const auto& [after, end, partial] = *task.stretch;
+    if (partial) database_.run("INSERT OR IGNORE INTO pulled VALUES(?, 0, 0)", kPartial);
     if (const LogMark held = pulled_from(after.relay).value_or(LogMark{after.relay}); held != after)
       return held;
     database_.run("REPLACE INTO pulled VALUES(?, ?, ?)", static_cast<std::int64_t>(after.relay),
@@ -77,7 +81,7 @@ LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
 }
 
 EndingsPage EndingsTables::read(const store::ReadEndings& task) {
-  EndingsPage page{.end = task.after ? *task.after : newest()};
+  EndingsPage page{.end = task.after ? *task.after : newest(), .partial = database_.query("SELECT 1 FROM pulled WHERE relay = ?", kPartial).next()};
   sqlite::Rows fit = database_.query("SELECT 1 FROM endings WHERE position = ? AND chain = ?",
                                      stored(page.end.position), stored(page.end.chain));
   if (!fit.next()) {

@@ -11,7 +11,8 @@ void MemoryEndings::add(const MatchEnding& ending, std::int64_t now_s) {
 
 LogMark MemoryEndings::add(const store::LogEndings& task, std::int64_t now_s) {
   if (task.stretch) {
-    const auto& [after, end] = *task.stretch;
+    const auto& [after, end, partial] = *task.stretch;
+    partial_ |= partial;
     const auto found = pulled_.find(after.relay);
     if (const LogMark held = found != pulled_.end() ? found->second : LogMark{after.relay}; held != after)
       return held;
@@ -23,7 +24,7 @@ LogMark MemoryEndings::add(const store::LogEndings& task, std::int64_t now_s) {
 
 EndingsPage MemoryEndings::read(const store::ReadEndings& task) const {
   const LogMark first = rows_.front().mark;
-  EndingsPage page{.end = task.after.value_or(rows_.back().mark)};
+  EndingsPage page{.end = task.after.value_or(rows_.back().mark), .partial = partial_};
   std::size_t at = page.end.position - first.position;
   if (at >= rows_.size() || rows_[at].mark.chain != page.end.chain) {
     page.rewound = page.end.position >= first.position;

@@ -26,6 +26,7 @@ class MemoryEndings {
   std::deque<Row> rows_{Row{}};  ///< The first stands for all that was trimmed.
   std::set<std::pair<MatchId, bool>> known_;
   std::map<RelayId, LogMark> pulled_;
+  bool partial_ = false;
 };
 
 }  // namespace tw

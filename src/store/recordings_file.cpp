@@ -78,6 +78,15 @@ std::int64_t salvaged_date(std::int64_t written) {
   return written < kWrittenMax ? written : 0;
 }
 
+/// In place of a frame, in a row of `pieces` whose span is empty and at the recording's end. One page of
+/// `recordings` has the lengths of a hundred, so a salvage needs them from somewhere else too.
+struct End {
+  MatchId match;
+  std::int64_t written = 0;
+
+  void fields(auto& io) { io(match, written); }
+};
+
 Span span_in(const sqlite::Rows& rows) {
   return {static_cast<Position>(rows.integer(0)), static_cast<Position>(rows.integer(1))};
 }
@@ -101,16 +110,18 @@ void RecordingsFile::guard_bare_lengths() {
   database_.run("BEGIN");
   database_.run("CREATE TABLE IF NOT EXISTS guarded(only INTEGER PRIMARY KEY, written INTEGER NOT NULL)");
   const std::int64_t noted = database_.integer("SELECT written FROM guarded");
-  std::vector<std::pair<std::int64_t, std::int64_t>> guarded;
+  std::vector<std::pair<MatchId, Entry>> guarded;
   for (sqlite::Rows rows =
-           database_.query("SELECT number, id, length FROM recordings WHERE written > ?", noted);
+           database_.query("SELECT number, id, length, written FROM recordings WHERE written > ?", noted);
        rows.next();) {
     const std::optional<MatchId> match = decode<MatchId>(rows.blob(1));
     if (match && is_bare_length(rows.integer(2)))
-      guarded.emplace_back(rows.integer(0), length_column(*match, static_cast<Position>(rows.integer(2))));
+      guarded.emplace_back(*match, Entry{rows.integer(0), static_cast<Position>(rows.integer(2)), rows.integer(3)});
   }
-  for (const auto& [number, column] : guarded)
-    database_.run("UPDATE recordings SET length = ? WHERE number = ?", column, number);
+  for (const auto& [match, entry] : guarded) {
+    database_.run("UPDATE recordings SET length = ? WHERE number = ?", length_column(match, entry.length), entry.number);
+    add_end(match, entry);
+  }
   has_written_ = writes_ > noted;
   writes_ = std::max(writes_, noted);
   commit();
@@ -266,11 +277,17 @@ void RecordingsFile::add(const Offer& offer) {
   has_written_ = true;
   const auto age = static_cast<std::int64_t>(std::min<std::uint64_t>(offer.age_us.value_or(0), writes_ - 1));
   Entry entry = find_or_add(label.match);
-  if (label.last) entry.length = std::min(label.span.end, entry.length.value_or(label.span.end));
+  const bool ends = label.last && (!entry.length || label.span.end < *entry.length);
+  if (ends) entry.length = label.span.end;
+  entry.written = std::max(entry.written, writes_ - age);
   database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
-                length_column(label.match, entry.length), std::max(entry.written, writes_ - age),
-                entry.number);
+                length_column(label.match, entry.length), entry.written, entry.number);
   if (label.span.first != label.span.end) add_piece(entry, label, offer.frame);
+  if (ends) add_end(label.match, entry);
+}
+
+void RecordingsFile::add_end(const MatchId& match, const Entry& entry) {
+  if (entry.length) add_piece(entry, {match, {*entry.length, *entry.length}}, encode(End{match, entry.written}));
 }
 
 void RecordingsFile::add_piece(const Entry& entry, const Label& label, ByteView frame) {
@@ -295,26 +312,37 @@ bool RecordingsFile::take_in(const LooseRow& row) {
     return true;
   }
   if (const std::optional<MatchId> match = decode<MatchId>(row.blob(1)); match && row.columns.size() == 4) {
-    const Entry entry = find_or_add(*match);
     const std::int64_t column = row.integer(2);
-    const std::optional<Position> length =
-        is_bare_length(column) ? static_cast<Position>(column) : length_in(*match, column);
-    const std::int64_t written = entry.written != 0 ? entry.written : salvaged_date(row.integer(3));
-    writes_ = std::max<std::int64_t>(writes_, written);
-    database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
-                  length_column(*match, entry.length ? entry.length : length), written, entry.number);
+    restore(*match, is_bare_length(column) ? static_cast<Position>(column) : length_in(*match, column), row.integer(3));
+    return true;
+  }
+  const Span span{static_cast<Position>(row.integer(1)), static_cast<Position>(row.integer(2))};
+  if (span.first == span.end) {
+    const std::optional<End> end = decode<End>(row.blob(4));
+    if (!end || checksum_of(end->match, span, row.blob(4)) != row.integer(3)) return false;
+    restore(end->match, span.end, end->written);
     return true;
   }
   // A frame names its match, so a piece needs no other row.
   const std::optional<Bytes> plain = decompress(row.blob(4));
   const std::optional<Section> section = plain ? decode<Section>(*plain) : std::nullopt;
   if (!section) return false;
-  const Label label{section->match,
-                    {static_cast<Position>(row.integer(1)), static_cast<Position>(row.integer(2))}};
+  const Label label{section->match, span};
   if (checksum_of(label.match, label.span, row.blob(4)) != row.integer(3)) return false;
   if (const Entry entry = find_or_add(label.match); !holds(entry, label))
     add_piece(entry, label, row.blob(4));
   return true;
+}
+
+/// What the file has already goes before what a wreck says.
+void RecordingsFile::restore(const MatchId& match, std::optional<Position> length, std::int64_t written) {
+  Entry entry = find_or_add(match);
+  const bool ends = length && !entry.length;
+  if (ends) entry.length = length;
+  if (entry.written == 0) entry.written = salvaged_date(written);
+  writes_ = std::max(writes_, entry.written);
+  database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?", length_column(match, entry.length), entry.written, entry.number);
+  if (ends) add_end(match, entry);
 }
 
 std::vector<Span> RecordingsFile::spans(const Entry& entry, Span starts) {
@@ -324,6 +352,7 @@ std::vector<Span> RecordingsFile::spans(const Entry& entry, Span starts) {
            entry.number, starts.first, starts.end);
        rows.next();) {
     const Span span = span_in(rows);
+    if (span.first == span.end) continue;
     if (joined.empty() || span.first > joined.back().end) joined.push_back(span);
     joined.back().end = std::max(joined.back().end, span.end);
   }

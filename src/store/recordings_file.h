@@ -56,6 +56,8 @@ class RecordingsFile : public Refuge {
   Entry find_or_add(const MatchId& match);
   void add(const recording::Offer& offer);
   void add_piece(const Entry& entry, const recording::Label& label, ByteView frame);
+  void add_end(const MatchId& match, const Entry& entry);
+  void restore(const MatchId& match, std::optional<recording::Position> length, std::int64_t written);
   /// Of the pieces that begin within `starts`, joined where they meet.
   std::vector<recording::Span> spans(const Entry& entry, recording::Span starts);
   void make_room();

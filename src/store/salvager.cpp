@@ -49,7 +49,7 @@ bool Salvager::has_bad_sectors() const {
 
 bool Salvager::has_work() {
   if (!listed_) {
-    for (const fs::path& wreck : unsalvaged_wrecks(file_)) debts_.try_emplace(wreck);
+    for (const fs::path& wreck : unsalvaged_wrecks(file_)) debts_.try_emplace(wreck, Debt{.patience_ends = was_waited_for(wreck) ? Clock::now() : Clock::time_point::max()});
     listed_ = true;
   }
   std::erase_if(
@@ -78,6 +78,7 @@ bool Salvager::salvage_into(Refuge& refuge) {
     if (Clock::now() < debt.patience_ends)
       throw fs::filesystem_error("cannot read all of it yet", wreck,
                                  std::make_error_code(std::errc::io_error));
+    mark_waited_for(wreck);
     debt.due_at = Clock::now() + patience_;
   }
   return std::exchange(found_rows_, false);

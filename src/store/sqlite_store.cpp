@@ -29,8 +29,7 @@ std::int64_t calendar_ms() {
 class SqliteStore : public Store {
  public:
   SqliteStore(const fs::path& directory, MeasureDisk measure, Duration read_patience)
-      : directory_(directory),
-        path_(results_in(directory)),
+      : path_(results_in(directory)),
         reserve_(directory / "results.reserve"),
         measure_(std::move(measure)),
         salvager_(path_, measure_, read_patience) {}
@@ -40,13 +39,14 @@ class SqliteStore : public Store {
   std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs) override;
 
  private:
+  std::optional<std::string> lock();
   void open();
   store::Space space();
   std::vector<store::Outcome> attempt(const std::vector<store::Job>& jobs,
                                       std::optional<ResultsFile::Refusal> refusal);
   void roll_back();
 
-  Directory directory_;
+  std::optional<Directory> locked_;
   fs::path path_;
   Reserve reserve_;
   MeasureDisk measure_;
@@ -55,12 +55,17 @@ class SqliteStore : public Store {
   bool damaged_ = false;  ///< For the next outcome to say.
 };
 
+/// Returns why not. The folder may be another than last time, if that was deleted or mounted over.
+std::optional<std::string> SqliteStore::lock() {
+  const fs::path folder = path_.parent_path();
+  if ((locked_ && locked_->is_at(folder)) || locked_.emplace(folder).lock()) return std::nullopt;
+  const bool in_use = errno == EWOULDBLOCK;
+  locked_.reset();
+  return fmt::format("{}: {}", folder.string(), in_use ? "another relay is using this data directory" : "cannot open and lock it");
+}
+
 std::optional<std::string> SqliteStore::start() {
-  if (!directory_.lock()) {
-    return fmt::format(
-        "{}: {}", path_.parent_path().string(),
-        errno == EWOULDBLOCK ? "another relay is using this data directory" : "cannot open and lock it");
-  }
+  if (std::optional<std::string> why = lock()) return why;
   try {
     file_.emplace(path_);
   } catch (const results_format::TooNew& error) {
@@ -82,6 +87,7 @@ void SqliteStore::open() {
   if (salvager_.wants_a_look()) file_.reset();
   if (!file_) {
     create_private_directory(path_.parent_path());
+    if (const std::optional<std::string> why = lock()) throw std::runtime_error(*why);
     damaged_ |= salvager_.set_aside_if_damaged();
     file_.emplace(path_);
   }

@@ -16,6 +16,10 @@ fs::path mark_of(const fs::path& wreck) {
   return wreck.string() + "-salvaged";
 }
 
+fs::path wait_mark_of(const fs::path& wreck) {
+  return wreck.string() + "-waited";
+}
+
 fs::path wreck_of(const fs::path& file, std::uint64_t number) {
   return file.parent_path() / fmt::format("{}-corrupt-{}.db", file.stem().string(), number);
 }
@@ -85,6 +89,14 @@ void mark_salvaged(const fs::path& wreck) {
   create_empty_file(mark_of(wreck));
 }
 
+void mark_waited_for(const fs::path& wreck) {
+  create_empty_file(wait_mark_of(wreck));
+}
+
+bool was_waited_for(const fs::path& wreck) {
+  return fs::exists(wait_mark_of(wreck));
+}
+
 bool delete_oldest_wreck(const fs::path& file) {
   for (const std::uint64_t number : wreck_numbers(file)) {
     if (!fs::exists(mark_of(wreck_of(file, number)))) continue;
@@ -95,7 +107,7 @@ bool delete_oldest_wreck(const fs::path& file) {
 }
 
 void delete_database(const fs::path& file) {
-  for (const fs::path& part : {log_of(file), log_index_of(file), file, mark_of(file)}) fs::remove(part);
+  for (const fs::path& part : {log_of(file), log_index_of(file), file, mark_of(file), wait_mark_of(file)}) fs::remove(part);
 }
 
 }  // namespace tw

@@ -18,6 +18,9 @@ std::filesystem::path set_aside(const std::filesystem::path& file);
 std::vector<std::filesystem::path> unsalvaged_wrecks(const std::filesystem::path& file);
 /// All that was intact in it is durable elsewhere.
 void mark_salvaged(const std::filesystem::path& wreck);
+/// So is all that could be read of it, and the rest stayed unreadable for long.
+void mark_waited_for(const std::filesystem::path& wreck);
+bool was_waited_for(const std::filesystem::path& wreck);
 
 /// Of those that have been salvaged. Returns false if the file has none.
 bool delete_oldest_wreck(const std::filesystem::path& file);

@@ -5,7 +5,6 @@
 #include "cli/exposure.h"
 #include "cli/findings.h"
 #include "game/module.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw::cli {
@@ -67,7 +66,7 @@ TEST(Oversights, ARelayThatCannotStoreRecordingsIsNamed) {
   ASSERT_THAT(find_weaknesses(file, statuses_of(file, {}, status)), IsEmpty());
   status.recordings.usage.trouble = "its format is too new";
   const std::vector<std::string> weaknesses = find_weaknesses(file, statuses_of(file, {}, status));
-  KNOWN_BUG("F79") EXPECT_THAT(weaknesses, Contains(HasSubstr("its format is too new")));
+  EXPECT_THAT(weaknesses, Contains(HasSubstr("its format is too new")));
 }
 
 TEST(Oversights, ATlsKeyThatEveryUserCanReadIsNamed) {

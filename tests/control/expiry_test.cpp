@@ -1,5 +1,4 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
-#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -61,7 +60,7 @@ TEST(Expiry, ARestoredBackupBringsNoResultBackWhileOtherHomesAreDown) {
   // One home with a mark is left.
   for (std::size_t rank = 2; rank < homes.size(); ++rank) world.kill(homes[rank]);
   const Reply reply = world.ask(homes[0], request::ReadResult{match});
-  KNOWN_BUG("F12") EXPECT_FALSE(is<reply::Saved>(reply));
+  EXPECT_FALSE(is<reply::Saved>(reply));
 }
 
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
@@ -93,7 +92,7 @@ TEST(Expiry, NoResultGoesBeforeItsTime) {
     }
     shortest_life = std::min(shortest_life, world.now() - ended);
   }
-  KNOWN_BUG("K18") EXPECT_EQ(to_ms(shortest_life), to_ms(kRetention));
+  EXPECT_EQ(to_ms(shortest_life), to_ms(kRetention));
 }
 
 TEST(Expiry, AReaderLearnsThatItMissedEndingsThoughEveryDiskWasReplacedSince) {
@@ -111,7 +110,7 @@ TEST(Expiry, AReaderLearnsThatItMissedEndingsThoughEveryDiskWasReplacedSince) {
   }
   const reply::Endings page = world.read_feed(cursor);
   ASSERT_THAT(page.endings, testing::IsEmpty());
-  KNOWN_BUG("F15") EXPECT_TRUE(page.missed);
+  EXPECT_TRUE(page.missed);
 }
 
 TEST(Expiry, ALostMatchIsFedThoughOneOfItsHomesHasADeadDisk) {

@@ -118,6 +118,22 @@ TEST(MidChange, RelaysThatStartBeforeAnyOtherHasReloadedCreateNothingToBeDenied)
   KNOWN_BUG("F105") EXPECT_EQ(by_a_lone_site, 0);
 }
 
+TEST(MidChange, ARelayThatLacksTheNewFileCallsNoRecordingIncomplete) {
+  using Why = recording::Missing::Why;
+  Operator world(cities(0, 3));
+  const RelayId late = world.relay_at("london");
+  const auto why_missing = [&] {
+    return std::get<recording::Missing>(world.ask(late, recording::Locate{numbered_match(1)})).why;
+  };
+  world.rewrite_mesh(cities(0, 5));
+  for (const char* site : {"amsterdam", "paris"}) world.reload(world.relay_at(site));
+  world.run_for(2s);
+  EXPECT_EQ(why_missing(), Why::kUnavailable);
+  world.reload(late);
+  world.run_for(2s);
+  EXPECT_EQ(why_missing(), Why::kIncomplete);
+}
+
 TEST(MidChange, ANewMeshTakesMatchesThoughOneSiteHasNeverRun) {
   MockMesh world(cities(0, 3));
   world.kill(world.relay_at("paris"));

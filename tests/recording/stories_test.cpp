@@ -95,7 +95,7 @@ TEST(Recordings, StandbysSupplyWhatAnAuthorityTookWithIt) {
   Fixture& match = story.play_recorded();
   story.on_report = [&](Node relay, const Report& report) {
     const auto* const cut = std::get_if<recording::Cut>(&report);
-    if (cut != nullptr && cut->leading && cut->label.last)
+    if (relay == 0 && cut != nullptr && cut->leading && cut->label.last)
       story.timeline.after({}, [&, relay] { story.lose_with_its_disk(relay, kForGood); });
   };
   story.finish(match);

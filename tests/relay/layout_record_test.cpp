@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "control/custody/custody.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -59,7 +58,7 @@ TEST_F(LayoutFile, LetsAnEntryRelayStartThatMissedTwoRemovals) {
     return mesh;
   };
   ASSERT_EQ(start_with(with_an_entry(sites_from(1))), std::nullopt);
-  KNOWN_BUG("F89") EXPECT_EQ(start_with(with_an_entry(sites_from(3))), std::nullopt);
+  EXPECT_EQ(start_with(with_an_entry(sites_from(3))), std::nullopt);
 }
 
 TEST_F(LayoutFile, GivesBackWhatWasWritten) {
@@ -67,7 +66,8 @@ TEST_F(LayoutFile, GivesBackWhatWasWritten) {
                         {Roster::of(sites_from(1)), Roster::of(sites_from(8))},
                         Lineage::Past::kKnown,
                         false,
-                        {{RelayId{5}, ~std::uint64_t{0}}, {RelayId{6}, 1}}};
+                        {{RelayId{5}, ~std::uint64_t{0}}, {RelayId{6}, 1}},
+ 1'790'000'000};
   EXPECT_EQ(record_.read(sites_from(5)), Lineage{});
   ASSERT_TRUE(record_.write(lineage));
   EXPECT_EQ(record_.read(sites_from(5)), lineage);

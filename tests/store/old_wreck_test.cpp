@@ -3,7 +3,6 @@
 
 #include "store/sqlite_store.h"
 #include "store/wrecks.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 #include "tests/store/faulty_reads.h"
 
@@ -29,7 +28,7 @@ TEST(OldWreck, ASectorThatStaysBadIsNotWaitedForAgainAtEachStart) {
   ASSERT_TRUE(answers_after_a_start({})) << "and here it runs out";
 
   const bool answered = answers_after_a_start(1h);
-  KNOWN_BUG("F85") EXPECT_TRUE(answered);
+  EXPECT_TRUE(answered);
 }
 
 }  // namespace

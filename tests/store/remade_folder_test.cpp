@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "store/sqlite_store.h"
-#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -17,7 +16,7 @@ TEST(RemadeFolder, IsLockedAsTheFirstWas) {
   for (int tries = 0; tries < 2; ++tries) store->execute({{1, store::Put{{.result = Bytes(100, 'r')}}, 1}});
   ASSERT_TRUE(std::filesystem::exists(folder / "results.db"));
   const bool refused = refuses_another();
-  KNOWN_BUG("F80") EXPECT_TRUE(refused);
+  EXPECT_TRUE(refused);
 }
 
 }  // namespace

@@ -299,6 +299,30 @@ TEST_F(Recordings, ABadPageCostsOnlyItsPiecesOnADiskHalfFull) {
   EXPECT_LT(most_used, disk_bytes);
 }
 
+TEST_F(Recordings, ABadPageOfTheirListCostsNoLength) {
+  const auto lose_the_list = [&] {
+    store.reset();
+    const std::int64_t root = sqlite::Database(file, SQLITE_OPEN_READWRITE)
+                                  .integer("SELECT rootpage FROM sqlite_schema WHERE name = 'recordings'");
+    zero_page(root - 1);
+    open();
+    whole();
+  };
+  lose_the_list();
+  EXPECT_EQ(whole(), kCount);
+  EXPECT_LT(std::chrono::microseconds(seek(0).age_us), 24h);
+  lose_the_list();
+  EXPECT_EQ(whole(), kCount) << "of a file that was salvaged";
+
+  store.reset();
+  sqlite::Database(file, SQLITE_OPEN_READWRITE)
+      .run_script("UPDATE recordings SET length = 10; DROP TABLE guarded; DELETE FROM pieces WHERE first = after");
+  open();
+  whole();
+  lose_the_list();
+  EXPECT_EQ(whole(), kCount) << "of a file that 0.4.0 wrote";
+}
+
 /// Up to 0.4.0 each file counted its writes from 0, so a wreck's numbers may be the higher.
 TEST_F(Recordings, ThoseOfAnEarlierReleasesWreckAreEvictedBeforeAnyMadeSince) {
   const auto alter = [&](const char* sql) { sqlite::Database(file, SQLITE_OPEN_READWRITE).run_script(sql); };

@@ -2,10 +2,17 @@
 
 #include <fmt/format.h>
 
+#include "control/results/store.h"
+
 namespace tw::control {
 namespace {
 
 using Past = Lineage::Past;
+
+/// Under a steady retention the date that is expiring rises all the time, and is written down in such steps.
+constexpr std::int64_t kExpiryStepS = 3600;
+/// Relays' calendars differ by less.
+constexpr std::int64_t kExpirySlackS = 60;
 
 std::uint64_t share_of(RelayId relay, Custody::Stint stint) {
   return scatter(static_cast<std::uint64_t>(relay), stint);
@@ -122,7 +129,7 @@ std::vector<std::uint64_t> Custody::former_keys() const {
 
 Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
                                     const std::vector<std::uint64_t>& keys) const {
-  Legacy legacy{.known = lineage_.past == Past::kKnown};
+  Legacy legacy{.known = lineage_.past == Past::kKnown, .expired_through_s = lineage_.expired_through_s};
   const auto first = lineage_.first_runs.find(asker);
   legacy.met_before = first != lineage_.first_runs.end() && first->second != run;
   for (std::size_t index = 0; index < formers_.size() && !legacy.more; ++index) {
@@ -138,6 +145,7 @@ bool Custody::may_lack_births_from(RelayId relay) const {
 }
 
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
+  lineage_.expired_through_s = std::max(lineage_.expired_through_s, legacy.expired_through_s);
   if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) set_refilling(true);
   // Otherwise the peer is about to forget it too.
   if (legacy.former && !enough_are_thorough()) {
@@ -170,6 +178,21 @@ bool Custody::enough_are_thorough() {
   return *enough_;
 }
 
+void Custody::note_expiry(std::int64_t horizon_s, std::int64_t date_s) {
+  if (date_s == store::kUndated) return;
+  std::int64_t& through_s = lineage_.expired_through_s;
+  // One in the future is from calendars that have since been put right.
+  through_s = through_s > date_s + kExpirySlackS ? horizon_s : std::max(through_s, horizon_s);
+  const bool lengthened = through_s > horizon_s + kExpirySlackS;
+  if (std::abs(through_s - expiry_written_s_) < (lengthened ? 1 : kExpiryStepS)) return;
+  expiry_written_s_ = through_s;
+  unwritten_ = true;
+}
+
+bool Custody::may_have_expired(std::int64_t date_s) const {
+  return date_s != store::kUndated && date_s <= lineage_.expired_through_s;
+}
+
 std::optional<Lineage> Custody::review() {
   if (lineage_.past == Past::kUnknown && is_thorough()) {
     lineage_.past = Past::kKnown;
@@ -187,7 +210,7 @@ std::optional<Lineage> Custody::review() {
 }
 
 bool Custody::accounts_for_the_past() const {
-  return elsewhere_.empty() && (is_settled() || (is_thorough() && lineage_.past != Past::kUnreadable));
+  return is_agreed() && (is_settled() || (is_thorough() && lineage_.past != Past::kUnreadable));
 }
 
 std::uint64_t Custody::party_of(std::uint64_t layout) const {

@@ -36,8 +36,9 @@ class Custody {
     bool more = false;
     bool known = false;       ///< Lineage::Past::kKnown.
     bool met_before = false;  ///< The asker has had an earlier run since the homes changed.
+    std::int64_t expired_through_s = 0;
 
-    void fields(auto& io) { io(former, more, known, met_before); }
+    void fields(auto& io) { io(former, more, known, met_before, expired_through_s); }
   };
 
   /// `first` is random. Takes `mesh` up, whatever there is to object to it.
@@ -65,11 +66,18 @@ class Custody {
   /// Returns false if there is more to ask for.
   bool inherit(Legacy legacy, const Mesh& mesh);
 
+  /// `horizon_s` is the latest date that is expiring at `date_s`. Either may be store::kUndated.
+  void note_expiry(std::int64_t horizon_s, std::int64_t date_s);
+  /// A copy of this date may be from an old disk, and of a result that has expired.
+  [[nodiscard]] bool may_have_expired(std::int64_t date_s) const;
+
   /// Once a beat. Returns the lineage if it is to be written to disk.
   std::optional<Lineage> review();
 
   /// Every saved result is where the present roster would have put it.
   [[nodiscard]] bool is_settled() const { return lineage_.past == Lineage::Past::kKnown && formers_.empty(); }
+  /// No relay was last seen with another layout.
+  [[nodiscard]] bool is_agreed() const { return elsewhere_.empty(); }
   /// Whatever we lack was saved under the present roster.
   [[nodiscard]] bool accounts_for_the_past() const;
   /// Two homes' copies save a result if this is equal for the layouts that they go by. One that has moved on
@@ -108,6 +116,7 @@ class Custody {
   bool refilled_ = false;                   ///< Since the homes last changed, or the disk was damaged.
   /// Why a disk that was empty at the start is so: we have only just joined, unless any relay met us before.
   enum class Origin : std::uint8_t { kUnknown, kJoined, kOld } origin_;
+  std::int64_t expiry_written_s_ = lineage_.expired_through_s;
   bool unwritten_ = true;
 };
 

@@ -58,6 +58,8 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
     if (!compared.contains(id)) unseen.push_back(name);
   }
   if (leaving.empty()) return std::nullopt;
+  // Nobody waits for an entry relay, so it may have missed any number of edits. A home that stays knows better.
+  if (!lineage.current.includes(self) && leaving.size() < lineage.current.members().size()) return std::nullopt;
 
   if (const Names names = last_holders(lineage.current, next); !names.empty()) {
     return fmt::format("the mesh file leaves out every relay that holds some results ({}). {}",
@@ -79,6 +81,7 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
 Lineage given_up_for(const Mesh& next, const Lineage& lineage) {
   // It is its own former, since whatever the relays that stay hold has yet to reach its new homes.
   Lineage left{Roster::of(next), {Roster::of(next)}, Lineage::Past::kKnown, false};
+  left.expired_through_s = lineage.expired_through_s;
   const auto keep_if_safe = [&](const Roster& roster) {
     if (roster.key() != left.current.key() && last_holders(roster, next).empty())
       left.former.push_back(roster);

@@ -47,10 +47,11 @@ struct EndingsPage {
   bool more = false;
   bool rewound = false;  ///< The mark did not fit, so the page starts at the oldest ending.
   bool trimmed = false;  ///< Endings after the mark have left the log.
+  bool partial = false;  ///< It was filled from logs that older endings had left.
   /// Unless there is more: how far this log covers some others. Whoever has read it all has read those too.
   std::vector<LogMark> covered;
 
-  void fields(auto& io) { io(endings, end, more, rewound, trimmed, covered); }
+  void fields(auto& io) { io(endings, end, more, rewound, trimmed, partial, covered); }
 };
 
 /// A reader's place in the feed: a mark in each keeper's log, first in the one that it last read.

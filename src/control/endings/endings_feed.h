@@ -21,7 +21,10 @@ class EndingsFeed {
   void on(RelayId from, const ReadLog& read);
   void on(RelayId from, LogRead read);
   /// The disk may no longer hold what we pulled.
-  void start_over() { marks_.clear(); }
+  void start_over() {
+ marks_.clear();
+ partial_ = false;
+ }
   void beat();
 
  private:
@@ -42,6 +45,7 @@ class EndingsFeed {
   const Watch& watch_;
   std::map<RelayId, LogMark> marks_;  ///< As our disk last gave them. It refuses a page from any other.
   std::map<RelayId, Pull> pulls_;
+  bool partial_ = false;  ///< Our disk has been told so.
   std::size_t turn_ = 0;  ///< In the mesh's relays.
   Instant round_at_ = kLongAgo;
 };

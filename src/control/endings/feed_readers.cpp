@@ -74,7 +74,7 @@ void FeedReaders::finish(Open::iterator entry, EndingsPage page) {
                          .next = {{page.end}},
                          .more = page.more,
                          .rewound = page.rewound,
-                         .missed = page.trimmed && !before.marks.empty()};
+                         .missed = (page.trimmed || (page.rewound && page.partial)) && !before.marks.empty()};
   // A mark stays true once it is, so an old one serves until there is a newer.
   for (const RelayId keeper : keepers_of(context_.homes)) {
     const auto covered = std::ranges::find(page.covered, keeper, &LogMark::relay);

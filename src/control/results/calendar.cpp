@@ -97,8 +97,9 @@ std::optional<Calendar::Vote> Calendar::agree(const MeshView& view) const {
   std::int64_t late = offsets_ms[count / 2];
   if (late - early > kSpreadMaxMs) return std::nullopt;
   if (own_->offset_ms - early < kCloseMs && late - own_->offset_ms < kCloseMs) early = late = own_->offset_ms;
+  // A date is the second in which a result was stored, and all of that second has to be old enough.
   const std::int64_t retention_s =
-      std::max(retentions_s[count / 2], length_of(own_->retention_s)) + (late - early) / 1000;
+      std::max(retentions_s[count / 2], length_of(own_->retention_s)) + (late - early) / 1000 + 1;
   return Vote{late, static_cast<std::uint32_t>(retention_s < kForEver ? retention_s : 0)};
 }
 

@@ -167,6 +167,7 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
     const auto found = inquiry.told.find(home);
     const bool read = found != inquiry.told.end() && found->second.disk != Tell::Disk::kReading;
     if (!read && patient && !watch_.is_lost(home)) ++evidence.awaited;
+    if (!read || found->second.disk == Tell::Disk::kFailed) ++evidence.silent;
     if (found == inquiry.told.end()) continue;
 
     const Tell& tell = found->second;
@@ -219,6 +220,10 @@ void Inquiries::judge(Open::iterator entry) {
     const bool fresh =
         stored_at_s != store::kUndated && context_.calendar.date_s(context_.now) <= stored_at_s + 1;
     if (!fresh && evidence.expired + evidence.awaited >= needed) return;
+    if (context_.custody.may_have_expired(stored_at_s) && evidence.expired + evidence.silent >= needed) {
+      if (evidence.awaited > 0) return;
+      return finish(entry, reply::Unavailable{"the result may have expired, and too few of its homes answer", kRetryAfter});
+    }
     std::optional<MatchResult> result = unpack_result(evidence.copy->result);
     if (result && inquiry.purpose == Purpose::kOrder) return finish(entry, reply_to(inquiry.order, *result));
     if (result) return finish(entry, reply::Saved{std::move(*result)});

@@ -99,6 +99,7 @@ struct LogEndings {
   struct Stretch {
     LogMark after;
     LogMark end;
+    bool partial = false;  ///< That log lacks older endings, so ours may too.
   };
 
   std::vector<MatchEnding> endings;
