@@ -602,6 +602,10 @@ components:
             type: object
             required: [site, latitude, longitude]
             properties: {site: {type: string}, latitude: &maybe-number {type: [number, "null"]}, longitude: *maybe-number}
+        certificate:
+          type: [object, "null"]
+          required: [names, expires_s]
+          properties: {names: {type: array, items: {type: string}}, expires_s: {type: integer}}
         peers:
           type: array
           items:
@@ -610,6 +614,7 @@ components:
             properties:
               relay: {type: string}
               site: {type: string}
+              entry: {type: boolean}
               up: {type: boolean}
               draining: {type: boolean}
               same_mesh: {type: boolean}

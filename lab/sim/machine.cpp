@@ -444,7 +444,7 @@ void Machine::arrive(Datagram datagram) {
   } else if (port > process_->threads) {
     // Only a shard that an edit of `threads` has taken away may still be written to.
     TW_CHECK(std::ranges::any_of(processes_, [&](const auto& earlier) { return port <= earlier->threads; }));
-  } else if (process_->shards[port - 1]->queue(datagram)) {
+  } else if (process_->shards[port - 1]->queue(datagram) && !datagram.bytes.empty()) {
     around_.observer.queued(*this, datagram);
   }
 }

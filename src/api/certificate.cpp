@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 #include <gnutls/gnutls.h>
+#include <gnutls/x509.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <new>
 
+#include "base/bytes.h"
 #include "config/discretion.h"
 #include "net/descriptor.h"
 
@@ -18,7 +22,36 @@ Certificate::Credentials* allocate() {
   return credentials;
 }
 
+std::optional<CertificateFacts> facts_of(const gnutls_datum_t& encoded, gnutls_x509_crt_fmt_t format) {
+  gnutls_x509_crt_t certificate = nullptr;
+  if (gnutls_x509_crt_init(&certificate) < 0) throw std::bad_alloc();
+  const std::unique_ptr<gnutls_x509_crt_int, void (*)(gnutls_x509_crt_t)> owner(certificate, gnutls_x509_crt_deinit);
+  if (gnutls_x509_crt_import(certificate, &encoded, format) < 0) return std::nullopt;
+
+  CertificateFacts facts{.expires_s = gnutls_x509_crt_get_expiration_time(certificate)};
+  std::array<char, 1024> name{};
+  std::size_t size = name.size();
+  facts.names.emplace_back(name.data(), gnutls_x509_crt_get_dn(certificate, name.data(), &size) < 0 ? 0 : size);
+  for (unsigned index = 0;; ++index) {
+    size = name.size();
+    const int kind = gnutls_x509_crt_get_subject_alt_name(certificate, index, name.data(), &size, nullptr);
+    if (kind < 0) break;
+    const std::string_view listed(name.data(), size);
+    if (kind == GNUTLS_SAN_DNSNAME) facts.names.emplace_back(listed);
+    if (kind == GNUTLS_SAN_IPADDRESS) facts.names.push_back(to_hex(bytes_of(listed)));
+  }
+  std::sort(facts.names.begin() + 1, facts.names.end());
+  return facts;
+}
+
 }  // namespace
+
+std::optional<CertificateFacts> read_certificate(const std::filesystem::path& path) {
+  gnutls_datum_t text{};
+  if (gnutls_load_file(path.c_str(), &text) < 0) return std::nullopt;
+  const std::unique_ptr<void, void (*)(void*)> owner(text.data, gnutls_free);
+  return facts_of(text, GNUTLS_X509_FMT_PEM);
+}
 
 Certificate::Certificate(const TlsFiles& files)
     : credentials_(allocate(), gnutls_certificate_free_credentials) {
@@ -34,6 +67,9 @@ Certificate::Certificate(const TlsFiles& files)
                                          files.certificate.string(), files.key.string(),
                                          gnutls_strerror(result)));
   }
+  gnutls_datum_t first{};
+  gnutls_certificate_get_crt_raw(credentials(), 0, 0, &first);
+  facts_ = facts_of(first, GNUTLS_X509_FMT_DER).value_or(CertificateFacts{});
 }
 
 }  // namespace tw::api

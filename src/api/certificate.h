@@ -8,6 +8,15 @@ struct gnutls_certificate_credentials_st;
 
 namespace tw::api {
 
+/// Enough to tell a certificate from its renewal, and from one for another relay.
+struct CertificateFacts {
+  std::vector<std::string> names;  ///< Its subject, and then its DNS names, and its addresses in hexadecimal.
+  std::int64_t expires_s = 0;      ///< Since 1970.
+};
+
+/// Of the first in a PEM file. Nothing if that cannot be read.
+std::optional<CertificateFacts> read_certificate(const std::filesystem::path& path);
+
 /// A TLS certificate chain with its private key, in memory.
 class Certificate {
  public:
@@ -17,9 +26,11 @@ class Certificate {
   explicit Certificate(const TlsFiles& files);
 
   [[nodiscard]] Credentials* credentials() const { return credentials_.get(); }
+  [[nodiscard]] const CertificateFacts& facts() const { return facts_; }
 
  private:
   std::unique_ptr<Credentials, void (*)(Credentials*)> credentials_;
+  CertificateFacts facts_;
 };
 
 }  // namespace tw::api

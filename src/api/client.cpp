@@ -53,7 +53,7 @@ Answer to_answer(const httplib::Result& result, const std::string& url) {
 
 /// httplib's own reading of a URL takes what it does not know for a host name, IPv6 with a letter included.
 std::unique_ptr<httplib::ClientImpl> client_for(const std::string& url) {
-  static const std::regex kUrl(R"(http(s?)://(?:([A-Za-z0-9.-]+)|\[([0-9A-Fa-f:]+)\])(?::([0-9]{1,5}))?)");
+  static const std::regex kUrl(R"(http(s?)://(?:([A-Za-z0-9._-]+)|\[([0-9A-Fa-f:]+)\])(?::([0-9]{1,5}))?)");
   const auto invalid = [&] {
     return std::invalid_argument(
         fmt::format("\"{}\" is not a URL such as http://127.0.0.1:7080", without_secrets(url)));

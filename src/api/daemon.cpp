@@ -30,6 +30,7 @@ constexpr Duration kSweepPeriod = 100ms;
 /// The kernel would otherwise take megabytes of an unread response, which no budget of ours would see.
 constexpr int kUnsentBytesMax = 64 << 10;
 constexpr Duration kLeastPatience = 2ms;
+constexpr Duration kStuckAfter = 5ms;
 /// Beside the head, the library keeps here a copy of its cookies, a record for each header, and the reply's
 /// head.
 constexpr std::size_t kPoolBytes = 3 * kHeadBytesMax;
@@ -237,6 +238,7 @@ struct Daemon::Callbacks {
   static MHD_Result take(Daemon& daemon, Exchange& exchange, std::string_view piece) {
     Connection& state = daemon.connections_.at(exchange.connection);
     state.unread_since = kNever;
+    if (state.in_chunks) daemon.body_moved_at_ = net::now();
     exchange.body_bytes += piece.size();
     if (!exchange.response && exchange.body_bytes > kBodyBytesMax) exchange.response = body_too_large();
     const bool keeps = exchange.request.method == "POST";
@@ -309,7 +311,9 @@ Duration Daemon::patience() const {
   const Duration most = crowded ? kSweepPeriod : kGrace;
   if (MHD_get_timeout(daemon_, &wait_ms) == MHD_NO) return most;
   // The library says never to wait while it is stuck in a chunked body. What a client sends wakes us anyway.
-  const Duration least = awaits_chunks_ ? kLeastPatience : Duration{};
+  // While a body moves, the library may be right: it reads one TLS record a turn.
+  const bool may_be_stuck = awaits_chunks_ && net::now() >= body_moved_at_ + kStuckAfter;
+  const Duration least = may_be_stuck ? kLeastPatience : Duration{};
   return std::clamp<Duration>(std::chrono::milliseconds(wait_ms), least, most);
 }
 

@@ -133,6 +133,7 @@ class Daemon {
   Budget backends_;
   Budget strangers_;
   bool awaits_chunks_ = false;  ///< As of the last sweep.
+  Instant body_moved_at_ = kLongAgo;  ///< A backend's, in chunks.
   Instant next_sweep_ = kLongAgo;
   std::unordered_map<MHD_Connection*, Connection> connections_;
   std::unordered_map<RequestKey, Exchange> exchanges_;  ///< At most one for each connection.

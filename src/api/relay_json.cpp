@@ -48,11 +48,22 @@ Json games_json(const GameList& games) {
   return list;
 }
 
-Json peers_json(const reply::Status& status) {
+Json certificate_json(const Certificate* certificate) {
+  if (certificate == nullptr) return nullptr;
+  return {{"names", certificate->facts().names}, {"expires_s", certificate->facts().expires_s}};
+}
+
+bool is_entry(RelayId relay, const Mesh& mesh) {
+  const Relay* const listed = mesh.find(relay);
+  return listed != nullptr && listed->entry;
+}
+
+Json peers_json(const reply::Status& status, const Mesh& mesh) {
   Json list = Json::array();
   for (const reply::Status::Peer& peer : status.peers) {
     list.push_back({{"relay", peer.seat.relay},
                     {"site", peer.seat.site},
+                    {"entry", is_entry(peer.seat.id, mesh)},
                     {"up", peer.up},
                     {"draining", peer.draining},
                     {"same_mesh", peer.same_mesh},
@@ -169,6 +180,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"io", network.back_end},
           {"io_refusal", network.shortfall()},
           {"mesh_file", context.mesh_file},
+          {"certificate", certificate_json(context.certificate.get())},
           {"reloads", context.reloads},
           {"reload_refusal", context.reload_refusal},
           {"unresolved_names", context.unresolved_names},
@@ -191,7 +203,7 @@ Json status_json(const reply::Status& status, const Context& context) {
           {"threads", threads_json(status.shards)},
           {"games", games_json(context.games)},
           {"sites", sites_json(context)},
-          {"peers", peers_json(status)},
+          {"peers", peers_json(status, context.mesh)},
           {"counters", counters_json(status, network.counters)}};
 }
 

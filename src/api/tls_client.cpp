@@ -16,7 +16,8 @@ bool is_for(X509* certificate, const std::string& host) {
   if (is_address && lists_names) return by_address == 1;
   const unsigned flags = (is_address ? X509_CHECK_FLAG_NO_WILDCARDS : X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS) |
                          (lists_names ? X509_CHECK_FLAG_NEVER_CHECK_SUBJECT : 0);
-  return X509_check_host(certificate, host.data(), host.size(), flags, nullptr) == 1;
+  const std::size_t size = host.size() - (host.ends_with('.') ? 1 : 0);
+  return X509_check_host(certificate, host.data(), size, flags, nullptr) == 1;
 }
 
 }  // namespace

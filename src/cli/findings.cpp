@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "api/certificate.h"
 #include "cli/games.h"
 
 namespace tw::cli {
@@ -159,6 +160,16 @@ void check_builds(const MeshFile& file, const std::vector<Json>& statuses, Findi
   }
 }
 
+/// The same path may hold another relay's certificate on this machine, so only one with the same names counts.
+void check_certificate(const MeshFile& file, const Json& status, Findings& findings) {
+  const RelayEntry* const relay = file.find(name_of(status));
+  const Json served = status.value("certificate", Json());
+  if (relay == nullptr || !relay->tls || served.is_null()) return;
+  const auto here = api::read_certificate(relay->tls->certificate);
+  if (!here || served.at("names") != here->names || served.at("expires_s") >= here->expires_s) return;
+  findings.insert(fmt::format("{} serves an older certificate than the one here; copy it there and reload", name_of(status)));
+}
+
 }  // namespace
 
 std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector<Json>& statuses) {
@@ -168,6 +179,7 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
     check_peers(status, findings);
     check_standby(file, status, findings);
     check_complaints(status, findings);
+    check_certificate(file, status, findings);
   }
   check_copies(file, statuses, findings);
   check_trunks(statuses, findings);

@@ -3,10 +3,12 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <httplib.h>
 #include <poll.h>
 
 #include "api/client.h"
 #include "api/daemon.h"
+#include "net/clock.h"
 #include "tests/api/served.h"
 #include "tests/base/scratch.h"
 
@@ -224,6 +226,30 @@ TEST_F(TlsTest, SleepsWhileAHandshakeIsStalled) {
   // Every turn tries every such handshake again, so what they cost is set by how soon the next turn comes.
   const std::int64_t sleep_ms = to_ms(daemon.patience());
   EXPECT_GE(sleep_ms, 100);
+}
+
+TEST_F(TlsTest, TakesABodyOfManySmallChunksInTime) {
+  start(context_with(self_signed("relay")));
+  httplib::SSLClient backend("127.0.0.1", server_->port());
+  backend.enable_server_certificate_verification(false);
+  backend.set_bearer_token_auth(kOperator);
+  backend.set_read_timeout(60s);
+  const auto blanks = [](std::size_t offset, httplib::DataSink& sink) {
+    // The first sweep must find the body unfinished.
+    if (offset == 1) std::this_thread::sleep_for(1200ms);
+    sink.write(" ", 1);
+    if (offset == 10'000) sink.done();
+    return true;
+  };
+  const Instant began = net::now();
+  const httplib::Result result = backend.Post("/v1/matches", blanks, "application/json");
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->status, 400);
+  EXPECT_LT(to_ms(net::now() - began), 10'000);
+}
+
+TEST(Client, TakesEveryNameThatAMeshFileMayHave) {
+  EXPECT_NO_THROW(Client({.url = "http://relay_a-1.mesh.:7080"}));
 }
 
 TEST(Client, RefusesWhatHttpCannotCarry) {

@@ -1,4 +1,5 @@
 // What `mesh check` must find in a mesh file, the files that it names, and its relays.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "api/relay_json.h"
@@ -24,7 +25,7 @@ MeshFile three_sites() {
 }
 
 /// Of relays that are 5 ms apart and well, but for what `status` says.
-std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, reply::Status status = {}) {
+std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, reply::Status status = {}, std::shared_ptr<const api::Certificate> certificate = {}) {
   for (const RelayEntry& relay : file.relays) {
     status.peers.push_back({.seat = {relay.id, relay.name, relay.site},
                             .up = true,
@@ -32,7 +33,7 @@ std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, 
                             .rtt = 5ms,
                             .spare_millicores = 400});
   }
-  const api::Context context{.keyring = api::Keyring(file), .games = games, .mesh_file = file.fingerprint()};
+  const api::Context context{.keyring = api::Keyring(file), .games = games, .certificate = std::move(certificate), .mesh_file = file.fingerprint()};
   std::vector<api::Json> statuses;
   for (const reply::Status::Peer& peer : status.peers) {
     status.self = peer.seat;
@@ -67,6 +68,28 @@ TEST(Oversights, ARelayThatCannotStoreRecordingsIsNamed) {
   status.recordings.usage.trouble = "its format is too new";
   const std::vector<std::string> weaknesses = find_weaknesses(file, statuses_of(file, {}, status));
   EXPECT_THAT(weaknesses, Contains(HasSubstr("its format is too new")));
+}
+
+TEST(Oversights, ARelayThatMissedItsRenewedCertificateIsNamed) {
+  const ScratchFolder scratch;
+  const TlsFiles files{scratch.path / "relay.pem", scratch.path / "relay.key"};
+  const auto issue = [&](std::string_view name, int days) {
+    const std::string command = fmt::format(
+        "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj /CN=relay "
+        "-addext subjectAltName=DNS:{} -days {} -out '{}' -keyout '{}' 2>/dev/null",
+        name, days, files.certificate.string(), files.key.string());
+    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  };
+  MeshFile file = three_sites();
+  file.relays[0].tls = files;
+  issue("lima.test", 1);
+  const std::vector<api::Json> statuses = statuses_of(file, {}, {}, std::make_shared<api::Certificate>(files));
+  const auto older = Contains(HasSubstr("lima-1 serves an older certificate"));
+  EXPECT_THAT(find_weaknesses(file, statuses), testing::Not(older));
+  issue("oslo.test", 90);
+  EXPECT_THAT(find_weaknesses(file, statuses), testing::Not(older));
+  issue("lima.test", 90);
+  EXPECT_THAT(find_weaknesses(file, statuses), older);
 }
 
 TEST(Oversights, ATlsKeyThatEveryUserCanReadIsNamed) {

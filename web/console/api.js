@@ -1,7 +1,7 @@
 // The relay's HTTP API, as docs/api.md describes it.
 
 /**
- * @typedef {{relay: string, site: string, up: boolean, draining: boolean, same_mesh: boolean,
+ * @typedef {{relay: string, site: string, entry: boolean, up: boolean, draining: boolean, same_mesh: boolean,
  *   rtt_ms: number | null, busy: number, leading: number, standing_by: number, room: number,
  *   spare_cores: number}} Peer
  * @typedef {{site: string, latitude: number | null, longitude: number | null}} Place

@@ -53,7 +53,7 @@ const describe = ({ heard, drained, leading, busy, room }) =>
     ? drained
       ? "drained"
       : "unknown"
-    : `${decimal(leading ?? 0)} led, ${decimal(100 * (busy ?? 0))}% busy, room for ${decimal(room ?? 0)}`;
+    : `${decimal(leading ?? 0)} led, ${decimal(100 * (busy ?? 0))}% busy${room === null ? "" : `, room for ${decimal(room)}`}`;
 
 /** @type {(from: Point, to: Point, site: Site) => SVGElement} */
 function trunk([x1, y1], [x2, y2], site) {

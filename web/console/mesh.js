@@ -25,7 +25,7 @@ function summarise(peers) {
     drained: peers.every((peer) => !peer.up && peer.draining),
     leading: total("leading"),
     standingBy: total("standing_by"),
-    room: total("room"),
+    room: peers.every((peer) => peer.entry) ? null : total("room"),
     spareCores: total("spare_cores"),
     busy: busy === null ? null : busy / heard.length,
     rttMs: trips.length > 0 ? Math.min(...trips) : null,
@@ -57,7 +57,7 @@ const CONDITIONS = [
   { label: "drained", tone: "dim", fits: (peer) => !peer.up },
   { label: "draining", tone: "warn", fits: (peer) => peer.draining },
   { label: "other mesh file", tone: "warn", fits: (peer) => !peer.same_mesh },
-  { label: "full", tone: "warn", fits: (peer) => peer.room === 0 },
+  { label: "full", tone: "warn", fits: (peer) => !peer.entry && peer.room === 0 },
   { label: "up", tone: "good", fits: () => true },
 ];
 
