@@ -34,7 +34,7 @@ struct Offered {
   enum class State : std::uint8_t {
     kHeld,
     kLacking,
-    kEvicted,  ///< It has let the recording go, and has no room to spare. Try another home.
+    kEvicted,  ///< It has let the recording go, and has no room to spare for one so old. Try another home.
     kRefused,  ///< It has no room at all. Likewise.
     kBusy,     ///< Its disk is behind, or failing. Try another, and this one later.
     kLast = kBusy
@@ -65,10 +65,14 @@ struct Holdings {
   std::optional<Position> length;  ///< The least end of any last piece.
   std::vector<Span> spans;
   std::uint64_t age_us = 0;  ///< Since a seat last added to it.
+  /// If it was evicted: one that is younger than this would not be among the next to go.
+  std::uint64_t kept_age_us = 0;
   Room room;
   bool leaving = false;  ///< As in Offered.
 
-  void fields(auto& io) { io(question, readable, evicted, growing, length, spans, age_us, room, leaving); }
+  void fields(auto& io) {
+    io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving);
+  }
 };
 
 /// Of the pieces that hold this item, the one that reaches furthest.

@@ -26,7 +26,8 @@ constexpr std::size_t kParcelBytes = 512;
 
 void Outbox::add(Cut cut) {
   const bool waits = !cut.leading && !hurried_;
-  const std::optional<MatchId> ended = cut.leading && cut.label.last ? std::optional(cut.label.match) : std::nullopt;
+  const std::optional<MatchId> ended =
+      cut.leading && cut.label.last ? std::optional(cut.label.match) : std::nullopt;
   const auto entry = open({.cut = std::move(cut)});
   if (waits) return schedule(entry, host_.now() + kStandbyWait);
   pursue(entry);

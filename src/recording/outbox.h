@@ -2,8 +2,8 @@
 //
 // The authority's relay sends a piece at once. A standby's waits, then asks the homes whether they have it,
 // and nearly always drops it without ever compressing it. Nothing has to be handed over when an authority
-// fails, because nobody was relying on it. The result does not wait for the last pieces, and a standby may lack
-// them, so the other homes get spares to hold in the same way.
+// fails, because nobody was relying on it. The result does not wait for the last pieces, and a standby may
+// lack them, so the other homes get spares to hold in the same way.
 #pragma once
 
 #include <map>

@@ -47,10 +47,15 @@ std::vector<Span> short_of(const Holdings& ours, const std::vector<const Holding
   return parts;
 }
 
+/// The eviction alone does not say so: a full disk takes the newest too, and the room may have come back.
+bool is_too_old_for(const Holdings& theirs, const Holdings& ours) {
+  return theirs.evicted && ours.age_us >= theirs.kept_age_us;
+}
+
 /// A home that is full, and has about as much room as we have, evicted it for its age. Further copies go only
 /// into spare room, where they displace nothing.
 bool shows_age(const Holdings& theirs, const Holdings& ours) {
-  return theirs.evicted && theirs.spans.empty() && !theirs.room.has_spare() &&
+  return is_too_old_for(theirs, ours) && theirs.spans.empty() && !theirs.room.has_spare() &&
          theirs.room.allowed_bytes >= ours.room.allowed_bytes / 4 * 3;
 }
 
@@ -184,7 +189,8 @@ std::vector<RelayId> Sweep::takers_in(const Check& check, bool old) const {
     // It did not keep what we gave it.
     if (leaving != nullptr && (theirs.leaving || (theirs.evicted && leaving->copied.contains(check.match))))
       return true;
-    const bool needs_spare = theirs.spans.empty() && (old || theirs.evicted);
+    const bool needs_spare =
+        theirs.spans.empty() && (old || is_too_old_for(theirs, check.heard.at(host_.self())));
     return theirs.room.allowed_bytes == 0 || (needs_spare && !theirs.room.has_spare());
   });
   std::ranges::stable_sort(takers, {}, [&](RelayId taker) {

@@ -24,7 +24,8 @@ class Directory {
   [[nodiscard]] bool is_at(const std::filesystem::path& path) const {
     struct stat ours {};
     struct stat theirs {};
-    return ::fstat(descriptor_, &ours) == 0 && ::stat(path.c_str(), &theirs) == 0 && ours.st_dev == theirs.st_dev && ours.st_ino == theirs.st_ino;
+    return ::fstat(descriptor_, &ours) == 0 && ::stat(path.c_str(), &theirs) == 0 &&
+           ours.st_dev == theirs.st_dev && ours.st_ino == theirs.st_ino;
   }
   void sync() const { ::fsync(descriptor_); }
 

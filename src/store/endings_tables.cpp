@@ -81,7 +81,8 @@ LogMark EndingsTables::add(const store::LogEndings& task, std::int64_t now_s) {
 }
 
 EndingsPage EndingsTables::read(const store::ReadEndings& task) {
-  EndingsPage page{.end = task.after ? *task.after : newest(), .partial = database_.query("SELECT 1 FROM pulled WHERE relay = ?", kPartial).next()};
+  EndingsPage page{.end = task.after ? *task.after : newest(),
+                   .partial = database_.query("SELECT 1 FROM pulled WHERE relay = ?", kPartial).next()};
   sqlite::Rows fit = database_.query("SELECT 1 FROM endings WHERE position = ? AND chain = ?",
                                      stored(page.end.position), stored(page.end.chain));
   if (!fit.next()) {

@@ -25,6 +25,8 @@ constexpr std::int64_t kWrittenMax = std::int64_t{1} << 52;
 /// Evicted matches are remembered in about a sixteenth of the room, the latest first.
 constexpr std::uint64_t kBytesPerEvictedId = 1024;
 constexpr std::uint64_t kEvictedIdsMin = 1024;
+/// Two relays read the ages that a sweep compares at different moments.
+constexpr std::uint64_t kAgeSkewUs = 2'000'000;
 
 constexpr const char* kSchema = R"(
   CREATE TABLE recordings(number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, length INTEGER NOT NULL,
@@ -116,10 +118,12 @@ void RecordingsFile::guard_bare_lengths() {
        rows.next();) {
     const std::optional<MatchId> match = decode<MatchId>(rows.blob(1));
     if (match && is_bare_length(rows.integer(2)))
-      guarded.emplace_back(*match, Entry{rows.integer(0), static_cast<Position>(rows.integer(2)), rows.integer(3)});
+      guarded.emplace_back(*match,
+                           Entry{rows.integer(0), static_cast<Position>(rows.integer(2)), rows.integer(3)});
   }
   for (const auto& [match, entry] : guarded) {
-    database_.run("UPDATE recordings SET length = ? WHERE number = ?", length_column(match, entry.length), entry.number);
+    database_.run("UPDATE recordings SET length = ? WHERE number = ?", length_column(match, entry.length),
+                  entry.number);
     add_end(match, entry);
   }
   has_written_ = writes_ > noted;
@@ -165,7 +169,8 @@ Answer RecordingsFile::perform(const Offer& offer) {
   using State = Offered::State;
   const std::optional<Entry> entry = find(offer.label.match);
   if (entry && holds(*entry, offer.label)) return Offered{offer.question, State::kHeld};
-  if (!entry && is_evicted(offer.label.match) && !usage_.room().has_spare())
+  if (!entry && is_evicted(offer.label.match) && !usage_.room().has_spare() &&
+      !(offer.age_us && *offer.age_us < kept_age_us()))
     return Offered{offer.question, State::kEvicted};
   if (usage_.allowed_bytes < kUsefulBytesMin) return Offered{offer.question, State::kRefused};
   if (offer.frame.empty()) return Offered{offer.question, State::kLacking};
@@ -175,17 +180,21 @@ Answer RecordingsFile::perform(const Offer& offer) {
 
 Answer RecordingsFile::perform(const Seek& seek) {
   const std::optional<Entry> entry = find(seek.match);
-  if (!entry) return Holdings{.question = seek.question, .readable = true, .evicted = is_evicted(seek.match)};
+  const bool evicted = is_evicted(seek.match);
+  if (!entry)
+    return Holdings{.question = seek.question,
+                    .readable = true,
+                    .evicted = evicted,
+                    .kept_age_us = evicted ? kept_age_us() : 0};
   verify(seek.match, *entry);
   std::vector<Span> held = spans(*entry, {0, std::numeric_limits<Position>::max()});
   held.resize(std::min(held.size(), Holdings::kSpansMax));
-  return Holdings{
-      .question = seek.question,
-      .readable = true,
-      .evicted = is_evicted(seek.match),
-      .length = entry->length,
-      .spans = std::move(held),
-      .age_us = static_cast<std::uint64_t>(writes_ - std::clamp<std::int64_t>(entry->written, 0, writes_))};
+  return Holdings{.question = seek.question,
+                  .readable = true,
+                  .evicted = evicted,
+                  .length = entry->length,
+                  .spans = std::move(held),
+                  .age_us = age_of(entry->written)};
 }
 
 Answer RecordingsFile::perform(const Pull& pull) {
@@ -264,6 +273,18 @@ bool RecordingsFile::is_evicted(const MatchId& match) {
   return database_.query("SELECT 1 FROM evicted WHERE id = ?", ByteView{match.bytes}).next();
 }
 
+std::uint64_t RecordingsFile::age_of(std::int64_t written) const {
+  return static_cast<std::uint64_t>(writes_ - std::clamp<std::int64_t>(written, 0, writes_));
+}
+
+/// Homes date a recording a little differently, so the oldest eighth of our range counts as about to go.
+std::uint64_t RecordingsFile::kept_age_us() {
+  if (usage_.recordings == 0) return 0;
+  const std::uint64_t oldest = age_of(database_.integer("SELECT min(written) FROM recordings"));
+  const std::uint64_t newest = age_of(database_.integer("SELECT max(written) FROM recordings"));
+  return oldest - std::min(oldest, (oldest - newest) / 8 + kAgeSkewUs);
+}
+
 /// Seats cut differently when they come or go, so it is the items that count, not the piece.
 bool RecordingsFile::holds(const Entry& entry, const Label& label) {
   if (label.last && !entry.length) return false;
@@ -287,7 +308,8 @@ void RecordingsFile::add(const Offer& offer) {
 }
 
 void RecordingsFile::add_end(const MatchId& match, const Entry& entry) {
-  if (entry.length) add_piece(entry, {match, {*entry.length, *entry.length}}, encode(End{match, entry.written}));
+  if (entry.length)
+    add_piece(entry, {match, {*entry.length, *entry.length}}, encode(End{match, entry.written}));
 }
 
 void RecordingsFile::add_piece(const Entry& entry, const Label& label, ByteView frame) {
@@ -313,7 +335,8 @@ bool RecordingsFile::take_in(const LooseRow& row) {
   }
   if (const std::optional<MatchId> match = decode<MatchId>(row.blob(1)); match && row.columns.size() == 4) {
     const std::int64_t column = row.integer(2);
-    restore(*match, is_bare_length(column) ? static_cast<Position>(column) : length_in(*match, column), row.integer(3));
+    restore(*match, is_bare_length(column) ? static_cast<Position>(column) : length_in(*match, column),
+            row.integer(3));
     return true;
   }
   const Span span{static_cast<Position>(row.integer(1)), static_cast<Position>(row.integer(2))};
@@ -341,7 +364,8 @@ void RecordingsFile::restore(const MatchId& match, std::optional<Position> lengt
   if (ends) entry.length = length;
   if (entry.written == 0) entry.written = salvaged_date(written);
   writes_ = std::max(writes_, entry.written);
-  database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?", length_column(match, entry.length), entry.written, entry.number);
+  database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
+                length_column(match, entry.length), entry.written, entry.number);
   if (ends) add_end(match, entry);
 }
 

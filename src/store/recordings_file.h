@@ -52,6 +52,8 @@ class RecordingsFile : public Refuge {
   void verify(const MatchId& match, const Entry& entry);
   void drop_damaged(std::int64_t row);
   bool is_evicted(const MatchId& match);
+  [[nodiscard]] std::uint64_t age_of(std::int64_t written) const;
+  std::uint64_t kept_age_us();
   bool holds(const Entry& entry, const recording::Label& label);
   Entry find_or_add(const MatchId& match);
   void add(const recording::Offer& offer);

@@ -49,7 +49,9 @@ bool Salvager::has_bad_sectors() const {
 
 bool Salvager::has_work() {
   if (!listed_) {
-    for (const fs::path& wreck : unsalvaged_wrecks(file_)) debts_.try_emplace(wreck, Debt{.patience_ends = was_waited_for(wreck) ? Clock::now() : Clock::time_point::max()});
+    for (const fs::path& wreck : unsalvaged_wrecks(file_))
+      debts_.try_emplace(
+          wreck, Debt{.patience_ends = was_waited_for(wreck) ? Clock::now() : Clock::time_point::max()});
     listed_ = true;
   }
   std::erase_if(

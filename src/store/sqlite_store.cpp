@@ -61,7 +61,8 @@ std::optional<std::string> SqliteStore::lock() {
   if ((locked_ && locked_->is_at(folder)) || locked_.emplace(folder).lock()) return std::nullopt;
   const bool in_use = errno == EWOULDBLOCK;
   locked_.reset();
-  return fmt::format("{}: {}", folder.string(), in_use ? "another relay is using this data directory" : "cannot open and lock it");
+  return fmt::format("{}: {}", folder.string(),
+                     in_use ? "another relay is using this data directory" : "cannot open and lock it");
 }
 
 std::optional<std::string> SqliteStore::start() {

@@ -107,7 +107,8 @@ bool delete_oldest_wreck(const fs::path& file) {
 }
 
 void delete_database(const fs::path& file) {
-  for (const fs::path& part : {log_of(file), log_index_of(file), file, mark_of(file), wait_mark_of(file)}) fs::remove(part);
+  for (const fs::path& part : {log_of(file), log_index_of(file), file, mark_of(file), wait_mark_of(file)})
+    fs::remove(part);
 }
 
 }  // namespace tw

@@ -83,7 +83,8 @@ class LargeMesh : public Operator {
 
   /// No disk is emptied that has the last copy of a result, whatever becomes of those being removed.
   bool can_be_emptied(RelayId id) {
-    return std::ranges::all_of(machine(id).disk.copies(), [&](const auto& held) { return copies_of(held.first) > 1; });
+    return std::ranges::all_of(machine(id).disk.copies(),
+                               [&](const auto& held) { return copies_of(held.first) > 1; });
   }
 
   void endure(bool file_is_taken) {

@@ -134,6 +134,30 @@ TEST(MidChange, ARelayThatLacksTheNewFileCallsNoRecordingIncomplete) {
   EXPECT_EQ(why_missing(), Why::kIncomplete);
 }
 
+TEST(MidChange, ABackupFromBeforeAChangeIsNotDeniedWhileItIsCopied) {
+  Operator world(cities(0, 3));
+  world.save(2000);
+  const RelayId london = world.relay_at("london");
+  MemoryStore backup = world.machine(london).disk;
+  backup.lineage = {};
+  Plan plan = cities(0, 3);
+  plan[0].relays = 2;
+  world.rewrite_mesh(plan);
+  for (const RelayId id : world.running()) world.restart(id, id == london ? backup : MemoryStore());
+  world.machine(london).disk_delay = 200ms;
+  std::size_t denials = 0;
+  for (std::uint64_t number = 0; number < 400; ++number) {
+    world.ask(world.relay_at("paris"), request::ReadResult{numbered_match(number)},
+              [&](const Reply& reply) { denials += is<reply::NoSuchMatch>(reply) ? 1 : 0; });
+    world.run_for(20ms);
+  }
+  world.machine(london).disk_delay = 2ms;
+  world.run_for(4s);
+  EXPECT_EQ(denials, 0);
+  EXPECT_TRUE(world.all_catch_up());
+  EXPECT_TRUE(world.reads_all());
+}
+
 TEST(MidChange, ANewMeshTakesMatchesThoughOneSiteHasNeverRun) {
   MockMesh world(cities(0, 3));
   world.kill(world.relay_at("paris"));

@@ -316,7 +316,8 @@ TEST_F(Recordings, ABadPageOfTheirListCostsNoLength) {
 
   store.reset();
   sqlite::Database(file, SQLITE_OPEN_READWRITE)
-      .run_script("UPDATE recordings SET length = 10; DROP TABLE guarded; DELETE FROM pieces WHERE first = after");
+      .run_script(
+          "UPDATE recordings SET length = 10; DROP TABLE guarded; DELETE FROM pieces WHERE first = after");
   open();
   whole();
   lose_the_list();

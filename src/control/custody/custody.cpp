@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "control/results/store.h"
-
 namespace tw::control {
 namespace {
 
@@ -85,6 +83,12 @@ void Custody::disk_damaged() {
   origin_ = Origin::kOld;
   refilled_ = false;
   begin_stint();
+}
+
+void Custody::note_slots(std::span<const store::SlotDigest> held) {
+  // A backup comes with no record. If it is from under another roster, the present one stands in for that.
+  const auto is_stray = [&](const store::SlotDigest& ours) { return !homes_.includes(ours.slot, self_); };
+  if (std::exchange(unrecorded_, false) && std::ranges::any_of(held, is_stray)) add_former(lineage_.current);
 }
 
 void Custody::set_refilling(bool refilling) {

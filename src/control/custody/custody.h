@@ -12,6 +12,7 @@
 
 #include "control/custody/lineage.h"
 #include "control/results/homes.h"
+#include "control/results/store.h"
 
 namespace tw::control {
 
@@ -48,6 +49,8 @@ class Custody {
   void give_up_for(const Mesh& next);
   void take_up(const Mesh& mesh);
   void disk_damaged();
+  /// What our disk holds. Call it before any legacy is given.
+  void note_slots(std::span<const store::SlotDigest> held);
   /// We have compared with the fellow homes of all our slots.
   void refilled() { refilled_ = true; }
 
@@ -116,6 +119,7 @@ class Custody {
   bool refilled_ = false;                   ///< Since the homes last changed, or the disk was damaged.
   /// Why a disk that was empty at the start is so: we have only just joined, unless any relay met us before.
   enum class Origin : std::uint8_t { kUnknown, kJoined, kOld } origin_;
+  bool unrecorded_ = lineage_.past != Lineage::Past::kKnown;  ///< At the start, and until note_slots().
   std::int64_t expiry_written_s_ = lineage_.expired_through_s;
   bool unwritten_ = true;
 };

@@ -58,8 +58,10 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
     if (!compared.contains(id)) unseen.push_back(name);
   }
   if (leaving.empty()) return std::nullopt;
-  // Nobody waits for an entry relay, so it may have missed any number of edits. A home that stays knows better.
-  if (!lineage.current.includes(self) && leaving.size() < lineage.current.members().size()) return std::nullopt;
+  // Nobody waits for an entry relay, so it may have missed any number of edits. A home that stays knows
+  // better.
+  if (!lineage.current.includes(self) && leaving.size() < lineage.current.members().size())
+    return std::nullopt;
 
   if (const Names names = last_holders(lineage.current, next); !names.empty()) {
     return fmt::format("the mesh file leaves out every relay that holds some results ({}). {}",

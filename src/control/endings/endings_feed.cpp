@@ -70,15 +70,16 @@ void EndingsFeed::on(RelayId from, LogRead read) {
   if (page.end == after && (partial_ || !partial)) return void(pulls_.erase(entry));
 
   entry->second.give_up_at = kNever;
-  context_.on_disk(store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end, partial}},
-                   [this, from, partial, again = page.more, end = page.end](const store::Answer& answer) {
-                     pulls_.erase(from);
-                     const auto* const mark = std::get_if<LogMark>(&answer);
-                     if (mark == nullptr) return;
-                     marks_[from] = *mark;
- partial_ |= partial;
-                     if ((again || *mark != end) && !is_refilling()) pull(from);
-                   });
+  context_.on_disk(
+      store::LogEndings{std::move(page.endings), store::LogEndings::Stretch{after, page.end, partial}},
+      [this, from, partial, again = page.more, end = page.end](const store::Answer& answer) {
+        pulls_.erase(from);
+        const auto* const mark = std::get_if<LogMark>(&answer);
+        if (mark == nullptr) return;
+        marks_[from] = *mark;
+        partial_ |= partial;
+        if ((again || *mark != end) && !is_refilling()) pull(from);
+      });
 }
 
 void EndingsFeed::beat() {

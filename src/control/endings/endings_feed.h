@@ -22,9 +22,9 @@ class EndingsFeed {
   void on(RelayId from, LogRead read);
   /// The disk may no longer hold what we pulled.
   void start_over() {
- marks_.clear();
- partial_ = false;
- }
+    marks_.clear();
+    partial_ = false;
+  }
   void beat();
 
  private:

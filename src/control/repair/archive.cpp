@@ -63,6 +63,7 @@ void Archive::on(RelayId from, const Survey& survey, Instant arrival) {
   context_.on_disk(store::Summarize{}, [this, from, survey, arrival](const store::Answer& answer) {
     const auto* const summary = std::get_if<store::Summary>(&answer);
     if (summary == nullptr || survey.layout != context_.homes.layout()) return;
+    context_.custody.note_slots(summary->slots);
     answer_with(from, page_for(from, survey, *summary), arrival);
   });
 }

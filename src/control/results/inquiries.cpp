@@ -222,7 +222,8 @@ void Inquiries::judge(Open::iterator entry) {
     if (!fresh && evidence.expired + evidence.awaited >= needed) return;
     if (context_.custody.may_have_expired(stored_at_s) && evidence.expired + evidence.silent >= needed) {
       if (evidence.awaited > 0) return;
-      return finish(entry, reply::Unavailable{"the result may have expired, and too few of its homes answer", kRetryAfter});
+      return finish(entry, reply::Unavailable{"the result may have expired, and too few of its homes answer",
+                                              kRetryAfter});
     }
     std::optional<MatchResult> result = unpack_result(evidence.copy->result);
     if (result && inquiry.purpose == Purpose::kOrder) return finish(entry, reply_to(inquiry.order, *result));

@@ -65,7 +65,7 @@ class Inquiries {
     std::size_t read = 0;  ///< Homes that go by our mesh file, and could read their disks.
     std::size_t absent = 0;
     std::size_t expired = 0;  ///< Homes whose copies have.
-    std::size_t silent = 0;  ///< Homes that have not said what their disks hold.
+    std::size_t silent = 0;   ///< Homes that have not said what their disks hold.
     std::size_t awaited = 0;  ///< Homes that may yet answer, and are worth waiting for.
 
     [[nodiscard]] bool is_live() const;
