@@ -8,6 +8,7 @@
 #include "net/socket_port.h"
 #include "net/xdp/diverter.h"
 #include "net/xdp/frame_exchange.h"
+#include "net/xdp/in_turn.h"
 #include "net/xdp/packet.h"
 #include "net/xdp/receive_ring.h"
 #include "net/xdp/route_watcher.h"
@@ -28,18 +29,6 @@ struct Attachment {
   RouteWatcher routes;
   bool in_driver = false;
 };
-
-/// Takes from the front of `batch` what no datagram that `other`'s source has yet to give can precede.
-std::span<const Datagram> take_in_turn(Port::Batch& batch, const Port::Batch& other) {
-  // The two are read one after the other, and only a thread that was stopped in between need mind that.
-  constexpr Duration kReadTogether = 1ms;
-  const bool waits = batch.heard_until > other.heard_until + (other.more ? Duration{} : kReadTogether);
-  const auto is_ahead = [&](const Datagram& datagram) { return datagram.arrival > other.heard_until; };
-  const auto end = waits ? std::ranges::find_if(batch.datagrams, is_ahead) : batch.datagrams.end();
-  const std::span<const Datagram> taken{batch.datagrams.begin(), end};
-  batch.datagrams = batch.datagrams.subspan(taken.size());
-  return taken;
-}
 
 class XdpPort final : public Port {
  public:
