@@ -41,6 +41,11 @@ class Comparison {
       notebook_.broken(Promise::kOneHistory, "tick {} was confirmed, yet the result ends at {}",
                        last_confirmed, final_tick);
     }
+    for (const history::Ordered& order : facts_.history.orders) {
+      if (order.tick <= final_tick) continue;
+      notebook_.broken(Promise::kOnce, "an order was applied at tick {}, yet the result ends at {}",
+                       order.tick.value_or(Tick{}), final_tick);
+    }
     for (std::size_t player = 0; player < facts_.inputs.size(); ++player) {
       for (const InputFact& input : facts_.inputs[player]) {
         if (!input.accepted() || input.landing() <= final_tick) continue;

@@ -231,6 +231,15 @@ void doubt_order_of_commands(Facts& facts) {
   }
 }
 
+void doubt_open_orders(Facts& facts) {
+  for (const history::Ordered& order : facts.history.orders) {
+    if (order.tick) continue;
+    Tick confirmed;
+    for (const Sight& sight : facts.confirmed) confirmed = sight.at < order.sent ? sight.tick : confirmed;
+    facts.doubts.emplace_back(confirmed + 1, kLastTick);
+  }
+}
+
 }  // namespace
 
 std::uint8_t Facts::audience_of(PlayerIndex player) const {
@@ -265,6 +274,7 @@ Facts gather_facts(const MatchHistory& history, const Game& game, Notebook& note
   doubt_unheard_events(facts, std::move(events_known));
   doubt_open_inputs(facts);
   doubt_order_of_commands(facts);
+  doubt_open_orders(facts);
   return facts;
 }
 

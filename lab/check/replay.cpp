@@ -34,6 +34,17 @@ std::map<Tick, std::vector<tw_command>> commands_by_tick(const Facts& facts) {
   return by_tick;
 }
 
+std::map<Tick, std::vector<tw_order>> orders_by_tick(const Facts& facts) {
+  std::map<Tick, std::vector<tw_order>> by_tick;
+  for (const history::Ordered& given : facts.history.orders) {
+    if (!given.tick) continue;
+    tw_order& order = by_tick[*given.tick].emplace_back(
+        tw_order{.kind = TW_ORDER_COMMAND, .size = static_cast<std::uint16_t>(given.bytes.size())});
+    std::ranges::copy(given.bytes, order.bytes);
+  }
+  return by_tick;
+}
+
 }  // namespace
 
 Landed at_its_stamp(const InputFact& fact, std::size_t player, std::size_t seq) {
@@ -43,6 +54,7 @@ Landed at_its_stamp(const InputFact& fact, std::size_t player, std::size_t seq) 
 Replay::Replay(const Facts& facts, std::uint32_t depth)
     : game_(facts.game),
       commands_(commands_by_tick(facts)),
+      orders_(orders_by_tick(facts)),
       states_(depth + 1),
       view_(facts.game.table().view_bytes) {
   if (const auto refusal = game_.init(facts.history.setup, states_[0])) {
@@ -109,6 +121,10 @@ void Replay::play(Bytes& state, Tick tick, const Guess& guess) {
   if (const auto found = commands_.find(tick); found != commands_.end()) {
     all.command_count = static_cast<std::uint32_t>(found->second.size());
     all.commands = found->second.data();
+  }
+  if (const auto found = orders_.find(tick); found != orders_.end()) {
+    all.order_count = static_cast<std::uint32_t>(found->second.size());
+    all.orders = found->second.data();
   }
   ++steps_;
   if (!game_.step(state, all, events_)) throw ReplayError(fmt::format("the game failed at tick {}", tick));

@@ -1,5 +1,5 @@
-// Plays a match again from its setup, its confirmed joins and leaves, and its acknowledged inputs and
-// commands.
+// Plays a match again from its setup, its confirmed joins and leaves, and its acknowledged inputs,
+// commands and orders.
 #pragma once
 
 #include <span>
@@ -57,6 +57,7 @@ class Replay {
   std::vector<Landed> landed_;
   std::map<Tick, std::vector<tw_presence>> presence_;
   std::map<Tick, std::vector<tw_command>> commands_;
+  std::map<Tick, std::vector<tw_order>> orders_;
   std::vector<Bytes> states_;  ///< A ring, by tick.
   Tick tick_;
   std::uint64_t steps_ = 0;

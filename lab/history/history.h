@@ -83,6 +83,19 @@ struct Watching {
   void fields(auto& io) { io(delay_s, audience.scope, audience.index, diary); }
 };
 
+/// A command of the backend's that was not refused.
+struct Ordered {
+  Instant sent;              ///< For the first time.
+  std::optional<Tick> tick;  ///< Nothing if no answer came.
+  Bytes bytes;
+
+  void fields(auto& io) {
+    instant_field(io, sent);
+    io(tick, bytes);
+    io.require(bytes.size() <= TW_COMMAND_BYTES_MAX);
+  }
+};
+
 struct MatchHistory {
   MatchId match;
   GameSetup setup;             ///< As the game's `init` got it, seed included.
@@ -92,8 +105,9 @@ struct MatchHistory {
   std::vector<Trouble> troubles;
   std::vector<Watching> spectators;
   std::vector<Succession> successions;
+  std::vector<Ordered> orders;  ///< Two with one tick are taken to have been logged in this order.
 
-  void fields(auto& io) { io(match, setup, diaries, answers, troubles, spectators, successions); }
+  void fields(auto& io) { io(match, setup, diaries, answers, troubles, spectators, successions, orders); }
 };
 
 /// The game that every match of a trial played.

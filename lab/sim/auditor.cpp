@@ -52,6 +52,7 @@ void Auditor::leads(const Post& post, Epoch epoch) {
 
 void Auditor::replicated(Instant clock, const seat::Append& append) {
   successions_.overhear(append);
+  Reign* news = nullptr;
   LogIndex index = append.run.previous.index;
   for (Reader records(append.run.records); !records.empty();) {
     const auto record = Reader(records.read<ByteView>()).read<Record>();
@@ -61,14 +62,17 @@ void Auditor::replicated(Instant clock, const seat::Append& append) {
     Reign& reign = reigns_[record.epoch];
     const Instant seen = clock - length_of(Reader(record.payload).read<Tick>());
     const Instant before = std::exchange(reign.origin, std::min(reign.origin, seen));
-    if (!record.slipped || index <= reign.slip) continue;
-    reign.slip = index;
-    if (before == kNever) continue;  // The epoch has had no other clock.
-    // A slip only makes ticks due later, so the floor stands until a lead raises it.
-    reign.origin_floor = std::min(before, reign.origin_floor);
+    if (index <= reign.newest_record) continue;
+    reign.newest_record = index;
+    news = &reign;
+    if (!record.slipped || before == kNever) continue;  // In its first record, it has had no other clock.
+    // A frame can overtake the record of a slip, and then its lead is by the later clock. A slip only makes
+    // ticks due later, so the older floor stands until another lead raises it.
+    reign.origin_floor = std::min(before, reign.floor_at_last_record);
     reign.unslipped.try_emplace(clock, reign.origin_floor);
     reign.origin = seen;
   }
+  if (news != nullptr) news->floor_at_last_record = news->origin_floor;
 }
 
 void Auditor::submitted(PlayerIndex index, ConnectionId connection, InputSeq seq, const Input& input) {
@@ -210,7 +214,7 @@ void Auditor::check_joins(const Witness& confirmed) {
   for (std::size_t index = 0; index < players_.size(); ++index) {
     std::optional<Tick>& stamp = players_[index].awaits_join;
     if (!stamp) continue;
-    const bool joined = confirmed.joined_at[index] > stamp->value;
+    const bool joined = confirmed.page_of(index).joined_at[Witness::slot_of(index)] > stamp->value;
     if (!joined && Tick{confirmed.tick} <= *stamp + tick_rate_) continue;
     if (!joined)
       failures_.add(Promise::kWindow, "player {}'s stamp {} was in order, and refused", index, *stamp);
@@ -244,7 +248,8 @@ void Auditor::check_holds_acknowledged(const Witness& head, PlayerIndex viewer, 
     const std::span<const Acknowledged> all = players_[index].acknowledged;
     // Older ones have left the view's receipts. Its chain answers for them.
     for (const Acknowledged& input : all.last(std::min<std::size_t>(all.size(), 2 * Witness::kInputsKept))) {
-      const Witness::Receipt& receipt = head.receipts[index][input.seq.value % Witness::kInputsKept];
+      const Witness::Receipt& receipt =
+          head.page_of(index).receipts[Witness::slot_of(index)][input.seq.value % Witness::kInputsKept];
       if (receipt.seq > input.seq.value || (receipt.seq == input.seq.value && receipt.marks == input.mark))
         continue;
       if (!is_owed(input, index)) continue;

@@ -73,8 +73,9 @@ class Auditor {
     Instant origin = kNever;
     /// And the earliest that it can be, from the leads that frames report.
     Instant origin_floor = kLongAgo;
-    LogIndex slip;  ///< The last record that said the clock had slipped.
-    /// By when each such record left: the earliest that the origin can have been until then.
+    LogIndex newest_record;
+    Instant floor_at_last_record = kLongAgo;
+    /// By when each record of a slip left: the earliest that the origin can have been until then.
     std::map<Instant, Instant> unslipped;
     /// When each head first left, unless it was only ever seen on its way through another relay. It is 0 if
     /// the lease was in doubt.

@@ -10,6 +10,10 @@ namespace {
 
 using lab::Dice;
 
+/// Such runs cost ten to a hundred times as much as the rest.
+constexpr double kCrowdedShare = 0.02;
+constexpr double kLargeStateShare = 0.04;
+
 template <class T>
 T one_of(Dice& dice, std::initializer_list<T> choices) {
   return std::data(choices)[dice.below(choices.size())];
@@ -37,6 +41,13 @@ Layout draw_layout(Dice& dice, double extent_ms) {
                           one_of(dice, {TW_SCOPE_EVERYONE, TW_SCOPE_TEAM, TW_SCOPE_PLAYER}),
                           dice.chance(0.08) ? 2500U : 0U}};
   layout.rules.marks_writes = layout.rules.tick_rate % 30 != 0;
+  if (dice.chance(kCrowdedShare))
+    layout.rules.players_max = one_of<std::uint32_t>(dice, {10, 16, TW_PLAYERS_MAX});
+  if (dice.chance(kLargeStateShare)) {
+    layout.rules.hidden_bytes =
+        one_of<std::uint32_t>(dice, {16 << 10, 16 << 10, 64 << 10, 256 << 10, 1 << 20});
+    layout.rules.marks_writes |= layout.rules.hidden_bytes > 64 << 10;
+  }
   layout.sites.resize(layout.seats + one_of(dice, {0, 1, 1, 2}));
   for (Layout::Site& site : layout.sites) {
     site = {draw_place(dice, extent_ms), static_cast<std::uint8_t>(dice.chance(0.1) ? 2 : 1),
@@ -59,7 +70,8 @@ Entrant draw_entrant(Dice& dice, const Place& near) {
                      .move_share = one_of(dice, {0.0, 0.1, 1.0}),
                      .stray_share = dice.chance(0.1) ? 0.01 : 0,
                      .input_bytes_max = one_of<std::uint8_t>(dice, {4, 4, TW_INPUT_BYTES_MAX}),
-                     .drift_ppm = one_of(dice, {0, -300, 300})},
+                     .drift_ppm = one_of(dice, {0, -300, 300}),
+                     .commands_per_s = one_of(dice, {0.0, 0.0, 0.5, 3.0})},
           .joins_after = dice.chance(0.2) ? dice.between({}, 2s) : 0ms};
 }
 
@@ -67,9 +79,15 @@ MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
   const Place& home = layout.sites[dice.below(layout.sites.size())].place;
   MatchPlan plan;
   if (layout.sites[0].entries > 0) plan.entries = {"a"};
-  for (int count = one_of(dice, {1, 2, 2, 2, 3, 3, 6}); count > 0; --count) {
-    plan.entrants.push_back(draw_entrant(dice, home));
+  const bool crowded = layout.rules.further_pages() > 0;
+  const bool largest_inputs = dice.chance(crowded ? 0.5 : 0.05);
+  plan.entrants.resize(crowded ? layout.rules.players_max : one_of(dice, {1U, 2U, 2U, 2U, 3U, 3U, 6U}));
+  for (Entrant& entrant : plan.entrants) {
+    entrant = draw_entrant(dice, home);
+    entrant.habits.fills_inputs = largest_inputs;
+    if (largest_inputs) entrant.habits.input_bytes_max = TW_INPUT_BYTES_MAX;
   }
+  plan.orders = one_of(dice, {0U, 0U, 5U, 40U});
   if (dice.chance(0.3)) {
     plan.may_end_at = static_cast<std::uint32_t>(to_ms(dice.between(1500ms, length + 500ms)) *
                                                  layout.rules.tick_rate / 1000);
@@ -102,9 +120,10 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
   Layout layout = draw_layout(dice, one_of(dice, {0.0, 8.0, 25.0, 25.0, 60.0, 105.0, 180.0}));
   for (Layout::Site& site : std::span(layout.sites).first(entries ? 2 : 0)) site.relays += site.entries = 1;
   World world(layout, dice.next(), trace);
-  world.timeline.note("seed {}: {} relays on {} sites, groups of {}, {} Hz, trunks losing {:.1f}%", seed,
-                      world.machines.size(), layout.sites.size(), layout.seats, layout.rules.tick_rate,
-                      layout.backbone.loss_pct);
+  world.timeline.note(
+      "seed {}: {} relays on {} sites, groups of {}, {} Hz, trunks losing {:.1f}%, {} + {} bytes", seed,
+      world.machines.size(), layout.sites.size(), layout.seats, layout.rules.tick_rate,
+      layout.backbone.loss_pct, layout.rules.view_bytes(), layout.rules.hidden_bytes);
   for (const auto& machine : world.machines) {
     const Place place = world.place_of(machine->node());
     world.timeline.note("{} is relay {}, at ({:.0f}, {:.0f})", machine->relay().name, machine->node() + 1,

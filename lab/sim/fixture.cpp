@@ -76,10 +76,12 @@ void Fixture::hand_out(const reply::Created& created) {
       players[i]->join(ticket, auditor());
     });
   }
+  orders_.emplace(world_, id()).give(plan_.orders);
   follow_up();
 }
 
 void Fixture::follow_up() {
+  if (ever_saved_) orders_->stop();
   if (ending_ && !ever_saved_) any_machine().ask(request::End{id()}, [](const Reply& /*reply*/) {});
   if (ending_ || roll().newest().ending || world_.dice.chance(0.1)) {
     any_machine().ask(request::ReadResult{id()}, [this, asked = world_.timeline.now(),
@@ -110,6 +112,10 @@ bool Fixture::owes_result() const {
   return world_.sites_that_stored(id()) >= 2 + world_.disk_losses || watchdog_->group_survives();
 }
 
+bool Fixture::owes_answers() const {
+  return !orders_->all_answered() && world_.disk_losses <= 1;
+}
+
 std::optional<std::size_t> Fixture::player_left_waiting() const {
   const auto found = std::ranges::find_if(players, &Player::is_playing);
   if (found == players.end() || world_.disk_losses > 1) return std::nullopt;
@@ -117,7 +123,7 @@ std::optional<std::size_t> Fixture::player_left_waiting() const {
 }
 
 bool Fixture::is_settled() const {
-  return is_created() && (result_ ? !player_left_waiting() : !owes_result());
+  return is_created() && (result_ ? !player_left_waiting() && !owes_answers() : !owes_result());
 }
 
 void Fixture::conclude() {
@@ -129,7 +135,11 @@ void Fixture::conclude() {
   } else if (const auto player = player_left_waiting(); result_ && player) {
     failures.add("progress", "player {} of {:02x} is never told that the match is over", *player,
                  id().bytes[0]);
+  } else if (result_ && owes_answers()) {
+    failures.add("progress", "an order to {:02x} is never answered", id().bytes[0]);
   }
+  orders_->stop();
+  history_.orders = orders_->history();
   for (const auto& player : players) {
     player->stop();
     history_.diaries.insert(history_.diaries.end(), player->diaries().begin(), player->diaries().end());

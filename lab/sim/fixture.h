@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/history/history.h"
+#include "lab/sim/orders.h"
 #include "lab/sim/watchdog.h"
 #include "lab/sim/world.h"
 
@@ -28,7 +29,8 @@ class Fixture {
   /// As the API last gave it.
   [[nodiscard]] const std::optional<MatchResult>& result() const { return result_; }
 
-  /// Nothing more is owed: the result is read back and its players are told, or it is beyond saving.
+  /// Nothing more is owed: the result is read back and its players and orders are answered, or it is beyond
+  /// saving.
   [[nodiscard]] bool is_settled() const;
   /// Says what is still owed, and checks the history as a trial would.
   void conclude();
@@ -45,6 +47,7 @@ class Fixture {
   void follow_up();
   void record(Instant asked, const Reply& reply);
   [[nodiscard]] bool owes_result() const;
+  [[nodiscard]] bool owes_answers() const;
   [[nodiscard]] std::optional<std::size_t> player_left_waiting() const;
 
   World& world_;
@@ -52,6 +55,7 @@ class Fixture {
   history::MatchHistory history_;
   std::optional<Auditor> auditor_;
   std::optional<Watchdog> watchdog_;
+  std::optional<Orders> orders_;
   std::vector<NodeSet> ways_in_;
   std::optional<MatchResult> result_;
   bool ending_ = false;

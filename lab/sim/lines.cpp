@@ -9,10 +9,14 @@ namespace {
 
 /// A slower line takes so long over one full datagram that no relay has one.
 constexpr double kRelayBitsPerSecondMin = 2e6;
+/// For recruits.
+constexpr double kStatesPerSecond = 4;
 
 constexpr Duration kRecoveryMax = 8s;
 constexpr Duration kWindow = 500ms;
-/// Both allow for chance in so short a window.
+/// For which play must be back to how it was.
+constexpr Duration kSpell = 2s;
+/// Both allow for chance in so short a spell.
 constexpr double kFramesRegained = 0.75;
 constexpr double kTrafficRegained = 1.5;
 /// A relay aims at 95% of its budget, of which a little is not frames. It thins no further than this.
@@ -27,7 +31,7 @@ double between(lab::Dice& dice, double least, double most) {
 
 /// If each were a whole view.
 double frames_bit_s(const Layout& layout) {
-  return 8.0 * layout.rules.tick_rate * (sizeof(Witness) + 200.0 + layout.rules.ballast_bytes);
+  return 8.0 * layout.rules.tick_rate * (layout.rules.view_bytes() + 200.0);
 }
 
 std::vector<const Player*> players_of(const World& world) {
@@ -38,15 +42,25 @@ std::vector<const Player*> players_of(const World& world) {
   return players;
 }
 
-double fewest_frames(const World& world) {
-  return std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0);
-}
-
-/// Frames cost more from another authority, and as a game's state fills. Then a budget buys fewer of them.
-double frames_affordable(const World& world, const Fixture& match, const Service& now) {
+/// Frames cost more from another authority, and as a game's state fills. Then a budget buys fewer of them,
+/// and each player is due its share of those.
+double frames_affordable(const World& world, const Fixture& match, std::span<const double> frames_per_s,
+                         const Service& now) {
   const auto budget = static_cast<double>(world.layout.egress_bytes_per_s);
   if (budget == 0 || now.down_bytes_per_s[match.authority()] < kBudgetSpent * budget) return HUGE_VAL;
-  return fewest_frames(world);
+  const double share =
+      std::reduce(frames_per_s.begin(), frames_per_s.end()) / static_cast<double>(frames_per_s.size());
+  return std::max(share, std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0));
+}
+
+Service mean_of(std::span<const Service> windows) {
+  Service mean = windows.front();
+  for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s, &Service::down_bytes_per_s}) {
+    for (const Service& window : windows.subspan(1))
+      std::ranges::transform(mean.*field, window.*field, (mean.*field).begin(), std::plus{});
+    for (double& sum : mean.*field) sum /= static_cast<double>(windows.size());
+  }
+  return mean;
 }
 
 /// What is not back to how it was, if anything.
@@ -56,14 +70,13 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
   for (const auto& fixture : world.fixtures) {
     // A match that is over or lost has its players and its homes asking after it.
     if (!fixture->is_created() || !fixture->watchdog().expects_play()) return std::nullopt;
+    const double affordable = frames_affordable(
+        world, *fixture, std::span(now.frames_per_s).subspan(index, fixture->players.size()), now);
     for (const auto& player : fixture->players) {
-      const double had = before ? before->frames_per_s[index]
-                         : world.layout.egress_bytes_per_s > 0
-                             ? 0
-                             : kTicksWithFrames * world.layout.rules.tick_rate;
+      const double had =
+          before ? before->frames_per_s[index] : kTicksWithFrames * world.layout.rules.tick_rate;
       const double has = now.frames_per_s[index++];
-      if (player->is_playing() &&
-          has < kFramesRegained * std::min(had, frames_affordable(world, *fixture, now)))
+      if (player->is_playing() && has < kFramesRegained * std::min(had, affordable))
         return fmt::format("player node {} gets {:.0f} frames a second, and had {:.0f}", player->node(), has,
                            had);
     }
@@ -71,27 +84,6 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
   if (!before || now.all_bytes_per_s() <= kTrafficRegained * before->all_bytes_per_s()) return std::nullopt;
   return fmt::format("{:.0f} bytes a second are sent, where {:.0f} were", now.all_bytes_per_s(),
                      before->all_bytes_per_s());
-}
-
-/// What the same players get from the same mesh and the same authorities, if nothing has ever gone wrong.
-/// They are due the fewest frames that a relay thins to, whatever they got.
-Service undisturbed(World& world) {
-  World twin(world.layout, world.dice.next());
-  for (const auto& machine : world.machines)
-    twin.network.set_line(machine->node(), world.network.line(machine->node()));
-  twin.run_for(kWindow);
-  for (const auto& fixture : world.fixtures) {
-    MatchPlan plan{.entrants = fixture->plan().entrants, .entries = fixture->plan().entries};
-    if (fixture->is_created())
-      plan.pin = world.mesh->sites[world.mesh->relays[fixture->authority()].site].name;
-    for (std::size_t index = 0; index < plan.entrants.size(); ++index)
-      plan.entrants[index].joins_after = fixture->players[index]->is_playing() ? Duration{} : kForGood;
-    twin.host(std::move(plan));
-  }
-  twin.run_for(kRecoveryMax);
-  Service service = Service::during(twin, kRecoveryMax);
-  for (double& frames : service.frames_per_s) frames = std::max(frames, fewest_frames(world));
-  return service;
 }
 
 }  // namespace
@@ -103,7 +95,7 @@ void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan) {
     // A window of its longest inputs, on every tick.
     entrant.access.up_kbit_s =
         between(dice, 1, 8) * 8e-3 * layout.rules.tick_rate * (12.0 * entrant.habits.input_bytes_max + 300);
-    entrant.access.buffer_kb = between(dice, 8, 128);
+    entrant.access.buffer_kb = between(dice, 8, 128) * (1 + layout.rules.further_pages());
     entrant.access.mtu = dice.chance(0.5) ? 1280 : 0;
   }
 }
@@ -132,7 +124,7 @@ Service Service::during(World& world, Duration span) {
 std::optional<Service> Service::usual(World& world) {
   const bool settled =
       world.tally.faults == 0 && std::ranges::all_of(players_of(world), &Player::has_found_match);
-  return settled ? std::optional(during(world, kWindow)) : std::nullopt;
+  return settled ? std::optional(during(world, 2 * kWindow)) : std::nullopt;
 }
 
 double Service::all_bytes_per_s() const {
@@ -140,8 +132,8 @@ double Service::all_bytes_per_s() const {
 }
 
 void draw_relay_lines(World& world) {
-  const double needed =
-      kRelayBitsPerSecondMin + frames_bit_s(world.layout) * static_cast<double>(players_of(world).size());
+  const double needed = kRelayBitsPerSecondMin + kStatesPerSecond * 8 * world.layout.rules.hidden_bytes +
+                        frames_bit_s(world.layout) * static_cast<double>(players_of(world).size());
   for (const auto& machine : world.machines) {
     const lab::Bottleneck line{needed * between(world.dice, 1, 10), world.dice.between(20ms, 300ms)};
     world.network.set_line(machine->node(), line);
@@ -153,15 +145,10 @@ void check_recovery(World& world, const std::optional<Service>& before) {
   world.heal();
   std::vector<Service> windows;
   std::optional<std::string> lack;
-  for (Duration waited{}; waited < kRecoveryMax; waited += kWindow) {
-    lack = shortfall(world, before, windows.emplace_back(Service::during(world, kWindow)));
-    if (!lack) return;
-  }
-  // The baseline may be no measure: the authority may be further off now, or a late player just in time.
-  ++world.tally.twins;
-  const Service due = undisturbed(world);
-  for (const Service& window : windows) {
-    lack = shortfall(world, due, window);
+  for (Duration waited{}; waited < kRecoveryMax + kSpell; waited += kWindow) {
+    windows.push_back(Service::during(world, kWindow));
+    if (std::ssize(windows) < kSpell / kWindow) continue;
+    lack = shortfall(world, before, mean_of(std::span(windows).last(kSpell / kWindow)));
     if (!lack) return;
   }
   world.failures.add("recovery", "{} ms after the last fault, {}", to_ms(kRecoveryMax), lack.value_or(""));

@@ -26,8 +26,7 @@ struct Service {
 void draw_relay_lines(World& world);
 
 /// Heals the world, and fails it unless players soon get as many frames as before, for no more traffic.
-/// If it was struck before it had settled, they must get most of their ticks' frames. Failing that, it must
-/// do as well as a twin that was never struck, with its matches led from the same sites.
+/// If it was struck before it had settled, they must get most of their ticks' frames.
 void check_recovery(World& world, const std::optional<Service>& before);
 
 namespace fault {

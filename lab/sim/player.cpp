@@ -14,6 +14,12 @@ constexpr std::size_t kStrayTicksMax = 80;
 
 }  // namespace
 
+Bytes draw_command(lab::Dice& dice) {
+  Bytes bytes(dice.chance(0.1) ? std::size_t{TW_COMMAND_BYTES_MAX} : dice.below(100));
+  for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(dice.next());
+  return bytes;
+}
+
 Player::Player(Timeline& timeline, Network& network, const std::vector<lab::Link>& links,
                const Habits& habits, std::uint64_t seed)
     : timeline_(timeline),
@@ -124,6 +130,8 @@ void Player::turn() {
 }
 
 void Player::submit(std::uint32_t tick) {
+  if (habits_.commands_per_s > 0 && dice_.chance(habits_.commands_per_s / info_.tick_rate))
+    command(draw_command(dice_));
   if (dice_.chance(habits_.idle_share)) return;
   Input input{{tick}, dice_.chance(habits_.move_share) ? IfLate::kMove : IfLate::kRefuse};
   if (dice_.chance(habits_.stray_share)) {
@@ -132,7 +140,8 @@ void Player::submit(std::uint32_t tick) {
   }
   // Mostly the first bytes change and the size stays, as in a real game.
   if (dice_.chance(0.05)) pad_ = {static_cast<std::uint8_t>(dice_.below(habits_.input_bytes_max + 1))};
-  for (std::size_t i = dice_.below(pad_.size + 1); i-- > 0;)
+  if (habits_.fills_inputs) pad_.size = habits_.input_bytes_max;
+  for (std::size_t i = habits_.fills_inputs ? pad_.size : dice_.below(pad_.size + 1); i-- > 0;)
     pad_.data[i] = static_cast<std::uint8_t>(dice_.next());
   input.bytes = pad_;
 

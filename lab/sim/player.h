@@ -18,7 +18,12 @@ struct Habits {
   double stray_share = 0;  ///< Of inputs, which get a stamp that is far off.
   std::uint8_t input_bytes_max = 4;
   std::int64_t drift_ppm = 0;
+  double commands_per_s = 0;
+  bool fills_inputs = false;  ///< Each has `input_bytes_max` bytes, and all of them are new.
 };
+
+/// Mostly short, and now and then as long as may be.
+Bytes draw_command(lab::Dice& dice);
 
 class Player : public Host {
  public:

@@ -88,8 +88,7 @@ void summarize(const Sweep& sweep, const Scoreboard& board, std::ostream& out) {
       << fmt::format("{} matches: {} saved, {} lost their majority\n", sum.matches, sum.saved,
                      sum.beyond_saving)
       << fmt::format("checked {} frames, {} inputs, {} times of arrival\n", sum.frames, sum.inputs,
-                     sum.arrivals)
-      << fmt::format("{} runs missed their baseline, and were held to an undisturbed twin\n", sum.twins);
+                     sum.arrivals);
   out << (board.failed == 0
               ? "No promise was broken.\n"
               : fmt::format("{} seeds failed. To follow one: tidewater-lab sim --seed SEED{} --trace\n",

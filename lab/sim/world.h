@@ -28,7 +28,6 @@ struct Tally {
   std::uint64_t inputs = 0;
   std::uint64_t arrivals = 0;     ///< Inputs held to the window by their exact time of arrival.
   std::uint64_t lone_faults = 0;  ///< After which play had to go on within a second.
-  std::uint64_t twins = 0;        ///< Runs that fell short of their baseline, and were held to a twin.
 
   Tally& operator+=(const Tally& other);
 };

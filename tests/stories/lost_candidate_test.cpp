@@ -23,8 +23,10 @@ TEST(LostCandidate, DoesNotStrandThePlayersBehindAnEntryRelay) {
     const Node other = node_of(match.roll().newest().seats.at(2));
 
     // The heir hears that the other doubts too, and nobody but the entry relay hears it stand.
+    // That relay must not be its courier.
     fault::cut(story, heir, authority, kForGood);
     fault::cut(story, heir, other, kForGood, fault::Way::kOutOnly);
+    for (const Node seat : {authority, other}) fault::cut(story, kEntry, seat, 420ms, fault::Way::kOutOnly);
     fault::pause(story, authority, 400ms);
     story.run_for(400ms);
     story.machines[heir]->crash();

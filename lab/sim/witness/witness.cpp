@@ -35,11 +35,23 @@ std::uint32_t mix(std::uint32_t hash, const tw_input& input) {
   return hash;
 }
 
+std::size_t pages_bytes(const Witness& witness) {
+  return sizeof witness * (1 + witness.further_pages);
+}
+
 const char* init(void* state, const tw_setup* setup) {
   auto& witness = *static_cast<Witness*>(state);
   Reader reader({setup->blob.data, setup->blob.size});
-  reader(witness.may_end_at, witness.fails_at, witness.ballast_bytes);
+  reader(witness.may_end_at, witness.fails_at);
+  witness.ballast_bytes = reader.read<std::uint32_t>() & 0xffffff;
   witness.chains[0] = static_cast<std::uint32_t>(setup->seed);
+  if (!reader.empty()) {
+    witness.further_pages = reader.read<std::uint8_t>();
+    auto* const hidden = static_cast<std::uint8_t*>(state) + pages_bytes(witness) + witness.ballast_bytes;
+    std::generate_n(hidden, reader.read<std::uint32_t>(), [word = setup->seed]() mutable {
+      return static_cast<std::uint8_t>((word = word * 6364136223846793005 + 1) >> 56);
+    });
+  }
   return reader.ok() ? nullptr : "the setup is not a witness's";
 }
 
@@ -55,18 +67,21 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
   std::uint32_t chain = mix(witness.chain_at(witness.tick), tick->number);
   for (const tw_presence& presence : std::span(tick->presence, tick->presence_count)) {
     chain = mix(chain, presence.player << 8 | presence.kind);
-    if (presence.kind == TW_JOINED) witness.joined_at[presence.player] = tick->number;
+    if (presence.kind == TW_JOINED)
+      witness.page_of(presence.player).joined_at[Witness::slot_of(presence.player)] = tick->number;
   }
   for (const tw_input& input : std::span(tick->inputs, tick->input_count)) {
     if (quirks_now.poison == std::pair{input.player, input.seq}) return TW_EVENTS_PER_TICK_MAX + 1;
     chain = mix(chain, input);
-    Witness::Receipt& receipt = witness.receipts[input.player][input.seq % Witness::kInputsKept];
+    Witness::Receipt& receipt =
+        witness.page_of(input.player)
+            .receipts[Witness::slot_of(input.player)][input.seq % Witness::kInputsKept];
     const auto seq = static_cast<std::uint16_t>(input.seq);
     if (receipt.seq < seq) receipt = {seq};
     if (receipt.seq == seq) receipt.marks += mark_of(tick->number, input);
   }
   for (const tw_command& command : std::span(tick->commands, tick->command_count)) {
-    std::uint32_t& hash = witness.commands[command.player];
+    std::uint32_t& hash = witness.page_of(command.player).commands[Witness::slot_of(command.player)];
     hash = with_command(hash, tick->number, command.number, {command.bytes, command.size});
   }
   for (const tw_order& order : std::span(tick->orders, tick->order_count))
@@ -77,7 +92,7 @@ std::uint32_t step(void* state, const tw_tick* tick, tw_game_event* events) {
     witness.ending_chain = chain;
   }
   if (witness.tick % kTicksPerBallastChange == 0) {
-    std::memset(static_cast<std::uint8_t*>(state) + sizeof witness, static_cast<std::uint8_t>(chain),
+    std::memset(static_cast<std::uint8_t*>(state) + pages_bytes(witness), static_cast<std::uint8_t>(chain),
                 witness.ballast_bytes);
   }
   for (std::uint32_t index = 0; index < quirks_now.events_per_tick; ++index) {
@@ -95,16 +110,16 @@ std::uint32_t marking_step(void* state, const tw_tick* tick, tw_game_event* even
   const std::uint32_t count = step(state, tick, events);
   const auto& witness = *static_cast<const Witness*>(state);
   const std::size_t changed =
-      sizeof witness + (witness.tick % kTicksPerBallastChange == 0 ? witness.ballast_bytes : 0);
+      pages_bytes(witness) + (witness.tick % kTicksPerBallastChange == 0 ? witness.ballast_bytes : 0);
   std::memset(written, 1, (changed + TW_BLOCK_BYTES - 1) / TW_BLOCK_BYTES);
   return count;
 }
 
 void view(const void* state, tw_audience audience, void* out) {
-  if (quirks_now.view_fails_from != 0 &&
-      static_cast<const Witness*>(state)->tick >= quirks_now.view_fails_from)
+  const auto& witness = *static_cast<const Witness*>(state);
+  if (quirks_now.view_fails_from != 0 && witness.tick >= quirks_now.view_fails_from)
     throw std::runtime_error("no view");
-  std::memcpy(out, state, sizeof(Witness) + static_cast<const Witness*>(state)->ballast_bytes);
+  std::memcpy(out, state, pages_bytes(witness) + witness.ballast_bytes);
   static_cast<Witness*>(out)->audience = audience.index;
 }
 
@@ -136,14 +151,13 @@ std::uint32_t with_command(std::uint32_t hash, std::uint32_t tick, std::uint32_t
 }
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules) {
-  const auto bytes = static_cast<std::uint32_t>(sizeof(Witness) + rules.ballast_bytes);
   const LoadedGame loaded = adopt_game({.abi = TW_GAME_ABI,
                                         .struct_bytes = sizeof(tw_game),
                                         .name = "witness",
-                                        .players_max = Witness::kPlayersMax,
+                                        .players_max = rules.players_max,
                                         .tick_rate = rules.tick_rate,
-                                        .state_bytes = bytes,
-                                        .view_bytes = bytes,
+                                        .state_bytes = rules.view_bytes() + rules.hidden_bytes,
+                                        .view_bytes = rules.view_bytes(),
                                         .view_scope = rules.view_scope,
                                         .init = init,
                                         .step = step,
@@ -180,7 +194,10 @@ void count_steps(std::int64_t steps) {
 }
 
 Bytes witness_setup(const WitnessRules& rules, std::uint32_t may_end_at, std::uint32_t fails_at) {
-  return encode(may_end_at, fails_at, rules.ballast_bytes);
+  if (rules.further_pages() == 0 && rules.hidden_bytes == 0)
+    return encode(may_end_at, fails_at, rules.ballast_bytes);
+  return encode(may_end_at, fails_at, rules.ballast_bytes, static_cast<std::uint8_t>(rules.further_pages()),
+                rules.hidden_bytes);
 }
 
 }  // namespace tw::sim

@@ -9,9 +9,10 @@
 
 namespace tw::sim {
 
-/// The start of every state and view. What follows it is ballast.
+/// The start of every state and view. A larger match has more such pages, of which only the players' fields
+/// are used. What follows them is ballast.
 struct Witness {
-  static constexpr std::uint32_t kPlayersMax = 6;
+  static constexpr std::uint32_t kPlayersPerPage = 6;
   static constexpr std::uint32_t kTicksKept = 64;
   static constexpr std::uint32_t kInputsKept = 32;
 
@@ -28,16 +29,21 @@ struct Witness {
   std::uint32_t fails_at = 0;  ///< Stepping this tick breaks a limit of game.h.
   std::uint32_t ended_at = 0;
   std::uint32_t ending_chain = 0;
-  std::uint32_t ballast_bytes = 0;
+  std::uint32_t ballast_bytes : 24 = 0;
+  std::uint32_t further_pages : 8 = 0;
   std::uint32_t audience = 0;  ///< In a view. In a state, only a glitch changes it.
   /// By tick: the hash of all that happened up to it.
   std::array<std::uint32_t, kTicksKept> chains{};
-  std::array<std::uint32_t, kPlayersMax> joined_at{};                    ///< The latest time, by player.
-  std::array<std::array<Receipt, kInputsKept>, kPlayersMax> receipts{};  ///< By player, then by seq.
-  std::array<std::uint32_t, kPlayersMax> commands{};  ///< By player: with_command of all so far.
+  std::array<std::uint32_t, kPlayersPerPage> joined_at{};                    ///< The latest time, by player.
+  std::array<std::array<Receipt, kInputsKept>, kPlayersPerPage> receipts{};  ///< By player, then by seq.
+  std::array<std::uint32_t, kPlayersPerPage> commands{};  ///< By player: with_command of all so far.
   std::uint32_t orders = 0;  ///< The sum of with_command(0, tick, kind, bytes) over the backend's orders.
 
   [[nodiscard]] std::uint32_t chain_at(std::uint32_t at) const { return chains[at % kTicksKept]; }
+  /// The page that has a player's fields, at slot_of(player).
+  [[nodiscard]] const Witness& page_of(std::size_t player) const { return this[player / kPlayersPerPage]; }
+  Witness& page_of(std::size_t player) { return this[player / kPlayersPerPage]; }
+  static std::size_t slot_of(std::size_t player) { return player % kPlayersPerPage; }
 };
 
 std::uint16_t mark_of(std::uint32_t tick, const tw_input& input);
@@ -51,6 +57,14 @@ struct WitnessRules {
   std::uint32_t ballast_bytes = 0;
   bool has_public_view = false;
   bool marks_writes = false;
+  std::uint32_t players_max = Witness::kPlayersPerPage;
+  /// After the ballast, and in no view. They never change, and do not compress.
+  std::uint32_t hidden_bytes = 0;
+
+  [[nodiscard]] std::uint32_t further_pages() const { return (players_max - 1) / Witness::kPlayersPerPage; }
+  [[nodiscard]] std::uint32_t view_bytes() const {
+    return (1 + further_pages()) * std::uint32_t{sizeof(Witness)} + ballast_bytes;
+  }
 };
 
 std::shared_ptr<const Game> make_witness_game(const WitnessRules& rules);

@@ -1,0 +1,20 @@
+# K21, K22 and K29: the last seeds of 0.4.0
+
+**Found by** the sweep of a million seeds before 0.4.0. I traced them on that release.
+
+| Seeds | What the trace shows | Story |
+|---|---|---|
+| 10548912 (K21) | The client had asked for fewer confirmed views. Those that came were 6 kB, went to all six players at once, and the relay's line dropped the last player's every time. It got the frames between, so it never counted as wanting, and stayed last | Waits of 3 to 5 s, with a hundred frames and no confirmed tick. Expected to fail |
+| 10181058, 10379923, 10932009 (K21) | A run of frames was lost, on a line that loses 4 to 5%, and each repeat came later than the last | 1.26 s for 12 frames at 20 Hz. Expected to fail |
+| 10798036 (K21) | The authority was deaf to its players. One client wrote to a standby only after 700 ms, and all of its 64 open inputs were then late | None. With two interfaces, narrow uplinks and standbys up to 95 ms away, the worst of 60 runs was 448 ms |
+| 1465 with `--entries`, before the seeds were widened (K22) | The first heir's line had a queue of 570 ms. Only loss is a handicap in an election, so it won, and committed nothing for 3 s | None. Scripted, that alone cost 1.4 s at most |
+| The five of K22 | Each follows narrowed or bad links at several relays. I read their faults and elections, and found no one cause | None |
+| 10098710, 10258634 (K29) | At 128 Hz with far standbys, after the authority had been cut off from its players, one player had ten frames a second and sent about as many datagrams. My guess is that each side waits for the other's acknowledgement | None. All of 24 runs of that shape recovered |
+
+The other two seeds of K29 were only glanced at.
+
+**Not fixed.** The first row needs the order of serving to go by the last confirmed view that a player acknowledged. The second is a trade against filling a stalled line.
+
+For K22 I had a story that waited 7.8 s, with two standbys draining, and tried three ways to give a congested seat a handicap. None changed the wait, and the trace
+showed why: a sound seat had won. The wait came after that, when the seats on sound lines were no longer a majority, which I take to be a draining one that was let go (K3).
+I removed that story, and the handicaps were never tried on a true case.

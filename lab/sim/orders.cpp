@@ -1,0 +1,57 @@
+#include "lab/sim/orders.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr Duration kMeanGap = 250ms;
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+void Orders::give(unsigned count) {
+  left_ = count;
+  give_next();
+}
+
+void Orders::give_next() {
+  if (left_ == 0) return;
+  BackendOrder order{.bytes = draw_command(world_.dice)};
+  order.key[0] = static_cast<std::uint8_t>(left_--);
+  repeat(given_.emplace_back(Given{std::move(order), world_.timeline.now()}));
+  world_.timeline.after(world_.dice.exponential(kMeanGap), [this] { give_next(); });
+}
+
+/// Now and then it gives up on a request at once, so that two copies are under way together.
+void Orders::repeat(Given& given) {
+  if (given.tick) return;
+  Machine& asked = *world_.machines[world_.dice.below(world_.machines.size())];
+  asked.ask(request::Order{match_, given.order}, [this, &given](const Reply& reply) {
+    if (const auto* const applied = std::get_if<reply::Applied>(&reply)) hear(given, applied->tick);
+    const auto* const refused = std::get_if<reply::Refused>(&reply);
+    if (refused != nullptr && !refused->maybe_earlier) hear(given, {});
+  });
+  world_.timeline.after(world_.dice.between({}, world_.dice.chance(0.3) ? 100ms : kPatience),
+                        [this, &given] { repeat(given); });
+}
+
+void Orders::hear(Given& given, Tick tick) {
+  if (given.tick.value_or(tick) != tick) {
+    world_.failures.add(check::Promise::kOnce, "order {} of {:02x} was given tick {}, and then {}",
+                        given.order.key[0], match_.bytes[0], *given.tick, tick);
+  }
+  given.tick = tick;
+}
+
+bool Orders::all_answered() const {
+  return std::ranges::all_of(given_, [](const Given& given) { return given.tick.has_value(); });
+}
+
+std::vector<history::Ordered> Orders::history() const {
+  std::vector<history::Ordered> all;
+  for (const Given& given : given_) {
+    if (given.tick != Tick{}) all.push_back({given.at, given.tick, given.order.bytes});
+  }
+  return all;
+}
+
+}  // namespace tw::sim

@@ -1,0 +1,41 @@
+// The backend's orders to one match. Each is repeated, through any relay, until its outcome is known.
+#pragma once
+
+#include <deque>
+
+#include "lab/history/history.h"
+#include "lab/sim/world.h"
+
+namespace tw::sim {
+
+class Orders {
+ public:
+  Orders(World& world, const MatchId& match) : world_(world), match_(match) {}
+
+  /// Gives so many commands, at random times from now on.
+  void give(unsigned count);
+  /// Gives no more.
+  void stop() { left_ = 0; }
+
+  [[nodiscard]] bool all_answered() const;
+  /// Those that were applied, or may have been.
+  [[nodiscard]] std::vector<history::Ordered> history() const;
+
+ private:
+  struct Given {
+    BackendOrder order;
+    Instant at;
+    std::optional<Tick> tick{};  ///< 0 if it was refused.
+  };
+
+  void give_next();
+  void repeat(Given& given);
+  void hear(Given& given, Tick tick);
+
+  World& world_;
+  MatchId match_;
+  unsigned left_ = 0;
+  std::deque<Given> given_;
+};
+
+}  // namespace tw::sim
