@@ -76,6 +76,7 @@ void Bot::act(Instant now) {
     leave_at_ = kNever;
     deaf_at_ = now + kListenAfterLeaving;
     silent_ = true;
+    session_.diary.write(now, history::Stopped{});
     end_play(now, true);
   }
   if (now >= restart_at_) restart(now);

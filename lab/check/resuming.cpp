@@ -21,14 +21,17 @@ std::vector<Instant> progress_times(const Facts& facts) {
   return times;
 }
 
-/// Whether a player was there to see play resume. One that had fallen silent may have timed out.
+/// Whether that client was there to see play resume. One that had fallen silent may have timed out.
+bool watched(const Facts& facts, std::size_t diary, Instant from, Instant until) {
+  const Stay& stay = facts.stays[diary];
+  return stay.stopped > until && std::ranges::any_of(facts.inputs[stay.player], [&](const InputFact& input) {
+           return input.diary == diary && input.judged_at <= from && input.judged_at > from - kResumeMax;
+         });
+}
+
 bool was_watched(const Facts& facts, Instant from, Instant until) {
-  for (const std::vector<InputFact>& inputs : facts.inputs) {
-    for (const InputFact& input : inputs) {
-      const bool playing = input.judged_at <= from && input.judged_at > from - kResumeMax;
-      const Instant stopped = facts.stays[input.diary].stopped;
-      if (playing && stopped > until) return true;
-    }
+  for (std::size_t diary = 0; diary < facts.stays.size(); ++diary) {
+    if (watched(facts, diary, from, until)) return true;
   }
   return false;
 }
@@ -39,6 +42,72 @@ Instant deadline(const Facts& facts, Instant since) {
     if (trouble.lapse && trouble.from <= since + kResumeMax) since = std::max(since, trouble.until);
   }
   return since + kResumeMax;
+}
+
+struct Wait {
+  Instant from;
+  Instant until;
+
+  [[nodiscard]] std::string describe() const {
+    return until == kNever ? "again" : fmt::format("for {} ms", to_ms(until - from));
+  }
+};
+
+/// Frames that were under way still arrive after the failure, so look at each wait that begins soon.
+std::optional<Wait> long_wait(const std::vector<Instant>& progress, const history::Trouble& failure) {
+  Instant since = failure.from;
+  for (auto next = std::ranges::upper_bound(progress, since);
+       next != progress.end() && since < failure.from + kResumeMax; since = *next++) {
+    if (*next - since > kResumeMax) return Wait{since, *next};
+  }
+  return std::nullopt;
+}
+
+/// How one client was served.
+struct Service {
+  std::vector<Instant> progress;
+  Duration line_stall{};  ///< Its longest wait away from any failure, if that was long enough for a stall.
+  bool untimed = false;   ///< It depends on more than its own line and the seats.
+};
+
+Service service_of(const Facts& facts, std::size_t diary) {
+  Service service;
+  bool closed = false;
+  facts.history.diaries[diary].read([&](Instant at, const history::Entry& entry) {
+    service.untimed |= std::holds_alternative<history::Untimed>(entry);
+    closed |= std::holds_alternative<down::Closed>(entry);
+    if (!std::holds_alternative<history::Confirmed>(entry) && !std::holds_alternative<down::Closed>(entry))
+      return;
+    const Instant since = service.progress.empty() ? at : service.progress.back();
+    const auto explains = [&](const history::Trouble& trouble) {
+      return trouble.from <= at && since <= trouble.until;
+    };
+    if (!closed && at - since > kRewindWindow && std::ranges::none_of(facts.history.troubles, explains))
+      service.line_stall = std::max(service.line_stall, at - since);
+    service.progress.push_back(std::max(at, since));
+  });
+  if (!closed && !facts.confirmed.empty() && facts.stays[diary].confirmed < facts.confirmed.back().tick)
+    service.progress.push_back(kNever);
+  return service;
+}
+
+/// The match resumed in time, and must have done so for each player. Returns whether that could be settled.
+bool check_each_player(const Facts& facts, const history::Trouble& failure, Notebook& notebook) {
+  bool settled = true;
+  for (std::size_t diary = 0; diary < facts.stays.size(); ++diary) {
+    const Service service = service_of(facts, diary);
+    const std::optional<Wait> wait = long_wait(service.progress, failure);
+    if (!wait || !watched(facts, diary, wait->from, wait->from + kResumeMax)) continue;
+    const Instant due = deadline(facts, wait->from) + service.line_stall;
+    if (service.untimed || wait->until <= due || due > failure.until || facts.stays[diary].stopped <= due) {
+      settled = false;
+      continue;
+    }
+    notebook.broken(Promise::kSavedAndResumed,
+                    "after the authority failed, player {} got no confirmed tick {}",
+                    facts.stays[diary].player, wait->describe());
+  }
+  return settled;
 }
 
 }  // namespace
@@ -52,20 +121,18 @@ void check_resuming(const Facts& facts, Notebook& notebook) {
 
   for (const history::Trouble& trouble : facts.history.troubles) {
     if (!trouble.must_resume) continue;
-    // Frames that were under way still arrive after the failure, so look at each wait that begins soon.
-    Instant since = trouble.from;
-    auto next = std::ranges::upper_bound(progress, since);
-    while (next != progress.end() && since < trouble.from + kResumeMax && *next - since <= kResumeMax) {
-      since = *next++;
+    const std::optional<Wait> wait = long_wait(progress, trouble);
+    if (!wait) {
+      ++notebook.counts(check_each_player(facts, trouble, notebook)).resumptions;
+      continue;
     }
-    const bool stalled = next != progress.end() && since < trouble.from + kResumeMax;
-    const Instant due = deadline(facts, since);
+    const Instant due = deadline(facts, wait->from);
     // Past the trouble's end, another fault may have struck the group.
-    const bool overdue = stalled && *next > due && due <= trouble.until && was_watched(facts, since, due);
-    ++notebook.counts(!stalled || overdue).resumptions;
+    const bool overdue = wait->until > due && due <= trouble.until && was_watched(facts, wait->from, due);
+    ++notebook.counts(overdue).resumptions;
     if (!overdue) continue;
     notebook.broken(Promise::kSavedAndResumed, "after the authority failed, no tick was confirmed {}",
-                    *next == kNever ? "again" : fmt::format("for {} ms", to_ms(*next - since)));
+                    wait->describe());
   }
 }
 

@@ -8,9 +8,6 @@
 namespace tw::check {
 namespace {
 
-/// The promptest of an epoch's frames leaves this soon after its tick is due.
-constexpr Duration kClockSlack = 5ms;
-
 /// When the successor was first sure to be handed an input, by the client that submitted it.
 std::optional<Instant> reached(std::span<const Delivery> deliveries, std::span<const InputFact> inputs,
                                InputSeq seq, RelayId successor) {

@@ -6,8 +6,6 @@
 namespace tw::check {
 namespace {
 
-/// The authority's clock is judged by its frames, which leave a little after their ticks are due.
-constexpr Duration kClockSlack = 50ms;
 /// A verdict needs a commit, and a frame that shows its tick. Neither takes this long while frames flow.
 constexpr Duration kVerdictWaitMax = 1s;
 
@@ -32,9 +30,11 @@ class WindowCheck {
   }
 
  private:
+  /// Whether what was delivered then may have been lost. An authority's failure costs its successor nothing.
   [[nodiscard]] bool troubled(Instant at) const {
     return std::ranges::any_of(facts_.history.troubles, [&](const history::Trouble& trouble) {
-      return trouble.from - kRewindWindow <= at && at <= trouble.until + kRewindWindow;
+      return !trouble.must_resume && trouble.from - kRewindWindow <= at &&
+             at <= trouble.until + kRewindWindow;
     });
   }
 
@@ -54,7 +54,7 @@ class WindowCheck {
     // A client stops repeating an input whose window has ended, and then those after it wait for it.
     if (late_until_ > input.input.stamp + facts_.window() && !is_justified(input)) return false;
     const Duration lateness = *input.delivered - *due;
-    if (lateness < kRewindWindow - kClockSlack && !is_justified(input)) {
+    if (lateness < kRewindWindow - clocks_.slack(epoch) && !is_justified(input)) {
       notebook_.broken(Promise::kWindow,
                        "player {}'s seq {} was delivered {} ms after tick {} was due, yet not applied there",
                        player_, seq_, to_ms(lateness), input.input.stamp);
@@ -99,6 +99,8 @@ class WindowCheck {
     const Stay& stay = facts_.stays[input.diary];
     const Duration waited = stay.newest_at - *input.delivered;
     if (stay.newest.epoch != input.submitted_after.epoch || waited < kVerdictWaitMax) return false;
+    // While a fault keeps it from committing, a match goes on for less than a second.
+    if (stay.newest.head < input.input.stamp + facts_.tick_rate()) return false;
     const auto held_it_up = [&](const history::Trouble& trouble) {
       return trouble.lapse && trouble.until > *input.delivered &&
              trouble.from < *input.delivered + kVerdictWaitMax;

@@ -92,7 +92,7 @@ struct MissedEvents {
   void fields(auto& io) { io(from, to); }
 };
 
-/// The bot listens no more: it restarts, or the trial is over. One that only leaves keeps listening.
+/// The bot is owed nothing more: it restarts, or the trial is over, or it has left and only listens.
 struct Stopped {
   void fields(auto& /*io*/) {}
 };

@@ -229,9 +229,9 @@ std::vector<history::Trouble> Story::troubles() const {
     for (const Seating& seating : seatings_) {
       const Interval both = seating.during.within({strike.from, strike.until + kLeftOutAfterFault});
       if (both.length() == 0s) continue;
-      if (seating.any_seat([&](RelayNumber relay) { return strike.touches(relay); })) {
-        troubles.push_back({both.from, both.until});
-      }
+      // Players that cannot hear their authority give up their links to it. No other fault loses a datagram
+      // that was handed to a relay which goes on leading.
+      if (strike.blocks_players_from(seating.authority)) troubles.push_back({both.from, both.until});
     }
   }
   for (const Interval& lapse : around_.lapses) {

@@ -234,6 +234,16 @@ TEST_F(ReportTest, TheCheckerIsToldOfDatagramsThatTheAuthoritysKernelDropped) {
               ElementsAre(testing::Field(&history::Trouble::from, kStart + 3s)));
 }
 
+TEST_F(ReportTest, TheWindowIsExcusedByNoFaultButOneThatPartsPlayersFromTheirAuthority) {
+  strike({.kind = Fault::Kind::kKill}, {kParis}, 1s);
+  strike({.kind = Fault::Kind::kPause, .length = 100ms}, {kLondon}, 2s);
+  strike({.kind = Fault::Kind::kCut, .length = 1s}, {kLondon}, 3s, {kAmsterdam});
+  EXPECT_THAT(Story(record, around).troubles(), IsEmpty());
+  strike({.kind = Fault::Kind::kIsolate, .length = 1s}, {kLondon}, 6s);
+  EXPECT_THAT(Story(record, around).troubles(),
+              ElementsAre(testing::Field(&history::Trouble::from, kStart + 6s)));
+}
+
 TEST_F(ReportTest, TheCheckerIsToldOfALapseAndStillJudgesTheFailoverThatMetIt) {
   strike({.kind = Fault::Kind::kKill}, {kLondon}, 5s);
   around.lapses.push_back({kStart + 5100ms, kStart + 6s});

@@ -1,0 +1,106 @@
+// The checker holds a trial to the whole window, and each player to the second.
+#include <gmock/gmock.h>
+
+#include "lab/check/rules.h"
+#include "lab/sim/witness/witness.h"
+
+namespace tw::check {
+namespace {
+
+using namespace history;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint32_t kLastTick = 400;
+constexpr std::uint32_t kRefusedTick = 100;
+
+Instant due(std::uint32_t tick) {
+  return Instant{1s + Duration{1s} * tick / 60};
+}
+
+/// What befalls one of two players, each of whom sends an input for every tick.
+struct Lot {
+  std::optional<Duration> refused_after{};  ///< The input for `kRefusedTick` came so late, and was refused.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> silences{};  ///< Between these ticks it hears nothing.
+  std::uint32_t ticks_to_confirm = 2;
+};
+
+class Strictness : public testing::Test {
+ protected:
+  void play(PlayerIndex player, const Lot& lot) {
+    Diary& diary = match_.diaries.emplace_back(player);
+    diary.write(due(0), Joined{});
+    InputSeq judged;
+    for (std::uint32_t now = 1; now <= kLastTick; ++now) {
+      const InputSeq seq{now - 1};
+      diary.write(due(now), Submitted{seq, {{now}}});
+      if (now == kRefusedTick && lot.refused_after)
+        diary.write(due(now) + *lot.refused_after, Delivered{seq});
+      const auto is_silent = [&](const auto& span) { return span.first < now && now < span.second; };
+      if (std::ranges::any_of(lot.silences, is_silent)) continue;
+      diary.write(due(now), Provisional{{1}, {now}});
+      if (now <= lot.ticks_to_confirm) continue;
+      diary.write(due(now), Confirmed{{now - lot.ticks_to_confirm}});
+      for (; judged.value < now - lot.ticks_to_confirm; ++judged) {
+        const bool refused = lot.refused_after && judged.value + 1 == kRefusedTick;
+        diary.write(due(now),
+                    Judged{judged, refused ? Verdict{Fate::kTooLate, 10} : Verdict{Fate::kApplied}});
+      }
+    }
+  }
+
+  std::vector<std::string> complaints(const Lot& lot) {
+    match_.diaries.clear();
+    play(0, {.ticks_to_confirm = lot.ticks_to_confirm});
+    play(1, lot);
+    Notebook notebook(match_.match);
+    const Facts facts = gather_facts(match_, *game_, notebook);
+    check_window(facts, notebook);
+    check_resuming(facts, notebook);
+    unsettled_ = notebook.findings.unchecked.resumptions;
+    std::vector<std::string> all;
+    for (const Violation& violation : notebook.findings.violations) all.push_back(violation.evidence);
+    return all;
+  }
+
+  void fail_authority_at(std::uint32_t tick) { match_.troubles = {{due(tick), due(tick) + 2s, true}}; }
+
+  std::shared_ptr<const Game> game_ = sim::make_witness_game({});
+  MatchHistory match_{.setup = {7, sim::witness_setup({}), {2, GameSetup::Player{}}}};
+  std::uint64_t unsettled_ = 0;
+};
+
+TEST_F(Strictness, TheWindowIsJudgedToWithinFiveMilliseconds) {
+  EXPECT_THAT(complaints({.refused_after = 144ms}), ElementsAre(HasSubstr("seq 99 was delivered")));
+  EXPECT_THAT(complaints({.refused_after = 146ms}), IsEmpty());
+}
+
+TEST_F(Strictness, FramesThatTheGateMayAllHaveHeldGiveARougherClock) {
+  EXPECT_THAT(complaints({.refused_after = 144ms, .ticks_to_confirm = 10}), IsEmpty());
+  EXPECT_THAT(complaints({.refused_after = 99ms, .ticks_to_confirm = 10}), testing::SizeIs(1));
+}
+
+TEST_F(Strictness, TheWindowIsJudgedJustAfterAFailure) {
+  fail_authority_at(kRefusedTick - 30);
+  EXPECT_THAT(complaints({.refused_after = 50ms}), ElementsAre(HasSubstr("seq 99 was delivered")));
+}
+
+TEST_F(Strictness, OneServedPlayerDoesNotMeetTheSecondForAnother) {
+  fail_authority_at(200);
+  EXPECT_THAT(complaints({.silences = {{200, 259}}}), IsEmpty());
+  EXPECT_THAT(complaints({.silences = {{200, 261}}}),
+              ElementsAre(HasSubstr("player 1 got no confirmed tick for 1016 ms")));
+  EXPECT_THAT(complaints({.silences = {{200, kLastTick + 1}}}),
+              ElementsAre(HasSubstr("player 1 got no confirmed tick again")));
+}
+
+TEST_F(Strictness, ALineThatStallsExcusesOnlyTheLengthOfItsStallsAndThatIsCounted) {
+  fail_authority_at(200);
+  EXPECT_THAT(complaints({.silences = {{50, 70}, {200, 279}}}), IsEmpty());
+  EXPECT_EQ(unsettled_, 1);
+  EXPECT_THAT(complaints({.silences = {{50, 70}, {200, 281}}}), testing::SizeIs(1));
+}
+
+}  // namespace
+}  // namespace tw::check
