@@ -140,11 +140,16 @@ void check_heirless_end(Case& c, const Outage& outage) {
       c.overlaps_episode({outage.span.began, due}, is_beyond_one_fault) || was_lost_before(c, outage)) {
     return;
   }
-  // The backend may not have asked just then, and a client that gets no final state tells of it 2 s later.
+  // With no player on a clean link to be told, only the backend can know, and it may not have asked just
+  // then.
+  const bool awaited = std::ranges::any_of(c.match.connections, [&](const Connection& connection) {
+    return connection.clean_link && connection.joined <= outage.span.began &&
+           std::min({connection.left, connection.revoked, connection.closing.at, connection.stopped}) > due;
+  });
   const bool seen_unfinished = std::ranges::any_of(c.match.answers, [&](const Answer& answer) {
     return answer.call == Call::kResult && answer.status == 409 && answer.asked > due;
   });
-  c.require("heirless-match-ends", !seen_unfinished && c.saved_at <= due + 2s, [&] {
+  c.require("heirless-match-ends", !seen_unfinished && c.saved_at <= due + (awaited ? 0s : 2s), [&] {
     return fmt::format(
         "its only right seat, on relay {}, failed at {:.3f} s, and it was called saved at {:.3f} s",
         outage.relay, seconds(outage.span.began), seconds(c.saved_at));

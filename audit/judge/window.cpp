@@ -88,8 +88,12 @@ bool may_have_dropped(const Case& c, const Fate& fate, uint32_t relay) {
 }
 
 // Whether it surely arrived at that epoch's relay inside the window of a tick that was due no sooner.
-bool was_in_time(const Case& c, const Fate& fate, const Reign& reign, Time due) {
-  return reached(fate, reign) < due + kWindow - kClockSlack && !may_have_dropped(c, fate, *reign.relay());
+bool was_in_time(Case& c, const Fate& fate, const Reign& reign, Time due) {
+  if (reached(fate, reign) >= due + kWindow - kClockSlack) return false;
+  if (!may_have_dropped(c, fate, *reign.relay())) return true;
+  c.count(fate.verdict->fate == TW_FATE_APPLIED ? "inputs that may have been dropped, and kept their tick"
+                                                : "inputs that may have been dropped, and lost their tick");
+  return false;
 }
 
 void check_within_epoch(Case& c, const Fate& fate, uint32_t epoch, const Reign& reign) {

@@ -132,7 +132,6 @@ Saboteur::Fault Saboteur::cut_off(const Target& target, Episode& episode) {
   const Time length = dice_.one_in(3) ? dice_.between(80ms, 400ms) : dice_.between(1200ms, 3s);
   episode.what += fmt::format("cut {} off from {} for {} ms, {}", name_of(target),
                               from == "one site" ? site_name(peer) : from, length / 1ms, kWays[way]);
-  episode.loses_datagrams = true;
 
   std::vector<std::pair<uint32_t, uint32_t>> links;
   for (uint32_t end = 0; end <= kAllPlayers; ++end) {

@@ -16,7 +16,7 @@ Episode Saboteur::ambush() {
   Episode episode = begin(site);
   episode.what = fmt::format("deafen and pause {}, then let it hear, then wake it", relay_name(relay));
   episode.faults = 1;
-  episode.loses_datagrams = true;
+  episode.loses_datagrams = shape_.throng && shape_.xdp;  // As in any pause.
 
   network_.blinker(relay);
   begin_outage(Outage::Kind::kCut, {relay}, episode);
@@ -66,7 +66,8 @@ Episode Saboteur::starve() {
   episode.what = fmt::format("starve {} for {} ms, {}", name_of_one_or_all(relays), 2 * half / 1ms,
                              by_signals ? "by stops and starts" : "on a crowded core");
   episode.faults = 1;
-  episode.starves = episode.loses_datagrams = true;
+  episode.starves = true;
+  episode.loses_datagrams = shape_.xdp;  // What a socket drops is seen as an overflow.
 
   in_halves(3, episode, [&] {
     by_signals ? stutter(relays, now() + half) : crowd(relays, 4 + dice_.below(12), now() + half);

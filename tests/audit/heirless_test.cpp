@@ -159,6 +159,15 @@ TEST_F(Heirless, TheMatchEndsWithinFourSecondsAndWaitsThreeUnlessItsAuthorityWas
   }
 }
 
+TEST_F(Heirless, APlayerWhoWaitsIsToldOfTheEndWithinTheFourSeconds) {
+  strike(Kind::kKill, kAuthority);
+  end_after(4002ms);
+  match_.answers.erase(match_.answers.begin());
+  EXPECT_THAT(broken(), ElementsAre("heirless-match-ends"));
+  player().stopped = kStruck + 1s;
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Heirless, AMatchThatLostItsMajorityEarlierIsOwedNoResult) {
   strike(Kind::kKill, kAuthority, kNever, kStruck + 45s);
   const Episode both{.began = kStruck,

@@ -1,0 +1,13 @@
+# W6: the audit's excuses
+
+**Found by** a reading of the checks against the promises. [K12](K12-result-without-verdicts.md), [K30](K30-drain-ended-diverging-match.md) and [K6](K6-dead-authority-awaited.md) took some excuses with them.
+
+**Removed.**
+
+- `heirless-match-ends` gave a client 2 s more to hear of the end, for a delay that is gone. A player on a clean link must now be told in time. `Heirless.APlayerWhoWaitsIsToldOfTheEndWithinTheFourSeconds` failed on the old judge.
+- Cuts and starvation were recorded as faults that lose datagrams, so the window was not judged near them. A cut loses none that counts as sent, and what a starved relay's socket drops is seen as an overflow.
+  This change is in what the live run records, and has no unit test. On AF_XDP starvation is still excused, since nothing outside sees a ring fill.
+
+What is still excused for a possible drop is now counted, by whether it kept its tick.
+
+**Kept, because their bugs are open.** A diverging game may wait 3 s for its only right seat (K6), and a thread that is stopped as it sends may deliver one frame late (K14).
