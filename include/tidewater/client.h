@@ -284,7 +284,7 @@ typedef enum tw_close_cause {
   TW_CLOSE_SAVED,
   TW_CLOSE_LEFT,          /* tw_client_leave was called. */
   TW_CLOSE_REPLACED,      /* The same player joined from another client. */
-  TW_CLOSE_PRESUMED_LOST, /* The match lost most of its relays for good. */
+  TW_CLOSE_PRESUMED_LOST, /* It has no result, and its seats are not playing it. It may yet come back. */
   TW_CLOSE_NO_SUCH_MATCH,
   TW_CLOSE_UNREACHABLE,        /* For two minutes of trying, no relay led to the match. */
   TW_CLOSE_REVOKED,            /* The backend kicked or replaced the player, or issued it a newer ticket. */
