@@ -312,8 +312,8 @@ components:
       headers: &retry {Retry-After: {description: In seconds., schema: {type: integer}}}
       content: *error
     Refused:
-      description: The order is not applied, and never will be; but see `maybe_applied`.
-      x-codes: [match_over, order_id_reused, limit_reached]
+      description: The order is not applied, and never will be; but see `maybe_applied`. Or no spectator could see the match.
+      x-codes: [match_over, order_id_reused, limit_reached, not_watchable]
       content: *error
     Gone:
       description: Only a match that is presumed lost may come back.

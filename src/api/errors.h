@@ -23,6 +23,7 @@ inline constexpr Error kNotRecorded{404, "not_recorded"};
 inline constexpr Error kMethodNotAllowed{405, "method_not_allowed"};
 inline constexpr Error kNotFinished{409, "not_finished"};
 inline constexpr Error kMatchOver{409, "match_over"};
+inline constexpr Error kNotWatchable{409, "not_watchable"};
 inline constexpr Error kOrderIdReused{409, "order_id_reused"};
 inline constexpr Error kLimitReached{409, "limit_reached"};
 inline constexpr Error kPresumedLost{410, "presumed_lost"};

@@ -36,6 +36,13 @@ HttpResponse issue(Wish wish, const report::Details::Live& live, const Mesh& mes
     return error_response(
         kNoSuchPlayer, fmt::format("player must be less than {}, the match's players", live.players.size()));
   }
+  // A spectator's relay runs the game.
+  const auto may_show = [&](const Relay& relay) {
+    return !relay.is_private && (live.allowed_sites.empty() ||
+                                 std::ranges::count(live.allowed_sites, mesh.sites[relay.site].name) != 0);
+  };
+  if (std::ranges::none_of(mesh.relays, may_show))
+    return error_response(kNotWatchable, "no relay at the match's sites has a public address");
   const Whereabouts& where = live.whereabouts;
   Json tickets = Json::array();
   for (; tickets.size() < wish.count; ++wish.grant.serial)

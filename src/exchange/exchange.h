@@ -184,8 +184,9 @@ struct Details {
     std::string reference;
     Tick confirmed;
     std::vector<Player> players;
+    std::vector<std::string> allowed_sites{};  ///< As in its MatchSpec.
 
-    void fields(auto& io) { io(whereabouts, reference, confirmed, players); }
+    void fields(auto& io) { io(whereabouts, reference, confirmed, players, allowed_sites); }
   };
   std::optional<Live> live;  ///< Nothing unless the shard leads the match, and holds its lease.
 };
@@ -197,8 +198,9 @@ struct Obeyed {
     std::uint8_t player_count = 0;
     std::uint8_t tick_rate = 0;
     std::uint16_t view_bytes = 0;
+    SecretMark secret_mark{};  ///< Of the secret that its key is to come from.
 
-    void fields(auto& io) { io(team, player_count, tick_rate, view_bytes); }
+    void fields(auto& io) { io(team, player_count, tick_rate, view_bytes, secret_mark); }
   };
 
   RelayId asker{};

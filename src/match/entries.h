@@ -163,11 +163,18 @@ struct Checked {
   void fields(auto& io) { io(through); }
 };
 
+/// The ticket that the last order issued for this player has its key from that secret.
+struct Issued {
+  SecretMark secret_mark{};
+
+  void fields(auto& io) { io(secret_mark); }
+};
+
 }  // namespace entry
 
-using Entry =
-    std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending, entry::Concluded,
-                 entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged, entry::Heard,
-                 entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked, entry::Stirred>;
+using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
+                           entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
+                           entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
+                           entry::Stirred, entry::Issued>;
 
 }  // namespace tw

@@ -123,6 +123,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
           },
           [&](const entry::Commanded& commanded) { return apply_command(player, commanded); },
           [&](const entry::Ordered& ordered) { return apply_order(player, ordered); },
+          [&](const entry::Issued& issued) {
+            orders_.issues.push_back({player, entrant.pass.ticket, issued.secret_mark});
+            return orders_.issues.size() <= orders_.receipts.size();
+          },
           [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
           [&](const entry::Checked& checked) {
             checked_ = checked.through;

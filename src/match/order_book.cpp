@@ -21,6 +21,12 @@ void OrderBook::seal(Tick tick) {
   before.erase(before.begin(), before.begin() + count);
 }
 
+SecretMark OrderBook::secret_mark_of(PlayerIndex player, TicketNumber ticket) const {
+  const auto found = std::ranges::find_if(
+      issues, [&](const Issue& issue) { return issue.player == player && issue.ticket == ticket; });
+  return found != issues.end() ? found->secret_mark : SecretMark{};
+}
+
 const std::string& OrderBook::name_of(PlayerIndex player, const MatchSpec& spec) const {
   const auto last =
       std::ranges::find(replacements.rbegin(), replacements.rend(), player, &Replacement::player);
@@ -28,12 +34,12 @@ const std::string& OrderBook::name_of(PlayerIndex player, const MatchSpec& spec)
 }
 
 void OrderBook::fields(Writer& io) const {
-  io(receipts, replacements, before);
+  io(receipts, replacements, issues, before);
   for (const tw_order& order : open) io(order.kind, order.player, ByteView{order.bytes, order.size});
 }
 
 void OrderBook::fields(Reader& io) {
-  io(receipts, replacements, before);
+  io(receipts, replacements, issues, before);
   const std::size_t open_count = before.size();
   io.require(open_count <= receipts.size() && receipts.size() <= kOrdersMax &&
              std::ranges::is_sorted(receipts, {}, &Receipt::tick));

@@ -33,6 +33,15 @@ struct OrderBook {
     void fields(auto& io) { io(player, tick, first_seq, newcomer, figures); }
   };
 
+  /// Which secret a ticket's key came from.
+  struct Issue {
+    PlayerIndex player = 0;
+    TicketNumber ticket = 0;
+    SecretMark secret_mark{};
+
+    void fields(auto& io) { io(player, ticket, secret_mark); }
+  };
+
   /// What an order changed of its player's place, in case the game never gets as far as its tick.
   struct Before {
     Pass pass;
@@ -43,6 +52,7 @@ struct OrderBook {
 
   std::vector<Receipt> receipts;  ///< In the order logged, which is that of their ticks.
   std::vector<Replacement> replacements;
+  std::vector<Issue> issues;
   /// What the game has yet to be told in a sealed tick: the orders of the last receipts.
   std::vector<tw_order> open;
   std::vector<Before> before;  ///< One for each of those.
@@ -50,6 +60,7 @@ struct OrderBook {
   [[nodiscard]] std::span<const tw_order> at(Tick tick) const;
   void seal(Tick tick);
 
+  [[nodiscard]] SecretMark secret_mark_of(PlayerIndex player, TicketNumber ticket) const;
   /// Who holds a player's place now.
   [[nodiscard]] const std::string& name_of(PlayerIndex player, const MatchSpec& spec) const;
 

@@ -53,6 +53,7 @@ OrderOutcome Referee::obey(const BackendOrder& order) {
   }
   if (ledger_.orders().at(tick).size() >= kOrdersPerTickMax) ++tick;
   ledger_.write(order.player, entry::Ordered{tick, order}, draft_.entries);
+  if (order.issues_ticket()) ledger_.write(order.player, entry::Issued{order.secret_mark}, draft_.entries);
   return receipts.back();
 }
 

@@ -9,6 +9,7 @@ OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
   const OrderBook& book = ledger.orders();
   const auto last = std::span(book.receipts).last(std::min(book.receipts.size(), OrderHistory::kReceiptsMax));
   OrderHistory history{static_cast<std::uint32_t>(book.receipts.size()), {last.begin(), last.end()}};
+  history.earlier.assign(book.receipts.begin(), book.receipts.end() - std::ssize(last));
   for (std::size_t player = 0; player < ledger.players().size(); ++player)
     history.kicked |= ledger.players()[player].pass.kicked ? 1U << player : 0;
   std::vector<std::string> names = spec.player_names;

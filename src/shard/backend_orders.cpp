@@ -17,14 +17,21 @@ void Authority::obey(const order::Obey& obey) {
   const tw_game& game = charter_.game->table();
   const std::vector<GameSetup::Player>& roster = charter_.spec.setup.players;
   const PlayerIndex player = obey.order.player;
+  BackendOrder order = obey.order;
+  order.secret_mark = secret_mark(context_.mesh().secret, charter_.id);
+  const OrderOutcome outcome = sessions_.obey(order);
+  const auto* const receipt = std::get_if<Receipt>(&outcome);
+  const SecretMark mark =
+      receipt != nullptr ? ledger().orders().secret_mark_of(player, receipt->ticket) : SecretMark{};
   answers_owed_.push_back({group_.log().last(),
                            {.asker = obey.asker,
                             .question = obey.question,
-                            .outcome = sessions_.obey(obey.order),
+                            .outcome = outcome,
                             .terms = {.team = player < roster.size() ? roster[player].team : std::uint8_t{0},
                                       .player_count = static_cast<std::uint8_t>(roster.size()),
                                       .tick_rate = static_cast<std::uint8_t>(game.tick_rate),
-                                      .view_bytes = static_cast<std::uint16_t>(game.view_bytes)}}});
+                                      .view_bytes = static_cast<std::uint16_t>(game.view_bytes),
+                                      .secret_mark = mark}}});
 }
 
 /// A receipt also waits until the game has stepped its tick, since a game that breaks may never get there.

@@ -145,6 +145,7 @@ void Authority::announce(Kind kind, RelayId other, Instant now) {
 
 report::Details::Live Authority::details() const {
   report::Details::Live live{whereabouts(), charter_.spec.reference, referee_.gate().committed().sealed};
+  live.allowed_sites = charter_.spec.allowed_sites;
   // A backend that is told so stops asking for the end, which a takeover must therefore keep.
   live.whereabouts.ending = referee_.gate().committed().ending;
   const std::span<const Ledger::Player> players = referee_.ledger().players();

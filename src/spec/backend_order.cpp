@@ -1,8 +1,12 @@
 #include "spec/backend_order.h"
 
-#include "crypto/keys.h"
-
 namespace tw {
+
+SecretMark secret_mark(const Secret& secret, const MatchId& match) {
+  SecretMark mark;
+  std::copy_n(derive(secret, "secret mark", match).begin(), mark.size(), mark.begin());
+  return mark;
+}
 
 std::uint32_t content_of(const BackendOrder& order) {
   const Secret hash = keyed_hash({}, encode(order));

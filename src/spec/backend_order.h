@@ -5,12 +5,17 @@
 #include <string>
 
 #include "base/wire.h"
+#include "crypto/keys.h"
 #include "protocol/terms.h"
 
 namespace tw {
 
 /// A hash of the backend's own name for an order. Two orders with one key are the same order.
 using OrderKey = std::array<std::uint8_t, 12>;
+
+/// Tells the two secrets of a rotation apart, and gives neither away.
+using SecretMark = std::array<std::uint8_t, 4>;
+SecretMark secret_mark(const Secret& secret, const MatchId& match);
 
 struct BackendOrder {
   enum class Kind : std::uint8_t { kKick, kReplace, kReissue, kCommand, kLast = kCommand };
@@ -20,6 +25,8 @@ struct BackendOrder {
   PlayerIndex player = 0;  ///< 0 for a command.
   std::string name;        ///< Of a replacement.
   Bytes bytes;             ///< A replacement's setup, or the command.
+  SecretMark
+      secret_mark{};  ///< Of the authority's secret. It is no part of the order's content, nor of its fields.
 
   [[nodiscard]] bool issues_ticket() const { return kind == Kind::kReplace || kind == Kind::kReissue; }
 

@@ -76,6 +76,9 @@ struct OrderHistory {
   std::vector<Receipt> receipts;
   std::uint32_t kicked = 0;  ///< A bit for each player whose last order was a kick.
   std::vector<Former> former_players;
+  /// Those before `receipts`. There may be too many for one message, so they are not among the fields: homes
+  /// store them apart (control/results/receipt_pages.h).
+  std::vector<Receipt> earlier{};
 
   [[nodiscard]] bool empty() const { return count == 0; }
   void fields(auto& io) { io(count, receipts, kicked, former_players); }

@@ -64,7 +64,7 @@ TEST(RepeatedOrders, TheFirstOfSeventyGetsItsTickAfterTheSave) {
   };
   ASSERT_EQ(tick_of_repeat(69), ticks[69]);
   const Tick first = tick_of_repeat(0);
-  KNOWN_BUG("K15") EXPECT_EQ(first, ticks[0]);
+  EXPECT_EQ(first, ticks[0]);
 }
 
 TEST(RepeatedOrders, AReissueGetsTheSameKeyAfterTheSecretsAreSwapped) {
@@ -86,7 +86,7 @@ TEST(RepeatedOrders, AReissueGetsTheSameKeyAfterTheSecretsAreSwapped) {
   ASSERT_EQ(key(), first);
   use_secrets(next_secret, stage.mesh->secret);
   const Secret repeated = key();
-  KNOWN_BUG("K15") EXPECT_TRUE(repeated == first);
+  EXPECT_TRUE(repeated == first);
 }
 
 /// Three relays whose datagrams and steps take time, so that admission has something to measure.

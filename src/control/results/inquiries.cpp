@@ -225,11 +225,7 @@ void Inquiries::judge(Open::iterator entry) {
       return finish(entry, reply::Unavailable{"the result may have expired, and too few of its homes answer",
                                               kRetryAfter});
     }
-    std::optional<MatchResult> result = unpack_result(evidence.copy->result);
-    if (result && inquiry.purpose == Purpose::kOrder) return finish(entry, reply_to(inquiry.order, *result));
-    if (result) return finish(entry, reply::Saved{std::move(*result)});
-    return finish(entry,
-                  reply::Unavailable{"the result is in a newer format than this relay reads", kRetryAfter});
+    return read(entry, evidence.copy->result);
   }
   if (context_.now >= inquiry.started_at + kInquiryTimeMax) return give_up(entry, evidence);
   if (evidence.expired > 0) return;
@@ -249,6 +245,32 @@ void Inquiries::judge(Open::iterator entry) {
   if (evidence.copy != nullptr || evidence.awaited > 0) return;
   if (evidence.whereabouts != nullptr) return judge_silence(entry, evidence);
   if (evidence.unsaved) finish(entry, reply::NoSuchMatch{});
+}
+
+void Inquiries::read(Open::iterator entry, ByteView packed) {
+  Inquiry& inquiry = entry->second;
+  const reply::Unavailable unreadable{"the result is in a newer format than this relay reads", kRetryAfter};
+  if (!inquiry.search) {
+    if (is_receipt_page(packed)) return finish(entry, reply::NoSuchMatch{});
+    std::optional<MatchResult> result = unpack_result(packed);
+    if (!result) return finish(entry, unreadable);
+    if (inquiry.purpose != Purpose::kOrder) return finish(entry, reply::Saved{std::move(*result)});
+    inquiry.search.emplace(*result, inquiry.order.key);
+  } else if (!inquiry.search->read(packed)) {
+    return finish(entry, unreadable);
+  }
+  const std::optional<MatchId> page = inquiry.search->next();
+  if (!page) return finish(entry, reply_to(inquiry.order, inquiry.search->found()));
+
+  Inquiry next{.id = inquiry.id,
+               .purpose = inquiry.purpose,
+               .match = *page,
+               .started_at = inquiry.started_at,
+               .order = std::move(inquiry.order),
+               .sent = inquiry.sent,
+               .search = inquiry.search};
+  close(entry);
+  ask(open_.emplace(context_.new_question(), std::move(next)).first);
 }
 
 void Inquiries::judge_silence(Open::iterator entry, const Evidence& evidence) {
@@ -335,6 +357,10 @@ void Inquiries::beat() {
 
 void Inquiries::finish(Open::iterator entry, Reply reply) {
   const Inquiry& inquiry = entry->second;
+  // Releases up to 0.4 saved no pages, and a page may expire just before its result.
+  if (inquiry.search &&
+      (std::holds_alternative<reply::NoSuchMatch>(reply) || std::holds_alternative<reply::Expired>(reply)))
+    reply = reply::Refused{OrderRefusal::kMatchOver, true};
   const bool undecided = std::holds_alternative<reply::Unavailable>(reply) ||
                          std::holds_alternative<reply::PresumedLost>(reply) ||
                          std::holds_alternative<reply::NoSuchMatch>(reply) ||

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "control/results/receipt_pages.h"
 #include "control/results/saver.h"
 
 namespace tw::control {
@@ -51,6 +52,8 @@ class Inquiries {
     std::optional<Whereabouts> first_seen;  ///< As the latest authority to answer first gave them.
     BackendOrder order;
     bool sent = false;  ///< The order has left for a seat, so it may be applied whatever we hear.
+    /// For an order whose match is saved. `match` is then the id of the page that is being read.
+    std::optional<ReceiptSearch> search{};
     std::function<void(const Reply&)> then;  ///< In place of a reply to the host.
   };
   using Open = std::map<Question, Inquiry>;
@@ -83,6 +86,8 @@ class Inquiries {
   [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
   [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence& evidence);
   void judge(Open::iterator entry);
+  /// What the homes hold is saved.
+  void read(Open::iterator entry, ByteView packed);
   void judge_silence(Open::iterator entry, const Evidence& evidence);
   [[nodiscard]] bool is_in_steady_touch(const Relay& relay) const;
   [[nodiscard]] bool cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const;

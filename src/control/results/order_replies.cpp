@@ -12,10 +12,14 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
   if (!order.issues_ticket()) return applied;
 
   const Mesh& mesh = *context.mesh;
+  // A repeat gets the key that the order first had, for as long as that opens anything.
+  const bool swapped =
+      mesh.other_secret && secret_mark(*mesh.other_secret, match) == obeyed.terms.secret_mark;
+  const Secret& secret = swapped ? *mesh.other_secret : mesh.secret;
   Ticket& ticket =
       applied.ticket.emplace(Ticket{.match = match,
                                     .player = order.player,
-                                    .key = player_key(mesh.secret, match, order.player, receipt->ticket),
+                                    .key = player_key(secret, match, order.player, receipt->ticket),
                                     .team = obeyed.terms.team,
                                     .player_count = obeyed.terms.player_count,
                                     .tick_rate = obeyed.terms.tick_rate,
@@ -26,14 +30,10 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
   return applied;
 }
 
-Reply reply_to(const BackendOrder& order, const MatchResult& result) {
-  const std::vector<Receipt>& receipts = result.orders.receipts;
-  if (const auto known = std::ranges::find(receipts, order.key, &Receipt::key); known != receipts.end()) {
-    if (known->content != content_of(order)) return reply::Refused{OrderRefusal::kKeyReused};
-    return reply::Applied{known->tick};
-  }
-  if (result.orders.count == receipts.size()) return reply::Refused{OrderRefusal::kMatchOver};
-  return reply::Refused{OrderRefusal::kMatchOver, true};
+Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved) {
+  if (!saved) return reply::Refused{OrderRefusal::kMatchOver};
+  if (saved->content != content_of(order)) return reply::Refused{OrderRefusal::kKeyReused};
+  return reply::Applied{saved->tick};
 }
 
 }  // namespace tw::control

@@ -9,6 +9,6 @@ Reply reply_to(const BackendOrder& order, const MatchId& match, const report::Ob
                const Context& context);
 
 /// The match is over, and the order may have been applied before that.
-Reply reply_to(const BackendOrder& order, const MatchResult& result);
+Reply reply_to(const BackendOrder& order, const std::optional<Receipt>& saved);
 
 }  // namespace tw::control

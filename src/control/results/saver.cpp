@@ -1,5 +1,9 @@
 #include "control/results/saver.h"
 
+#include <set>
+
+#include "control/results/receipt_pages.h"
+
 namespace tw::control {
 namespace {
 
@@ -24,7 +28,21 @@ Saver::Saving* Saver::open(const store::Copy& copy) {
   return &saving;
 }
 
+bool Saver::save_pages(const MatchResult& result) {
+  bool saved = true;
+  std::shared_ptr<const MatchResult> waiting;
+  for (const store::Copy& page : receipt_pages_of(result)) {
+    Saving* const saving = open(page);
+    saved = saved && saving != nullptr && saving->copy.settled;
+    if (saving == nullptr) continue;
+    if (!waiting) waiting = std::make_shared<const MatchResult>(result);
+    saving->before = waiting;
+  }
+  return saved;
+}
+
 void Saver::save(const MatchResult& result) {
+  if (!open_.contains(result.match) && !save_pages(result)) return;
   Saving* const saving = open({result.match, pack_result(result)});
   if (saving == nullptr) return;
   saving->ours = true;
@@ -69,6 +87,7 @@ void Saver::on(RelayId from, const Kept& kept) {
   saving.give_up_at = context_.now + kPersistence;
   for (const RelayId home : homes)
     detours_.ask(home, Settled{kept.match}, context_.now >= saving.go_round_at);
+  if (const std::shared_ptr<const MatchResult> result = saving.before) save(*result);
   if (!saving.ours) return;
   ++context_.counters.results_saved;
   on_saved_(kept.match);
@@ -81,14 +100,20 @@ void Saver::distrust(RelayId home) {
 void Saver::beat() {
   for (auto entry = open_.begin(); entry != open_.end();) {
     Saving& saving = entry->second;
-    const bool over = context_.now >= saving.give_up_at || (context_.now >= saving.send_at && !send(saving));
+    // A page that every home has is remembered all the same, or it could be saved again while others are.
+    const bool over = context_.now >= saving.give_up_at ||
+                      (context_.now >= saving.send_at && !send(saving) && !saving.before);
     entry = over ? open_.erase(entry) : std::next(entry);
   }
 }
 
 std::size_t Saver::unsaved() const {
-  return std::ranges::count_if(
-      open_, [](const auto& entry) { return entry.second.ours && !entry.second.copy.settled; });
+  std::set<MatchId> matches;
+  for (const auto& [id, saving] : open_) {
+    if (!saving.copy.settled && (saving.ours || saving.before))
+      matches.insert(saving.before ? saving.before->match : id);
+  }
+  return matches.size();
 }
 
 }  // namespace tw::control

@@ -13,7 +13,8 @@ class Saver {
   /// Past this, a result waits in its match, which offers it again every second.
   static constexpr std::size_t kOpenMax = 20'000;
 
-  /// `on_saved` is called for results that a shard of ours finished, perhaps more than once.
+  /// `on_saved` is called for results that a shard of ours finished, perhaps more than once. A result's pages
+  /// of receipts are saved before it is sent anywhere.
   Saver(Context& context, const Watch& watch, Detours& detours, std::function<void(const MatchId&)> on_saved)
       : context_(context), watch_(watch), detours_(detours), on_saved_(std::move(on_saved)) {}
 
@@ -35,8 +36,9 @@ class Saver {
   };
 
   struct Saving {
-    store::Copy copy;   ///< Settled once it is saved.
-    bool ours = false;  ///< A shard is waiting.
+    store::Copy copy;                             ///< Settled once it is saved.
+    bool ours = false;                            ///< A shard is waiting.
+    std::shared_ptr<const MatchResult> before{};  ///< A page's: the result that waits for it.
     std::map<RelayId, Word> kept;
     Duration backoff{};
     Instant go_round_at;  ///< From then on, homes are also written to by detours.
@@ -45,6 +47,8 @@ class Saver {
   };
 
   Saving* open(const store::Copy& copy);
+  /// Whether they are all saved by now.
+  bool save_pages(const MatchResult& result);
   /// Returns whether any home was still worth sending to.
   bool send(Saving& saving);
 

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "control/results/receipt_pages.h"
+
 namespace tw::control {
 namespace {
 
@@ -15,7 +17,9 @@ void SeatCopies::on(const report::Unsaved& unsaved) {
   const MatchId& match = unsaved.result.match;
   const Question question = context_.new_question();
   open_.emplace(question, Guest{match});
-  context_.on_disk(store::Put{{match, pack_result(unsaved.result)}},
+  std::vector<store::Copy> copies = receipt_pages_of(unsaved.result);
+  copies.push_back({match, pack_result(unsaved.result)});
+  context_.on_disk(store::PutAll{std::move(copies)},
                    [this, question, match, seats = unsaved.seats](const store::Answer& answer) {
                      if (!std::holds_alternative<store::Done>(answer)) return void(open_.erase(question));
                      open_.at(question).forget_at = context_.now + kWaitForOthers;

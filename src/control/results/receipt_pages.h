@@ -1,0 +1,38 @@
+// The receipts that a result has no room for. They are sorted by key and cut into pages, and each page is
+// stored as a result is, under an id of the match's slot. So it has the same homes, and is repaired and
+// expires alike.
+#pragma once
+
+#include "control/results/store.h"
+#include "spec/match_spec.h"
+
+namespace tw::control {
+
+/// None for most matches.
+std::vector<store::Copy> receipt_pages_of(const MatchResult& result);
+/// Whether a stored copy is such a page, and no result.
+bool is_receipt_page(ByteView packed);
+
+/// Finds an order's receipt by halving, a page at a time.
+class ReceiptSearch {
+ public:
+  ReceiptSearch(const MatchResult& result, const OrderKey& key);
+
+  /// The id of the page to read next. Nothing once the search is over.
+  [[nodiscard]] std::optional<MatchId> next() const;
+  /// False if that is no page.
+  [[nodiscard]] bool read(ByteView packed);
+  /// Once it is over, nothing means that the match never took the order.
+  [[nodiscard]] const std::optional<Receipt>& found() const { return found_; }
+
+ private:
+  [[nodiscard]] std::size_t middle() const { return (begin_ + end_) / 2; }
+
+  MatchId match_;
+  OrderKey key_;
+  std::size_t begin_ = 0;  ///< The pages that may yet hold it.
+  std::size_t end_ = 0;
+  std::optional<Receipt> found_;
+};
+
+}  // namespace tw::control
