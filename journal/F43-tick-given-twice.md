@@ -1,4 +1,4 @@
-# F43, second half: ticks were given for stamping twice
+# F43: ticks were given for stamping twice, and predictions lacked inputs
 
 **Found by** the independent test of clients. After a takeover of 2 s, `tw_client_tick_to_stamp` stepped back by 60 ticks, against
 its header. The fix for [F18](F18-pause-played-out.md) makes the clock slip in more cases, so this was mended with it.
@@ -18,3 +18,17 @@ lost may have 64 inputs open.
 ahead for another reason waits for the match to catch up.
 
 **Test.** `Stamps.NoneIsGivenTwiceOrSkippedForLongWhenTheMatchClockSlips` in `tests/client/stamps_test.cpp`, which failed before the fix.
+
+## Predictions that lacked accepted inputs
+
+**Found by** the same test (`prediction-drops-late-inputs`). Over half of a late player's predictions lacked one to three inputs, so its character jittered.
+
+**Cause.** A client leaves out of its prediction every input that is heard and stamped no later than the head. The authority called an input heard once it was logged, though its replay might be put off for
+50 ms, or it might have been moved past the head.
+
+**Fix.** `heard_count` stops at the first such input that the frame's state lacks. A second count in the frame would have needed a new message to ask for it, and done nothing for released clients. The lead in a frame is that of the last input heard,
+so the authority now keeps one for each of a player's last 64. With only the newest, a player whose inputs are always moved might never have had a lead, and never have corrected its clock.
+
+**Cost.** 256 bytes for each player. A late player repeats its inputs for up to 50 ms longer, and gets about 20 leads a second and not 60.
+
+**Test.** `Predictions.OfALatePlayerHoldEveryInputOnce`, which was expected to fail until now.

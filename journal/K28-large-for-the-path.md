@@ -14,3 +14,5 @@ mends released libraries too.
 **Costs.** One optional message. On a narrow path a spectator's picture stops for a second or two each minute, when the full size is tried again.
 
 **Tests.** The third and fourth `NarrowPaths` stories, which were expected to fail until now.
+
+**The view that is larger than a buffer** had the same cause as [F42](F42-pieces-never-added-up.md), and is still open for players. That file says what was tried.

@@ -9,12 +9,15 @@
 
 namespace tw {
 
-/// One piece of such a message. If a piece is lost, so is the message.
+/// One piece of such a message. If a piece is lost, so is the message, unless it goes again under its number.
 struct Piece {
   static constexpr std::size_t kBytesMax = 1152;
   static constexpr std::size_t kCountMax = 64;
   /// The most that its code and other fields add to its bytes.
   static constexpr std::size_t kOverheadBytes = 10;
+  /// On a link, a message of more than this that goes again keeps its number, so many times.
+  static constexpr std::size_t kAddsUpFromBytes = 2 * kBytesMax;
+  static constexpr std::uint8_t kRepeatsMax = 12;
 
   std::uint32_t message = 0;  ///< Counts such messages on the channel.
   std::uint8_t index = 0;
@@ -42,6 +45,8 @@ void for_each_piece(std::uint32_t number, ByteView message, const auto& visit,
 /// Puts together the pieces of a channel's last few messages, in any order.
 class Assembler {
  public:
+  static constexpr std::size_t kMessagesMax = 16;
+
   /// The whole message, if this was its last missing piece. Good until the next call.
   std::optional<ByteView> add(const Piece& piece);
 
@@ -54,7 +59,7 @@ class Assembler {
     std::array<std::uint16_t, Piece::kCountMax> sizes{};
   };
 
-  std::array<Partial, 16> partials_;
+  std::array<Partial, kMessagesMax> partials_;
 };
 
 }  // namespace tw

@@ -16,6 +16,10 @@ constexpr Duration kSmallerFor = 5s;
 constexpr std::int64_t kApartRateMax = 600'000;
 /// No burst stands for more time than this.
 constexpr Duration kBurstMax = 120ms;
+/// With more, a client would take its path for dead.
+constexpr Duration kHeadStartMax = 80ms;
+constexpr Duration kHeadStartStep = 20ms;
+constexpr int kHeadStartDecay = 32;
 
 down::EventBatch batch_of(const EventFeed::Source& source, EventNumber from, EventNumber until,
                           BatchSize size) {
@@ -34,14 +38,26 @@ Duration patience(const EventFeed::Source& source) {
 
 }  // namespace
 
+/// No time-out could allow for every game's loop and every line's jitter. A batch has failed once the client
+/// has its frame or a later one, and still lacks it.
+std::size_t EventFeed::large_allowance(const Source& source, Instant now) {
+  if (carried_) {
+    const bool failed = next_ < carried_->end;
+    if (failed && source.acknowledged < carried_->frame) return 0;
+    head_start_ = failed ? std::min(head_start_ + kHeadStartStep, kHeadStartMax)
+                         : head_start_ - head_start_ / kHeadStartDecay;
+    carried_.reset();
+  }
+  return large_.allowance(next_, {}, now);
+}
+
 std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::size_t body_bytes,
                                                      Instant now) {
   if (next_ >= source.confirmed) return std::nullopt;
   // An empty batch still says that there are more, and which are forgotten.
   if (owes_apart(source.confirmed)) return batch_of(source, next_, source.confirmed, {});
 
-  const std::size_t large =
-      is_far_behind(source.confirmed) ? large_.allowance(next_, patience(source), now) : 0;
+  const std::size_t large = is_far_behind(source.confirmed) ? large_allowance(source, now) : 0;
   // A final frame with no events says that there are no more.
   if (large == 0 && !source.final &&
       now - in_frame_at_ < source.path.base_round_trip() / kBatchesPerRoundTrip)
@@ -51,7 +67,10 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
       LargeBatches::kMessageBytesMax - std::min(body_bytes, LargeBatches::kMessageBytesMax);
   down::EventBatch batch =
       batch_of(source, next_, source.confirmed, {down::EventBatch::kUsualCount, std::min(large, room)});
-  if (large != 0) large_.sent(batch.end, source.confirmed, now);
+  if (large == 0) return batch;
+  large_.sent(batch.end, source.confirmed, now);
+  carried_ = {source.frame, batch.end};
+  held_until_ = now + head_start_;
   return batch;
 }
 

@@ -20,6 +20,8 @@ class EventFeed {
     std::uint8_t team = 0;
     const congestion::Controller& path;
     bool final = false;
+    FrameNumber frame{};         ///< The match's numbers for its newest,
+    FrameNumber acknowledged{};  ///< and for the newest that the client is known to have.
   };
   /// Returns the bytes that it took.
   using Send = std::function<std::size_t(down::Events)>;
@@ -32,12 +34,16 @@ class EventFeed {
   /// For a frame whose body has so many bytes.
   [[nodiscard]] std::optional<down::EventBatch> for_frame(const Source& source, std::size_t body_bytes,
                                                           Instant now);
+  /// A frame that went now might overtake the last large batch, and the client would then ignore that.
+  [[nodiscard]] bool holds_frames(Instant now) const { return now < held_until_; }
   /// That frame left some to send_apart().
   [[nodiscard]] bool owes_apart(EventNumber confirmed) const { return apart_ && is_far_behind(confirmed); }
   /// Sends what is due. Returns the bytes.
   std::size_t send_apart(const Source& source, const Send& send, Instant now);
 
  private:
+  /// The bytes that a large batch may have now, or 0.
+  [[nodiscard]] std::size_t large_allowance(const Source& source, Instant now);
   [[nodiscard]] bool is_far_behind(EventNumber confirmed) const {
     return confirmed - next_ > std::int64_t{down::EventBatch::kUsualCount};
   }
@@ -46,6 +52,13 @@ class EventFeed {
   Instant in_frame_at_ = kLongAgo;
   bool apart_ = false;
   LargeBatches large_;
+  struct Carried {
+    FrameNumber frame;
+    EventNumber end;
+  };
+  std::optional<Carried> carried_;  ///< The large batch whose fate is not known yet.
+  Duration head_start_{};           ///< Of such a batch over the next frame. It grows while they fail.
+  Instant held_until_ = kLongAgo;
 
   EventNumber sent_end_;  ///< All before this have been sent apart, or are acknowledged.
   EventNumber due_end_;   ///< All before this are to be acknowledged by `due_at_`.

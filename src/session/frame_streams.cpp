@@ -31,6 +31,10 @@ constexpr std::int64_t kAloneRateMax = 80'000;
 constexpr std::int64_t kAloneRateMin = 4'000;
 constexpr int kAloneBackoff = 3;
 constexpr Duration kAloneGapMin = 120ms;
+/// Frames that lean on a large one are of no use until all of it has come, and must leave numbers for then.
+constexpr std::int64_t kAgeWhileRepeating = 20;
+/// A fresh frame is the better one, where it is likely to arrive.
+constexpr std::uint8_t kTriesBeforeRepeats = 2;
 constexpr Duration kRerouteGap = 50ms;
 /// Beyond a round trip, after which a frame that is not acknowledged counts as missed. With less, a brief
 /// stall of the relay would send all its players' frames by detours.
@@ -129,8 +133,13 @@ bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration 
        stream.unreported -= up::Report::kDatagramsCounted)
     stream.controller.count(up::Report::kDatagramsCounted, 0, pieces);
   const Duration age = age_of(sent.at_us, arrival);
-  stream.controller.confirmed({sent.bytes, arrival - age}, held, arrival);
-  if (stream.alone_took == Duration{}) stream.alone_took = age;
+  if (stream.repeats > 0 && number == stream.baseline.own) {
+    // There is no telling which copy completed it.
+    stream.controller.progressed(arrival);
+  } else {
+    stream.controller.confirmed({sent.bytes, arrival - age}, held, arrival);
+    if (stream.alone_took == Duration{}) stream.alone_took = age;
+  }
   adopt_baseline(stream, sent.numbers);
   return true;
 }
@@ -166,6 +175,8 @@ void FrameStreams::adopt_baseline(Stream& stream, Numbers held) const {
   }
   // If it leaned on the baseline, the client has that too.
   stream.proven = true;
+  stream.alone_frame = Bytes();
+  stream.repeats = stream.vain_tries = 0;
   stream.alone_count = 0;
 }
 
@@ -301,7 +312,9 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   if (stream.proven && stream.controller.loss() < kLossWhileCatchingUp)
     own = std::clamp(stream.baseline.own + kAgeWhileCatchingUp, own, frame);
   const bool in_reach = stream.baseline.own != FrameNumber{} && own - stream.baseline.own <= kAgeMax;
-  const bool alone = !(in_reach && stream.proven) && may_stand_alone(stream, now);
+  const bool repeating = !stream.alone_frame.empty();
+  if (repeating && own - stream.baseline.own > kAgeWhileRepeating) return std::nullopt;
+  const bool alone = !repeating && !(in_reach && stream.proven) && may_stand_alone(stream, now);
   if (!alone && !in_reach) return std::nullopt;
   if (first || own != stream.last.own + 1 || frame != stream.last.frame + 1) stream.unbroken_from = frame;
 
@@ -365,6 +378,37 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
   stream.proven = false;
   stream.alone_at = now;
   stream.alone_bytes = stream.last_bytes;
+}
+
+void FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body,
+                                    ByteView tail) {
+  if (shape.baseline_age != 0 || body.size() <= Piece::kAddsUpFromBytes) return;
+  Stream& stream = streams_[player];
+  stream.repeats = 0;
+  if (stream.vain_tries < kTriesBeforeRepeats) return void(++stream.vain_tries);
+  stream.alone_frame = encode(Rest{body}, Rest{tail});
+  stream.alone_head = bodies_.head();
+  stream.true_through = bodies_.number();
+}
+
+ByteView FrameStreams::repeat(PlayerIndex player, Instant now) {
+  Stream& stream = streams_[player];
+  if (stream.alone_frame.empty()) return {};
+  // After a rewind it may lack an input that has been acknowledged, and must never be published again.
+  const bool is_true =
+      ++stream.true_through == bodies_.number() && bodies_.corrected_from() > stream.alone_head;
+  if (!is_true) stream.alone_frame.clear();
+  if (!is_true || !may_stand_alone(stream, now) || !may_send(stream, now)) return {};
+  if (stream.repeats == Piece::kRepeatsMax) {
+    stream.alone_frame.clear();
+    return {};
+  }
+  stream.controller.sent(stream.alone_bytes, now);
+  // Each brings the client nearer, so the first few are not slowed.
+  stream.alone_count = ++stream.repeats < Piece::kRepeatsMax / 2 ? 1 : kAloneBackoff;
+  stream.alone_at = stream.last_at = now;
+  stream.rerouted = false;
+  return stream.alone_frame;
 }
 
 void FrameStreams::trace(Footprint& footprint) const {

@@ -34,6 +34,23 @@ bool tells_the_end(ByteView message) {
   return !message.empty() && (message[0] == kClosed || message[0] == kReckoning);
 }
 
+/// A message that goes again keeps its number, so that its pieces add up. But not for ever: a client ignores
+/// one that it has completed, even if it had no use for it then.
+Link::Split split_for(Link& link, ByteView message, std::size_t piece_bytes) {
+  if (message.size() <= Piece::kAddsUpFromBytes) return {.number = link.split_messages++};
+  std::erase_if(link.splits, [&](const Link::Split& split) {
+    return link.split_messages - split.number > Assembler::kMessagesMax ||
+           split.repeats == Piece::kRepeatsMax;
+  });
+  const std::size_t hash = std::hash<std::string_view>{}(text_of(message));
+  for (Link::Split& split : link.splits) {
+    if (split.hash != hash || split.piece_bytes != piece_bytes) continue;
+    ++split.repeats;
+    return split;
+  }
+  return link.splits.emplace_back(Link::Split{hash, piece_bytes, link.split_messages++});
+}
+
 }  // namespace
 
 void Links::welcome(const Hello& hello, const Secret& player_key, TicketNumber ticket, const Address& from,
@@ -113,12 +130,18 @@ void Links::send(Link& link, ByteView first, ByteView second, Instant not_after)
     return send_datagram(link, link.address, first, second, not_after);
   }
   if (first.size() + second.size() > Piece::kBytesMax * Piece::kCountMax) return;
-  for_each_piece(
-      link.split_messages++, encode_into(whole_, Rest{first}, Rest{second}),
-      [&](const Piece& piece) {
+  const ByteView message = encode_into(whole_, Rest{first}, Rest{second});
+  const std::size_t piece_bytes =
+      std::min(Piece::kBytesMax, bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes));
+  const Link::Split split = split_for(link, message, piece_bytes);
+  // A small buffer drops the end of a burst, so each repeat starts five thirteenths further on.
+  for (const bool wrapped : {false, true}) {
+    const auto send_piece = [&](const Piece& piece) {
+      if ((piece.index < split.repeats * 5 % 13 * piece.count / 13) == wrapped)
         send_datagram(link, link.address, encode_into(piece_, down::Message{piece}), {}, not_after);
-      },
-      std::min(Piece::kBytesMax, bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes)));
+    };
+    for_each_piece(split.number, message, send_piece, piece_bytes);
+  }
 }
 
 void Links::shrink(Link& link, const up::Shrink& request) {

@@ -45,6 +45,15 @@ struct Link {
     Instant challenged;
   };
   std::optional<Move> move;
+
+  /// A large message whose pieces the client may hold some of.
+  struct Split {
+    std::size_t hash = 0;
+    std::size_t piece_bytes = 0;
+    std::uint32_t number = 0;
+    std::uint8_t repeats = 0;
+  };
+  std::vector<Split> splits{};
 };
 
 class Links {

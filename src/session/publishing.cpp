@@ -42,15 +42,23 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
   for (const PlayerIndex player : std::span(order).first(player_count())) {
     Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
-    if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record) {
+    if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record ||
+        session.events.holds_frames(now)) {
       streams_.note_corrections(player);
       continue;
     }
     expected_ &= ~(1U << player);
     if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
     const Path path = session.detour.value_or(session.path);
-    std::optional<FrameBodies::Shape> shape =
-        streams_.plan(player, terms, now, downlink_.has_room(path, match_));
+    const bool has_room = downlink_.has_room(path, match_);
+    if (const ByteView again = has_room ? streams_.repeat(player, now) : ByteView{}; !again.empty()) {
+      streams_.note_corrections(player);
+      session.detour.reset();
+      downlink_.send(path, again, {}, terms.lease_end);
+      bytes += again.size();
+      continue;
+    }
+    std::optional<FrameBodies::Shape> shape = streams_.plan(player, terms, now, has_room);
     if (session.path.direct()) downlink_.census.count(streams_.controller(player), shape.has_value());
     if (!shape) continue;
     session.detour.reset();
@@ -63,6 +71,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
     downlink_.send(path, *body, tail, terms.lease_end);
     const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
     streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
+    streams_.keep_for_repeats(player, *shape, *body, tail);
     bytes += size;
     if (session.events.owes_apart(committed.next_event)) [[unlikely]] {
       const std::size_t apart = send_events_apart(player, path, now);
@@ -86,6 +95,21 @@ std::optional<ByteView> Sessions::make_body(PlayerIndex player, FrameBodies::Sha
   return smaller;
 }
 
+/// A client predicts by the inputs that are not heard, or are stamped past the head. So any other counts as
+/// heard only once the head's state holds it: its replay may have been put off, or it may have been moved.
+InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from, Tick head) const {
+  const Gate& gate = referee_.gate();
+  const InputSeq stepped =
+      (gate.pending().empty() ? gate.committed() : gate.pending().back()).next_seq[player];
+  for (; from < entrant(player).next_seq; ++from) {
+    const auto [applied_at, verdict] = referee_.ledger().ruling(player, from);
+    const Tick stamp =
+        verdict.fate == Fate::kMoved ? applied_at - std::int64_t{verdict.late_ticks} : applied_at;
+    if (is_accepted(verdict.fate) && stamp <= head && (from >= stepped || applied_at > head)) break;
+  }
+  return from;
+}
+
 ByteView Sessions::encode_tail(PlayerIndex player, Tick head, std::size_t body_bytes, Instant now) {
   Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];
@@ -98,19 +122,20 @@ ByteView Sessions::encode_tail(PlayerIndex player, Tick head, std::size_t body_b
     if (ruling.verdict != Verdict{})
       Writer{scratch_.exceptions}(down::VerdictException{count, ruling.verdict});
   }
+  const InputSeq heard = heard_end(player, session.first_open + count, head);
   return scratch_.tail(
       down::FrameTail{.first_verdict = session.first_open,
                       .verdict_count = count,
                       .exceptions = scratch_.exceptions,
-                      .heard_count = static_cast<std::uint8_t>(entrant(player).next_seq - session.first_open),
-                      .lead = session.lead,
+                      .heard_count = static_cast<std::uint8_t>(heard - session.first_open),
+                      .lead = session.leads[(heard - 1).value % kOpenInputsMax],
                       .events = session.events.for_frame(events_for(player), body_bytes, now)});
 }
 
 EventFeed::Source Sessions::events_for(PlayerIndex player) const {
   const Gate::Mark& committed = referee_.gate().committed();
-  return {referee_.ledger(),           committed.next_event,        player,
-          setup_.players[player].team, streams_.controller(player), committed.concluded};
+  return {referee_.ledger(),           committed.next_event, player,           setup_.players[player].team,
+          streams_.controller(player), committed.concluded,  bodies_.number(), streams_.acknowledged(player)};
 }
 
 std::size_t Sessions::send_events_apart(PlayerIndex player, const Path& path, Instant now) {

@@ -282,11 +282,13 @@ void Sessions::keep(const Origin& origin, const up::Inputs& message) {
 bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {
   const Ledger::Player& player = entrant(origin.player);
   Session& session = sessions_[origin.player];
-  std::optional<Tick> newest;
   const auto admit = [&](const Input& input) {
     if (!may_admit(origin.player, origin.arrival)) return false;
+    using Range = std::numeric_limits<std::int16_t>;
+    const std::int64_t lead = (referee_.clock().due(input.stamp) - origin.arrival) / down::kLeadUnit;
+    session.leads[player.next_seq.value % kOpenInputsMax] =
+        static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Range::min(), Range::max()));
     referee_.admit(origin.player, input, origin.arrival);
-    newest = input.stamp;
     return true;
   };
   bool whole = true;
@@ -297,10 +299,6 @@ bool Sessions::admit_run(const Origin& origin, const up::Inputs& message) {
     const Input* const waiting = kept_.find(origin, player.next_seq);
     if (waiting == nullptr || !admit(*waiting)) break;
   }
-  if (!newest) return whole;
-  using Range = std::numeric_limits<std::int16_t>;
-  const std::int64_t lead = (referee_.clock().due(*newest) - origin.arrival) / down::kLeadUnit;
-  session.lead = static_cast<std::int16_t>(std::clamp<std::int64_t>(lead, Range::min(), Range::max()));
   return whole;
 }
 

@@ -101,7 +101,8 @@ class Sessions {
     /// record, which was written afterwards, has committed. Nobody else waits on one player's word.
     LogIndex vouching_record;
     InputSeq first_open;
-    std::optional<std::int16_t> lead;
+    /// By seq, of its last inputs, if this authority timed them.
+    std::array<std::optional<std::int16_t>, kOpenInputsMax> leads{};
     Limits limits;
     ConnectionMeter meter;
     ConnectionId withdrawn{};  ///< The last that left without having joined. Its Join may be on its way.
@@ -139,6 +140,7 @@ class Sessions {
   [[nodiscard]] Order serving_order() const;
   /// Changes the shape, if another saves a datagram or more.
   std::optional<ByteView> make_body(PlayerIndex player, FrameBodies::Shape& shape);
+  [[nodiscard]] InputSeq heard_end(PlayerIndex player, InputSeq from, Tick head) const;
   [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, std::size_t body_bytes, Instant now);
   [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
   /// Returns the bytes sent.

@@ -15,6 +15,8 @@ struct Spectator {
   EventNumber next_event;
   bool has_final = false;
   FrameNumber sent;
+  bool owes_large =
+      false;  ///< It was sent a large scene that stood alone, and has acknowledged nothing since.
   Instant heard;
   Instant progressed;  ///< When `held` last rose.
   Instant sent_at = kLongAgo;

@@ -94,7 +94,7 @@ ByteView SceneEncoder::scene_for(FrameNumber held, EventNumber next_event, Large
                                  Figures& figures) {
   const Shot* const showing = shot(shown_);
   if (showing == nullptr) return {};
-  const Shot* const baseline = held < shown_ && shown_ - held < kFramesRemembered ? shot(held) : nullptr;
+  const Shot* const baseline = baseline_for(held);
   const auto baseline_age = static_cast<std::uint8_t>(baseline != nullptr ? shown_ - held : 0);
   next_event = std::min(next_event, events_end_);
   const auto encode_scene = [&](Bytes& out, std::size_t event_bytes) {
@@ -118,6 +118,20 @@ ByteView SceneEncoder::scene_for(FrameNumber held, EventNumber next_event, Large
   made.baseline_age = baseline_age;
   made.next_event = next_event;
   return encode_scene(made.bytes, 0);
+}
+
+ByteView SceneEncoder::repeat_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
+                                  Figures& figures) {
+  std::erase_if(repeats_, [&](const Repeat& one) {
+    return now > one.made_at + Piece::kRepeatsMax * watch::kWatchPeriod;
+  });
+  for (const Repeat& one : repeats_) {
+    if (one.next_event == next_event && (one.number > held || one.number == shown_)) return one.bytes;
+  }
+  const ByteView scene = scene_for(held, next_event, large, now, figures);
+  if (!scene.empty() && repeats_.size() < kEncodingsMax)
+    repeats_.push_back({shown_, next_event, now, {scene.begin(), scene.end()}});
+  return scene;
 }
 
 bool SceneEncoder::may_hear(tw_audience audience) const {

@@ -33,6 +33,11 @@ class SceneEncoder {
   /// The down::Message for a spectator who holds this much. Good until the next call.
   ByteView scene_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
                      Figures& figures);
+  /// The same for one who has not acknowledged a large scene that stood alone, and has no baseline yet. It is
+  /// the same message for a while, so that its pieces add up.
+  ByteView repeat_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
+                      Figures& figures);
+  [[nodiscard]] bool has_baseline(FrameNumber held) const { return baseline_for(held) != nullptr; }
 
  private:
   /// Baselines, and the views that are captured but not yet shown.
@@ -51,9 +56,19 @@ class SceneEncoder {
     Bytes bytes;
   };
 
+  struct Repeat {
+    FrameNumber number;
+    EventNumber next_event;
+    Instant made_at;
+    Bytes bytes;
+  };
+
   SceneEncoder(const Game& game, const Key& key);
 
   [[nodiscard]] const Shot* shot(FrameNumber number) const;
+  [[nodiscard]] const Shot* baseline_for(FrameNumber held) const {
+    return held < shown_ && shown_ - held < kFramesRemembered ? shot(held) : nullptr;
+  }
   void take_shot();
   [[nodiscard]] bool may_hear(tw_audience audience) const;
   [[nodiscard]] std::optional<down::EventBatch> events_from(EventNumber wanted, std::size_t bytes) const;
@@ -73,7 +88,8 @@ class SceneEncoder {
   bool failed_ = false;
 
   std::array<Encoding, kEncodingsMax> encodings_;
-  std::size_t encoded_ = 0;  ///< Of this scene. Past kEncodingsMax, the oldest is overwritten.
+  std::size_t encoded_ = 0;      ///< Of this scene. Past kEncodingsMax, the oldest is overwritten.
+  std::vector<Repeat> repeats_;  ///< No more than kEncodingsMax.
   Bytes zeros_;
   Bytes delta_;
   Bytes large_;

@@ -147,8 +147,10 @@ void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
   figures_.spectators += fresh ? 1 : 0;
   Spectator& spectator = entry->second;
   if (fresh || watch.scene > spectator.held) spectator.progressed = now;
-  if (watch.scene > spectator.held || watch.next_event > spectator.next_event)
+  if (watch.scene > spectator.held || watch.next_event > spectator.next_event) {
     spectator.starved_since = kNever;
+    spectator.owes_large = false;
+  }
   fit_size(link, spectator, now);
   spectator.pass = link.hello.connection;
   spectator.held = watch.scene;
@@ -269,11 +271,14 @@ void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Ins
   const bool lacks =
       scene > spectator.held || (scene == spectator.held && (spectator.next_event < channel.events_end() ||
                                                              (channel.is_final() && !spectator.has_final)));
-  const bool eager = scene > spectator.sent && now - spectator.progressed < kSlowAfter;
+  const bool alone = !channel.has_baseline(spectator.held);
+  const bool repeats = alone && spectator.owes_large;
+  const bool eager = !repeats && scene > spectator.sent && now - spectator.progressed < kSlowAfter;
   if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
-  const ByteView message =
-      channel.scene_for(spectator.held, spectator.next_event, spectator.large_batches, now, figures_);
+  const ByteView message = (channel.*(repeats ? &SceneEncoder::repeat_for : &SceneEncoder::scene_for))(
+      spectator.held, spectator.next_event, spectator.large_batches, now, figures_);
   if (message.empty()) return;
+  spectator.owes_large = alone && message.size() > Piece::kAddsUpFromBytes;
   links_.links.send(link, message);
   allowance_.spend(DownHeader::datagram_bytes(message.size()));
   if (DownHeader::datagram_bytes(message.size()) > up::kDatagramSteps.back())

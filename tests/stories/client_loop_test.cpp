@@ -119,7 +119,7 @@ TEST(Predictions, OfALatePlayerHoldEveryInputOnce) {
   const std::uint32_t before = guest.applied;
   stage.run_for(2s);
   ASSERT_GT(guest.applied - before, 100U);
-  KNOWN_BUG("F43") EXPECT_THAT(shortfalls, testing::SizeIs(1));
+  EXPECT_THAT(shortfalls, testing::SizeIs(1));
 }
 
 TEST(Stamps, NoTickIsGivenTwiceAfterALongTakeover) {

@@ -68,7 +68,7 @@ TEST(LargeViews, ReachAPlayerWhoseLineBuffersHalfOfOne) {
   const Guest guest(stage, created.tickets[1], buffering(8));
   stage.run_for(10s);
   ASSERT_GT(roomy.frames, 0U);
-  KNOWN_BUG("K28") EXPECT_GT(guest.frames, 0U);
+  EXPECT_GT(guest.frames, 0U);
 }
 
 /// One player in five or so is lucky, so there are sixteen.
