@@ -11,3 +11,5 @@
 What is still excused for a possible drop is now counted, by whether it kept its tick.
 
 **Kept, because their bugs are open.** A diverging game may wait 3 s for its only right seat (K6), and a thread that is stopped as it sends may deliver one frame late (K14).
+
+**Not reached.** A repeated order may still get another key across a swap of the secret. [K15](K15-forgotten-orders.md) is fixed, so that excuse in `audit/judge/orders.cpp` can probably go, but no live run has tried it.
