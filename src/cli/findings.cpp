@@ -160,14 +160,16 @@ void check_builds(const MeshFile& file, const std::vector<Json>& statuses, Findi
   }
 }
 
-/// The same path may hold another relay's certificate on this machine, so only one with the same names counts.
+/// The same path may hold another relay's certificate on this machine, so only one with the same names
+/// counts.
 void check_certificate(const MeshFile& file, const Json& status, Findings& findings) {
   const RelayEntry* const relay = file.find(name_of(status));
   const Json served = status.value("certificate", Json());
   if (relay == nullptr || !relay->tls || served.is_null()) return;
   const auto here = api::read_certificate(relay->tls->certificate);
   if (!here || served.at("names") != here->names || served.at("expires_s") >= here->expires_s) return;
-  findings.insert(fmt::format("{} serves an older certificate than the one here; copy it there and reload", name_of(status)));
+  findings.insert(fmt::format("{} serves an older certificate than the one here; copy it there and reload",
+                              name_of(status)));
 }
 
 }  // namespace

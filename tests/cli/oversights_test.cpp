@@ -25,7 +25,8 @@ MeshFile three_sites() {
 }
 
 /// Of relays that are 5 ms apart and well, but for what `status` says.
-std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, reply::Status status = {}, std::shared_ptr<const api::Certificate> certificate = {}) {
+std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, reply::Status status = {},
+                                   std::shared_ptr<const api::Certificate> certificate = {}) {
   for (const RelayEntry& relay : file.relays) {
     status.peers.push_back({.seat = {relay.id, relay.name, relay.site},
                             .up = true,
@@ -33,7 +34,10 @@ std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, 
                             .rtt = 5ms,
                             .spare_millicores = 400});
   }
-  const api::Context context{.keyring = api::Keyring(file), .games = games, .certificate = std::move(certificate), .mesh_file = file.fingerprint()};
+  const api::Context context{.keyring = api::Keyring(file),
+                             .games = games,
+                             .certificate = std::move(certificate),
+                             .mesh_file = file.fingerprint()};
   std::vector<api::Json> statuses;
   for (const reply::Status::Peer& peer : status.peers) {
     status.self = peer.seat;
@@ -83,7 +87,8 @@ TEST(Oversights, ARelayThatMissedItsRenewedCertificateIsNamed) {
   MeshFile file = three_sites();
   file.relays[0].tls = files;
   issue("lima.test", 1);
-  const std::vector<api::Json> statuses = statuses_of(file, {}, {}, std::make_shared<api::Certificate>(files));
+  const std::vector<api::Json> statuses =
+      statuses_of(file, {}, {}, std::make_shared<api::Certificate>(files));
   const auto older = Contains(HasSubstr("lima-1 serves an older certificate"));
   EXPECT_THAT(find_weaknesses(file, statuses), testing::Not(older));
   issue("oslo.test", 90);

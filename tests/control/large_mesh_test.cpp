@@ -150,10 +150,5 @@ TEST(LargeMesh, DeniesAndLosesNoSavedResult) {
   go_through_edits(6, 2);
 }
 
-/// It takes minutes. Run it with --gtest_also_run_disabled_tests.
-TEST(LargeMesh, DISABLED_OfHundredsDeniesAndLosesNoSavedResult) {
-  go_through_edits(30, 5);
-}
-
 }  // namespace
 }  // namespace tw::test

@@ -1,0 +1,10 @@
+# K2: one saved result was not read back among 1,000 relays (not explained)
+
+**Found by** a [fleet run](control-among-a-thousand.md) whose logs are gone.
+
+**What I tried.** `LargeMesh.DeniesAndLosesNoSavedResult` puts a mock mesh of 48 relays through six edits with scattered reloads, while sites die, relays are cut off and disks are emptied. It fails on a saved result that is
+ever denied, or unreadable at the end. It never empties a last copy. Both its seeds pass. The same test with 240 relays and five seeds reported nothing in 22 minutes of CPU, and I stopped it unfinished.
+
+**A lead that I could not show.** A relay need not hear from 5% of a large mesh to be caught up. By reading, that excuses none of a slot's homes, and nobody at all while a change is unfinished. The test is large enough to use that rule.
+
+**A guess.** A result that had reached only two homes would be lost with them, and the run took 51 disks at once. Nothing shows that it was so.
