@@ -15,8 +15,12 @@ Counting libraries in the relay would miss a version whose library another had b
 **Cost.** Such a game's second version is refused, not run. A version with shared libraries loads a third time, and the earlier ones once more each, all in one process's memory.
 If one of those can no longer be opened (its library was removed, or a static constructor misses a file), new versions with shared libraries are refused until a restart.
 
-**Not caught.** A clash in a library that the relay links itself, or in one that a game opens only during a match. Nor one that shows only with the library as it was before it was replaced on disk,
-or only after an earlier `tw_game_entry` that now fails. An exception that leaves the relay's own `dlopen` in such a case still wedges it.
+**The rest.** That fix missed a clash in a library that the relay links itself, such as its logger, which also takes each name once. A module now counts as sharing if it names any library but the C and C++ runtimes.
+`SharedLibrary.VersionsAlsoMeetInALibraryThatTheProgramLinks` ended the test program before. And the guard no longer asks `dladdr` where a fault was, so a lock of the loader's that was never released cannot stop a shard.
+
+**Not caught.** A library that a game opens only during a match. If its start-up code exits or crashes, the guard ends that match, but the loader stays locked, and the next reload and the exit hang.
+Refusing `dlopen` in a match would break games that work today, and a trial takes longer than a call may. Nor is a clash caught that shows only with the library as it was before it was replaced on disk,
+or only after an earlier `tw_game_entry` that now fails.
 
 **Tests.** `SharedLibrary.AVersionThatItsRegistryRejectsIsRefused` and `SharedLibrary.AVersionIsMetThoughAnotherBroughtTheLibraryAndItsAssetsAreGone` ended the test program with status 1 before.
 `SharedLibrary.AVersionThatSharesNoneIsNotLoadedAgain` passed before too, and bounds the cost. They use a small registry of their own: the fix was not run with gflags or protobuf themselves.

@@ -31,7 +31,7 @@ class PlainMatch {
 
  private:
   const Game& game_;
-  Bytes state_;
+  StateBytes state_;
   Bytes view_;
   std::uint32_t tick_ = 0;
   std::vector<tw_presence> joining_;

@@ -47,15 +47,36 @@ class ElfFile {
   }
 
   /// Only a symbol that a relocation names is ever looked up for the module.
-  void bind_to_own_symbols() {
-    std::map<Elf64_Sxword, Elf64_Xword> tags = dynamic_tags();
+  Imports bind_to_own_symbols() {
+    Imports imports;
+    const std::vector<Elf64_Dyn> entries = dynamic_entries();
+    std::map<Elf64_Sxword, Elf64_Xword> tags;
+    for (const Elf64_Dyn& entry : entries) tags[entry.d_tag] = entry.d_un.d_val;
+    const auto name_at = [&](std::uint64_t offset) { return text_at(offset_of(tags[DT_STRTAB]), offset); };
     for (const auto& [table, size] : {std::pair(DT_RELA, DT_RELASZ), std::pair(DT_JMPREL, DT_PLTRELSZ)}) {
       for (std::size_t index = 0; index < tags[size] / sizeof(Elf64_Rela); ++index) {
-        const std::uint64_t symbol = ELF64_R_SYM(read<Elf64_Rela>(offset_of(tags[table]), index).r_info);
+        const auto relocation = read<Elf64_Rela>(offset_of(tags[table]), index);
+        const std::uint64_t symbol = ELF64_R_SYM(relocation.r_info);
         if (symbol == STN_UNDEF) continue;
-        protect(offset_of(tags[DT_SYMTAB]) + symbol * sizeof(Elf64_Sym), offset_of(tags[DT_STRTAB]));
+        const std::uint64_t at = offset_of(tags[DT_SYMTAB]) + symbol * sizeof(Elf64_Sym);
+        const std::string_view name = name_at(read<Elf64_Sym>(at).st_name);
+        const std::uint64_t type = ELF64_R_TYPE(relocation.r_info);
+        if (!is_allocators(name)) {
+          protect(at);
+        } else if (type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT) {
+          imports.functions.push_back({std::string(name), relocation.r_offset});
+        }
       }
     }
+    for (const Elf64_Dyn& entry : entries) {
+      if (entry.d_tag == DT_NEEDED) imports.libraries.emplace_back(name_at(entry.d_un.d_val));
+    }
+    const auto locked = std::ranges::find(segments_, Elf64_Word{PT_GNU_RELRO}, &Elf64_Phdr::p_type);
+    if (locked != segments_.end()) {
+      imports.locked_from = locked->p_vaddr;
+      imports.locked_until = locked->p_vaddr + locked->p_memsz;
+    }
+    return imports;
   }
 
  private:
@@ -80,25 +101,28 @@ class ElfFile {
     throw Malformed("its table of symbols is damaged");
   }
 
-  [[nodiscard]] std::map<Elf64_Sxword, Elf64_Xword> dynamic_tags() const {
-    std::map<Elf64_Sxword, Elf64_Xword> tags;
+  [[nodiscard]] std::vector<Elf64_Dyn> dynamic_entries() const {
+    std::vector<Elf64_Dyn> entries;
     const auto dynamic = std::ranges::find(segments_, Elf64_Word{PT_DYNAMIC}, &Elf64_Phdr::p_type);
     if (dynamic == segments_.end()) throw Malformed("it is not a shared library");
     for (std::size_t index = 0; index < dynamic->p_filesz / sizeof(Elf64_Dyn); ++index) {
       const auto entry = read<Elf64_Dyn>(dynamic->p_offset, index);
       if (entry.d_tag == DT_NULL) break;
-      tags[entry.d_tag] = entry.d_un.d_val;
+      entries.push_back(entry);
     }
-    return tags;
+    return entries;
+  }
+
+  [[nodiscard]] std::string_view text_at(std::uint64_t table, std::uint64_t offset) const {
+    require_part(table, offset);
+    const std::string_view rest = text_of(content_.subspan(table + offset));
+    return rest.substr(0, rest.find('\0'));
   }
 
   /// The loader shares a unique symbol among all libraries, even those that were opened with RTLD_LOCAL.
-  void protect(std::uint64_t at, std::uint64_t names) {
+  void protect(std::uint64_t at) {
     auto symbol = read<Elf64_Sym>(at);
     if (symbol.st_shndx == SHN_UNDEF || ELF64_ST_VISIBILITY(symbol.st_other) == STV_HIDDEN) return;
-    require_part(names, symbol.st_name);
-    const std::string_view rest = text_of(content_.subspan(names + symbol.st_name));
-    if (is_allocators(rest.substr(0, rest.find('\0')))) return;
     if (ELF64_ST_BIND(symbol.st_info) == STB_GNU_UNIQUE)
       symbol.st_info = static_cast<std::uint8_t>(ELF64_ST_INFO(STB_GLOBAL, ELF64_ST_TYPE(symbol.st_info)));
     symbol.st_other = STV_PROTECTED;
@@ -111,9 +135,9 @@ class ElfFile {
 
 }  // namespace
 
-std::optional<std::string> make_self_contained(ByteSpan content) {
+std::optional<std::string> make_self_contained(ByteSpan content, Imports& imports) {
   try {
-    ElfFile(content).bind_to_own_symbols();
+    imports = ElfFile(content).bind_to_own_symbols();
   } catch (const Malformed& flaw) {
     return flaw.what();
   }

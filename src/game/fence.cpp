@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "game/state_memory.h"
 
 namespace tw {
 namespace {
@@ -21,20 +22,37 @@ constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
   return (size + unit - 1) / unit * unit;
 }
 
-}  // namespace
-
-Fenced::Fenced(std::size_t size) {
+/// The pages between the fences.
+ByteSpan map_fenced(std::size_t size) {
   const std::size_t usable = round_up(size, kPageBytes);
   void* const memory = mmap(nullptr, usable + 2 * kFenceBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   TW_CHECK(memory != MAP_FAILED);
-  mapping_ = {static_cast<std::uint8_t*>(memory), usable + 2 * kFenceBytes};
-  pages_ = mapping_.subspan(kFenceBytes, usable);
-  TW_CHECK(mprotect(pages_.data(), pages_.size(), PROT_READ | PROT_WRITE) == 0);
+  const ByteSpan pages{static_cast<std::uint8_t*>(memory) + kFenceBytes, usable};
+  TW_CHECK(mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) == 0);
+  return pages;
+}
+
+void unmap_fenced(ByteSpan pages) {
+  munmap(pages.data() - kFenceBytes, pages.size() + 2 * kFenceBytes);
+}
+
+}  // namespace
+
+void* map_large_state(std::size_t bytes) {
+  return map_fenced(bytes).last(round_up(bytes, TW_BLOCK_BYTES)).data();
+}
+
+void unmap_large_state(void* memory, std::size_t bytes) {
+  const std::size_t usable = round_up(bytes, kPageBytes);
+  unmap_fenced({static_cast<std::uint8_t*>(memory) + round_up(bytes, TW_BLOCK_BYTES) - usable, usable});
+}
+
+Fenced::Fenced(std::size_t size) : pages_(map_fenced(size)) {
   resize(size);
 }
 
 Fenced::~Fenced() {
-  munmap(mapping_.data(), mapping_.size());
+  unmap_fenced(pages_);
 }
 
 ByteSpan Fenced::resize(std::size_t size) {

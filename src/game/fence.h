@@ -19,7 +19,6 @@ class Fenced {
   [[nodiscard]] bool was_overrun() const;
 
  private:
-  ByteSpan mapping_;
   ByteSpan pages_;
   ByteSpan bytes_;
   ByteSpan slack_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "game/state_memory.h"
 #include "tidewater/game.h"
 
 namespace tw {
@@ -51,9 +52,17 @@ class Game {
 
   /// Replaces `state` with that of tick 0. Returns what is wrong, if anything.
   [[nodiscard]] std::optional<std::string> init(const GameSetup& setup, Bytes& state) const;
+  [[nodiscard]] std::optional<std::string> init(const GameSetup& setup, StateBytes& state) const;
   /// Replaces the contents of `events`. `marks`, unless empty, is for a marking_step.
   [[nodiscard]] bool step(ByteSpan state, const tw_tick& tick, std::vector<tw_game_event>& events,
                           ByteSpan marks = {}) const;
+  /// The same, without copying a large state.
+  template <class Item>
+  [[nodiscard]] bool step(StateVector<Item>& state, const tw_tick& tick, std::vector<tw_game_event>& events,
+                          ByteSpan marks = {}) const {
+    return step({reinterpret_cast<std::uint8_t*>(state.data()), table_.state_bytes},
+                is_large_state(table_.state_bytes), tick, events, marks);
+  }
   /// Zeroes all of `view` first.
   [[nodiscard]] bool view(ByteView state, tw_audience audience, ByteSpan view) const;
   /// Likewise. The table must have one.
@@ -65,6 +74,9 @@ class Game {
   [[nodiscard]] static std::string last_failure();
 
  private:
+  [[nodiscard]] bool step(ByteSpan state, bool is_fenced, const tw_tick& tick,
+                          std::vector<tw_game_event>& events, ByteSpan marks) const;
+
   tw_game table_;
   GameVersion version_;
 };

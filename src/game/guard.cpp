@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
@@ -16,7 +17,7 @@
 #include <mutex>
 
 #include "base/check.h"
-#include "game/stepping.h"
+#include "game/diversion.h"
 #include "game/surroundings.h"
 #include "game/watchdog.h"
 
@@ -26,13 +27,16 @@ namespace {
 constexpr std::array kSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, kPokeSignal};
 constexpr std::size_t kHandlerStackBytes = 256 * 1024;
 constexpr std::uintptr_t kNearStackBytes = 64 * 1024;
-/// How much longer an overdue call has to get back to its own code. One that is asleep seldom will.
-#ifdef TW_THREAD_SANITIZER  // Its own code, which runs our handlers, cannot be stepped through.
-constexpr Duration kGraceAwake{};
-#else
+/// How much longer an overdue call has to get back to its own code. One that is asleep seldom will, and one
+/// that is in the allocator always does.
 constexpr Duration kGraceAwake = 50ms;
+constexpr Duration kGraceAsleep = kWatchPeriod;
+constexpr Duration kGraceInAllocator = 2s;
+#ifdef TW_THREAD_SANITIZER  // It runs our handlers itself, on a stack that cannot be unwound.
+constexpr bool kDiverts = false;
+#else
+constexpr bool kDiverts = true;
 #endif
-constexpr Duration kGraceAsleep = std::min(kGraceAwake, kWatchPeriod);
 constexpr int kExit = 0;
 
 /// What the handler saw before it jumped.
@@ -42,6 +46,7 @@ struct Fault {
   std::uintptr_t instruction;
   std::uintptr_t stack;
   int exit_status;
+  const char* deed;  ///< If it is not null, that is the cause.
 };
 
 /// Where the handler runs, since the game may have used up the thread's own stack.
@@ -77,7 +82,6 @@ struct Caller {
   HandlerStack handler_stack;
   WatchedThread watched;
   std::atomic<bool> in_game = false;
-  std::atomic<bool> was_stepped = false;
   const pid_t process = getpid();
   sigjmp_buf landing{};
   Fault fault{};
@@ -112,32 +116,32 @@ bool is_own_doing(const siginfo_t& info) {
   siglongjmp(caller.landing, 1);
 }
 
-/// Lets an overdue call go on for an instruction, and says so, unless it is in the game's own code.
-bool walks_on(Caller& caller, ucontext_t& context) {
-  if (is_in_games_code(context)) return false;
-  caller.was_stepped.store(true, std::memory_order_relaxed);
-  step_once(context);
-  return true;
+void abandon_overdue(std::uintptr_t instruction) {
+  if (this_caller->process != getpid()) _exit(EXIT_FAILURE);  // The library has forked.
+  abandon(*this_caller, {.signal = kPokeSignal, .instruction = instruction});
+}
+
+/// Lets an overdue call go on until it is back in the game's own code, and says so, unless it is there now or
+/// has had its chance.
+bool goes_on(const siginfo_t& poke, const ucontext_t& context, Duration overdue) {
+  if (!kDiverts || is_games_code(context.uc_mcontext.gregs[REG_RIP])) return false;
+  if (divert_return(abandon_overdue)) return overdue < kGraceInAllocator;
+  return overdue < (WatchedThread::found_asleep(poke) ? kGraceAsleep : kGraceAwake);
 }
 
 void on_signal(int signal, siginfo_t* info, void* given) {
-  auto& context = *static_cast<ucontext_t*>(given);
+  const auto& context = *static_cast<const ucontext_t*>(given);
   Caller* const caller = this_caller;
   const bool in_game = caller != nullptr && caller->in_game.load(std::memory_order_relaxed);
   if (WatchedThread::is_poke(*info)) {
     if (!in_game) return;
     const Duration overdue = caller->watched.charge(*info) - kGameCallTimeMax;
-    const Duration grace = WatchedThread::found_asleep(*info) ? kGraceAsleep : kGraceAwake;
-    if (overdue < Duration{} || (overdue < grace && walks_on(*caller, context))) return;
-  } else if (signal == SIGTRAP && info->si_code == TRAP_TRACE && caller != nullptr &&
-             caller->was_stepped.load(std::memory_order_relaxed)) {
-    stop_stepping(context);
-    if (!in_game || walks_on(*caller, context)) return;
-    signal = kPokeSignal;
+    if (overdue < Duration{} || goes_on(*info, context, overdue)) return;
   } else if (!in_game || signal == kPokeSignal || !is_own_doing(*info)) {
     pass_on(signal, info, given);
     return;
   }
+  give_up_diverting();
   const greg_t* const registers = context.uc_mcontext.gregs;
   abandon(*caller,
           {signal, reinterpret_cast<std::uintptr_t>(info->si_addr),
@@ -188,6 +192,7 @@ Caller::Caller() {
   install_handlers();
   unblock_signals();
   use_plain_locale();
+  prepare_unwinder();
   this_caller = this;
 }
 
@@ -200,18 +205,20 @@ Caller& own_caller() {
   return caller;
 }
 
-/// In the form that addr2line takes.
+/// In the form that addr2line takes. It does without dladdr(), whose lock a game's dlopen() may have kept.
 std::string place_of(std::uintptr_t instruction) {
-  Dl_info library{};
-  if (dladdr(reinterpret_cast<void*>(instruction), &library) == 0) return "";
-  const std::filesystem::path path = library.dli_fname;
+  dl_find_object found{};
+  if (_dl_find_object(reinterpret_cast<void*>(instruction), &found) != 0) return "";
+  const link_map& library = *found.dlfo_link_map;
+  const std::filesystem::path path = *library.l_name != '\0' ? library.l_name : program_invocation_name;
   return fmt::format(" at {}+{:#x}",
                      path.parent_path() == "/proc/self/fd" ? "module" : path.filename().string(),
-                     instruction - reinterpret_cast<std::uintptr_t>(library.dli_fbase));
+                     instruction - library.l_addr);
 }
 
 std::string describe(const Fault& fault) {
   const std::string place = place_of(fault.instruction);
+  if (fault.deed != nullptr) return fault.deed + place;
   switch (fault.signal) {
     case kPokeSignal:
       return fmt::format("did not return within {} ms{}", to_ms(kGameCallTimeMax), place);
@@ -267,6 +274,12 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
   std::atomic_signal_fence(std::memory_order_seq_cst);
   leave(caller);
   return true;
+}
+
+void abandon_call(const char* deed, std::uintptr_t instruction) {
+  Caller* const caller = this_caller;
+  if (caller != nullptr && caller->in_game.load(std::memory_order_relaxed))
+    abandon(*caller, {.instruction = instruction, .deed = deed});
 }
 
 void reclaim_signals() {

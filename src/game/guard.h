@@ -32,6 +32,9 @@ template <class Call>
   return run_guarded(name, invoke, &call, deadline);
 }
 
+/// Fails the call that this thread is in, for a `deed` that is a string literal. Returns if there is none.
+void abandon_call(const char* deed, std::uintptr_t instruction);
+
 /// Installs the guard's handlers, also in place of those that a module has installed since.
 void reclaim_signals();
 

@@ -15,6 +15,7 @@
 
 #include "crypto/keys.h"
 #include "game/elf_file.h"
+#include "game/frees.h"
 #include "game/guard.h"
 #include "game/module_copy.h"
 #include "game/module_trial.h"
@@ -144,20 +145,28 @@ std::string load_on_trial(const std::string& path, const std::string& options, b
   serve_trial(argc, argv, load_on_trial);
 }
 
+/// The libraries of the languages themselves, which every module shares without harm.
+bool is_runtime(std::string_view library) {
+  constexpr std::array kNames{"ld-linux-x86-64", "libc",  "libm",     "libdl",
+                              "libpthread",      "librt", "libgcc_s", "libstdc++"};
+  return std::ranges::count(kNames, library.substr(0, library.find(".so"))) != 0;
+}
+
 /// The versions that are loaded. A refusal is not remembered, since its cause may lie outside the file.
 class Modules {
  public:
   std::shared_ptr<const Game> load(const std::filesystem::path& path, const std::string& options) {
     Bytes content = read_module(path);
     const GameVersion version = version_of(content, options);
-    if (const auto flaw = make_self_contained(content)) throw Refusal(*flaw);
+    Imports imports;
+    if (const auto flaw = make_self_contained(content, imports)) throw Refusal(*flaw);
 
     const std::scoped_lock lock(mutex_);
     if (const auto known = games_.find(version); known != games_.end()) return known->second;
     require(opened_.size() < kLoadedModulesMax, "{} versions are loaded already: restart to load more",
             kLoadedModulesMax);
     const KeptSurroundings surroundings;
-    void* const library = open_copy(content, options,
+    void* const library = open_copy(content, imports, options,
                                     fmt::format("{:.100}-{}-{}.so", path.stem().string(), to_hex(version),
                                                 std::ranges::count(opened_, version, &Opened::version)));
     const tw_game table = enter(library, opened_.emplace_back(Opened{version, options}).options);
@@ -173,13 +182,15 @@ class Modules {
 
   /// The descriptor of a loaded copy stays open for good: the loader knows a library by its path, and
   /// would answer a reused number with the earlier library.
-  void* open_copy(ByteView content, const std::string& options, const std::string& label) {
+  void* open_copy(ByteView content, const Imports& imports, const std::string& options,
+                  const std::string& label) {
     const int copy = copy_module(content, label);
     require_os(copy >= 0, "cannot copy it to memory");
     try {
       const TrialModule module{copy, options};
-      const bool shares = pass_trials(module);
+      const bool shares = pass_trials(module, !std::ranges::all_of(imports.libraries, is_runtime));
       void* const library = open_library(fmt::format("/proc/self/fd/{}", copy));
+      check_frees_of(library, imports);
       if (shares) sharers_.push_back(module);
       return library;
     } catch (const Refusal&) {
@@ -189,11 +200,12 @@ class Modules {
   }
 
   /// A library is loaded once for all versions, and may not bear what a second one does to it. Returns
-  /// whether the module brings any.
-  [[nodiscard]] bool pass_trials(const TrialModule& module) const {
+  /// whether the module uses any: it `links` one, even of the program's, or opens one as it loads.
+  [[nodiscard]] bool pass_trials(const TrialModule& module, bool links) const {
     const TrialVerdict alone = try_apart({&module, 1});
     if (alone.failure) throw Refusal(*alone.failure);
-    if (!alone.brings_libraries || sharers_.empty()) return alone.brings_libraries;
+    const bool shares = links || alone.brings_libraries;
+    if (!shares || sharers_.empty()) return shares;
     std::vector<TrialModule> all = sharers_;
     all.push_back(module);
     const TrialVerdict together = try_apart(all);
@@ -206,7 +218,7 @@ class Modules {
   }
 
   std::mutex mutex_;
-  std::vector<TrialModule> sharers_;  ///< Those opened that bring libraries, in the order of their loading.
+  std::vector<TrialModule> sharers_;  ///< Those opened that use libraries, in the order of their loading.
   std::list<Opened> opened_;
   std::map<GameVersion, std::shared_ptr<const Game>> games_;
 };

@@ -57,7 +57,7 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       window_ticks_(window_ticks(game.table().tick_rate)),
       clock_(clock),
       ledger_(std::move(replica.ledger)),
-      rollback_(game, ledger_.sealed(), std::move(replica.state)),
+      rollback_(game, ledger_.sealed(), replica.state),
       deferral_(game.table().tick_rate),
       gate_(least_head_after(ledger_, succession.published_max), ledger_),
       fit_(replica.fit && !ledger_.cut_short()),

@@ -10,7 +10,7 @@ namespace tw {
 
 struct Replica {
   Ledger ledger;
-  Bytes state;
+  StateBytes state;
   /// The state has matched every hash in the log. If not, the ledger is still right but for its events.
   bool fit = true;
   /// Whoever changes the state but by replay must mark the change in it, or replace it.
@@ -29,7 +29,11 @@ struct Replica {
     fit = fit && (!expected || hash.of(game, state) == *expected);
   }
 
-  void fields(auto& io) { io(ledger, state, fit); }
+  void fields(auto& io) {
+    Bytes plain(state.begin(), state.end());
+    io(ledger, plain, fit);
+    if constexpr (std::remove_reference_t<decltype(io)>::kReading) state = std::move(plain);
+  }
 };
 
 [[nodiscard]] std::uint64_t hash_of_outcome(const std::string& outcome);

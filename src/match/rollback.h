@@ -12,11 +12,10 @@ namespace tw {
 
 class Rollback {
  public:
-  Rollback(const Game& game, Tick tick, Bytes state)
+  Rollback(const Game& game, Tick tick, ByteView state)
       : oldest_(tick),
         right_until_(tick),
-        states_(game.marks_writes() ? States(StateChanges(game, state))
-                                    : States(StateCopies(game, std::move(state)))) {}
+        states_(game.marks_writes() ? States(StateChanges(game, state)) : States(StateCopies(game, state))) {}
 
   /// An entry has been made for this tick. Nothing is simulated until the next replay, so any number of
   /// late inputs cost one rewind between them.

@@ -17,7 +17,8 @@ StateChanges::StateChanges(const Game& game, ByteView state)
     : game_(game), stepped_(game.block_count() * kLinesPerBlock) {
   static_assert(sizeof(Line) == kLineBytes);
   std::memcpy(stepped_.data(), state.data(), state.size());
-  cursor_ = before_ = stepped_;
+  before_.assign(stepped_.begin(), stepped_.end());
+  cursor_ = before_;
   saved_.push_back().hash = hash_.of(game_, state);
 }
 
@@ -26,8 +27,8 @@ bool StateChanges::step(std::size_t at, const tw_tick& tick) {
   Saved& next = at == saved_.size() ? saved_.push_back() : saved_[at];
   const ByteSpan state{reinterpret_cast<std::uint8_t*>(stepped_.data()), game_.table().state_bytes};
   const ByteSpan marks = hash_.marks(game_);
-  if (!game_.step(state, tick, next.emitted, marks)) {
-    stepped_ = before_;
+  if (!game_.step(stepped_, tick, next.emitted, marks)) {
+    std::ranges::copy(before_, stepped_.begin());
     return false;
   }
   next.changes.clear();
@@ -70,7 +71,7 @@ void StateChanges::move_cursor(std::size_t at) const {
 
 ByteView StateChanges::state(std::size_t at) const {
   if (at < head_) move_cursor(at);
-  return {reinterpret_cast<const std::uint8_t*>((at < head_ ? cursor_ : stepped_).data()),
+  return {reinterpret_cast<const std::uint8_t*>(at < head_ ? cursor_.data() : stepped_.data()),
           game_.table().state_bytes};
 }
 

@@ -45,7 +45,7 @@ class StateChanges {
   const Game& game_;
   Recycler<Saved> saved_;
   std::size_t head_ = 0;
-  std::vector<Line> stepped_;  ///< State head_.
+  StateVector<Line> stepped_;  ///< State head_.
   std::vector<Line> before_;   ///< The same, but the game does not write to it.
   StateHash hash_;             ///< Of stepped_.
   /// For reading any other state. Readers ask for the sealed and the confirmed one, which are close together.

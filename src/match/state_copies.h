@@ -9,7 +9,9 @@ namespace tw {
 
 class StateCopies {
  public:
-  StateCopies(const Game& game, Bytes state) : game_(game) { saved_.push_back().state = std::move(state); }
+  StateCopies(const Game& game, ByteView state) : game_(game) {
+    saved_.push_back().state.assign(state.begin(), state.end());
+  }
 
   /// Makes state `at` from the one before it. False if the game failed.
   [[nodiscard]] bool step(std::size_t at, const tw_tick& tick) {

@@ -38,7 +38,7 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   const auto contents = context_.packer.codec.unpack(snapshot.content, table.state_bytes);
   Reader reader(contents ? contents->header : ByteView{});
   charter_.spec = reader.read<MatchSpec>();
-  replica_ = {.ledger = reader.read<Ledger>(), .state = Bytes(table.state_bytes), .fit = reader.read<bool>()};
+  replica_ = {.ledger = reader.read<Ledger>(), .state = StateBytes(table.state_bytes), .fit = reader.read<bool>()};
   if (contents) contents->delta.apply(replica_.state);
   if (reader.read<bool>()) hot_until_ = kNever;
   const std::size_t players = charter_.spec.setup.players.size();
@@ -174,7 +174,7 @@ bool CommittedState::take_checkpoint() {
     return false;
 
   const Game& game = *charter_.game;
-  Replica whole{.state = Bytes(name.base == LogIndex{} ? replica_.state.size() : 0)};
+  Replica whole{.state = StateBytes(name.base == LogIndex{} ? replica_.state.size() : 0)};
   Replica& next = whole.state.empty() ? replica_ : whole;
   contents->delta.apply(next.state, next.hash.marks(game));
   if (next.hash.of(game, next.state) != summary.state_hash) {

@@ -20,7 +20,7 @@ std::optional<Key> Key::unpack(ByteView packed) {
   StateCodec codec;
   const auto contents = codec.unpack(outer.rest(), state_bytes);
   if (!contents) return std::nullopt;
-  Key key{.replica = {.state = Bytes(state_bytes)}};
+  Key key{.replica = {.state = StateBytes(state_bytes)}};
   contents->delta.apply(key.replica.state);
   Reader header(contents->header);
   header(key.game, key.teams, key.replica.ledger);

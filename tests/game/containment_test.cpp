@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "game/module.h"
-#include "tests/base/known_bug.h"
 
 namespace tw {
 namespace {
@@ -29,9 +28,24 @@ class Plot {
   Bytes bytes_;
 };
 
+/// An abandoned call loses what it had allocated, which the address sanitizer would report.
+class LeaksExcused {
+ public:
+  LeaksExcused() { call("__lsan_disable"); }
+  LeaksExcused(const LeaksExcused&) = delete;
+  LeaksExcused& operator=(const LeaksExcused&) = delete;
+  ~LeaksExcused() { call("__lsan_enable"); }
+
+ private:
+  static void call(const char* name) {
+    if (void* const function = dlsym(RTLD_DEFAULT, name)) reinterpret_cast<void (*)()>(function)();
+  }
+};
+
 /// Makes each kind of call, and returns the first failure.
-std::string wreck(const std::string& deed) {
-  const std::shared_ptr<const Game> game = load_game(WRECKER_MODULE, deed).game;
+std::string wreck(const std::string& deed, const char* module = WRECKER_MODULE) {
+  const LeaksExcused excused;
+  const std::shared_ptr<const Game> game = load_game(module, deed).game;
   Bytes first;
   if (const auto complaint = game->init({.players = {{}}}, first)) return *complaint;
   Plot state(first.size());
@@ -67,17 +81,49 @@ TEST(Containment, AnOverrunReachesNothing) {
 }
 
 TEST(Containment, AnOverrunOfALargeStateReachesNothing) {
-  const std::string failure = wreck("state-large");
-  KNOWN_BUG("K34") EXPECT_THAT(failure, StartsWith("step made a bad memory access"));
+  EXPECT_THAT(wreck("state-large"), StartsWith("step made a bad memory access"));
+  EXPECT_EQ(wreck("state-large-a-little"), "step wrote past the end of the state");
+}
+
+TEST(Containment, ALargeStateThatIsSteppedWhereItLiesHasAFenceOfItsOwn) {
+  const auto step = [](const char* deed) {
+    const std::shared_ptr<const Game> game = load_game(WRECKER_MODULE, deed).game;
+    StateBytes state(game->table().state_bytes);
+    std::vector<tw_game_event> events;
+    return game->step(state, {.number = 1}, events) ? "" : Game::last_failure();
+  };
+  EXPECT_THAT(step("state-large"), StartsWith("step made a bad memory access"));
+  EXPECT_EQ(step("state-large-a-little"), "step wrote past the end of the state");
+}
+
+TEST(Containment, AnExceptionKeepsItsTextThoughTheGameHasItsOwnRuntime) {
+  if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr)
+    GTEST_SKIP() << "The sanitizer's search for leaks can crash on that runtime's thread-local data.";
+  EXPECT_EQ(wreck("throw", STATIC_WRECKER_MODULE), "step threw an exception: boom");
+}
+
+TEST(Containment, ABadFreeNeverReachesTheAllocator) {
+  for (const char* const deed : {"free-twice", "free-then-grow", "free-by-delete"})
+    EXPECT_THAT(wreck(deed), StartsWith("step freed memory twice at module+")) << deed;
+  for (const char* const deed : {"free-local", "free-global", "free-state", "free-crooked"})
+    EXPECT_THAT(wreck(deed), StartsWith("step freed memory that it had not allocated at module+")) << deed;
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(wreck("free-rightly"), "");
 }
 
 // That sanitizer runs the handler itself, and jumping out of it leaves every signal blocked for good.
 #ifndef TW_THREAD_SANITIZER
 TEST(Containment, AHangIsLeftFromTheGamesOwnCodeAndNotFromTheAllocators) {
-  if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr)
-    GTEST_SKIP() << "The sanitizer's allocator takes longer to step through than the guard allows.";
-  for (int round = 0; round < 10; ++round)
-    ASSERT_THAT(wreck("allocate"), HasSubstr("did not return within 50 ms at module+"));
+  for (const char* const deed : {"allocate", "allocate-zeros", "allocate-many", "allocate-text"}) {
+    for (int round = 0; round < 10; ++round)
+      ASSERT_THAT(wreck(deed), HasSubstr("did not return within 50 ms at module+")) << deed;
+  }
+}
+
+TEST(Containment, AHangIsReportedAsOneThoughItsStackIsHardToWalk) {
+  for (const char* const deed : {"allocate-exceptions", "allocate-digits"}) {
+    for (int round = 0; round < 10; ++round)
+      ASSERT_THAT(wreck(deed), HasSubstr("did not return within 50 ms")) << deed;
+  }
 }
 #endif
 

@@ -4,6 +4,8 @@
 #include "game/module.h"
 #include "tests/base/scratch.h"
 
+void enrol_at_home(const char* name);
+
 namespace tw {
 namespace {
 
@@ -34,6 +36,12 @@ TEST(SharedLibrary, AVersionThatSharesNoneIsNotLoadedAgain) {
   unsetenv("NEIGHBOUR_START_UP");
 }
 // NOLINTEND(concurrency-mt-unsafe)
+
+TEST(SharedLibrary, VersionsAlsoMeetInALibraryThatTheProgramLinks) {
+  enrol_at_home("the program");
+  ASSERT_EQ(load_game(LODGER_MODULE, "/").error, "");
+  EXPECT_THAT(load_game(LODGER_MODULE, "/.").error, is_a_clash_over("lodger"));
+}
 
 TEST(SharedLibrary, AVersionIsMetThoughAnotherBroughtTheLibraryAndItsAssetsAreGone) {
   ASSERT_EQ(load_game(CHESS_MODULE, "/").error, "");

@@ -1,18 +1,23 @@
 #include <gmock/gmock.h>
+#include <sys/personality.h>
 
+#include <fstream>
 #include <sstream>
 
 #include "game/check/check.h"
-#include "tests/base/known_bug.h"
 
 namespace tw {
 namespace {
 
 TEST(GameCheck, FindsAPointerIntoTheCLibrary) {
+  int randomised = 0;
+  std::ifstream("/proc/sys/kernel/randomize_va_space") >> randomised;
+  if (randomised == 0 || (personality(0xffff'ffff) & ADDR_NO_RANDOMIZE) != 0)
+    GTEST_SKIP() << "Every process has the library at one address.";
   std::ostringstream out;
   const int status = run_game_check({.module = FAULTY_MODULE, .options = "libc-pointer", .ticks = 60}, out);
-  ASSERT_THAT(status, testing::AnyOf(0, 1)) << out.str();
-  KNOWN_BUG("K20") EXPECT_EQ(status, 1);
+  EXPECT_EQ(status, 1);
+  EXPECT_THAT(out.str(), testing::HasSubstr("in another process"));
 }
 
 }  // namespace

@@ -16,32 +16,49 @@
 namespace tw::rehearsal {
 namespace {
 
+constexpr const char* kAfreshName = "tw-game-check";
+
+using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
 void require_os(bool succeeded) {
   if (!succeeded) throw std::system_error(errno, std::generic_category(), "cannot run a child process");
 }
 
 [[noreturn]] void answer(const std::function<Bytes()>& work, std::FILE* file) noexcept {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
   const Bytes bytes = work();
   const bool written = std::fwrite(bytes.data(), bytes.size(), 1, file) == 1;
   // All streams, for the sake of what the game printed.
   _exit(std::fflush(nullptr) == 0 && written ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
-}  // namespace
-
-Bytes run_apart(const std::function<Bytes()>& work) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
-      fdopen(memfd_create("answer", MFD_CLOEXEC), "w+"), std::fclose);
+/// A child keeps it, even if it starts a program.
+File open_memory() {
+  File file(fdopen(memfd_create("check", 0), "w+"), std::fclose);
   require_os(file != nullptr);
+  return file;
+}
+
+Bytes read_whole(std::FILE* file) {
+  Bytes bytes(lseek(fileno(file), 0, SEEK_END));
+  std::rewind(file);
+  require_os(bytes.empty() || std::fread(bytes.data(), bytes.size(), 1, file) == 1);
+  return bytes;
+}
+
+/// `begin` is given the file for the child's answer, and does not return.
+Bytes run_child(const std::function<void(std::FILE*)>& begin) {
+  const File file = open_memory();
   std::fflush(nullptr);
   const pid_t child = fork();
   require_os(child >= 0);
-  if (child == 0) answer(work, file.get());
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    begin(file.get());
+  }
 
   int status = 0;
   require_os(TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) == child);
-  Bytes bytes(lseek(fileno(file.get()), 0, SEEK_END));
+  Bytes bytes = read_whole(file.get());
   if (WIFSIGNALED(status)) {
     throw Flaw(
         fmt::format("the game killed its process ({}), as it would a relay: look at its static constructors, "
@@ -52,9 +69,29 @@ Bytes run_apart(const std::function<Bytes()>& work) {
     throw Flaw(fmt::format("the game called exit({}) outside its calls, which would end a relay",
                            WEXITSTATUS(status)));
   }
-  std::rewind(file.get());
-  require_os(std::fread(bytes.data(), bytes.size(), 1, file.get()) == 1);
   return bytes;
+}
+
+}  // namespace
+
+Bytes run_apart(const std::function<Bytes()>& work) {
+  return run_child([&](std::FILE* file) { answer(work, file); });
+}
+
+Bytes run_afresh(ByteView task) {
+  require_os(access("/proc/self/exe", X_OK) == 0);
+  const File given = open_memory();
+  require_os(std::fwrite(task.data(), task.size(), 1, given.get()) == 1);
+  return run_child([&](std::FILE* file) {
+    execl("/proc/self/exe", kAfreshName, std::to_string(fileno(given.get())).c_str(),
+          std::to_string(fileno(file)).c_str(), nullptr);
+    _exit(EXIT_FAILURE);
+  });
+}
+
+void serve_afresh(int argc, char** argv, Bytes (*work)(ByteView task)) {
+  if (argc != 3 || std::strcmp(argv[0], kAfreshName) != 0) return;
+  answer([&] { return work(read_whole(fdopen(std::stoi(argv[1]), "r"))); }, fdopen(std::stoi(argv[2]), "w"));
 }
 
 }  // namespace tw::rehearsal

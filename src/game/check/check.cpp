@@ -13,6 +13,7 @@
 #include "game/check/cost.h"
 #include "game/module.h"
 #include "game/module_trial.h"
+#include "game/surroundings.h"
 
 // This header is written for C alone.
 #ifndef _Bool
@@ -56,10 +57,12 @@ Report report_on(const std::function<void(Report&)>& work) {
   return report;
 }
 
+Report report_of_child(const std::function<Bytes()>& run) {
+  return report_on([&](Report& report) { report = decode<Report>(run()).value(); });
+}
+
 Report report_apart(const std::function<void(Report&)>& work) {
-  return report_on([&](Report& report) {
-    report = decode<Report>(run_apart([&] { return encode(report_on(work)); })).value();
-  });
+  return report_of_child([&] { return run_apart([&] { return encode(report_on(work)); }); });
 }
 
 const Game& load(const GameCheckRequest& request) {
@@ -129,7 +132,7 @@ void rehearse_matches(const GameCheckRequest& request, Report& report) {
   report.text += report_cost(game, report.recordings.front());
 }
 
-/// A child starts with its parent's layout, and would load the module just where its sibling did.
+/// Where addresses are not randomised, the module would be loaded just where it was before.
 void take_the_usual_addresses() {
   const auto take = [](std::size_t size) {
     std::ignore = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -174,18 +177,32 @@ void replay_matches(const GameCheckRequest& request, const std::vector<Recording
   report.text = "ok       all of it again in another process, on another thread\n";
 }
 
+Bytes replay_task(ByteView task) {
+  Reader reader(task);
+  const GameCheckRequest request{.module = reader.read<std::string>(), .options = reader.read<std::string>()};
+  const auto recordings = reader.read<std::vector<Recording>>();
+  return encode(report_on([&](Report& report) { replay_matches(request, recordings, report); }));
+}
+
+[[gnu::constructor]] void before_main(int argc, char** argv) {
+  fix_stack_sizes();
+  serve_afresh(argc, argv, replay_task);
+}
+
 }  // namespace
 
 int run_game_check(const GameCheckRequest& request, std::ostream& out) {
   const Report first = report_apart([&](Report& report) { rehearse_matches(request, report); });
   out << first.text << std::flush;
   if (first.verdict != Verdict::kPassed) return static_cast<int>(first.verdict);
-  for (const auto again : {replay_matches, replay_as_older_processor}) {
-    const Report next = report_apart([&](Report& report) { again(request, first.recordings, report); });
-    out << next.text << std::flush;
-    if (next.verdict != Verdict::kPassed) return static_cast<int>(next.verdict);
-  }
-  return 0;
+  const Report second = report_of_child(
+      [&] { return run_afresh(encode(request.module.string(), request.options, first.recordings)); });
+  out << second.text << std::flush;
+  if (second.verdict != Verdict::kPassed) return static_cast<int>(second.verdict);
+  const Report third =
+      report_apart([&](Report& report) { replay_as_older_processor(request, first.recordings, report); });
+  out << third.text << std::flush;
+  return static_cast<int>(third.verdict);
 }
 
 }  // namespace tw

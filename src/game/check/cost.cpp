@@ -102,7 +102,7 @@ std::string report_cost(const Game& game, const Recording& recording) {
   Timings views(ticks);
   std::size_t delta_bytes = 0;
 
-  Bytes state;
+  StateBytes state;
   Bytes scratch;
   std::vector<tw_game_event> events;
   std::deque<std::vector<Bytes>> seen(

@@ -3,8 +3,12 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <map>
+#include <stdexcept>
+#include <string>
 #include <string_view>
 
 #include "tidewater/game.h"
@@ -21,6 +25,55 @@ void overrun(std::string_view name, void* memory, std::size_t size) {
   std::memset(static_cast<char*>(memory) + size, 0x55, by);
 }
 
+/// One round of a hang that spends nearly all its time in the process's libraries.
+void churn() {
+  if (deed == "allocate") {
+    void* volatile block = std::malloc(100'000);
+    std::free(block);
+  } else if (deed == "allocate-zeros") {
+    void* volatile block = std::calloc(1, 4 << 20);
+    std::free(block);
+  } else if (deed == "allocate-many") {
+    std::map<int, std::string> names;
+    for (int key = 0; key < 10'000; ++key) names[key] = std::string(100, 'x');
+  } else if (deed == "allocate-text" || deed == "allocate-digits") {
+    char* text = nullptr;
+    const int size =
+        deed == "allocate-text" ? asprintf(&text, "%900000s", "") : asprintf(&text, "%Lf", 1e4000L);
+    if (size > 0) std::free(text);
+  } else {
+    try {
+      throw std::runtime_error("again");
+    } catch (const std::runtime_error&) {
+      for_ever = true;
+    }
+  }
+}
+
+// NOLINTBEGIN(clang-analyzer-*)
+void misuse_the_heap(void* state) {
+  int local = 0;
+  void* volatile block = std::malloc(48);
+  if (deed == "free-twice" || deed == "free-then-grow") std::free(block);
+  if (deed == "free-then-grow") block = std::realloc(block, 4000);
+  if (deed == "free-local") block = &local;
+  if (deed == "free-global") block = &table;
+  if (deed == "free-state") block = state;
+  if (deed == "free-crooked") block = static_cast<char*>(block) + 3;
+  if (deed == "free-by-delete") {
+    int* volatile numbers = new int[10];
+    delete[] numbers;
+    delete[] numbers;
+  }
+  std::free(block);
+  // Far more than is held back, so that addresses come round again.
+  for (std::size_t round = 0; round < 2000; ++round) {
+    block = std::malloc(round % 200 == 0 ? 1 << 20 : 16);
+    std::free(block);
+  }
+}
+// NOLINTEND(clang-analyzer-*)
+
 const char* init(void* state, const tw_setup* /*setup*/) {
   overrun("init", state, table.state_bytes);
   return nullptr;
@@ -32,10 +85,9 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed == "_Exit") std::_Exit(5);
   if (deed == "quick_exit") std::quick_exit(6);
   if (deed == "pthread_exit") pthread_exit(nullptr);
-  while (deed == "allocate" && for_ever) {
-    void* volatile block = std::malloc(100'000);
-    std::free(block);
-  }
+  if (deed == "throw") throw std::runtime_error("boom");
+  while (deed.starts_with("allocate") && for_ever) churn();
+  if (deed.starts_with("free")) misuse_the_heap(state);
   if (deed == "deaf") {
     sigset_t all;
     sigfillset(&all);
@@ -61,17 +113,18 @@ int result(const void* /*state*/, char* outcome, std::uint32_t* /*size*/) {
 
 const tw_game* tw_game_entry(const char* options) {
   deed = options;
+  const bool is_large = deed.starts_with("state-large");
   table = {.abi = TW_GAME_ABI,
            .struct_bytes = sizeof(tw_game),
            .name = "wrecker",
            .players_max = 2,
            .tick_rate = 30,
-           .state_bytes = deed == "state-large" ? 2U * TW_UNMARKED_STATE_BYTES_MAX : 20U,
+           .state_bytes = is_large ? 2U * TW_UNMARKED_STATE_BYTES_MAX + 20U : 20U,
            .view_bytes = 8,
            .init = init,
            .step = step,
            .view = [](const void*, tw_audience, void* view) { overrun("view", view, table.view_bytes); },
            .result = result};
-  if (deed == "marks" || deed == "state-large") table.marking_step = marking_step;
+  if (deed == "marks" || is_large) table.marking_step = marking_step;
   return &table;
 }

@@ -1,0 +1,160 @@
+#include "game/frees.h"
+
+#include <dlfcn.h>
+#include <link.h>
+#include <malloc.h>
+#include <sys/mman.h>
+
+#include <array>
+#include <cstdlib>
+#include <map>
+#include <utility>
+
+#include "base/check.h"
+#include "game/guard.h"
+#include "game/surroundings.h"
+
+namespace tw {
+namespace {
+
+constexpr unsigned kPlaceBits = 10;
+constexpr std::size_t kHeldBytesMax = 4 << 20;
+constexpr std::uintptr_t kPageBytes = 4096;
+
+using Release = void (*)(void*);
+
+class HeldBlocks {
+ public:
+  HeldBlocks() = default;
+  HeldBlocks(const HeldBlocks&) = delete;
+  HeldBlocks& operator=(const HeldBlocks&) = delete;
+  ~HeldBlocks() {
+    for (Block& block : blocks_) let_go(block);
+  }
+
+  [[nodiscard]] bool has(void* address) const { return blocks_[place_of(address)].address == address; }
+
+  void add(void* address, Release release) {
+    const Block block{address, malloc_usable_size(address), release};
+    let_go(blocks_[place_of(address)]);
+    for (; bytes_ > 0 && bytes_ + block.bytes > kHeldBytesMax; next_ = (next_ + 1) % blocks_.size())
+      let_go(blocks_[next_]);
+    blocks_[place_of(address)] = block;
+    bytes_ += block.bytes;
+  }
+
+ private:
+  struct Block {
+    void* address = nullptr;
+    std::size_t bytes = 0;
+    Release release = nullptr;
+  };
+
+  static std::size_t place_of(void* address) {
+    constexpr std::uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
+    return reinterpret_cast<std::uintptr_t>(address) * kGoldenRatio >> (64 - kPlaceBits);
+  }
+
+  void let_go(Block& place) {
+    const Block block = std::exchange(place, {});
+    bytes_ -= block.bytes;
+    if (block.address != nullptr) block.release(block.address);
+  }
+
+  std::vector<Block> blocks_{std::size_t{1} << kPlaceBits};
+  std::size_t bytes_ = 0;
+  std::size_t next_ = 0;
+};
+
+HeldBlocks& held_blocks() {
+  thread_local HeldBlocks held;
+  return held;
+}
+
+struct Call {
+  ByteView state;
+  std::uintptr_t stack_top = 0;  ///< 0 between calls.
+};
+
+constinit thread_local Call call;
+
+bool is_from_elsewhere(void* block) {
+  const auto address = reinterpret_cast<std::uintptr_t>(block);
+  const auto stack = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
+  // A game may run on a stack of its own making, with the heap between that and ours.
+  const bool on_our_stack = call.stack_top - stack < kGameStackBytes / 2;
+  dl_find_object file{};
+  return address % alignof(void*) != 0 || (on_our_stack && stack <= address && address < call.stack_top) ||
+         address - reinterpret_cast<std::uintptr_t>(call.state.data()) < call.state.size() ||
+         _dl_find_object(block, &file) == 0;
+}
+
+/// Says whether the block may be freed. If not, it has ended the game's call, unless that was over.
+bool may_free(void* block, void* caller) {
+  const char* const deed = held_blocks().has(block)   ? "freed memory twice"
+                           : is_from_elsewhere(block) ? "freed memory that it had not allocated"
+                                                      : nullptr;
+  if (deed != nullptr) abandon_call(deed, reinterpret_cast<std::uintptr_t>(caller));
+  return deed == nullptr;
+}
+
+/// It also stands in for a `delete` with a size, which the allocator would believe.
+template <Release release>
+void checked_free(void* block) {
+  if (block == nullptr || call.stack_top == 0) return release(block);
+  if (may_free(block, __builtin_return_address(0))) held_blocks().add(block, release);
+}
+
+void* checked_realloc(void* block, std::size_t size) {
+  const bool is_checked = block != nullptr && call.stack_top != 0;
+  return !is_checked || may_free(block, __builtin_return_address(0)) ? std::realloc(block, size) : nullptr;
+}
+
+void by_free(void* block) {
+  std::free(block);
+}
+void by_delete(void* block) {
+  ::operator delete(block);
+}
+void by_array_delete(void* block) {
+  ::operator delete[](block);
+}
+
+}  // namespace
+
+void check_frees_of(void* library, const Imports& imports) {
+  const std::map<std::string, void*> checks{
+      {"free", reinterpret_cast<void*>(checked_free<by_free>)},
+      {"realloc", reinterpret_cast<void*>(checked_realloc)},
+      {"_ZdlPv", reinterpret_cast<void*>(checked_free<by_delete>)},
+      {"_ZdlPvm", reinterpret_cast<void*>(checked_free<by_delete>)},
+      {"_ZdaPv", reinterpret_cast<void*>(checked_free<by_array_delete>)},
+      {"_ZdaPvm", reinterpret_cast<void*>(checked_free<by_array_delete>)}};
+  link_map* loaded = nullptr;
+  TW_CHECK(dlinfo(library, RTLD_DI_LINKMAP, &loaded) == 0);
+  for (const auto& [name, offset] : imports.functions) {
+    const auto check = checks.find(name);
+    auto* const slot = reinterpret_cast<void**>(loaded->l_addr + offset);
+    if (check == checks.end() || *slot != dlsym(RTLD_DEFAULT, name.c_str())) continue;
+    const std::uintptr_t page = offset / kPageBytes * kPageBytes;
+    // The loader protects only pages that end within that part.
+    const bool is_locked =
+        page + kPageBytes > imports.locked_from && page + kPageBytes <= imports.locked_until;
+    const auto protect = [&](int access) {
+      return !is_locked || mprotect(reinterpret_cast<void*>(loaded->l_addr + page), kPageBytes, access) == 0;
+    };
+    if (!protect(PROT_READ | PROT_WRITE)) continue;
+    *slot = check->second;
+    protect(PROT_READ);
+  }
+}
+
+[[gnu::noinline]] CheckedFrees::CheckedFrees(ByteView state) {
+  call = {state, reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0))};
+}
+
+CheckedFrees::~CheckedFrees() {
+  call = {};
+}
+
+}  // namespace tw

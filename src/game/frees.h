@@ -1,0 +1,24 @@
+// Keeps a game's bad frees from the allocator, which it shares with every match.
+//
+// What a module frees in a call is held back for a while. So no other owner can have it yet if it is freed
+// again, or written to. A block that was freed long ago, or a pointer into the middle of one, can still pass.
+#pragma once
+
+#include "base/bytes.h"
+#include "game/elf_file.h"
+
+namespace tw {
+
+/// Puts the checks between a module that has just been opened and the allocator.
+void check_frees_of(void* library, const Imports& imports);
+
+/// They are made only while one of these lives, round a guarded call that is given `state`.
+class CheckedFrees {
+ public:
+  explicit CheckedFrees(ByteView state);
+  CheckedFrees(const CheckedFrees&) = delete;
+  CheckedFrees& operator=(const CheckedFrees&) = delete;
+  ~CheckedFrees();
+};
+
+}  // namespace tw
