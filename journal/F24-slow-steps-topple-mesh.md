@@ -12,7 +12,13 @@ even if its frames are thinned.
 
 **Not enough.** The fix for F18 alone, which bounds a turn at 52 ticks, left the neighbour in the story below waiting 3.3 s.
 
-**Still so.** A rewind of up to a window, and a standby's batch of four records, are each made in one piece. With 25 ms steps those hold
-a thread for 100 to 250 ms. A match that is always too slow is not ended: it plays in slow motion.
+**The rest.** A rewind, a successor's first replay and a standby's batch were each still made in one piece. A later independent test of the core, with slow games in its record, found that a takeover so stopped
+the heir's other matches for up to 0.8 s (F119). A turn now breaks off in the middle of a replay too. Its record then moves neither head nor seal, and defers the verdicts of new inputs, and no frame goes until the
+states are whole again. The head stands meanwhile, so late inputs cannot restart the rewind for longer than a window. A standby whose steps take over 4 ms replays one record at a time, as each comes.
+That was not enough for the takeover: a candidate kept its place at the head of its shard's queue until it had caught up, and others' frames waited behind it. One that overruns its slice now goes to the back.
+`SlowGames.RewindInPieces` and `SlowGames.AreTakenOverInPieces` had a neighbour wait 268 and 676 ms before.
+
+**Still so.** A turn that logs a join, a leave, a command or the end finishes its rewind, since the answers to those tell the verdicts of earlier inputs. One record can also seal a whole window, which a standby steps in one piece.
+A match that is always too slow is not ended: it plays in slow motion.
 
 **Test.** `Survival.AMatchWithSlowStepsDoesNotStopItsNeighbour`, which was expected to fail until now.

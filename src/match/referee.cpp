@@ -45,6 +45,12 @@ Tick first_limit_after(const Ledger& ledger, std::optional<Tick> committed_head,
   return std::max(ledger.head(), stopped + kOutageTicksMax);
 }
 
+/// A match that was cut short has one only if its game, and not its state, was at fault, and stepped it.
+bool has_state_to_show(const Ledger& ledger) {
+  return !ledger.cut_short() ||
+         (ledger.ending()->reason == EndReason::kGameFault && ledger.sealed() == ledger.ending()->final_tick);
+}
+
 std::int64_t states_max(const tw_game& table) {
   return std::clamp(kStatesBytesMax / table.state_bytes, kWindowsHeld * (window_ticks(table.tick_rate) + 1),
                     kStatesMax);
@@ -60,7 +66,7 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       rollback_(game, ledger_.sealed(), replica.state),
       deferral_(game.table().tick_rate),
       gate_(least_head_after(ledger_, succession.published_max), ledger_),
-      fit_(replica.fit && !ledger_.cut_short()),
+      fit_(replica.fit && has_state_to_show(ledger_)),
       knows_the_events_(replica.fit &&
                         (!ledger_.outcome() || ledger_.settlement().event_count == ledger_.next_event())),
       first_limit_(first_limit_after(ledger_, succession.committed_head, window_ticks_)),
@@ -195,14 +201,13 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   const Tick old_head = ledger_.head();
   if (plays) simulate(has_time);
   if (fit_ && !plays) log_deferrals(false);
+  const std::int64_t steps = std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;
-  return {encode_into(payload_, summary, Rest{entries}),
-          std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong),
-          gate_.committed().horizon <= ledger_.head(), plays ? old_head + 1 - first_wrong : 0,
-          std::exchange(slipped_, false)};
+  return {encode_into(payload_, summary, Rest{entries}), steps, gate_.committed().horizon <= ledger_.head(),
+          plays ? std::min(steps, old_head + 1 - first_wrong) : 0, std::exchange(slipped_, false)};
 }
 
 /// A longer reach rides out slower commits, and a shorter one lets a successor publish sooner.
@@ -221,13 +226,17 @@ void Referee::simulate(const std::function<bool()>& has_time) {
   const std::int64_t states = stands_still_ ? 0 : states_max(game_.table());
   const Tick room = std::max(ledger_.head(), rollback_.oldest() + states);
   const Tick goal = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
-  Tick head = std::min(goal, ledger_.head() + 1);
+  // The answer to a join, and the end, tell the verdict of every input before them, and so need it stepped.
+  const bool may_break_off = has_time && draft_.seated == 0 && !ledger_.ending();
+  Tick head = std::min(goal, may_break_off ? rollback_.first_wrong() : ledger_.head() + 1);
   bool stepped = rollback_.replay(ledger_, head);
   while (stepped && head < goal && (!has_time || has_time())) stepped = rollback_.replay(ledger_, ++head);
+  rewinding_ = stepped && head < ledger_.head();
   if (!stepped) {
     const tw_tick failed = ledger_.tick(rollback_.first_wrong());
     return blame_game(&failed);
   }
+  if (rewinding_) return log_deferrals(false);
   ledger_.reach(head);
   log_deferrals(true);
 
@@ -301,8 +310,9 @@ void Referee::copy_to(Replica& replica) const {
   const ByteView state = rollback_.state(ledger_.sealed());
   replica.state.assign(state.begin(), state.end());
   replica.hash = {};
-  // A broken game's state is never shown again. Any other's may be, by a later authority or to spectators.
-  replica.fit = fit_ || ledger_.cut_short();
+  // A state that is never shown again need not be right. Any other may be shown, by a later authority or to
+  // spectators. One whose view has failed is right all the same.
+  replica.fit = fit_ || !has_state_to_show(ledger_) || (ledger_.cut_short() && knows_the_events_);
 }
 
 }  // namespace tw

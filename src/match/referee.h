@@ -93,8 +93,8 @@ class Referee {
     std::int64_t replayed = 0;  ///< Of the steps, those that had been made before.
     bool slipped = false;       ///< The clock has, since the last record. Standbys must be told.
   };
-  /// Every input that arrived before `heard_until` has been admitted. After one new tick it makes further
-  /// ones only while it `has_time`.
+  /// Every input that arrived before `heard_until` has been admitted. After one step it makes further
+  /// ones only while it `has_time`, even in a rewind.
   Progress advance(Instant heard_until, const std::function<bool()>& has_time = {});
   void written(LogIndex index);
   /// Inputs that came with the succession have found no room in a record yet. The head waits for them, so
@@ -140,7 +140,7 @@ class Referee {
     return gate_.committed().concluded || (!ledger_.cut_short() && tick <= gate_.committed().head);
   }
   /// It has states to show, and is not taking back verdicts in a record that may yet be lost.
-  [[nodiscard]] bool may_publish() const { return fit_ && has_played({}); }
+  [[nodiscard]] bool may_publish() const { return fit_ && !rewinding_ && has_played({}); }
   /// It has no state that is right, or its game can show none.
   [[nodiscard]] bool aborted() const { return !fit_; }
   /// The ledger's events came from states that were right.
@@ -176,6 +176,7 @@ class Referee {
   Gate gate_;
   bool fit_;
   bool knows_the_events_;
+  bool rewinding_ = false;  ///< The last turn ran out of time before it was back at the head.
   bool result_held_ = false;
   bool stands_still_ = false;
   bool slipped_ = false;              ///< Since the last record.

@@ -16,6 +16,8 @@ constexpr std::int64_t kRecordsKept = 96;
 constexpr std::int64_t kRecordsPerCopy = 64;
 /// A word of what it has checked is not acknowledged, so it is said after so many batches.
 constexpr int kTestimonyRepeats = 3;
+/// A game with such steps is replayed a record at a time, so that its shard can turn to others in between.
+constexpr Duration kSlowStep = 4ms;
 /// After a checkpoint has failed to come, or to fit.
 constexpr Duration kHotAfterFailure = 2s;
 
@@ -38,7 +40,8 @@ void CommittedState::adopt(const Snapshot& snapshot, Instant now) {
   const auto contents = context_.packer.codec.unpack(snapshot.content, table.state_bytes);
   Reader reader(contents ? contents->header : ByteView{});
   charter_.spec = reader.read<MatchSpec>();
-  replica_ = {.ledger = reader.read<Ledger>(), .state = StateBytes(table.state_bytes), .fit = reader.read<bool>()};
+  replica_ = {
+      .ledger = reader.read<Ledger>(), .state = StateBytes(table.state_bytes), .fit = reader.read<bool>()};
   if (contents) contents->delta.apply(replica_.state);
   if (reader.read<bool>()) hot_until_ = kNever;
   const std::size_t players = charter_.spec.setup.players.size();
@@ -125,7 +128,7 @@ bool CommittedState::catch_up(std::int64_t records_max, Instant now) {
 bool CommittedState::replay_some(std::int64_t records_max, Instant now) {
   if (broken_) return false;
   fetch_.reset();
-  advance_to(std::min(log().committed(), index_ + records_max), now);
+  advance_to(std::min(log().committed(), index_ + (is_slow_ ? 1 : records_max)), now);
   return !broken_ && index_ < log().committed();
 }
 
@@ -198,7 +201,7 @@ void CommittedState::advance_to(LogIndex index, Instant now) {
     testimonies_owed_ = kTestimonyRepeats;
   if (!replay(replica_, index_, index)) return;
   index_ = index;
-  next_turn_ = index_ + (final_tick_ && !is_verified() ? 1 : kRecordsPerBatch);
+  next_turn_ = index_ + (is_slow_ || (final_tick_ && !is_verified()) ? 1 : kRecordsPerBatch);
   if (testimonies_owed_ > 0 || (is_verified() && !was_verified)) testify();
   testimonies_owed_ = std::max(testimonies_owed_ - 1, 0);
   if (!was_fit || replica_.fit) return;
@@ -229,7 +232,9 @@ bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) 
   replica.compare(*charter_.game, hash);
   const std::int64_t steps = replica.ledger.sealed() - first;
   context_.counters.standby_steps += steps;
-  context_.replay_budget.charge(*charter_.game, steps, context_.host.now() - start);
+  const Duration took = context_.host.now() - start;
+  context_.replay_budget.charge(*charter_.game, steps, took);
+  if (steps > 0) is_slow_ = took > kSlowStep * steps;
   return !broken_;
 }
 

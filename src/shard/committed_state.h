@@ -110,6 +110,7 @@ class CommittedState {
   Instant hot_until_ = kLongAgo;
   Instant adopted_at_ = kLongAgo;
   Tick checked_after_;
+  bool is_slow_ = false;
   int testimonies_owed_ = 0;
   std::optional<Tick> final_tick_;  ///< Once it has been asked to verify.
   std::optional<std::uint64_t> outcome_hash_;

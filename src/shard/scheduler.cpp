@@ -134,8 +134,9 @@ void Scheduler::serve(const Waiter& waiter, LocalMatch& local, Instant until) {
     local.chore_deadline = kNever;
     return pack(local);
   }
-  // A candidate keeps its place until taking office is short work.
-  if (replay(local, until) && local.seat->is_candidate()) return waiting_.push_front(waiter);
+  // A candidate keeps its place until taking office is short work, unless its steps hold up others' frames.
+  if (replay(local, until) && local.seat->is_candidate())
+    return moment_.now > until + kFrameWait ? waiting_.push_back(waiter) : waiting_.push_front(waiter);
   local.chore_deadline = kNever;
   run_seat(local);
 }
