@@ -49,6 +49,7 @@ void Referee::abort(EndReason reason, std::string outcome) {
     ledger_.write(player, entry::Withdrawn{from, final_tick}, draft_.entries);
   }
   deferral_.release(due_, true);
+  rewinding_ = false;
   ledger_.reach(final_tick);
   if (fit_) {
     if (!has_head) rollback_.change(ledger_.sealed() + 1);
@@ -73,9 +74,31 @@ void Referee::log_deferrals(bool played) {
   }
 }
 
+/// While the replacements that follow the final tick are still in the book.
+void Ledger::withdraw_presence(Tick final_tick) {
+  for (Tick tick = final_tick + 1; tick <= sealed_ + static_cast<std::int64_t>(open_.size()); ++tick) {
+    OpenTick& open = *open_tick(tick);
+    std::uint32_t present = open.were_present;
+    for (const auto [player, kind] : std::exchange(open.presence, {})) {
+      const bool joins = kind == TW_JOINED;
+      const auto later = std::ranges::find_if(orders_.replacements, [&, place = player](const auto& change) {
+        return change.player == place && (joins ? tick < change.tick : tick <= change.tick);
+      });
+      PlayerFigures& figures =
+          later != orders_.replacements.end() ? later->figures : players_[player].figures;
+      const std::uint32_t bit = 1U << player;
+      figures.joins -= joins ? 1 : 0;
+      figures.disconnects -= kind == TW_TIMED_OUT || (joins && (present & bit) != 0) ? 1 : 0;
+      present = joins ? present | bit : present & ~bit;
+    }
+    open.were_present = 0;
+  }
+}
+
 bool Ledger::withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn) {
   const auto& [from, final_tick] = withdrawn;
   if (outcome_ || final_tick < sealed_) return false;
+  withdraw_presence(final_tick);
   withdraw_orders(final_tick);
   for (std::size_t at = 0; at < open_.size(); ++at) {
     std::erase_if(open_[at].inputs, [&](const tw_input& input) {

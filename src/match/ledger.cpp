@@ -214,7 +214,8 @@ inline bool Ledger::apply_input(PlayerIndex player, Verdict verdict, Tick stamp)
 bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
   Player& entrant = players_[player];
   const bool joins = presence == Presence::kPresent;
-  const bool drops = presence == Presence::kTimedOut || (joins && entrant.presence == Presence::kPresent);
+  const bool was_present = entrant.presence == Presence::kPresent;
+  const bool drops = presence == Presence::kTimedOut || (joins && was_present);
   entrant.presence = presence;
   entrant.presence_tick = tick;
   // A player may still come back for its verdicts after the final tick, but the game is not told.
@@ -225,6 +226,8 @@ bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
   OpenTick* const open = open_tick(tick);
   if (open == nullptr) return false;
   const tw_presence_kind kind = joins ? TW_JOINED : presence == Presence::kLeft ? TW_LEFT : TW_TIMED_OUT;
+  if (was_present && std::ranges::count(open->presence, player, &tw_presence::player) == 0)
+    open->were_present |= 1U << player;
   open->presence.push_back({player, static_cast<std::uint8_t>(kind)});
   return true;
 }
@@ -251,6 +254,7 @@ Ledger::OpenTick* Ledger::open_through(Tick number) {
   while (last_used() < number) {
     OpenTick& added = open_.push_back();
     added.presence.clear();
+    added.were_present = 0;
     added.inputs.clear();
     added.commands.clear();
   }
@@ -353,6 +357,7 @@ void Ledger::fields(Writer& io) const {
   for (const OpenTick& open : open_.items()) {
     io(open.presence.size(), open.inputs.size());
     for (const tw_presence& presence : open.presence) io(presence.player, presence.kind);
+    if (!open.presence.empty()) io(open.were_present);
     for (const tw_input& input : open.inputs) {
       io(input.seq, input.late_ticks, input.player, ByteView{input.bytes, input.size});
     }
@@ -395,6 +400,7 @@ void Ledger::fields(Reader& io) {
       io(presence.player, presence.kind);
       io.require(presence.player < players_.size() && presence.kind <= TW_TIMED_OUT);
     }
+    open.were_present = presence_count > 0 ? io.read<std::uint32_t>() : 0;
     while (io.ok() && open.inputs.size() < input_count) {
       tw_input& input = open.inputs.emplace_back();
       InputBytes bytes;

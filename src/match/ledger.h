@@ -161,6 +161,8 @@ class Ledger {
 
   struct OpenTick {
     std::vector<tw_presence> presence;
+    std::uint32_t were_present =
+        0;  ///< One bit for each player that has any of those, and was before the first.
     std::vector<tw_input> inputs;
     std::vector<tw_command> commands;
   };
@@ -179,6 +181,7 @@ class Ledger {
   [[nodiscard]] bool apply_command(PlayerIndex player, const entry::Commanded& commanded);
   [[nodiscard]] bool apply_order(PlayerIndex player, const entry::Ordered& ordered);
   /// Takes back the orders for ticks after this one.
+  void withdraw_presence(Tick final_tick);
   void withdraw_orders(Tick final_tick);
   // ending.cpp
   [[nodiscard]] bool withdraw(PlayerIndex player, const entry::Withdrawn& withdrawn);
