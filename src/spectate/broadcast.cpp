@@ -114,7 +114,7 @@ const down::Closed* Broadcast::end_for(const Stand& stand, const Spectator& spec
     // The homes only presume a loss. But a seat that outlasts a saved result missed the end, and will never
     // have it.
     const Intake::Outlook outlook = intake.outlook(now);
-    const bool hopeful = closed_->why == down::Closed::Why::kSaved ? outlook.pending : outlook.more();
+    const bool hopeful = closed_->why == down::Closed::Why::kSaved ? outlook.pending : outlook.flows();
     return now >= closed_ripens_at() && !hopeful ? &*closed_ : nullptr;
   }
   const std::optional<SceneEncoder>& channel = stand.channel;

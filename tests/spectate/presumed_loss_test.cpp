@@ -14,7 +14,7 @@ const down::Closed kLost{down::Closed::Why::kPresumedLost};
 
 class PresumedLoss : public testing::Test, Host {
  protected:
-  enum class Seat : std::uint8_t { kSilent, kStreaming };
+  enum class Seat : std::uint8_t { kSilent, kAdrift, kStreaming };
 
   /// The seat hands over a key, with which the replay starts.
   void start_replay() {
@@ -34,6 +34,7 @@ class PresumedLoss : public testing::Test, Host {
         newest_ = newest_ + 1;
         offer(0);
       }
+      if (seat == Seat::kAdrift) offer(0, true);
       broadcast_.tend(now_, kNever);
       if (std::exchange(asked_, false) && homes_answer_) broadcast_.hear_homes(kLost, now_);
       closed_ |= broadcast_.end_for({}, {}, now_) != nullptr;
@@ -47,9 +48,9 @@ class PresumedLoss : public testing::Test, Host {
   bool closed_ = false;
 
  private:
-  void offer(std::uint32_t key_bytes) {
+  void offer(std::uint32_t key_bytes, bool adrift = false) {
     broadcast_.intake.hear(
-        kSeat, Offer{.seated = true, .newest = newest_, .key_bytes = key_bytes, .seats = {kSeat}}, now_);
+        kSeat, Offer{.seated = true, .adrift = adrift, .newest = newest_, .key_bytes = key_bytes, .seats = {kSeat}}, now_);
   }
 
   Instant now() override { return now_; }
@@ -77,6 +78,12 @@ TEST_F(PresumedLoss, IsPassedOnOnceItIsAsOldAsTheDelay) {
   run_for(10s, Seat::kSilent);
   EXPECT_FALSE(closed_);
   run_for(2s, Seat::kSilent);
+  EXPECT_TRUE(closed_);
+}
+
+TEST_F(PresumedLoss, IsPassedOnThoughALoneSeatStillAnswers) {
+  start_replay();
+  run_for(12s, Seat::kAdrift);
   EXPECT_TRUE(closed_);
 }
 
