@@ -27,6 +27,8 @@ struct ShardContext {
   bool draining = false;
   std::uint32_t last_ways_in = 0;  ///< See report::Load.
   bool readdressed = false;        ///< Some relay's public address has changed since the shard started.
+  /// The last few mesh files after which some relay changed its site. A renaming may take several edits.
+  std::vector<std::shared_ptr<const Mesh>> before_moves{};
   bool one_path = false;
   /// Trunks have a network interface of their own, so nothing that they meet says anything of the players'
   /// link.

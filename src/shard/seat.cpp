@@ -132,8 +132,10 @@ bool Seat::reconsider() {
 void Seat::run(const Moment& moment) {
   if (state_.broken()) return;
   now_ = moment.now;
-  if (mesh_ != context_.view->mesh && state_.seeded())
+  if (mesh_ != context_.view->mesh && state_.seeded()) {
     follow_renaming(charter_.spec, *std::exchange(mesh_, context_.view->mesh), context_.mesh());
+    for (const auto& before : context_.before_moves) follow_renaming(charter_.spec, *before, context_.mesh());
+  }
   if (Standby* const role = standby()) {
     if (now_ >= role->awaited) context_.stay_alert(std::exchange(role->awaited, kNever) + kTrunkJitter);
     poll(moment);

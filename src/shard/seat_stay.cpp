@@ -18,6 +18,9 @@ constexpr Duration kReviewPeriod = 1s;
 /// Both outlast a takeover, and any save that has homes to go to.
 constexpr Duration kOrphanedAfter = 5s;
 constexpr Duration kUnsavedAfter = 5s;
+/// It asks the homes at each review for this long, and then less often.
+constexpr Duration kEagerFor = 30s;
+constexpr int kReviewsPerQuestion = 5;
 
 }  // namespace
 
@@ -52,7 +55,7 @@ bool Seat::wants_to_go(Instant now) const {
 }
 
 void Seat::hear(const order::Sighting& sighting, Instant now) {
-  if (!roll_call_ || !wants_to_go(now)) return;
+  if (!roll_call_) return;
   const bool is_fresh = silence(now) > kSightingAgeMax;
   if (const auto* const where = std::get_if<Whereabouts>(&sighting.answer)) {
     left_over_ |= is_fresh && where->revision >= group_.log().seating().revision.value &&
@@ -61,7 +64,8 @@ void Seat::hear(const order::Sighting& sighting, Instant now) {
   }
   // Seats that are presumed lost may only be apart. A match is unknown once its result has expired.
   const down::Closed::Why why = std::get<down::Closed>(sighting.answer).why;
-  left_over_ |= why == down::Closed::Why::kSaved || (is_fresh && why == down::Closed::Why::kNoSuchMatch);
+  left_over_ |= why == down::Closed::Why::kSaved ||
+                (is_fresh && wants_to_go(now) && why == down::Closed::Why::kNoSuchMatch);
 }
 
 void Seat::review_stay() {
@@ -75,8 +79,11 @@ void Seat::review_stay() {
     if (!copies_) context_.host.report(report::Orphaned{charter_.id, now_ - silence(now_)});
   }
   if (roll_call_) roll_call_->review(now_);
-  // It may have missed its dismissal, and those who could repeat it may have gone.
-  if (roll_call_ && wants_to_go(now_)) context_.host.report(report::Seeking{charter_.id});
+  // It may have missed its dismissal, and those who could repeat it may have gone. By the time of a drain the
+  // homes may have gone too.
+  if (roll_call_ && (context_.draining || silence(now_) < kEagerFor ||
+                     silence(now_) / kReviewPeriod % kReviewsPerQuestion == 0))
+    context_.host.report(report::Seeking{charter_.id});
   if (copies_) return;
 
   if (adrift(now_) && standby() != nullptr) {  // No batch will fill now, and no checkpoint will come.

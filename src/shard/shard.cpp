@@ -11,11 +11,27 @@ namespace {
 
 constexpr Duration kGlancePeriod = 150us;
 
-bool is_readdressed(const Mesh& before, const Mesh& after) {
+constexpr std::size_t kMovesRemembered = 64;
+
+/// Whether `differs(was, is)` for some relay that is in both.
+bool has_changed(const Mesh& before, const Mesh& after, const auto& differs) {
   return &before != &after && std::ranges::any_of(after.relays, [&](const Relay& relay) {
     const Relay* const known = before.find(relay.id);
-    return known != nullptr && known->address != relay.address;
+    return known != nullptr && differs(*known, relay);
   });
+}
+
+void note_edit(ShardContext& context, const Mesh& after) {
+  const Mesh& before = context.mesh();
+  context.readdressed |=
+      has_changed(before, after, [](const Relay& was, const Relay& is) { return was.address != is.address; });
+  const auto has_moved = [&](const Relay& was, const Relay& is) {
+    return before.sites[was.site].name != after.sites[is.site].name;
+  };
+  if (!has_changed(before, after, has_moved)) return;
+  if (context.before_moves.size() == kMovesRemembered)
+    context.before_moves.erase(context.before_moves.begin());
+  context.before_moves.push_back(context.view->mesh);
 }
 
 }  // namespace
@@ -85,7 +101,7 @@ void Shard::Parts::obey(Order order) {
   scheduler_.read_clock();
   std::visit(Overloaded{
                  [&](order::UseView& use) {
-                   context_.readdressed |= is_readdressed(context_.mesh(), *use.view->mesh);
+                   note_edit(context_, *use.view->mesh);
                    context_.view = std::move(use.view);
                    context_.egress.use(*context_.view);
                    context_.wills.set_secret(context_.mesh().secret);

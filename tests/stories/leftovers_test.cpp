@@ -24,9 +24,19 @@ TEST(ALeftOverSeat, OfASavedMatchHoldsUpNoDrain) {
   Fixture& match = story.play(wired(1));
   Machine& relay = cut_off_a_standby(story, match);
   match.end();
-  story.run_for(kCut);
+  story.run_for(kCut - 3s);  // The drain begins while it is still cut off.
   ASSERT_TRUE(match.result());
   expect_a_quick_drain(story, relay);
+}
+
+TEST(ALeftOverSeat, OfASavedMatchGoesWithoutADrainWhileTheHomesCanStillSaySo) {
+  Story story;
+  Fixture& match = story.play(wired(1));
+  const Machine& relay = cut_off_a_standby(story, match);
+  match.end();
+  story.run_for(kCut + 5s);
+  ASSERT_TRUE(match.result());
+  EXPECT_EQ(story.loads().at(relay.node()).standing_by, 0);
 }
 
 TEST(ALeftOverSeat, WhoseFellowsDiedTogetherHoldsUpNoDrain) {
@@ -88,7 +98,7 @@ TEST(ALeftOverSeat, OfAMatchThatPlaysOnWithoutItHoldsUpNoDrain) {
     fault::crash(story, node_of(fellow), 100ms);
     story.run_for(4s);
   }
-  story.run_for(kCut - 8s);
+  story.run_for(kCut - 11s);
   expect_a_quick_drain(story, relay);
   story.expect_smooth_play(*match.players[0]);
 }
