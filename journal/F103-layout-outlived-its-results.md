@@ -13,3 +13,5 @@
 **Not covered.** An older `results.db` that is put beside a newer `layout`. The documented way to restore empties the folder.
 
 **Test.** `Program.ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom`.
+
+The independent test of the operator's tools found the same on real relays (F106): 50 of 50 results were denied. Its script now has the edit refused.

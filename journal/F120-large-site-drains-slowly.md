@@ -1,0 +1,9 @@
+# F120: stopping all of a large site takes a minute or two, and exits with 1
+
+**Found by** the independent test of the operator's tools, from reading the fix of [F90](F90-drain-trusts-a-fuller-homes-eviction.md), whose cost it is.
+
+**How it showed.** With equal budgets, the relays of small sites fill first. Both relays of a larger site were then stopped together. Their drains took 60 to 114 s and exited with 1, where 0.4.0 exits with 0 in 0.3 s. Nothing was lost.
+
+**Cause.** A relay with room to spare owes its oldest recordings to another that has room, and the only such relay is stopping too.
+
+**Still open.** Exiting with 0 would be F90 again, since a relay cannot tell a restart from a removal. Pushing the recordings into full homes would displace newer ones. Why two runs took two minutes was not traced.
