@@ -41,7 +41,10 @@ void Outbox::send_spares(const MatchId& match) {
     if (host_.now() >= parcel.since + kStandbyWait) return;
     if (parcel.cut.label.match != match || !parcel.cut.leading) continue;
     for (const RelayId home : host_.homes(match)) {
-      if (home == host_.self() || !host_.stays(home) || parcel.attempts.contains(home)) continue;
+      // One that seems lost may only be unheard, and is sent the result too.
+      const auto attempt = parcel.attempts.find(home);
+      const bool offered = attempt != parcel.attempts.end() && attempt->second.frames_sent > 0;
+      if (home == host_.self() || host_.is_leaving(home) || offered) continue;
       const Bytes& frame = frame_of(parcel);
       if (!sent_bytes_.take(kSendRate, host_.now(), std::ssize(frame))) return;
       figures_.bytes_sent += frame.size();

@@ -29,7 +29,8 @@ std::vector<Span> short_of(const Holdings& ours, const std::vector<const Holding
   for (const Holdings* const copy : copies) {
     for (const Span& span : copy->spans) count(span, &Step::theirs);
     if (!copy->length) continue;
-    ++lengths;
+    // A later end than ours is of no use without the items up to it, which perhaps nobody has.
+    if (copy->length <= ours.length || reach(copy->spans, 0) >= *copy->length) ++lengths;
     // Seats stop at different records after the conclusion, and none of those is needed.
     const Position last = copy->spans.empty() ? 0 : copy->spans.back().end;
     count({std::max(last, *copy->length), std::numeric_limits<Position>::max()}, &Step::theirs);

@@ -287,7 +287,7 @@ std::uint64_t RecordingsFile::kept_age_us() {
 
 /// Seats cut differently when they come or go, so it is the items that count, not the piece.
 bool RecordingsFile::holds(const Entry& entry, const Label& label) {
-  if (label.last && !entry.length) return false;
+  if (label.last && (!entry.length || label.span.end < *entry.length)) return false;
   const Position end = std::min(label.span.end, entry.length.value_or(label.span.end));
   return reach(spans(entry, {block_of(label.span.first), end}), label.span.first) >= end;
 }

@@ -61,6 +61,27 @@ TEST(HandOver, CoversARecordingThatNothingRaisedADoubtAbout) {
   EXPECT_EQ(planted_on_others(story, 0, 3), 3);
 }
 
+/// A seat that came after the conclusion has told the others of a later end, up to which nobody has the items.
+TEST(HandOver, PassesOnAnEndThatIsEarlierThanTheOthersKnow) {
+  Recorded story(three_sites());
+  story.run_for(10s);
+  const MatchId match = recording::recorded_id(0);
+  for (const auto& machine : story.machines) {
+    const recording::Position end = machine->node() == 0 ? 11 : 25;
+    machine->recording_store.execute(std::vector<recording::Task>{
+        recording::Offer{0, {match, {0, 11}}, Bytes(100, 1)}, recording::Offer{0, {match, {end, end}, true}, Bytes(1)}});
+  }
+  const auto length_at = [&](Node relay) {
+    const recording::Task seek = recording::Seek{0, match};
+    const auto done = story.machines[relay]->recording_store.execute({&seek, 1});
+    return std::get<recording::Holdings>(done.answers[0]).length.value_or(0);
+  };
+  ASSERT_EQ(length_at(0), 11U);
+  ASSERT_EQ(std::min(length_at(1), length_at(2)), 25U);
+  ASSERT_TRUE(drains_within(story, 0, 10s));
+  EXPECT_EQ(std::min(length_at(1), length_at(2)), 11U);
+}
+
 TEST(HandOver, GoesAtThePaceOfASlowDisk) {
   Recorded story(three_sites());
   story.retire({2});
