@@ -113,6 +113,7 @@ void Uplink::take_hearing(const Play::Hearing& hearing, Instant arrived, Duratio
 
 void Uplink::assess(Instant now) {
   follow_authority(now);
+  follow_primary();
   if (controller_.rate_limit() > 0) paths_.put_off_survey(now);
   if (paths_.is_held(now)) {
     alarmed_at_ = kNever;
@@ -158,11 +159,25 @@ void Uplink::follow_authority(Instant now) {
   send_at_ = now;
   sent_at_ = all_sent_at_ = kLongAgo;
   sent_input_ = false;
-  controller_ = congestion::Controller(kTuning, kOpeningBytes);
-  play_.inputs().forget_marks();
   repeats_.refill();
   copies_.refill();
+  measure_afresh();
+}
+
+/// The longer way to a far relay would pass for a queue, and nothing that is sent less would shorten it.
+void Uplink::follow_primary() {
+  const Path* const primary = paths_.primary();
+  if (primary == nullptr || std::exchange(first_relay_, primary->relay) == primary->relay) return;
+  if (primary->link.rtt() > least_first_hop_ + kTuning.queue_target) measure_afresh();
+  least_first_hop_ = std::min(least_first_hop_, primary->link.rtt());
+}
+
+void Uplink::measure_afresh() {
+  controller_ = congestion::Controller(kTuning, kOpeningBytes);
+  play_.inputs().forget_marks();
   news_origin_ = kNever;
+  first_relay_ = paths_.primary() != nullptr ? paths_.primary()->relay : kNoRelay;
+  least_first_hop_ = paths_.primary() != nullptr ? paths_.primary()->link.rtt() : kUnmeasured;
 }
 
 void Uplink::send(Instant now) {

@@ -28,11 +28,15 @@ class Uplink {
   void add_stats(tw_client_stats& stats) const;
 
  private:
+  static constexpr Duration kUnmeasured = 1h;
+
   /// Since the last frame, or news of another authority.
   [[nodiscard]] Duration silence(Instant now) const;
   [[nodiscard]] Duration least_gap(Instant now) const;
   void assess(Instant now);
   void follow_authority(Instant now);
+  void follow_primary();
+  void measure_afresh();
 
   void send(Instant now);
   void send_primary(Path& primary, Instant now);
@@ -64,7 +68,9 @@ class Uplink {
   Instant ignored_at_ = kNever;
   std::uint64_t duplicates_ = 0;
 
-  congestion::Controller controller_;  ///< Of the primary's interface.
+  congestion::Controller controller_;       ///< Of the primary's interface.
+  RelayId first_relay_ = kNoRelay;          ///< The primary's.
+  Duration least_first_hop_ = kUnmeasured;  ///< Of the primaries that the controller has measured.
   RepeatBudget repeats_;
   RepeatBudget copies_;
   RepeatBudget second_path_;

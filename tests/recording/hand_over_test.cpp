@@ -61,15 +61,17 @@ TEST(HandOver, CoversARecordingThatNothingRaisedADoubtAbout) {
   EXPECT_EQ(planted_on_others(story, 0, 3), 3);
 }
 
-/// A seat that came after the conclusion has told the others of a later end, up to which nobody has the items.
+/// A seat that came after the conclusion has told the others of a later end, up to which nobody has the
+/// items.
 TEST(HandOver, PassesOnAnEndThatIsEarlierThanTheOthersKnow) {
   Recorded story(three_sites());
   story.run_for(10s);
   const MatchId match = recording::recorded_id(0);
   for (const auto& machine : story.machines) {
     const recording::Position end = machine->node() == 0 ? 11 : 25;
-    machine->recording_store.execute(std::vector<recording::Task>{
-        recording::Offer{0, {match, {0, 11}}, Bytes(100, 1)}, recording::Offer{0, {match, {end, end}, true}, Bytes(1)}});
+    machine->recording_store.execute(
+        std::vector<recording::Task>{recording::Offer{0, {match, {0, 11}}, Bytes(100, 1)},
+                                     recording::Offer{0, {match, {end, end}, true}, Bytes(1)}});
   }
   const auto length_at = [&](Node relay) {
     const recording::Task seek = recording::Seek{0, match};
