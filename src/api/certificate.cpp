@@ -25,13 +25,15 @@ Certificate::Credentials* allocate() {
 std::optional<CertificateFacts> facts_of(const gnutls_datum_t& encoded, gnutls_x509_crt_fmt_t format) {
   gnutls_x509_crt_t certificate = nullptr;
   if (gnutls_x509_crt_init(&certificate) < 0) throw std::bad_alloc();
-  const std::unique_ptr<gnutls_x509_crt_int, void (*)(gnutls_x509_crt_t)> owner(certificate, gnutls_x509_crt_deinit);
+  const std::unique_ptr<gnutls_x509_crt_int, void (*)(gnutls_x509_crt_t)> owner(certificate,
+                                                                                gnutls_x509_crt_deinit);
   if (gnutls_x509_crt_import(certificate, &encoded, format) < 0) return std::nullopt;
 
   CertificateFacts facts{.expires_s = gnutls_x509_crt_get_expiration_time(certificate)};
   std::array<char, 1024> name{};
   std::size_t size = name.size();
-  facts.names.emplace_back(name.data(), gnutls_x509_crt_get_dn(certificate, name.data(), &size) < 0 ? 0 : size);
+  facts.names.emplace_back(name.data(),
+                           gnutls_x509_crt_get_dn(certificate, name.data(), &size) < 0 ? 0 : size);
   for (unsigned index = 0;; ++index) {
     size = name.size();
     const int kind = gnutls_x509_crt_get_subject_alt_name(certificate, index, name.data(), &size, nullptr);

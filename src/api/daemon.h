@@ -132,7 +132,7 @@ class Daemon {
   unsigned connections_max_;
   Budget backends_;
   Budget strangers_;
-  bool awaits_chunks_ = false;  ///< As of the last sweep.
+  bool awaits_chunks_ = false;        ///< As of the last sweep.
   Instant body_moved_at_ = kLongAgo;  ///< A backend's, in chunks.
   Instant next_sweep_ = kLongAgo;
   std::unordered_map<MHD_Connection*, Connection> connections_;

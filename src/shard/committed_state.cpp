@@ -71,7 +71,8 @@ void CommittedState::receive(RelayId from, const checkpoint::Message& message, I
 
 void CommittedState::verify(Tick final_tick, Instant now) {
   if (!seeded_ || broken_) return;
-  final_tick_ = final_tick;
+  // An earlier ending may have died with its authority.
+  if (std::exchange(final_tick_, final_tick) != final_tick) outcome_hash_.reset();
   fetch_.reset();
   hot_until_ = std::max(hot_until_, now + kHotAfterFailure);
   next_turn_ = index_ + 1;

@@ -144,7 +144,9 @@ void Membership::release_leavers(Instant now) {
     if (!leaver.is_member() || !(leaver.condition.leaving || released) || !is_heard(leaver)) continue;
     const auto stays = [&](SeatId seat) {
       const Standby* const other = leader_.find(seat);
-      return other == nullptr || (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other));
+      // The courier of one that needs it may be the very relay that leaves.
+      return other == nullptr || (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other) &&
+                                  !context_.egress.couriers.carries(other->peer->peer()));
     };
     if (!seating().is_quorum(stays)) continue;
     if (!released) released_.push_back(leaver.id);

@@ -7,6 +7,11 @@ constexpr Duration kAskPeriod = 30ms;
 /// From when the final tick is sealed. A standby on checkpoints has two seconds of play to replay.
 constexpr Duration kAnswerPatience = 1s;
 
+/// A seat may still speak of an ending that was never committed.
+bool tells_the_outcome(const Ledger& ledger, const checkpoint::Verified& said) {
+  return said.outcome && ledger.ending() && said.through == ledger.ending()->final_tick;
+}
+
 }  // namespace
 
 Verification::Verification(ShardContext& context, const Charter& charter, const Group& group,
@@ -46,13 +51,14 @@ void Verification::weigh_testimony() {
   } while (reached != referee_.ledger().checked());
   for (const auto& [seat, said] : state_.testimony()) {
     if (said.diverged) referee_.note_divergence();
-    if (said.outcome && said.after < said.through) referee_.note_outcome(*said.outcome);
+    if (tells_the_outcome(referee_.ledger(), said) && said.after < said.through)
+      referee_.note_outcome(*said.outcome);
   }
 }
 
 bool Verification::has_answered(SeatId seat) const {
   return std::ranges::any_of(state_.testimony(), [&](const CommittedState::Testimony& each) {
-    return each.seat == seat && each.said.outcome.has_value();
+    return each.seat == seat && tells_the_outcome(referee_.ledger(), each.said);
   });
 }
 

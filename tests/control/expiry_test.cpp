@@ -1,4 +1,5 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -61,6 +62,23 @@ TEST(Expiry, ARestoredBackupBringsNoResultBackWhileOtherHomesAreDown) {
   for (std::size_t rank = 2; rank < homes.size(); ++rank) world.kill(homes[rank]);
   const Reply reply = world.ask(homes[0], request::ReadResult{match});
   EXPECT_FALSE(is<reply::Saved>(reply));
+}
+
+TEST(Expiry, BackupsOfAllHomesButOneBringNoResultBack) {
+  Aging world;
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  std::vector<MemoryStore> backups;
+  backups.reserve(homes.size());
+  for (const RelayId home : homes) backups.push_back(world.machine(home).disk);
+  world.age(1h);
+  world.set_retention(1min);
+  ASSERT_TRUE(is<reply::Expired>(world.ask(homes[0], request::ReadResult{match})));
+  world.set_retention({});
+  for (std::size_t rank = 1; rank < homes.size(); ++rank) world.restart(homes[rank], backups[rank]);
+  world.run_for(30s);
+  const std::size_t giving = world.relays_that_give(match);
+  KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
 }
 
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {

@@ -158,6 +158,24 @@ TEST(MidChange, ABackupFromBeforeAChangeIsNotDeniedWhileItIsCopied) {
   EXPECT_TRUE(world.reads_all());
 }
 
+TEST(MidChange, RunningMatchesOfARelayThatReloadsLateAreNotFedAsLost) {
+  Operator world(cities(0, 3));
+  for (int count = 0; count < 40; ++count) world.create("london");
+  const RelayId late = world.relay_at("london");
+  Plan plan = cities(0, 3);
+  for (MockMesh::SitePlan& site : plan) site.relays = 2;
+  world.rewrite_mesh(plan);
+  for (const RelayId id : world.running()) {
+    if (id != late) world.reload(id);
+  }
+  world.run_for(40s);
+  world.reload(late);
+  world.run_for(20s);
+  const auto fed = std::get<reply::Endings>(world.ask(late, request::Endings{})).endings;
+  const auto called_lost = std::ranges::count(fed, true, &MatchEnding::presumed_lost);
+  KNOWN_BUG("F122") EXPECT_EQ(called_lost, 0);
+}
+
 TEST(MidChange, ANewMeshTakesMatchesThoughOneSiteHasNeverRun) {
   MockMesh world(cities(0, 3));
   world.kill(world.relay_at("paris"));

@@ -50,7 +50,9 @@ class PresumedLoss : public testing::Test, Host {
  private:
   void offer(std::uint32_t key_bytes, bool adrift = false) {
     broadcast_.intake.hear(
-        kSeat, Offer{.seated = true, .adrift = adrift, .newest = newest_, .key_bytes = key_bytes, .seats = {kSeat}}, now_);
+        kSeat,
+        Offer{.seated = true, .adrift = adrift, .newest = newest_, .key_bytes = key_bytes, .seats = {kSeat}},
+        now_);
   }
 
   Instant now() override { return now_; }

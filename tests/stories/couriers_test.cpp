@@ -46,5 +46,18 @@ TEST(Couriers, DoNotMakeAGroupWholeAndGoWhenTheTrunkIsBack) {
   EXPECT_TRUE(stage.roll(match).newest().whole);
 }
 
+TEST(Couriers, KeepTheirSeatsInADrainUntilTheTrunkIsBack) {
+  for (const std::size_t courier : {0, 1}) {
+    Stage stage(prop_region({}, 3));
+    const MatchId match = stage.open(stage.lobby(1));
+    const Node draining = stage.seat(match, courier);
+    fault::cut(stage, stage.seat(match, 1 - courier), stage.seat(match, 2), 12s);
+    stage.run_for(2s);
+    stage.machines[draining]->drain();
+    EXPECT_LT(stage.longest_wait_ms(8s), 1000) << courier;
+    EXPECT_TRUE(stage.run_until([&] { return !stage.machines[draining]->is_running(); }, 10s)) << courier;
+  }
+}
+
 }  // namespace
 }  // namespace tw::sim

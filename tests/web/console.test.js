@@ -182,13 +182,23 @@ test("from the map to a match, whose authority is drained and then shown as such
 
 test("an entry relay, which has no room for matches, is not called full", () =>
   visit(origin, async (page) => {
-    const well = { up: true, draining: false, same_mesh: true, rtt_ms: 5, busy: 0, leading: 0, standing_by: 0 };
+    const well = {
+      up: true,
+      draining: false,
+      same_mesh: true,
+      rtt_ms: 5,
+      busy: 0,
+      leading: 0,
+      standing_by: 0,
+    };
     const peers = [
       { ...well, relay: "door", site: "edge", entry: true, room: 0, spare_cores: 0.5 },
       { ...well, relay: "seat", site: "core", entry: false, room: 0, spare_cores: 0.5 },
     ];
     const sites = peers.map(({ site }, i) => ({ site, latitude: 50, longitude: 5 * i }));
-    await page.route("**/v1/**", (route) => route.fulfill({ json: { relay: "seat", site: "core", sites, peers } }));
+    await page.route("**/v1/**", (route) =>
+      route.fulfill({ json: { relay: "seat", site: "core", sites, peers } }),
+    );
     await page.getByLabel("API token").fill(token);
     await page.getByRole("button", { name: "Sign in" }).click();
     const rows = card(page, "Relays").getByRole("row");
