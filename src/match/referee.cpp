@@ -110,7 +110,9 @@ Verdict Referee::judge(PlayerIndex player, const Input& input, Instant arrival) 
   const auto late_ticks = [&](Tick by) {
     return static_cast<std::uint32_t>(std::max<std::int64_t>(0, by + 1 - input.stamp));
   };
-  if (input.stamp > closed_ && arrival < clock.due(input.stamp) + kRewindWindow) {
+  // A clock at its limit stands. A window that ended meanwhile would be open again after the next slip.
+  const Instant reached = std::min(arrival, clock.due(clock_limit()));
+  if (input.stamp > closed_ && reached < clock.due(input.stamp) + kRewindWindow) {
     return {Fate::kApplied, late_ticks(due)};
   }
   if (input.if_late == IfLate::kRefuse) return {Fate::kTooLate, late_ticks(newest)};

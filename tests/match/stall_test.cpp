@@ -78,6 +78,27 @@ TEST(Stall, TheMatchGoesOnWhereItStopped) {
   EXPECT_EQ(table.head(), Table::kStart + 52 + 30);
 }
 
+TEST(Stall, NoWindowEndsWhileTheClockStands) {
+  // At 30 Hz a window is four and a half ticks, so one would end between two slips.
+  for (Duration phase = 1ms; phase < 33ms; phase += 4ms) {
+    tw_game slow = summing::game().table();
+    slow.tick_rate = 30;
+    const Game game(slow, {});
+    const MatchClock clock{Instant{1h}, 30};
+    Referee referee(game, {Ledger(1, 30), Bytes(slow.state_bytes)}, Referee::Succession::kOrderly, clock,
+                    clock.origin);
+    referee.join(0, Table::kConnection);
+    LogIndex index;
+    for (Tick tick{1}; tick <= Tick{90}; ++tick) {
+      referee.advance(clock.due(tick));
+      referee.written(++index);
+    }
+    const Tick stamp = referee.ledger().head() - 4;
+    referee.admit(0, {stamp, IfLate::kRefuse, {}}, clock.due(Tick{90}) + phase);
+    EXPECT_EQ(referee.ledger().ruling(0, InputSeq{}).verdict, (Verdict{Fate::kApplied, 5})) << to_ms(phase);
+  }
+}
+
 /// Every player's inputs for the ticks after the start, each as large as may be and unlike the last.
 std::vector<Referee::Offer> kept_inputs(const Table& table) {
   std::vector<Referee::Offer> kept;

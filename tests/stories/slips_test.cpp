@@ -42,5 +42,45 @@ TEST(Slips, APlayerWhoHasJustJoinedIsGivenNoTickFarAheadOfTheMatch) {
   }
 }
 
+TEST(Slips, APlayerWhoJoinsAsAMatchComesOutOfAStandstillIsNotTooFarAhead) {
+  for (Duration joins = 1500ms; joins <= 3100ms; joins += 100ms) {
+    SCOPED_TRACE(to_ms(joins));
+    Stage stage(prop_region({}, 2));
+    const reply::Created created = stage.create(stage.lobby(2));
+    const Guest first(stage, created.tickets[0]);
+    stage.run_for(1s);
+    fault::pause(stage, stage.seat(created.match, 1), 3s);
+    stage.run_for(joins);
+    Guest joiner(stage, created.tickets[1]);
+    int too_far_ahead = 0;
+    joiner.on_event = [&](const tw_event& event) {
+      too_far_ahead += event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_TOO_FAR_AHEAD ? 1 : 0;
+    };
+    stage.run_for(4s);
+    EXPECT_EQ(too_far_ahead, 0);
+    EXPECT_GT(joiner.applied, 100U);
+  }
+}
+
+TEST(Slips, APlayerWhoJoinsAsAMatchFallsIntoAStandstillIsNotTooFarAhead) {
+  for (Duration joined = 0ms; joined <= 120ms; joined += 10ms) {
+    SCOPED_TRACE(to_ms(joined));
+    Stage stage(prop_region({}, 2));
+    const reply::Created created = stage.create(stage.lobby(2));
+    const Guest first(stage, created.tickets[0]);
+    stage.run_for(1s);
+    Guest joiner(stage, created.tickets[1]);
+    int too_far_ahead = 0;
+    joiner.on_event = [&](const tw_event& event) {
+      too_far_ahead += event.kind == TW_EVENT_VERDICT && event.verdict.fate == TW_FATE_TOO_FAR_AHEAD ? 1 : 0;
+    };
+    stage.run_for(joined);
+    fault::pause(stage, stage.seat(created.match, 1), 2500ms);
+    stage.run_for(5s);
+    EXPECT_EQ(too_far_ahead, 0);
+    EXPECT_GT(joiner.applied, 100U);
+  }
+}
+
 }  // namespace
 }  // namespace tw::sim
