@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "mesh/scatter.h"
+
 namespace tw {
 namespace {
 
@@ -12,10 +14,18 @@ std::int64_t stamp_of(Instant time) {
   return to_ms(time.time_since_epoch());
 }
 
+std::uint64_t roll_of(const Mesh& mesh) {
+  std::uint64_t digest = 0;
+  for (const Relay& relay : mesh.relays) {
+    if (!relay.entry) digest = scatter(digest, static_cast<std::uint64_t>(relay.id));
+  }
+  return digest;
+}
+
 }  // namespace
 
-between::Present RollCall::answer(const between::Call& call, const Group* group) {
-  between::Present present{.to = call.from, .called_ms = call.called_ms};
+between::Present RollCall::answer(const between::Call& call, const Mesh& mesh, const Group* group) {
+  between::Present present{.to = call.from, .called_ms = call.called_ms, .roll = roll_of(mesh)};
   if (group == nullptr) return present;
   present.seat = group->self().token;
   present.end = group->log().end();
@@ -42,7 +52,8 @@ void RollCall::review(Instant now) {
   if (spare_) return;
   std::erase_if(answers_,
                 [&](const auto& entry) { return entry.second.called_ms < stamp_of(now - kAnswerLife); });
-  answers_[group_.self().relay] = answer({.called_ms = stamp_of(now)}, &group_);
+  const between::Present& own = answers_[group_.self().relay] =
+      answer({.called_ms = stamp_of(now)}, context_.mesh(), &group_);
 
   std::set<RelayId> to_call;
   for (const auto& [relay, present] : answers_) {
@@ -56,7 +67,8 @@ void RollCall::review(Instant now) {
       if (!context_.view->of(relay).up) return;
       to_call.insert(relay.id);
     }
-    spare_ = to_call.empty();
+    spare_ = to_call.empty() &&
+             std::ranges::all_of(answers_, [&](const auto& entry) { return entry.second.roll == own.roll; });
   }
   for (const RelayId relay : to_call) call(relay, now);
 }

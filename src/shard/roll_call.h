@@ -3,6 +3,7 @@
 // Its own seating may be out of date, so the death of the seats that it knows proves nothing: others may have
 // taken their places, and count on it. Nor does any silence. It is spare only when every relay that can hold
 // a seat has just said what it holds, and none of those seats could be elected in a seating that has it.
+// They must also agree on which relays those are: one that our mesh file lacks may be new, and not gone.
 #pragma once
 
 #include <map>
@@ -17,7 +18,8 @@ class RollCall {
       : context_(context), match_(match), group_(group) {}
 
   /// What a shard answers. `group` is that of its seat in the match, or null.
-  [[nodiscard]] static between::Present answer(const between::Call& call, const Group* group);
+  [[nodiscard]] static between::Present answer(const between::Call& call, const Mesh& mesh,
+                                               const Group* group);
 
   /// About once a second.
   void review(Instant now);

@@ -314,7 +314,7 @@ void Shard::Parts::answer_call(Peer from, const between::Call& call) {
   if (!context_.egress.is_self(context_.view->self, call.match)) return;
   const Seat* const seat = seat_of(call.match);
   context_.egress.send(from, Traffic::kLog,
-                       RollCall::answer(call, seat != nullptr ? &seat->group() : nullptr));
+                       RollCall::answer(call, context_.mesh(), seat != nullptr ? &seat->group() : nullptr));
 }
 
 void Shard::Parts::answer_invite(RelayId from, const between::Invite& invite) {

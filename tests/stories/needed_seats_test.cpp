@@ -32,6 +32,34 @@ TEST(ANeededSeat, HoldsUpADrainThoughAllTheSeatsThatItKnowsHaveRestarted) {
   EXPECT_TRUE(stage.run_until([&] { return !stage.machines[kSleeper]->is_running(); }, 30s));
 }
 
+TEST(ANeededSeat, HoldsUpADrainThoughItsFellowIsNotInItsMeshFileYet) {
+  Layout layout = prop_region({.tick_rate = 20}, 3);
+  layout.sites[1].relays = 2;
+  Stage stage(layout);
+  request::Create lobby = stage.lobby(1);
+  lobby.pin = "a";
+  const MatchId match = stage.open(lobby);
+  Machine& laggard = *stage.machines[3];
+  const Node replaced = std::min(stage.seat(match, 1), stage.seat(match, 2));
+  const Node newcomer = replaced == 1 ? 2 : 1;
+  const auto old_file = std::make_shared<Mesh>(*stage.mesh);
+  old_file->relays.erase(old_file->relays.begin() + newcomer);
+  laggard.reload(old_file);
+
+  fault::drain(stage, replaced, 1s);
+  stage.run_for(6s);
+  ASSERT_THAT(stage.roll(match).newest().seats, testing::Contains(stage.mesh->relays[newcomer].id));
+  fault::crash(stage, 0, 200ms);
+  stage.run_for(2s);
+  laggard.drain();
+  stage.run_for(36s);
+  EXPECT_TRUE(laggard.is_running());
+  laggard.reload(stage.mesh);
+  stage.run_for(5s);
+  EXPECT_TRUE(stage.saves(0, match));
+  EXPECT_TRUE(stage.run_until([&] { return !laggard.is_running(); }, 30s));
+}
+
 TEST(ANeededSeat, OutlastsSixMinutesInWhichOnlyTheShardsPortsAreCut) {
   Stage stage(prop_region({.tick_rate = 20}, 3));
   const MatchId match = stage.open(stage.lobby(1));
