@@ -67,6 +67,8 @@ void Links::welcome(const Hello& hello, const Secret& player_key, TicketNumber t
     link->ticket = ticket;
     siblings.push_back(link);
   }
+  // Its earlier Welcomes may have been lost, and a client that gets this one will count on the link.
+  if (!link->proven) link->heard = std::max(link->heard, now);
   outlet_.send(from, write_welcome({link->hello.tag, link->handle, link->nonce}, link->hello, player_key));
 }
 

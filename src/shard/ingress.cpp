@@ -107,7 +107,8 @@ void Ingress::receive_hello(ByteView datagram, const Address& from, Instant arri
 
   LocalMatch* const local = matches_.find_or_add(hello->match);
   if (local == nullptr) return void(++counters.throttled_datagrams);
-  context_.egress.links.welcome(*hello, proof->key, proof->ticket, from, local, local->links, arrival);
+  // The client's time to answer runs from the Welcome, however long the Hello lay unread.
+  context_.egress.links.welcome(*hello, proof->key, proof->ticket, from, local, local->links, moment_.now);
   matches_.remove_if_empty(*local);
 }
 

@@ -51,6 +51,16 @@ TEST_F(LinkTable, SilentLinksExpireAndUnprovenOnesSooner) {
   EXPECT_EQ(links.find(handle), nullptr);
 }
 
+TEST_F(LinkTable, AClientHasTimeToAnswerItsLastWelcome) {
+  const Link& link = greet(0, 1);
+  const Hello hello = link.hello;
+  links.welcome(hello, {}, 0, {}, nullptr, open, start + 2990ms);
+  sweep(4s);
+  EXPECT_THAT(open, testing::ElementsAre(&link));
+  sweep(6s);
+  EXPECT_THAT(open, testing::IsEmpty());
+}
+
 TEST_F(LinkTable, EndlessHellosFromOnePlayerReuseAFewSlotsAndSpareTheLinkInUse) {
   Link& in_use = greet(0, 1);
   in_use.proven = true;
