@@ -191,7 +191,8 @@ void Authority::serve_latecomers() {
 void Authority::send_frames(Tick head, Sessions::To to) {
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
   const Instant now = context_.host.now();
-  const Instant lease_end = leader_.lease_end();
+  // A group of one has a lease without end, but may grow while a frame waits on its way.
+  const Instant lease_end = std::min(leader_.lease_end(), now + timing::kLeaselessMax);
   if (now >= lease_end || !context_.egress.admits_frames(now - clock().due(frame_due_))) return;
   will_.note_head(head);
   frame_due_ = last_due_ + pace.stride;

@@ -38,6 +38,15 @@ TEST(Forwarding, WhereOnePlayerSaysTheMatchIsCountsForThatPlayerAlone) {
   story.conclude();
 }
 
+// The group may grow, and change hands, while such a frame waits on the trunk. The wiretap is the judge.
+TEST(Forwarding, FramesOfAGroupOfOneCrossTrunksWithALeaseToo) {
+  Story story({.sites = {{.relays = 2}}});
+  Fixture& match = story.play(wired(1));
+  fault::cut(story, match.players[0]->node(), match.authority(), kForGood);
+  story.run_for(3s);
+  story.expect_smooth_play(*match.players[0]);
+}
+
 TEST(Forwarding, OneTicketsHandshakesLeaveRoomForAnothers) {
   Story story;
   Fixture& match = story.play(wired(2));
