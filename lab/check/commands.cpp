@@ -8,6 +8,10 @@ namespace {
 /// A command is repeated several times a second, so it cannot be lost this long while inputs get through.
 constexpr std::uint32_t kUnansweredSecondsMax = 10;
 
+bool was_taken(const CommandFact& command) {
+  return command.applied() || (command.tick && !command.judged_by_result);
+}
+
 }  // namespace
 
 void CommandReader::resume(CommandNumber next) {
@@ -16,7 +20,7 @@ void CommandReader::resume(CommandNumber next) {
   if (end_ > commands_.size()) {
     notebook_.broken(Promise::kOnce, "player {} sent {} commands, yet the match has taken {}", stay_.player,
                      commands_.size(), next);
-  } else if (end_ < commands_.size() && commands_[end_].tick) {
+  } else if (end_ < commands_.size() && was_taken(commands_[end_])) {
     notebook_.broken(Promise::kOnce, "the match has forgotten player {}'s command {}, which it acknowledged",
                      stay_.player, next);
   }
@@ -41,8 +45,10 @@ void CommandReader::take(Instant at, const history::CommandJudged& judged) {
   }
   CommandFact& command = commands_[first_open_];
   command.tick = judged.tick;
-  const std::optional<Tick> previous = first_open_ == 0 ? std::nullopt : commands_[first_open_ - 1].tick;
-  if (command.applied() && previous && (*previous == Tick{} || *previous > judged.tick)) {
+  command.judged_at = at;
+  const CommandFact* const previous = first_open_ == 0 ? nullptr : &commands_[first_open_ - 1];
+  if (command.applied() && previous != nullptr && previous->tick &&
+      (!previous->applied() || *previous->tick > judged.tick)) {
     notebook_.broken(Promise::kOrder, "player {}'s command {} got tick {}, ahead of the one before it",
                      stay_.player, judged.number, judged.tick);
   }
@@ -68,6 +74,10 @@ void CommandReader::note_verdict(Instant at) {
   }
   notebook_.broken(Promise::kWindow, "player {}'s command {} had no verdict while {} inputs got theirs",
                    stay_.player, first_open_, verdicts_meanwhile_);
+}
+
+void CommandReader::note_saved(Instant at) {
+  for (CommandFact& command : commands_) command.judged_by_result |= command.judged_at == at;
 }
 
 /// One is in flight at a time, so only the first that is open can have been applied.

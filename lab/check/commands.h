@@ -18,6 +18,8 @@ class CommandReader {
   void take(Instant at, const history::CommandJudged& judged);
   /// An input's verdict came, so the client and the authority hear each other.
   void note_verdict(Instant at);
+  /// The client has closed with the result.
+  void note_saved(Instant at);
   /// The diary has ended.
   void finish();
 

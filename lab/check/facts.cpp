@@ -146,6 +146,7 @@ class DiaryReader {
   void take(Instant at, const down::Closed& closed) {
     if (closed.why != down::Closed::Why::kSaved) return;
     facts_.saved.push_back({at, closed.reason, closed.final_tick, closed.outcome});
+    commands_.note_saved(at);
     // A client that never had the final frame takes its last verdicts from the result.
     if (stay_.confirmed != closed.final_tick) {
       for (const InputSeq seq : judged_after_frame_) {

@@ -61,6 +61,8 @@ struct CommandFact {
   Instant sent;
   Tick confirmed_before;     ///< The newest that its client had then.
   std::optional<Tick> tick;  ///< Its verdict.
+  Instant judged_at = kNever;
+  bool judged_by_result = false;  ///< As its client closed. If it was refused, no relay need have seen it.
 
   [[nodiscard]] bool applied() const { return tick && *tick != Tick{}; }
 };

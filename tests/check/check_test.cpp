@@ -265,6 +265,17 @@ TEST_F(Checker, OnceCatchesAMatchThatForgetsACommandOrInventsOne) {
   expect_broken(Promise::kOnce, "sent 1 commands, yet the match has taken 2");
 }
 
+TEST_F(Checker, OnceCatchesAForgottenRefusalUnlessOnlyTheResultGaveIt) {
+  const down::Closed saved = down::Closed::saved({}, Tick{kLastTick}, match_.answers[0].outcome);
+  lines_[0].emplace_back(due(250), Commanded{{1}, {}});
+  lines_[0].emplace_back(due(251), CommandJudged{{1}, {}});
+  lines_[0].emplace_back(due(252), saved);
+  lines_[0].emplace_back(due(260), CommandsResume{{1}});
+  expect_broken(Promise::kOnce, "forgotten player 0's command 1");
+  lines_[0].end()[-3].first = due(252);
+  for (const Violation& violation : check().violations) EXPECT_NE(violation.promise, Promise::kOnce);
+}
+
 TEST_F(Checker, OrderCatchesACommandThatOvertakesAnother) {
   lines_[0].emplace_back(due(250), Commanded{{1}, {}});
   lines_[0].emplace_back(due(251), CommandJudged{{1}, {kCommandTick - 1}});
