@@ -6,4 +6,11 @@
 
 **Cause.** A mark at position 0 fits every log that was never trimmed, so the page does not count as rewound, and only a rewound page of a partial log says `missed`.
 
-**Still open,** with no fix tried and no test. It could be said for a partial log when the mark is at 0 and the page is not empty.
+**Fix.** Such a mark has no use for its chain. So when a reader finds a partial log empty, the chain carries the date. A mark at 0 in a partial log is told `missed`
+unless that date is under seven days old, in which time no ending can have been dropped.
+
+**What I dropped, on paper.** Saying `missed` for a mark at 0 once the page is not empty. A reader would not hear of its loss until the next ending, and one that had polled all along would hear of a loss that it never had.
+
+**Cost.** A reader of an empty, partial feed is also told `missed` while its relay has no agreed calendar.
+
+**Test.** `Expiry.SoDoesAReaderOfAnEmptyFeedAndOnlyIfItWasAway`, which failed before.

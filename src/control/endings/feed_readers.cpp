@@ -7,10 +7,19 @@ namespace {
 
 constexpr Duration kWaitForKeeper = 2s;
 constexpr Duration kRetryAfter = 1s;
+/// So that a cursor which stands still seldom changes.
+constexpr std::int64_t kDateGrainS = 3600;
 
 const LogMark* mark_in(const FeedCursor& cursor, RelayId keeper) {
   const auto found = std::ranges::find(cursor.marks, keeper, &LogMark::relay);
   return found != cursor.marks.end() ? &*found : nullptr;
+}
+
+/// A mark at the start fits every log, even one that was filled anew after older endings had gone. So in
+/// place of a chain it has the date on which such a log was seen empty, or none.
+bool may_have_missed_the_start(const LogMark& mark, std::int64_t date_s) {
+  return mark.position == 0 && (mark.chain == 0 || date_s == store::kUndated ||
+                                static_cast<std::uint64_t>(date_s) >= mark.chain + kEndingsKeptMinS);
 }
 
 }  // namespace
@@ -37,7 +46,7 @@ void FeedReaders::ask(Open::iterator entry) {
   ReadLog read{.question = entry->first, .limit = reading.request.limit, .for_backend = true};
   if (!reading.request.from_now) {
     const LogMark* const mark = mark_in(reading.request.cursor, keeper);
-    read.after = mark != nullptr ? *mark : LogMark{keeper};
+    read.after = mark != nullptr && mark->position > 0 ? *mark : LogMark{keeper};
   }
   reading.ask_at = context_.now + 2 * watch_.patience_with(keeper);
   context_.send(keeper, read);
@@ -70,11 +79,16 @@ void FeedReaders::try_next_keeper(Open::iterator entry) {
 
 void FeedReaders::finish(Open::iterator entry, EndingsPage page) {
   const FeedCursor& before = entry->second.request.cursor;
+  const std::int64_t date_s = context_.calendar.date_s(context_.now);
+  const LogMark* const last = mark_in(before, page.end.relay);
+  const bool unplaced = page.rewound || (last != nullptr && may_have_missed_the_start(*last, date_s));
+  if (page.partial && page.end.position == 0 && !page.more)
+    page.end.chain = static_cast<std::uint64_t>(date_s - date_s % kDateGrainS);
   reply::Endings endings{.endings = std::move(page.endings),
                          .next = {{page.end}},
                          .more = page.more,
                          .rewound = page.rewound,
-                         .missed = (page.trimmed || (page.rewound && page.partial)) && !before.marks.empty()};
+                         .missed = (page.trimmed || (unplaced && page.partial)) && !before.marks.empty()};
   // A mark stays true once it is, so an old one serves until there is a newer.
   for (const RelayId keeper : keepers_of(context_.homes)) {
     const auto covered = std::ranges::find(page.covered, keeper, &LogMark::relay);
