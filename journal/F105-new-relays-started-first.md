@@ -8,9 +8,13 @@
 
 **Fix.** A relay that has yet to learn the mesh's past founds no match until it has heard from all but one site, or all but 5% of the relays.
 
-**Still wrong.** If the old mesh is that one site, or that 5%. To the new relays it is exactly a new mesh in which some have not started. Refusing there too would leave a new mesh
-of a thousand useless for one bad machine, which the guard would not let go either. Having old relays notice strangers proves nothing beyond a partition, or once the strangers stop.
+**The second fix,** for an old mesh that is that one site, or that 5%. To the new relays it is exactly a new mesh in which some have not started, so the old ones have to notice. They open the probes
+of relays that their file lacks. If two of those have yet to learn the mesh's past, they deny nothing until they reload. A removed relay that still runs knows the past, and does not count.
 
-**Cost.** A new mesh takes no match while relays of two sites have never run.
+**Still wrong.** If the new relays cannot reach the old, or have been down for two minutes. Each side then sees just what it would in a mesh where it is right. Only refusing matches in a new mesh until every site
+has run would cure it, and 0.4.0 takes them.
 
-**Tests.** `MidChange.RelaysThatStartBeforeAnyOtherHasReloaded...`, whose last check is expected to fail, and `MidChange.ANewMeshTakesMatchesThoughOneSiteHasNeverRun`.
+**Cost.** A new mesh takes no match while relays of two sites have never run. An old relay that has not reloaded answers `unavailable` for unknown ids, and says that it is catching up.
+
+**Tests.** `MidChange.RelaysThatStartBeforeAnyOtherHasReloaded...`, `MidChange.ALoneSiteDeniesNoMatch...`, whose first check failed before and whose second is expected to, `MidChange.RelaysThatWereRemovedAndStillRun...`
+and `MidChange.ANewMeshTakesMatchesThoughOneSiteHasNeverRun`.

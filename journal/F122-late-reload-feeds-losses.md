@@ -9,4 +9,11 @@
 **What failed.** Mourning nothing while a relay was last seen with another layout, first in the look-up and then where the loss is logged. The test had as many losses with it, 9 of 40.
 Probably the late relay never answers the new ones, so they have not seen its layout, and take it for dead. They would have to learn of it from the relays that know both.
 
-**Still open.** `MidChange.RunningMatchesOfARelayThatReloadsLateAreNotFedAsLost` is expected to fail.
+**The same mistake elsewhere.** Matches that ended meanwhile were fed as lost too, by whichever homes went by the other file than their authority.
+
+**Fix.** A home that looks into a silence also asks the match's former homes, which know both sides. It logs no loss if any of them has heard of the match lately, holds its result,
+or sees one of its seats, homes or former homes up with another layout.
+
+**Cost.** A true loss is fed only once those relays agree on the file, or the late one is down.
+
+**Tests.** `MidChange.RunningMatchesOfARelayThatReloadsLateAreNotFedAsLost` and `...MatchesThatEndWhileRelaysDisagreeAreNotFedAsLost` failed before. `...MatchesThatDieWithALateRelayAreFedAsLost` guards the other side.

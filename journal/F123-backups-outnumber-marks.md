@@ -6,5 +6,19 @@
 
 **Cause.** A restored copy is hidden, never emptied, and repair spreads it as readily as a mark. It is hidden only while two present homes hold marks.
 
-**Still open,** with no fix built. One mark could count as proof for a copy whose date the mesh has expired through. That errs towards denying a saved result, and does nothing once no home has a mark, so repair has to prefer marks too.
-`Expiry.BackupsOfAllHomesButOneBringNoResultBack` is expected to fail.
+**Fix.** The proof of expiry no longer rests on marks. Relays keep the latest date that most of all the sites have found due, and every answer of a home carries it. A copy that old counts as a mark. It is not emptied.
+
+**Why not the date that F12 keeps.** That one rises whenever the sites that a relay can hear agree, so two sites that were cut off with a mistyped file would have had the whole mesh deny its results.
+The new one has three guards, each with a test that passes before and after:
+
+- It takes a majority of all sites, up or not (`AFewSitesThatAreCutOffWith...`).
+- A vote counts as it was cast, and does not advance with our clock, or a relay that slept through a lengthening would expire what fell due meanwhile (`ARelayThatSleptThrough...`).
+- A date that turns out to be in the future is dropped, and a count of such corrections outranks a relay that was away and still has it (`CalendarsThatWereAhead...`).
+
+**What I dropped, on paper.** Having repair prefer marks. Digests cover only ids, and homes empty a result at different moments, so digests that covered marks would never agree.
+
+**Found on the way.** A relay with no agreed calendar, as just after a start, took every copy for fresh, and gave it out without waiting for marks.
+
+**Cost.** While a relay has yet to learn the mesh's past, and for results within 10 s of their expiry, a read waits for every home that is up. `layout` has one more line.
+
+**Tests.** `Expiry.BackupsOfAllHomesButOneBringNoResultBack` and `Expiry.NewHomesThatCopyABackupBringNoResultBack`, which failed before.

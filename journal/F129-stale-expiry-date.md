@@ -6,4 +6,10 @@
 
 **Cause.** That date is written in steps of an hour, and exactly only when a running relay sees the retention lengthen.
 
-**Still open,** with no fix tried and no test. The step could be added to the date as it is read.
+**Fix.** It is written in steps of 5 s, and a copy up to 10 s younger is doubted too. Beside one mark, such a copy counts as expired by the date of [F123](F123-backups-outnumber-marks.md).
+
+**What I dropped, on paper.** Adding the step as the date is read. Each restart would have moved it on, and passed that to the others.
+
+**Cost.** With a retention, `layout` is synced every 5 s. In its last 10 s a result is `unavailable` while two of its homes are down.
+
+**Test.** `Expiry.WhatWentJustBeforeAStopStaysGoneUnderALongerRetention`, which failed before.

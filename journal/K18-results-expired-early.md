@@ -1,4 +1,4 @@
-# K18: results expired up to a second early (that part is fixed)
+# K18: results expired up to a second early, and came back if they were emptied late
 
 **Found by** the project's own notes on [disks and dates](disks-and-dates.md).
 
@@ -6,7 +6,7 @@
 
 **Fix.** The agreed retention is one second longer, so the end of that second counts.
 
-**Left as it is.** When many are due, their rows are emptied late, and lifting the retention spares those. None of them was ever called expired, since a read empties a row
-before it says so. Finishing the old retention's work would take away the only way to stop a mistyped one.
+**Emptied late.** When many are due, their rows are emptied late, and lifting the retention brought those back. Finishing the old retention's work would take away the only way to stop a mistyped one.
+So the rows stay, and the date of [F123](F123-backups-outnumber-marks.md) has them answer as expired. That date trails the calendar by the age of the sites' beacons: a second or two, and under a minute among 1,000 relays.
 
-**Test.** `Expiry.NoResultGoesBeforeItsTime`.
+**Tests.** `Expiry.NoResultGoesBeforeItsTime`, and `Expiry.WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt`, which failed before.

@@ -28,13 +28,13 @@ void ControlPlane::receive(ByteSpan datagram, Instant arrival, Instant now) {
   const std::optional<Trunks::Delivery> delivery = parts.context.trunks.receive(datagram, arrival);
   if (!delivery || delivery->from.port != kControlPort) {
     parts.foreign_versions.examine(datagram);
+    parts.watch.strangers.examine(datagram);
     ++parts.context.counters.bad_datagrams;
     return;
   }
   if (delivery->stale_run && delivery->messages.empty()) parts.context.trunks.greet(*delivery);
   for (const ByteView bytes : delivery->messages) {
-    std::optional<Message> message;
-    if (!bytes.empty() && bytes[0] == kMessageVersion) message = decode<Message>(bytes.subspan(1));
+    std::optional<Message> message = message_in(bytes);
     if (!bytes.empty() && bytes[0] != kMessageVersion)
       parts.foreign_versions.note_messages(delivery->from.relay, bytes[0]);
     // These two begin every acquaintance, and the watch trusts neither until it has seen that it is fresh.

@@ -192,8 +192,13 @@ struct Tell {
   std::uint32_t silent_ms = 0;  ///< Since an authority refreshed them.
   std::uint64_t layout = 0;
   bool leading = false;  ///< This relay is the match's authority.
+  /// A seat or a home of the match is up, and goes by another layout. Its news may be going elsewhere.
+  bool disputed = false;
+  Expiry expiry{};
 
-  void fields(auto& io) { io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading); }
+  void fields(auto& io) {
+    io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, expiry);
+  }
 };
 
 /// Follows a Tell that is unsure only for want of a comparison with some of the match's other homes. If they
@@ -362,5 +367,10 @@ using Message =
     std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
                  Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
                  Vouch, recording::Message, Deliver, report::Obeyed, ReadLog, LogRead, Detour>;
+
+inline std::optional<Message> message_in(ByteView bytes) {
+  if (bytes.empty() || bytes[0] != kMessageVersion) return std::nullopt;
+  return decode<Message>(bytes.subspan(1));
+}
 
 }  // namespace tw::control

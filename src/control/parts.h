@@ -67,7 +67,7 @@ class Parts {
                    home_.on(report::Orphaned{match, context.now});
                  }};
   Upkeep upkeep_{context, watch, repair_};
-  Home home_{context, detours_, repair_, leads_};
+  Home home_{context, watch, detours_, repair_, leads_};
   Archive archive_{context, home_};
   SilentMatches silent_matches_{context, home_, inquiries_};
   EndingsFeed endings_feed_{context, watch};

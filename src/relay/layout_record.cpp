@@ -1,7 +1,8 @@
 // Format 1 is a line for each relay: its id, name and site. Format 2 has such lines under headings:
 //
 //   layout 2 known whole        the format, Lineage::past, and `refilling` or `whole`
-//   expired 1790000000          Lineage::expired_through_s, unless it is 0
+//   expired 1790000005          Expiry::possible_s, unless it is 0
+//   certain 1790000000 0        the rest of it, likewise
 //   met 4 1234                  each of Lineage::first_runs
 //   roster 2                    the present one, with its number of copies
 //   1 london-1 london
@@ -60,7 +61,8 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   const auto* const known = std::ranges::find(kPasts, past);
   if (word != "layout" || format != 2 || known == kPasts.end()) return std::nullopt;
   Lineage lineage{.past = static_cast<Lineage::Past>(known - kPasts.begin()), .refilling = disk != "whole"};
-  if (words >> word && word == "expired") words >> lineage.expired_through_s >> word;
+  if (words >> word && word == "expired") words >> lineage.expiry.possible_s >> word;
+  if (word == "certain") words >> lineage.expiry.certain_s >> lineage.expiry.corrections >> word;
   for (std::uint16_t id = 0; word == "met" && words >> id; words >> word)
     words >> lineage.first_runs[RelayId{id}];
   std::vector<Roster> rosters;
@@ -103,7 +105,9 @@ Lineage LayoutRecord::read(const Mesh& mesh) const {
 bool LayoutRecord::write(const Lineage& lineage) const {
   std::string text = fmt::format("layout 2 {} {}\n", kPasts.at(static_cast<std::size_t>(lineage.past)),
                                  lineage.refilling ? "refilling" : "whole");
-  if (lineage.expired_through_s != 0) text += fmt::format("expired {}\n", lineage.expired_through_s);
+  const auto [possible_s, certain_s, corrections] = lineage.expiry;
+  if (possible_s != 0) text += fmt::format("expired {}\n", possible_s);
+  if (certain_s != 0 || corrections != 0) text += fmt::format("certain {} {}\n", certain_s, corrections);
   for (const auto& [id, run] : lineage.first_runs)
     text += fmt::format("met {} {}\n", static_cast<unsigned>(id), run);
   text += text_of(lineage.current);

@@ -304,22 +304,8 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
     payload = channel->opener.open(header.number, datagram, kHeaderBytes);
   } else {
     // Nothing is remembered of a run until one of its datagrams is authenticated.
-    const auto opener_from = [&](const Secret& secret) {
-      return TrunkOpener(channel_key(secret, header.from, self_, header.run));
-    };
-    Secret secret = mesh_->secret;
-    if (mesh_->other_secret && datagram.size() <= kDatagramBytesMax) {
-      // On a copy, since a wrong key ruins what it decrypts.
-      std::array<std::uint8_t, kDatagramBytesMax> copy{};
-      std::ranges::copy(datagram, copy.begin());
-      if (!opener_from(secret).open(header.number, {copy.data(), datagram.size()}, kHeaderBytes)) {
-        secret = *mesh_->other_secret;
-      }
-    }
-    TrunkOpener opener = opener_from(secret);
-    payload = opener.open(header.number, datagram, kHeaderBytes);
-    if (!payload) return std::nullopt;
-    fresh = std::make_unique<Inbound>(Inbound{header.run, opener, secret});
+    fresh = new_run(header, datagram);
+    payload = fresh->opener.open(header.number, datagram, kHeaderBytes);
   }
   if (!payload) return std::nullopt;
   Reader contents(*payload);
@@ -349,6 +335,37 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
     list(back);
   }
   return Delivery{header.from, delivered_, std::nullopt, restarted};
+}
+
+std::optional<Trunks::Delivery> Trunks::overhear(ByteSpan datagram) {
+  Reader reader(datagram);
+  const auto header = reader.read<Header>();
+  if (!reader.ok() || mesh_->find(header.from.relay) != nullptr) return std::nullopt;
+  const std::optional<ByteView> payload =
+      new_run(header, datagram)->opener.open(header.number, datagram, kHeaderBytes);
+  // We have never answered it, so it has no receipt or greeting for us, and still names our life.
+  if (!payload || !header.flags.names_life) return std::nullopt;
+  Reader contents(*payload);
+  Life named{};
+  contents(Fixed<4>(named));
+  if (!contents.ok() || !unpack(nullptr, contents.rest())) return std::nullopt;
+  return Delivery{header.from, delivered_, header.run};
+}
+
+std::unique_ptr<Trunks::Inbound> Trunks::new_run(const Header& header, ByteView datagram) const {
+  const auto opener_from = [&](const Secret& secret) {
+    return TrunkOpener(channel_key(secret, header.from, self_, header.run));
+  };
+  Secret secret = mesh_->secret;
+  if (mesh_->other_secret && datagram.size() <= kDatagramBytesMax) {
+    // On a copy, since a wrong key ruins what it decrypts.
+    std::array<std::uint8_t, kDatagramBytesMax> copy{};
+    std::ranges::copy(datagram, copy.begin());
+    if (!opener_from(secret).open(header.number, {copy.data(), datagram.size()}, kHeaderBytes)) {
+      secret = *mesh_->other_secret;
+    }
+  }
+  return std::make_unique<Inbound>(Inbound{header.run, opener_from(secret), secret});
 }
 
 Trunks::Inbound* Trunks::known_run(Peer from, std::uint64_t run) {

@@ -62,6 +62,8 @@ class Trunks {
 
   /// Decrypts in place. Nothing if the datagram is malformed, forged or a duplicate.
   std::optional<Delivery> receive(ByteSpan datagram, Instant arrival);
+  /// Likewise, if it is from a relay that the mesh lacks. Nothing is remembered, so it may be a recording.
+  std::optional<Delivery> overhear(ByteSpan datagram);
   /// Tells the sender which life to write for.
   void greet(const Delivery& stale);
 
@@ -111,6 +113,7 @@ class Trunks {
   void emit_last(Outbound& channel);
   void list(Outbound& channel);
   Inbound* known_run(Peer from, std::uint64_t run);
+  [[nodiscard]] std::unique_ptr<Inbound> new_run(const Header& header, ByteView datagram) const;
   bool is_stale(const Header& header, Life named);
   Inbound* remember(Peer from, std::unique_ptr<Inbound> channel);
   /// Whether the peer has restarted.

@@ -1,16 +1,18 @@
 // Results and endings that have outlived the retention, on disks that disagree about it.
 #include "tests/base/known_bug.h"
-#include "tests/control/fixture.h"
+#include "tests/control/operator.h"
 
 namespace tw::test {
 namespace {
 
-class Aging : public World {
+class Aging : public Operator {
  public:
+  using Operator::Operator;
+
   void set_retention(Duration period, RelayId but = kNoRelay) {
     rewrite_retention(static_cast<std::uint32_t>(period / 1s));
-    for (const Relay& relay : mesh().relays) {
-      if (relay.id != but) reload(relay.id);
+    for (const RelayId id : running()) {
+      if (id != but) reload(id);
     }
     run_for(5s);
   }
@@ -22,9 +24,22 @@ class Aging : public World {
   }
 
   std::size_t relays_that_give(const MatchId& match) {
-    return std::ranges::count_if(mesh().relays, [&](const Relay& relay) {
-      return is<reply::Saved>(ask(relay.id, request::ReadResult{match}));
-    });
+    return std::ranges::count_if(
+        running(), [&](RelayId id) { return is<reply::Saved>(ask(id, request::ReadResult{match})); });
+  }
+
+  /// Of the results alone, as the documented backup is.
+  MemoryStore back_up(RelayId id) {
+    MemoryStore backup = machine(id).disk;
+    backup.lineage = {};
+    return backup;
+  }
+
+  void replace_every_disk() {
+    for (const RelayId id : running()) {
+      restart(id, {});
+      run_for(10s);
+    }
   }
 
   reply::Endings read_feed(const FeedCursor& cursor) {
@@ -78,7 +93,141 @@ TEST(Expiry, BackupsOfAllHomesButOneBringNoResultBack) {
   for (std::size_t rank = 1; rank < homes.size(); ++rank) world.restart(homes[rank], backups[rank]);
   world.run_for(30s);
   const std::size_t giving = world.relays_that_give(match);
-  KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
+  EXPECT_EQ(giving, 0U);
+}
+
+TEST(Expiry, NewHomesThatCopyABackupBringNoResultBack) {
+  Aging world(cities(0, 3));
+  world.save(40);
+  const std::vector<RelayId> restored{world.relay_at("london"), world.relay_at("paris")};
+  const MemoryStore backup = world.back_up(restored[0]);
+  world.run_for(1min);
+  world.set_retention(1min);
+  world.set_retention({});
+  for (const RelayId id : restored) world.restart(id, backup);
+  ASSERT_TRUE(world.all_catch_up());
+  ASSERT_EQ(world.roll_out(cities(0, kCities.size())), 0);
+  ASSERT_TRUE(world.all_catch_up());
+  ASSERT_EQ(world.shards().saved().size(), 40U);
+  for (const MatchId& match : world.shards().saved())
+    EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+}
+
+TEST(Expiry, ABackupBringsNoResultBackInAMeshOfTwoHomes) {
+  Aging world(cities(0, 2));
+  const MatchId match = world.play();
+  const RelayId london = world.relay_at("london");
+  const MemoryStore backup = world.back_up(london);
+  world.age(1h);
+  world.set_retention(1min);
+  world.set_retention({});
+  world.restart(london, backup);
+  EXPECT_EQ(world.relays_that_give(match), 0U);
+  EXPECT_TRUE(is<reply::Expired>(world.ask(london, request::ReadResult{match})));
+}
+
+TEST(Expiry, ABackupBringsNoResultBackBeforeItsRelayHasReachedAnother) {
+  Aging world(cities(0, 3));
+  const MatchId match = world.play();
+  const RelayId london = world.relay_at("london");
+  const MemoryStore backup = world.back_up(london);
+  world.age(1h);
+  world.set_retention(1min);
+  world.set_retention({});
+  world.stop({"amsterdam", "paris"});
+  world.restart(london, backup);
+  world.run_for(5s);
+  const std::size_t giving = world.relays_that_give(match);
+  KNOWN_BUG("F12") EXPECT_EQ(giving, 0U);
+}
+
+TEST(Expiry, WhatWentJustBeforeAStopStaysGoneUnderALongerRetention) {
+  // The stop comes at several points of the period in which a relay writes down what has expired.
+  for (Duration lead = 0s; lead < 12s; lead += 2s) {
+    for (const std::size_t homes_up : {2, 5}) {
+      SCOPED_TRACE(testing::Message() << lead / 1s << " s, " << homes_up << " homes");
+      Aging world;
+      world.set_retention(30s);
+      world.run_for(lead);
+      const MatchId match = world.play();
+      const std::vector<RelayId> homes = world.homes_of(match);
+      const MemoryStore backup = world.back_up(homes[0]);
+      ASSERT_TRUE(
+          world.run_until([&] { return world.machine(homes[0]).disk.copies().at(match).expired(); }, 40s));
+      for (const RelayId home : homes) world.kill(home);
+      world.rewrite_retention(0);
+      world.start(homes[0]);
+      for (std::size_t rank = 1; rank < homes_up; ++rank) world.restart(homes[rank], backup);
+      world.run_for(3s);
+      EXPECT_EQ(world.relays_that_give(match), 0U);
+    }
+  }
+}
+
+TEST(Expiry, WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt) {
+  Aging world(cities(0, kCities.size()));
+  const MatchId match = world.play();
+  const std::vector<RelayId> homes = world.homes_of(match);
+  for (const RelayId home : homes) world.kill(home);
+  world.age(1h);
+  world.set_retention(1min);
+  world.set_retention({});
+  for (const RelayId home : homes) world.start(home);
+  ASSERT_TRUE(world.all_catch_up());
+  EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  EXPECT_FALSE(world.machine(homes[0]).disk.copies().at(match).expired());
+}
+
+TEST(Expiry, AFewSitesThatAreCutOffWithAShortRetentionCostTheOthersNothing) {
+  Aging world(cities(0, 8));
+  const MatchId match = world.play();
+  world.age(1h);
+  std::vector<RelayId> apart = world.running();
+  std::erase_if(apart, [&](RelayId id) { return std::ranges::count(world.homes_of(match), id) != 0; });
+  apart.back() = world.homes_of(match)[0];
+  const std::vector<RelayId> all = world.running();
+  for (const RelayId id : apart) {
+    for (const RelayId other : all) {
+      if (std::ranges::count(apart, other) == 0) world.machine(other).out_of_reach.insert(id);
+    }
+  }
+  world.run_for(5s);
+  world.rewrite_retention(60);
+  for (const RelayId id : apart) world.reload(id);
+  world.run_for(5s);
+  ASSERT_TRUE(world.machine(apart.back()).disk.copies().at(match).expired());
+  world.set_retention({});
+  for (const RelayId id : all) world.machine(id).out_of_reach.clear();
+  world.run_for(30s);
+  EXPECT_EQ(world.relays_that_give(match), all.size());
+}
+
+TEST(Expiry, ARelayThatSleptThroughALengtheningCostsTheOthersNothing) {
+  Aging world;
+  world.set_retention(30s);
+  const MatchId match = world.play();
+  const RelayId sleeper = world.homes_of(match)[0];
+  world.machine(sleeper).paused_until = world.now() + 1min;
+  world.set_retention({}, sleeper);
+  world.run_for(90s);
+  EXPECT_EQ(world.relays_that_give(match), 5U);
+}
+
+TEST(Expiry, CalendarsThatWereAheadCostNoResultThatIsSavedOnceTheyAreRight) {
+  Aging world;
+  world.set_retention(1min);
+  world.age(1h);
+  // It comes back when its date has long been plausible.
+  const RelayId absent = world.relay_at("milan");
+  world.kill(absent);
+  world.age(-1h);
+  world.set_retention({});
+  const MatchId match = world.play();
+  world.age(2h);
+  world.start(absent);
+  EXPECT_FALSE(is<reply::Expired>(world.ask(absent, request::ReadResult{match})));
+  world.run_for(30s);
+  EXPECT_EQ(world.relays_that_give(match), 5U);
 }
 
 TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
@@ -122,13 +271,31 @@ TEST(Expiry, AReaderLearnsThatItMissedEndingsThoughEveryDiskWasReplacedSince) {
   world.play();
   world.age(24h * 8);
   ASSERT_TRUE(world.read_feed(cursor).missed);
-  for (const Relay& relay : world.mesh().relays) {
-    world.restart(relay.id, {});
-    world.run_for(10s);
-  }
+  world.replace_every_disk();
   const reply::Endings page = world.read_feed(cursor);
   ASSERT_THAT(page.endings, testing::IsEmpty());
   EXPECT_TRUE(page.missed);
+}
+
+TEST(Expiry, SoDoesAReaderOfAnEmptyFeedAndOnlyIfItWasAway) {
+  Aging world;
+  world.set_retention(1min);
+  FeedCursor cursor = world.read_feed({}).next;
+  // The second time, the feed is empty because its endings have gone.
+  for (int round = 0; round < 2; ++round) {
+    world.play();
+    world.age(24h * 8);
+    world.replace_every_disk();
+    const reply::Endings page = world.read_feed(cursor);
+    EXPECT_TRUE(page.missed);
+    cursor = page.next;
+    EXPECT_FALSE(world.read_feed(cursor).missed);
+  }
+  world.play();
+  world.age(24h * 5);
+  const reply::Endings page = world.read_feed(cursor);
+  EXPECT_THAT(page.endings, testing::SizeIs(1));
+  EXPECT_FALSE(page.missed || page.rewound);
 }
 
 TEST(Expiry, ALostMatchIsFedThoughOneOfItsHomesHasADeadDisk) {

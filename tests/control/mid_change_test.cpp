@@ -93,9 +93,10 @@ TEST(MidChange, ALostMatchIsStillCalledLostWhenEachDiskHasBeenReplacedInTurn) {
 
 /// Starts the relays of three more sites before any other has their file. Returns how many of their matches
 /// an old relay denies.
-std::size_t denials_after_an_early_start(std::size_t old_sites) {
+std::size_t denials_after_an_early_start(std::size_t old_sites, bool cut_off = false) {
   Operator world(cities(0, old_sites));
   const std::vector<RelayId> old = world.running();
+  world.machine(old[0]).cut_off = cut_off;
   world.rewrite_mesh(cities(0, old_sites + 3));
   world.run_for(3s);
   const char* const city = kCities.at(old_sites);
@@ -114,8 +115,22 @@ std::size_t denials_after_an_early_start(std::size_t old_sites) {
 TEST(MidChange, RelaysThatStartBeforeAnyOtherHasReloadedCreateNothingToBeDenied) {
   EXPECT_EQ(denials_after_an_early_start(2), 0);
   EXPECT_EQ(denials_after_an_early_start(5), 0);
-  const std::size_t by_a_lone_site = denials_after_an_early_start(1);
-  KNOWN_BUG("F105") EXPECT_EQ(by_a_lone_site, 0);
+}
+
+TEST(MidChange, ALoneSiteDeniesNoMatchOfTheRelaysThatStartBeforeItHasReloaded) {
+  EXPECT_EQ(denials_after_an_early_start(1), 0);
+  const std::size_t beyond_a_partition = denials_after_an_early_start(1, true);
+  KNOWN_BUG("F105") EXPECT_EQ(beyond_a_partition, 0);
+}
+
+TEST(MidChange, RelaysThatWereRemovedAndStillRunLeaveTheOthersSure) {
+  Plan plan = cities(0, 3);
+  plan[0].relays = 3;
+  Operator world(plan);
+  ASSERT_EQ(world.roll_out(cities(0, 3)), 0);
+  ASSERT_TRUE(world.all_catch_up());
+  world.run_for(5s);
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(world.any(), request::LookUp{numbered_match(1)})));
 }
 
 TEST(MidChange, ARelayThatLacksTheNewFileCallsNoRecordingIncomplete) {
@@ -158,22 +173,67 @@ TEST(MidChange, ABackupFromBeforeAChangeIsNotDeniedWhileItIsCopied) {
   EXPECT_TRUE(world.reads_all());
 }
 
-TEST(MidChange, RunningMatchesOfARelayThatReloadsLateAreNotFedAsLost) {
-  Operator world(cities(0, 3));
-  for (int count = 0; count < 40; ++count) world.create("london");
-  const RelayId late = world.relay_at("london");
-  Plan plan = cities(0, 3);
-  for (MockMesh::SitePlan& site : plan) site.relays = 2;
-  world.rewrite_mesh(plan);
-  for (const RelayId id : world.running()) {
-    if (id != late) world.reload(id);
+/// Three relays with 40 matches, led in London, gain three more. Only some of the three reload.
+class Doubling : public Operator {
+ public:
+  explicit Doubling(std::initializer_list<const char*> prompt) : Operator(cities(0, 3)), matches(40) {
+    for (MatchId& match : matches) match = create("london").match;
+    Plan plan = cities(0, 3);
+    for (SitePlan& site : plan) site.relays = 2;
+    rewrite_mesh(plan);
+    for (const char* site : prompt) reload(relay_at(site));
   }
+
+  std::size_t fed_as_lost() {
+    std::set<MatchId> lost;
+    for (const RelayId id : running()) {
+      const Reply reply = ask(id, request::Endings{});
+      const auto* const page = std::get_if<reply::Endings>(&reply);
+      for (const MatchEnding& ending : page != nullptr ? page->endings : std::vector<MatchEnding>{}) {
+        if (ending.presumed_lost) lost.insert(ending.match);
+      }
+    }
+    return lost.size();
+  }
+
+  void finish_reloading() {
+    for (const RelayId id : running()) reload(id);
+    run_for(20s);
+  }
+
+  std::vector<MatchId> matches;
+};
+
+TEST(MidChange, RunningMatchesOfARelayThatReloadsLateAreNotFedAsLost) {
+  Doubling world({"amsterdam", "paris"});
   world.run_for(40s);
-  world.reload(late);
+  world.finish_reloading();
+  EXPECT_EQ(world.fed_as_lost(), 0);
+}
+
+TEST(MidChange, MatchesThatEndWhileRelaysDisagreeAreNotFedAsLost) {
+  for (const char* prompt : {"london", "paris"}) {
+    Doubling world({prompt});
+    world.run_for(5s);
+    for (const MatchId& match : world.matches) world.ask(world.relay_at("london"), request::End{match});
+    world.run_for(40s);
+    ASSERT_EQ(world.shards().saved().size(), 40) << prompt;
+    EXPECT_EQ(world.fed_as_lost(), 0) << prompt;
+    world.finish_reloading();
+    EXPECT_EQ(world.fed_as_lost(), 0) << prompt;
+  }
+}
+
+TEST(MidChange, MatchesThatDieWithALateRelayAreFedAsLost) {
+  Doubling world({"amsterdam", "paris"});
   world.run_for(20s);
-  const auto fed = std::get<reply::Endings>(world.ask(late, request::Endings{})).endings;
-  const auto called_lost = std::ranges::count(fed, true, &MatchEnding::presumed_lost);
-  KNOWN_BUG("F122") EXPECT_EQ(called_lost, 0);
+  const std::vector<RelayId> all = world.running();
+  for (const RelayId id : all) world.kill(id);
+  for (const RelayId id : all) {
+    if (id != world.relay_at("london")) world.start(id);
+  }
+  world.run_for(25s);
+  EXPECT_EQ(world.fed_as_lost(), 40);
 }
 
 TEST(MidChange, ANewMeshTakesMatchesThoughOneSiteHasNeverRun) {

@@ -7,11 +7,6 @@ namespace {
 
 using Past = Lineage::Past;
 
-/// Under a steady retention the date that is expiring rises all the time, and is written down in such steps.
-constexpr std::int64_t kExpiryStepS = 3600;
-/// Relays' calendars differ by less.
-constexpr std::int64_t kExpirySlackS = 60;
-
 std::uint64_t share_of(RelayId relay, Custody::Stint stint) {
   return scatter(static_cast<std::uint64_t>(relay), stint);
 }
@@ -95,6 +90,11 @@ void Custody::set_refilling(bool refilling) {
   unwritten_ |= std::exchange(lineage_.refilling, refilling) != refilling;
 }
 
+Custody::Standing Custody::standing() const {
+  return {stint_, is_thorough() ? digest_ : 0,
+          lineage_.past == Past::kUnknown && lineage_.current.includes(self_)};
+}
+
 bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing) {
   const auto holder = holders_.find(from);
   if (holder == holders_.end()) return false;
@@ -133,7 +133,7 @@ std::vector<std::uint64_t> Custody::former_keys() const {
 
 Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
                                     const std::vector<std::uint64_t>& keys) const {
-  Legacy legacy{.known = lineage_.past == Past::kKnown, .expired_through_s = lineage_.expired_through_s};
+  Legacy legacy{.known = lineage_.past == Past::kKnown, .expiry = lineage_.expiry};
   const auto first = lineage_.first_runs.find(asker);
   legacy.met_before = first != lineage_.first_runs.end() && first->second != run;
   for (std::size_t index = 0; index < formers_.size() && !legacy.more; ++index) {
@@ -149,7 +149,7 @@ bool Custody::may_lack_births_from(RelayId relay) const {
 }
 
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
-  lineage_.expired_through_s = std::max(lineage_.expired_through_s, legacy.expired_through_s);
+  learn(legacy.expiry);
   if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) set_refilling(true);
   // Otherwise the peer is about to forget it too.
   if (legacy.former && !enough_are_thorough()) {
@@ -182,19 +182,12 @@ bool Custody::enough_are_thorough() {
   return *enough_;
 }
 
-void Custody::note_expiry(std::int64_t horizon_s, std::int64_t date_s) {
+void Custody::note_expiry(std::int64_t date_s, std::int64_t horizon_s, std::int64_t by_most_s) {
   if (date_s == store::kUndated) return;
-  std::int64_t& through_s = lineage_.expired_through_s;
-  // One in the future is from calendars that have since been put right.
-  through_s = through_s > date_s + kExpirySlackS ? horizon_s : std::max(through_s, horizon_s);
-  const bool lengthened = through_s > horizon_s + kExpirySlackS;
-  if (std::abs(through_s - expiry_written_s_) < (lengthened ? 1 : kExpiryStepS)) return;
-  expiry_written_s_ = through_s;
+  lineage_.expiry.advance(date_s, horizon_s, by_most_s);
+  if (!lineage_.expiry.supersedes(expiry_written_, horizon_s)) return;
+  expiry_written_ = lineage_.expiry;
   unwritten_ = true;
-}
-
-bool Custody::may_have_expired(std::int64_t date_s) const {
-  return date_s != store::kUndated && date_s <= lineage_.expired_through_s;
 }
 
 std::optional<Lineage> Custody::review() {
@@ -226,14 +219,20 @@ bool Custody::is_straggler(RelayId relay) const {
   return holder != holders_.end() && holder->second.layout != homes_.layout();
 }
 
-std::vector<RelayId> Custody::stragglers_of(Slot slot) const {
+std::vector<RelayId> Custody::former_homes_of(Slot slot) const {
   std::set<RelayId> relays;
   for (const Homes& former : formers_) {
     for (const RelayId home : former.of(slot)) {
-      if (is_straggler(home) && !homes_.includes(slot, home)) relays.insert(home);
+      if (!homes_.includes(slot, home)) relays.insert(home);
     }
   }
   return {relays.begin(), relays.end()};
+}
+
+std::vector<RelayId> Custody::stragglers_of(Slot slot) const {
+  std::vector<RelayId> relays = former_homes_of(slot);
+  std::erase_if(relays, [&](RelayId home) { return !is_straggler(home); });
+  return relays;
 }
 
 bool Custody::has_heard_from_most() const {

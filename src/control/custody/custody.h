@@ -27,8 +27,9 @@ class Custody {
   struct Standing {
     Stint stint = 0;
     std::uint64_t thorough = 0;  ///< If it is, a digest of all the stints.
+    bool newcomer = false;       ///< It holds results, and has yet to learn the mesh's past.
 
-    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough)); }
+    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer); }
   };
 
   /// What a relay tells one that compares with it.
@@ -37,9 +38,9 @@ class Custody {
     bool more = false;
     bool known = false;       ///< Lineage::Past::kKnown.
     bool met_before = false;  ///< The asker has had an earlier run since the homes changed.
-    std::int64_t expired_through_s = 0;
+    Expiry expiry{};
 
-    void fields(auto& io) { io(former, more, known, met_before, expired_through_s); }
+    void fields(auto& io) { io(former, more, known, met_before, expiry); }
   };
 
   /// `first` is random. Takes `mesh` up, whatever there is to object to it.
@@ -54,7 +55,7 @@ class Custody {
   /// We have compared with the fellow homes of all our slots.
   void refilled() { refilled_ = true; }
 
-  [[nodiscard]] Standing standing() const { return {stint_, is_thorough() ? digest_ : 0}; }
+  [[nodiscard]] Standing standing() const;
   /// Returns whether it has begun another stint.
   bool hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing);
   [[nodiscard]] Stint stint_of(RelayId relay) const;
@@ -69,16 +70,17 @@ class Custody {
   /// Returns false if there is more to ask for.
   bool inherit(Legacy legacy, const Mesh& mesh);
 
-  /// `horizon_s` is the latest date that is expiring at `date_s`. Either may be store::kUndated.
-  void note_expiry(std::int64_t horizon_s, std::int64_t date_s);
-  /// A copy of this date may be from an old disk, and of a result that has expired.
-  [[nodiscard]] bool may_have_expired(std::int64_t date_s) const;
+  /// As Expiry::advance(). Any date may be store::kUndated.
+  void note_expiry(std::int64_t date_s, std::int64_t horizon_s, std::int64_t by_most_s);
+  void learn(const Expiry& expiry) { lineage_.expiry.merge(expiry); }
+  [[nodiscard]] const Expiry& expiry() const { return lineage_.expiry; }
 
   /// Once a beat. Returns the lineage if it is to be written to disk.
   std::optional<Lineage> review();
 
+  [[nodiscard]] bool knows_the_past() const { return lineage_.past == Lineage::Past::kKnown; }
   /// Every saved result is where the present roster would have put it.
-  [[nodiscard]] bool is_settled() const { return lineage_.past == Lineage::Past::kKnown && formers_.empty(); }
+  [[nodiscard]] bool is_settled() const { return knows_the_past() && formers_.empty(); }
   /// No relay was last seen with another layout.
   [[nodiscard]] bool is_agreed() const { return elsewhere_.empty(); }
   /// Whatever we lack was saved under the present roster.
@@ -86,6 +88,8 @@ class Custody {
   /// Two homes' copies save a result if this is equal for the layouts that they go by. One that has moved on
   /// to a file which we lack may have been compared with for good, and that file may leave the other out.
   [[nodiscard]] std::uint64_t party_of(std::uint64_t layout) const;
+  /// Those that are its homes no longer.
+  [[nodiscard]] std::vector<RelayId> former_homes_of(Slot slot) const;
   /// The slot's former homes that may still go by their old file.
   [[nodiscard]] std::vector<RelayId> stragglers_of(Slot slot) const;
   /// Whether an inquiry about the slot, under any roster that may be in use, must hear from one of `chosen`.
@@ -120,7 +124,7 @@ class Custody {
   /// Why a disk that was empty at the start is so: we have only just joined, unless any relay met us before.
   enum class Origin : std::uint8_t { kUnknown, kJoined, kOld } origin_;
   bool unrecorded_ = lineage_.past != Lineage::Past::kKnown;  ///< At the start, and until note_slots().
-  std::int64_t expiry_written_s_ = lineage_.expired_through_s;
+  Expiry expiry_written_ = lineage_.expiry;
   bool unwritten_ = true;
 };
 

@@ -83,7 +83,7 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
 Lineage given_up_for(const Mesh& next, const Lineage& lineage) {
   // It is its own former, since whatever the relays that stay hold has yet to reach its new homes.
   Lineage left{Roster::of(next), {Roster::of(next)}, Lineage::Past::kKnown, false};
-  left.expired_through_s = lineage.expired_through_s;
+  left.expiry = lineage.expiry;
   const auto keep_if_safe = [&](const Roster& roster) {
     if (roster.key() != left.current.key() && last_holders(roster, next).empty())
       left.former.push_back(roster);

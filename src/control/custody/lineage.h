@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "control/custody/expiry.h"
 #include "control/custody/roster.h"
 
 namespace tw {
@@ -23,8 +24,7 @@ struct Lineage {
   bool refilling = true;  ///< Our disk may have lost copies, and repair has yet to bring them back.
   /// While there are former rosters: the run in which we first heard from each relay.
   std::map<RelayId, std::uint64_t> first_runs;
-  /// Results up to this date may have expired somewhere, whatever the retention is now.
-  std::int64_t expired_through_s = 0;
+  Expiry expiry{};
 
   bool operator==(const Lineage&) const = default;
 };

@@ -61,7 +61,8 @@ bool Watch::Record::is_unsteady(Instant now) const {
 }
 
 Watch::Watch(Context& context)
-    : context_(context),
+    : strangers(context),
+      context_(context),
       round_trips_(context.mesh),
       turn_(context.self),
       checked_(context.self),

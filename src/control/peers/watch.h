@@ -14,6 +14,7 @@
 #include "control/context.h"
 #include "control/peers/relay_table.h"
 #include "control/peers/round_trip_table.h"
+#include "control/peers/strangers.h"
 
 namespace tw::control {
 
@@ -57,10 +58,12 @@ class Watch {
   [[nodiscard]] bool has_twin(RelayId id) const;
   [[nodiscard]] bool shares_layout(RelayId id) const;
   /// Some relay that is up gives matches other homes than we do.
-  [[nodiscard]] bool layouts_differ() const { return layouts_differ_; }
+  [[nodiscard]] bool layouts_differ() const { return layouts_differ_ || strangers.may_have_matches(); }
   [[nodiscard]] bool has_tried_everyone() const { return undecided_ == 0; }
   /// How long to wait for an answer before asking again.
   [[nodiscard]] Duration patience_with(RelayId id) const;
+
+  Strangers strangers;
 
  private:
   struct Record {

@@ -36,7 +36,8 @@ bool Calendar::Vote::is_like(const Vote& other) const {
 }
 
 Calendar::Vote Calendar::vote_of(const Reading& reading, Instant at) {
-  return {reading.calendar_ms - clock_ms(at), reading.retention_s};
+  return {reading.calendar_ms - clock_ms(at), reading.retention_s,
+          store::horizon_of(reading.calendar_ms / 1000, reading.retention_s)};
 }
 
 void Calendar::set_own(const Reading& reading, Instant now) {
@@ -66,31 +67,44 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
 
 bool Calendar::review(const MeshView& view, Instant now) {
   if (now >= review_at_) {
-    agreed_ = agree(view);
+    auto [votes, electorate] = poll(view);
+    agreed_ = agree(votes, view.mesh->relays.size());
+    votes.resize(electorate);
+    std::ranges::sort(votes, std::greater{}, &Vote::horizon_s);
+    due_by_most_s_ = votes[electorate / 2].horizon_s;
     review_at_ = now + (agreed_ || votes_.empty() ? kReviewPeriod : kReviewPeriod / 10);
   }
   return std::exchange(jumped_, false);
 }
 
-std::optional<Calendar::Vote> Calendar::agree(const MeshView& view) const {
-  if (!own_) return std::nullopt;
+Calendar::Poll Calendar::poll(const MeshView& view) const {
+  if (!own_) return {};
   // A site's machines share their source of time, so it has one vote. Those of a lone site have one each.
   const auto has_relays = [](const auto& relays) { return !relays.empty(); };
   const bool lone = std::ranges::count_if(view.site_relays, has_relays) == 1;
-  std::vector<std::int64_t> offsets_ms{own_->offset_ms};
-  std::vector<std::int64_t> retentions_s{length_of(own_->retention_s)};
+  Poll poll{{*own_}};
   for (const std::vector<const Relay*>& relays : view.site_relays) {
     for (const Relay* const relay : relays) {
       if (!lone && relay->site == view.me().site) break;
+      if (lone ? relay->id != view.me().id : relay == relays.front()) ++poll.electorate;
       const auto vote = votes_.find(relay->id);
       if (vote == votes_.end() || !view.of(*relay).up) continue;
-      offsets_ms.push_back(vote->second.offset_ms);
-      retentions_s.push_back(length_of(vote->second.retention_s));
+      poll.votes.push_back(vote->second);
       if (!lone) break;
     }
   }
-  const std::size_t count = offsets_ms.size();
-  if (count < std::min<std::size_t>(2, view.mesh->relays.size())) return std::nullopt;
+  return poll;
+}
+
+std::optional<Calendar::Vote> Calendar::agree(const std::vector<Vote>& votes, std::size_t relays) const {
+  const std::size_t count = votes.size();
+  if (!own_ || count < std::min<std::size_t>(2, relays)) return std::nullopt;
+  std::vector<std::int64_t> offsets_ms;
+  std::vector<std::int64_t> retentions_s;
+  for (const Vote& vote : votes) {
+    offsets_ms.push_back(vote.offset_ms);
+    retentions_s.push_back(length_of(vote.retention_s));
+  }
   std::ranges::sort(offsets_ms);
   std::ranges::sort(retentions_s);
   std::int64_t early = offsets_ms[(count - 1) / 2];

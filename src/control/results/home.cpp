@@ -111,10 +111,21 @@ void Home::on(RelayId /*from*/, const Settled& settled) {
   context_.on_disk(store::Settle{settled.match}, [](const store::Answer&) {});
 }
 
+bool Home::is_disputed(const MatchId& match) const {
+  if (!watch_.layouts_differ()) return false;
+  const auto differs = [&](RelayId relay) { return !watch_.is_lost(relay) && !watch_.shares_layout(relay); };
+  const auto entry = entries_.find(match);
+  return std::ranges::any_of(context_.homes.of(match), differs) ||
+         std::ranges::any_of(context_.custody.former_homes_of(slot_of(match)), differs) ||
+         (entry != entries_.end() && std::ranges::any_of(entry->second.whereabouts.seats, differs));
+}
+
 Tell Home::recall(const Ask& ask) const {
   Tell tell{.question = ask.question,
             .layout = context_.homes.layout(),
-            .leading = leads_.whereabouts_of(ask.match) != nullptr};
+            .leading = leads_.whereabouts_of(ask.match) != nullptr,
+            .disputed = is_disputed(ask.match),
+            .expiry = context_.custody.expiry()};
   const auto entry = entries_.find(ask.match);
   // Of a match that is only from the disk we know nothing, until it has stayed silent.
   if (entry != entries_.end() && (!entry->second.whereabouts.seats.empty() || is_overdue(entry->second))) {

@@ -18,8 +18,8 @@ class Home {
   /// Near this many, the matches that are presumed lost are forgotten early.
   static constexpr std::size_t kEntriesMax = 500'000;
 
-  Home(Context& context, Detours& detours, const Repair& repair, const Leads& leads)
-      : context_(context), detours_(detours), repair_(repair), leads_(leads) {}
+  Home(Context& context, const Watch& watch, Detours& detours, const Repair& repair, const Leads& leads)
+      : context_(context), watch_(watch), detours_(detours), repair_(repair), leads_(leads) {}
 
   void on(RelayId from, const Announce& announce);
   void on(RelayId from, Keep keep);
@@ -59,9 +59,11 @@ class Home {
   void recall_unfinished();
   void expire_and_tell(RelayId asker, Tell tell);
   [[nodiscard]] bool is_home_of(const MatchId& match) const;
+  [[nodiscard]] bool is_disputed(const MatchId& match) const;
   [[nodiscard]] Tell recall(const Ask& ask) const;
 
   Context& context_;
+  const Watch& watch_;
   Detours& detours_;
   const Repair& repair_;
   const Leads& leads_;

@@ -84,9 +84,12 @@ void Inquiries::ask(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
   inquiry.ask_at = context_.now + kRepeatPeriod;
   inquiry.seats_asked = false;
-  for (const RelayId home : context_.homes.of(inquiry.match)) {
-    detours_.ask(home, Ask{entry->first, inquiry.match, context_.homes.layout()}, is_slow(inquiry));
-  }
+  const Ask ask{entry->first, inquiry.match, context_.homes.layout()};
+  for (const RelayId home : context_.homes.of(inquiry.match)) detours_.ask(home, ask, is_slow(inquiry));
+  if (!inquiry.then) return;
+  // A relay that has yet to reload tells them alone, and may not even answer us.
+  for (const RelayId home : context_.custody.former_homes_of(slot_of(inquiry.match)))
+    detours_.ask(home, ask, is_slow(inquiry));
 }
 
 void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat) {
@@ -107,6 +110,9 @@ void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool
 void Inquiries::on(RelayId from, Tell tell) {
   const auto entry = open_.find(tell.question);
   if (entry == open_.end()) return;
+  context_.custody.learn(tell.expiry);
+  entry->second.contested |= tell.disputed || tell.disk == Tell::Disk::kHeld ||
+                             (tell.whereabouts && std::chrono::milliseconds(tell.silent_ms) < kLostAfter);
   if (tell.disk != Tell::Disk::kReading) {
     entry->second.vacant[from] =
         !tell.leading && tell.disk != Tell::Disk::kHeld && tell.layout == context_.homes.layout();
@@ -163,6 +169,9 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   std::map<std::uint64_t, std::size_t> copies;  // By Custody::party_of().
   std::size_t vouched = 0;
   const bool patient = context_.now < inquiry.started_at + kWaitForEveryHome;
+  const bool marked = std::ranges::any_of(inquiry.told, [](const auto& word) {
+    return word.second.disk == Tell::Disk::kHeld && word.second.copy.expired();
+  });
   for (const RelayId home : context_.homes.of(inquiry.match)) {
     const auto found = inquiry.told.find(home);
     const bool read = found != inquiry.told.end() && found->second.disk != Tell::Disk::kReading;
@@ -175,7 +184,8 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
         read && tell.disk != Tell::Disk::kFailed && tell.layout == context_.homes.layout() ? 1 : 0;
     evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
     vouched += tell.disk == Tell::Disk::kUnsure && inquiry.vouched.contains(home) ? 1 : 0;
-    if (tell.disk == Tell::Disk::kHeld && tell.copy.expired()) {
+    if (tell.disk == Tell::Disk::kHeld &&
+        (tell.copy.expired() || context_.custody.expiry().covers(tell.copy.stored_at_s, marked))) {
       ++evidence.expired;
     } else if (tell.disk == Tell::Disk::kHeld) {
       evidence.copy = &tell.copy;
@@ -217,10 +227,13 @@ void Inquiries::judge(Open::iterator entry) {
   if (evidence.expired >= needed) return finish(entry, reply::Expired{});
   if (evidence.saved) {
     const std::int64_t stored_at_s = evidence.copy->stored_at_s;
-    const bool fresh =
-        stored_at_s != store::kUndated && context_.calendar.date_s(context_.now) <= stored_at_s + 1;
-    if (!fresh && evidence.expired + evidence.awaited >= needed) return;
-    if (context_.custody.may_have_expired(stored_at_s) && evidence.expired + evidence.silent >= needed) {
+    const std::int64_t date_s = context_.calendar.date_s(context_.now);
+    const bool fresh = date_s != store::kUndated && date_s <= stored_at_s + 1;
+    const bool suspect = context_.custody.expiry().may_cover(stored_at_s);
+    // One home may be all that has a mark, or that can tell us what has expired.
+    const bool needs_all = suspect || !context_.custody.knows_the_past();
+    if (!fresh && (needs_all ? evidence.awaited > 0 : evidence.expired + evidence.awaited >= needed)) return;
+    if (suspect && evidence.expired + evidence.silent >= needed) {
       if (evidence.awaited > 0) return;
       return finish(entry, reply::Unavailable{"the result may have expired, and too few of its homes answer",
                                               kRetryAfter});
@@ -273,6 +286,13 @@ void Inquiries::read(Open::iterator entry, ByteView packed) {
   ask(open_.emplace(context_.new_question(), std::move(next)).first);
 }
 
+bool Inquiries::awaits_former_homes(const Inquiry& inquiry) const {
+  return context_.now < inquiry.started_at + kWaitForEveryHome &&
+         std::ranges::any_of(context_.custody.former_homes_of(slot_of(inquiry.match)), [&](RelayId home) {
+           return !inquiry.vacant.contains(home) && !watch_.is_lost(home);
+         });
+}
+
 void Inquiries::judge_silence(Open::iterator entry, const Evidence& evidence) {
   Inquiry& inquiry = entry->second;
   const bool majority = 2 * evidence.read > context_.homes.of(inquiry.match).size();
@@ -280,6 +300,7 @@ void Inquiries::judge_silence(Open::iterator entry, const Evidence& evidence) {
   // Our own look-ups only feed the endings, where a result overrides a loss, so they need no proof. A
   // minority may be the side that is cut off, and waits longer.
   if (inquiry.then) {
+    if (inquiry.contested || awaits_former_homes(inquiry)) return;
     const bool overdue =
         evidence.read >= context_.homes.copies_needed() && evidence.silent_for >= 2 * kLostAfter;
     if (majority || overdue) finish(entry, lost);

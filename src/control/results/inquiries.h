@@ -45,6 +45,8 @@ class Inquiries {
     Instant ask_at;
     std::map<RelayId, Tell> told;
     std::set<RelayId> vouched;
+    /// For our own look-ups, which former homes answer too: someone has shown that it may not be lost.
+    bool contested = false;
     /// Whether each relay that answered neither leads the match nor holds its result, and has our homes.
     std::map<RelayId, bool> vacant;
     bool seats_asked = false;               ///< In this round.
@@ -88,6 +90,7 @@ class Inquiries {
   void judge(Open::iterator entry);
   /// What the homes hold is saved.
   void read(Open::iterator entry, ByteView packed);
+  [[nodiscard]] bool awaits_former_homes(const Inquiry& inquiry) const;
   void judge_silence(Open::iterator entry, const Evidence& evidence);
   [[nodiscard]] bool is_in_steady_touch(const Relay& relay) const;
   [[nodiscard]] bool cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const;

@@ -1,0 +1,35 @@
+#include "control/peers/strangers.h"
+
+#include <fmt/format.h>
+
+namespace tw::control {
+namespace {
+
+/// Longer than the turn between two probes from one relay in the largest mesh.
+constexpr Duration kRemembered = 2min;
+constexpr std::ptrdiff_t kHomesOfAMatchMin = 2;
+
+}  // namespace
+
+void Strangers::examine(ByteSpan datagram) {
+  const std::optional<Trunks::Delivery> delivery = context_.trunks.overhear(datagram);
+  if (!delivery || delivery->from.port != kControlPort) return;
+  for (const ByteView bytes : delivery->messages) {
+    const std::optional<Message> message = message_in(bytes);
+    const auto* const probe = message ? std::get_if<Probe>(&*message) : nullptr;
+    if (probe == nullptr || !probe->beacon.standing.newcomer) continue;
+    Instant& heard_at = heard_at_.try_emplace(delivery->from.relay, kLongAgo).first->second;
+    if (context_.now < std::exchange(heard_at, context_.now) + kRemembered) continue;
+    context_.host.log(ControlHost::Severity::kWarning,
+                      fmt::format("unknown_relay id={} advice=\"reload with the mesh file that has it\"",
+                                  static_cast<unsigned>(delivery->from.relay)));
+  }
+}
+
+bool Strangers::may_have_matches() const {
+  return std::ranges::count_if(heard_at_, [&](const auto& entry) {
+           return context_.now < entry.second + kRemembered && context_.mesh->find(entry.first) == nullptr;
+         }) >= kHomesOfAMatchMin;
+}
+
+}  // namespace tw::control
