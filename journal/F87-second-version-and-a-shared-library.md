@@ -18,8 +18,12 @@ If one of those can no longer be opened (its library was removed, or a static co
 **The rest.** That fix missed a clash in a library that the relay links itself, such as its logger, which also takes each name once. A module now counts as sharing if it names any library but the C and C++ runtimes.
 `SharedLibrary.VersionsAlsoMeetInALibraryThatTheProgramLinks` ended the test program before. And the guard no longer asks `dladdr` where a fault was, so a lock of the loader's that was never released cannot stop a shard.
 
-**Not caught.** A library that a game opens only during a match. If its start-up code exits or crashes, the guard ends that match, but the loader stays locked, and the next reload and the exit hang.
-Refusing `dlopen` in a match would break games that work today, and a trial takes longer than a call may. Nor is a clash caught that shows only with the library as it was before it was replaced on disk,
+**In a match.** A library that a game opens only during a match has no trial. If its start-up code exited, crashed or hung, the guard ended that match, but the loader stayed locked, and the next reload and the exit hung.
+Refusing `dlopen` in a match would break games that work today, and a trial takes longer than a call may. So after a failed call the guard releases the loader's lock (`game/loader_locks.cpp`). The C library has no call for that:
+the lock is found among the loader's variables, as the recursive mutex that this thread owns. The loader's lists are in order while start-up code runs, which may itself open libraries. While they are not, it holds a second lock,
+and nothing is released. An overdue call is therefore given 2 s to leave the loader, as it is for the allocator. `Containment.ALibraryThatFailsAsACallOpensItLeavesTheLoaderFree` waited in vain before.
+
+**Not caught.** A file so damaged that the loader itself crashes during a match, which is left with [K34](K34-game-ended-relays.md). Nor is a clash caught that shows only with the library as it was before it was replaced on disk,
 or only after an earlier `tw_game_entry` that now fails.
 
 **Tests.** `SharedLibrary.AVersionThatItsRegistryRejectsIsRefused` and `SharedLibrary.AVersionIsMetThoughAnotherBroughtTheLibraryAndItsAssetsAreGone` ended the test program with status 1 before.

@@ -36,7 +36,7 @@ struct Diverted {
   Diversion to = nullptr;
   std::uintptr_t from = 0;
   sigjmp_buf* retreat = nullptr;  ///< While the stack is being walked.
-  bool in_allocator = false;
+  bool under_lock = false;
 };
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local Diverted diverted;
@@ -52,7 +52,8 @@ _Unwind_Reason_Code look_at_frame(_Unwind_Context* frame, void* /*nothing*/) {
   const link_map* const library = library_at(instruction);
   if (library == nullptr || instruction == stand_in) return _URC_END_OF_STACK;
   if (!is_games_code(instruction)) {
-    diverted.in_allocator |= std::string_view(library->l_name).find("libjemalloc") != std::string_view::npos;
+    for (const char* const name : {"libjemalloc", "ld-linux"})
+      diverted.under_lock |= std::string_view(library->l_name).find(name) != std::string_view::npos;
     return _URC_NO_REASON;
   }
   // The unwinder gives the stack pointer that this frame had before its call.
@@ -84,7 +85,7 @@ void prepare_unwinder() {
 bool divert_return(Diversion diversion) {
   sigjmp_buf retreat;
   diverted.to = diversion;
-  diverted.in_allocator = false;
+  diverted.under_lock = false;
   if (sigsetjmp(retreat, 1) == 0) {
     diverted.retreat = &retreat;
     sigset_t faults;
@@ -94,7 +95,7 @@ bool divert_return(Diversion diversion) {
     _Unwind_Backtrace(look_at_frame, nullptr);
   }
   diverted.retreat = nullptr;
-  return diverted.in_allocator;
+  return diverted.under_lock;
 }
 
 void give_up_diverting() {

@@ -19,7 +19,7 @@ void prepare_unwinder();
 using Diversion = void (*)(std::uintptr_t instruction);
 
 /// For a signal handler that has interrupted a library. When that returns or throws to the game's code,
-/// `diversion` is called instead. Says whether the thread is inside the allocator.
+/// `diversion` is called instead. Says whether the thread is inside the allocator or the loader.
 bool divert_return(Diversion diversion);
 
 /// For the handler of a fault. Returns unless that came of divert_return(), which then does nothing: the game

@@ -18,6 +18,7 @@
 
 #include "base/check.h"
 #include "game/diversion.h"
+#include "game/loader_locks.h"
 #include "game/surroundings.h"
 #include "game/watchdog.h"
 
@@ -28,10 +29,10 @@ constexpr std::array kSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT,
 constexpr std::size_t kHandlerStackBytes = 256 * 1024;
 constexpr std::uintptr_t kNearStackBytes = 64 * 1024;
 /// How much longer an overdue call has to get back to its own code. One that is asleep seldom will, and one
-/// that is in the allocator always does.
+/// that is in the allocator or the loader always does.
 constexpr Duration kGraceAwake = 50ms;
 constexpr Duration kGraceAsleep = kWatchPeriod;
-constexpr Duration kGraceInAllocator = 2s;
+constexpr Duration kGraceUnderLock = 2s;
 #ifdef TW_THREAD_SANITIZER  // It runs our handlers itself, on a stack that cannot be unwound.
 constexpr bool kDiverts = false;
 #else
@@ -125,7 +126,7 @@ void abandon_overdue(std::uintptr_t instruction) {
 /// has had its chance.
 bool goes_on(const siginfo_t& poke, const ucontext_t& context, Duration overdue) {
   if (!kDiverts || is_games_code(context.uc_mcontext.gregs[REG_RIP])) return false;
-  if (divert_return(abandon_overdue)) return overdue < kGraceInAllocator;
+  if (divert_return(abandon_overdue)) return overdue < kGraceUnderLock;
   return overdue < (WatchedThread::found_asleep(poke) ? kGraceAsleep : kGraceAwake);
 }
 
@@ -179,6 +180,7 @@ void handle(int signal, struct sigaction* earlier) {
 void install_handlers() {
   static std::once_flag installed;
   std::call_once(installed, [] {
+    find_loader_locks();
     for (const int signal : kSignals) handle(signal, &earlier_actions[signal]);
   });
 }
@@ -244,6 +246,7 @@ void leave(Caller& caller) {
 }
 
 [[gnu::cold]] bool fail(const char* name, const std::string& cause) {
+  release_loader();
   guarded_call_failure() = fmt::format("{} {}", name, cause);
   return false;
 }

@@ -1,6 +1,6 @@
 add_subdirectory(modules)
 tidewater_tests(game tw_game tw_skyline_brawl test_modules house_registry)
-foreach(module chess draughts halma lodger ludo neighbour static_wrecker wrecker)
+foreach(module bad_start chess draughts halma lodger ludo neighbour static_wrecker wrecker)
   string(TOUPPER ${module} name)
   add_dependencies(game_test ${module})
   target_compile_definitions(game_test PRIVATE ${name}_MODULE="$<TARGET_FILE:${module}>")

@@ -4,8 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
+#include "base/time.h"
 #include "game/module.h"
+#include "tests/base/scratch.h"
 
 namespace tw {
 namespace {
@@ -123,6 +126,26 @@ TEST(Containment, AHangIsReportedAsOneThoughItsStackIsHardToWalk) {
   for (const char* const deed : {"allocate-exceptions", "allocate-digits"}) {
     for (int round = 0; round < 10; ++round)
       ASSERT_THAT(wreck(deed), HasSubstr("did not return within 50 ms")) << deed;
+  }
+}
+
+/// Whether another thread can use the dynamic loader, as a reload and the exit do.
+bool is_loader_free() {
+  std::packaged_task<bool()> task([] { return dlopen(NOT_A_GAME_MODULE, RTLD_NOW) != nullptr; });
+  std::future<bool> opened = task.get_future();
+  std::thread(std::move(task)).detach();
+  return opened.wait_for(10s) == std::future_status::ready && opened.get();
+}
+
+TEST(Containment, ALibraryThatFailsAsACallOpensItLeavesTheLoaderFree) {
+  const ScratchFolder folder;
+  for (const auto& [name, cause] : {std::pair{"abort", "step aborted"},
+                                    {"exit", "step called exit(3)"},
+                                    {"throw", "step aborted"},  // dlopen() is declared not to throw.
+                                    {"hang", "step did not return"}}) {
+    std::filesystem::copy_file(BAD_START_MODULE, folder.path / name);
+    EXPECT_THAT(wreck(folder.path / name), StartsWith(cause));
+    ASSERT_TRUE(is_loader_free()) << name;
   }
 }
 #endif

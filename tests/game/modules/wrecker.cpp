@@ -1,4 +1,5 @@
-// A game whose calls do what would harm a whole process. Its options say what.
+// A game whose calls do what would harm a whole process. Its options say what, or name a library to open.
+#include <dlfcn.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -85,6 +86,7 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed == "_Exit") std::_Exit(5);
   if (deed == "quick_exit") std::quick_exit(6);
   if (deed == "pthread_exit") pthread_exit(nullptr);
+  if (deed.starts_with("/")) dlopen(deed.data(), RTLD_NOW);
   if (deed == "throw") throw std::runtime_error("boom");
   while (deed.starts_with("allocate") && for_ever) churn();
   if (deed.starts_with("free")) misuse_the_heap(state);
