@@ -7,6 +7,6 @@
 **Fix.** The status has the certificate's names and expiry. `mesh check` names a relay if the file at its `tls_certificate` path, on the operator's machine, has the same names and expires later.
 Comparing hashes was set aside: relays often keep different certificates at one path, and all but one would have been named. An operator who does not have the file is told nothing, as with game modules.
 
-The same test found that a name which ends in a dot was refused as "for another name", since the fix of F34. The dot is now left out of the comparison. That has no test in the project, since such a name needs a resolver.
+The same test found that a name which ends in a dot was refused as "for another name", since the fix of F34. The dot is now left out of the comparison. `Strictness.ANameMayEndInADot` fails without that.
 
 **Test.** `Oversights.ARelayThatMissedItsRenewedCertificateIsNamed`.

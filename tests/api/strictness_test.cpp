@@ -5,6 +5,7 @@
 
 #include "api/client.h"
 #include "api/server.h"
+#include "api/tls_client.h"
 #include "net/descriptor.h"
 #include "net/socket_address.h"
 #include "recording/terms.h"
@@ -68,9 +69,8 @@ class Strictness : public testing::Test {
         {.url = fmt::format("{}:{}", origin, server->port()), .token = kOperator, .ca_file = ca_file});
   }
 
-  /// Whether a client talks to a server with such a certificate, from a signer that it trusts.
-  bool accepts(std::string_view common_name, std::string_view other_name,
-               std::string_view origin = "https://127.0.0.1") {
+  /// Starts a server with such a certificate, which signs itself, and returns its file.
+  std::filesystem::path serve_as(std::string_view common_name, std::string_view other_name) {
     const TlsFiles files{scratch.path / "relay.pem", scratch.path / "relay.key"};
     const std::string command = fmt::format(
         "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj '/CN={}' {}{} "
@@ -81,7 +81,13 @@ class Strictness : public testing::Test {
     Context context = test_context();
     context.certificate = std::make_shared<Certificate>(files);
     start(context);
-    return client(origin, files.certificate).status().ok();
+    return files.certificate;
+  }
+
+  /// Whether a client talks to a server with such a certificate, from a signer that it trusts.
+  bool accepts(std::string_view common_name, std::string_view other_name,
+               std::string_view origin = "https://127.0.0.1") {
+    return client(origin, serve_as(common_name, other_name)).status().ok();
   }
 
   const MatchId match = recording::marked(parse_match_id(kMatch).value(), true);
@@ -108,6 +114,19 @@ TEST_F(Strictness, TheCommonNameCountsOnlyWhereThereIsNoOther) {
   EXPECT_TRUE(accepts("relay", "DNS:localhost", "https://localhost"));
   EXPECT_FALSE(accepts("localhost", "DNS:elsewhere.test", "https://localhost"));
   EXPECT_FALSE(accepts("localhost", "IP:192.0.2.1", "https://localhost"));
+}
+
+TEST_F(Strictness, ANameMayEndInADot) {
+  const std::filesystem::path signer = serve_as("relay", "DNS:relay.test");
+  const auto reaches = [&](const std::string& name) {
+    TlsClient client(name, server->port());
+    client.set_hostname_addr_map({{name, "127.0.0.1"}});  // So that no resolver is asked.
+    client.set_ca_cert_path(signer.string());
+    return static_cast<bool>(client.Get("/healthz"));
+  };
+  EXPECT_TRUE(reaches("relay.test"));
+  EXPECT_TRUE(reaches("relay.test."));
+  EXPECT_FALSE(reaches("elsewhere.test."));
 }
 
 TEST_F(Strictness, TheClientReachesAnIpv6AddressThatHasALetter) {
