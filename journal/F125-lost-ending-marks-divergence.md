@@ -8,5 +8,5 @@
 
 **Fix.** A standby forgets the hash when it is asked about another tick, and the authority takes only an outcome for its own final tick.
 
-**No test shows it.** Four stories were tried, and all passed without the fix: two sweeps of seeds with 60 and 70% loss, and two with one-way cuts timed around the request. They were dropped.
-The likely reason is that a cut also keeps the request from its homes, but that was not traced. Only the finder's script, on real relays, shows the bug.
+**Test.** `ALostEnding.LeavesNoOutcomeForTheNextToBeComparedWith` gets `"diverged": true` if the standby keeps its hash. Four earlier stories passed without the fix, and were dropped: two sweeps of seeds with 60 and 70% loss,
+and two with one-way cuts. With three seats, a standby that is asked nearly always has the ending too, and its successor keeps it. This story has five, and a player whose early inputs put the final tick beyond the takeover.

@@ -170,11 +170,19 @@ struct Issued {
   void fields(auto& io) { io(secret_mark); }
 };
 
+/// In a record that seals several ticks: one hash for the states of all but the last, which the Summary has.
+struct Passed {
+  std::uint32_t hash = 0;
+
+  void add(std::uint32_t state_hash) { hash = hash * 0x9e3779b1 + state_hash; }
+  void fields(auto& io) { io(Fixed<4>(hash)); }
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Judged, entry::Joined, entry::Left, entry::Measured, entry::Ending,
                            entry::Concluded, entry::Commanded, entry::Ordered, entry::Reach, entry::Diverged,
                            entry::Heard, entry::Deferred, entry::Withdrawn, entry::Settled, entry::Checked,
-                           entry::Stirred, entry::Issued>;
+                           entry::Stirred, entry::Issued, entry::Passed>;
 
 }  // namespace tw

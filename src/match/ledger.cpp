@@ -86,6 +86,7 @@ void Ledger::write(PlayerIndex player, Verdict verdict, const Input& input, Byte
 }
 
 bool Ledger::read(Reader& entries) {
+  passed_.reset();
   while (!entries.empty()) {
     const auto first = entries.read<std::uint8_t>();
     const auto player = static_cast<PlayerIndex>(first >> entry::kFormBits);
@@ -130,6 +131,10 @@ bool Ledger::apply(PlayerIndex player, const Entry& entry) {
           [&](const entry::Diverged& /*diverged*/) { return diverged_ = true; },
           [&](const entry::Checked& checked) {
             checked_ = checked.through;
+            return true;
+          },
+          [&](const entry::Passed& passed) {
+            passed_ = passed;
             return true;
           },
           [&](const entry::Stirred& stirred) {

@@ -136,6 +136,8 @@ class Ledger {
   [[nodiscard]] bool awaits_result() const { return ending_ && !outcome_ && sealed_ == ending_->final_tick; }
   /// See entry::Checked.
   [[nodiscard]] Tick checked() const { return checked_; }
+  /// Of the record that was last read. Those of 0.4 and earlier have none.
+  [[nodiscard]] const std::optional<entry::Passed>& passed() const { return passed_; }
   /// The match is over, and other seats have agreed with all of it.
   [[nodiscard]] bool is_cleared() const {
     return outcome_ && !cut_short() && !diverged_ && checked_ == ending_->final_tick;
@@ -213,6 +215,7 @@ class Ledger {
   bool keeps_all_recent_events_ = false;
   bool diverged_ = false;
   Tick checked_;
+  std::optional<entry::Passed> passed_;
   std::optional<std::string> outcome_;
   Settlement settlement_;
   std::vector<Fenced> fenced_;  ///< Oldest first.

@@ -206,6 +206,7 @@ Referee::Progress Referee::advance(Instant heard_until, const std::function<bool
   const std::int64_t steps = std::max<std::int64_t>(0, rollback_.first_wrong() - first_wrong);
   if (first_wrong <= old_head) corrected_from_ = std::min(first_wrong, corrected_from_.value_or(first_wrong));
 
+  if (draft_.sealed_ticks > 1) ledger_.write(0, draft_.passed, draft_.entries);
   const Summary summary{ledger_.head(), ledger_.sealed(), sealed_hash_};
   ByteView entries = draft_.entries;
   return {encode_into(payload_, summary, Rest{entries}), steps, gate_.committed().horizon <= ledger_.head(),
@@ -255,8 +256,11 @@ void Referee::simulate(const std::function<bool()>& has_time) {
 }
 
 void Referee::seal_through(Tick tick) {
-  while (ledger_.sealed() < tick) ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
-  sealed_hash_ = rollback_.hash(ledger_.sealed());
+  while (ledger_.sealed() < tick) {
+    if (draft_.sealed_ticks++ > 0) draft_.passed.add(sealed_hash_);
+    ledger_.seal_next(rollback_.emitted(ledger_.sealed() + 1));
+    sealed_hash_ = rollback_.hash(ledger_.sealed());
+  }
 }
 
 /// Only sealed state is asked, because a rewind could undo the winning shot.
@@ -286,6 +290,8 @@ void Referee::written(LogIndex index) {
   gate_.written(index, draft_.seated, ledger_);
   draft_.entries.clear();
   draft_.seated = 0;
+  draft_.sealed_ticks = 0;
+  draft_.passed = {};
 }
 
 bool Referee::commit_through(LogIndex index) {

@@ -194,6 +194,8 @@ class Referee {
   struct Draft {
     Bytes entries;
     std::uint32_t seated = 0;
+    std::uint32_t sealed_ticks = 0;
+    entry::Passed passed;
   } draft_;
   Bytes payload_;
   std::vector<Offer> uncommitted_;

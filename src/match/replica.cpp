@@ -24,32 +24,27 @@ OrderHistory history_of(const MatchSpec& spec, const Ledger& ledger) {
 
 std::optional<std::int64_t> Replica::replay(const Game& game, ByteView payload,
                                             const std::function<void()>& stepped) {
-  const Tick first = ledger.sealed();
-  std::optional<std::uint32_t> expected;
-  if (!apply(game, payload, expected, stepped)) return std::nullopt;
-  compare(game, expected);
-  return ledger.sealed() - first;
-}
-
-bool Replica::apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& expected,
-                    const std::function<void()>& stepped) {
   Reader reader(payload);
   const auto summary = reader.read<Summary>();
   const std::int64_t steps = summary.sealed - ledger.sealed();
   if (!ledger.read(reader) || steps < 0 || summary.head - ledger.sealed() > Ledger::kOpenTicksMax) {
-    return false;
+    return std::nullopt;
   }
   ledger.reach(summary.head);
 
   std::vector<tw_game_event> emitted;
+  entry::Passed passed;
   while (ledger.sealed() < summary.sealed) {
     fit = fit && game.step(state, ledger.tick(ledger.sealed() + 1), emitted, hash.marks(game));
     if (!fit) emitted.clear();
     ledger.seal_next(emitted);
     if (stepped && fit) stepped();
+    if (fit && ledger.sealed() < summary.sealed) passed.add(hash.of(game, state));
   }
-  if (steps > 0) expected = summary.state_hash;
-  return true;
+  if (steps > 0)
+    fit = fit && ledger.passed().value_or(passed).hash == passed.hash &&
+          hash.of(game, state) == summary.state_hash;
+  return steps;
 }
 
 std::uint64_t hash_of_outcome(const std::string& outcome) {

@@ -21,13 +21,6 @@ struct Replica {
   /// `stepped` is called after each, before the record's hash has been compared.
   [[nodiscard]] std::optional<std::int64_t> replay(const Game& game, ByteView payload,
                                                    const std::function<void()>& stepped = {});
-  /// The same without the comparison, so that a run of records can share one. If it takes any step, it sets
-  /// `expected` to the hash that the state should now have. False if the record is malformed.
-  [[nodiscard]] bool apply(const Game& game, ByteView payload, std::optional<std::uint32_t>& expected,
-                           const std::function<void()>& stepped = {});
-  void compare(const Game& game, std::optional<std::uint32_t> expected) {
-    fit = fit && (!expected || hash.of(game, state) == *expected);
-  }
 
   void fields(auto& io) {
     Bytes plain(state.begin(), state.end());

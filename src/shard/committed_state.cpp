@@ -223,14 +223,12 @@ bool CommittedState::replay(Replica& replica, LogIndex after, LogIndex through) 
   if (after >= through) return !broken_;
   const Instant start = context_.host.now();
   const Tick first = replica.ledger.sealed();
-  std::optional<std::uint32_t> hash;
   for (LogIndex index = after + 1; index <= through && !broken_; ++index) {
     const Record record = log().record(index);
     if (record.kind != Record::Kind::kPlay || record.payload.empty()) continue;
     context_.egress.lookahead.sip();
-    broken_ = !replica.apply(*charter_.game, record.payload, hash);
+    broken_ = !replica.replay(*charter_.game, record.payload);
   }
-  replica.compare(*charter_.game, hash);
   const std::int64_t steps = replica.ledger.sealed() - first;
   context_.counters.standby_steps += steps;
   const Duration took = context_.host.now() - start;
