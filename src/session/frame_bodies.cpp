@@ -84,6 +84,13 @@ std::optional<ByteView> FrameBodies::body(PlayerIndex player, const Shape& shape
   return encode_body(made) ? std::optional<ByteView>(made.bytes) : std::nullopt;
 }
 
+bool FrameBodies::view_confirmed(std::uint8_t audience) {
+  if (!claim(confirmed_viewed_, audience)) return true;
+  Bytes& confirmed = scratch_.confirmed_views[audience];
+  confirmed.resize(view_bytes_);
+  return referee_.game().view(referee_.state(frame_.confirmed), audiences_[audience].who, confirmed);
+}
+
 bool FrameBodies::encode_body(Scratch::Body& made) {
   const Shape& shape = made.shape;
   const Game& game = referee_.game();
@@ -100,6 +107,14 @@ bool FrameBodies::encode_body(Scratch::Body& made) {
   body.baseline_age = shape.baseline_age;
   body.reference_age = shape.reference_age;
   const ByteView baseline{shape.baseline != nullptr ? shape.baseline : scratch_.zeros.data(), view_bytes_};
+  const Bytes& confirmed = scratch_.confirmed_views[made.audience];
+  if (shape.settled) {
+    if (!view_confirmed(made.audience)) return false;
+    body.head = body.confirmed;
+    body.head_delta = write_delta(baseline, confirmed, scratch_.head_delta);
+    made.bytes = made.encoder(kFrameMessage, body);
+    return true;
+  }
   body.head_delta = write_delta(baseline, head_view, scratch_.head_delta);
 
   // Usually the confirmed tick was an earlier frame's head and has not changed, and costs no bytes at all.
@@ -107,11 +122,7 @@ bool FrameBodies::encode_body(Scratch::Body& made) {
   const Past& reference = past(shape.reference);
   if (shape.reference < reference_ && !reference.corrected && !frame_.final) body.confirmed = reference.head;
   if (reference.head != body.confirmed || reference.corrected) {
-    Bytes& confirmed = scratch_.confirmed_views[made.audience];
-    if (claim(confirmed_viewed_, made.audience)) {
-      confirmed.resize(view_bytes_);
-      if (!game.view(referee_.state(frame_.confirmed), who, confirmed)) return false;
-    }
+    if (!view_confirmed(made.audience)) return false;
     body.confirmed_delta =
         write_delta(view(made.audience, shape.reference), confirmed, scratch_.confirmed_delta);
     if (shape.confirms_only_cheaply && !body.final &&

@@ -23,6 +23,8 @@ class FrameBodies {
     std::uint8_t stride = 1;
     bool one_path = false;
     bool confirms_only_cheaply = false;
+    /// It stands alone, and its head is the confirmed tick. No rewind can make it untrue, so it may go again.
+    bool settled = false;
 
     bool operator==(const Shape&) const = default;
   };
@@ -57,6 +59,8 @@ class FrameBodies {
 
   [[nodiscard]] FrameNumber number() const { return frame_.number; }
   [[nodiscard]] Tick head() const { return frame_.head; }
+  [[nodiscard]] Tick confirmed() const { return frame_.confirmed; }
+  [[nodiscard]] Tick head_of(const Shape& shape) const { return shape.settled ? confirmed() : head(); }
   /// The earliest tick that differs from the last frame, or the one after that frame's head.
   [[nodiscard]] Tick corrected_from() const { return corrected_from_; }
   /// The newest frame whose head is confirmed, or else this one.
@@ -67,6 +71,10 @@ class FrameBodies {
   /// Of a frame that is remembered, and was made for that player.
   [[nodiscard]] ByteView head_view(PlayerIndex player, FrameNumber number) {
     return view(audience_of_[player], number);
+  }
+  /// Of the newest frame, once a settled body has been made for that player.
+  [[nodiscard]] ByteView confirmed_view(PlayerIndex player) const {
+    return scratch_.confirmed_views[audience_of_[player]];
   }
   /// Padded.
   [[nodiscard]] std::size_t view_bytes() const { return view_bytes_; }
@@ -86,6 +94,7 @@ class FrameBodies {
     return number.value % kFramesRemembered * view_bytes_;
   }
   ByteSpan view(std::uint8_t audience, FrameNumber number);
+  [[nodiscard]] bool view_confirmed(std::uint8_t audience);
   [[nodiscard]] bool encode_body(Scratch::Body& made);
 
   const Referee& referee_;

@@ -303,8 +303,9 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   // Later frames may lean on this one, so it is not made only for a trunk to drop it.
   if (!has_room) return std::nullopt;
   std::int64_t stride = stride_of(stream, now);
-  if (!first && ((frame - stream.last.frame) * terms.stride < stride || !may_send(stream, now)))
-    return std::nullopt;
+  // The gate holds some ticks' frames back, and those count among the ones that are skipped.
+  const std::int64_t ticks = std::max((frame - stream.last.frame) * terms.stride, terms.head - stream.last_head);
+  if (!first && (ticks < stride || !may_send(stream, now))) return std::nullopt;
 
   const std::int64_t rate = stream.controller.rate_limit();
   if (rate > 0) stride = std::max(stride, (std::int64_t{stream.last_bytes} * tick_rate_ + rate - 1) / rate);
@@ -316,6 +317,9 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   if (repeating && own - stream.baseline.own > kAgeWhileRepeating) return std::nullopt;
   const bool alone = !repeating && !(in_reach && stream.proven) && may_stand_alone(stream, now);
   if (!alone && !in_reach) return std::nullopt;
+  const bool settled = alone && stream.vain_tries == kTriesBeforeRepeats;
+  // A head never falls, and the last may have arrived.
+  if (settled && bodies_.confirmed() < stream.last_head) return std::nullopt;
   if (first || own != stream.last.own + 1 || frame != stream.last.frame + 1) stream.unbroken_from = frame;
 
   FrameBodies::Shape shape{
@@ -324,7 +328,8 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
       .corrected_ticks =
           static_cast<std::uint8_t>(std::max<std::int64_t>(0, stream.last_head + 1 - stream.corrected_from)),
       .stride = static_cast<std::uint8_t>(std::clamp<std::int64_t>(stride, terms.stride, down::kStrideMax)),
-      .one_path = terms.one_path || rate > 0};
+      .one_path = terms.one_path || rate > 0,
+      .settled = settled};
   if (alone) return shape;
   lean(player, stride > 1 && follows_key(stream) ? stream.key : stream.baseline, shape);
   shape.confirms_only_cheaply = stream.confirms_less && !must_confirm(stream, shape.stride);
@@ -359,22 +364,27 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
 void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t bytes, Instant now) {
   Stream& stream = streams_[player];
   stream.last = {shape.number, bodies_.number()};
+  const Numbers numbers = shape.settled ? Numbers{.own = shape.number} : stream.last;
   if (shape.baseline_age == 0 || shape.number - shape.baseline_age == stream.baseline.own)
-    stream.key = stream.last;
+    stream.key = numbers;
   stream.last_at = now;
   stream.rerouted = false;
-  stream.last_head = bodies_.head();
-  stream.corrected_from = bodies_.head() + 1;
+  stream.last_head = bodies_.head_of(shape);
+  stream.corrected_from = stream.last_head + 1;
   stream.last_bytes = static_cast<std::uint32_t>(bytes);
   if (shape.baseline_age != 0)
     stream.leaning_is_dear = bytes > std::max(kDatagramBytesMax, std::size_t{stream.alone_bytes} / 3);
-  sent_[place_of(player, shape.number)] = {stream.last, stream.controller.sent(bytes, now).bytes,
+  sent_[place_of(player, shape.number)] = {numbers, stream.controller.sent(bytes, now).bytes,
                                            wrapped_us(now)};
   if (shape.baseline_age != 0) return;
 
   if (stream.baseline.own != FrameNumber{} && !stream.proven)
     stream.alone_count = std::min<std::uint8_t>(stream.alone_count + 1, kAloneBackoff);
-  stream.baseline = stream.last;
+  stream.baseline = numbers;
+  if (shape.settled) {
+    std::ranges::copy(bodies_.confirmed_view(player), kept_view(player, stream.baseline_slot).begin());
+    stream.unbroken_from = bodies_.number() + 1;
+  }
   stream.proven = false;
   stream.alone_at = now;
   stream.alone_bytes = stream.last_bytes;
@@ -385,20 +395,13 @@ void FrameStreams::keep_for_repeats(PlayerIndex player, const FrameBodies::Shape
   if (shape.baseline_age != 0 || body.size() <= Piece::kAddsUpFromBytes) return;
   Stream& stream = streams_[player];
   stream.repeats = 0;
-  if (stream.vain_tries < kTriesBeforeRepeats) return void(++stream.vain_tries);
+  if (!shape.settled) return void(++stream.vain_tries);
   stream.alone_frame = encode(Rest{body}, Rest{tail});
-  stream.alone_head = bodies_.head();
-  stream.true_through = bodies_.number();
 }
 
 ByteView FrameStreams::repeat(PlayerIndex player, Instant now) {
   Stream& stream = streams_[player];
-  if (stream.alone_frame.empty()) return {};
-  // After a rewind it may lack an input that has been acknowledged, and must never be published again.
-  const bool is_true =
-      ++stream.true_through == bodies_.number() && bodies_.corrected_from() > stream.alone_head;
-  if (!is_true) stream.alone_frame.clear();
-  if (!is_true || !may_stand_alone(stream, now) || !may_send(stream, now)) return {};
+  if (stream.alone_frame.empty() || !may_stand_alone(stream, now) || !may_send(stream, now)) return {};
   if (stream.repeats == Piece::kRepeatsMax) {
     stream.alone_frame.clear();
     return {};

@@ -48,7 +48,7 @@ class FrameStreams {
   /// How the newest frame is to be made for a player, or nothing if it is skipped. If so, call sent().
   [[nodiscard]] std::optional<FrameBodies::Shape> plan(PlayerIndex player, const Terms& terms, Instant now,
                                                        bool has_room);
-  /// Follows sent(). Once a few large frames have stood alone in vain, the next is kept.
+  /// Follows sent(). Once a few large frames have stood alone in vain, the next is settled, and is kept.
   void keep_for_repeats(PlayerIndex player, const FrameBodies::Shape& shape, ByteView body, ByteView tail);
   /// That frame, if it is to go again now in place of the newest. The pieces of one frame add up at the
   /// client, where those of different frames do not.
@@ -84,7 +84,8 @@ class FrameStreams {
   void trace(Footprint& footprint) const;
 
  private:
-  /// One frame, by the player's number and by the match's.
+  /// One frame, by the player's number and by the match's. A settled frame has none of the match's, since its
+  /// head is not that of the match's frame.
   struct Numbers {
     FrameNumber own;
     FrameNumber frame;
@@ -124,9 +125,7 @@ class FrameStreams {
     Instant alone_at = kLongAgo;  ///< When the last stood alone, or the player last acknowledged any.
     Duration alone_took{};        ///< For the first frame to be acknowledged, once it has been.
     Instant wanted_at = kLongAgo;
-    Bytes alone_frame{};         ///< The baseline as it was sent, while it is being repeated.
-    Tick alone_head{};           ///< Of that.
-    FrameNumber true_through{};  ///< No frame of the match up to this one has corrected it.
+    Bytes alone_frame{};  ///< The baseline as it was sent, while it is being repeated.
     std::uint8_t repeats = 0;
     std::uint8_t vain_tries = 0;  ///< Large frames that stood alone, since a baseline was proven.
   };

@@ -67,7 +67,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
       referee_.blame_game();
       break;
     }
-    const ByteView tail = encode_tail(player, terms.head, body->size(), now);
+    const ByteView tail = encode_tail(player, bodies_.head_of(*shape), body->size(), now);
     downlink_.send(path, *body, tail, terms.lease_end);
     const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
     streams_.sent(player, *shape, size + kPacketHeaderBytes, now);

@@ -77,7 +77,7 @@ TEST(LargeViews, ReachPlayersWhoLoseAFifthOfTheirDatagrams) {
   for (const Ticket& ticket : stage.create(stage.lobby(16)).tickets)
     stage.guests.emplace_back(stage, ticket, Visitor::Line{.access = {.delay = 20ms, .loss_pct = 20}});
   const std::int64_t wait_ms = stage.longest_wait_ms(6s);
-  KNOWN_BUG("F42") EXPECT_LT(wait_ms, 5000);
+  EXPECT_LT(wait_ms, 5000);
 }
 
 TEST(LargeRecords, ATakeoverWithManyKeptInputsCrossesLossyTrunks) {
