@@ -15,4 +15,7 @@ mends released libraries too.
 
 **Tests.** The third and fourth `NarrowPaths` stories, which were expected to fail until now.
 
-**The view that is larger than a buffer** had the same cause as [F42](F42-pieces-never-added-up.md), and is still open for players. That file says what was tried.
+**The view that is larger than a buffer** had the same cause as [F42](F42-pieces-never-added-up.md), and one more. With that fix its story passed, but the script still got no frame in 30 s.
+A log of the pieces showed the tries beginning afresh every second, from one relay after another. The story had a second player on a good line, and the script had none. An authority that serves nobody for a second
+suspects its own line and hands the match on, and each heir threw away what had added up. A player whose first view is being repeated now counts as neither served nor starving, for one round of repeats.
+`LargeViews.ReachALonePlayerWhoseLineBuffersHalfOfOne` got 0 frames without that, and the script now has its 120 frames in 5 s. The simulator had been given buffers that grow with the view, to get past this bug, and has its small ones back.

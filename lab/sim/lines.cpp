@@ -95,7 +95,7 @@ void draw_player_lines(lab::Dice& dice, const Layout& layout, MatchPlan& plan) {
     // A window of its longest inputs, on every tick.
     entrant.access.up_kbit_s =
         between(dice, 1, 8) * 8e-3 * layout.rules.tick_rate * (12.0 * entrant.habits.input_bytes_max + 300);
-    entrant.access.buffer_kb = between(dice, 8, 128) * (1 + layout.rules.further_pages());
+    entrant.access.buffer_kb = between(dice, 8, 128);
     entrant.access.mtu = dice.chance(0.5) ? 1280 : 0;
   }
 }

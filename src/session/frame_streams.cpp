@@ -404,6 +404,7 @@ ByteView FrameStreams::repeat(PlayerIndex player, Instant now) {
   if (stream.alone_frame.empty() || !may_stand_alone(stream, now) || !may_send(stream, now)) return {};
   if (stream.repeats == Piece::kRepeatsMax) {
     stream.alone_frame.clear();
+    stream.repeated_in_vain = true;
     return {};
   }
   stream.controller.sent(stream.alone_bytes, now);

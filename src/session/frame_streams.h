@@ -77,6 +77,11 @@ class FrameStreams {
   [[nodiscard]] bool is_wanting(PlayerIndex player) const {
     return !streams_[player].proven || streams_[player].controller.is_stalled();
   }
+  /// Its first frame is large, and the pieces have yet to be given their chance to add up.
+  [[nodiscard]] bool is_gathering_first_view(PlayerIndex player) const {
+    const Stream& stream = streams_[player];
+    return stream.acked.own == stream.first && stream.vain_tries > 0 && !stream.repeated_in_vain;
+  }
   [[nodiscard]] const congestion::Controller& controller(PlayerIndex player) const {
     return streams_[player].controller;
   }
@@ -128,6 +133,7 @@ class FrameStreams {
     Bytes alone_frame{};  ///< The baseline as it was sent, while it is being repeated.
     std::uint8_t repeats = 0;
     std::uint8_t vain_tries = 0;  ///< Large frames that stood alone, since a baseline was proven.
+    bool repeated_in_vain = false;
   };
 
   [[nodiscard]] Stream fresh_stream() const;

@@ -393,7 +393,10 @@ Sessions::Attendance Sessions::attendance(Instant since) const {
 
 Sessions::Service Sessions::service(Instant since) const {
   Service service;
-  for (const Session& session : sessions_) {
+  for (PlayerIndex player = 0; player < player_count(); ++player) {
+    const Session& session = sessions_[player];
+    // That can take seconds on any relay's line, and another authority would have to begin again.
+    if (streams_.is_gathering_first_view(player)) continue;
     if (session.streaming && session.heard > since)
       ++(session.acked_at > since ? service.served : service.starving);
   }

@@ -71,6 +71,15 @@ TEST(LargeViews, ReachAPlayerWhoseLineBuffersHalfOfOne) {
   EXPECT_GT(guest.frames, 0U);
 }
 
+/// With nobody served, an authority suspects its own line. But each heir would begin the view afresh.
+TEST(LargeViews, ReachALonePlayerWhoseLineBuffersHalfOfOne) {
+  Stage stage(prop_region({.view_bytes = TW_VIEW_BYTES_MAX}));
+  const Guest guest(stage, stage.create(stage.lobby(1)).tickets[0],
+                    {.access = {.delay = 2ms, .down_kbit_s = 2000, .buffer_kb = 8}});
+  stage.run_for(10s);
+  EXPECT_GT(guest.frames, 120U);
+}
+
 /// One player in five or so is lucky, so there are sixteen.
 TEST(LargeViews, ReachPlayersWhoLoseAFifthOfTheirDatagrams) {
   Stage stage(prop_region({.view_bytes = TW_VIEW_BYTES_MAX}));
