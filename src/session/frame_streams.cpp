@@ -304,7 +304,8 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   if (!has_room) return std::nullopt;
   std::int64_t stride = stride_of(stream, now);
   // The gate holds some ticks' frames back, and those count among the ones that are skipped.
-  const std::int64_t ticks = std::max((frame - stream.last.frame) * terms.stride, terms.head - stream.last_head);
+  const std::int64_t ticks =
+      std::max((frame - stream.last.frame) * terms.stride, terms.head - stream.last_head);
   if (!first && (ticks < stride || !may_send(stream, now))) return std::nullopt;
 
   const std::int64_t rate = stream.controller.rate_limit();
