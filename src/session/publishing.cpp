@@ -67,7 +67,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
       referee_.blame_game();
       break;
     }
-    const ByteView tail = encode_tail(player, bodies_.head_of(*shape), body->size(), now);
+    const ByteView tail = encode_tail(player, *shape, body->size(), now);
     downlink_.send(path, *body, tail, terms.lease_end);
     const std::size_t size = DownHeader::datagram_bytes(body->size() + tail.size());
     streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
@@ -110,12 +110,14 @@ InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from, Tick head) const
   return from;
 }
 
-ByteView Sessions::encode_tail(PlayerIndex player, Tick head, std::size_t body_bytes, Instant now) {
+ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes, Instant now) {
+  const Tick head = bodies_.head_of(shape);
   Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];
   scratch_.exceptions.clear();
   std::uint8_t count = 0;
-  for (; session.first_open + count < committed; ++count) {
+  // Every head past a verdict's reflects it. Some past a settled frame's were published before the input came.
+  for (; !shape.settled && session.first_open + count < committed; ++count) {
     const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
     // A verdict is never ahead of the state that reflects it.
     if (ruling.applied_at > head || !referee_.has_played(ruling.applied_at)) break;

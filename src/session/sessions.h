@@ -141,7 +141,7 @@ class Sessions {
   /// Changes the shape, if another saves a datagram or more.
   std::optional<ByteView> make_body(PlayerIndex player, FrameBodies::Shape& shape);
   [[nodiscard]] InputSeq heard_end(PlayerIndex player, InputSeq from, Tick head) const;
-  [[nodiscard]] ByteView encode_tail(PlayerIndex player, Tick head, std::size_t body_bytes, Instant now);
+  [[nodiscard]] ByteView encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes, Instant now);
   [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
   /// Returns the bytes sent.
   std::size_t send_events_apart(PlayerIndex player, const Path& path, Instant now);
