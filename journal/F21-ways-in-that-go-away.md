@@ -38,3 +38,5 @@ about 100 bytes each time. Both spectator stories in `tests/stories/ways_in_test
 
 **Tests.** `AnEntryRelay.*`, `EntryRelays.*` and `Addresses.*` in `tests/stories/edits_test.cpp`, and `ATicketHasTwoWaysInThatAreWell` in `tests/api/entries_test.cpp`. The first and third were run on
 the old code, and failed.
+
+`ReleasedClients.LearnTheNewAddressOfTheirRelay` shows what is left, and is expected to fail. Its client takes Routes as 0.4.0's does, which puts its ticket's addresses in place of a Route's if the ticket names entry relays. So no message can mend it.

@@ -33,3 +33,5 @@ would then have hidden verdicts again. It counts `Closed` messages instead: 32 w
 
 **Tests.** `tests/stories/closing_test.cpp`. The checker (`lab/check/closing.cpp`) and the audit now judge every `SAVED` close. The audit used to skip
 those that came 1.9 s or more after the last frame, which were just the ones at fault.
+
+`ReleasedClients.GetTheLastEventsOrAGapThoughTheyAreDeafAcrossTheEnd` shows what is left, and is expected to fail. Its client speaks as 0.4.0's does. Deaf for 4 s it gets every event, and deaf for 40 s it lacks 33 with no gap.

@@ -8,3 +8,7 @@ ever denied, or unreadable at the end. It never empties a last copy. Both its se
 **A lead that I could not show.** A relay need not hear from 5% of a large mesh to be caught up. By reading, that excuses none of a slot's homes, and nobody at all while a change is unfinished. The test is large enough to use that rule.
 
 **A guess.** A result that had reached only two homes would be lost with them, and the run took 51 disks at once. Nothing shows that it was so.
+
+**The guess, tried.** `Upheaval.*` in `tests/control/upheaval_test.cpp` saves a result on two to five of its homes. It then kills one and empties another, in all 40 ways, and reads through every relay. The result is never denied.
+It is `unavailable` for longer than 3 s only if those two homes alone had it, and is read again once the dead one is back. That would look as the fleet's reading did, and breaks no promise.
+So K2 has no test that is expected to fail: no case is known in which the mesh does wrong.

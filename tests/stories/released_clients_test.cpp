@@ -1,10 +1,12 @@
 // What the relay alone must do for the client libraries up to 0.4.
+#include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
 
 namespace tw::sim {
 namespace {
 
-/// As those do, it takes events only from a frame that is newer than any before.
+/// As those do, it takes events only from a frame that is newer than any before, knows no Reckoning, and
+/// keeps to its ticket's addresses if that names entry relays.
 class ReleasedClient {
  public:
   struct Line {
@@ -13,8 +15,15 @@ class ReleasedClient {
     Duration loop;    ///< Between two turns of its game.
   };
 
-  ReleasedClient(Story& story, Fixture& match, PlayerIndex player, const Line& line)
-      : story_(story), line_(line), link_(story, match, player, match.authority()) {
+  /// It has one link, to its entry relay or else to the authority.
+  ReleasedClient(Story& story, Fixture& match, PlayerIndex player, const Line& line,
+                 std::optional<Node> entry = {})
+      : story_(story),
+        line_(line),
+        link_(story, match, player, entry.value_or(match.authority())),
+        relay_(story.machines[entry.value_or(match.authority())]->relay()),
+        behind_entry_(entry.has_value()) {
+    way_in = relay_.address;
     link_.greet(1);
     link_.on_message = [this](const down::Message& message) {
       carry([this, bytes = encode(message)] { take(decode<down::Message>(bytes).value()); });
@@ -28,6 +37,11 @@ class ReleasedClient {
       const Duration held = std::min<Duration>(story_.timeline.now() - frame_at_, 255ms);
       acks.held_ms = static_cast<std::uint8_t>(to_ms(held));
       carry([this, bytes = encode(up::Message{acks})] { link_.say(bytes); });
+      if (story_.timeline.now() >= asked_at_ + 1s) {
+        asked_at_ = story_.timeline.now();
+        carry([this] { link_.say(encode(up::Message{up::Where{route_.epoch, route_.authority}})); });
+        if (frame_at_ == kLongAgo) carry([this] { link_.say(encode(up::Message{up::Join{}})); });
+      }
       story_.run_for(line_.loop);
     }
   }
@@ -35,6 +49,9 @@ class ReleasedClient {
   up::Inputs acks{.primary = true};
   Tick confirmed;
   std::uint32_t gaps = 0;
+  std::optional<down::Closed> closed;
+  Address way_in;  ///< Where it believes its relay to be.
+  bool deaf = false;
 
  private:
   void carry(std::function<void()> then) {
@@ -42,7 +59,20 @@ class ReleasedClient {
     story_.timeline.after(line_.delay + line_.jitter * share / 1000, std::move(then));
   }
 
+  void take(const down::Route& route) {
+    if (route.authority == kNoRelay || behind_entry_ ||
+        std::tie(route.epoch, route.revision) <= std::tie(route_.epoch, route_.revision))
+      return;
+    route_ = route;
+    for (const down::SeatAddress& seat : route.seats) {
+      if (seat.relay == relay_.id) way_in = seat.address;
+    }
+  }
+
   void take(const down::Message& message) {
+    if (deaf) return;
+    if (const auto* const route = std::get_if<down::Route>(&message)) take(*route);
+    if (const auto* const closing = std::get_if<down::Closed>(&message)) closed = *closing;
     if (const auto* const piece = std::get_if<Piece>(&message)) {
       if (const std::optional<ByteView> whole = pieces_.add(*piece))
         take(decode<down::Message>(*whole).value());
@@ -63,18 +93,27 @@ class ReleasedClient {
   Story& story_;
   Line line_;
   Handmade link_;
+  Relay relay_;
+  bool behind_entry_;
+  down::Route route_;
+  Instant asked_at_ = kLongAgo;
   Random jitter_{Secret{}};
   Assembler pieces_;
   Instant frame_at_ = kLongAgo;
 };
 
+/// The second place is left to a released client.
+MatchPlan with_a_free_place() {
+  MatchPlan plan = wired(2);
+  plan.entrants[1].joins_after = 1h;
+  return plan;
+}
+
 void expect_to_keep_up(const ReleasedClient::Line& line) {
   constexpr std::uint32_t kPerTick = 12;
   const QuirkyGame game({.events_per_tick = kPerTick, .event_bytes = TW_EVENT_BYTES_MAX});
   Story story;
-  MatchPlan plan = wired(2);
-  plan.entrants[1].joins_after = 1h;
-  ReleasedClient client(story, story.play(plan), 1, line);
+  ReleasedClient client(story, story.play(with_a_free_place()), 1, line);
   client.play(25s);
   EXPECT_EQ(client.gaps, 0U);
   EXPECT_GT(client.confirmed.value, 25U * 60);
@@ -87,6 +126,53 @@ TEST(ReleasedClients, KeepUpWithManyEventsOnAJitteryLine) {
 
 TEST(ReleasedClients, KeepUpWithManyEventsAtTenTurnsASecond) {
   expect_to_keep_up({.delay = 150ms, .jitter = {}, .loop = 100ms});
+}
+
+constexpr ReleasedClient::Line kCleanLine{.delay = 2ms, .jitter = {}, .loop = 16ms};
+
+/// How many events it lacks, and was told of no gap for, when it hears that the match is saved.
+std::uint32_t events_hidden_by_deafness_across_the_end(Duration deaf_for) {
+  const QuirkyGame game({.events_per_tick = 1});
+  Story story;
+  Fixture& match = story.play(with_a_free_place());
+  ReleasedClient client(story, match, 1, kCleanLine);
+  client.play(1s);
+  client.deaf = true;
+  client.play(300ms);
+  match.end();
+  client.play(deaf_for);
+  client.deaf = false;
+  client.play(3s);
+  EXPECT_EQ(client.closed.value().why, down::Closed::Why::kSaved);
+  const EventNumber events = match.result().value().settlement.event_count.value();
+  return client.gaps > 0 ? 0 : events.value - client.acks.next_event.value;
+}
+
+TEST(ReleasedClients, GetTheLastEventsOrAGapThoughTheyAreDeafAcrossTheEnd) {
+  EXPECT_EQ(events_hidden_by_deafness_across_the_end(4s), 0U);
+  const std::uint32_t hidden = events_hidden_by_deafness_across_the_end(40s);
+  KNOWN_BUG("F37") EXPECT_EQ(hidden, 0U);
+}
+
+bool follows_a_renumbering(std::optional<Node> entry) {
+  constexpr std::uint8_t kNewHost = 2;
+  Layout layout = region();
+  layout.sites[0] = {layout.sites[0].place, 2, 1, 1};
+  Story story(layout);
+  ReleasedClient client(story, story.play(with_a_free_place()), 1, kCleanLine, entry);
+  client.play(3s);
+  EXPECT_GT(client.confirmed.value, 2U * 60);
+  const auto file = std::make_shared<Mesh>(*story.mesh);
+  for (Relay& relay : file->relays) relay.address.ip.back() = kNewHost;
+  for (const auto& machine : story.machines) machine->reload(file);
+  client.play(10s);
+  return client.way_in.ip.back() == kNewHost;
+}
+
+TEST(ReleasedClients, LearnTheNewAddressOfTheirRelay) {
+  EXPECT_TRUE(follows_a_renumbering({}));
+  const bool follows_behind_an_entry_relay = follows_a_renumbering(Node{1});
+  KNOWN_BUG("F21") EXPECT_TRUE(follows_behind_an_entry_relay);
 }
 
 }  // namespace

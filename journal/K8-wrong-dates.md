@@ -1,0 +1,18 @@
+# K8: a wrong date expires a result early
+
+**Found by** the project's own notes on [disks and dates](disks-and-dates.md). No loss had been shown. Writing its test showed two.
+
+| With a retention of 30 days | A result that is a minute old |
+|---|---|
+| Two of five sites' calendars are a year behind, and all five are up | Is kept |
+| The same, but two of the right ones are down as it is saved | Is called expired by all five, once they are back |
+| One disk holds it with a date that is a year too early, as 0.2.1 could write | Is kept |
+| Two disks do | Is called expired by all five |
+
+**Cause.** A date is the median of the sites that are up, which need not be that of all sites. It is never looked at again. And an upgrade takes the dates of 0.2.1, each from one relay's calendar, as they are.
+
+**A wrong guess.** The README blamed a sender's date, which a home takes while it has no agreed calendar. But that is a median too, so no single calendar can move it.
+
+**Still open.** No fix was tried. Dating by the latest calendar that could be the median of all sites would cure the second row. But then one calendar that is ahead would keep results past their retention while two sites are down.
+
+**Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`, of which two are expected to fail.

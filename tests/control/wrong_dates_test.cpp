@@ -1,0 +1,74 @@
+// Results that were given a wrong date, though most sites' calendars are right.
+#include "tests/base/known_bug.h"
+#include "tests/control/fixture.h"
+
+namespace tw::test {
+namespace {
+
+constexpr Duration kYear = 24h * 365;
+constexpr Duration kRetention = 24h * 30;
+
+class WrongDates : public testing::Test {
+ protected:
+  WrongDates() {
+    world.rewrite_retention(kRetention / 1s);
+    for (const RelayId home : homes) {
+      world.machine(home).calendar_error += 10 * kYear;
+      world.reload(home);
+    }
+    world.run_for(5s);
+  }
+
+  /// Of a result that is a minute old.
+  std::size_t relays_that_call_it_expired() {
+    world.run_for(1min);
+    return std::ranges::count_if(
+        homes, [&](RelayId home) { return is<reply::Expired>(world.ask(home, request::ReadResult{match})); });
+  }
+
+  /// The first two homes' calendars are a year behind.
+  void save_while_only_the_first_are_up(std::size_t up) {
+    for (const RelayId home : std::span(homes).first(2)) world.machine(home).calendar_error -= kYear;
+    for (const RelayId home : std::span(homes).subspan(up)) world.kill(home);
+    world.run_for(5s);
+    for (int repeat = 0; !world.is_saved_within(match, 200ms); ++repeat) {
+      ASSERT_LT(repeat, 20);
+      world.finish(homes[0], match);
+    }
+    for (const RelayId home : std::span(homes).subspan(up)) world.start(home);
+  }
+
+  World world;
+  const MatchId match = numbered_match(1);
+  const std::vector<RelayId> homes = world.homes_of(match);
+};
+
+TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileAllAreUp) {
+  save_while_only_the_first_are_up(5);
+  EXPECT_EQ(relays_that_call_it_expired(), 0U);
+}
+
+TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileTwoOthersAreDown) {
+  save_while_only_the_first_are_up(3);
+  const std::size_t expired = relays_that_call_it_expired();
+  KNOWN_BUG("K8") EXPECT_EQ(expired, 0U);
+}
+
+/// A relay of 0.2.1 dated its copies by its own calendar, and an upgrade keeps those dates.
+TEST_F(WrongDates, ThoseThatAnEarlierReleaseWroteOnTwoDisksOfFiveExpireNothing) {
+  world.finish(homes[0], match);
+  world.run_for(2s);
+  ASSERT_EQ(world.copies_of(match), homes.size());
+  for (const RelayId home : std::span(homes).first(2)) {
+    store::Copy copy = world.machine(home).disk.copies().at(match);
+    copy.stored_at_s -= kYear / 1s;
+    MemoryStore upgraded;
+    upgraded.execute({{.task = store::Put{copy}}});
+    world.restart(home, upgraded);
+  }
+  const std::size_t expired = relays_that_call_it_expired();
+  KNOWN_BUG("K8") EXPECT_EQ(expired, 0U);
+}
+
+}  // namespace
+}  // namespace tw::test

@@ -1,0 +1,75 @@
+// The window at a shard that has more datagrams to read than it has time for.
+#include "tests/base/known_bug.h"
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+constexpr int kMatches = 10;
+constexpr std::size_t kPlayers = 6;
+constexpr Duration kLateBy = 100ms;
+
+/// The auditor holds each input that a socket took to the window, by its exact time of arrival.
+TEST(Swamped, EveryInputThatTheSocketTookInTimeKeepsItsTick) {
+  for (const Starvation starvation : {Starvation{150us}, Starvation{80us, 30ms}, Starvation{150us, 30ms}}) {
+    Story story;
+    MatchPlan plan = wired(kPlayers);
+    plan.pin = "a";
+    for (std::size_t late = 0; late < 3; ++late) plan.entrants[late].habits.late_by = kLateBy + late * 15ms;
+    for (int count = 1; count < kMatches; ++count) story.host(plan);
+    story.play(plan);
+    fault::starve(story, 0, starvation, 3s);
+    story.run_for(4s);
+    story.conclude();
+    EXPECT_GT(story.tally.arrivals, 5000U);
+  }
+}
+
+/// A guest's inputs that were refused as late, though each left as soon after its tick as one that was not.
+class NeedlessRefusals {
+ public:
+  NeedlessRefusals(Stage& stage, Guest& guest) {
+    guest.after_turn = [this, &stage, &guest] {
+      for (const std::uint32_t tick : std::exchange(guest.ticks_given, {}))
+        phases_[tick] = stage.timeline.now().time_since_epoch() - Duration{1s} * tick / 60;
+    };
+    guest.on_event = [this](const tw_event& event) {
+      if (event.kind != TW_EVENT_VERDICT) return;
+      const Duration phase = phases_.at(event.verdict.stamp);
+      if (event.verdict.fate == TW_FATE_APPLIED) latest_kept_ = std::max(latest_kept_, phase);
+      if (event.verdict.fate == TW_FATE_TOO_LATE && phase <= latest_kept_) ++count;
+    };
+  }
+
+  std::size_t count = 0;
+
+ private:
+  std::map<std::uint32_t, Duration> phases_;  ///< By tick: how late its input left, but for a constant.
+  Duration latest_kept_ = Duration::min();
+};
+
+TEST(Swamped, EveryInputThatReachedTheMachineInTimeKeepsItsTick) {
+  Stage stage;
+  request::Create lobby = stage.lobby(kPlayers);
+  lobby.pin = "a";
+  std::deque<NeedlessRefusals> refusals;
+  for (int count = 0; count < kMatches; ++count) {
+    const reply::Created created = stage.create(lobby);
+    for (const Ticket& ticket : created.tickets)
+      refusals.emplace_back(stage, stage.guests.emplace_back(stage, ticket, Visitor::Line{}, kLateBy));
+  }
+  const auto refused_after = [&](Duration span) {
+    stage.run_for(span);
+    std::size_t all = 0;
+    for (const NeedlessRefusals& its : refusals) all += its.count;
+    return all;
+  };
+  ASSERT_EQ(refused_after(3s), 0U);
+  fault::starve(stage, 0, {.per_datagram = 150us}, 3s);
+  const std::size_t refused = refused_after(4s);
+  ASSERT_EQ(stage.tally.takeovers, 0);
+  KNOWN_BUG("K13") EXPECT_EQ(refused, 0U);
+}
+
+}  // namespace
+}  // namespace tw::sim
