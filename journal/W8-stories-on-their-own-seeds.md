@@ -31,4 +31,5 @@ The bound that had fallen from 90% to 85% is 90% again, and the sweep of probes 
 **What failed.** Never lowering the limit for a short queue ratcheted it to 103% of the link. Slowing every probe near any limit made a lifted limit linger in 8 runs of 48. Faster growth of the link's limit did nothing for recovery.
 Faster growth of players' rates did help, but twice the growth by share made a shared queue unfair, and twice the even growth queued 167 ms on a thin path, so both were undone.
 
-**Still open.** That last run in fifty. Two tests of the reserve pass their 77% in about nine seeds of ten ([launch](launch.md)). The storm's bound of 1.5 was never lower in any commit: 1.3 was a first guess, and it measures 1.34.
+**Closed.** That last run in fifty no longer shows: seeds 1 to 100 all recovered in time, after other fixes. So the sweep allows no miss.
+The tests of the reserve keep their 77%, and the seeds that miss it are now a bug of the product, [F150](F150-survivor-too-busy.md). The storm's bound of 1.5 was never lower in any commit: 1.3 was a first guess, and it measures 1.34.

@@ -1,6 +1,7 @@
 // Whatever a mesh lets in fits on the relays that are left when any one site is lost, and little more would.
 #include "games/skyline_brawl/brawl.h"
 #include "mesh/cover.h"
+#include "tests/base/known_bug.h"
 #include "tests/control/fixture.h"
 
 namespace tw::test {
@@ -8,6 +9,10 @@ namespace {
 
 /// Matches are whole, and reports are a little stale.
 constexpr double kDemandMax = kBusyLimit + 0.05;
+
+Plan pairs() {
+  return {{"london", 2, 2}, {"amsterdam", 2, 2}, {"paris", 2, 2}, {"frankfurt", 2, 2}};
+}
 
 struct House {
   Plan plan = europe(4);
@@ -21,7 +26,7 @@ struct House {
 
 class FullHouse : public World {
  public:
-  explicit FullHouse(const House& house) : World(house.plan), house_(house) {
+  explicit FullHouse(const House& house, std::uint64_t seed = 1) : World(house.plan, seed), house_(house) {
     shards().match_cost = house.match_cost;
     shards().standby_cost = house.standby_cost;
     shards().loading_time = house.loading_time;
@@ -183,8 +188,25 @@ TEST(Reserve, EachGameHasItsOwnCost) {
 TEST(Reserve, HoldsOnMeshesOfOtherShapes) {
   EXPECT_GT(matches_held({.plan = europe(3)}, 300), 88);
   EXPECT_GT(matches_held({.plan = europe(6)}, 500), 185);
-  const Plan pairs{{"london", 2, 2}, {"amsterdam", 2, 2}, {"paris", 2, 2}, {"frankfurt", 2, 2}};
-  EXPECT_GT(matches_held({.plan = pairs}, 900), 420);
+  EXPECT_GT(matches_held({.plan = pairs()}, 900), 420);
+}
+
+/// Over many seeds and the loss of each site, until one is too much.
+double worst_demand(const House& house, std::size_t wanted) {
+  double worst = 0;
+  for (std::uint64_t seed = 2; seed <= 30 && worst < kDemandMax; ++seed) {
+    for (const MockMesh::SitePlan& site : house.plan) {
+      FullHouse world(house, seed);
+      world.fill(wanted);
+      worst = std::max(worst, world.demand_after_losing(site.city));
+    }
+  }
+  return worst;
+}
+
+TEST(Reserve, HoldsOnEverySeedWithTwoRelaysAtEachSite) {
+  const double demand = worst_demand({.plan = pairs()}, 900);
+  KNOWN_BUG("F150") EXPECT_LT(demand, kDemandMax);
 }
 
 TEST(Reserve, ASiteAsLargeAsAllTheOthersIsUsedAsFarAsTheyCouldPlayItsMatchesAtAll) {

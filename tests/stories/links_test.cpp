@@ -358,8 +358,7 @@ TEST(Links, FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack) {
   }
 }
 
-/// About one run in fifty is slower than that, since players' own rates grow back at their own pace.
-TEST(Links, FramesDoNotFallAgainInMostOtherRuns) {
+TEST(Links, FramesDoNotFallAgainInTenOtherRuns) {
   if (!kRunsSweeps) GTEST_SKIP() << "too slow under a sanitizer";
   std::set<std::uint64_t> missed;
   for (const std::uint64_t seed : {3, 4, 5, 6, 8, 9, 10, 11, 12, 13}) {
@@ -369,7 +368,7 @@ TEST(Links, FramesDoNotFallAgainInMostOtherRuns) {
         missed.insert(seed);
     }
   }
-  EXPECT_THAT(missed, testing::SizeIs(testing::Le(1)));
+  EXPECT_THAT(missed, testing::IsEmpty());
 }
 
 }  // namespace
