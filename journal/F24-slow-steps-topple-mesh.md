@@ -18,7 +18,13 @@ states are whole again. The head stands meanwhile, so late inputs cannot restart
 That was not enough for the takeover: a candidate kept its place at the head of its shard's queue until it had caught up, and others' frames waited behind it. One that overruns its slice now goes to the back.
 `SlowGames.RewindInPieces` and `SlowGames.AreTakenOverInPieces` had a neighbour wait 268 and 676 ms before.
 
-**Still so.** A turn that logs a join, a leave, a command or the end finishes its rewind, since the answers to those tell the verdicts of earlier inputs. One record can also seal a whole window, which a standby steps in one piece.
-A match that is always too slow is not ended: it plays in slow motion.
+**The last of it.** A turn that logged a join, a leave, a command or the end still finished its rewind, since the answer to a join tells the verdicts of earlier inputs. It now breaks off like any other,
+and the player counts as unsettled until a record that has stepped everything commits. A successor sees such a join in its log. The end needed nothing: no tick is sealed in mid-rewind, so no result is fixed.
+One record could also seal a whole window, which a standby stepped in one piece. The seal now gains on the head, in one record, only as many ticks as the authority's last turn could have stepped in 20 ms.
+`SlowRewind.*` and `SlowGames.AreSealedInPieces` had a neighbour wait 136, 236 and 156 ms before, with steps of 12 ms.
+
+**Steps of 45 ms** were suspected of having timely inputs refused. In a story of 200 such ticks, 15 inputs were refused, all as `too_far_ahead`: the match's clock had slipped, the client's had not yet followed, and they came over 300 ms early.
+
+**Still so.** A game that breaks in a rewind has its window stepped once more in one piece, as it ends. A match that is always too slow is not ended: it plays in slow motion.
 
 **Test.** `Survival.AMatchWithSlowStepsDoesNotStopItsNeighbour`, which was expected to fail until now.

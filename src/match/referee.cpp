@@ -74,6 +74,11 @@ Referee::Referee(const Game& game, Replica replica, Succession succession, Match
       sealed_hash_(rollback_.hash(ledger_.sealed())),
       backlog_(succession.arrived.begin(), succession.arrived.end()) {
   std::ranges::transform(ledger_.players(), inherited_seq_.begin(), &Ledger::Player::next_stepped_seq);
+  for (PlayerIndex player = 0; const Ledger::Player& entrant : ledger_.players()) {
+    // Its join was logged in the middle of a rewind.
+    if (entrant.deferred_from && entrant.presence_tick > ledger_.head()) draft_.seated |= 1U << player;
+    ++player;
+  }
   keep_time(now);
   due_ = std::max(clock_.tick_at(now), ledger_.head());
   admit_backlog();
@@ -229,9 +234,8 @@ void Referee::simulate(const std::function<bool()>& has_time) {
   const std::int64_t states = stands_still_ ? 0 : states_max(game_.table());
   const Tick room = std::max(ledger_.head(), rollback_.oldest() + states);
   const Tick goal = std::min({due_, room, ledger_.ending() ? ledger_.ending()->final_tick : kLastTick});
-  // The answer to a join, and the end, tell the verdict of every input before them, and so need it stepped.
-  const bool may_break_off = has_time && draft_.seated == 0 && !ledger_.ending();
-  Tick head = std::min(goal, may_break_off ? rollback_.first_wrong() : ledger_.head() + 1);
+  const Tick old_head = ledger_.head();
+  Tick head = std::min(goal, has_time ? rollback_.first_wrong() : ledger_.head() + 1);
   bool stepped = rollback_.replay(ledger_, head);
   while (stepped && head < goal && (!has_time || has_time())) stepped = rollback_.replay(ledger_, ++head);
   rewinding_ = stepped && head < ledger_.head();
@@ -245,7 +249,9 @@ void Referee::simulate(const std::function<bool()>& has_time) {
 
   // Once the head has stopped at the final tick, only the clock shows that windows end.
   closed_ = std::max(ledger_.closed(), std::min(head, due_ - std::int64_t{window_ticks_}));
-  const Tick seal = stands_still_ ? ledger_.sealed() : deferral_.complete_through(closed_);
+  const Tick seal_max = ledger_.sealed() + (head - old_head) + seal_gain_max_;
+  const Tick seal =
+      stands_still_ ? ledger_.sealed() : std::min(deferral_.complete_through(closed_), seal_max);
   if (seal <= ledger_.sealed() && !ledger_.ending()) {
     if (due_ - seal_moved_ >= clock_.ticks_in(kSealPause)) seal_paused_ = due_;
     return;
@@ -289,7 +295,9 @@ void Referee::look_for_the_end() {
 void Referee::written(LogIndex index) {
   gate_.written(index, draft_.seated, ledger_);
   draft_.entries.clear();
-  draft_.seated = 0;
+  // The answer to a join tells the verdict of every input before it, and so waits for a record that has
+  // stepped them all.
+  if (!rewinding_ && !has_backlog()) draft_.seated = 0;
   draft_.sealed_ticks = 0;
   draft_.passed = {};
 }

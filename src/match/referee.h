@@ -75,6 +75,11 @@ class Referee {
   /// While it does, neither the head nor the seal moves. Inputs are judged as ever.
   void stand_still(bool still) { stands_still_ = still; }
   [[nodiscard]] bool stands_still() const { return stands_still_; }
+  /// A standby steps all that one record seals in one piece. So in each, the seal gains at most so many ticks
+  /// on the head.
+  void limit_seal_gain(std::int64_t ticks) {
+    seal_gain_max_ = std::clamp<std::int64_t>(ticks, 1, Ledger::kOpenTicksMax);
+  }
   void end(EndReason reason);
   /// Ends the match on what the game has stepped, and refuses the rest. If the result is fixed already, the
   /// game is called no more.
@@ -188,6 +193,7 @@ class Referee {
   Tick seal_paused_;                  ///< And when it had last stood still for long enough to be noticed.
   std::optional<Tick> reach_needed_;  ///< And when commits last lagged as far as the reach allows for.
   std::optional<Tick> corrected_from_;
+  std::int64_t seal_gain_max_ = Ledger::kOpenTicksMax;
   std::optional<std::uint64_t> others_outcome_;
   std::uint32_t sealed_hash_;  ///< Of the state at the seal.
 

@@ -129,10 +129,12 @@ Referee::Progress Authority::write_record(const Moment& moment) {
   if (referee_.ledger().ending() && !std::exchange(measured_for_the_end_, true)) sessions_.log_measurements();
   sessions_.keep_unheard_events();
   if (referee_.ledger().ending()) verification_.review(moment.now);
-  const auto has_time = [&] {
-    return context_.host.now() - moment.now < std::max(kTurnMax, Duration{1s} / clock().tick_rate);
-  };
+  const Duration turn_max = std::max(kTurnMax, Duration{1s} / clock().tick_rate);
+  const auto has_time = [&] { return context_.host.now() - moment.now < turn_max; };
   const Referee::Progress progress = referee_.advance(moment.heard_until, has_time);
+  if (progress.steps > 0)
+    referee_.limit_seal_gain(turn_max * progress.steps /
+                             std::max<Duration>(context_.host.now() - moment.now, 1us));
   const LogIndex index = leader_.append(Record::Kind::kPlay, progress.payload, moment.now,
                                         progress.holds_gate, progress.slipped, referee_.lag());
   holds_gate_ = progress.holds_gate;

@@ -45,6 +45,63 @@ TEST(SlowGames, RewindInPieces) {
   EXPECT_LT(prompt.longest_wait(), 1s);
 }
 
+/// A late player sends a slow match back by most of a window, just as something else happens to it.
+class SlowRewind : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const char* const site : {"a", "b", "c"}) stage_.open_at(site);
+    slow_ = stage_.create_slow(12ms);
+    late_.emplace(stage_, slow_.tickets[0], Visitor::Line{}, 130ms);
+    prompt_.emplace(stage_, slow_.tickets[1]);
+    stage_.run_for(900ms);
+    late_->submits = false;
+    stage_.run_for(2s);
+    late_->submits = true;
+  }
+
+  SlowGame stage_;
+  reply::Created slow_;
+  std::optional<Guest> late_;
+  std::optional<Guest> prompt_;
+};
+
+TEST_F(SlowRewind, IsInPiecesThoughItMeetsACommand) {
+  int answered = 0;
+  prompt_->on_event = [&](const tw_event& event) { answered += event.kind == TW_EVENT_COMMAND ? 1 : 0; };
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_EQ(tw_client_command(prompt_->client(), "go", 2, nullptr), TW_SUBMITTED);
+    EXPECT_LT(stage_.longest_wait_ms(310ms), 80);
+  }
+  late_->submits = false;
+  stage_.run_for(2s);
+  EXPECT_EQ(answered, 8);
+}
+
+TEST_F(SlowRewind, IsInPiecesThoughItMeetsTheEnd) {
+  stage_.run_for(50ms);
+  stage_.machines[0]->ask(request::End{slow_.match}, [](const Reply& /*reply*/) {});
+  EXPECT_LT(stage_.longest_wait_ms(3s), 80);
+  EXPECT_TRUE(stage_.saves(0, slow_.match));
+  stage_.run_for(2s);
+  EXPECT_TRUE(late_->saw_final && prompt_->saw_final);
+}
+
+TEST(SlowGames, AreSealedInPieces) {
+  SlowGame stage;
+  for (const char* const site : {"b", "c"}) stage.open_at(site);
+  const reply::Created slow = stage.create_slow(12ms);
+  Guest halting(stage, slow.tickets[0]);
+  const Guest prompt(stage, slow.tickets[1]);
+  stage.run_for(2s);
+  for (int round = 0; round < 3; ++round) {
+    halting.submits = false;
+    stage.run_for(500ms);
+    halting.submits = true;
+    EXPECT_LT(stage.longest_wait_ms(1s), 80);
+  }
+  EXPECT_LT(prompt.longest_wait(), 1s);
+}
+
 TEST(SlowGames, AreTakenOverInPieces) {
   SlowGame stage;
   for (const char* const site : {"b", "c"}) stage.open_at(site);
