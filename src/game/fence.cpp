@@ -11,8 +11,6 @@ namespace tw {
 namespace {
 
 constexpr std::size_t kPageBytes = 4096;
-/// On each side. It costs only addresses, and an index that is far out should not clear it.
-constexpr std::size_t kFenceBytes = 4 << 20;
 constexpr std::size_t kAlignment = 16;
 constexpr std::uint8_t kCanary = 0xc5;
 
@@ -23,17 +21,17 @@ constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
 }
 
 /// The pages between the fences.
-ByteSpan map_fenced(std::size_t size) {
+ByteSpan map_fenced(std::size_t size, std::size_t fence_bytes = Fenced::kFenceBytes) {
   const std::size_t usable = round_up(size, kPageBytes);
-  void* const memory = mmap(nullptr, usable + 2 * kFenceBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* const memory = mmap(nullptr, usable + 2 * fence_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   TW_CHECK(memory != MAP_FAILED);
-  const ByteSpan pages{static_cast<std::uint8_t*>(memory) + kFenceBytes, usable};
+  const ByteSpan pages{static_cast<std::uint8_t*>(memory) + fence_bytes, usable};
   TW_CHECK(mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) == 0);
   return pages;
 }
 
-void unmap_fenced(ByteSpan pages) {
-  munmap(pages.data() - kFenceBytes, pages.size() + 2 * kFenceBytes);
+void unmap_fenced(ByteSpan pages, std::size_t fence_bytes = Fenced::kFenceBytes) {
+  munmap(pages.data() - fence_bytes, pages.size() + 2 * fence_bytes);
 }
 
 }  // namespace
@@ -47,12 +45,13 @@ void unmap_large_state(void* memory, std::size_t bytes) {
   unmap_fenced({static_cast<std::uint8_t*>(memory) + round_up(bytes, TW_BLOCK_BYTES) - usable, usable});
 }
 
-Fenced::Fenced(std::size_t size) : pages_(map_fenced(size)) {
+Fenced::Fenced(std::size_t size, std::size_t fence_bytes)
+    : fence_bytes_(fence_bytes), pages_(map_fenced(size, fence_bytes)) {
   resize(size);
 }
 
 Fenced::~Fenced() {
-  unmap_fenced(pages_);
+  unmap_fenced(pages_, fence_bytes_);
 }
 
 ByteSpan Fenced::resize(std::size_t size) {

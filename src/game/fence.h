@@ -8,7 +8,10 @@ namespace tw {
 /// Memory that ends at pages which fault. The few bytes left by alignment are watched instead.
 class Fenced {
  public:
-  explicit Fenced(std::size_t size);
+  /// On each side. It costs only addresses, and an index that is far out should not clear it.
+  static constexpr std::size_t kFenceBytes = 4 << 20;
+
+  explicit Fenced(std::size_t size, std::size_t fence_bytes = kFenceBytes);
   Fenced(const Fenced&) = delete;
   Fenced& operator=(const Fenced&) = delete;
   ~Fenced();
@@ -19,6 +22,7 @@ class Fenced {
   [[nodiscard]] bool was_overrun() const;
 
  private:
+  std::size_t fence_bytes_;
   ByteSpan pages_;
   ByteSpan bytes_;
   ByteSpan slack_;

@@ -11,8 +11,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "game/game_stack.h"
 #include "game/guard.h"
-#include "game/surroundings.h"
 
 namespace tw {
 namespace {
@@ -73,18 +73,15 @@ HeldBlocks& held_blocks() {
 
 struct Call {
   ByteView state;
-  std::uintptr_t stack_top = 0;  ///< 0 between calls.
+  bool is_under_way = false;
 };
 
 constinit thread_local Call call;
 
 bool is_from_elsewhere(void* block) {
   const auto address = reinterpret_cast<std::uintptr_t>(block);
-  const auto stack = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
-  // A game may run on a stack of its own making, with the heap between that and ours.
-  const bool on_our_stack = call.stack_top - stack < kGameStackBytes / 2;
   dl_find_object file{};
-  return address % alignof(void*) != 0 || (on_our_stack && stack <= address && address < call.stack_top) ||
+  return address % alignof(void*) != 0 || GameStack::own().holds(address) ||
          address - reinterpret_cast<std::uintptr_t>(call.state.data()) < call.state.size() ||
          _dl_find_object(block, &file) == 0;
 }
@@ -101,12 +98,12 @@ bool may_free(void* block, void* caller) {
 /// It also stands in for a `delete` with a size, which the allocator would believe.
 template <Release release>
 void checked_free(void* block) {
-  if (block == nullptr || call.stack_top == 0) return release(block);
+  if (block == nullptr || !call.is_under_way) return release(block);
   if (may_free(block, __builtin_return_address(0))) held_blocks().add(block, release);
 }
 
 void* checked_realloc(void* block, std::size_t size) {
-  const bool is_checked = block != nullptr && call.stack_top != 0;
+  const bool is_checked = block != nullptr && call.is_under_way;
   return !is_checked || may_free(block, __builtin_return_address(0)) ? std::realloc(block, size) : nullptr;
 }
 
@@ -149,8 +146,8 @@ void check_frees_of(void* library, const Imports& imports) {
   }
 }
 
-[[gnu::noinline]] CheckedFrees::CheckedFrees(ByteView state) {
-  call = {state, reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0))};
+CheckedFrees::CheckedFrees(ByteView state) {
+  call = {state, true};
 }
 
 CheckedFrees::~CheckedFrees() {

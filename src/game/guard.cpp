@@ -1,3 +1,6 @@
+// With it, the C library takes a jump from the game's stack to the thread's own for an attack.
+#undef _FORTIFY_SOURCE
+
 #include "game/guard.h"
 
 #include <dlfcn.h>
@@ -15,9 +18,12 @@
 #include <cstring>
 #include <filesystem>
 #include <mutex>
+#include <optional>
+#include <utility>
 
 #include "base/check.h"
 #include "game/diversion.h"
+#include "game/game_stack.h"
 #include "game/loader_locks.h"
 #include "game/surroundings.h"
 #include "game/watchdog.h"
@@ -39,6 +45,7 @@ constexpr bool kDiverts = false;
 constexpr bool kDiverts = true;
 #endif
 constexpr int kExit = 0;
+constexpr const char* kOverflowed = "overflowed the stack";
 
 /// What the handler saw before it jumped.
 struct Fault {
@@ -81,11 +88,13 @@ struct Caller {
   ~Caller();
 
   HandlerStack handler_stack;
+  GameStack& stack = GameStack::own();
   WatchedThread watched;
   std::atomic<bool> in_game = false;
   const pid_t process = getpid();
   sigjmp_buf landing{};
   Fault fault{};
+  std::optional<std::string> exception;  ///< What the last call threw, as a cause.
 };
 
 /// A plain pointer, which a signal handler may read on any thread.
@@ -117,9 +126,17 @@ bool is_own_doing(const siginfo_t& info) {
   siglongjmp(caller.landing, 1);
 }
 
-void abandon_overdue(std::uintptr_t instruction) {
+void abandon_diverted(const Fault& fault) {
   if (this_caller->process != getpid()) _exit(EXIT_FAILURE);  // The library has forked.
-  abandon(*this_caller, {.signal = kPokeSignal, .instruction = instruction});
+  abandon(*this_caller, fault);
+}
+
+void abandon_overdue(std::uintptr_t instruction) {
+  abandon_diverted({.signal = kPokeSignal, .instruction = instruction});
+}
+
+void abandon_overflowed(std::uintptr_t instruction) {
+  abandon_diverted({.instruction = instruction, .deed = kOverflowed});
 }
 
 /// Lets an overdue call go on until it is back in the game's own code, and says so, unless it is there now or
@@ -144,9 +161,13 @@ void on_signal(int signal, siginfo_t* info, void* given) {
   }
   give_up_diverting();
   const greg_t* const registers = context.uc_mcontext.gregs;
-  abandon(*caller,
-          {signal, reinterpret_cast<std::uintptr_t>(info->si_addr),
-           static_cast<std::uintptr_t>(registers[REG_RIP]), static_cast<std::uintptr_t>(registers[REG_RSP])});
+  const Fault fault{signal, reinterpret_cast<std::uintptr_t>(info->si_addr),
+                    static_cast<std::uintptr_t>(registers[REG_RIP]),
+                    static_cast<std::uintptr_t>(registers[REG_RSP])};
+  // The deepest frames are most often the allocator's, which may hold a lock.
+  if (signal == SIGSEGV && !is_games_code(fault.instruction) && caller->stack.open_reserve(fault.address))
+    return void(divert_return(abandon_overflowed));
+  abandon(*caller, fault);
 }
 
 /// Returns unless it is a game's call that wants to exit. A process that the game forked may.
@@ -218,7 +239,7 @@ std::string place_of(std::uintptr_t instruction) {
                      instruction - library.l_addr);
 }
 
-std::string describe(const Fault& fault) {
+std::string describe(const Fault& fault, const GameStack& stack) {
   const std::string place = place_of(fault.instruction);
   if (fault.deed != nullptr) return fault.deed + place;
   switch (fault.signal) {
@@ -234,8 +255,9 @@ std::string describe(const Fault& fault) {
     case SIGTRAP:
       return "hit a trap or an illegal instruction" + place;
     default:
+      if (stack.is_just_above(fault.address)) return "went past the end of a local array" + place;
       const bool near_stack = fault.address - fault.stack + kNearStackBytes < 2 * kNearStackBytes;
-      return (near_stack ? "overflowed the stack" : "made a bad memory access") + place;
+      return (near_stack ? kOverflowed : "made a bad memory access") + place;
   }
 }
 
@@ -245,7 +267,27 @@ void leave(Caller& caller) {
   reset_float_mode();
 }
 
+struct Call {
+  void (*function)(const void*);
+  const void* context;
+};
+
+/// On the game's stack. What it held before the call, it does not rely on afterwards.
+void make_call(void* given) {
+  const Call& call = *static_cast<const Call*>(given);
+  try {
+    call.function(call.context);
+  } catch (const std::exception& exception) {
+    leave(*this_caller);
+    this_caller->exception = fmt::format("threw an exception: {:.200}", exception.what());
+  } catch (...) {
+    leave(*this_caller);
+    this_caller->exception = "threw an exception";
+  }
+}
+
 [[gnu::cold]] bool fail(const char* name, const std::string& cause) {
+  this_caller->stack.close_reserve();
   release_loader();
   guarded_call_failure() = fmt::format("{} {}", name, cause);
   return false;
@@ -259,23 +301,18 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
   if (sigsetjmp(caller.landing, 0) != 0) {
     leave(caller);
     unblock_signals();
-    return fail(name, describe(caller.fault));
+    return fail(name, describe(caller.fault, caller.stack));
   }
   reset_float_mode();
   if (deadline == Deadline::kEnforced) caller.watched.begin_call();
   caller.in_game.store(true, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  try {
-    call(context);
-  } catch (const std::exception& exception) {
-    leave(caller);
-    return fail(name, fmt::format("threw an exception: {:.200}", exception.what()));
-  } catch (...) {
-    leave(caller);
-    return fail(name, "threw an exception");
-  }
+  Call made{call, context};
+  caller.stack.run(make_call, &made);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   leave(caller);
+  if (caller.exception) return fail(name, *std::exchange(caller.exception, std::nullopt));
+  caller.stack.close_reserve();
   return true;
 }
 

@@ -1,5 +1,8 @@
 add_subdirectory(modules)
 tidewater_tests(game tw_game tw_skyline_brawl test_modules house_registry)
+if(TIDEWATER_SANITIZE)
+  set_source_files_properties(containment_test.cpp PROPERTIES COMPILE_DEFINITIONS TW_SANITIZED)
+endif()
 foreach(module bad_start chess draughts halma lodger ludo neighbour static_wrecker wrecker)
   string(TOUPPER ${module} name)
   add_dependencies(game_test ${module})

@@ -1,12 +1,14 @@
 // A call that would end, damage or lock up its process fails, and does nothing else.
 #include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <future>
 
 #include "base/time.h"
+#include "game/guard.h"
 #include "game/module.h"
 #include "tests/base/scratch.h"
 
@@ -112,6 +114,40 @@ TEST(Containment, ABadFreeNeverReachesTheAllocator) {
     EXPECT_THAT(wreck(deed), StartsWith("step freed memory that it had not allocated at module+")) << deed;
   for (int round = 0; round < 3; ++round) EXPECT_EQ(wreck("free-rightly"), "");
 }
+
+#ifndef TW_SANITIZED  // Games then run on their thread's own stack.
+TEST(Containment, AnOverrunOfALocalArrayReachesNoneOfTheCallersFrames) {
+  EXPECT_EQ(wreck("local-16"), "");
+  // These may or may not reach anything that the game needs.
+  for (int words = 17; words < 128; words += 3) wreck("local-" + std::to_string(words));
+  for (const char* const deed : {"local-256", "local-1000000"})
+    EXPECT_THAT(wreck(deed), StartsWith("step went past the end of a local array at module+"));
+  EXPECT_EQ(wreck(""), "");
+}
+
+TEST(Containment, ALocalThatIsLargerThanTheStackReachesNothingBelowIt) {
+  std::jthread([] {
+    constexpr std::size_t kPageBytes = 4096;
+    std::uint8_t* top = nullptr;
+    ASSERT_TRUE(guarded("step", [&] { top = static_cast<std::uint8_t*>(__builtin_frame_address(0)); }));
+    top -= reinterpret_cast<std::uintptr_t>(top) % kPageBytes;
+    // A neighbour takes every page there that the kernel would give to one.
+    std::vector<std::uint8_t*> pages;
+    for (std::uint8_t* page = top - (17 << 20); page < top; page += kPageBytes) {
+      if (mmap(page, kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE,
+               -1, 0) == page)
+        *pages.emplace_back(page) = 1;
+    }
+    EXPECT_THAT(wreck("huge-local"), StartsWith("step overflowed the stack"));
+    EXPECT_EQ(std::ranges::count_if(pages, [](const std::uint8_t* page) { return *page != 1; }), 0);
+  }).join();
+}
+
+TEST(Containment, AnOverflowOfTheStackIsLeftFromTheGamesOwnCodeAndNotFromTheAllocators) {
+  for (int round = 0; round < 10; ++round)
+    ASSERT_THAT(wreck("flood"), StartsWith("step overflowed the stack at module+"));
+}
+#endif
 
 // That sanitizer runs the handler itself, and jumping out of it leaves every signal blocked for good.
 #ifndef TW_THREAD_SANITIZER

@@ -11,6 +11,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tidewater/game.h"
 
@@ -51,6 +52,26 @@ void churn() {
   }
 }
 
+/// Endless recursion, in which the allocator's frames are the deepest.
+[[gnu::noinline]] int flood(int cell) {  // NOLINT(misc-no-recursion)
+  const std::vector<int> neighbours(8, cell + 1);
+  asm volatile("" : : "r"(neighbours.data()) : "memory");
+  return for_ever ? flood(neighbours[3]) + neighbours[1] : 0;
+}
+
+[[gnu::noinline]] void overrun_a_local(std::size_t words) {
+  std::uint32_t found[16];  // NOLINT(modernize-avoid-c-arrays)
+  volatile std::uint32_t* volatile out = found;
+  for (std::size_t at = 0; at < words; ++at) out[at] = 7;
+}
+
+/// Unless the compiler has been told to probe it, its first write is far below the stack.
+[[gnu::noinline]] void clear_a_huge_local() {
+  char grid[16 << 20];  // NOLINT(modernize-avoid-c-arrays)
+  std::memset(grid, 0, sizeof grid);
+  asm volatile("" : : "r"(grid) : "memory");
+}
+
 // NOLINTBEGIN(clang-analyzer-*)
 void misuse_the_heap(void* state) {
   int local = 0;
@@ -87,6 +108,10 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed == "quick_exit") std::quick_exit(6);
   if (deed == "pthread_exit") pthread_exit(nullptr);
   if (deed.starts_with("/")) dlopen(deed.data(), RTLD_NOW);
+  if (deed == "flood") flood(0);
+  if (deed == "huge-local") clear_a_huge_local();
+  if (deed.starts_with("local-"))
+    overrun_a_local(std::strtoul(deed.data() + deed.find('-') + 1, nullptr, 10));
   if (deed == "throw") throw std::runtime_error("boom");
   while (deed.starts_with("allocate") && for_ever) churn();
   if (deed.starts_with("free")) misuse_the_heap(state);
