@@ -604,8 +604,8 @@ components:
             properties: {site: {type: string}, latitude: &maybe-number {type: [number, "null"]}, longitude: *maybe-number}
         certificate:
           type: [object, "null"]
-          required: [names, expires_s]
-          properties: {names: {type: array, items: {type: string}}, expires_s: {type: integer}}
+          required: [names, begins_s, expires_s]
+          properties: {names: {type: array, items: {type: string}}, begins_s: {type: integer}, expires_s: {type: integer}}
         peers:
           type: array
           items:

@@ -29,7 +29,8 @@ std::optional<CertificateFacts> facts_of(const gnutls_datum_t& encoded, gnutls_x
                                                                                 gnutls_x509_crt_deinit);
   if (gnutls_x509_crt_import(certificate, &encoded, format) < 0) return std::nullopt;
 
-  CertificateFacts facts{.expires_s = gnutls_x509_crt_get_expiration_time(certificate)};
+  CertificateFacts facts{.begins_s = gnutls_x509_crt_get_activation_time(certificate),
+                         .expires_s = gnutls_x509_crt_get_expiration_time(certificate)};
   std::array<char, 1024> name{};
   std::size_t size = name.size();
   facts.names.emplace_back(name.data(),

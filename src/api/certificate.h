@@ -11,7 +11,8 @@ namespace tw::api {
 /// Enough to tell a certificate from its renewal, and from one for another relay.
 struct CertificateFacts {
   std::vector<std::string> names;  ///< Its subject, and then its DNS names, and its addresses in hexadecimal.
-  std::int64_t expires_s = 0;      ///< Since 1970.
+  std::int64_t begins_s = 0;       ///< This and the next, since 1970.
+  std::int64_t expires_s = 0;
 };
 
 /// Of the first in a PEM file. Nothing if that cannot be read.

@@ -41,9 +41,13 @@ bool is_api_error(const Json& body) {
 }
 
 Answer to_answer(const httplib::Result& result, const std::string& url) {
-  if (!result)
-    return Answer::failure(0, result.error() == httplib::Error::Connection ? "refused" : "unreachable",
-                           fmt::format("{}: {}", url, explain(result.error())));
+  if (!result) {
+    Answer failure =
+        Answer::failure(0, result.error() == httplib::Error::Connection ? "refused" : "unreachable",
+                        fmt::format("{}: {}", url, explain(result.error())));
+    failure.distrusted = result.error() == httplib::Error::SSLServerVerification;
+    return failure;
+  }
   Answer answer{result->status, Json::parse(result->body, nullptr, false)};
   if (answer.ok() ? answer.body.is_object() : is_api_error(answer.body)) return answer;
   constexpr int kBadGateway = 502;

@@ -20,6 +20,7 @@ struct Answer {
   /// 0 if no reply came. The code is then "refused" if the connection was, or else "unreachable".
   int status = 0;
   Json body;
+  bool distrusted = false;  ///< No reply came because its certificate was refused.
 
   static Answer failure(int status, std::string_view code, const std::string& message);
 

@@ -50,7 +50,9 @@ Json games_json(const GameList& games) {
 
 Json certificate_json(const Certificate* certificate) {
   if (certificate == nullptr) return nullptr;
-  return {{"names", certificate->facts().names}, {"expires_s", certificate->facts().expires_s}};
+  return {{"names", certificate->facts().names},
+          {"begins_s", certificate->facts().begins_s},
+          {"expires_s", certificate->facts().expires_s}};
 }
 
 bool is_entry(RelayId relay, const Mesh& mesh) {

@@ -160,14 +160,22 @@ void check_builds(const MeshFile& file, const std::vector<Json>& statuses, Findi
   }
 }
 
-/// The same path may hold another relay's certificate on this machine, so only one with the same names
-/// counts.
+/// A renewal may add names or drop some. Each list has its subject first, and then the rest in order.
+bool are_for_one_relay(std::span<const std::string> one, std::span<const std::string> other) {
+  if (one.size() < 2 || other.size() < 2) return !one.empty() && !other.empty() && one[0] == other[0];
+  return std::ranges::includes(one.subspan(1), other.subspan(1)) ||
+         std::ranges::includes(other.subspan(1), one.subspan(1));
+}
+
+/// The same path may hold another relay's certificate on this machine.
 void check_certificate(const MeshFile& file, const Json& status, Findings& findings) {
   const RelayEntry* const relay = file.find(name_of(status));
   const Json served = status.value("certificate", Json());
   if (relay == nullptr || !relay->tls || served.is_null()) return;
   const auto here = api::read_certificate(relay->tls->certificate);
-  if (!here || served.at("names") != here->names || served.at("expires_s") >= here->expires_s) return;
+  if (!here || !are_for_one_relay(served.at("names").get<std::vector<std::string>>(), here->names)) return;
+  const std::pair<std::int64_t, std::int64_t> dates{served.at("begins_s"), served.at("expires_s")};
+  if (dates >= std::pair{here->begins_s, here->expires_s}) return;
   findings.insert(fmt::format("{} serves an older certificate than the one here; copy it there and reload",
                               name_of(status)));
 }

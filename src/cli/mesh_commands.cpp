@@ -34,12 +34,19 @@ std::vector<std::string> find_live_weaknesses(const MeshFile& file, const Target
   std::vector<std::string> weaknesses;
   std::vector<api::Json> statuses;
   std::vector<api::Answer> answers = ask_every_relay(file, target);
+  // If no relay is trusted, it is more likely that this machine lacks a --ca-file.
+  const bool none_replied =
+      std::ranges::all_of(answers, [](const api::Answer& answer) { return answer.status == 0; });
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (answers[i].ok()) {
       statuses.push_back(std::move(answers[i].body));
     } else if (answers[i].code() == api::kUnauthorized.code) {
       weaknesses.push_back(fmt::format(
           "{} does not know this mesh file's token; copy the file there and reload", file.relays[i].name));
+    } else if (answers[i].distrusted && !none_replied) {
+      weaknesses.push_back(
+          fmt::format("{} serves a certificate that has expired, is not trusted, or is for another name",
+                      file.relays[i].name));
     } else {
       fmt::print("unknown: {} did not answer: {}\n", file.relays[i].name, answers[i].message());
     }

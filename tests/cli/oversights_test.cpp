@@ -2,7 +2,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "api/relay_json.h"
+#include "api/server.h"
+#include "cli/commands.h"
 #include "cli/exposure.h"
 #include "cli/findings.h"
 #include "game/module.h"
@@ -46,6 +50,15 @@ std::vector<api::Json> statuses_of(const MeshFile& file, const GameList& games, 
   return statuses;
 }
 
+/// One that signs itself.
+void issue(const TlsFiles& files, std::string_view names, int days) {
+  const std::string command = fmt::format(
+      "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj /CN=relay "
+      "-addext subjectAltName={} -days {} -out '{}' -keyout '{}' 2>/dev/null",
+      names, days, files.certificate.string(), files.key.string());
+  ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+}
+
 TEST(Oversights, ASiteOfEntryRelaysIsNotOneOfTheThreeThatAMatchNeeds) {
   MeshFile file = three_sites();
   ASSERT_THAT(find_weaknesses(file, {}), IsEmpty());
@@ -77,24 +90,62 @@ TEST(Oversights, ARelayThatCannotStoreRecordingsIsNamed) {
 TEST(Oversights, ARelayThatMissedItsRenewedCertificateIsNamed) {
   const ScratchFolder scratch;
   const TlsFiles files{scratch.path / "relay.pem", scratch.path / "relay.key"};
-  const auto issue = [&](std::string_view name, int days) {
-    const std::string command = fmt::format(
-        "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj /CN=relay "
-        "-addext subjectAltName=DNS:{} -days {} -out '{}' -keyout '{}' 2>/dev/null",
-        name, days, files.certificate.string(), files.key.string());
-    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
-  };
   MeshFile file = three_sites();
   file.relays[0].tls = files;
-  issue("lima.test", 1);
+  issue(files, "DNS:lima.test", 1);
   const std::vector<api::Json> statuses =
       statuses_of(file, {}, {}, std::make_shared<api::Certificate>(files));
   const auto older = Contains(HasSubstr("lima-1 serves an older certificate"));
   EXPECT_THAT(find_weaknesses(file, statuses), testing::Not(older));
-  issue("oslo.test", 90);
+  issue(files, "DNS:oslo.test", 90);
   EXPECT_THAT(find_weaknesses(file, statuses), testing::Not(older));
-  issue("lima.test", 90);
+  issue(files, "DNS:lima.test", 90);
   EXPECT_THAT(find_weaknesses(file, statuses), older);
+  issue(files, "DNS:lima.test,DNS:api.test", 90);
+  EXPECT_THAT(find_weaknesses(file, statuses), older);
+
+  // The one in force was issued a day before, for a year.
+  std::vector<api::Json> long_lived = statuses;
+  api::Json& served = long_lived[0].at("certificate");
+  constexpr std::int64_t kDay = 86'400;
+  served["begins_s"] = served.at("expires_s").get<std::int64_t>() - 2 * kDay;
+  served["expires_s"] = served.at("expires_s").get<std::int64_t>() + 363 * kDay;
+  issue(files, "DNS:lima.test", 90);
+  EXPECT_THAT(find_weaknesses(file, long_lived), older);
+}
+
+TEST(Oversights, ARelayWhoseCertificateIsRefusedIsAProblemAndNotAnUnknown) {
+  const ScratchFolder scratch;
+  MeshFile file = fresh_mesh_file();
+  file.sites = {"lima", "oslo"};
+  std::deque<api::Server> servers;
+  for (const std::string& site : file.sites) {
+    const TlsFiles files{scratch.path / (site + ".pem"), scratch.path / (site + ".key")};
+    issue(files, "IP:127.0.0.1", 1);
+    const reply::Status status{.self = {static_cast<RelayId>(servers.size() + 1), site + "-1", site}};
+    const api::Server& server = servers.emplace_back(
+        Address::from_v4({127, 0, 0, 1}, 0),
+        std::make_shared<api::Context>(api::Context{
+            .keyring = api::Keyring(file), .certificate = std::make_shared<api::Certificate>(files)}),
+        [status](const Request&, const auto& done) { done(status); });
+    const Address address = Address::from_v4({127, 0, 0, 1}, server.port());
+    file.relays.push_back({.id = static_cast<RelayId>(servers.size()),
+                           .name = site + "-1",
+                           .site = site,
+                           .address = address,
+                           .trunk_address = address,
+                           .bind = address,
+                           .api = address});
+    file.relays.back().tls = files;
+  }
+  const Target target{.mesh = scratch.path / "mesh.toml", .ca_file = scratch.path / "lima.pem"};
+  write_mesh_file(file, target.mesh, IfExists::kFail);
+
+  testing::internal::CaptureStdout();
+  EXPECT_FALSE(check_mesh(target, false));
+  const std::string said = testing::internal::GetCapturedStdout();
+  EXPECT_THAT(said, HasSubstr("problem: oslo-1 serves a certificate"));
+  EXPECT_THAT(said, testing::Not(HasSubstr("lima-1 serves a certificate")));
 }
 
 TEST(Oversights, ATlsKeyThatEveryUserCanReadIsNamed) {
