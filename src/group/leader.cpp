@@ -264,6 +264,10 @@ Instant Leader::lease_end() const {
                       [](const Standby& standby) { return standby.peer->granted_until(standby.pledge); });
 }
 
+bool Leader::Standby::is_heard(Instant heard_until) const {
+  return asked > heard_until - (timing::kAnswerMax + peer->support_length() - timing::kMarginMin);
+}
+
 Instant Leader::quorum_heard_at() const {
   return quorum_value(kNever, [](const Standby& standby) { return standby.peer->heard_at(); });
 }

@@ -34,6 +34,8 @@ class Leader {
     std::unique_ptr<SnapshotSender> snapshot;
 
     [[nodiscard]] bool is_member() const { return halves != 0; }
+    /// Whether the seat itself answers. Its shard may be heard long after it has gone.
+    [[nodiscard]] bool is_heard(Instant heard_until) const;
   };
 
   /// `shortest_log` is the end of the shortest that another seat is known to have.

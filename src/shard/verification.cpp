@@ -33,7 +33,8 @@ void Verification::review(Instant now) {
 
   if (ledger.awaits_result()) give_up_at_ = std::min(give_up_at_, now + kAnswerPatience);
   const bool awaited = std::ranges::any_of(leader_.standbys(), [&](const Leader::Standby& standby) {
-    return !standby.peer->is_silent() && !has_answered(standby.id);
+    return !standby.peer->is_silent() && standby.is_heard(leader_.quorum_heard_at()) &&
+           !has_answered(standby.id);
   });
   const bool holds = awaited && !ledger.diverged() && now < give_up_at_;
   referee_.hold_result(holds);
