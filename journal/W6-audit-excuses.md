@@ -12,4 +12,14 @@ What is still excused for a possible drop is now counted, by whether it kept its
 
 **Kept, because their bugs are open.** A diverging game may wait 3 s for its only right seat (K6), and a thread that is stopped as it sends may deliver one frame late (K14).
 
-**Not reached.** A repeated order may still get another key across a swap of the secret. [K15](K15-forgotten-orders.md) is fixed, so that excuse in `audit/judge/orders.cpp` can probably go, but no live run has tried it.
+**Removed later.** Each has a test in `tests/audit/excuses_test.cpp` but the last, which is in what the live run records.
+
+| It excused | Now |
+|---|---|
+| Another key for a repeated order, across the swap of the secret | Nothing, since [K15](K15-forgotten-orders.md) is fixed. Such repeats are counted |
+| The window at every relay, near an overflow at any | Only at the relay whose socket overflowed |
+| The window at a relay that was killed or drained, for the whole episode | Only what may have been sent while it was away, in the 1.5 s before it first led that epoch |
+| The window under the overload of `--step-us` | Nothing on sockets, where a drop is seen as an overflow |
+
+What a relay's own socket drops is still excused. That is [K13](K13-window-under-overload.md).
+The first run with these changes found [F149](F149-result-waited-for-a-seat-that-left.md), by a check that had not changed.

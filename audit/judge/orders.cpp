@@ -41,8 +41,9 @@ void check_repeats(Case& c, const Order& order) {
                                             : answer.status == 200 && tick_in(answer) == tick_in(*receipt)),
         [&] { return describe(answer) + (receipt != nullptr ? ", and " + describe(*receipt) : ""); });
     if (answer.status != 200 || &answer == receipt || key_in(answer).empty()) continue;
-    const Span& swap = c.record.secret_swap;  // Every ticket derives from the secret.
-    if (swap.began < answer.answered && receipt->asked < swap.ended) continue;
+    const Span& swap = c.record.secret_swap;
+    if (swap.began < answer.answered && receipt->asked < swap.ended)
+      c.count("keys that were given again across the swap of the secret");
     c.require("order-keeps-its-key", key_in(answer) == key_in(*receipt), [&] {
       return fmt::format("a repeat at {:.3f} s had another key for player {}", seconds(answer.asked),
                          order.player);

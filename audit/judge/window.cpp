@@ -72,25 +72,34 @@ Time reached(const Fate& fate, const Reign& reign) {
   return found == all.end() || found->at > fate.verdict->at ? kNever : found->at;
 }
 
-// A cut loses no datagram that counts as sent, and a pause loses none at all.
-bool may_have_dropped(const Case& c, const Fate& fate, uint32_t relay) {
-  const auto meets = [&](Time began, Time ended) {
-    return began <= fate.verdict->at && fate.input->at - kOpenTimeMax <= ended;
+// A cut loses no datagram that counts as sent, and a pause loses none at all. A relay that is killed or
+// drained loses only what is sent while it is away, so none once the process that leads this epoch has shown
+// a frame.
+bool may_have_dropped(const Case& c, const Fate& fate, const Reign& reign) {
+  const uint32_t relay = *reign.relay();
+  const Time since = fate.input->at - kOpenTimeMax;
+  const auto meets = [&](Time began, Time ended) { return began <= fate.verdict->at && since <= ended; };
+  const auto was_away = [&](const Outage& outage) {
+    return outage.relay == relay &&
+           (outage.kind == Outage::Kind::kKill || outage.kind == Outage::Kind::kDrain) &&
+           outage.span.began < reign.first_frame && since < reign.first_frame;
   };
-  return std::ranges::any_of(
-             c.episodes,
-             [&](const Episode& episode) {
-               return meets(episode.began, episode.ended) && episode.loses_datagrams &&
-                      (episode.starves || std::ranges::count(episode.outages, relay, &Outage::relay) > 0);
-             }) ||
-         std::ranges::any_of(c.record.overflows,
-                             [&](const Span& overflow) { return meets(overflow.began, overflow.ended); });
+  const auto lost_some = [&](const Episode& episode) {
+    const bool is_struck = episode.starves || std::ranges::count(episode.outages, relay, &Outage::relay) > 0;
+    return meets(episode.began, episode.ended) &&
+           ((episode.loses_datagrams && is_struck) || std::ranges::any_of(episode.outages, was_away));
+  };
+  const auto overflowed = [&](const Overflow& overflow) {
+    return (overflow.relay == relay || overflow.relay == Overflow::kAnyRelay) &&
+           meets(overflow.span.began, overflow.span.ended);
+  };
+  return std::ranges::any_of(c.episodes, lost_some) || std::ranges::any_of(c.record.overflows, overflowed);
 }
 
 // Whether it surely arrived at that epoch's relay inside the window of a tick that was due no sooner.
 bool was_in_time(Case& c, const Fate& fate, const Reign& reign, Time due) {
   if (reached(fate, reign) >= due + kWindow - kClockSlack) return false;
-  if (!may_have_dropped(c, fate, *reign.relay())) return true;
+  if (!may_have_dropped(c, fate, reign)) return true;
   c.count(fate.verdict->fate == TW_FATE_APPLIED ? "inputs that may have been dropped, and kept their tick"
                                                 : "inputs that may have been dropped, and lost their tick");
   return false;

@@ -174,8 +174,8 @@ std::vector<Span> Network::shut_down() {
   return stalls_;
 }
 
-std::map<uint64_t, uint64_t> Network::drops() const {
-  std::map<uint64_t, uint64_t> drops;
+std::map<uint64_t, Network::Drops> Network::drops() const {
+  std::map<uint64_t, Drops> drops;
   if (!hosts_) {
     add_socket_drops(drops);
     return drops;
@@ -187,12 +187,12 @@ std::map<uint64_t, uint64_t> Network::drops() const {
   hosts_->enter_hub();
   constexpr size_t kSendDropsColumn = 12;
   for (const auto& row : rows_of("/proc/thread-self/net/dev")) {
-    if (row.front().starts_with("to")) drops[0] += std::stoull(row.at(kSendDropsColumn));
+    if (row.front().starts_with("to")) drops[0].count += std::stoull(row.at(kSendDropsColumn));
   }
   return drops;
 }
 
-void Network::add_socket_drops(std::map<uint64_t, uint64_t>& drops) const {
+void Network::add_socket_drops(std::map<uint64_t, Drops>& drops) const {
   constexpr size_t kAddressColumn = 1;
   constexpr size_t kInodeColumn = 9;
   for (const char* path : {"/proc/thread-self/net/udp", "/proc/thread-self/net/udp6"}) {
@@ -200,7 +200,8 @@ void Network::add_socket_drops(std::map<uint64_t, uint64_t>& drops) const {
       const std::string& address = row.at(kAddressColumn);
       const auto ip =
           static_cast<uint32_t>(std::stoul(address.substr(address.find(':') - 8, 8), nullptr, 16));
-      if (relay_at(ntohl(ip))) drops[std::stoull(row.at(kInodeColumn))] = std::stoull(row.back());
+      if (const auto relay = relay_at(ntohl(ip)))
+        drops[std::stoull(row.at(kInodeColumn))] = {*relay, std::stoull(row.back())};
     }
   }
 }

@@ -69,9 +69,13 @@ class Network {
   // Moves the calling thread to where the relay is to run.
   void enter_host(uint32_t relay) const;
 
+  struct Drops {
+    uint32_t relay = Overflow::kAnyRelay;
+    uint64_t count = 0;
+  };
   // How many datagrams the kernel has dropped at each of the relays' open sockets, by inode, and at 0, on
   // veths.
-  std::map<uint64_t, uint64_t> drops() const;
+  std::map<uint64_t, Drops> drops() const;
 
   // How many datagrams have left the relays in the buffers of packets that were arriving.
   uint64_t exchanges() const;
@@ -84,7 +88,7 @@ class Network {
   void claim_prefix();
   void make_hosts();
   void bind_proxies();
-  void add_socket_drops(std::map<uint64_t, uint64_t>& drops) const;
+  void add_socket_drops(std::map<uint64_t, Drops>& drops) const;
   void carry_trunks(const std::stop_token& stop, Dice dice);
   void throng(const std::stop_token& stop) const;
 

@@ -15,12 +15,14 @@ constexpr Time kCalm = 2500ms;
 constexpr Time kPincerHold = 25s;  // Longer than a drain may take without cause.
 constexpr Time kEmptyMatchTimeMax = 150s;
 
-void watch_for_overflows(const std::stop_token& stop, const Network& network, std::vector<Span>& overflows) {
+void watch_for_overflows(const std::stop_token& stop, const Network& network,
+                         std::vector<Overflow>& overflows) {
   std::map<uint64_t, uint64_t> known;
   for (Time looked = now(); !stop.stop_requested(); std::this_thread::sleep_for(250ms)) {
     const Time before = std::exchange(looked, now());
     for (const auto& [socket, drops] : network.drops()) {
-      if (std::exchange(known[socket], drops) != drops) overflows.push_back({before, now()});
+      if (std::exchange(known[socket], drops.count) != drops.count)
+        overflows.push_back({drops.relay, {before, now()}});
     }
   }
 }

@@ -152,7 +152,6 @@ Episode Saboteur::swap_disk(uint32_t relay, Disk disk) {
       .began = now(),
       .faults = 1,
       .kills = 1,
-      .loses_datagrams = true,
       .loses_disk = true,
       .while_mending = api_.is_mending()};
   mesh_.kill({relay});
@@ -219,7 +218,6 @@ Episode Saboteur::black_out() {
                         .began = now(),
                         .faults = shape_.sites,
                         .kills = shape_.sites,
-                        .loses_datagrams = true,
                         .loses_disk = true,
                         .while_mending = while_mending};
   mesh_.kill(shape_.all_relays());

@@ -60,7 +60,6 @@ Saboteur::Fault Saboteur::kill(const Target& target, Episode& episode) {
   const Death death = death_dice_.one_in(2) ? Death::kCrash : Death::kSilent;
   episode.what += fmt::format("{} {} for {} ms, disk {}", death == Death::kCrash ? "crash" : "kill",
                               name_of(target), down / 1ms, kDiskNames[disk]);
-  episode.loses_datagrams = true;
   episode.loses_disk |= disk != 0;
   begin_outage(Outage::Kind::kKill, target, episode);
   mesh_.kill(target, death);
@@ -96,7 +95,6 @@ Saboteur::Fault Saboteur::pause(const Target& target, Time length, Episode& epis
 Saboteur::Fault Saboteur::drain(const Target& target, Episode& episode) {
   const bool by_signal = dice_.one_in(2);
   episode.what += fmt::format("drain {} by {}", name_of(target), by_signal ? "SIGTERM" : "the API");
-  episode.loses_datagrams = true;
   if (target.size() == shape_.relays_per_site) ++episode.drains;
   begin_outage(Outage::Kind::kDrain, target, episode);
   for (const uint32_t relay : target) {

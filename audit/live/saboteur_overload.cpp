@@ -36,7 +36,8 @@ Episode Saboteur::squeeze() {
   Episode episode = begin(dice_.below(shape_.sites));
   episode.what = "put every relay on one core for 4000 ms";
   episode.faults = 1;
-  episode.starves = episode.loses_datagrams = true;
+  episode.starves = true;
+  episode.loses_datagrams = shape_.xdp;  // As in any starvation.
   const uint64_t sent_before = api_.total("tidewater_checkpoints_sent_total");
   std::optional<uint64_t> sent;
   in_halves(1, episode, [&] {

@@ -37,6 +37,7 @@ AUDIT_TO_JSON(Ending, at, entry)
 AUDIT_TO_JSON(Match, id, reference, seed, quota, sites, recorded, by_entries, attendance, flaw, flaw_tick,
               creation, answers, downloads, orders, endings, activity, nodes, connections, spectators)
 AUDIT_TO_JSON(Span, began, ended)
+AUDIT_TO_JSON(Overflow, relay, span)
 AUDIT_TO_JSON(Outage, kind, relay, span, silent)
 AUDIT_TO_JSON(Episode, what, began, ended, faults, kills, drains, loses_datagrams, loses_disk, while_mending,
               starves, narrows, checkpoints, outages)

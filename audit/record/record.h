@@ -195,9 +195,9 @@ struct Episode {
   Time began{};
   Time ended{};
   uint32_t faults = 0;
-  uint32_t kills = 0;   // Sites at which a relay was killed.
-  uint32_t drains = 0;  // Sites at which every relay was drained.
-  bool loses_datagrams = false;
+  uint32_t kills = 0;            // Sites at which a relay was killed.
+  uint32_t drains = 0;           // Sites at which every relay was drained.
+  bool loses_datagrams = false;  // At a relay that runs, where no overflow shows it.
   bool loses_disk = false;
   bool while_mending = false;  // A relay said beforehand that some recordings had one copy.
   bool starves = false;
@@ -205,6 +205,13 @@ struct Episode {
   uint64_t checkpoints = 0;  // Sent to standbys before a relay was killed, if they were counted.
   bool stall = false;        // Of the machine, and not planned.
   std::vector<Outage> outages;
+};
+
+// The kernel dropped datagrams on their way into a relay.
+struct Overflow {
+  static constexpr uint32_t kAnyRelay = ~0U;
+  uint32_t relay = kAnyRelay;
+  Span span;
 };
 
 // Promise 5 gives its second for one failure at a time, on relays that have their CPU and their links.
@@ -247,7 +254,7 @@ struct Record {
   uint32_t seats = 0;
   uint32_t first_entry = UINT32_MAX;  // Relays from this number on are entry relays.
   std::vector<Episode> episodes;
-  std::vector<Span> overflows;         // The kernel dropped datagrams at a relay's socket.
+  std::vector<Overflow> overflows;
   std::vector<std::string> bad_exits;  // Relays that died unasked, or did not exit with 0 when drained.
   std::vector<Drain> drains;
   std::vector<Answer> reloads;       // Each relay's status after each step of the rotation.

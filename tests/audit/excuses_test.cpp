@@ -1,0 +1,104 @@
+// The edges of what the audit excuses in the window and in a repeated order, on records that are written by
+// hand.
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "audit/judge/judge.h"
+
+namespace audit {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using Kind = Outage::Kind;
+
+constexpr uint8_t kAuthority = 1;
+constexpr uint32_t kTicks = 240;
+constexpr const char* kWindowCheck = "in-window-keeps-its-tick";
+
+Time due(uint32_t tick) {
+  return 10s + Time(1s) * tick / kTickRate;
+}
+
+// One player sends an input just before each tick, straight to the authority.
+class Excuses : public testing::Test {
+ protected:
+  Excuses() {
+    const json seats = {{{"relay", "relay-b"}, {"site", "site-b"}}};
+    match_.creation = {.status = 201, .body = json{{"seats", seats}, {"game", "tracer"}}.dump()};
+    Connection& player =
+        match_.connections.emplace_back(Connection{.joined = due(0), .stopped = due(kTicks)});
+    for (uint32_t tick = 1; tick <= kTicks; ++tick) {
+      player.frames.push_back({.at = due(tick),
+                               .epoch = 1,
+                               .number = tick,
+                               .head = tick,
+                               .arrived = due(tick),
+                               .authority = kAuthority,
+                               .direct = true});
+      if (tick == 1) continue;
+      const uint32_t seq = tick - 2;
+      player.inputs.push_back({.at = due(tick) - 5ms, .frames_seen = tick - 1, .seq = seq, .stamp = tick});
+      player.deliveries.push_back({due(tick) - 4ms, kAuthority, seq + 1});
+      player.verdicts.push_back({.at = due(tick), .frames_seen = tick, .seq = seq, .fate = TW_FATE_APPLIED});
+    }
+  }
+
+  void refuse(uint32_t tick) { match_.connections.front().verdicts.at(tick - 2).fate = TW_FATE_TOO_LATE; }
+
+  void strike(Kind kind, Time at) {
+    record_.episodes = {
+        {.began = at, .ended = at + 20s, .faults = 1, .outages = {{kind, kAuthority, {at, kNever}}}}};
+  }
+
+  bool breaks(const std::string& check) {
+    Report report;
+    judge(record_, match_, report);
+    return std::ranges::count(report.findings, check, &Finding::check) > 0;
+  }
+
+  Record record_{.sites = 3, .seats = 3};
+  Match match_{.id = "5f0c"};
+};
+
+TEST_F(Excuses, AnOverflowExcusesOnlyItsOwnRelay) {
+  EXPECT_FALSE(breaks(kWindowCheck));
+  refuse(200);
+  record_.overflows = {{kAuthority + 1, {due(190), due(210)}}};
+  EXPECT_TRUE(breaks(kWindowCheck));
+  for (const uint32_t relay : {uint32_t{kAuthority}, Overflow::kAnyRelay}) {
+    record_.overflows.front().relay = relay;
+    EXPECT_FALSE(breaks(kWindowCheck));
+  }
+}
+
+TEST_F(Excuses, ADrainingAuthorityOwesTheWindow) {
+  refuse(200);
+  strike(Kind::kDrain, due(190));
+  EXPECT_TRUE(breaks(kWindowCheck));
+}
+
+TEST_F(Excuses, ARelayThatWasKilledIsExcusedOnlyWhatMayHaveBeenSentWhileItWasAway) {
+  strike(Kind::kKill, due(0) - 1s);
+  refuse(30);
+  EXPECT_FALSE(breaks(kWindowCheck));
+  refuse(200);
+  EXPECT_TRUE(breaks(kWindowCheck));
+}
+
+TEST_F(Excuses, ARepeatedOrderKeepsItsKeyAcrossTheSwapOfTheSecret) {
+  const auto receipt = [](Time at, char key) {
+    const json body = {{"tick", kTicks + 1}, {"ticket", std::string(200, key)}};
+    return Answer{.call = Call::kOrder, .asked = at, .answered = at, .status = 200, .body = body.dump()};
+  };
+  record_.secret_swap = {due(100), due(110)};
+  match_.orders = {
+      {.kind = TW_ORDER_REISSUE, .player = 1, .answers = {receipt(due(90), 'A'), receipt(due(120), 'A')}}};
+  EXPECT_FALSE(breaks("order-keeps-its-key"));
+  match_.orders.front().answers.back() = receipt(due(120), 'B');
+  EXPECT_TRUE(breaks("order-keeps-its-key"));
+}
+
+}  // namespace
+}  // namespace audit
