@@ -18,5 +18,17 @@ confirmed before the gate could have wanted it, and otherwise 50 ms stays. Readi
 **A wrong first try.** The first live trial convicted four matches. Each time it was the bot that leaves: it had stopped sending up to 1 s before the failure, so no successor could find it. The checker was wrong,
 and such a bot now writes `Stopped` when it falls silent.
 
-**Left.** A fleet knows neither when a datagram arrived nor which failures were lone ones. A bot whose uplink is limited does not know which inputs a datagram holds. One player's long wait is only counted
-if it came through an entry relay or a full trunk, or is no more than a second plus the longest stall of its own line.
+**A second pass.**
+
+| It let pass | Now | Test |
+|---|---|---|
+| One player's long wait behind an entry relay or a full trunk | It is owed the second like any other | `Strictness.APlayerBehindAnEntryRelay...` |
+| Any wait in a fleet | The merge knows the launcher's faults, and convicts a takeover of over a second after a lone one | `FleetTest.AWaitOfOverASecond...` |
+| Any refusal in a fleet, or on a limited uplink | It is convicted if it came back before its window can have ended | `Strictness.ARefusalThatComesBack...`, `SoIsOne...` |
+
+The last needs no time of delivery. A tick was not due before an input left that was on time for it, and an input had arrived before its verdict came back.
+Tried on the simulator's diaries, it convicted 68 of 5,000 seeds. I guessed at a head that lags its clock, and went by the earliest of a second's ticks, which cured few. In fact all 68 make a relay's monotonic clock jump.
+So the tighter rule stayed, and it is not applied in the simulator, whose auditor knows each arrival.
+
+**Left.** That rule misses a refusal that is early by less than a round trip. In a fleet nothing better is known. On a limited uplink the bot could open its own datagrams, as the audit does, which I did not build.
+A fleet keeps only its wired players' waits, and only for matches that resume. A player's wait is only counted if it is no more than a second plus the longest stall of its own line.

@@ -56,6 +56,7 @@ Findings check_match(const history::MatchHistory& history, const Game& game) {
   check_spectators(facts, verified, notebook);
   check_closing(facts, verified, notebook);
   check_window(facts, notebook);
+  check_round_trips(facts, notebook);
   check_successions(facts, notebook);
   check_saving(facts, notebook);
   check_resuming(facts, notebook);

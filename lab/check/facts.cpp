@@ -32,7 +32,7 @@ class DiaryReader {
     diary.read([this](Instant at, const Entry& entry) {
       std::visit([&](const auto& kind) { this->take(at, kind); }, entry);
     });
-    for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) frame.untimed = untimed_;
+    for (Sight& frame : std::span(facts_.provisional).subspan(first_frame)) frame.untimed = stay_.untimed;
     commands_.finish();
     facts_.stays.push_back(stay_);
   }
@@ -42,7 +42,7 @@ class DiaryReader {
 
  private:
   void take(Instant at, const Joined& /*joined*/) { stay_.joined = at; }
-  void take(Instant /*at*/, const Untimed& /*untimed*/) { untimed_ = true; }
+  void take(Instant /*at*/, const Untimed& /*untimed*/) { stay_.untimed = true; }
   void take(Instant at, const Stopped& /*stopped*/) { stay_.stopped = std::min(stay_.stopped, at); }
 
   void take(Instant /*at*/, const CommandsResume& resume) { commands_.resume(resume.next); }
@@ -167,7 +167,6 @@ class DiaryReader {
   std::size_t frames_ = 0;
   std::array<Tick, kFramesPerEventBatchMax> confirmed_before_{};  ///< Each of the last frames.
   bool any_confirmed_ = false;
-  bool untimed_ = false;
   ViewHash newest_view_ = 0;
   std::size_t first_undelivered_ = SIZE_MAX;
   std::optional<InputSeq> next_verdict_;

@@ -85,6 +85,7 @@ struct Stay {
   Position newest;
   Instant newest_at = kLongAgo;
   Tick confirmed;
+  bool untimed = false;  ///< See history::Untimed.
 };
 
 /// Somebody was told that the result is saved.

@@ -67,14 +67,12 @@ std::optional<Wait> long_wait(const std::vector<Instant>& progress, const histor
 struct Service {
   std::vector<Instant> progress;
   Duration line_stall{};  ///< Its longest wait away from any failure, if that was long enough for a stall.
-  bool untimed = false;   ///< It depends on more than its own line and the seats.
 };
 
 Service service_of(const Facts& facts, std::size_t diary) {
   Service service;
   bool closed = false;
   facts.history.diaries[diary].read([&](Instant at, const history::Entry& entry) {
-    service.untimed |= std::holds_alternative<history::Untimed>(entry);
     closed |= std::holds_alternative<down::Closed>(entry);
     if (!std::holds_alternative<history::Confirmed>(entry) && !std::holds_alternative<down::Closed>(entry))
       return;
@@ -99,7 +97,7 @@ bool check_each_player(const Facts& facts, const history::Trouble& failure, Note
     const std::optional<Wait> wait = long_wait(service.progress, failure);
     if (!wait || !watched(facts, diary, wait->from, wait->from + kResumeMax)) continue;
     const Instant due = deadline(facts, wait->from) + service.line_stall;
-    if (service.untimed || wait->until <= due || due > failure.until || facts.stays[diary].stopped <= due) {
+    if (wait->until <= due || due > failure.until || facts.stays[diary].stopped <= due) {
       settled = false;
       continue;
     }

@@ -20,7 +20,9 @@ void check_closing(const Facts& facts, Tick verified, Notebook& notebook);
 
 /// Holds verdicts, and the lack of them, against the times at which inputs were delivered.
 void check_window(const Facts& facts, Notebook& notebook);
-/// The same for inputs that were open when the match changed hands.
+/// Where those times are in doubt, against the times at which the verdicts came back.
+void check_round_trips(const Facts& facts, Notebook& notebook);
+/// The window for inputs that were open when the match changed hands.
 void check_successions(const Facts& facts, Notebook& notebook);
 
 /// A result that is saved stays saved and stays the same, and play resumes in time.

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kAftermath = 2s;
 constexpr Duration kLeftOut = 1s;
+constexpr Duration kResumeMax = 1s;
 constexpr Duration kClocksDiffer = 100ms;
 
 Instant start_of(std::int64_t period) {
@@ -20,6 +21,24 @@ void operator+=(TickCounts& sum, const TickCounts& other) {
 
 bool follows(const Strike& strike, Instant at) {
   return strike.overlaps(at - kAftermath, at + kClocksDiffer);
+}
+
+/// Whether the relay stopped or was cut off as the wait began, and nothing else struck any other site in its
+/// first second, or in the one before.
+bool failed_alone(const Circumstances& around, RelayNumber relay, Instant wait_began) {
+  const auto is_elsewhere = [&](RelayNumber other) {
+    return around.scenario.relays[other].site != around.scenario.relays[relay].site;
+  };
+  bool failed = false;
+  for (const Strike& strike : around.strikes) {
+    if (!strike.overlaps(wait_began - kLeftOut - kClocksDiffer, wait_began + kResumeMax)) continue;
+    const bool is_its_failure = strike.stops(relay) || strike.isolates(relay);
+    const bool was_replaced =
+        strike.until == kNever && strike.from < wait_began - kAftermath && strike.fault->stops_process();
+    if (!was_replaced && std::ranges::any_of(strike.targets, is_elsewhere)) return false;
+    failed |= is_its_failure && !was_replaced;
+  }
+  return failed;
 }
 
 }  // namespace
@@ -48,6 +67,7 @@ void Course::add(const MatchRecord& record, std::span<const Experience> wired, c
       if (!own_timed.contains(at)) continue;
       const Changeover first{to_string(record.match), epoch.value, at + offset, first_authority};
       Changeover& change = changes.try_emplace(epoch, first).first->second;
+      change.far_flung = record.far_flung;
       const Interval around{at - 1ns, at};
       change.gap = std::max(change.gap, player.gap(around).length());
       change.verdict_gap = std::max(change.verdict_gap, player.verdict_wait(around).length());
@@ -77,6 +97,22 @@ void Course::judge(const Circumstances& around, Figures& figures) const {
   judge_frames(around, figures);
   judge_successions(around, figures.failover);
   judge_recovery(around, figures.failover.recovery);
+}
+
+std::vector<check::Violation> Course::late_resumptions(const Circumstances& around) const {
+  std::vector<check::Violation> late;
+  for (const Changeover& change : changeovers) {
+    if (change.gap <= kResumeMax || change.far_flung) continue;
+    const auto was_owed = [&](const Succession& succession) {
+      return succession.epoch == change.epoch && succession.match == change.match && !succession.handoff &&
+             failed_alone(around, succession.predecessor, change.at - change.gap);
+    };
+    if (std::ranges::none_of(successions, was_owed)) continue;
+    late.push_back({check::Promise::kSavedAndResumed, parse_match_id(change.match).value_or(MatchId{}),
+                    fmt::format("after the authority failed, a wired player waited {} ms for epoch {}",
+                                to_ms(change.gap), change.epoch)});
+  }
+  return late;
 }
 
 /// The second after a fault begins or ends is left out for the relays that it struck, and for those that lost

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "lab/check/findings.h"
 #include "lab/report/figures.h"
 
 namespace tw::lab::fleet {
@@ -38,6 +39,7 @@ struct Changeover {
   Duration gap{};
   Duration verdict_gap{};
   Duration frame_gap{};
+  bool far_flung = false;  ///< Its creation said that the second is not promised.
 };
 
 struct TickCounts {
@@ -66,6 +68,8 @@ struct Course {
 
   /// Sets the figures for frames and failover. `around` has the launcher's faults, in Unix time.
   void judge(const Circumstances& around, Figures& figures) const;
+  /// The takeovers after a lone failure for which a wired player waited over a second.
+  [[nodiscard]] std::vector<check::Violation> late_resumptions(const Circumstances& around) const;
 
  private:
   void judge_frames(const Circumstances& around, Figures& figures) const;

@@ -92,6 +92,7 @@ Json merge(const Scenario& scenario, const std::vector<std::filesystem::path>& p
                              .tick_rate = all.totals.tick_rate};
   check_times(around, faults);
   all.course.judge(around, all.figures);
+  all.add(check::Findings{.violations = all.course.late_resumptions(around)});
   Json report = make_report(around, all.figures, all.totals, counts_json(all));
   report["placement"]["remote_players_pct"] = all.course.remote.pct(0);
 

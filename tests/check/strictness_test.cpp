@@ -24,6 +24,9 @@ struct Lot {
   std::optional<Duration> refused_after{};  ///< The input for `kRefusedTick` came so late, and was refused.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> silences{};  ///< Between these ticks it hears nothing.
   std::uint32_t ticks_to_confirm = 2;
+  /// No datagram is known to have held the refused input until one a second later, as on a limited uplink.
+  bool limited = false;
+  bool untimed = false;  ///< As in a fleet, nobody knows when its datagrams arrive.
 };
 
 class Strictness : public testing::Test {
@@ -31,12 +34,14 @@ class Strictness : public testing::Test {
   void play(PlayerIndex player, const Lot& lot) {
     Diary& diary = match_.diaries.emplace_back(player);
     diary.write(due(0), Joined{});
+    if (lot.untimed) diary.write(due(0), Untimed{});
     InputSeq judged;
     for (std::uint32_t now = 1; now <= kLastTick; ++now) {
       const InputSeq seq{now - 1};
       diary.write(due(now), Submitted{seq, {{now}}});
-      if (now == kRefusedTick && lot.refused_after)
+      if (now == kRefusedTick && lot.refused_after && !lot.untimed && !lot.limited)
         diary.write(due(now) + *lot.refused_after, Delivered{seq});
+      if (now == kRefusedTick + 60 && lot.limited) diary.write(due(now), Delivered{seq});
       const auto is_silent = [&](const auto& span) { return span.first < now && now < span.second; };
       if (std::ranges::any_of(lot.silences, is_silent)) continue;
       diary.write(due(now), Provisional{{1}, {now}});
@@ -57,6 +62,7 @@ class Strictness : public testing::Test {
     Notebook notebook(match_.match);
     const Facts facts = gather_facts(match_, *game_, notebook);
     check_window(facts, notebook);
+    check_round_trips(facts, notebook);
     check_resuming(facts, notebook);
     unsettled_ = notebook.findings.unchecked.resumptions;
     std::vector<std::string> all;
@@ -93,6 +99,26 @@ TEST_F(Strictness, OneServedPlayerDoesNotMeetTheSecondForAnother) {
               ElementsAre(HasSubstr("player 1 got no confirmed tick for 1016 ms")));
   EXPECT_THAT(complaints({.silences = {{200, kLastTick + 1}}}),
               ElementsAre(HasSubstr("player 1 got no confirmed tick again")));
+}
+
+TEST_F(Strictness, ARefusalThatComesBackInsideTheWindowIsWrongWheneverItsInputArrived) {
+  match_.troubles = {{due(0), due(kLastTick)}};
+  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 8, .untimed = true}),
+              ElementsAre(HasSubstr("seq 99 was called late")));
+  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .untimed = true}), IsEmpty());
+}
+
+TEST_F(Strictness, SoIsOneThatComesBackOnALimitedUplink) {
+  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 8, .limited = true}),
+              ElementsAre(HasSubstr("seq 99 was called late")));
+  EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .limited = true}), IsEmpty());
+}
+
+TEST_F(Strictness, APlayerBehindAnEntryRelayOrAFullTrunkIsOwedTheSecondToo) {
+  fail_authority_at(200);
+  EXPECT_THAT(complaints({.silences = {{200, 259}}, .untimed = true}), IsEmpty());
+  EXPECT_THAT(complaints({.silences = {{200, 261}}, .untimed = true}),
+              ElementsAre(HasSubstr("player 1 got no confirmed tick")));
 }
 
 TEST_F(Strictness, ALineThatStallsExcusesOnlyTheLengthOfItsStallsAndThatIsCounted) {

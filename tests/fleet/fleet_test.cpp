@@ -236,6 +236,26 @@ TEST_F(FleetTest, TheLaunchersFaultsTellWhatWasProvoked) {
   EXPECT_THAT([&] { merged("5"); }, ThrowsMessage<std::runtime_error>(HasSubstr("were timed from")));
 }
 
+TEST_F(FleetTest, AWaitOfOverASecondAfterALoneFailureIsAViolation) {
+  constexpr Instant kStart{1'800'000'000s};
+  const auto violations = [&](Duration gap, const std::string& other_faults, bool far_flung = false) {
+    const std::string match = to_string(MatchId{{1}});
+    Tally tally{.seed = 3, .part_count = 1, .parts = {0}, .totals = {.tick_rate = 60}};
+    tally.course.timed = {kStart, kStart + 20s};
+    tally.course.successions = {{match, 2, kStart + 10s + gap, 0}};
+    tally.course.changeovers = {
+        {.match = match, .epoch = 2, .at = kStart + 10s + gap, .gap = gap, .far_flung = far_flung}};
+    std::ofstream(dir / "faults.csv") << "kind,target,unix_s,for_s\nkill,london-1,1800000010,2\n"
+                                      << other_faults;
+    return merge(scenario, {save(tally)}, dir / "faults.csv", dir, std::cout).at("violations").size();
+  };
+  EXPECT_EQ(violations(1000ms, ""), 0);
+  EXPECT_EQ(violations(1001ms, ""), 1);
+  EXPECT_EQ(violations(1001ms, "pause,paris-1,1800000005,2\nkill,paris-1,1800000007,\n"), 1);
+  EXPECT_EQ(violations(1001ms, "pause,paris-1,1800000009,2\n"), 0);
+  EXPECT_EQ(violations(1001ms, "", true), 0);
+}
+
 TEST_F(FleetTest, MergingRefusesWhatDoesNotBelong) {
   const fs::path part = save({.seed = 3, .part_count = 2, .parts = {0}});
   const auto refuses = [&](const fs::path& other, const char* cause) {
