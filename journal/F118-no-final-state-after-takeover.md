@@ -9,8 +9,11 @@ below the head that its predecessor could have published, so that its gate never
 
 **Cost.** If it is `view` that fails, the successor calls it once more.
 
-**Still open.** In the second case the successor cannot know that nobody saw a later head: a late input can break a tick that had stepped well without it. A frame would then go back behind one that was shown,
-which is worse than a missing state, and released clients take a confirmed state only in a frame. After a crash notice or a handoff the predecessor's head is known, so the gate opens unless that head really was later.
-Also, a client that had the last good tick confirmed before the fault is not given it again with `final` set. Verdicts, events and the result are right in all of these.
+**Fix, of the second.** The successor cannot know that nobody saw a later head: a late input can break a tick that had stepped well without it. So it still makes no frame. It sends the final view with its word of the end,
+as the `Scene` that spectators get, and the client gives that out as a confirmed state with `final` set. Labelling a frame with the later head was set aside: it would name a tick that was never stepped.
 
-**Tests.** `FinalState.ComesFromTheSuccessorOfAnAuthorityThatLoggedTheFault`. Its first form killed the authority a moment too late, when the log was closed and nobody took over, and so failed with the fix too. `FinalState.ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks` is expected to fail.
+**Still open.** Released clients ignore the `Scene`, since they take a confirmed state only in a frame. And a client that had the last good tick confirmed before the fault is not given it again with `final` set,
+because confirmed ticks must rise. To avoid that, every confirmation of every match would have to wait until the next tick had been stepped and committed. Such a client has the state, and `CLOSED` names its tick.
+
+**Tests.** `FinalState.ComesFromTheSuccessorOfAnAuthorityThatLoggedTheFault`. Its first form killed the authority a moment too late, when the log was closed and nobody took over, and so failed with the fix too.
+`FinalState.ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks` and `LargeFinalState.*` stopped three ticks short before. `LoneFinalState.IsFlaggedThoughItWasConfirmedBeforeTheFault` is expected to fail.

@@ -225,6 +225,9 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](const down::Hold& hold) { take_hold(hold, *path, arrived); },
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
                         [&](down::Reckoning& reckoning) { reckoning_ = std::move(reckoning); },
+                        [&](const down::Scene& scene) {
+                          if (is_exchanging()) play_.take_final_view(scene, arrived);
+                        },
                         [&](down::Events& events) {
                           if (is_exchanging() && play_.take_events(std::move(events), arrived))
                             alive_at_ = std::max(alive_at_, arrived);

@@ -28,6 +28,12 @@ tw_event& EventQueue::push(tw_event_kind kind, Instant arrived, ViewSerial view,
   return waiting.event;
 }
 
+tw_event& EventQueue::push_confirmed(Bytes view, Instant arrived) {
+  saved_ = queue_.size();
+  saved_view_ = std::move(view);
+  return push(TW_EVENT_CONFIRMED, arrived);
+}
+
 void EventQueue::push_batch(const down::EventBatch& batch, EventNumber& next, Instant arrived) {
   if (batch.begin > next) {
     push(TW_EVENT_GAP, arrived).gap = {next.value, batch.begin.value};

@@ -24,6 +24,8 @@ class EventQueue {
   /// The caller fills in the member that `kind` names, but for pointers to `view` and `bytes`.
   /// For a confirmed state, `bytes` is its delta from `view`.
   tw_event& push(tw_event_kind kind, Instant arrived, ViewSerial view = 0, ByteView bytes = {});
+  /// The same for a confirmed state that came by itself.
+  tw_event& push_confirmed(Bytes view, Instant arrived);
   /// The match's events from `next` on, after a gap if some are forgotten. Moves `next` past them.
   void push_batch(const down::EventBatch& batch, EventNumber& next, Instant arrived);
 

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "protocol/delta.h"
+
 namespace tw::client {
 namespace {
 
@@ -90,6 +92,14 @@ bool Play::take_events(down::Events events, Instant arrived) {
   const EventNumber before = match_events_.next();
   if (!events_.is_full()) match_events_.take(std::move(events), events_, arrived);
   return match_events_.next() > before;
+}
+
+void Play::take_final_view(const down::Scene& scene, Instant arrived) {
+  if (!scene.final || scene.baseline_age != 0 || (confirmed_ && scene.tick <= *confirmed_)) return;
+  Bytes view(views_.view(views_.newest()).size());
+  if (events_.is_full() || !apply_delta(scene.delta, view)) return;
+  confirmed_ = scene.tick;
+  events_.push_confirmed(std::move(view), arrived).confirmed = {epoch().value, scene.tick.value, 1};
 }
 
 void Play::begin_batching() {

@@ -34,6 +34,8 @@ class Play {
   News take_frame(const down::Frame& frame, Instant arrived, Duration spread, Duration rtt);
   /// Whether the game has more of them now.
   bool take_events(down::Events events, Instant arrived);
+  /// The final state of a broken game, from an authority that can make no frame.
+  void take_final_view(const down::Scene& scene, Instant arrived);
   /// Until the next frame says otherwise.
   void begin_batching();
   /// No more frames will come. Gives the game the verdicts, and the gap, that they have left it without.

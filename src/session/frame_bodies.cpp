@@ -84,6 +84,17 @@ std::optional<ByteView> FrameBodies::body(PlayerIndex player, const Shape& shape
   return encode_body(made) ? std::optional<ByteView>(made.bytes) : std::nullopt;
 }
 
+std::optional<down::Scene> FrameBodies::final_scene(PlayerIndex player) {
+  const Tick tick = referee_.ledger().sealed();
+  Bytes view(view_bytes_);
+  if (!referee_.game().view(referee_.state(tick), audiences_[audience_of_[player]].who, view))
+    return std::nullopt;
+  return down::Scene{
+      .tick = tick,
+      .final = true,
+      .delta = write_delta(ByteView{scratch_.zeros}.first(view_bytes_), view, scratch_.head_delta)};
+}
+
 bool FrameBodies::view_confirmed(std::uint8_t audience) {
   if (!claim(confirmed_viewed_, audience)) return true;
   Bytes& confirmed = scratch_.confirmed_views[audience];

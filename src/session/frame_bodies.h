@@ -54,6 +54,14 @@ class FrameBodies {
   /// The start of a down::Message for one player. Good until the next frame. Nothing if the game failed.
   [[nodiscard]] std::optional<ByteView> body(PlayerIndex player, const Shape& shape);
 
+  /// Whether the newest frame has had the game make that player's view.
+  [[nodiscard]] bool has_viewed(PlayerIndex player) const {
+    return ((head_viewed_ | confirmed_viewed_) >> audience_of_[player] & 1) != 0;
+  }
+  /// The sealed state of a match that is over, outside any frame. Good until the next body. Nothing if the
+  /// game failed.
+  [[nodiscard]] std::optional<down::Scene> final_scene(PlayerIndex player);
+
   /// The views that the next frame will write and, most likely, compare.
   void trace(Footprint& footprint) const;
 

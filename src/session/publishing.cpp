@@ -28,10 +28,14 @@ Sessions::Order Sessions::serving_order() const {
   std::ranges::sort(std::span(order).first(wanting), {}, [&](PlayerIndex player) {
     return std::pair{sessions_[player].acked_at, player};
   });
+  if (ran_out_of_time_) {
+    std::ranges::stable_sort(std::span(order).first(player_count()), {},
+                             [&](PlayerIndex player) { return streams_.sent_at(player); });
+  }
   return order;
 }
 
-std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
+std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std::function<bool()>& has_time) {
   published_at_ = now;
   streams_.keep_views();
   bodies_.begin(terms.head, referee_.take_correction());
@@ -39,11 +43,16 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now) {
   if (committed.concluded && !first_final_frame_) first_final_frame_ = bodies_.number();
   std::size_t bytes = 0;
   const Order order = serving_order();
+  ran_out_of_time_ = false;
+  const auto must_wait = [&](PlayerIndex player) {
+    if (bytes == 0 || bodies_.has_viewed(player)) return false;
+    return ran_out_of_time_ = ran_out_of_time_ || !has_time();
+  };
   for (const PlayerIndex player : std::span(order).first(player_count())) {
     Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
     if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record ||
-        session.events.holds_frames(now)) {
+        session.events.holds_frames(now) || must_wait(player)) {
       streams_.note_corrections(player);
       continue;
     }
@@ -110,13 +119,15 @@ InputSeq Sessions::heard_end(PlayerIndex player, InputSeq from, Tick head) const
   return from;
 }
 
-ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes, Instant now) {
+ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes,
+                               Instant now) {
   const Tick head = bodies_.head_of(shape);
   Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];
   scratch_.exceptions.clear();
   std::uint8_t count = 0;
-  // Every head past a verdict's reflects it. Some past a settled frame's were published before the input came.
+  // Every head past a verdict's reflects it. Some past a settled frame's were published before the input
+  // came.
   for (; !shape.settled && session.first_open + count < committed; ++count) {
     const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
     // A verdict is never ahead of the state that reflects it.
@@ -175,9 +186,18 @@ void Sessions::tell_all(const down::Message& message, Instant now) {
   downlink_.finish(match_);
 }
 
+/// The match ended behind a head that an earlier authority can have published, so no frame may show it.
+void Sessions::tell_final_state(PlayerIndex player) {
+  if (std::optional<down::Scene> scene = bodies_.final_scene(player)) {
+    tell(sessions_[player].path, *std::move(scene));
+  } else {
+    referee_.blame_game();
+  }
+}
+
 /// A client that has it all falls silent, so only the others are told again, and no more often than their
 /// paths have room for a frame.
-void Sessions::tell_end(Instant now) {
+void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
   const Ledger& ledger = referee_.ledger();
   const bool frameless = now - published_at_ > kFramesGoneAfter;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
@@ -186,6 +206,10 @@ void Sessions::tell_end(Instant now) {
     if (now < session.told_end_at + kEndPeriod || session.heard < session.told_end_at + kEndTakesEffect)
       continue;
     if (!frameless && streams_.sent_at(player) <= session.told_end_at) continue;
+    if (frameless && !first_final_frame_ && !referee_.aborted()) {
+      if (!has_time()) return;
+      tell_final_state(player);
+    }
     session.told_end_at = now;
     if (frameless && referee_.knows_the_events()) send_events_apart(player, session.path, now);
     tell(session.path, down::Reckoning::of(ledger.settlement(), player));

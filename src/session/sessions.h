@@ -36,14 +36,16 @@ class Sessions {
   // publishing.cpp: to players.
   using Terms = FrameStreams::Terms;
   enum class To : std::uint8_t { kAll, kLatecomers };
-  /// Sends a frame to each of those players whose path has room, and returns the bytes sent.
-  std::size_t publish(const Terms& terms, To to, Instant now);
+  /// Sends a frame to each of those players whose path has room, and returns the bytes sent. It has the game
+  /// make further views only while it `has_time`. Those who are left out come first the next time.
+  std::size_t publish(const Terms& terms, To to, Instant now, const std::function<bool()>& has_time);
   void tell_all(const down::Message& message, Instant now);
   /// The result is saved.
-  void tell_end(Instant now);
+  void tell_end(Instant now, const std::function<bool()>& has_time);
   /// A player who is still in the match is not known to have its last frame, verdict or event.
   [[nodiscard]] bool owes_the_end(Instant now) const;
   void hold_all(Instant now);
+  [[nodiscard]] bool ran_out_of_time() const { return ran_out_of_time_; }
   [[nodiscard]] Tick published() const { return bodies_.head(); }
 
   [[nodiscard]] bool awaits_commit() const { return standing_awaited_; }
@@ -133,6 +135,7 @@ class Sessions {
   [[nodiscard]] bool may_admit(PlayerIndex player, Instant now);
   /// False if it is too soon to say.
   bool send_standing(PlayerIndex player, const Path& path, Instant now);
+  void tell_final_state(PlayerIndex player);
   void tell(const Path& path, const down::Message& message);
   void log_measurement(PlayerIndex player);
 
@@ -141,7 +144,8 @@ class Sessions {
   /// Changes the shape, if another saves a datagram or more.
   std::optional<ByteView> make_body(PlayerIndex player, FrameBodies::Shape& shape);
   [[nodiscard]] InputSeq heard_end(PlayerIndex player, InputSeq from, Tick head) const;
-  [[nodiscard]] ByteView encode_tail(PlayerIndex player, const FrameBodies::Shape& shape, std::size_t body_bytes, Instant now);
+  [[nodiscard]] ByteView encode_tail(PlayerIndex player, const FrameBodies::Shape& shape,
+                                     std::size_t body_bytes, Instant now);
   [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
   /// Returns the bytes sent.
   std::size_t send_events_apart(PlayerIndex player, const Path& path, Instant now);
@@ -163,6 +167,7 @@ class Sessions {
   std::vector<Session> sessions_;
   bool standing_awaited_ = false;  ///< By any of them.
   std::uint32_t expected_ = 0;     ///< One bit for each player.
+  bool ran_out_of_time_ = false;   ///< For the last frame's views.
   Instant expected_until_;
   Instant published_at_ = kLongAgo;
   std::optional<FrameNumber> first_final_frame_;

@@ -14,6 +14,11 @@ constexpr Duration kOvertaking = 3ms;
 /// that is too slow holds back its own clock, and not its thread's other matches or its pulses.
 constexpr Duration kTurnMax = 20ms;
 
+/// Nor does it begin another audience's view after this long.
+constexpr Duration kViewsTimeMax = 10ms;
+/// The next frame then waits this long, or such turns would follow each other with no room between them.
+constexpr Duration kViewsRest = 30ms;
+
 /// The release that covers every authority whose records are in the log, if that is known.
 const seat::Release* release_of_predecessor(const Group& group) {
   return group.release().epoch >= group.log().end().epoch ? &group.release() : nullptr;
@@ -190,16 +195,22 @@ void Authority::serve_latecomers() {
   send_frames(head, Sessions::To::kLatecomers);
 }
 
+std::function<bool()> Authority::time_for_views(Instant start) const {
+  return [this, start] { return context_.host.now() - start < kViewsTimeMax; };
+}
+
 void Authority::send_frames(Tick head, Sessions::To to) {
   // The clock is read afresh: the thread may have been stopped for any time since the turn began.
   const Instant now = context_.host.now();
   // A group of one has a lease without end, but may grow while a frame waits on its way.
   const Instant lease_end = std::min(leader_.lease_end(), now + timing::kLeaselessMax);
-  if (now >= lease_end || !context_.egress.admits_frames(now - clock().due(frame_due_))) return;
+  if (now >= lease_end || now < rests_until_ || !context_.egress.admits_frames(now - clock().due(frame_due_)))
+    return;
   will_.note_head(head);
   frame_due_ = last_due_ + pace.stride;
-  const std::size_t bytes =
-      sessions_.publish({head, pace.stride, context_.one_path, lease_end, line_is_poor_}, to, now);
+  const std::size_t bytes = sessions_.publish(
+      {head, pace.stride, context_.one_path, lease_end, line_is_poor_}, to, now, time_for_views(now));
+  if (sessions_.ran_out_of_time()) rests_until_ = context_.host.now() + kViewsRest;
   if (to == Sessions::To::kAll) pace.sent(bytes);
   context_.egress.frame_bytes += bytes;
 }

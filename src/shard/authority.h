@@ -93,6 +93,7 @@ class Authority {
   /// Sends the newest head that the gate and the lease allow, unless it has gone already.
   void publish(bool again);
   void serve_latecomers();
+  [[nodiscard]] std::function<bool()> time_for_views(Instant start) const;
   void send_frames(Tick head, Sessions::To to);
   void publish_or_hold(Instant now);
   /// No authority, this one or an earlier, has published past it.
@@ -134,6 +135,7 @@ class Authority {
   Tick last_frame_;                   ///< And the newest for which it made a frame.
   Tick frame_due_;                    ///< By then its players expect a frame.
   std::int64_t leaseless_ticks_ = 0;  ///< Not yet in the tally.
+  Instant rests_until_ = kLongAgo;    ///< After a frame whose views took too long.
   std::optional<Instant> serving_since_;
 
   CommittedState& state_;

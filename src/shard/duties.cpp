@@ -116,7 +116,7 @@ void Authority::see_to_the_end(Instant now) {
   if (saved_at_) {
     if (context_.egress.admits_frames(now - next_finished_)) {
       next_finished_ = now;
-      sessions_.tell_end(now);
+      sessions_.tell_end(now, time_for_views(context_.host.now()));
     }
     const bool listened_to = sessions_.attendance(now - kLingerMin).count > 0;
     done_ = now - *saved_at_ > (sessions_.owes_the_end(now) ? kLingerMax

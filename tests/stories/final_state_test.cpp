@@ -7,12 +7,23 @@ namespace {
 
 class FinalState : public testing::Test {
  protected:
-  FinalState() : match_(stage_.open(stage_.lobby(1, {.fails_at = 400}))) { stage_.game_trusted = false; }
+  explicit FinalState(const Layout& layout = prop_region(), std::vector<std::string> sites = {})
+      : stage_(layout) {
+    request::Create lobby = stage_.lobby(1, {.fails_at = 400});
+    lobby.sites = std::move(sites);
+    match_ = stage_.open(lobby);
+    stage_.game_trusted = false;
+    guest().on_event = [this](const tw_event& event) {
+      if (event.kind == TW_EVENT_CONFIRMED)
+        last_shown_ = static_cast<const Prop*>(event.confirmed.view)->tick;
+    };
+  }
 
   Guest& guest() { return stage_.guests[0]; }
 
   Stage stage_;
   MatchId match_;
+  std::uint32_t last_shown_ = 0;  ///< The tick in the last confirmed view.
 };
 
 TEST_F(FinalState, ComesFromTheSuccessorOfAnAuthorityThatLoggedTheFault) {
@@ -35,6 +46,34 @@ TEST_F(FinalState, ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks) {
   fault::crash(stage_, stage_.seat(match_, 0), kForGood);
   stage_.run_for(6s);
   EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);
+  EXPECT_TRUE(guest().saw_final);
+  EXPECT_EQ(last_shown_, 399U);
+}
+
+class LargeFinalState : public FinalState {
+ protected:
+  LargeFinalState() : FinalState(prop_region({.view_bytes = TW_VIEW_BYTES_MAX})) {}
+};
+
+TEST_F(LargeFinalState, ComesFromSuchASuccessorOverALossyLine) {
+  ASSERT_TRUE(stage_.run_until([&] { return guest().head >= 396; }, 10s));
+  fault::crash(stage_, stage_.seat(match_, 0), kForGood);
+  fault::degrade(stage_, guest().node(), {.loss_pct = 20}, 6s);
+  stage_.run_for(6s);
+  EXPECT_TRUE(guest().saw_final);
+  EXPECT_EQ(last_shown_, 399U);
+}
+
+/// A lone seat confirms each tick as it steps it.
+class LoneFinalState : public FinalState {
+ protected:
+  LoneFinalState() : FinalState(prop_region(), {"a"}) {}
+};
+
+TEST_F(LoneFinalState, IsFlaggedThoughItWasConfirmedBeforeTheFault) {
+  stage_.run_for(10s);
+  EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);
+  EXPECT_EQ(last_shown_, 399U);
   KNOWN_BUG("F118") EXPECT_TRUE(guest().saw_final);
 }
 

@@ -1,4 +1,5 @@
 // A game with slow steps holds its thread for a step or two at a time, and no longer.
+#include "game/module.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -8,7 +9,7 @@ constexpr Duration kStep = 10us;
 
 class SlowGame : public Stage {
  public:
-  SlowGame() : Stage(prop_region({}, 3)) {
+  explicit SlowGame(const Layout& mesh_layout = prop_region({}, 3)) : Stage(mesh_layout) {
     for (const auto& machine : machines) machine->step_cost = kStep;
   }
 
@@ -100,6 +101,34 @@ TEST(SlowGames, AreSealedInPieces) {
     EXPECT_LT(stage.longest_wait_ms(1s), 80);
   }
   EXPECT_LT(prompt.longest_wait(), 1s);
+}
+
+/// Each player has a view of its own, which from tick 60 on costs the script's `slowness`.
+Layout with_slow_views() {
+  Layout layout = prop_region({}, 3);
+  tw_game table = layout.game->table();
+  table.view_scope = TW_SCOPE_PLAYER;
+  table.view = [](const void* state, tw_audience /*audience*/, void* out) {
+    const Prop& prop = *static_cast<Prop*>(out) = *static_cast<const Prop*>(state);
+    if (prop.tick >= 60) count_steps(prop.script.slowness - 1);
+  };
+  layout.game = adopt_game(table).game;
+  return layout;
+}
+
+TEST(SlowGames, MakeTheirViewsInPieces) {
+  SlowGame stage(with_slow_views());
+  for (const char* const site : {"a", "b", "c"}) stage.open_at(site);
+  const reply::Created slow = stage.create(stage.lobby(10, {.slowness = 25ms / kStep}));
+  std::deque<Guest> players;
+  for (const Ticket& ticket : slow.tickets) players.emplace_back(stage, ticket);
+  EXPECT_LT(stage.longest_wait_ms(8s), 150);
+  for (const Guest& neighbour : stage.guests) EXPECT_EQ(neighbour.epoch, 1U);
+  for (const Guest& player : players) EXPECT_LT(to_ms(player.longest_wait()), 2000);
+
+  ASSERT_TRUE(stage.saves(0, slow.match));
+  stage.run_for(5s);
+  for (const Guest& player : players) EXPECT_TRUE(player.saw_final);
 }
 
 TEST(SlowGames, AreTakenOverInPieces) {
