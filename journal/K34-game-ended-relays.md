@@ -29,7 +29,10 @@ Ending whatever ran when an authority died would end innocent matches.
 - A heap for games alone needs the program to replace `malloc` for every library, since one may free what another allocated. A damaged one would still be shared by the thread's matches.
 - A process for each match cures all of them, at the cost above. It means moving every state into shared memory, and is a new design of the shard.
 
-These have no test that is expected to fail, since what they do to a process is not repeatable.
+Within one process no fix can reach a wild write. It is an ordinary store, which only the page tables or the code itself can refuse. Page tables are shared by all threads, so the relay's memory cannot be closed to one of them
+while the others work, and a module's code is the studio's. A game that is built with `tidewater-heap-game` has every access checked, and is contained. What could be reached has been since:
+[the stack](F136-local-array-overrun.md), [its overflow in the allocator](F137-overflow-in-the-allocator.md) and [the loader's lock](F87-second-version-and-a-shared-library.md).
+`Containment.AWildWriteReachesNothing` is expected to fail. What the other deeds do to a process is not repeatable.
 
 **Tests.** In `tests/game/containment_test.cpp`, before the fix, the test of `exit` ended its program, that of overruns damaged its neighbour, and that of the allocator never finished.
 `tests/cli/stuck_test.cpp` got 200 from a stuck relay.

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdlib>
 #include <map>
+#include <new>
 #include <utility>
 
 #include "base/check.h"
@@ -41,6 +42,7 @@ class HeldBlocks {
       let_go(blocks_[next_]);
     blocks_[place_of(address)] = block;
     bytes_ += block.bytes;
+    note_allocation(-static_cast<std::int64_t>(block.bytes));
   }
 
  private:
@@ -107,6 +109,16 @@ void* checked_realloc(void* block, std::size_t size) {
   return !is_checked || may_free(block, __builtin_return_address(0)) ? std::realloc(block, size) : nullptr;
 }
 
+/// Failing to allocate is the one way out of a hang that is sure to run the game's destructors.
+template <void* (*allocate)(std::size_t)>
+void* checked_new(std::size_t size) {
+  if (!call.is_under_way) return allocate(size);
+  if (starve_call(reinterpret_cast<std::uintptr_t>(__builtin_return_address(0)))) throw std::bad_alloc();
+  void* const block = allocate(size);
+  note_allocation(static_cast<std::int64_t>(malloc_usable_size(block)));
+  return block;
+}
+
 void by_free(void* block) {
   std::free(block);
 }
@@ -123,6 +135,8 @@ void check_frees_of(void* library, const Imports& imports) {
   const std::map<std::string, void*> checks{
       {"free", reinterpret_cast<void*>(checked_free<by_free>)},
       {"realloc", reinterpret_cast<void*>(checked_realloc)},
+      {"_Znwm", reinterpret_cast<void*>(checked_new < ::operator new>)},
+      {"_Znam", reinterpret_cast<void*>(checked_new < ::operator new[]>)},
       {"_ZdlPv", reinterpret_cast<void*>(checked_free<by_delete>)},
       {"_ZdlPvm", reinterpret_cast<void*>(checked_free<by_delete>)},
       {"_ZdaPv", reinterpret_cast<void*>(checked_free<by_array_delete>)},

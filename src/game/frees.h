@@ -2,6 +2,8 @@
 //
 // What a module frees in a call is held back for a while. So no other owner can have it yet if it is freed
 // again, or written to. A block that was freed long ago, or a pointer into the middle of one, can still pass.
+//
+// Its calls of `new` are counted too, and refused once the guard wants a hung call to give its memory back.
 #pragma once
 
 #include "base/bytes.h"

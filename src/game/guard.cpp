@@ -39,6 +39,9 @@ constexpr std::uintptr_t kNearStackBytes = 64 * 1024;
 constexpr Duration kGraceAwake = 50ms;
 constexpr Duration kGraceAsleep = kWatchPeriod;
 constexpr Duration kGraceUnderLock = 2s;
+/// An abandoned call loses what it holds of the heap. One that holds so much has so long to unwind instead.
+constexpr std::int64_t kHoardBytes = 1 << 20;
+constexpr Duration kGraceToUnwind = 2 * kWatchPeriod;
 #ifdef TW_THREAD_SANITIZER  // It runs our handlers itself, on a stack that cannot be unwound.
 constexpr bool kDiverts = false;
 #else
@@ -94,6 +97,9 @@ struct Caller {
   const pid_t process = getpid();
   sigjmp_buf landing{};
   Fault fault{};
+  std::atomic<std::int64_t> held_bytes = 0;  ///< By the present call, as far as its module's own code shows.
+  std::atomic<bool> starved = false;         ///< The present call is to unwind, and `fault` is its cause.
+  bool has_starved = false;
   std::optional<std::string> exception;  ///< What the last call threw, as a cause.
 };
 
@@ -122,7 +128,7 @@ bool is_own_doing(const siginfo_t& info) {
 
 [[noreturn]] void abandon(Caller& caller, const Fault& fault) {
   caller.in_game.store(false, std::memory_order_relaxed);
-  caller.fault = fault;
+  if (!caller.starved) caller.fault = fault;
   siglongjmp(caller.landing, 1);
 }
 
@@ -147,6 +153,15 @@ bool goes_on(const siginfo_t& poke, const ucontext_t& context, Duration overdue)
   return overdue < (WatchedThread::found_asleep(poke) ? kGraceAsleep : kGraceAwake);
 }
 
+/// Says whether an overdue call still has time to give its memory back.
+bool unwinds(Caller& caller, const ucontext_t& context, Duration overdue) {
+  if (overdue >= kGraceToUnwind || (!caller.starved && caller.held_bytes < kHoardBytes)) return false;
+  if (!caller.starved.exchange(true))
+    caller.fault = {.signal = kPokeSignal,
+                    .instruction = static_cast<std::uintptr_t>(context.uc_mcontext.gregs[REG_RIP])};
+  return true;
+}
+
 void on_signal(int signal, siginfo_t* info, void* given) {
   const auto& context = *static_cast<const ucontext_t*>(given);
   Caller* const caller = this_caller;
@@ -154,7 +169,8 @@ void on_signal(int signal, siginfo_t* info, void* given) {
   if (WatchedThread::is_poke(*info)) {
     if (!in_game) return;
     const Duration overdue = caller->watched.charge(*info) - kGameCallTimeMax;
-    if (overdue < Duration{} || goes_on(*info, context, overdue)) return;
+    if (overdue < Duration{} || unwinds(*caller, context, overdue) || goes_on(*info, context, overdue))
+      return;
   } else if (!in_game || signal == kPokeSignal || !is_own_doing(*info)) {
     pass_on(signal, info, given);
     return;
@@ -288,6 +304,8 @@ void make_call(void* given) {
 
 [[gnu::cold]] bool fail(const char* name, const std::string& cause) {
   this_caller->stack.close_reserve();
+  this_caller->has_starved |= this_caller->starved.exchange(false);
+  this_caller->exception.reset();
   release_loader();
   guarded_call_failure() = fmt::format("{} {}", name, cause);
   return false;
@@ -304,6 +322,7 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
     return fail(name, describe(caller.fault, caller.stack));
   }
   reset_float_mode();
+  caller.held_bytes.store(0, std::memory_order_relaxed);
   if (deadline == Deadline::kEnforced) caller.watched.begin_call();
   caller.in_game.store(true, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -311,6 +330,7 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
   caller.stack.run(make_call, &made);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   leave(caller);
+  if (caller.starved.load(std::memory_order_relaxed)) return fail(name, describe(caller.fault, caller.stack));
   if (caller.exception) return fail(name, *std::exchange(caller.exception, std::nullopt));
   caller.stack.close_reserve();
   return true;
@@ -320,6 +340,23 @@ void abandon_call(const char* deed, std::uintptr_t instruction) {
   Caller* const caller = this_caller;
   if (caller != nullptr && caller->in_game.load(std::memory_order_relaxed))
     abandon(*caller, {.instruction = instruction, .deed = deed});
+}
+
+void note_allocation(std::int64_t bytes) {
+  if (Caller* const caller = this_caller)
+    caller->held_bytes.store(caller->held_bytes.load(std::memory_order_relaxed) + bytes,
+                             std::memory_order_relaxed);
+}
+
+bool starve_call(std::uintptr_t instruction) {
+  Caller* const caller = this_caller;
+  if (caller == nullptr || !caller->starved.load(std::memory_order_relaxed)) return false;
+  caller->fault.instruction = instruction;
+  return true;
+}
+
+bool take_news_of_starving() {
+  return this_caller != nullptr && std::exchange(this_caller->has_starved, false);
 }
 
 void reclaim_signals() {

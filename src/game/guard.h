@@ -8,6 +8,7 @@
 // goes to the handler that was there before, or ends the process as it would have.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -34,6 +35,16 @@ template <class Call>
 
 /// Fails the call that this thread is in, for a `deed` that is a string literal. Returns if there is none.
 void abandon_call(const char* deed, std::uintptr_t instruction);
+
+/// A module's call has taken so many bytes of the heap, or has given them back if that is negative.
+void note_allocation(std::int64_t bytes);
+
+/// Whether this thread's call is overdue and holds much memory. It should then be refused more, as from
+/// `instruction`, so that its destructors run. It fails whatever it does next.
+[[nodiscard]] bool starve_call(std::uintptr_t instruction);
+
+/// Whether a call of this thread's has been starved since it last asked.
+[[nodiscard]] bool take_news_of_starving();
 
 /// Installs the guard's handlers, also in place of those that a module has installed since.
 void reclaim_signals();

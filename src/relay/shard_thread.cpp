@@ -11,6 +11,8 @@ namespace {
 
 /// A surge of new matches is founded over several turns, so that running ones keep their ticks.
 constexpr std::size_t kOrdersPerTurn = 32;
+/// And no further one after this long, since a game's `init` may take 50 ms.
+constexpr Duration kOrdersTimeMax = 3ms;
 /// Bounds how long an order, or the end of the process, waits for a shard with nothing to do.
 constexpr Duration kSleepMax = 50ms;
 constexpr Duration kCountersPeriod = 1s;
@@ -62,26 +64,35 @@ void ShardThread::meter_sleep(const net::CoreTimes& core, Instant now) {
   sleep_taken_.store(meter_.taken_share(), std::memory_order_relaxed);
 }
 
+bool ShardThread::obey_some(Shard& shard) {
+  std::optional<Instant> start;
+  for (std::size_t obeyed = 0; obeyed < kOrdersPerTurn; ++obeyed) {
+    std::optional<Order> next;
+    orders_.receive([&](Order order) { next = std::move(order); }, 1);
+    if (!next) return false;
+    if (!start) start = net::now();
+    shard.obey(*std::move(next));
+    if (net::now() - *start > kOrdersTimeMax) break;
+  }
+  return true;
+}
+
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
   while (!stop.stop_requested()) {
     note_progress();
-    std::size_t obeyed = 0;
-    orders_.receive(
-        [&](Order order) {
-          shard.obey(std::move(order));
-          ++obeyed;
-        },
-        kOrdersPerTurn);
+    const bool more_orders = obey_some(shard);
     const net::Port::Turn turn =
         port_->receive_batches([&](std::span<const Received> batch) { shard.receive(batch); });
     const Instant next = shard.run(turn.heard_until, slept);
     port_->hurry(next);
+    // Or each such hang would start with the last one's pages, and so get further.
+    if (take_news_of_starving()) ShardHeap::purge();
     const Instant finished = net::now();
     pass_news(finished);
 
     const Instant rested = finished + precedence_.review(finished, std::exchange(slept, {}));
-    if (turn.more || obeyed == kOrdersPerTurn || next <= finished) {
+    if (turn.more || more_orders || next <= finished) {
       if (rested > finished) net::sleep_until(rested);
       continue;
     }

@@ -48,6 +48,8 @@ class ShardThread final : private ShardHost {
   void keep_company(const Company& company) override { stand_in_.keep_company(company); }
   void report(Report report) override;
 
+  /// Says whether it may have left some orders for the next turn.
+  bool obey_some(Shard& shard);
   void run(Shard& shard, const std::stop_token& stop);
   void pass_news(Instant now);
 

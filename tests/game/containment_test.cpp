@@ -1,5 +1,6 @@
 // A call that would end, damage or lock up its process fails, and does nothing else.
 #include <dlfcn.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include "base/time.h"
 #include "game/guard.h"
 #include "game/module.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -101,6 +103,12 @@ TEST(Containment, ALargeStateThatIsSteppedWhereItLiesHasAFenceOfItsOwn) {
   EXPECT_EQ(step("state-large-a-little"), "step wrote past the end of the state");
 }
 
+TEST(Containment, AWildWriteReachesNothing) {
+  Bytes neighbour(1);
+  wreck(fmt::format("{}", fmt::ptr(neighbour.data())));
+  KNOWN_BUG("K34") EXPECT_EQ(neighbour[0], 0);
+}
+
 TEST(Containment, AnExceptionKeepsItsTextThoughTheGameHasItsOwnRuntime) {
   if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr)
     GTEST_SKIP() << "The sanitizer's search for leaks can crash on that runtime's thread-local data.";
@@ -163,6 +171,18 @@ TEST(Containment, AHangIsReportedAsOneThoughItsStackIsHardToWalk) {
     for (int round = 0; round < 10; ++round)
       ASSERT_THAT(wreck(deed), HasSubstr("did not return within 50 ms")) << deed;
   }
+}
+
+#ifndef TW_SANITIZED  // Freeing is then too slow for the time that it is given.
+TEST(Containment, AHangThatHoardsMemoryGivesItBack) {
+  for (int round = 0; round < 3; ++round)
+    ASSERT_THAT(wreck("hoard"), HasSubstr("did not return within 50 ms at module+"));
+}
+#endif
+
+TEST(Containment, ACrashGivesItsMemoryBack) {
+  ASSERT_EQ(wreck("hoard-and-crash"), "step aborted");
+  KNOWN_BUG("F147") EXPECT_EQ(wreck("hoard-and-crash"), "step aborted");
 }
 
 /// Whether another thread can use the dynamic loader, as a reload and the exit do.

@@ -1,4 +1,5 @@
-// A game whose calls do what would harm a whole process. Its options say what, or name a library to open.
+// A game whose calls do what would harm a whole process. Its options say what, or name a library to open
+// or an address to write to.
 #include <dlfcn.h>
 #include <pthread.h>
 #include <unistd.h>
@@ -7,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <list>
 #include <map>
 #include <stdexcept>
 #include <string>
@@ -20,6 +22,7 @@ namespace {
 std::string_view deed;
 tw_game table;
 volatile bool for_ever = true;
+int blocks_held = 0;
 
 void overrun(std::string_view name, void* memory, std::size_t size) {
   if (!deed.starts_with(name)) return;
@@ -49,6 +52,23 @@ void churn() {
     } catch (const std::runtime_error&) {
       for_ever = true;
     }
+  }
+}
+
+/// Holds more and more memory, which `held` counts, until it is stopped or crashes.
+void hoard(int& held, bool crashes) {
+  struct Block {
+    explicit Block(int& counter) : count(++counter) {}
+    Block(const Block&) = delete;
+    Block& operator=(const Block&) = delete;
+    ~Block() { --count; }
+
+    std::vector<char> bytes = std::vector<char>(16384, 1);
+    int& count;
+  };
+  for (std::list<Block> blocks; for_ever;) {
+    blocks.emplace_back(held);
+    if (crashes && blocks.size() == 100) std::abort();
   }
 }
 
@@ -98,7 +118,7 @@ void misuse_the_heap(void* state) {
 
 const char* init(void* state, const tw_setup* /*setup*/) {
   overrun("init", state, table.state_bytes);
-  return nullptr;
+  return blocks_held > 0 ? "an earlier call's blocks are still held" : nullptr;
 }
 
 std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) {
@@ -109,6 +129,9 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed == "pthread_exit") pthread_exit(nullptr);
   if (deed.starts_with("/")) dlopen(deed.data(), RTLD_NOW);
   if (deed == "flood") flood(0);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  if (deed.starts_with("0x")) *reinterpret_cast<char*>(std::strtoul(deed.data(), nullptr, 0)) = 1;
+  if (deed.starts_with("hoard")) hoard(blocks_held, deed.ends_with("crash"));
   if (deed == "huge-local") clear_a_huge_local();
   if (deed.starts_with("local-"))
     overrun_a_local(std::strtoul(deed.data() + deed.find('-') + 1, nullptr, 10));
