@@ -43,6 +43,22 @@ TEST(LargeBirths, AnIdleMeshTakesTheLargestStateAtTheLowestTickRate) {
   EXPECT_TRUE(std::holds_alternative<reply::Created>(reply));
 }
 
+TEST(LargeBirths, AnIdleMeshTakesFourAtOnceOverFarTrunks) {
+  Stage stage({.sites = {{{0, 0}}, {{200, 0}}, {{100, 173}}},
+               .game = make_prop_game({.tick_rate = 30, .state_bytes = TW_STATE_BYTES_MAX})});
+  int answered = 0;
+  int created = 0;
+  for (int each = 0; each < 4; ++each) {
+    stage.machines[0]->ask(stage.lobby(2), [&](const Reply& reply) {
+      ++answered;
+      created += std::holds_alternative<reply::Created>(reply) ? 1 : 0;
+    });
+  }
+  ASSERT_TRUE(stage.run_until([&] { return answered == 4; }, kRequestTimeout));
+  ASSERT_GT(created, 0);
+  KNOWN_BUG("F157") EXPECT_EQ(created, 4);
+}
+
 request::Order numbered_order(const MatchId& match, BackendOrder::Kind kind, std::uint8_t number) {
   return {match, {.key = {number}, .kind = kind}};
 }
