@@ -197,7 +197,7 @@ TEST(Containment, ALibraryThatFailsAsACallOpensItLeavesTheLoaderFree) {
   const ScratchFolder folder;
   for (const auto& [name, cause] : {std::pair{"abort", "step aborted"},
                                     {"exit", "step called exit(3)"},
-                                    {"throw", "step aborted"},  // dlopen() is declared not to throw.
+                                    {"throw", "step threw an exception: boom"},
                                     {"hang", "step did not return"}}) {
     std::filesystem::copy_file(BAD_START_MODULE, folder.path / name);
     EXPECT_THAT(wreck(folder.path / name), StartsWith(cause));

@@ -23,6 +23,8 @@ std::string_view deed;
 tw_game table;
 volatile bool for_ever = true;
 int blocks_held = 0;
+/// dlopen() is declared not to throw, so what became of an exception from it would be up to the compiler.
+void* (*volatile open_library)(const char*, int) = dlopen;
 
 void overrun(std::string_view name, void* memory, std::size_t size) {
   if (!deed.starts_with(name)) return;
@@ -127,7 +129,7 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed == "_Exit") std::_Exit(5);
   if (deed == "quick_exit") std::quick_exit(6);
   if (deed == "pthread_exit") pthread_exit(nullptr);
-  if (deed.starts_with("/")) dlopen(deed.data(), RTLD_NOW);
+  if (deed.starts_with("/")) open_library(deed.data(), RTLD_NOW);
   if (deed == "flood") flood(0);
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   if (deed.starts_with("0x")) *reinterpret_cast<char*>(std::strtoul(deed.data(), nullptr, 0)) = 1;
