@@ -15,6 +15,8 @@ constexpr Duration kWaitForEveryHome = 1s;
 constexpr Duration kReunionTime = 3s;
 /// Outlasts a takeover, and a restarted home's catching up if it missed little.
 constexpr Duration kInquiryTimeMax = 3s;
+/// An order that is older may not live to be answered, so it goes after those that will.
+constexpr Duration kOrderStaleAfter = kInquiryTimeMax - 1s;
 constexpr Duration kRetryAfter = 1s;
 /// A search that follows another within this is a repeat.
 constexpr Duration kSearchRemembered = 2s;
@@ -37,7 +39,12 @@ void Inquiries::start(RequestId id, Purpose purpose, const MatchId& match) {
 }
 
 void Inquiries::order(RequestId id, request::Order order) {
-  admit({.id = id, .purpose = Purpose::kOrder, .match = order.match, .order = std::move(order.order)});
+  const OrderPacer::Tab tab = OrderPacer::tab_for(order.match, order.order);
+  admit({.id = id,
+         .purpose = Purpose::kOrder,
+         .match = order.match,
+         .order = std::move(order.order),
+         .tab = tab});
 }
 
 void Inquiries::look_up(const MatchId& match, std::function<void(const Reply&)> then) {
@@ -67,7 +74,15 @@ void Inquiries::tell_seekers(const order::Sighting& sighting) {
 
 void Inquiries::open(Inquiry inquiry) {
   inquiry.started_at = context_.now;
-  ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
+  pose(std::move(inquiry));
+}
+
+void Inquiries::pose(Inquiry inquiry) {
+  inquiry.ask_at = context_.now;
+  const bool waits =
+      inquiry.purpose == Purpose::kOrder && !pacer_.take_turn(inquiry.tab, false, context_.now);
+  const auto entry = open_.emplace(context_.new_question(), std::move(inquiry)).first;
+  if (!waits) ask(entry);
 }
 
 /// What a home said of the old set of homes proves nothing of the new, so each question gets a new number.
@@ -76,7 +91,7 @@ void Inquiries::mesh_changed() {
     inquiry.told.clear();
     inquiry.vouched.clear();
     inquiry.vacant.clear();
-    ask(open_.emplace(context_.new_question(), std::move(inquiry)).first);
+    pose(std::move(inquiry));
   }
 }
 
@@ -280,10 +295,12 @@ void Inquiries::read(Open::iterator entry, ByteView packed) {
                .match = *page,
                .started_at = inquiry.started_at,
                .order = std::move(inquiry.order),
+               .tab = inquiry.tab,
                .sent = inquiry.sent,
                .search = inquiry.search};
   close(entry);
-  ask(open_.emplace(context_.new_question(), std::move(next)).first);
+  pacer_.answered(next.tab);
+  pose(std::move(next));
 }
 
 bool Inquiries::awaits_former_homes(const Inquiry& inquiry) const {
@@ -342,6 +359,8 @@ bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<Rela
 void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
   const bool live = evidence.is_live();
   if (is_running(entry->second, evidence)) return finish(entry, reply::Running{});
+  if (entry->second.purpose == Purpose::kOrder && !entry->second.tab.has_had_turn())
+    return finish(entry, reply::Unavailable{"earlier orders to the match are still unanswered", kRetryAfter});
   const char* const why = evidence.copy != nullptr
                               ? "the result is on one site, and no second one has taken it yet"
                           : live ? "the match's authority does not answer"
@@ -353,25 +372,42 @@ void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
 
 /// A backend's request is its own clock, until it turns out slow.
 bool Inquiries::may_ask_again(const Inquiry& inquiry) {
-  if (context_.now < inquiry.ask_at) return false;
+  if (context_.now < inquiry.ask_at || inquiry.purpose == Purpose::kOrder) return false;
   return (inquiry.purpose != Purpose::kSeek && !is_slow(inquiry)) || repeats_.take(kRepeatRate, context_.now);
+}
+
+void Inquiries::ask_again(Open::iterator entry) {
+  ask(entry);
+  const Evidence evidence = weigh(entry->second);
+  if (evidence.copy != nullptr) saver_.complete(*evidence.copy);
+  if (evidence.whereabouts != nullptr && entry->second.purpose != Purpose::kSeek)
+    visit(entry, *evidence.whereabouts, true);
+}
+
+void Inquiries::give_orders_their_turns() {
+  std::vector<Open::iterator> due;
+  for (auto entry = open_.begin(); entry != open_.end(); ++entry) {
+    if (entry->second.purpose == Purpose::kOrder && context_.now >= entry->second.ask_at)
+      due.push_back(entry);
+  }
+  std::ranges::stable_sort(due, {}, [&](Open::iterator entry) {
+    return std::pair{context_.now >= entry->second.started_at + kOrderStaleAfter, entry->second.ask_at};
+  });
+  for (const Open::iterator entry : due) {
+    if (pacer_.take_turn(entry->second.tab, true, context_.now)) ask_again(entry);
+  }
 }
 
 void Inquiries::beat() {
   if (context_.now >= swept_at_ + kSearchRemembered) {
     std::erase_if(sought_at_, [&](const auto& entry) { return entry.second < swept_at_; });
+    pacer_.forget_idle(context_.now - kInquiryTimeMax);
     swept_at_ = context_.now;
   }
+  give_orders_their_turns();
   for (auto next = open_.begin(); next != open_.end();) {
     const auto entry = next++;
-    if (may_ask_again(entry->second)) {
-      ask(entry);
-      const Evidence evidence = weigh(entry->second);
-      if (evidence.copy != nullptr) saver_.complete(*evidence.copy);
-      if (evidence.whereabouts != nullptr && entry->second.purpose != Purpose::kSeek) {
-        visit(entry, *evidence.whereabouts, true);
-      }
-    }
+    if (may_ask_again(entry->second)) ask_again(entry);
     judge(entry);
   }
 }
@@ -382,6 +418,8 @@ void Inquiries::finish(Open::iterator entry, Reply reply) {
   if (inquiry.search &&
       (std::holds_alternative<reply::NoSuchMatch>(reply) || std::holds_alternative<reply::Expired>(reply)))
     reply = reply::Refused{OrderRefusal::kMatchOver, true};
+  if (inquiry.purpose == Purpose::kOrder && !std::holds_alternative<reply::Unavailable>(reply))
+    pacer_.answered(inquiry.tab);
   const bool undecided = std::holds_alternative<reply::Unavailable>(reply) ||
                          std::holds_alternative<reply::PresumedLost>(reply) ||
                          std::holds_alternative<reply::NoSuchMatch>(reply) ||

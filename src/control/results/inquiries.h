@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "control/results/order_pacer.h"
 #include "control/results/receipt_pages.h"
 #include "control/results/saver.h"
 
@@ -53,6 +54,7 @@ class Inquiries {
     std::optional<Epoch> visited;           ///< The epoch whose seats were last visited.
     std::optional<Whereabouts> first_seen;  ///< As the latest authority to answer first gave them.
     BackendOrder order;
+    OrderPacer::Tab tab{};
     bool sent = false;  ///< The order has left for a seat, so it may be applied whatever we hear.
     /// For an order whose match is saved. `match` is then the id of the page that is being read.
     std::optional<ReceiptSearch> search{};
@@ -79,12 +81,16 @@ class Inquiries {
   void admit(Inquiry inquiry);
   void tell_seekers(const order::Sighting& sighting);
   void open(Inquiry inquiry);
+  /// Under a new number.
+  void pose(Inquiry inquiry);
   void ask(Open::iterator entry);
   void visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat);
   [[nodiscard]] bool is_slow(const Inquiry& inquiry) const {
     return context_.now >= inquiry.started_at + Detours::kPatience;
   }
   [[nodiscard]] bool may_ask_again(const Inquiry& inquiry);
+  void ask_again(Open::iterator entry);
+  void give_orders_their_turns();
   [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
   [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence& evidence);
   void judge(Open::iterator entry);
@@ -106,7 +112,8 @@ class Inquiries {
   std::map<MatchId, std::set<PortIndex>> seeking_;  ///< The shards that asked.
   std::map<MatchId, Instant> sought_at_;  ///< When a shard last asked for each match, if that was lately.
   Instant swept_at_ = kLongAgo;
-  TokenBucket repeats_;
+  TokenBucket repeats_;  ///< Of all but orders.
+  OrderPacer pacer_;
 };
 
 }  // namespace tw::control
