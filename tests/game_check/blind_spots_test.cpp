@@ -1,23 +1,23 @@
 #include <gmock/gmock.h>
 #include <sys/personality.h>
+#include <unistd.h>
 
-#include <fstream>
-#include <sstream>
+#include <iostream>
 
 #include "game/check/check.h"
 
 namespace tw {
 namespace {
 
+/// In a process of its own, whose addresses are not randomised wherever the system allows that.
 TEST(GameCheck, FindsAPointerIntoTheCLibrary) {
-  int randomised = 0;
-  std::ifstream("/proc/sys/kernel/randomize_va_space") >> randomised;
-  if (randomised == 0 || (personality(0xffff'ffff) & ADDR_NO_RANDOMIZE) != 0)
-    GTEST_SKIP() << "Every process has the library at one address.";
-  std::ostringstream out;
-  const int status = run_game_check({.module = FAULTY_MODULE, .options = "libc-pointer", .ticks = 60}, out);
-  EXPECT_EQ(status, 1);
-  EXPECT_THAT(out.str(), testing::HasSubstr("in another process"));
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const int usual = personality(0xffff'ffff);
+  personality(usual | ADDR_NO_RANDOMIZE);
+  EXPECT_EXIT(
+      _exit(run_game_check({.module = FAULTY_MODULE, .options = "libc-pointer", .ticks = 60}, std::cerr)),
+      testing::ExitedWithCode(1), "in another process");
+  personality(usual);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -72,6 +73,16 @@ Bytes run_child(const std::function<void(std::FILE*)>& begin) {
   return bytes;
 }
 
+/// Of the next program. Where addresses are not randomised, the kernel puts its libraries below the room that
+/// it leaves for the stack, so an odd amount of that moves them.
+void move_libraries() {
+  constexpr rlim_t kOddStackBytes = rlim_t{333} << 20;
+  rlimit stack{};
+  if (getrlimit(RLIMIT_STACK, &stack) != 0) return;
+  stack.rlim_cur = std::min(stack.rlim_max, kOddStackBytes);
+  setrlimit(RLIMIT_STACK, &stack);
+}
+
 }  // namespace
 
 Bytes run_apart(const std::function<Bytes()>& work) {
@@ -83,6 +94,7 @@ Bytes run_afresh(ByteView task) {
   const File given = open_memory();
   require_os(std::fwrite(task.data(), task.size(), 1, given.get()) == 1);
   return run_child([&](std::FILE* file) {
+    move_libraries();
     execl("/proc/self/exe", kAfreshName, std::to_string(fileno(given.get())).c_str(),
           std::to_string(fileno(file)).c_str(), nullptr);
     _exit(EXIT_FAILURE);
