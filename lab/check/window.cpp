@@ -100,10 +100,14 @@ class WindowCheck {
     const Duration waited = stay.newest_at - *input.delivered;
     if (stay.newest.epoch != input.submitted_after.epoch || waited < kVerdictWaitMax) return false;
     // While a fault keeps it from committing, a match goes on for less than a second.
-    if (stay.newest.head < input.input.stamp + facts_.tick_rate()) return false;
+    const auto meanwhile = [&](const history::Trouble& fault) {
+      return fault.until > *input.delivered && fault.from < *input.delivered + kVerdictWaitMax;
+    };
+    if (stay.newest.head < input.input.stamp + facts_.tick_rate() &&
+        std::ranges::any_of(facts_.history.setbacks, meanwhile))
+      return false;
     const auto held_it_up = [&](const history::Trouble& trouble) {
-      return trouble.lapse && trouble.until > *input.delivered &&
-             trouble.from < *input.delivered + kVerdictWaitMax;
+      return trouble.lapse && meanwhile(trouble);
     };
     if (std::ranges::any_of(facts_.history.troubles, held_it_up)) return false;
     notebook_.broken(Promise::kWindow,

@@ -106,8 +106,13 @@ struct MatchHistory {
   std::vector<Watching> spectators;
   std::vector<Succession> successions;
   std::vector<Ordered> orders;  ///< Two with one tick are taken to have been logged in this order.
+  /// While a fault touched any of its seats. That need lose no datagram, but may keep the log from
+  /// committing.
+  std::vector<Trouble> setbacks;
 
-  void fields(auto& io) { io(match, setup, diaries, answers, troubles, spectators, successions, orders); }
+  void fields(auto& io) {
+    io(match, setup, diaries, answers, troubles, spectators, successions, orders, setbacks);
+  }
 };
 
 /// The game that every match of a trial played.

@@ -248,6 +248,18 @@ std::vector<history::Trouble> Story::troubles() const {
   return troubles;
 }
 
+std::vector<history::Trouble> Story::setbacks() const {
+  std::vector<history::Trouble> setbacks;
+  for (const Strike& strike : around_.strikes) {
+    for (const Seating& seating : seatings_) {
+      const Interval both = seating.during.within({strike.from, strike.until + kLeftOutAfterFault});
+      if (both.length() > 0s && seating.any_seat([&](RelayNumber relay) { return strike.touches(relay); }))
+        setbacks.push_back({both.from, both.until});
+    }
+  }
+  return setbacks;
+}
+
 bool Story::may_have_missed_inputs(RelayNumber relay, const Interval& interval) const {
   const auto struck = [&](const Strike& strike) {
     return strike.touches(relay) && strike.overlaps(interval.from, interval.until);

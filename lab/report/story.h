@@ -45,6 +45,7 @@ class Story {
 
   /// For the checker.
   [[nodiscard]] std::vector<history::Trouble> troubles() const;
+  [[nodiscard]] std::vector<history::Trouble> setbacks() const;
   [[nodiscard]] std::vector<history::Succession> successions() const;
   /// Whether a frame that one relay passed to another may have waited in a queue, unseen by its bot.
   [[nodiscard]] bool trunks_queued() const;

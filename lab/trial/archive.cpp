@@ -25,6 +25,7 @@ void Archive::file(MatchRecord record) {
     }
     history.spectators = std::move(match->spectators);
     history.successions = story.successions();
+    history.setbacks = story.setbacks();
     history::save_match(dir_, history);
     return [this, figures = std::move(figures)] { figures_ += figures; };
   });

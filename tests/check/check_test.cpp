@@ -321,6 +321,16 @@ TEST_F(Checker, WindowCatchesAnInputThatIsSilentlyDropped) {
   expect_broken(Promise::kWindow, "without its verdict");
 }
 
+TEST_F(Checker, WindowForgivesAVerdictThatAStandstillHoldsBackOnlyDuringAFault) {
+  erase_from<Judged>(0, due(190));
+  erase_from<Confirmed>(0, due(190));
+  lines_[0].emplace_back(due(290), Provisional{{1}, {kLastTick}, view_at(kLastTick, everything)});
+  match_.setbacks = {{due(20), due(100)}};
+  expect_broken(Promise::kWindow, "without its verdict");
+  match_.setbacks = {{due(190), due(300)}};
+  EXPECT_TRUE(check().violations.empty());
+}
+
 TEST_F(Checker, WindowForgivesWhatAFaultMayHaveLost) {
   erase_from<Judged>(0, due(100));
   erase_from<Confirmed>(0, due(100));
