@@ -296,7 +296,7 @@ TEST(Spectators, ASpoolDoesNotGrowWithTheMatchBeyondTheLongestDelay) {
   story.run_for(std::chrono::seconds{watch::kDelaySecondsMax} + 60s);
   const auto early = static_cast<double>(figures_of(story, match.authority()).spool_bytes);
   story.run_for(150s);
-  EXPECT_NEAR(static_cast<double>(figures_of(story, match.authority()).spool_bytes), early, early / 10);
+  EXPECT_NEAR(static_cast<double>(figures_of(story, match.authority()).spool_bytes), early, early / 40);
   expect_to_see_the_end(story, match, crowd, 4s);
 }
 
