@@ -88,6 +88,7 @@ MatchPlan draw_match(Dice& dice, const Layout& layout, Duration length) {
     if (largest_inputs) entrant.habits.input_bytes_max = TW_INPUT_BYTES_MAX;
   }
   plan.orders = one_of(dice, {0U, 0U, 5U, 40U});
+  plan.insists = plan.orders > 0 && dice.chance(0.5);
   if (dice.chance(0.3)) {
     plan.may_end_at = static_cast<std::uint32_t>(to_ms(dice.between(1500ms, length + 500ms)) *
                                                  layout.rules.tick_rate / 1000);

@@ -76,7 +76,7 @@ void Fixture::hand_out(const reply::Created& created) {
       players[i]->join(ticket, auditor());
     });
   }
-  orders_.emplace(world_, id()).give(plan_.orders);
+  orders_.emplace(world_, id(), plan_.insists).give(plan_.orders);
   follow_up();
 }
 

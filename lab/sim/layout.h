@@ -56,6 +56,7 @@ struct MatchPlan {
   std::vector<std::string> sites{};    ///< If not empty, the match is limited to these.
   std::vector<std::string> entries{};  ///< If not empty, every player comes in by these.
   unsigned orders = 0;                 ///< Commands that the backend gives. A result answers for 64.
+  bool insists = false;                ///< It repeats them without waiting for an answer.
 };
 
 }  // namespace tw::sim

@@ -326,6 +326,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   void report(Report report) override {
     if (process_.ended) return;
     machine_.around_.observer.reported(machine_, report);
+    if (machine_.loses_cuts && std::holds_alternative<recording::Cut>(report)) return;
     after_work([this, news = std::move(report)] {
       process_.control->post(
           [this, news](ControlPlane& plane, Instant now) { plane.hear(port_, news, now); });

@@ -108,6 +108,8 @@ class Machine : public Host {
   Duration step_cost{};
   /// The share of a shard's spare time that other matches would fill. It counts as load, and delays nothing.
   double crowding = 0;
+  /// What its seats cut of recordings goes no further, as if each offer and spare of it were lost.
+  bool loses_cuts = false;
 
  private:
   class Thread;

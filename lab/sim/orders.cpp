@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kMeanGap = 250ms;
 constexpr Duration kPatience = 5s;
+constexpr Duration kInsistentPeriod = 400ms;
 
 }  // namespace
 
@@ -30,8 +31,9 @@ void Orders::repeat(Given& given) {
     const auto* const refused = std::get_if<reply::Refused>(&reply);
     if (refused != nullptr && !refused->maybe_earlier) hear(given, {});
   });
-  world_.timeline.after(world_.dice.between({}, world_.dice.chance(0.3) ? 100ms : kPatience),
-                        [this, &given] { repeat(given); });
+  const Duration wait =
+      insists_ ? kInsistentPeriod : world_.dice.between({}, world_.dice.chance(0.3) ? 100ms : kPatience);
+  world_.timeline.after(wait, [this, &given] { repeat(given); });
 }
 
 void Orders::hear(Given& given, Tick tick) {

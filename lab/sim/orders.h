@@ -10,7 +10,9 @@ namespace tw::sim {
 
 class Orders {
  public:
-  Orders(World& world, const MatchId& match) : world_(world), match_(match) {}
+  /// A backend that `insists` repeats each at a short period, however many copies are open.
+  Orders(World& world, const MatchId& match, bool insists)
+      : world_(world), match_(match), insists_(insists) {}
 
   /// Gives so many commands, at random times from now on.
   void give(unsigned count);
@@ -34,6 +36,7 @@ class Orders {
 
   World& world_;
   MatchId match_;
+  bool insists_;
   unsigned left_ = 0;
   std::deque<Given> given_;
 };

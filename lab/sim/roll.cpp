@@ -36,9 +36,10 @@ bool Roll::hangs_on(const Machine& relay, Instant known_by, const Machines& mach
   return is_majority(counts) && !is_majority([&](const Seat& seat) { return seat != own && counts(seat); });
 }
 
-Instant Roll::in_touch_at(Node relay) const {
-  const auto found = in_touch_at_.find(relay);
-  return found != in_touch_at_.end() ? found->second : kLongAgo;
+std::optional<Instant> Roll::let_go_at(const Machine& relay) const {
+  const auto found = dealings_.find({relay.node(), relay.started_at()});
+  if (found == dealings_.end() || !found->second.dismissal_came) return std::nullopt;
+  return found->second.last_at;
 }
 
 NodeSet Roll::nodes() const {
@@ -74,19 +75,31 @@ void Rolls::hear(const Machine& authority, const Whereabouts& whereabouts) {
 void Rolls::overhear(const Machine& sender, const between::Message& message, Instant now) {
   const Roll::Seat seat{sender.node(), sender.started_at()};
   if (const auto* invite = std::get_if<between::Invite>(&message)) {
-    holders_.try_emplace(invite->from, Holder{invite->match, seat});
+    enrol(invite->from, {invite->match, seat});
   } else if (const auto* reply = std::get_if<between::Reply>(&message); reply != nullptr && reply->accepted) {
-    holders_.try_emplace(reply->seat, Holder{holders_.at(reply->to).match, seat});
+    enrol(reply->seat, {holders_.at(reply->to).match, seat});
   } else if (const auto* to_seat = std::get_if<between::ToSeat>(&message)) {
     const Holder& holder = holders_.at(to_seat->to);
     const auto* append = std::get_if<seat::Append>(&to_seat->message);
     const auto* ack = std::get_if<seat::Ack>(&to_seat->message);
     if (append != nullptr) overhear(holder.match, *append);
     if (append != nullptr || (ack != nullptr && !ack->gap && ack->index != LogIndex{}))
-      rolls_[holder.match].in_touch_at_[seat.node] = now;
-    if (std::holds_alternative<seat::Dismiss>(to_seat->message))
+      rolls_[holder.match].dealings_[seat].last_at = now;
+    if (std::holds_alternative<seat::Dismiss>(to_seat->message)) {
       rolls_[holder.match].dismissed_.push_back(holder.seat);
+      rolls_[holder.match].dealings_[holder.seat].last_at = now;
+    }
   }
+}
+
+void Rolls::enrol(SeatToken token, const Holder& holder) {
+  if (holders_.try_emplace(token, holder).second) rolls_[holder.match].dealings_[holder.seat] = {token};
+}
+
+void Rolls::dismissal_came(SeatToken seat) {
+  const Holder& holder = holders_.at(seat);
+  Roll::Dealings& dealings = rolls_[holder.match].dealings_[holder.seat];
+  dealings.dismissal_came |= dealings.token == seat;
 }
 
 void Rolls::overhear(const MatchId& match, const seat::Append& append) {

@@ -27,8 +27,8 @@ class Roll {
   /// Whether they are a majority with this relay's seat and none without it. A seat that has crashed counts
   /// unless that was before `known_by`, and one whose relay has drained never does.
   [[nodiscard]] bool hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const;
-  /// When the relay last sent or accepted one of the match's records.
-  [[nodiscard]] Instant in_touch_at(Node relay) const;
+  /// When its group last dealt with the relay's seat. Nothing unless a dismissal has reached that seat.
+  [[nodiscard]] std::optional<Instant> let_go_at(const Machine& relay) const;
   /// The relays of those seatings.
   [[nodiscard]] NodeSet nodes() const;
 
@@ -42,7 +42,13 @@ class Roll {
     Node node = 0;
     Instant process_started;
 
-    bool operator==(const Seat&) const = default;
+    auto operator<=>(const Seat&) const = default;
+  };
+  /// Of the newest seat that a process has had.
+  struct Dealings {
+    SeatToken token{};
+    Instant last_at = kLongAgo;  ///< It sent or accepted a record, or was sent a dismissal.
+    bool dismissal_came = false;
   };
 
   [[nodiscard]] bool is_majority(const auto& counts) const;
@@ -55,13 +61,14 @@ class Roll {
   std::map<Epoch, Node> authorities_;
   /// A seat on a draining relay may be let go and yet stay in the seating, if nobody can replace it.
   std::vector<Seat> dismissed_;
-  std::map<Node, Instant> in_touch_at_;
+  std::map<Seat, Dealings> dealings_;
 };
 
 class Rolls {
  public:
   void hear(const Machine& authority, const Whereabouts& whereabouts);
   void overhear(const Machine& sender, const between::Message& message, Instant now);
+  void dismissal_came(SeatToken seat);
 
   [[nodiscard]] const MatchId& match_of(SeatToken seat) const { return holders_.at(seat).match; }
   const Roll& of(const MatchId& match) { return rolls_[match]; }
@@ -72,6 +79,7 @@ class Rolls {
     Roll::Seat seat;
   };
 
+  void enrol(SeatToken token, const Holder& holder);
   void overhear(const MatchId& match, const seat::Append& append);
 
   std::map<MatchId, Roll> rolls_;

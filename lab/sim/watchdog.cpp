@@ -14,8 +14,6 @@ constexpr double kTrunkLossPctMax = 2;
 constexpr Duration kLately = 200ms;
 /// An authority that lets a seat go cannot know of a crash that is newer than this.
 constexpr Duration kCrashKnownAfter = 1s;
-/// A seat that stays this long after it last heard from its group was not let go, and answers for itself.
-constexpr Duration kDecidesAloneAfter = 15s;
 
 /// The last time by which the player had both a new confirmed tick and a useful verdict.
 Instant last_progress(const Player& player) {
@@ -41,9 +39,8 @@ bool Watchdog::group_survives() const {
 }
 
 void Watchdog::see_off(const Machine& relay) const {
-  const Instant now = world_.timeline.now();
-  const Instant in_touch = fixture_.roll().in_touch_at(relay.node());
-  const Instant left = in_touch + kDecidesAloneAfter < now ? now : in_touch;
+  // A seat that was not let go answers for itself.
+  const Instant left = fixture_.roll().let_go_at(relay).value_or(world_.timeline.now());
   if (may_have_expired_ || world_.sites_that_stored(fixture_.id()) >= 2) return;
   if (!fixture_.roll().hangs_on(relay, left - kCrashKnownAfter, world_.machines)) return;
   world_.failures.add("drain", "{} left with the deciding vote of {:02x}", relay.relay().name,

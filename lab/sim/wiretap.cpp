@@ -68,7 +68,10 @@ void Wiretap::read_trunk(const Datagram& datagram) {
     if (target != &receiver) continue;
     // One that went in pieces may never be whole.
     if (const auto* const up = std::get_if<between::Up>(&*message); up != nullptr && lies_in(bytes, opened_))
-      passing_up_[datagram.bytes].push_back(encode(*up));
+      under_way_[datagram.bytes].ups.push_back(encode(*up));
+    const auto* const to_seat = std::get_if<between::ToSeat>(&*message);
+    if (to_seat != nullptr && std::holds_alternative<seat::Dismiss>(to_seat->message))
+      under_way_[datagram.bytes].dismissed.push_back(to_seat->to);
     if (const auto* const down = std::get_if<between::Down>(&*message))
       read_forwarded(node_of(datagram.from), receiver, to.port, *down);
     const auto* const bypass = std::get_if<between::Bypass>(&*message);
@@ -149,16 +152,17 @@ void Wiretap::pass_down(Link& link, ByteView payload) {
   listener_.sent_down(node_of(link.relay), link.hello, *message);
 }
 
-void Wiretap::queued_on_trunk(const Datagram& datagram, Life life) {
+void Wiretap::queued_on_trunk(const Datagram& datagram, Life life, bool is_new) {
   const Relay& receiver = mesh_->relays.at(node_of(datagram.to));
   const Peer to{receiver.id, static_cast<PortIndex>(datagram.to.port - receiver.trunk_address.port)};
   opened_ = datagram.bytes;
   const auto delivery =
       trunk_ends_.try_emplace({to, life}, mesh_, to, Secret{}, static_cast<Outlet&>(*this), life)
           .first->second.receive(opened_, {});
-  const auto carried = passing_up_.extract(datagram.bytes);
-  if (!carried || !delivery || delivery->stale_run) return;
-  for (const Bytes& up : carried.mapped())
+  const auto carried = under_way_.extract(datagram.bytes);
+  if (!carried || (is_new && delivery && delivery->stale_run)) return;
+  for (const SeatToken seat : carried.mapped().dismissed) listener_.dismissal_came(seat);
+  for (const Bytes& up : carried.mapped().ups)
     listener_.passed_up(node_of(datagram.from), node_of(datagram.to), decode<between::Up>(up).value());
 }
 
@@ -169,9 +173,7 @@ void Wiretap::forget_trunks(const std::shared_ptr<const Mesh>& smaller) {
   }
 }
 
-void Wiretap::queued(const Datagram& datagram, Instant process_started, Life life) {
-  if (!datagram.bytes.empty() && DatagramType{datagram.bytes[0]} == DatagramType::kTrunk)
-    return queued_on_trunk(datagram, life);
+void Wiretap::queued(const Datagram& datagram, Instant process_started) {
   const std::optional<UpHeader> header = UpHeader::peek(datagram.bytes);
   if (!header) return;
   std::deque<Link>& links = links_[node_of(datagram.from)];

@@ -27,6 +27,8 @@ class Wiretap : Outlet {
     virtual void came_up(Node relay, const Hello& link, const up::Message& message) = 0;
     /// The same, as it reaches the end of a trunk.
     virtual void passed_up(Node from, Node relay, const between::Up& up) = 0;
+    /// Likewise, a seat's dismissal.
+    virtual void dismissal_came(SeatToken seat) = 0;
     virtual void sent_between(Node from, Node to, const between::Message& message) = 0;
     /// A datagram that no correct relay or client sends.
     virtual void misbehaved(const std::string& what) = 0;
@@ -36,9 +38,10 @@ class Wiretap : Outlet {
       : mesh_(std::move(mesh)), listener_(listener) {}
 
   void sent(const Datagram& datagram, Instant now);
-  /// A relay's socket took it. The relay knows no link that is older than its process, and takes nothing from
-  /// a trunk that was not written for its `life`.
-  void queued(const Datagram& datagram, Instant process_started, Life life);
+  /// A relay's socket took it from a player. The relay knows no link that is older than its process.
+  void queued(const Datagram& datagram, Instant process_started);
+  /// Likewise from a relay. It has arrived, unless its trunk `is_new` and it was not written for this `life`.
+  void queued_on_trunk(const Datagram& datagram, Life life, bool is_new);
   /// Relays that read this file forget their trunks from those that it lacks, which must open them again.
   void forget_trunks(const std::shared_ptr<const Mesh>& smaller);
 
@@ -54,6 +57,12 @@ class Wiretap : Outlet {
     Assembler assembler{};
   };
 
+  /// What a trunk's datagram holds whose arrival is told.
+  struct Cargo {
+    std::vector<Bytes> ups;
+    std::vector<SeatToken> dismissed;
+  };
+
   /// For the trunks, which only listen.
   ByteSpan datagram(const Address& /*to*/, std::size_t /*size*/, Instant /*not_after*/) override {
     return {};
@@ -61,7 +70,6 @@ class Wiretap : Outlet {
 
   void read_trunk(const Datagram& datagram);
   void read_forwarded(Node from, const Relay& via, PortIndex port, const between::Down& down);
-  void queued_on_trunk(const Datagram& datagram, Life life);
   bool learn_keys(const Datagram& datagram, TicketNumber tickets_tried, Instant now);
   void read_down(const Datagram& datagram);
   void pass_down(Link& link, ByteView payload);
@@ -74,8 +82,7 @@ class Wiretap : Outlet {
   std::map<Peer, Trunks> trunks_;  ///< By receiver.
   /// The same, but these hear only what arrives, and only for one life.
   std::map<std::pair<Peer, Life>, Trunks> trunk_ends_;
-  /// The players' messages in each trunk datagram that has yet to arrive.
-  std::map<Bytes, std::vector<Bytes>> passing_up_;
+  std::map<Bytes, Cargo> under_way_;  ///< By datagram.
   std::bitset<256> spectators_;  ///< Nodes whose links are not tapped: their diaries say all that matters.
   std::map<std::pair<Node, SeatToken>, SliceStore> slices_;  ///< By sender and receiver.
   Bytes opened_;

@@ -5,6 +5,7 @@
 
 #include "lab/sim/failures.h"
 #include "lab/sim/layout.h"
+#include "lab/sim/new_trunks.h"
 #include "lab/sim/roll.h"
 #include "lab/sim/wiretap.h"
 
@@ -121,6 +122,7 @@ class World : MachineObserver, Wiretap::Listener {
   void sent_down(Node relay, const Hello& link, const down::Message& message) override;
   void came_up(Node relay, const Hello& link, const up::Message& message) override;
   void passed_up(Node from, Node relay, const between::Up& up) override;
+  void dismissal_came(SeatToken seat) override { rolls_.dismissal_came(seat); }
   void sent_between(Node from, Node to, const between::Message& message) override;
   void misbehaved(const std::string& what) override { failures.add("protocol", "{}", what); }
 
@@ -131,6 +133,7 @@ class World : MachineObserver, Wiretap::Listener {
   bool restart_relays();
 
   Wiretap wiretap_;
+  NewTrunks new_trunks_;
   Rolls rolls_;
   std::map<MatchId, Stored> stored_;
   std::map<MatchId, std::vector<EarlyAppend>> early_appends_;

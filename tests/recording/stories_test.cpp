@@ -105,6 +105,21 @@ TEST(Recordings, StandbysSupplyWhatAnAuthorityTookWithIt) {
   EXPECT_EQ(story.verify(match, 1), std::nullopt);
 }
 
+TEST(Recordings, StandbysSupplyTheEndWhenNoSpareOrSuccessorDoes) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  const Node authority = match.authority();
+  story.machines[authority]->loses_cuts = true;
+  story.on_report = [&](Node relay, const Report& report) {
+    const auto* const cut = std::get_if<recording::Cut>(&report);
+    EXPECT_FALSE(cut != nullptr && cut->leading && relay != authority);
+  };
+  story.finish(match);
+  story.lose_with_its_disk(authority, kForGood);
+  story.run_for(3s);
+  EXPECT_EQ(story.verify(match, authority == 0 ? 1 : 0), std::nullopt);
+}
+
 TEST(Recordings, ADownloadOutlivesItsSourceAndALossyBackbone) {
   for (const std::size_t rank : {0, 1}) {
     Recorded story;
