@@ -23,3 +23,6 @@ What is still excused for a possible drop is now counted, by whether it kept its
 
 What a relay's own socket drops is still excused. That is [K13](K13-window-under-overload.md).
 The first run with these changes found [F149](F149-result-waited-for-a-seat-that-left.md), by a check that had not changed.
+
+**One excuse was added.** Two of three runs failed `seats-on-distinct-sites` for a creation with one seat. Both games had broken before the answer, and since [F47](F47-match-over-before-its-birth.md) such a match is given out with the seats that it has.
+The check was out of date, and failed by chance. It now allows that case alone.

@@ -93,6 +93,14 @@ bool differ_only_by_new_keys(const Answer& one, const Answer& other) {
   });
 }
 
+// Its result was saved before its standbys were seated, so it needs none.
+bool broke_as_it_was_born(const Case& c) {
+  if (c.result == nullptr) return false;
+  const json result = json::parse(c.result->body);
+  const Time played = Time(1s) * result.at("final_tick").get<uint32_t>() / kTickRate;
+  return result.at("reason") == "game_fault" && played < c.match.creation.answered - c.match.creation.asked;
+}
+
 }  // namespace
 
 void check_creation(Case& c) {
@@ -112,12 +120,10 @@ void check_creation(Case& c) {
   const json seats = json::parse(creation.body).at("seats");
   std::set<std::string> sites;
   for (const json& seat : seats) sites.insert(seat.at("site").get<std::string>());
-  c.require(
-      "seats-on-distinct-sites",
-      sites.size() == seats.size() && sites.size() >= (calm                        ? c.seats()
-                                                       : c.match.sites.size() == 3 ? 1
-                                                                                   : 2),
-      [&] { return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump()); });
+  const size_t least = broke_as_it_was_born(c) ? 1 : calm ? c.seats() : c.match.sites.size() == 3 ? 1 : 2;
+  c.require("seats-on-distinct-sites", sites.size() == seats.size() && sites.size() >= least, [&] {
+    return fmt::format("created at {:.3f} s with {}", seconds(creation.answered), seats.dump());
+  });
 }
 
 void check_answers(Case& c) {

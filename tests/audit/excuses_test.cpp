@@ -1,5 +1,5 @@
-// The edges of what the audit excuses in the window and in a repeated order, on records that are written by
-// hand.
+// The edges of what the audit excuses in the window, a repeated order and a creation, on records that are
+// written by hand.
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -98,6 +98,24 @@ TEST_F(Excuses, ARepeatedOrderKeepsItsKeyAcrossTheSwapOfTheSecret) {
   EXPECT_FALSE(breaks("order-keeps-its-key"));
   match_.orders.front().answers.back() = receipt(due(120), 'B');
   EXPECT_TRUE(breaks("order-keeps-its-key"));
+}
+
+TEST_F(Excuses, AMatchMayBeCreatedWithOneSeatOnlyIfItsGameBrokeMeanwhile) {
+  match_.connections.clear();
+  match_.creation.answered = 100ms;
+  const auto breaks_if = [&](const char* reason, uint32_t final_tick) {
+    json players = json::array();
+    for (uint32_t i = 0; i < kPlayers; ++i)
+      players.push_back({{"name", "player " + std::to_string(i)}, {"team", i % 2}});
+    const json result = {{"match", match_.id}, {"reference", ""},  {"seed", 0},
+                         {"game", "tracer"},   {"reason", reason}, {"final_tick", final_tick},
+                         {"players", players}};
+    match_.answers = {{.asked = 1s, .answered = 1s, .status = 200, .body = result.dump()}};
+    return breaks("seats-on-distinct-sites");
+  };
+  EXPECT_FALSE(breaks_if("game_fault", 5));
+  EXPECT_TRUE(breaks_if("game_fault", 6));
+  EXPECT_TRUE(breaks_if("ended_by_backend", 5));
 }
 
 }  // namespace
