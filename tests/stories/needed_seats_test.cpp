@@ -60,6 +60,19 @@ TEST(ANeededSeat, HoldsUpADrainThoughItsFellowIsNotInItsMeshFileYet) {
   EXPECT_TRUE(stage.run_until([&] { return !laggard.is_running(); }, 30s));
 }
 
+TEST(ANeededSeat, HoldsUpADrainThoughTheCrashThatMadeItNeededCameWhileItWasCutOff) {
+  Story story({.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}}});
+  const Fixture& match = story.play(wired(2));
+  const Node cut_off = node_of(match.roll().newest().seats[1]);
+  const Node other = node_of(match.roll().newest().seats[2]);
+  fault::isolate(story, cut_off, 12s);
+  story.run_for(2s);
+  fault::crash(story, other, kForGood);
+  fault::drain(story, cut_off, kForGood);
+  story.run_for(14s);
+  EXPECT_TRUE(story.machines[cut_off]->is_running());
+}
+
 TEST(ANeededSeat, OutlastsSixMinutesInWhichOnlyTheShardsPortsAreCut) {
   Stage stage(prop_region({.tick_rate = 20}, 3));
   const MatchId match = stage.open(stage.lobby(1));
