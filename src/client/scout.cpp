@@ -1,5 +1,7 @@
 #include "client/scout.h"
 
+#include <numeric>
+
 namespace tw::client {
 namespace {
 
@@ -23,18 +25,27 @@ void Scout::update(Instant now) {
   if (std::exchange(rested_, false))
     next_round_ = now + kSpread * static_cast<int>(context_.random() % 64) / 64;
   if (now < next_round_) return;
-  next_round_ = now + (++rounds_ < kQuickRounds ? kRoundGap : kSlowRoundGap);
+  if (rounds_++ == 0) excused_until_ = now;
+  const auto is_untried = [&](std::size_t relay) { return shunned_until_[relay] <= excused_until_; };
+  const auto is_willing_seat = [&](std::size_t relay) {
+    return shunned_until_[relay] <= now && std::ranges::count(sources_, relays_[relay].relay) != 0;
+  };
+  std::vector<std::size_t> positions(std::min(relays_.size(), kRelaysMax));
+  std::iota(positions.begin(), positions.end(), 0);
   // The relays that have not refused may be down or full, and one that did may have room by now.
-  const bool unanswered = hello_.has_value();
+  if ((hello_ && !seats_only_) || std::ranges::none_of(positions, is_untried)) {
+    excused_until_ = now + kShunnedFor;
+    tried_all_ = true;
+  }
+  seats_only_ = refusals_ >= kRefusalsBeforeSeats && rounds_ % 2 == 0 &&
+                std::ranges::any_of(positions, is_willing_seat);
+  next_round_ = now + (rounds_ < kQuickRounds || !tried_all_ ? kRoundGap : kSlowRoundGap);
   hello_ = context_.hello;
   hello_->player = kScoutPlayer;
   context_.random.fill(hello_->nonce);
-  const bool any_will_do = unanswered || std::ranges::min(shunned_until_) > now;
-  const bool seats_only = refusals_ >= kRefusalsBeforeSeats && rounds_ % 2 == 0;
   for (int copy = 0; copy < kCopies; ++copy) {
-    for (std::size_t relay = 0; relay < std::min(relays_.size(), kRelaysMax); ++relay) {
-      if (shunned_until_[relay] > now && !any_will_do) continue;
-      if (seats_only && std::ranges::count(sources_, relays_[relay].relay) == 0) continue;
+    for (const std::size_t relay : positions) {
+      if (!(seats_only_ ? is_willing_seat(relay) : is_untried(relay))) continue;
       hello_->tag = static_cast<std::uint8_t>(relay);
       context_.network.send(0, relays_[relay].address, write_hello(*hello_, context_.key));
     }
@@ -58,6 +69,7 @@ void Scout::rest() {
   hello_.reset();
   rounds_ = refusals_ = 0;
   rested_ = true;
+  tried_all_ = seats_only_ = false;
   next_round_ = kLongAgo;
 }
 

@@ -36,6 +36,10 @@ class Scout {
   const std::vector<TicketRelay>& relays_;
   const std::vector<RelayId>& sources_;
   std::vector<Instant> shunned_until_;
+  /// A search tries each relay once before any again. Those shunned for no longer than this are yet to be.
+  Instant excused_until_ = kLongAgo;
+  bool tried_all_ = false;
+  bool seats_only_ = false;     ///< The last round was.
   std::optional<Hello> hello_;  ///< Its tag is each relay's position.
   unsigned rounds_ = 0;
   unsigned refusals_ = 0;

@@ -168,6 +168,7 @@ void Service::answer(Link& link, const watch::Watch& watch, Instant now) {
   const bool flowing = watch.sources.empty() && spectator.progressed == now;
   if (flowing && now - spectator.told_at < kProgrammePeriod) return;
   spectator.told_at = now;
+  if (feed.intake.outlook(now).barred) links_.turn_away(link);
   tell(link, feed.programme(*stand, now));
 }
 

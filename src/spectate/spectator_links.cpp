@@ -44,7 +44,10 @@ void SpectatorLinks::greet(Waiting& waiting, bool admitting) {
     if (!hello || !secret || !admitting) continue;
     const Secret key = watch::spectator_key(*secret, hello->match, hello->connection);
     if (!hello_is_authentic(waiting.datagram(), key)) continue;
-    if (hello->player == kScoutPlayer) return links.pong(*hello, key, waiting.from);
+    if (hello->player == kScoutPlayer) {
+      if (!turned_away_.contains({hello->match, hello->connection})) links.pong(*hello, key, waiting.from);
+      return;
+    }
 
     std::vector<Link*>& own = tickets_[{hello->match, hello->connection}];
     link_count_ -= own.size();
@@ -84,7 +87,10 @@ void SpectatorLinks::sweep(Instant now) {
     const auto ticket = tickets_.find({link->hello.match, link->hello.connection});
     links.close(*link, ticket->second);
     --link_count_;
-    if (ticket->second.empty()) tickets_.erase(ticket);
+    if (ticket->second.empty()) {
+      turned_away_.erase(ticket->first);
+      tickets_.erase(ticket);
+    }
     if (link_count_ % 32 == 0) return;  // A crowd that left together is closed over several turns.
   }
 }

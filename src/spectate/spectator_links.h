@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/fair_share.h"
 #include "session/links.h"
@@ -33,6 +34,10 @@ class SpectatorLinks {
   /// Opens one datagram. Nothing unless it is the newest Watch of its link.
   std::optional<Call> take_call();
 
+  /// Its ticket's searches get no answer here until its links have been closed. The libraries up to 0.4 would
+  /// come back to the nearest relay for ever, once a few have refused them.
+  void turn_away(const Link& link) { turned_away_.insert({link.hello.match, link.hello.connection}); }
+
   /// Closes a few links that have fallen silent.
   void sweep(Instant now);
   [[nodiscard]] bool empty() const { return tickets_.empty() && hellos_.empty() && ups_.empty(); }
@@ -61,6 +66,7 @@ class SpectatorLinks {
   std::deque<Waiting> ups_;
   /// Each ticket has at most kLinksPerPlayerMax links, so that no holder can fill the table.
   std::map<std::pair<MatchId, ConnectionId>, std::vector<Link*>> tickets_;
+  std::set<std::pair<MatchId, ConnectionId>> turned_away_;  ///< Among those.
   std::size_t link_count_ = 0;
 };
 
