@@ -76,6 +76,7 @@ void Client::forgive_pause(Instant now) {
     alive_at_ = std::min(alive_at_ + pause, now);
     paths_.take_sign_of_life(now);
     if (ending_) ending_at_ = std::min(ending_at_ + pause, now);
+    if (phase_ends_at_ != kNever) phase_ends_at_ += pause;
   }
   updated_at_ = now;
 }
@@ -92,11 +93,9 @@ Instant Client::next_call() const {
 }
 
 void Client::leave() {
-  if (phase_ == Phase::kJoining && has_asked_) return send_leaves(Phase::kWithdrawing, updated_at_);
+  if (phase_ == Phase::kJoining && has_asked_) return send_leaves(Phase::kWithdrawing);
   if (phase_ == Phase::kJoining) close(TW_CLOSE_LEFT, updated_at_ == kNever ? Instant{} : updated_at_);
-  if (phase_ != Phase::kPlaying) return;
-  phase_ = Phase::kFinishing;
-  phase_ends_at_ = updated_at_ + kFinishWait;
+  if (phase_ == Phase::kPlaying) phase_ = Phase::kFinishing;
 }
 
 void Client::prefetch(std::uint32_t stage) const {
@@ -113,16 +112,21 @@ void Client::prefetch(std::uint32_t stage) const {
   }
 }
 
+/// leave() is not told the time, and the last update may be long past. So each wait begins here.
 void Client::advance_phase(Instant now) {
-  if (phase_ != Phase::kFinishing) return;
-  if ((play_.inputs().count() > 0 || !commands_.empty()) && now < phase_ends_at_) return;
-  send_leaves(Phase::kLeaving, now);
+  if (phase_ == Phase::kFinishing) {
+    phase_ends_at_ = std::min(phase_ends_at_, now + kFinishWait);
+    if ((play_.inputs().count() > 0 || !commands_.empty()) && now < phase_ends_at_) return;
+    send_leaves(Phase::kLeaving);
+  }
+  if (phase_ == Phase::kLeaving || phase_ == Phase::kWithdrawing)
+    phase_ends_at_ = std::min(phase_ends_at_, now + kLeaveWait);
 }
 
-void Client::send_leaves(Phase phase, Instant now) {
+void Client::send_leaves(Phase phase) {
   phase_ = phase;
-  phase_ends_at_ = now + kLeaveWait;
-  request_at_ = now;
+  phase_ends_at_ = kNever;
+  request_at_ = kLongAgo;
   requests_ = 0;
 }
 

@@ -57,7 +57,7 @@ class Client {
 
   void forgive_pause(Instant now);
   void advance_phase(Instant now);
-  void send_leaves(Phase phase, Instant now);
+  void send_leaves(Phase phase);
   /// Sends a Join or a Leave, if it is time to.
   void request(Instant now);
   [[nodiscard]] std::optional<tw_close_cause> cause_to_close(Instant now) const;

@@ -47,6 +47,31 @@ TEST(Leaving, WhileStillJoiningIsToldToTheMatch) {
   EXPECT_THAT(news, testing::ElementsAre(TW_MATCH_PLAYER_JOINED, TW_MATCH_PLAYER_LEFT));
 }
 
+TEST(Leaving, WhileStillJoiningIsToldThoughTheGameStallsBeforeOrAfter) {
+  for (const bool stalls_first : {true, false}) {
+    SCOPED_TRACE(stalls_first);
+    Stage stage;
+    const reply::Created created = stage.create(stage.lobby(2));
+    Guest onlooker(stage, created.tickets[1]);
+    stage.run_for(1s);
+    std::vector<int> news;
+    onlooker.on_event = [&](const tw_event& event) {
+      if (event.kind == TW_EVENT_MATCH) news.push_back(event.match.kind);
+    };
+    Guest guest(stage, created.tickets[0], kDistant);
+    ASSERT_TRUE(stage.run_until([&] { return !news.empty(); }, 5s));
+    guest.runs = false;
+    ASSERT_EQ(guest.frames + guest.submitted, 0U);
+    if (!stalls_first) tw_client_leave(guest.client());
+    stage.run_for(2500ms);
+    if (stalls_first) tw_client_leave(guest.client());
+    guest.runs = true;
+    stage.run_for(8s);
+    EXPECT_EQ(guest.closed, TW_CLOSE_LEFT);
+    EXPECT_THAT(news, testing::ElementsAre(TW_MATCH_PLAYER_JOINED, TW_MATCH_PLAYER_LEFT));
+  }
+}
+
 TEST(LaterSpectators, StartAtOnceThoughTheFirstHadAShorterDelay) {
   Stage stage;
   const MatchId match = stage.open(stage.lobby(1));
