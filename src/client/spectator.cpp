@@ -16,6 +16,9 @@ constexpr Duration kUnreachableAfter = 120s;
 /// A longer time between updates was the game's pause, and no silence of the match.
 constexpr Duration kPause = 1s;
 constexpr Duration kUpdateGapMax = 100ms;
+/// A relay sends no further large batch until it hears of the last, so such a one is acknowledged at once.
+constexpr std::int64_t kManyEvents = 24;
+constexpr Duration kWatchGapMin = 100ms;
 /// Beside those of its ticket.
 constexpr std::size_t kOfferedRelaysMax = 8;
 
@@ -84,6 +87,7 @@ void Spectator::send_watch(Instant now) {
   if (phase_ != TW_SPECTATOR_WATCHING) message.sources = ticket_.sources;
   message.sources.resize(std::min(message.sources.size(), watch::kSourcesMax));
   link_->send(encode(watch::Message{std::move(message)}), now);
+  watched_at_ = now;
   watch_at_ = now + watch::kWatchPeriod;
 }
 
@@ -168,7 +172,9 @@ void Spectator::take_scene(const down::Scene& scene, Instant arrived) {
                                                                             scene.final ? 1 : 0};
   }
   if (number > held_) return;
+  const EventNumber had = next_event_;
   if (scene.events) events_.push_batch(*scene.events, next_event_, arrived);
+  if (next_event_ - had > kManyEvents) watch_at_ = std::min(watch_at_, watched_at_ + kWatchGapMin);
   has_final_ = has_final_ || scene.final;
 }
 

@@ -50,6 +50,7 @@ class Spectator {
   Instant useful_at_ = kNever;   ///< When the link's relay last had a hold of the match, or was chosen.
   Instant alive_at_ = kNever;    ///< When any relay had.
   Instant watch_at_ = kLongAgo;
+  Instant watched_at_ = kLongAgo;
   Instant greet_at_ = kLongAgo;
   std::uint64_t bytes_received_ = 0;
 

@@ -8,7 +8,7 @@
 
 namespace tw::spectate {
 
-/// All that is kept for a spectator beyond its link. Nothing is queued for it, so being slow costs nothing.
+/// All that is kept for a spectator beyond its link. Nothing is queued for it but one large scene.
 struct Spectator {
   ConnectionId pass{};
   FrameNumber held;
@@ -22,7 +22,7 @@ struct Spectator {
   Instant sent_at = kLongAgo;
   Instant told_at = kLongAgo;   ///< Of its last Programme.
   Instant named_at = kLongAgo;  ///< When the sources that it names were last heeded.
-  LargeBatches large_batches;
+  Backlog backlog;
   /// Since when it has been sent scenes that a narrow path might drop, and has acknowledged nothing.
   Instant starved_since = kNever;
   std::uint8_t size_step = 0;  ///< Among up::kDatagramSteps.

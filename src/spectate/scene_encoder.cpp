@@ -3,13 +3,6 @@
 #include "protocol/delta.h"
 
 namespace tw::spectate {
-namespace {
-
-constexpr std::size_t kUsualEventsPerScene = 64;
-/// A round trip, and the wait for the next Watch.
-constexpr Duration kAcknowledgedWithin = 4 * watch::kWatchPeriod;
-
-}  // namespace
 
 SceneEncoder::SceneEncoder(const Game& game, const Key& key)
     : game_(&game),
@@ -90,45 +83,61 @@ void SceneEncoder::reveal() {
   events_end_ = ledger.next_event() - (kept.end() - later);
 }
 
-ByteView SceneEncoder::scene_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
-                                 Figures& figures) {
-  const Shot* const showing = shot(shown_);
-  if (showing == nullptr) return {};
-  const Shot* const baseline = baseline_for(held);
-  const auto baseline_age = static_cast<std::uint8_t>(baseline != nullptr ? shown_ - held : 0);
-  next_event = std::min(next_event, events_end_);
-  const auto encode_scene = [&](Bytes& out, std::size_t event_bytes) {
-    ++figures.scenes_encoded;
-    const ByteView delta = write_delta(baseline != nullptr ? baseline->view : zeros_, showing->view, delta_);
-    const down::Scene scene{
-        showing->tick, final_, baseline_age, delta,
-        events_from(next_event, std::min(event_bytes, LargeBatches::kMessageBytesMax - delta.size()))};
-    if (event_bytes != 0) large.sent(scene.events->end, events_end_, now);
-    return encode_into(out, down::Message{scene});
-  };
-  if (events_end_ - next_event > std::int64_t{kUsualEventsPerScene}) {
-    if (const std::size_t bytes = large.allowance(next_event, kAcknowledgedWithin, now); bytes != 0)
-      return encode_scene(large_, bytes);
+bool SceneEncoder::is_far_behind(EventNumber next_event) const {
+  if (events_end_ - next_event > std::int64_t{kUsualEventsPerScene}) return true;
+  const Ledger& ledger = replica_->ledger;
+  std::size_t bytes = 0;
+  for (EventNumber number = std::max(next_event, ledger.oldest_event()); number < events_end_; ++number) {
+    const Ledger::Event& one = ledger.events()[number - ledger.oldest_event()];
+    if (may_hear(one.audience)) bytes += wire_bytes(one.event);
   }
+  return bytes > Piece::kAddsUpFromBytes;
+}
+
+down::Scene SceneEncoder::bare_scene(FrameNumber held, Figures& figures) {
+  ++figures.scenes_encoded;
+  const Shot& showing = *shot(shown_);
+  const Shot* const baseline = baseline_for(held);
+  return {showing.tick, final_, baseline_age(held),
+          write_delta(baseline != nullptr ? baseline->view : zeros_, showing.view, delta_)};
+}
+
+ByteView SceneEncoder::scene_for(FrameNumber held, EventNumber next_event, Figures& figures) {
+  if (shot(shown_) == nullptr) return {};
+  const std::uint8_t age = baseline_age(held);
+  next_event = std::min(next_event, events_end_);
   for (const Encoding& made : std::span(encodings_).first(std::min(encoded_, kEncodingsMax))) {
-    if (made.baseline_age == baseline_age && made.next_event == next_event) return made.bytes;
+    if (made.baseline_age == age && made.next_event == next_event) return made.bytes;
   }
 
   Encoding& made = encodings_[encoded_++ % kEncodingsMax];
-  made.baseline_age = baseline_age;
+  made.baseline_age = age;
   made.next_event = next_event;
-  return encode_scene(made.bytes, 0);
+  down::Scene scene = bare_scene(held, figures);
+  scene.events = events_from(next_event, 0);
+  return encode_into(made.bytes, down::Message{std::move(scene)});
 }
 
-ByteView SceneEncoder::repeat_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
-                                  Figures& figures) {
+ByteView SceneEncoder::large_scene_for(FrameNumber held, EventNumber next_event, Backlog& backlog,
+                                       std::size_t room, Instant now, Figures& figures) {
+  if (shot(shown_) == nullptr || next_event >= events_end_) return {};
+  down::Scene scene = bare_scene(held, figures);
+  const std::size_t room_left = room - std::min(room, scene.delta.size());
+  scene.events = events_from(next_event, std::min(backlog.allowance(room), room_left));
+  const EventNumber end = scene.events->end;
+  const ByteView message = encode_into(large_, down::Message{std::move(scene)});
+  backlog.sent(message, shown_, end, events_end_, now);
+  return message;
+}
+
+ByteView SceneEncoder::repeat_for(FrameNumber held, EventNumber next_event, Instant now, Figures& figures) {
   std::erase_if(repeats_, [&](const Repeat& one) {
     return now > one.made_at + Piece::kRepeatsMax * watch::kWatchPeriod;
   });
   for (const Repeat& one : repeats_) {
     if (one.next_event == next_event && (one.number > held || one.number == shown_)) return one.bytes;
   }
-  const ByteView scene = scene_for(held, next_event, large, now, figures);
+  const ByteView scene = scene_for(held, next_event, figures);
   if (!scene.empty() && repeats_.size() < kEncodingsMax)
     repeats_.push_back({shown_, next_event, now, {scene.begin(), scene.end()}});
   return scene;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "match/event_batches.h"
+#include "spectate/backlog.h"
 #include "spectate/figures.h"
 #include "spectate/letters.h"
 
@@ -31,18 +32,22 @@ class SceneEncoder {
   [[nodiscard]] bool failed() const { return failed_; }
 
   /// The down::Message for a spectator who holds this much. Good until the next call.
-  ByteView scene_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
-                     Figures& figures);
-  /// The same for one who has not acknowledged a large scene that stood alone, and has no baseline yet. It is
-  /// the same message for a while, so that its pieces add up.
-  ByteView repeat_for(FrameNumber held, EventNumber next_event, LargeBatches& large, Instant now,
-                      Figures& figures);
+  ByteView scene_for(FrameNumber held, EventNumber next_event, Figures& figures);
+  /// That scene would leave some events out, or they are too large to go in every scene until acknowledged.
+  [[nodiscard]] bool is_far_behind(EventNumber next_event) const;
+  /// One with as many events as `backlog` allows, and as fit a message of `room` bytes. It is noted there.
+  ByteView large_scene_for(FrameNumber held, EventNumber next_event, Backlog& backlog, std::size_t room,
+                           Instant now, Figures& figures);
+  /// The usual scene for one who has not acknowledged a large scene that stood alone, and has no baseline
+  /// yet. It is the same message for a while, so that its pieces add up.
+  ByteView repeat_for(FrameNumber held, EventNumber next_event, Instant now, Figures& figures);
   [[nodiscard]] bool has_baseline(FrameNumber held) const { return baseline_for(held) != nullptr; }
 
  private:
   /// Baselines, and the views that are captured but not yet shown.
   static constexpr std::size_t kViewsKept = kFramesRemembered + 8;
   static constexpr std::size_t kEncodingsMax = 8;
+  static constexpr std::size_t kUsualEventsPerScene = 64;
 
   struct Shot {
     FrameNumber number;
@@ -70,6 +75,11 @@ class SceneEncoder {
     return held < shown_ && shown_ - held < kFramesRemembered ? shot(held) : nullptr;
   }
   void take_shot();
+  /// The one shown, without events. Its delta is good until the next call.
+  down::Scene bare_scene(FrameNumber held, Figures& figures);
+  [[nodiscard]] std::uint8_t baseline_age(FrameNumber held) const {
+    return static_cast<std::uint8_t>(has_baseline(held) ? shown_ - held : 0);
+  }
   [[nodiscard]] bool may_hear(tw_audience audience) const;
   [[nodiscard]] std::optional<down::EventBatch> events_from(EventNumber wanted, std::size_t bytes) const;
 

@@ -35,6 +35,11 @@ constexpr Duration kFullForEachShed = 20ms;
 constexpr Duration kFullMin = 1s;
 constexpr Duration kFullMax = 5s;
 
+/// The spectators' large scenes share this.
+constexpr std::size_t kBacklogBytesMax = 64 << 20;
+/// For a large scene's fields, and its last event.
+constexpr std::size_t kSparePieces = 2;
+
 constexpr Duration kStarvedMax = 1200ms;
 /// It may only have been loss, so the full size is tried again.
 constexpr Duration kSmallerFor = 60s;
@@ -273,19 +278,42 @@ void Service::serve(Link& link, SceneEncoder& channel, Spectator& spectator, Ins
       scene > spectator.held || (scene == spectator.held && (spectator.next_event < channel.events_end() ||
                                                              (channel.is_final() && !spectator.has_final)));
   const bool alone = !channel.has_baseline(spectator.held);
-  const bool repeats = alone && spectator.owes_large;
+  const bool repeats = alone && spectator.owes_large && scene > spectator.held;
   const bool eager = !repeats && scene > spectator.sent && now - spectator.progressed < kSlowAfter;
   if (!lacks || (!eager && now - spectator.sent_at < watch::kWatchPeriod)) return;
-  const ByteView message = (channel.*(repeats ? &SceneEncoder::repeat_for : &SceneEncoder::scene_for))(
-      spectator.held, spectator.next_event, spectator.large_batches, now, figures_);
+  const ByteView message = repeats ? channel.repeat_for(spectator.held, spectator.next_event, now, figures_)
+                                   : next_scene(link, channel, spectator, now);
   if (message.empty()) return;
   spectator.owes_large = alone && message.size() > Piece::kAddsUpFromBytes;
-  links_.links.send(link, message);
-  allowance_.spend(DownHeader::datagram_bytes(message.size()));
+  show(link, message);
   if (DownHeader::datagram_bytes(message.size()) > up::kDatagramSteps.back())
     spectator.starved_since = std::min(spectator.starved_since, now);
   spectator.sent = scene;
   spectator.sent_at = now;
+}
+
+/// First sends the large scene again, if that is due.
+ByteView Service::next_scene(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now) {
+  const FrameNumber held = spectator.held;
+  const EventNumber next_event = spectator.next_event;
+  Backlog& backlog = spectator.backlog;
+  if (const ByteView again = backlog.due(held, next_event, channel.shown(), now); !again.empty())
+    show(link, again);
+  if (!channel.is_far_behind(next_event)) return channel.scene_for(held, next_event, figures_);
+  // A client that holds no scene may not know yet how to read one, and would ignore a large one's repeats.
+  if (held == FrameNumber{} || backlog.is_trusted())
+    return channel.scene_for(held, channel.events_end(), figures_);
+  if (backlog.is_on_its_way()) return channel.scene_for(held, next_event, figures_);
+  const std::size_t room =
+      std::min({LargeBatches::kMessageBytesMax, kBacklogBytesMax / figures_.spectators,
+                (Piece::kCountMax - kSparePieces) *
+                    (link.datagram_bytes_max - DownHeader::datagram_bytes(Piece::kOverheadBytes))});
+  return channel.large_scene_for(held, next_event, backlog, room, now, figures_);
+}
+
+void Service::show(Link& link, ByteView scene) {
+  links_.links.send(link, scene);
+  allowance_.spend(DownHeader::datagram_bytes(scene.size()));
 }
 
 /// Sheds if most rounds are slow. Those who are shed learn of it in answer to their next Watch.

@@ -66,6 +66,8 @@ class Service {
   bool tend(const Showing& showing, Broadcast& feed, Instant now, Instant deadline);
   bool go_round(Instant now);
   void serve(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now);
+  ByteView next_scene(Link& link, SceneEncoder& channel, Spectator& spectator, Instant now);
+  void show(Link& link, ByteView scene);
   void review(Instant now);
   [[nodiscard]] bool is_admitting(Instant now) const { return now >= full_until_ && !host_.draining(); }
 
