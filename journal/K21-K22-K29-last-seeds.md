@@ -18,3 +18,14 @@ The other two seeds of K29 were only glanced at.
 For K22 I had a story that waited 7.8 s, with two standbys draining, and tried three ways to give a congested seat a handicap. None changed the wait, and the trace
 showed why: a sound seat had won. The wait came after that, when the seats on sound lines were no longer a majority, which I take to be a draining one that was let go (K3).
 I removed that story, and the handicaps were never tried on a true case.
+
+## K22: a client's clock that never settled
+
+**Found by** a sweep of 100,000 seeds at 39488ab, whose only two waits of over 5 s (20049337 and 20089145, both at 128 Hz) had this one cause. Frames came all along, but no input was accepted for 7 and 16 s.
+
+**Cause.** A probe had sat out a pause or a queue, and the client took 1.5 s for its round trip. After 30 heads with no lead it set its clock by the heads, less that round trip, and so stamped far ahead.
+The refusals' leads set the clock back. Ticks are not given twice, so it then had none to give, got no leads, and after 30 heads began again.
+
+**Fix.** Heads do not count towards that while the clock has no tick to give. Clients of 0.4 and earlier keep the fault.
+
+**Test.** `Clock.SettlesThoughItsRoundTripWasMeasuredThroughAQueueThatHasGone`. Three stories that narrowed a player's line showed nothing, since the round trip is a median of five probes.

@@ -117,6 +117,9 @@ void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
   // No tick can be simulated and back here before its deadline.
   if (seen < origin_ - kStep) return reset(seen - rtt);
 
+  // A clock that was set back has no tick to give for a while. Leads are then missing for no fault of its
+  // own, and a head is worth less than the last of them: `rtt` may date from a queue that has gone.
+  if (send_origin_ + rate_.time_of(next_) > arrived + rate_.period() + kStep) return;
   head_origin_ = std::min(head_origin_, seen - rtt);
   if (++unled_heads_ < kHeadsForGuess) return;
   if (std::chrono::abs(head_origin_ - origin_) > rate_.period()) reset(head_origin_);

@@ -1,3 +1,4 @@
+#include "client/input_clock.h"
 #include "tests/client/player.h"
 
 namespace tw::client::testing {
@@ -55,6 +56,28 @@ TEST(Clock, ConvergesAfterARouteChange) {
     EXPECT_EQ(player.share_on_tick(), 1);
     expect_steady(player);
   }
+}
+
+// By that round trip the heads put the clock far ahead. Leads set it back, and it then has no tick to give
+// for so long that more heads could pass for a reason to do it again.
+TEST(Clock, SettlesThoughItsRoundTripWasMeasuredThroughAQueueThatHasGone) {
+  constexpr Duration kOneWay = 5ms;
+  constexpr Duration kStaleRtt = 800ms;
+  const TickRate rate(128);
+  const Instant origin{1h};
+  InputClock clock(rate, std::nullopt);
+  clock.start(origin + kOneWay - kStaleRtt, Tick{1}, origin);
+  int punctual = 0;
+  for (Tick head{1}; head <= Tick{3 * 128}; ++head) {
+    const Instant now = origin + rate.time_of(head) + kOneWay;
+    clock.take_head(head, now, kStaleRtt);
+    while (const std::optional<Tick> tick = clock.take_tick(now)) {
+      const Duration lead = origin + rate.time_of(*tick) - (now + kOneWay);
+      clock.take_lead(*tick, now, lead);
+      punctual += head > Tick{2 * 128} && lead > -rate.period() && lead < 40ms ? 1 : 0;
+    }
+  }
+  EXPECT_GE(punctual, 127);
 }
 
 TEST(Clock, StallsDoNotMoveIt) {
