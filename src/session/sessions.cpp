@@ -24,6 +24,10 @@ constexpr Duration kExpectedFor = 250ms;
 constexpr Duration kSignSlack = 500ms;
 /// One who joins this soon after the birth was never away.
 constexpr Duration kJoiningFor = 10s;
+/// A frame of seven datagrams is then lost more often than not.
+constexpr float kLossHeavy = 0.1F;
+/// One report covers too few datagrams to tell that from a line that loses half as much.
+constexpr float kReportWeight = 0.25F;
 
 }  // namespace
 
@@ -70,10 +74,7 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                  [&](const up::Command& command) { take_command(origin, command); },
                  [&](const up::CommandPart& part) { take_command_part(origin, part); },
                  [&](const up::Probe& probe) { tell(origin.path, down::Echo{probe.token}); },
-                 [&](const up::Report& report) {
-                   if (origin.connection == entrant(origin.player).connection)
-                     streams_.take_report(origin.player, report, origin.arrival);
-                 },
+                 [&](const up::Report& report) { take_report(origin, report); },
                  [&](const up::FewerConfirmed& /*wish*/) {
                    if (origin.connection == entrant(origin.player).connection)
                      streams_.confirm_less(origin.player);
@@ -85,6 +86,17 @@ void Sessions::receive(const Origin& origin, const up::Message& message) {
                  [](const auto& /*for the link's own relay*/) {},
              },
              message);
+}
+
+/// A stream's controller judges loss only as frames are acknowledged, which heavy loss makes rare.
+void Sessions::take_report(const Origin& origin, const up::Report& report) {
+  if (origin.connection != entrant(origin.player).connection) return;
+  streams_.take_report(origin.player, report, origin.arrival);
+  if (!origin.path.direct() || report.lost == 0) return;
+  Session& session = sessions_[origin.player];
+  const float loss = static_cast<float>(report.lost) / static_cast<float>(report.arrived + report.lost);
+  session.reported_loss += (loss - session.reported_loss) * kReportWeight;
+  if (session.reported_loss > kLossHeavy) session.losing_at = origin.arrival;
 }
 
 void Sessions::join(const Origin& origin, const up::Join& join) {
@@ -395,9 +407,11 @@ Sessions::Service Sessions::service(Instant since) const {
   Service service;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     const Session& session = sessions_[player];
+    if (!session.streaming || session.heard <= since) continue;
+    service.losing += session.losing_at > since ? 1 : 0;
+    ++service.heard;
     // That can take seconds on any relay's line, and another authority would have to begin again.
-    if (streams_.is_gathering_first_view(player)) continue;
-    if (session.streaming && session.heard > since)
+    if (!streams_.is_gathering_first_view(player))
       ++(session.acked_at > since ? service.served : service.starving);
   }
   return service;

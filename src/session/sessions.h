@@ -75,6 +75,8 @@ class Sessions {
   struct Service {
     std::size_t served = 0;
     std::size_t starving = 0;
+    std::size_t heard = 0;   ///< Those, and any who are gathering their first view.
+    std::size_t losing = 0;  ///< Of all, those who have since reported heavy loss on a link of ours.
   };
   [[nodiscard]] Service service(Instant since) const;
 
@@ -98,6 +100,8 @@ class Sessions {
     Instant primary_heard = kLongAgo;
     Instant heard_directly = kLongAgo;
     Instant acked_at = kLongAgo;
+    Instant losing_at = kLongAgo;
+    float reported_loss = 0;  ///< On links of ours, over its last few reports of any.
     Instant told_end_at = kLongAgo;
     /// Its clock says that ours has stood still, and so our lease may be over. It gets no frame until this
     /// record, which was written afterwards, has committed. Nobody else waits on one player's word.
@@ -116,6 +120,7 @@ class Sessions {
     } partial_command;
   };
 
+  void take_report(const Origin& origin, const up::Report& report);
   void join(const Origin& origin, const up::Join& join);
   /// To a client that is not the player's present one, and never will be.
   void tell_gone(const Origin& origin);

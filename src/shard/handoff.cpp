@@ -8,6 +8,9 @@ namespace {
 using Cause = seat::Release::Cause;
 using Standby = Leader::Standby;
 
+/// A smaller view gets through heavy loss often enough.
+constexpr std::size_t kLargeViewBytes = 3 * kDatagramBytesMax;
+
 bool is_poor(const PeerHealth& peer) {
   return peer.is_losing() || peer.is_line_delayed() || peer.state() != PeerHealth::State::kSound;
 }
@@ -112,12 +115,24 @@ bool HandoffPolicy::is_line_stalling() const {
 
 /// A shallow buffer can drop the end of every large frame, and hardly a pulse. But a player can also starve
 /// itself, so others are disturbed only if the trunks have shown something too.
-bool HandoffPolicy::starves_players() {
+bool HandoffPolicy::starves_players(const Sessions::Service& service) {
   if (is_line_poor() || context_.egress.congested) line_doubted_at_ = now_;
-  const Sessions::Service service = sessions_.service(now_ - timing::kTenureMin);
   const Duration starved = starving_.note(service.starving > 0, now_);
   return starved > timing::kTenureMin &&
          (service.served == 0 || line_doubted_at_ > now_ - starved - timing::kTenureMin);
+}
+
+/// A large frame is lost with any of its datagrams, so loss that spares the trunks can keep players waiting
+/// without starving them. Their own lines seldom fail together. If they have, the successor finds the same,
+/// and keeps the match.
+bool HandoffPolicy::loses_frames(const Sessions::Service& service) {
+  if (referee_.game().table().view_bytes < kLargeViewBytes) return false;
+  players_losing_ = service.losing >= 2 && 2 * service.losing > service.heard;
+  if (frames_arrive_.note(service.served > 0 && service.losing == 0, now_) > timing::kSeatWaitMax)
+    blames_players_lines_ = false;
+  if (blames_players_lines_) return false;
+  restless_ = restless_ || service.losing >= 2;
+  return players_losing_;
 }
 
 bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
@@ -125,7 +140,8 @@ bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
   if (!far_behind_.is_on()) first_behind_ = behind;
   const Duration patience = behind < first_behind_ ? timing::kTenureMin : timing::kHarmAfter;
   if (far_behind_.note(behind > timing::kHarmAfter, now_) > patience) return true;
-  if (starves_players()) return true;
+  const Sessions::Service service = sessions_.service(now_ - timing::kTenureMin);
+  if (starves_players(service) || loses_frames(service)) return true;
   if (now_ < blames_no_line_until_) return false;
   if (moment.lag != Duration{} || (line_ == Line::kGood && !stalling_)) return false;
   // To be sure of a bad line takes a second, so the first signs will do once a player is kept waiting. A line
@@ -164,6 +180,7 @@ std::optional<StepDown> HandoffPolicy::wish_to_move(const Moment& moment, Durati
     return to(way_in, Cause::kTrouble);
 
   if (tenure < timing::kTenureMin || referee_.ledger().ending()) return std::nullopt;
+  if (players_losing_) return std::nullopt;  // A better site would blame its own line, and pass it back.
   if (now_ >= next_placement_) {
     next_placement_ = now_ + timing::kGoodMomentWait;
     membership_.look_for_better(now_);

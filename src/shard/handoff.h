@@ -34,7 +34,10 @@ class HandoffPolicy {
   [[nodiscard]] std::optional<StepDown> review(const Moment& moment, Duration tenure, Duration behind);
 
   /// The match came from a relay in trouble. If our line seems bad too, it is more likely that all are.
-  void note_troubled_predecessor(Instant now) { blames_no_line_until_ = now + timing::kSeatWaitMax; }
+  void note_troubled_predecessor(Instant now) {
+    blames_no_line_until_ = now + timing::kSeatWaitMax;
+    blames_players_lines_ = true;
+  }
 
   /// The standby that is best able to lead, or the one at `preferred` if it is as able. Null if none is fit.
   [[nodiscard]] const Leader::Standby* heir(RelayId preferred = kNoRelay) const;
@@ -53,7 +56,8 @@ class HandoffPolicy {
   /// Its trunk is dead, though a courier may stand in.
   [[nodiscard]] bool is_cut_off(const Leader::Standby& standby) const;
   [[nodiscard]] bool is_ready(const Leader::Standby* heir) const;
-  [[nodiscard]] bool starves_players();
+  [[nodiscard]] bool starves_players(const Sessions::Service& service);
+  [[nodiscard]] bool loses_frames(const Sessions::Service& service);
   [[nodiscard]] bool is_in_trouble(const Moment& moment, Duration behind);
   void end_if_heirless(Instant now);
   [[nodiscard]] std::optional<StepDown> wish_to_move(const Moment& moment, Duration tenure);
@@ -75,6 +79,10 @@ class HandoffPolicy {
   Spell starving_;
   Instant line_doubted_at_ = kLongAgo;
   Instant blames_no_line_until_ = kLongAgo;
+  Spell frames_arrive_;
+  bool players_losing_ = false;  ///< Most of them, on links of ours.
+  /// From a predecessor's trouble until frames have arrived well for a while.
+  bool blames_players_lines_ = false;
   Spell all_indirect_;
   Spell ready_to_go_;
 };

@@ -95,7 +95,15 @@ TEST(BadLines, AnAuthorityThatLosesAFifthOfItsLargeFramesGivesWay) {
   for (const Guest& guest : stage.guests)
     stage.network.degrade(stage.seat(match, 0), guest.node(), {.loss_pct = 20}, true);
   const std::int64_t wait_ms = stage.longest_wait_ms(10s);
-  KNOWN_BUG("K23") EXPECT_LT(wait_ms, 1000);
+  EXPECT_LT(wait_ms, 1000);
+}
+
+TEST(BadLines, OfThePlayersOwnMoveTheirMatchOnlyOnce) {
+  Stage stage(prop_region({.view_bytes = 12'500}));
+  stage.open(stage.lobby(8, {.churn_bytes = 6'000}));
+  for (const Guest& guest : stage.guests) fault::degrade(stage, guest.node(), {.loss_pct = 12}, kForGood);
+  stage.run_for(30s);
+  EXPECT_LE(stage.guests[0].epoch, 2U);
 }
 
 TEST(BadLines, MatchesPlayOnWithEveryLinkAtAThirdOfItsTraffic) {
