@@ -10,9 +10,14 @@ it replaces the dead seat, and ends the match as `nondeterministic` unless one o
 
 **Cost.** None. Players get the result about 3 s sooner.
 
-**Still open.** A machine that loses power sends no notice, and cannot be told from one that is paused. Its seat is still kept for 3 s, and a second death in that time loses the match, with a majority of its seats dead.
+**With no notice.** A machine that loses power sends no notice, and cannot be told from one that is paused. Its seat is still kept for 3 s.
 To replace it at once and take it back later was worked through and not built: the seats that removed it would dismiss it as soon as it asked for votes, and a recruit is sent a snapshot, which here is of a wrong state.
-Either would destroy the one right copy, and so end a match that today outlives a pause. `Divergence.AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDiesTwoSecondsLater` shows it, and is expected to fail.
+Either would destroy the one right copy, and so end a match that today outlives a pause.
+
+So the waiting successor now removes nobody, and adds two seats of other sites, wrong as their states are (`Membership::reinforce`). Five outlive the second death, and the group shrinks again afterwards. A group that is
+too large counts as whole only if all its seats are sound. It costs two snapshots. `Divergence.AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDiesTwoSecondsLater` was expected to fail until then.
+
+**Still open with four sites.** While the silent seat votes, it and one more are half of the seats that there can be, so no seating outlives both. `Divergence.AMatchGetsThatResultWithOnlyOneSiteToSpareToo` is expected to fail.
 
 **Test.** `Survival.ADivergingGameGetsAResultThoughTwoSeatsDieTwoSecondsApart`, which was expected to fail until now. The bug's script holds.
 

@@ -54,8 +54,10 @@ bool Membership::spans(const std::vector<SeatId>& seats, std::size_t sites) cons
 
 /// A joint seating needs a majority of each half.
 bool Membership::is_at_full_strength() const {
-  return spans(seating().seats, full_size()) &&
-         (!seating().is_joint() || spans(seating().former, full_size()));
+  const auto is_full = [&](const std::vector<SeatId>& half) {
+    return spans(half, std::max(full_size(), half.size()));
+  };
+  return is_full(seating().seats) && (!seating().is_joint() || is_full(seating().former));
 }
 
 Placing Membership::placing(Instant now) {
@@ -89,6 +91,7 @@ void Membership::review(const Moment& moment) {
   const std::size_t sites = count_other_sites(staying_) + 1;
   if (seating().seats.size() <= seats_on(sites) && seats_on(sites) < sites && invitations_.size() > invited)
     invitations_.pop_back();
+  if (awaits_a_fit_seat(now)) reinforce(now);
   send_invitations(now);
   if (leader_.may_change_seats()) seating().is_joint() ? finish_change(now) : begin_change(now);
 
@@ -152,6 +155,29 @@ void Membership::release_leavers(Instant now) {
     if (!released) released_.push_back(leaver.id);
     context_.egress.send(leaver.id, charter_.id, Traffic::kLog, seat::Dismiss{group_.log().committed()});
   }
+}
+
+/// The silent seat of three cannot be replaced yet, so one more death would lose the match. Five seats outlive
+/// that, whatever their states. The group shrinks again as any does that is too large.
+void Membership::reinforce(Instant now) {
+  constexpr std::size_t kFew = 3;
+  constexpr std::size_t kEnough = 5;
+  std::vector<SeatId> seats = seating().seats;
+  if (seats.size() != kFew || lost_.empty() || seating().is_joint() || !leader_.may_change_seats()) return;
+
+  Placing where = placing(now);
+  for (const SeatId seat : lost_) staying_.push_back(seat.relay);
+  where.standbys = staying_;
+  if (count_other_sites(staying_) + 1 < kEnough) {
+    if (const std::optional<RelayId> relay = choose_standby(where)) invite(*relay, now);
+  }
+  for (const Standby& recruit : leader_.standbys()) {
+    const auto is_mate = [&](SeatId seat) { return shares_site(seat.relay, recruit.id.relay); };
+    if (!recruit.is_member() && is_well(recruit) && leader_.is_caught_up(recruit) &&
+        std::ranges::none_of(seats, is_mate))
+      seats.push_back(recruit.id);
+  }
+  if (seats.size() == kEnough) leader_.change_seats(seats, now);
 }
 
 void Membership::invite(RelayId relay, Instant now) {

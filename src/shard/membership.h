@@ -71,6 +71,7 @@ class Membership {
   [[nodiscard]] Placing placing(Instant now);
   void notice_losses(Instant now);
   void release_leavers(Instant now);
+  void reinforce(Instant now);
   void invite(RelayId relay, Instant now);
   void send_invitations(Instant now);
   void begin_change(Instant now);

@@ -51,8 +51,10 @@ TEST(Divergence, ADrainWithNobodyToPassTheStateToLetsPlayGoOn) {
   stage.heal();
 }
 
-TEST(Divergence, AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDiesTwoSecondsLater) {
-  Stage stage(region());
+bool is_saved_though_its_authority_falls_silent_and_another_seat_dies(std::size_t sites) {
+  Layout layout = region();
+  layout.sites.resize(sites);
+  Stage stage(layout);
   const MatchId match = stage.open(stage.lobby(1));
   fault::diverge(stage);
   stage.run_for(2s);
@@ -63,6 +65,15 @@ TEST(Divergence, AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDie
   }
   const bool saved = stage.saves(survivor, match, 30s);
   stage.heal();
+  return saved;
+}
+
+TEST(Divergence, AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDiesTwoSecondsLater) {
+  EXPECT_TRUE(is_saved_though_its_authority_falls_silent_and_another_seat_dies(5));
+}
+
+TEST(Divergence, AMatchGetsThatResultWithOnlyOneSiteToSpareToo) {
+  const bool saved = is_saved_though_its_authority_falls_silent_and_another_seat_dies(4);
   KNOWN_BUG("K6") EXPECT_TRUE(saved);
 }
 
