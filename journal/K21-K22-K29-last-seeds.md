@@ -29,3 +29,31 @@ The refusals' leads set the clock back. Ticks are not given twice, so it then ha
 **Fix.** Heads do not count towards that while the clock has no tick to give. Clients of 0.4 and earlier keep the fault.
 
 **Test.** `Clock.SettlesThoughItsRoundTripWasMeasuredThroughAQueueThatHasGone`. Three stories that narrowed a player's line showed nothing, since the round trip is a median of five probes.
+
+## K21: the shallow buffer
+
+Two things kept a player from confirmed ticks. It was always served last, and the few frames that did bring one leaned on earlier ones that had been dropped.
+Now the order of serving turns while anybody loses datagrams, and a dear confirmed view on a lossy path leans only on its own frame or an acknowledged one. Over 20 seeds the longest wait went from 2.6-5.8 s to 0.4-0.6 s.
+
+**What failed.** Turning the order alone left up to 1.4 s. So did giving each player its own phase of confirmations, since the last was still last.
+
+**Cost.** The loss is now shared, so the rule of [K23](K23-needless-and-missing-handoffs.md) sees it, and such a match tries one other relay. `LongWait.WhenTheRelaysBuffer...` required
+that the crash was the only change of authority, and now allows one more.
+
+## K22 and K21: heirs behind queues
+
+No seed showed these often enough, so 1,200 scripted runs narrowed one or two heirs' lines, and crashed or drained the authority. Sixteen waited over 5 s. After the first four cures none of 2,700 did, but a
+finer grid round the worst found 8 in 384. After the fifth, the worst of the 192 of those that were read again was 3.9 s.
+
+| Cause | Cure | Story (`LongWait.`) |
+|---|---|---|
+| A seat behind a queue of 2 s had no handicap, and won twice running | Queues on all its trunks count as loss does. An authority also passes over a queued heir | `WhenTheFirstHeirIsBehindALongQueue` |
+| A draining seat was let go, though the majority then needed a queued one | Such a seat does not count as staying | `WhenADrainWouldLeave...` |
+| Players who were gathering a large first view never counted as starving | They do while the authority's own line is in doubt | `WhenTwoHeirsLinesAreTooNarrow...` |
+| Two narrow relays passed a match to and fro | A relay that is avoided comes last among heirs | The same |
+| A lasting queue became the pair's distance, and support of 2 s was promised through it (also seed 20032882) | A distance is at most 450 ms | `WhenTheAuthorityFailsJustAfter...`, `WhenTwoHeirsQueuesGrow...` |
+
+**Cost.** Across round trips of over 900 ms no lease holds, where play used to limp on. A drain with no site to spare waits while a seat that its match needs is 250 ms slower than it has been.
+
+**Still open in K21.** A run of lost frames, as above. In seed 25080263 with `--entries` (1,121 ms), a player's first view went down a dead path, and the next waited for the same back-off.
+In 20018571 (1,137 ms) the relay that carried a player's frames finished its drain just then. Neither has a story. The five seeds of 0.4.0 under K22 cannot be replayed, so that these cures cover them is not shown.

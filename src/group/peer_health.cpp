@@ -120,7 +120,8 @@ void PeerHealth::count(std::uint8_t number) {
 void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
   if (!pulse.echo) return;
   const Instant sent = instant_of(pulse.echo->stamp, arrival);
-  if (arrival - sent > 2 * kPairIdleAfter) return;  // A stamp from the future looks like this too.
+  queued_ = arrival - sent > 2 * kPairIdleAfter;
+  if (queued_) return;  // A stamp from the future looks like this too.
 
   // Our pulse arrived no sooner than it was sent, so this ends no later than the promise does.
   Instant& until = granted_[pulse.term == granted_[0].term ? 0 : 1].until;
@@ -131,7 +132,10 @@ void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
   const bool believed = !std::exchange(measured_, true) || trip < distance_;
   distance_ = believed ? trip : distance_ + (std::min(trip, distance_ + kMarginMax) - distance_) / 256;
 
+  distance_ = std::min(distance_, kDistanceMax);
   queue_ = trip - distance_;
+  least_trip_ = std::min(least_trip_, trip);
+  queued_ = trip > least_trip_ + kHarmAfter;
 
   if (sent <= echoed_) return;
   // Threads that stall in turn are deaf in every pulse, and yet each does hear the other.

@@ -7,6 +7,7 @@
 #include "base/recent_peak.h"
 #include "base/wire.h"
 #include "group/moment.h"
+#include "group/timing.h"
 #include "trunk/trunks.h"
 
 namespace tw {
@@ -67,7 +68,8 @@ class PeerHealth {
     kLost,       ///< It is silent, or does not hear us, and our support for it has run out.
   };
 
-  PeerHealth(Peer peer, std::uint32_t own_run, Duration distance) : peer_(peer), distance_(distance) {
+  PeerHealth(Peer peer, std::uint32_t own_run, Duration distance)
+      : peer_(peer), distance_(std::min(distance, timing::kDistanceMax)), least_trip_(distance_) {
     term_.run = own_run;
   }
 
@@ -105,6 +107,8 @@ class PeerHealth {
   [[nodiscard]] bool is_delayed() const { return delayed_; }
   /// And neither thread's stalls explain that either.
   [[nodiscard]] bool is_line_delayed() const { return line_delayed_; }
+  /// The last round trip was much longer than it has been, even if that is now taken for the distance.
+  [[nodiscard]] bool is_queued() const { return queued_; }
   /// By its own account.
   [[nodiscard]] bool is_link_full() const { return link_full_; }
 
@@ -190,6 +194,8 @@ class PeerHealth {
   bool recovering_ = false;  ///< From an outage, which says nothing of how late pulses usually are.
   bool delayed_ = false;
   bool line_delayed_ = false;
+  bool queued_ = false;
+  Duration least_trip_;
   RecentPeak delay_;
   Duration queue_{};  ///< What the last round trip took beyond the distance.
   Duration peer_stall_{};

@@ -74,7 +74,10 @@ seat::Doubt Follower::doubt() const {
   const Seating& seating = group_.log().seating();
   // Our own line is what all our trunks have in common.
   const bool line_is_bad = std::ranges::all_of(seating.members(), [&](SeatId seat) {
-    return seat == group_.self() || group_.reach(seat).peer->is_losing();
+    if (seat == group_.self()) return true;
+    const PeerHealth& peer = *group_.reach(seat).peer;
+    // A pair that was idle has only a distance to go by, which may have been measured through the queue.
+    return peer.is_losing() || peer.is_queued() || peer.distance() > timing::kAnswerMax;
   });
   const int handicap = turns_ + (group_.condition.fit ? 0 : kUnfitHandicap) +
                        (line_is_bad ? kSlowHandicap : 0) + (group_.condition.leaving ? 1 : 0);

@@ -13,6 +13,9 @@ inline constexpr Duration kPulsePeriod = 18ms;
 inline constexpr Duration kMarginMin = 60ms;
 /// The most is this less three round trips, which leaves time to resume within a second.
 inline constexpr Duration kMarginMax = 600ms;
+/// A longer round trip is a queue, however long it lasts. Support that covered it would outlast the queue,
+/// and bind a standby to a dead authority for over a second.
+inline constexpr Duration kDistanceMax = 450ms;
 /// Stalls have a long tail, so the margin is this many times the longest that was seen.
 inline constexpr int kMarginPerStall = 4;
 /// A machine that has stalled will do so again, so the margin that it earned wears off slowly.

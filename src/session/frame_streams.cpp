@@ -349,8 +349,10 @@ void FrameStreams::choose_reference(PlayerIndex player, const Terms& terms, Fram
   // On a path that is full or filling, larger frames would add to the loss.
   const std::int64_t stride_max = stream.controller.rate_limit() > 0 ? down::kStrideMax : kLeaningStrideMax;
   if (best - reference->frame >= stride_max) return;
+  // Of the few dear confirmed views that go, none should be lost with an earlier frame as well as its own.
+  const bool precious = stream.confirms_less && !shape.confirms_only_cheaply && stream.controller.loss() > 0;
   const bool wary =
-      terms.stride > 1 || shape.stride > stride_max ||
+      precious || terms.stride > 1 || shape.stride > stride_max ||
       (terms.lossy && frame.value % kLossyFramesPerWholeView == 0 && !stream.controller.is_worsening());
   // Frames that are not acknowledged in their usual time may be lost, or may have gone down a dead path.
   const bool overdue =

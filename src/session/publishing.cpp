@@ -13,17 +13,27 @@ constexpr Duration kEndTakesEffect = 80ms;
 constexpr Duration kEndPeriod = 120ms;
 /// An authority that has made no frame for this long cannot make any.
 constexpr Duration kFramesGoneAfter = 200ms;
+/// The golden section of 2^32. Its multiples go round evenly, and so does every nth of them.
+constexpr std::uint32_t kGoldenTurn = 0x9e3779b9;
 
 }  // namespace
 
 /// A full buffer drops the end of a burst, so those whose frames do not arrive go first, by how long they
-/// have waited.
+/// have waited. It may also drop only the larger frames, which are those that confirm a tick. So while
+/// anybody loses some, the rest take turns to be last, in a sequence that no rhythm of frames can match.
 Sessions::Order Sessions::serving_order() const {
   Order order{};
   std::size_t wanting = 0;
+  bool losing = false;
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     order[player] = player;
     if (streams_.is_wanting(player)) std::swap(order[wanting++], order[player]);
+    losing = losing || streams_.controller(player).loss() > 0;
+  }
+  if (losing) {
+    const std::span rest = std::span(order).first(player_count()).subspan(wanting);
+    const std::uint32_t turn = bodies_.number().value * kGoldenTurn;
+    std::ranges::rotate(rest, rest.begin() + (std::ssize(rest) * turn >> 32));
   }
   std::ranges::sort(std::span(order).first(wanting), {}, [&](PlayerIndex player) {
     return std::pair{sessions_[player].acked_at, player};

@@ -54,7 +54,11 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
 
 const Standby* HandoffPolicy::heir(RelayId preferred) const {
   const auto drawbacks = [&](const Standby& standby) {
-    return std::tuple{is_cut_off(standby), standby.condition.leaving, !leader_.is_caught_up(standby),
+    return std::tuple{is_cut_off(standby),
+                      standby.condition.leaving,
+                      standby.peer->is_queued(),
+                      membership_.avoids(standby.id.relay),
+                      !leader_.is_caught_up(standby),
                       standby.id.relay != preferred};
   };
   const Standby* best = nullptr;
@@ -117,7 +121,10 @@ bool HandoffPolicy::is_line_stalling() const {
 /// itself, so others are disturbed only if the trunks have shown something too.
 bool HandoffPolicy::starves_players(const Sessions::Service& service) {
   if (is_line_poor() || context_.egress.congested) line_doubted_at_ = now_;
-  const Duration starved = starving_.note(service.starving > 0, now_);
+  // Another authority would begin a large first view again, which is worth it only if our line is in doubt.
+  const bool in_doubt = line_doubted_at_ > now_ - timing::kTenureMin;
+  const Duration starved =
+      starving_.note(in_doubt ? service.served < service.heard : service.starving > 0, now_);
   return starved > timing::kTenureMin &&
          (service.served == 0 || line_doubted_at_ > now_ - starved - timing::kTenureMin);
 }

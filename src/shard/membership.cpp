@@ -147,9 +147,11 @@ void Membership::release_leavers(Instant now) {
     if (!leaver.is_member() || !(leaver.condition.leaving || released) || !is_heard(leaver)) continue;
     const auto stays = [&](SeatId seat) {
       const Standby* const other = leader_.find(seat);
-      // The courier of one that needs it may be the very relay that leaves.
-      return other == nullptr || (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other) &&
-                                  !context_.egress.couriers.carries(other->peer->peer()));
+      // The courier of one that needs it may be the very relay that leaves. And behind a long queue, a seat
+      // seems caught up though it could hardly commit.
+      return other == nullptr ||
+             (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other) &&
+              !context_.egress.couriers.carries(other->peer->peer()) && !other->peer->is_queued());
     };
     if (!seating().is_quorum(stays)) continue;
     if (!released) released_.push_back(leaver.id);
@@ -157,8 +159,8 @@ void Membership::release_leavers(Instant now) {
   }
 }
 
-/// The silent seat of three cannot be replaced yet, so one more death would lose the match. Five seats outlive
-/// that, whatever their states. The group shrinks again as any does that is too large.
+/// The silent seat of three cannot be replaced yet, so one more death would lose the match. Five seats
+/// outlive that, whatever their states. The group shrinks again as any does that is too large.
 void Membership::reinforce(Instant now) {
   constexpr std::size_t kFew = 3;
   constexpr std::size_t kEnough = 5;

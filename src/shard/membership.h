@@ -23,6 +23,9 @@ class Membership {
   void review(const Moment& moment);
   void hear_reply(RelayId from, const between::Reply& reply, Instant now);
   void avoid(RelayId relay, Instant until);
+  [[nodiscard]] bool avoids(RelayId relay) const {
+    return std::ranges::count(avoided_, relay, &Timed::relay) != 0;
+  }
 
   /// Asks placement whether the match or a standby should move, and starts on it.
   void look_for_better(Instant now);

@@ -1,4 +1,5 @@
 // What kept players waiting in the few seeds of a million that failed.
+#include "lab/sim/lines.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
@@ -38,7 +39,7 @@ TEST(LongWait, WhenASuccessorsFirstFramesAreLost) {
 }
 
 // Frames that confirm a tick are the larger, and go to all at once. The buffer drops the last players', who
-// get the frames between, and so are never served first.
+// get the frames between, and so do not seem to be in want.
 TEST(LongWait, WhenTheRelaysBufferIsTooShallowForTheFramesThatConfirm) {
   Layout layout = region();
   layout.sites.resize(3);
@@ -50,10 +51,78 @@ TEST(LongWait, WhenTheRelaysBufferIsTooShallowForTheFramesThatConfirm) {
     stage.guests.emplace_back(stage, ticket, Visitor::Line{{-20, -20}},
                               stage.guests.size() < 2 ? 135ms : 0ms);
   stage.run_for(2s);
+  const Epoch before = stage.roll(created.match).newest().epoch;
   fault::crash(stage, stage.seat(created.match, 0), kForGood);
-  const std::int64_t wait_ms = stage.longest_wait_ms(6s);
-  for (const Guest& guest : stage.guests) EXPECT_EQ(guest.epoch, 2);
-  KNOWN_BUG("K21") EXPECT_LE(wait_ms, 1000);
+  EXPECT_LE(stage.longest_wait_ms(6s), 1000);
+  // The successor may try the other relay, once.
+  for (const Guest& guest : stage.guests) EXPECT_THAT(guest.epoch - before.value, testing::AnyOf(1U, 2U));
+}
+
+// A standby keeps its word, so support that covered a long queue would outlast it.
+TEST(LongWait, WhenTheAuthorityFailsJustAfterLongQueuesHaveDrained) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  for (Node relay = 0; relay < 3; ++relay) fault::degrade(stage, relay, {.delay = 500ms}, 10s);
+  stage.run_for(10500ms);
+  const std::uint32_t frames = stage.guests[0].frames;
+  ASSERT_TRUE(stage.run_until([&] { return stage.guests[0].frames > frames + 10; }, 3s));
+  fault::crash(stage, stage.seat(match, 0), kForGood);
+  const std::int64_t wait_ms = stage.longest_wait_ms(4s);
+  EXPECT_LE(wait_ms, 1000);
+}
+
+/// A match of five seats, of which the first few heirs have a narrow line from now on.
+class NarrowHeirs : public Stage {
+ public:
+  NarrowHeirs(const Prop::Shape& shape, std::size_t heirs, const lab::Bottleneck& line)
+      : Stage(with_five_seats(prop_region(shape))), authority(narrow(heirs, line)) {}
+
+  const Node authority;
+
+ private:
+  static Layout with_five_seats(Layout three) {
+    three.seats = 5;
+    return three;
+  }
+
+  Node narrow(std::size_t heirs, const lab::Bottleneck& line) {
+    const MatchId match = open(lobby(6, {.churn_bytes = 100}));
+    for (std::size_t rank = 1; rank <= heirs; ++rank)
+      fault::throttle(*this, seat(match, rank), line, kForGood);
+    return seat(match, 0);
+  }
+};
+
+TEST(LongWait, WhenTheFirstHeirIsBehindALongQueue) {
+  NarrowHeirs stage({.tick_rate = 30, .view_bytes = 1000}, 1, {150e3, 900ms});
+  stage.run_for(2s);
+  fault::crash(stage, stage.authority, kForGood);
+  EXPECT_LE(stage.longest_wait_ms(10s), 1000);
+}
+
+TEST(LongWait, WhenADrainWouldLeaveTheMajorityBehindLongQueues) {
+  NarrowHeirs stage({.view_bytes = 1000}, 2, {100e3, 900ms});
+  stage.run_for(700ms);
+  fault::drain(stage, stage.authority, kForGood);
+  EXPECT_LE(stage.longest_wait_ms(10s), 1000);
+  stage.heal();
+  EXPECT_TRUE(stage.run_until([&] { return !stage.machines[stage.authority]->is_draining(); }, 10s));
+}
+
+// Such lines carry a standby's traffic, and show nothing until their relays lead.
+TEST(LongWait, WhenTwoHeirsLinesAreTooNarrowForLargeFirstViews) {
+  NarrowHeirs stage({.tick_rate = 128, .view_bytes = 4000}, 2, {500e3, 100ms});
+  fault::drain(stage, stage.authority, kForGood);
+  EXPECT_LT(stage.longest_wait_ms(10s), 5000);
+}
+
+TEST(LongWait, WhenTwoHeirsQueuesGrowOnlyOnceTheyLead) {
+  for (Duration after = 0ms; after <= 600ms; after += 100ms) {
+    NarrowHeirs stage({.tick_rate = 30, .view_bytes = 300}, 2, {150e3, 900ms});
+    stage.run_for(after);
+    fault::drain(stage, stage.authority, kForGood);
+    EXPECT_LT(stage.longest_wait_ms(8s), 5000) << to_ms(after);
+  }
 }
 
 }  // namespace
