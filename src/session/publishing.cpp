@@ -33,7 +33,7 @@ Sessions::Order Sessions::serving_order() const {
   if (losing) {
     const std::span rest = std::span(order).first(player_count()).subspan(wanting);
     const std::uint32_t turn = bodies_.number().value * kGoldenTurn;
-    std::ranges::rotate(rest, rest.begin() + (std::ssize(rest) * turn >> 32));
+    std::rotate(rest.begin(), rest.begin() + (std::ssize(rest) * turn >> 32), rest.end());
   }
   std::ranges::sort(std::span(order).first(wanting), {}, [&](PlayerIndex player) {
     return std::pair{sessions_[player].acked_at, player};

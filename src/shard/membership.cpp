@@ -5,8 +5,7 @@
 namespace tw {
 
 bool Membership::is_heard(const Standby& standby) const {
-  return heard_until_ - standby.asked <
-         timing::kAnswerMax + standby.peer->support_length() - timing::kMarginMin;
+  return standby.is_heard(heard_until_);
 }
 
 bool Membership::is_well(const Standby& standby) const {
