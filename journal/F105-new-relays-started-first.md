@@ -10,6 +10,7 @@
 
 **The second fix,** for an old mesh that is that one site, or that 5%. To the new relays it is exactly a new mesh in which some have not started, so the old ones have to notice. They open the probes
 of relays that their file lacks. If two of those have yet to learn the mesh's past, they deny nothing until they reload. A removed relay that still runs knows the past, and does not count.
+At first any mesh did so, and one whose edit was taken back never caught up while the new relays ran on. Now only a mesh that they could overlook does.
 
 **Still wrong.** If the new relays cannot reach the old, or have been down for two minutes. Each side then sees just what it would in a mesh where it is right. Only refusing matches in a new mesh until every site
 has run would cure it, and 0.4.0 takes them.

@@ -6,4 +6,5 @@
 
 **Cause.** A relay with room to spare owes its oldest recordings to another that has room, and the only such relay is stopping too.
 
-**Still open.** Exiting with 0 would be F90 again, since a relay cannot tell a restart from a removal. Pushing the recordings into full homes would displace newer ones. Why two runs took two minutes was not traced.
+**Still open.** Exiting with 0 would be F90 again, since a relay cannot tell a restart from a removal. Pushing the recordings into full homes would displace newer ones. The second minute was probably that of [F142](F142-new-relay-cannot-drain.md).
+`UnevenSites.AllOfTheLargeSiteStopsPromptlyThoughTheOthersAreFull` is expected to fail.

@@ -10,6 +10,8 @@
 
 **What I dropped, on paper.** Adding the step as the date is read. Each restart would have moved it on, and passed that to the others.
 
+**What it broke.** A `layout` that the operator had deleted came back within 5 s, before the reload that was to give results up. It is no longer written again for the expiry alone (`LayoutFile.ThatWasDeletedIsNotWrittenAgain...`).
+
 **Cost.** With a retention, `layout` is synced every 5 s. In its last 10 s a result is `unavailable` while two of its homes are down.
 
 **Test.** `Expiry.WhatWentJustBeforeAStopStaysGoneUnderALongerRetention`, which failed before.

@@ -7,6 +7,6 @@
 **Cause.** The store made the folder again, and kept its lock on the deleted one.
 
 **Fix.** Whenever it opens its file, the store checks that the folder it has locked is the one at that path, and otherwise locks that. If another relay was quicker, its jobs fail and say so.
-`layout` needed nothing: since F1 it is written again whenever the store reports damage.
+`layout` and the recordings share that lock since [F145](F145-layout-in-anothers-folder.md).
 
 **Test.** `RemadeFolder.IsLockedAsTheFirstWas`.

@@ -17,7 +17,8 @@ That costs up to three more pieces on the trunks for each recorded match.
 
 I dropped two designs on paper. Making the result wait for the piece breaks the promise that results never wait for a recording. A third copy on disk would leave fragments that count as recordings.
 
-**Still open.** The end is lost if no home but the two that crash gets its datagram.
+**Still open.** The end is lost if no home but the two that crash gets its datagram. The result and the piece go to different files, so only a result that waits for the piece could rule that out.
+`RecordedMatches.KeepTheirEndThoughTheOnlyTwoRelaysInReachCrashAtTheSave` is expected to fail.
 
 **Tests.** `RecordedMatches.GetTheirSecondCopyBackWhileAnotherHomeIsDown`, `Absences.OfAHomeHoldUpMendingForMinutesOnly` and `Refusals.ByEveryHomeLeavePiecesOnTheSeatsOwnDisks`.
 Only the script shows the sync. `KeepTheirEndThoughTheTwoSeatsThatSawItCrashAtTheSave` shows the end.

@@ -13,6 +13,11 @@
 
 **A wrong guess.** The README blamed a sender's date, which a home takes while it has no agreed calendar. But that is a median too, so no single calendar can move it.
 
-**Still open.** No fix was tried. Dating by the latest calendar that could be the median of all sites would cure the second row. But then one calendar that is ahead would keep results past their retention while two sites are down.
+**Fix,** of the second row. The calendars that could be the median of all sites, by what the silent ones would say, must be within an hour. Otherwise there is no agreed date, and a copy gets its date once there is.
 
-**Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`, of which two are expected to fail.
+**Cost.** While two sites of five are down, one wrong calendar holds up expiry, and is not named by `mesh check`.
+
+**Still open.** If every site that is up is wrong alike, only dating nothing without a majority would help, and that stops expiry for as long as most sites are down. And 0.2.1's dates have long been given new checksums, so they cannot be told from sound ones.
+I considered letting a copy that was never due outweigh two marks. But an undated backup is dated anew, and would bring its results back.
+
+**Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`. The one for the second row failed before, and two are expected to fail.

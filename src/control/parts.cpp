@@ -109,6 +109,7 @@ reply::Status Parts::status() const {
                        .shards = capacity_.reports(),
                        .counters = context.counters};
   for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
+  std::ranges::copy(context.custody.stranded_without(), std::back_inserter(status.awaited));
   status.recordings = recorder.figures;
   upkeep_.describe(status);
   for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));

@@ -52,7 +52,8 @@ void HandOver::sweep_on() {
   if (pieces_short_ != figures_.pieces_short) swept_clean_ = false;
   if (!sweep && !swept_clean_ && host_.now() >= sweep_at_) {
     pieces_short_ = figures_.pieces_short;
-    sweep.emplace(host_, outbox_, figures_, Sweep::Leaving{copied_});
+    if (audit_ == 0) audit_ = host_.new_question();
+    sweep.emplace(host_, outbox_, figures_, Sweep::Leaving{copied_, audit_});
   }
   if (!sweep) return;
   sweep->advance();

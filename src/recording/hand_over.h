@@ -43,6 +43,7 @@ class HandOver {
   std::uint64_t pieces_short_ = 0;  ///< When the last sweep began. A later one may be on our disk alone.
   std::size_t owed_ = 0;            ///< By the last sweep that ended.
   std::set<MatchId> copied_;
+  std::uint64_t audit_ = 0;  ///< The same for all its sweeps.
   int copying_sweeps_ = 0;
 
   std::size_t most_safe_ = 0;

@@ -51,8 +51,10 @@ struct Offered {
 struct Seek {
   Question question = 0;
   MatchId match;
+  /// Set by a relay that is about to leave its own copy behind. Pieces are checked once for each such number.
+  std::uint64_t audit = 0;
 
-  void fields(auto& io) { io(question, match); }
+  void fields(auto& io) { io(question, match, audit); }
 };
 
 struct Holdings {

@@ -53,11 +53,14 @@ bool is_too_old_for(const Holdings& theirs, const Holdings& ours) {
   return theirs.evicted && ours.age_us >= theirs.kept_age_us;
 }
 
+bool is_full_on_a_like_budget(const Holdings& theirs, const Holdings& ours) {
+  return !theirs.room.has_spare() && theirs.room.allowed_bytes >= ours.room.allowed_bytes / 4 * 3;
+}
+
 /// A home that is full, and has about as much room as we have, evicted it for its age. Further copies go only
 /// into spare room, where they displace nothing.
 bool shows_age(const Holdings& theirs, const Holdings& ours) {
-  return is_too_old_for(theirs, ours) && theirs.spans.empty() && !theirs.room.has_spare() &&
-         theirs.room.allowed_bytes >= ours.room.allowed_bytes / 4 * 3;
+  return is_too_old_for(theirs, ours) && theirs.spans.empty() && is_full_on_a_like_budget(theirs, ours);
 }
 
 /// Adds other relays that stay, until there are `count`. Each match starts at a relay of its own.
@@ -140,6 +143,13 @@ std::vector<RelayId> Sweep::silent_in(const Check& check) const {
   return silent;
 }
 
+void Sweep::seek(RelayId relay, Question question, const MatchId& match) {
+  const auto* const leaving = std::get_if<Leaving>(&purpose_);
+  // Our own pieces are checked as they are copied.
+  host_.send(relay,
+             {Task{Seek{question, match, leaving != nullptr && relay != host_.self() ? leaving->audit : 0}}});
+}
+
 void Sweep::ask_about_checks() {
   const Duration waited = host_.now() - checks_began_at_;
   std::erase_if(checks_, [&](const auto& entry) {
@@ -152,7 +162,7 @@ void Sweep::ask_about_checks() {
       ++tally_.owed;
       return true;
     }
-    for (const RelayId relay : silent) host_.send(relay, {Task{Seek{question, check.match}}});
+    for (const RelayId relay : silent) seek(relay, question, check.match);
     return false;
   });
   ask_at_ = checks_.empty() ? kLongAgo : host_.now() + kRepeatPeriod;
@@ -187,9 +197,9 @@ std::vector<RelayId> Sweep::takers_in(const Check& check, bool old) const {
     const auto heard = check.heard.find(keeper);
     if (heard == check.heard.end()) return true;
     const Holdings& theirs = heard->second;
+    if (theirs.leaving) return true;
     // It did not keep what we gave it.
-    if (leaving != nullptr && (theirs.leaving || (theirs.evicted && leaving->copied.contains(check.match))))
-      return true;
+    if (leaving != nullptr && theirs.evicted && leaving->copied.contains(check.match)) return true;
     const bool needs_spare =
         theirs.spans.empty() && (old || is_too_old_for(theirs, check.heard.at(host_.self())));
     return theirs.room.allowed_bytes == 0 || (needs_spare && !theirs.room.has_spare());
@@ -199,6 +209,16 @@ std::vector<RelayId> Sweep::takers_in(const Check& check, bool old) const {
     return std::pair{theirs.spans.empty(), !theirs.room.has_spare()};
   });
   return takers;
+}
+
+/// With none down, leaving or short of disk, so that no wait could bring room.
+bool Sweep::are_all_others_full(const Check& check) const {
+  return std::ranges::all_of(host_.mesh().relays, [&](const Relay& relay) {
+    const auto heard = check.heard.find(relay.id);
+    return relay.entry || relay.id == host_.self() ||
+           (heard != check.heard.end() && !heard->second.leaving &&
+            is_full_on_a_like_budget(heard->second, check.heard.at(host_.self())));
+  });
 }
 
 /// Returns false if it has yet to hear enough.
@@ -222,13 +242,12 @@ bool Sweep::conclude(const Check& check) {
     std::vector<RelayId>& keepers = checks_.at(ours.question).keepers;
     const std::size_t asked = keepers.size();
     add_stand_ins(host_, check.match, keepers, host_.mesh().relays.size());
-    for (const RelayId relay : std::span(keepers).subspan(asked))
-      host_.send(relay, {Task{Seek{ours.question, check.match}}});
+    for (const RelayId relay : std::span(keepers).subspan(asked)) seek(relay, ours.question, check.match);
   }
   const auto is_excused = [&](RelayId relay) { return is_leaving() && !takers.empty() && is_overdue(relay); };
   if (!std::ranges::all_of(silent_in(check), is_excused)) return false;
-  // Ours is soon to follow only if we are full too: the relays of a larger site fill more slowly.
-  if (old && takers.empty() && !ours.room.has_spare()) {
+  // Ours is soon to follow only if we are full too: new relays, and those of a larger site, fill later.
+  if (old && takers.empty() && (!ours.room.has_spare() || are_all_others_full(check))) {
     ++tally_.safe;
     return true;
   }

@@ -18,6 +18,7 @@ class Sweep {
   /// One copy of every recording, on a relay that stays.
   struct Leaving {
     std::set<MatchId> copied;  ///< By earlier sweeps.
+    std::uint64_t audit = 0;   ///< Seek::audit.
   };
   using Purpose = std::variant<Mending, Leaving>;
 
@@ -60,6 +61,8 @@ class Sweep {
   [[nodiscard]] std::vector<RelayId> silent_in(const Check& check) const;
   [[nodiscard]] std::vector<const Holdings*> copies_in(const Check& check) const;
   [[nodiscard]] std::vector<RelayId> takers_in(const Check& check, bool old) const;
+  [[nodiscard]] bool are_all_others_full(const Check& check) const;
+  void seek(RelayId relay, Question question, const MatchId& match);
   void ask_about_checks();
   bool conclude(const Check& check);
   void ask_own_disk(Task task);

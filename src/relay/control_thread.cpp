@@ -33,7 +33,7 @@ ControlThread::ControlThread(Setup setup)
       plane_({setup.self, fresh_secret(), setup.lineage}, setup.mesh, setup.games, *this, net::now()),
       disk_(std::make_unique<DiskThread>(std::move(setup.store), doorbell_)),
       recording_store_(std::make_unique<RecordingThread>(std::move(setup.recording_store), doorbell_)),
-      layout_(std::make_unique<LayoutWriter>(LayoutRecord(setup.data))),
+      layout_(std::move(setup.layout)),
       cpus_(std::move(setup.cpus)),
       real_time_(setup.real_time),
       port_counters_(setup.shard_ports.size()) {

@@ -27,7 +27,7 @@ class ControlThread final : private ControlHost {
     std::vector<int> cpus;
     bool real_time = false;  ///< Its shards may take precedence.
     std::unique_ptr<Store> store;
-    std::filesystem::path data;  ///< For the LayoutRecord.
+    std::unique_ptr<LayoutWriter> layout;
     Lineage lineage;
     std::unique_ptr<RecordingStore> recording_store;
     std::unique_ptr<net::Port> control_port;

@@ -1,6 +1,6 @@
 // Format 1 is a line for each relay: its id, name and site. Format 2 has such lines under headings:
 //
-//   layout 2 known whole        the format, Lineage::past, and `refilling` or `whole`
+//   layout 2 known whole        the format, Lineage::past, and `whole`, `refilling` or `stranded`
 //   expired 1790000005          Expiry::possible_s, unless it is 0
 //   certain 1790000000 0        the rest of it, likewise
 //   met 4 1234                  each of Lineage::first_runs
@@ -18,6 +18,7 @@
 #include <cstdio>
 #include <fstream>
 #include <functional>
+#include <iomanip>
 
 #include "store/directory.h"
 #include "store/sqlite_store.h"
@@ -60,7 +61,9 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   words >> word >> format >> past >> disk;
   const auto* const known = std::ranges::find(kPasts, past);
   if (word != "layout" || format != 2 || known == kPasts.end()) return std::nullopt;
-  Lineage lineage{.past = static_cast<Lineage::Past>(known - kPasts.begin()), .refilling = disk != "whole"};
+  Lineage lineage{.past = static_cast<Lineage::Past>(known - kPasts.begin()),
+                  .refilling = disk != "whole",
+                  .stranded = disk == "stranded"};
   if (words >> word && word == "expired") words >> lineage.expiry.possible_s >> word;
   if (word == "certain") words >> lineage.expiry.certain_s >> lineage.expiry.corrections >> word;
   for (std::uint16_t id = 0; word == "met" && words >> id; words >> word)
@@ -78,6 +81,13 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   return lineage;
 }
 
+/// Not if the file has been deleted, cut to nothing or wiped.
+bool has_results(const fs::path& folder) {
+  std::string word;
+  std::ifstream(results_in(folder)) >> std::setw(7) >> word;
+  return word == "SQLite";
+}
+
 std::string text_of(const Roster& roster) {
   std::string text = fmt::format("roster {}\n", unsigned{roster.copies});
   for (const Roster::Site& site : roster.sites) {
@@ -89,12 +99,16 @@ std::string text_of(const Roster& roster) {
 
 }  // namespace
 
-Lineage LayoutRecord::read(const Mesh& mesh) const {
-  if (is_absent()) return {};
-  leave_trace();
+std::optional<Lineage> LayoutRecord::parse(const Mesh& mesh) const {
   std::ifstream words(file_);
-  const std::optional<Lineage> lineage =
-      std::isdigit(words.peek()) != 0 ? read_format_1(words, mesh) : read_format_2(words);
+  return std::isdigit(words.peek()) != 0 ? read_format_1(words, mesh) : read_format_2(words);
+}
+
+Lineage LayoutRecord::read(const Mesh& mesh) const {
+  // Whoever deletes it gives up what we would be refilled with, too.
+  if (is_absent()) return {.refilling = !is_deleted()};
+  leave_trace();
+  const std::optional<Lineage> lineage = parse(mesh);
   if (!lineage || lineage->past == Lineage::Past::kUnreadable) {
     spdlog::warn("layout_unreadable file={} advice=\"if no other relay has its own, delete it and restart\"",
                  file_.string());
@@ -104,7 +118,9 @@ Lineage LayoutRecord::read(const Mesh& mesh) const {
 
 bool LayoutRecord::write(const Lineage& lineage) const {
   std::string text = fmt::format("layout 2 {} {}\n", kPasts.at(static_cast<std::size_t>(lineage.past)),
-                                 lineage.refilling ? "refilling" : "whole");
+                                 lineage.stranded    ? "stranded"
+                                 : lineage.refilling ? "refilling"
+                                                     : "whole");
   const auto [possible_s, certain_s, corrections] = lineage.expiry;
   if (possible_s != 0) text += fmt::format("expired {}\n", possible_s);
   if (certain_s != 0 || corrections != 0) text += fmt::format("certain {} {}\n", certain_s, corrections);
@@ -114,6 +130,7 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   for (const Roster& roster : lineage.former) text += text_of(roster);
   text += "end\n";
 
+  if (folder_.claim()) return false;
   const fs::path draft = file_.string() + ".new";
   const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) return false;
@@ -143,7 +160,7 @@ bool LayoutRecord::is_deleted() const {
 
 bool LayoutRecord::note_lost_results(const Mesh& mesh) const {
   std::error_code error;
-  if (fs::exists(results_in(file_.parent_path()), error) || !fs::is_regular_file(file_, error)) return true;
+  if (has_results(file_.parent_path()) || !fs::is_regular_file(file_, error)) return true;
   Lineage lineage = read(mesh);
   return std::exchange(lineage.refilling, true) || write(lineage);
 }
@@ -155,9 +172,8 @@ std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, R
   if (me.entry || file_.parent_path().filename() != me.name || fs::exists(file_, error)) return std::nullopt;
   for (const fs::path& folder : fs::directory_iterator(file_.parent_path().parent_path(), error)) {
     const std::string name = folder.filename();
-    if (std::ranges::count(mesh.relays, name, &Relay::name) != 0) continue;
     if (!fs::is_regular_file(LayoutRecord(folder).file_, error)) continue;
-    const Lineage lineage = LayoutRecord(folder).read(mesh);
+    const Lineage lineage = LayoutRecord(folder).parse(mesh).value_or(Lineage{});
     for (const Roster::Site& site : lineage.current.sites) {
       if (std::ranges::count(site.relays, Roster::Member{self, name}) != 0) return folder;
     }
@@ -167,6 +183,13 @@ std::optional<fs::path> LayoutRecord::folder_before_renaming(const Mesh& mesh, R
 
 std::string LayoutRecord::refusal_for(std::string_view objection) const {
   return fmt::format("{}. To give those results up instead, delete {}", objection, file_.string());
+}
+
+std::string LayoutRecord::doubt_about_entries() const {
+  if (std::isdigit(std::ifstream(file_).peek()) == 0) return "";
+  return ". Release 0.4.0 did not record which relays were entry relays: if these were, list them as such "
+         "for this "
+         "first start";
 }
 
 void LayoutWriter::submit(Lineage lineage) {
@@ -179,10 +202,14 @@ void LayoutWriter::run(DiskWorker<State>::Shared& state, const std::stop_token& 
   pthread_setname_np(pthread_self(), "tw-layout");
   const auto is_waiting = [&] { return state.waiting.has_value(); };
   std::unique_lock lock(state.mutex);
+  Lineage last;
   for (bool failing = false; state.submitted.wait(lock, stop, is_waiting);) {
     Lineage lineage = *std::exchange(state.waiting, std::nullopt);
     lock.unlock();
-    const bool written = state.record.write(lineage);
+    // The expiry moves all the time, and the operator needs a moment between deleting the file and reloading.
+    const bool expiry_alone = std::exchange(last.expiry, lineage.expiry) != lineage.expiry && last == lineage;
+    const bool written = (expiry_alone && state.record.is_deleted()) || state.record.write(lineage);
+    if (written) last = lineage;
     lock.lock();
     if (!std::exchange(failing, !written) && failing && !state.abandoned) spdlog::warn("layout_not_recorded");
     if (failing && !state.submitted.wait_for(lock, stop, kRetryPeriod, is_waiting) && !stop.stop_requested())

@@ -7,13 +7,14 @@
 
 #include "control/custody/lineage.h"
 #include "relay/disk_worker.h"
+#include "store/data_folder.h"
 
 namespace tw {
 
 class LayoutRecord {
  public:
-  explicit LayoutRecord(const std::filesystem::path& directory)
-      : file_(directory / "layout"), trace_(directory / "layout-written") {}
+  explicit LayoutRecord(const DataFolder& folder)
+      : folder_(folder), file_(folder.path() / "layout"), trace_(folder.path() / "layout-written") {}
 
   /// `mesh` tells which relays are entry relays, which the first format does not.
   [[nodiscard]] Lineage read(const Mesh& mesh) const;
@@ -21,7 +22,7 @@ class LayoutRecord {
   [[nodiscard]] bool write(const Lineage& lineage) const;
   /// By the operator.
   [[nodiscard]] bool is_deleted() const;
-  /// Before the store is opened, which makes a file of results if there is none. If there is none, the record
+  /// Before the store is opened, which makes a file of results if there is none. If none is left, the record
   /// stops saying that the disk is whole. Returns false if it should, and cannot be written.
   [[nodiscard]] bool note_lost_results(const Mesh& mesh) const;
   /// If there is no record here: the folder beside ours in which the relay kept one under another name.
@@ -29,11 +30,15 @@ class LayoutRecord {
                                                                             RelayId self) const;
   /// With the way round it.
   [[nodiscard]] std::string refusal_for(std::string_view objection) const;
+  /// To add to an objection at a start. Empty unless the record is of the first format.
+  [[nodiscard]] std::string doubt_about_entries() const;
 
  private:
+  [[nodiscard]] std::optional<Lineage> parse(const Mesh& mesh) const;
   [[nodiscard]] bool is_absent() const;
   void leave_trace() const;
 
+  DataFolder folder_;
   std::filesystem::path file_;
   std::filesystem::path trace_;
 };

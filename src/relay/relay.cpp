@@ -13,8 +13,8 @@
 namespace tw {
 namespace {
 
-std::unique_ptr<Store> open_store(const std::filesystem::path& directory) {
-  auto opened = open_sqlite_store(directory);
+std::unique_ptr<Store> open_store(const DataFolder& folder) {
+  auto opened = open_sqlite_store(folder);
   if (const std::string* const why = std::get_if<std::string>(&opened)) throw std::runtime_error(*why);
   return std::get<std::unique_ptr<Store>>(std::move(opened));
 }
@@ -54,20 +54,21 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
     }
   }
   setup.watcher = settings.watcher;
-  LayoutRecord layout(settings.data);
+  const DataFolder data(settings.data);
+  LayoutRecord layout(data);
   if (const auto folder = layout.folder_before_renaming(*setup.mesh, settings.self)) {
     throw std::runtime_error(LayoutRecord(*folder).refusal_for(
         fmt::format("the relay has been renamed, and its results are still in {}. Move that folder to {}",
                     folder->string(), settings.data.string())));
   }
   const bool up_to_date = layout.note_lost_results(*setup.mesh);
-  setup.store = open_store(settings.data);
-  setup.data = settings.data;
+  setup.store = open_store(data);
+  setup.layout = std::make_unique<LayoutWriter>(layout);
   setup.lineage = layout.read(*setup.mesh);
   setup.lineage.refilling |= !up_to_date;
   if (const auto objection = objection_to(*setup.mesh, setup.lineage, settings.self))
-    throw std::runtime_error(layout.refusal_for(*objection));
-  setup.recording_store = std::make_unique<RecordingStore>(settings.data, settings.recordings_bytes);
+    throw std::runtime_error(layout.refusal_for(*objection + layout.doubt_about_entries()));
+  setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
   parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(layout), std::move(setup));

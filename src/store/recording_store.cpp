@@ -18,6 +18,10 @@ std::uint64_t reserve_of(const fs::space_info& disk) {
   return std::min<std::uint64_t>(RecordingStore::kReserveBytes, disk.capacity / 4);
 }
 
+std::int64_t calendar_us() {
+  return to_us(std::chrono::system_clock::now().time_since_epoch());
+}
+
 /// What a store with no file answers.
 Answer answer_when_bare(const Task& task, bool has_room) {
   if (const auto* const seek = std::get_if<Seek>(&task)) return Holdings{seek->question, true};
@@ -33,9 +37,10 @@ bool brings_a_piece(const Task& task) {
 
 }  // namespace
 
-RecordingStore::RecordingStore(const fs::path& directory, std::uint64_t budget_bytes, MeasureDisk measure,
+RecordingStore::RecordingStore(const DataFolder& folder, std::uint64_t budget_bytes, MeasureDisk measure,
                                Duration read_patience)
-    : path_(directory / "recordings.db"),
+    : folder_(folder),
+      path_(folder.path() / "recordings.db"),
       budget_bytes_(budget_bytes),
       measure_(std::move(measure)),
       salvager_(path_, measure_, read_patience) {}
@@ -48,7 +53,7 @@ TaskDone RecordingStore::execute(std::span<const Task> tasks) {
   } catch (const sqlite::Error& error) {
     usage_.trouble = fmt::format("{}: {}", path_.string(), error.what());
     recover_from(error);
-  } catch (const fs::filesystem_error& error) {
+  } catch (const std::runtime_error& error) {
     usage_.trouble = error.what();
   }
   TaskDone refused{.usage = usage_};
@@ -61,9 +66,10 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
     file_.reset();
     count_as_lost();
   }
+  if (const auto why = file_ ? std::nullopt : folder_.claim()) throw std::runtime_error(*why);
   if (!file_ || salvager_.wants_a_look()) close_and_inspect();
   if (salvager_.has_work()) {
-    if (!file_) file_.emplace(path_, usage_);
+    if (!file_) file_.emplace(path_, usage_, calendar_us());
     salvager_.salvage_into(*file_);
   }
   const bool exists = file_ || fs::exists(path_);
@@ -81,9 +87,8 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
     for (const Task& task : tasks) answers.push_back(answer_when_bare(task, has_room));
     return answers;
   }
-  if (!file_) file_.emplace(path_, usage_);
-  std::vector<Answer> answers =
-      file_->execute(tasks, to_us(std::chrono::system_clock::now().time_since_epoch()));
+  if (!file_) file_.emplace(path_, usage_, calendar_us());
+  std::vector<Answer> answers = file_->execute(tasks, calendar_us());
   if (file_->has_moved()) throw sqlite::Error(SQLITE_IOERR, "it or its log was deleted");
   if (ours > std::max(usage_.bytes, usage_.allowed_bytes)) file_->give_back();
   return answers;

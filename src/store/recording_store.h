@@ -1,6 +1,7 @@
 // Where a relay keeps recordings: a file of their own beside the results, which gives way to them.
 #pragma once
 
+#include "store/data_folder.h"
 #include "store/recordings_file.h"
 
 namespace tw {
@@ -12,8 +13,8 @@ class RecordingStore {
   /// Recordings shrink to keep this much of the disk free, or a quarter of a small one.
   static constexpr std::uint64_t kReserveBytes = 2ULL << 30;
 
-  RecordingStore(const std::filesystem::path& directory, std::uint64_t budget_bytes,
-                 MeasureDisk measure = measure_disk, Duration read_patience = kReadPatience);
+  RecordingStore(const DataFolder& folder, std::uint64_t budget_bytes, MeasureDisk measure = measure_disk,
+                 Duration read_patience = kReadPatience);
 
   /// With no tasks, it still gives back room that the disk has come to need.
   recording::TaskDone execute(std::span<const recording::Task> tasks);
@@ -25,6 +26,7 @@ class RecordingStore {
   bool give_up_a_wreck();
   void count_as_lost();
 
+  DataFolder folder_;
   std::filesystem::path path_;
   std::uint64_t budget_bytes_;
   MeasureDisk measure_;

@@ -22,6 +22,9 @@ constexpr std::int64_t kPageBytes = 4096;
 constexpr std::int64_t kPagesShedMax = 4096;
 /// In microseconds since 1970: the year 2112.
 constexpr std::int64_t kWrittenMax = std::int64_t{1} << 52;
+/// Below this, `written` is an earlier release's count of writes. Each is taken to have lasted a second.
+constexpr std::int64_t kCountMax = std::int64_t{1} << 40;
+constexpr std::int64_t kCountedWriteUs = 1'000'000;
 /// Evicted matches are remembered in about a sixteenth of the room, the latest first.
 constexpr std::uint64_t kBytesPerEvictedId = 1024;
 constexpr std::uint64_t kEvictedIdsMin = 1024;
@@ -75,7 +78,6 @@ std::optional<Position> length_in(const MatchId& match, std::int64_t column) {
 
 /// Earlier releases counted writes from 0 in each file, so a wreck's counts go before all of its successor's.
 std::int64_t salvaged_date(std::int64_t written) {
-  constexpr std::int64_t kCountMax = std::int64_t{1} << 40;
   if (written > 0 && written < kCountMax) return written - kCountMax;
   return written < kWrittenMax ? written : 0;
 }
@@ -95,16 +97,26 @@ Span span_in(const sqlite::Rows& rows) {
 
 }  // namespace
 
-RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
+RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage, std::int64_t calendar_us)
     : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE), usage_(usage) {
   check_format();
   database_.run_script(kSettings);
+  if (calendar_us > kCountMax) date_counted_writes(calendar_us);
   last_inherited_ = database_.integer("SELECT max(number) FROM recordings");
   writes_ = database_.integer("SELECT max(written) FROM recordings");
   usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
   database_.watch_log();
   guard_bare_lengths();
   usage_.bytes = database_.integer("PRAGMA page_count") * kPageBytes;
+}
+
+/// Each file began its count at another time, but relays write at like rates and are upgraded together. So
+/// counting back from now gives ages that they can compare.
+void RecordingsFile::date_counted_writes(std::int64_t calendar_us) {
+  const std::int64_t newest = database_.integer("SELECT max(written) FROM recordings");
+  if (newest <= 0 || newest >= kCountMax) return;
+  database_.run("UPDATE recordings SET written = max(?1, ?2 - (?3 - written) * ?4) WHERE written > 0",
+                kCountMax, calendar_us, newest, kCountedWriteUs);
 }
 
 /// `guarded` holds the latest date that we gave. A later one is an earlier release's, with a bare length.
@@ -186,7 +198,7 @@ Answer RecordingsFile::perform(const Seek& seek) {
                     .readable = true,
                     .evicted = evicted,
                     .kept_age_us = evicted ? kept_age_us() : 0};
-  verify(seek.match, *entry);
+  verify(seek, *entry);
   std::vector<Span> held = spans(*entry, {0, std::numeric_limits<Position>::max()});
   held.resize(std::min(held.size(), Holdings::kSpansMax));
   return Holdings{.question = seek.question,
@@ -217,13 +229,15 @@ Answer RecordingsFile::perform(const Pull& pull) {
   return Pulled{pull.question};
 }
 
-void RecordingsFile::verify(const MatchId& match, const Entry& entry) {
-  if (entry.number > last_inherited_ || !verified_.insert(entry.number).second) return;
+void RecordingsFile::verify(const Seek& seek, const Entry& entry) {
+  if (seek.audit == 0 && entry.number > last_inherited_) return;
+  const auto [last, first_time] = verified_.try_emplace(entry.number, seek.audit);
+  if (!first_time && (seek.audit == 0 || std::exchange(last->second, seek.audit) == seek.audit)) return;
   std::vector<std::int64_t> damaged;
   for (sqlite::Rows rows = database_.query(
            "SELECT first, after, checksum, frame, rowid FROM pieces WHERE recording = ?", entry.number);
        rows.next();) {
-    if (checksum_of(match, span_in(rows), rows.blob(3)) != rows.integer(2))
+    if (checksum_of(seek.match, span_in(rows), rows.blob(3)) != rows.integer(2))
       damaged.push_back(rows.integer(4));
   }
   for (const std::int64_t row : damaged) drop_damaged(row);
@@ -407,6 +421,7 @@ bool RecordingsFile::evict_oldest() {
   database_.run(
       "DELETE FROM evicted WHERE rowid <= (SELECT max(rowid) FROM evicted) - ?",
       static_cast<std::int64_t>(std::max(kEvictedIdsMin, usage_.allowed_bytes / kBytesPerEvictedId)));
+  verified_.erase(oldest);
   --usage_.recordings;
   ++usage_.evictions;
   return true;

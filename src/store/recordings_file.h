@@ -2,7 +2,7 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
+#include <map>
 
 #include "recording/messages.h"
 #include "store/salvager.h"
@@ -15,7 +15,7 @@ class RecordingsFile : public Refuge {
   static constexpr std::uint64_t kUsefulBytesMin = 256 * 1024;
 
   /// Makes the file if there is none. It adds to the counters in `usage`, which outlives it.
-  RecordingsFile(const std::filesystem::path& file, recording::Usage& usage);
+  RecordingsFile(const std::filesystem::path& file, recording::Usage& usage, std::int64_t calendar_us = 0);
 
   /// One transaction, which ends by shrinking the file to `usage.allowed_bytes`, or a step toward that. If it
   /// throws, the object is of no further use. Without a calendar, ages are counted in writes.
@@ -38,6 +38,7 @@ class RecordingsFile : public Refuge {
   };
 
   void check_format();
+  void date_counted_writes(std::int64_t calendar_us);
   void guard_bare_lengths();
   void commit();
   bool take_in(const LooseRow& row);
@@ -47,9 +48,8 @@ class RecordingsFile : public Refuge {
   recording::Answer perform(const recording::List& list);
 
   std::optional<Entry> find(const MatchId& match);
-  /// Drops the damaged pieces of one that was in the file when it was opened, the first time that it is
-  /// asked.
-  void verify(const MatchId& match, const Entry& entry);
+  /// Drops the damaged pieces, once for each audit, and once if it was in the file when that was opened.
+  void verify(const recording::Seek& seek, const Entry& entry);
   void drop_damaged(std::int64_t row);
   bool is_evicted(const MatchId& match);
   [[nodiscard]] std::uint64_t age_of(std::int64_t written) const;
@@ -68,7 +68,7 @@ class RecordingsFile : public Refuge {
   sqlite::Database database_;
   recording::Usage& usage_;
   std::int64_t last_inherited_ = 0;
-  std::set<std::int64_t> verified_;  ///< Of the recordings numbered up to that.
+  std::map<std::int64_t, std::uint64_t> verified_;  ///< By number: for which audit it last was.
   /// Dates pieces, and so orders recordings. It follows the calendar, but never back.
   std::int64_t writes_ = 0;
   bool has_written_ = false;  ///< In this transaction.

@@ -28,9 +28,10 @@ std::int64_t calendar_ms() {
 /// Keeps a ResultsFile open through full disks, corruption and deletion.
 class SqliteStore : public Store {
  public:
-  SqliteStore(const fs::path& directory, MeasureDisk measure, Duration read_patience)
-      : path_(results_in(directory)),
-        reserve_(directory / "results.reserve"),
+  SqliteStore(const DataFolder& folder, MeasureDisk measure, Duration read_patience)
+      : folder_(folder),
+        path_(results_in(folder.path())),
+        reserve_(folder.path() / "results.reserve"),
         measure_(std::move(measure)),
         salvager_(path_, measure_, read_patience) {}
 
@@ -39,14 +40,13 @@ class SqliteStore : public Store {
   std::vector<store::Outcome> execute(const std::vector<store::Job>& jobs) override;
 
  private:
-  std::optional<std::string> lock();
   void open();
   store::Space space();
   std::vector<store::Outcome> attempt(const std::vector<store::Job>& jobs,
                                       std::optional<ResultsFile::Refusal> refusal);
   void roll_back();
 
-  std::optional<Directory> locked_;
+  DataFolder folder_;
   fs::path path_;
   Reserve reserve_;
   MeasureDisk measure_;
@@ -55,18 +55,8 @@ class SqliteStore : public Store {
   bool damaged_ = false;  ///< For the next outcome to say.
 };
 
-/// Returns why not. The folder may be another than last time, if that was deleted or mounted over.
-std::optional<std::string> SqliteStore::lock() {
-  const fs::path folder = path_.parent_path();
-  if ((locked_ && locked_->is_at(folder)) || locked_.emplace(folder).lock()) return std::nullopt;
-  const bool in_use = errno == EWOULDBLOCK;
-  locked_.reset();
-  return fmt::format("{}: {}", folder.string(),
-                     in_use ? "another relay is using this data directory" : "cannot open and lock it");
-}
-
 std::optional<std::string> SqliteStore::start() {
-  if (std::optional<std::string> why = lock()) return why;
+  if (std::optional<std::string> why = folder_.claim()) return why;
   try {
     file_.emplace(path_);
   } catch (const results_format::TooNew& error) {
@@ -88,7 +78,7 @@ void SqliteStore::open() {
   if (salvager_.wants_a_look()) file_.reset();
   if (!file_) {
     create_private_directory(path_.parent_path());
-    if (const std::optional<std::string> why = lock()) throw std::runtime_error(*why);
+    if (const std::optional<std::string> why = folder_.claim()) throw std::runtime_error(*why);
     damaged_ |= salvager_.set_aside_if_damaged();
     file_.emplace(path_);
   }
@@ -161,9 +151,10 @@ std::vector<store::Outcome> SqliteStore::execute(const std::vector<store::Job>& 
 
 }  // namespace
 
-std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const fs::path& directory,
+std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const DataFolder& folder,
                                                                     MeasureDisk measure,
                                                                     Duration read_patience) {
+  const fs::path& directory = folder.path();
   std::error_code error;
   try {
     create_private_directory(directory);
@@ -174,7 +165,7 @@ std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const fs::pa
     error = {errno, std::generic_category()};
   if (error) return fmt::format("{}: cannot keep results there: {}", directory.string(), error.message());
 
-  auto store = std::make_unique<SqliteStore>(directory, std::move(measure), read_patience);
+  auto store = std::make_unique<SqliteStore>(folder, std::move(measure), read_patience);
   if (std::optional<std::string> why = store->start()) return std::move(*why);
   return store;
 }

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "control/results/store.h"
+#include "store/data_folder.h"
 #include "store/salvager.h"
 
 namespace tw {
@@ -16,10 +17,10 @@ inline std::filesystem::path results_in(const std::filesystem::path& directory) 
   return directory / "results.db";
 }
 
-/// Opens `directory`/results.db, and makes both if need be. A corrupt file is set aside and a full disk
+/// Opens `folder`/results.db, and makes both if need be. A corrupt file is set aside and a full disk
 /// is tried again with each job, so neither stops a relay. Returns why not if only an operator can help:
 /// the directory is not writable or is in use, or the file's format is newer than this release.
-std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const std::filesystem::path& directory,
+std::variant<std::unique_ptr<Store>, std::string> open_sqlite_store(const DataFolder& folder,
                                                                     MeasureDisk measure = measure_disk,
                                                                     Duration read_patience = kReadPatience);
 

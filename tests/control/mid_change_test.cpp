@@ -50,6 +50,77 @@ TEST(MidChange, AFormerHomeThatLosesItsDiskKeepsTheRelayThatHasTheOtherCopy) {
   EXPECT_TRUE(world.reads_all());
 }
 
+/// Results are saved on London and Amsterdam alone. All stop, and all but London start with a file without
+/// it.
+class Stranding : public Operator {
+ public:
+  Stranding(std::size_t sites, const std::function<void(MemoryStore&)>& harm) : Operator(cities(0, sites)) {
+    const std::vector<RelayId> all = running();
+    for (const RelayId id : std::span(all).subspan(2)) kill(id);
+    save(40);
+    stop({"london", "amsterdam"});
+    harm(machine(amsterdam).disk);
+    rewrite_mesh(cities(1, sites));
+    for (const RelayId id : std::span(all).subspan(1)) {
+      EXPECT_EQ(objection_of(id), std::nullopt);
+      start(id);
+    }
+  }
+
+  std::size_t denials() {
+    return std::ranges::count_if(shards().saved(), [&](const MatchId& match) {
+      return is<reply::NoSuchMatch>(ask(running().back(), request::ReadResult{match}));
+    });
+  }
+
+  const RelayId amsterdam = relay_at("amsterdam");
+};
+
+TEST(MidChange, ARelayThatStartsEmptyWithoutItsFellowHomeKeepsTheMeshWaitingForIt) {
+  for (const std::size_t sites : {3, 5}) {
+    SCOPED_TRACE(sites);
+    Stranding world(sites, [](MemoryStore& disk) { disk = {}; });
+    ASSERT_EQ(world.shards().saved().size(), 40);
+    EXPECT_EQ(world.denials(), 0);
+    restart_whole(world, world.amsterdam);
+    world.run_for(20s);
+    EXPECT_EQ(world.denials(), 0);
+    for (const RelayId id : world.running()) EXPECT_FALSE(world.status(id).caught_up);
+
+    ASSERT_EQ(world.roll_out(cities(0, sites)), 0);
+    world.start(world.relay_at("london"));
+    EXPECT_TRUE(world.all_catch_up());
+    EXPECT_TRUE(world.reads_all());
+  }
+}
+
+TEST(MidChange, SoDoesOneThatFindsItsDiskDamagedUntilTheOperatorGivesUp) {
+  Stranding world(3, [](MemoryStore& disk) {
+    while (!disk.copies().empty()) disk.corrupt(MatchId{disk.copies().begin()->first});
+  });
+  world.run_for(20s);
+  EXPECT_EQ(world.denials(), 0);
+  MemoryStore without_layout = world.machine(world.amsterdam).disk;
+  without_layout.lineage = {.refilling = false};
+  world.restart(world.amsterdam, without_layout);
+  EXPECT_TRUE(world.all_catch_up());
+}
+
+TEST(MidChange, SoDoesOneWhoseOtherFellowWasOnlyCutOff) {
+  Operator world(cities(0, 3));
+  const RelayId paris = world.relay_at("paris");
+  world.machine(paris).cut_off = true;
+  world.save(40);
+  ASSERT_EQ(world.shards().saved().size(), 40);
+  world.stop({"london", "amsterdam"});
+  world.machine(paris).cut_off = false;
+  ASSERT_EQ(world.roll_out(cities(1, 3)), 0);
+  world.restart(world.relay_at("amsterdam"), {});
+  world.run_for(5s);
+  const Reply reply = world.ask(paris, request::ReadResult{*world.shards().saved().begin()});
+  KNOWN_BUG("F139") EXPECT_FALSE(is<reply::NoSuchMatch>(reply));
+}
+
 class Losses : public Operator {
  public:
   explicit Losses(std::size_t count) : Operator(cities(0, 3)), matches_(count) {
@@ -123,12 +194,19 @@ TEST(MidChange, ALoneSiteDeniesNoMatchOfTheRelaysThatStartBeforeItHasReloaded) {
   KNOWN_BUG("F105") EXPECT_EQ(beyond_a_partition, 0);
 }
 
+TEST(MidChange, NewRelaysThatCanFoundNothingLeaveTheOthersSure) {
+  Operator world(cities(0, 3));
+  world.rewrite_mesh(cities(0, 6));
+  world.run_for(3s);
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(world.any(), request::LookUp{numbered_match(1)})));
+}
+
 TEST(MidChange, RelaysThatWereRemovedAndStillRunLeaveTheOthersSure) {
-  Plan plan = cities(0, 3);
-  plan[0].relays = 3;
-  Operator world(plan);
-  ASSERT_EQ(world.roll_out(cities(0, 3)), 0);
-  ASSERT_TRUE(world.all_catch_up());
+  Operator world({{"london", 4}});
+  for (const std::size_t left : {3, 2}) {
+    ASSERT_EQ(world.roll_out({{"london", left}}), 0);
+    ASSERT_TRUE(world.all_catch_up());
+  }
   world.run_for(5s);
   EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(world.any(), request::LookUp{numbered_match(1)})));
 }

@@ -50,6 +50,13 @@ TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileAllAreUp) {
 
 TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileTwoOthersAreDown) {
   save_while_only_the_first_are_up(3);
+  EXPECT_EQ(relays_that_call_it_expired(), 0U);
+  for (const RelayId home : homes) world.machine(home).calendar_error += kRetention;
+  EXPECT_EQ(relays_that_call_it_expired(), homes.size());
+}
+
+TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileAllOthersAreDown) {
+  save_while_only_the_first_are_up(2);
   const std::size_t expired = relays_that_call_it_expired();
   KNOWN_BUG("K8") EXPECT_EQ(expired, 0U);
 }

@@ -1,4 +1,5 @@
 // A copy is owed until a home says that it has one: in a drain, and after an eviction.
+#include "tests/base/known_bug.h"
 #include "tests/recording/recorded.h"
 
 namespace tw::sim {
@@ -152,6 +153,17 @@ TEST(HandOver, ReachesARelayThatIsNoHomeIfNoHomeStays) {
   Node reader = 0;
   while (std::ranges::count(homes, reader) != 0) ++reader;
   EXPECT_EQ(story.verify(match, reader), std::nullopt);
+}
+
+TEST(HandOver, HoldsUpNoRelayThatStartedAfterTheOthersHadDrained) {
+  Recorded story(three_sites());
+  story.run_for(10s);
+  plant(story, 0, 1);
+  for (const Node relay : std::array<Node, 3>{2, 1, 0}) ASSERT_TRUE(drains_within(story, relay, 10s));
+  story.machines[0]->start();
+  story.run_for(2s);
+  const bool prompt = drains_within(story, 0, 20s);
+  KNOWN_BUG("F153") EXPECT_TRUE(prompt);
 }
 
 TEST(Absences, OfAHomeHoldUpMendingForMinutesOnly) {

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "store/directory.h"
 #include "tests/base/scratch.h"
 #include "tests/recording/studio.h"
 
@@ -162,6 +163,27 @@ TEST_F(OnDisk, APieceDamagedWhileTheRelayWasDownIsNeverClaimed) {
   tamper("UPDATE pieces SET frame = zeroblob(100) WHERE after = 100");
   EXPECT_THAT(seek(1).spans, ElementsAre(Span{0, 50}));
   EXPECT_EQ(usage.losses, 1U);
+}
+
+TEST_F(OnDisk, RecordingsOfAnEarlierReleaseHaveAgesThatOtherRelaysCanCompare) {
+  put(1, {0, 1});
+  put(2, {0, 1});
+  // Two relays' counts of their writes may be anything.
+  for (const int first : {1, 10'000'000}) {
+    tamper(fmt::format("UPDATE recordings SET written = {} + 100 * number", first));
+    EXPECT_NEAR(static_cast<double>(seek(1).age_us), 100e6, 50e6);
+    EXPECT_LT(seek(2).age_us, 50'000'000U);
+  }
+}
+
+TEST_F(OnDisk, NoFileIsMadeInAFolderThatAnotherRelayUses) {
+  {
+    const Directory anothers(folder);
+    ASSERT_TRUE(anothers.lock());
+    EXPECT_EQ(put(1, {0, 1}), State::kRefused);
+    EXPECT_FALSE(fs::exists(file));
+  }
+  EXPECT_EQ(put(1, {0, 1}), State::kHeld);
 }
 
 TEST_F(OnDisk, ACorruptOrDeletedFileIsBegunAgain) {

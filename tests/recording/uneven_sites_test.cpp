@@ -1,4 +1,5 @@
 // With equal budgets, the lone relay of a small site is full long before the relays of a large one.
+#include "tests/base/known_bug.h"
 #include "tests/recording/recorded.h"
 
 namespace tw::sim {
@@ -81,6 +82,51 @@ TEST(UnevenSites, ADrainWithRoomToSpareWaitsIfNobodyElseHasAny) {
   story.machines[holder]->drain();
   story.run_for(30s);
   EXPECT_TRUE(story.machines[holder]->is_running());
+}
+
+TEST(UnevenSites, ADrainLetsGoOfWhatAgeHasTakenFromAllTheOthers) {
+  Recorded story;
+  set_equal_budgets(story);
+  const Fixture& match = story.play_to_the_end();
+  // As a relay that has just joined a full mesh comes to be.
+  const Node roomy = story.home(match, 0);
+  for (std::size_t rank = 1; rank < 5; ++rank) crowd_out(story, story.home(match, rank), match);
+  story.machines[roomy]->drain();
+  EXPECT_TRUE(story.run_until([&] { return !story.machines[roomy]->is_running(); }, 10s));
+}
+
+TEST(UnevenSites, NothingIsMendedOntoARelayThatIsLeaving) {
+  Recorded story(uneven_sites());
+  const auto [match, holder] = leave_last_copy(story);
+  for (Node relay = 0; relay < kLargeSiteRelays; ++relay) {
+    if (relay != holder) story.machines[relay]->recording_store.usage.allowed_bytes = 0;
+  }
+  story.machines[holder]->drain();
+  story.run_for(1s);
+  const std::uint64_t before = story.machines[holder]->recording_store.usage.recordings;
+  // Recordings with one copy, and no relay that stays to take a second.
+  story.machines[kLoneC]->recording_store.usage.allowed_bytes = 0;
+  for (std::uint8_t number = 100; number < 140; ++number) {
+    const recording::Task offer =
+        recording::Offer{0, {recording::recorded_id(number), {0, 1}, true}, Bytes(100)};
+    story.machines[kLoneB]->recording_store.execute({&offer, 1}, story.machines[kLoneB]->now() + 1s);
+  }
+  fault::crash(story, kLoneB, 1s);
+  story.run_for(3s);
+  story.ask(kLoneB, recording::Locate{match.id()});  // A simulated disk reports only when it is asked.
+  story.run_for(30s);
+  ASSERT_TRUE(story.machines[holder]->is_running());
+  EXPECT_EQ(story.machines[holder]->recording_store.usage.recordings, before);
+}
+
+TEST(UnevenSites, AllOfTheLargeSiteStopsPromptlyThoughTheOthersAreFull) {
+  Recorded story(uneven_sites());
+  const Node holder = leave_last_copy(story).holder;
+  for (Node relay = 0; relay < kLargeSiteRelays; ++relay) story.machines[relay]->drain();
+  const auto has_exited = [&] { return !story.machines[holder]->is_running(); };
+  const bool prompt = story.run_until(has_exited, 20s);
+  KNOWN_BUG("F120") EXPECT_TRUE(prompt);
+  EXPECT_TRUE(story.run_until(has_exited, 2min));
 }
 
 TEST(UnevenSites, ARecordingIsNotCalledEvictedWhileARelayThatIsNoHomeHasIt) {

@@ -124,6 +124,21 @@ TEST_F(Recordings, OutliveARollingRestartOfEverySeat) {
   for (const std::string& relay : kRelays) EXPECT_EQ(verified(match, relay), result);
 }
 
+TEST_F(Recordings, OutliveADrainThoughAPeersCopyHasRottedSinceItWasLastRead) {
+  // One so short is all in London and Frankfurt.
+  const std::string match = plant(1, 30s);
+  start_relays();
+  const Json result = verified(match, "paris-1");
+  sqlite::Database(file_.find("london-1")->data / "recordings.db", SQLITE_OPEN_READWRITE)
+      .run("UPDATE pieces SET frame = zeroblob(length(frame))");
+  relays_.at("frankfurt-1").signal(SIGTERM);
+  ASSERT_TRUE(eventually([&] { return relays_.at("frankfurt-1").ending().has_value(); }));
+  EXPECT_EQ(relays_.at("frankfurt-1").ending(), kSuccess);
+  fs::remove_all(file_.find("frankfurt-1")->data);
+  start("frankfurt-1");
+  EXPECT_EQ(verified(match, "paris-1"), result);
+}
+
 TEST_F(Recordings, SayWhyTheyCannotBeHad) {
   file_.tokens.push_back({"reader", Scope::kRead, to_hex(fresh_secret())});
   write_mesh_file(file_, path_, IfExists::kReplace);

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "relay/recording_thread.h"
+#include "tests/base/scratch.h"
 
 namespace tw {
 namespace {
@@ -75,6 +76,7 @@ TEST(DiskThread, ADiskThatHangsDoesNotKeepItFromStopping) {
 }
 
 TEST(RecordingThread, ADiskThatHangsDoesNotKeepItFromStopping) {
+  const ScratchFolder scratch;
   std::promise<void> released;
   auto entering = std::make_shared<std::promise<void>>();
   const std::future<void> entered = entering->get_future();
@@ -88,7 +90,7 @@ TEST(RecordingThread, ADiskThatHangsDoesNotKeepItFromStopping) {
   };
   {
     net::Doorbell doorbell;
-    const RecordingThread recording_store(std::make_unique<RecordingStore>("absent", 0, std::move(hang)),
+    const RecordingThread recording_store(std::make_unique<RecordingStore>(scratch.path, 0, std::move(hang)),
                                           doorbell);
     entered.wait();
   }

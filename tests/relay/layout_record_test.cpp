@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "control/custody/custody.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw {
@@ -50,6 +51,74 @@ TEST_F(LayoutFile, IsFoundInTheOldFolderOfARelayThatWasRenamedWithItsSite) {
   ASSERT_TRUE(LayoutRecord(old_folder).write({Roster::of(mesh)}));
   mesh.relays.back().name = mesh.sites.back().name = "renamed";
   EXPECT_EQ(LayoutRecord(scratch_.path / "renamed").folder_before_renaming(mesh, kSelf), old_folder);
+}
+
+TEST_F(LayoutFile, IsFoundInTheOldFolderThoughAnotherRelayHasTakenItsName) {
+  const std::filesystem::path old_folder = scratch_.path / "site-8";
+  std::filesystem::create_directory(old_folder);
+  ASSERT_TRUE(LayoutRecord(old_folder).write({Roster::of(sites_from(6))}));
+  const auto found_with = [&](const Mesh& mesh) {
+    return LayoutRecord(scratch_.path / mesh.find(kSelf)->name).folder_before_renaming(mesh, kSelf);
+  };
+  Mesh swapped = sites_from(6);
+  std::swap(swapped.relays.front().name, swapped.relays.back().name);
+  EXPECT_EQ(found_with(swapped), old_folder);
+  Mesh grown = sites_from(5);
+  grown.relays.front().name = std::exchange(grown.relays.back().name, "renamed");
+  EXPECT_EQ(found_with(grown), old_folder);
+
+  // Once the folder is that relay's, it is no concern of ours.
+  ASSERT_TRUE(LayoutRecord(old_folder).write({Roster::of(grown)}));
+  EXPECT_EQ(found_with(grown), std::nullopt);
+}
+
+TEST_F(LayoutFile, ThatWasDeletedIsNotWrittenAgainForTheExpiryAlone) {
+  const std::filesystem::path file = scratch_.path / "layout";
+  Lineage lineage{Roster::of(sites_from(6))};
+  LayoutWriter writer(record_);
+  writer.submit(lineage);
+  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(scratch_.path / "layout-written"); }));
+  std::filesystem::remove(file);
+  lineage.expiry.possible_s = 1'790'000'000;
+  writer.submit(lineage);
+  std::this_thread::sleep_for(300ms);
+  EXPECT_TRUE(record_.is_deleted());
+  lineage.current = Roster::of(sites_from(8));
+  writer.submit(lineage);
+  EXPECT_TRUE(eventually([&] { return record_.read(sites_from(8)) == lineage; }));
+}
+
+TEST_F(LayoutFile, CallsNoDiskWholeWhoseResultsWereCutToNothingOrWiped) {
+  const Mesh mesh = sites_from(6);
+  const auto is_refilling_with = [&](const std::string& results) {
+    EXPECT_TRUE(record_.write({Roster::of(mesh), {}, Lineage::Past::kKnown, false}));
+    std::ofstream(scratch_.path / "results.db") << results;
+    EXPECT_TRUE(record_.note_lost_results(mesh));
+    return record_.read(mesh).refilling;
+  };
+  EXPECT_TRUE(is_refilling_with(""));
+  EXPECT_TRUE(is_refilling_with(std::string(4096, '\0')));
+  EXPECT_FALSE(is_refilling_with("SQLite format 3"));
+}
+
+TEST_F(LayoutFile, RemembersThatTheRelayIsStrandedUntilItIsDeleted) {
+  const Mesh mesh = sites_from(7);
+  const Lineage lineage{.current = Roster::of(mesh), .former = {Roster::of(sites_from(6))}, .stranded = true};
+  ASSERT_TRUE(record_.write(lineage));
+  EXPECT_THAT(control::Custody(kSelf, record_.read(mesh), mesh, 1).stranded_without(),
+              testing::ElementsAre("site-6"));
+  std::filesystem::remove(scratch_.path / "layout");
+  control::Custody custody(kSelf, record_.read(mesh), mesh, 1);
+  custody.inherit({.former = lineage.former.front(), .known = true}, mesh);
+  EXPECT_THAT(custody.stranded_without(), testing::IsEmpty());
+}
+
+TEST_F(LayoutFile, OfRelease040LetsItsEntryRelaysGoAtTheUpgrade) {
+  // The first two were entry relays.
+  holds("5 site-5 site-5\n6 site-6 site-6\n7 site-7 site-7\n8 site-8 site-8\n");
+  EXPECT_THAT(record_.doubt_about_entries(), testing::HasSubstr("entry relays"));
+  const std::optional<std::string> objection = start_with(sites_from(7));
+  KNOWN_BUG("F140") EXPECT_EQ(objection, std::nullopt);
 }
 
 TEST_F(LayoutFile, LetsAnEntryRelayStartThatMissedTwoRemovals) {

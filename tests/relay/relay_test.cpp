@@ -10,6 +10,7 @@
 #include "games/skyline_brawl/brawl.h"
 #include "net/clock.h"
 #include "net/socket_port.h"
+#include "store/directory.h"
 
 namespace tw {
 namespace {
@@ -114,6 +115,24 @@ TEST_F(Relays, AStopIsSurvivedAsACrashAndFreesThePortsAndTheDisk) {
   ASSERT_TRUE(relays[0]->wait_for(kPatience));
   expect_led_elsewhere_and_saved(match);
   EXPECT_EQ(ask_until<reply::Saved>(start(settings(0)), request::ReadResult{match}).result.match, match);
+}
+
+TEST_F(Relays, OneWhoseFolderHasBecomeAnothersWritesNothingThere) {
+  const std::filesystem::path data = settings(0).data;
+  RelayProcess& relay = start(settings(0));
+  ask_until<reply::Status>(relay, request::Status{}, [&](const reply::Status&) {
+    return std::filesystem::exists(data / "layout-written");
+  });
+  const std::filesystem::path remade = folder / "remade";
+  std::filesystem::create_directory(remade);
+  const Directory anothers(remade);
+  ASSERT_TRUE(anothers.lock());
+  ASSERT_EQ(::renameat2(AT_FDCWD, remade.c_str(), AT_FDCWD, data.c_str(), RENAME_EXCHANGE), 0);
+  ask_until<reply::Status>(relay, request::Status{},
+                           [](const reply::Status& status) { return !status.store_trouble.empty(); });
+  ASSERT_EQ(relay.reload(mesh, games), std::nullopt);
+  net::sleep_until(net::now() + 500ms);
+  EXPECT_FALSE(std::filesystem::exists(data / "layout"));
 }
 
 TEST_F(Relays, EveryRequestIsAnsweredOnceEvenAcrossAStop) {

@@ -1,5 +1,6 @@
 // Whether a recording is whole after faults, and what a download is told if it is not to be had.
 #include "control/results/homes.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -59,6 +60,27 @@ TEST(RecordedMatches, KeepTheirEndThoughTheTwoSeatsThatSawItCrashAtTheSave) {
   ASSERT_TRUE(saved);
   const std::optional<Why> why = story.why_missing(survivor);
   EXPECT_EQ(why, std::nullopt);
+}
+
+TEST(RecordedMatches, KeepTheirEndThoughTheOnlyTwoRelaysInReachCrashAtTheSave) {
+  Recording story(3);
+  story.begin();
+  const std::array witnesses{story.seat(story.match, 0), story.seat(story.match, 1)};
+  const Node survivor = story.seat(story.match, 2);
+  fault::isolate(story, survivor, 3s);
+  story.run_for(1s);
+  // A disk gathers pieces for this long before it commits them.
+  for (const Node seat : witnesses) story.machines[seat]->recording_store.extra_latency = 100ms;
+  story.machines[witnesses[0]]->ask(request::End{story.match}, [](const Reply& /*reply*/) {});
+  for (int looks = 0; story.sites_that_stored(story.match) < 2; ++looks) {
+    ASSERT_LT(looks, 1500);
+    story.run_for(1ms);
+  }
+  for (const Node seat : witnesses) fault::crash(story, seat, 1s);
+  story.run_for(60s);
+  ASSERT_TRUE(std::holds_alternative<reply::Saved>(story.ask(survivor, request::ReadResult{story.match})));
+  const std::optional<Why> why = story.why_missing(survivor);
+  KNOWN_BUG("K7") EXPECT_EQ(why, std::nullopt);
 }
 
 TEST(RecordedMatches, GetTheirSecondCopyBackWhileAnotherHomeIsDown) {

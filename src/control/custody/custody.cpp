@@ -21,6 +21,7 @@ Custody::Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first)
       origin_(lineage_.past == Past::kUnknown ? Origin::kUnknown : Origin::kOld) {
   for (const Roster& roster : lineage_.former) formers_.emplace_back(roster);
   take_up(mesh);
+  if (lineage_.stranded) review_stranding();
   begin_stint();
 }
 
@@ -36,6 +37,7 @@ void Custody::give_up_for(const Mesh& next) {
   lineage_ = given_up_for(next, lineage_);
   formers_ = std::vector<Homes>(lineage_.former.begin(), lineage_.former.end());
   homes_ = Homes(next);
+  stranded_without_.clear();
   begin_stint();
 }
 
@@ -43,10 +45,30 @@ void Custody::take_up(const Mesh& mesh) {
   Roster last = std::exchange(lineage_.current, Roster::of(mesh));
   unwritten_ = true;
   if (last.sites.empty() || last.key() == lineage_.current.key()) return;
+  for (const auto& [id, holder] : holders_) {
+    if (!unseen_.contains(id) && !holds_results(mesh, id)) seen_off_.insert(id);
+  }
   add_former(std::move(last));
   homes_ = Homes(mesh);
   refilled_ = false;
+  if (lineage_.stranded) review_stranding();
   begin_stint();
+}
+
+void Custody::review_stranding() {
+  stranded_without_ = departed_fellows(lineage_, self_, seen_off_);
+  lineage_.stranded = !stranded_without_.empty();
+  unwritten_ = true;
+  enough_.reset();
+}
+
+bool Custody::may_anyone_be_stranded() const {
+  // A former home whose disk is new finds out only when it learns the past.
+  return lineage_.stranded || std::ranges::any_of(in_doubt_, [&](RelayId id) {
+           return holders_.at(id).standing.stranded ||
+                  std::ranges::any_of(lineage_.former,
+                                      [&](const Roster& roster) { return roster.includes(id); });
+         });
 }
 
 void Custody::add_former(Roster roster) {
@@ -62,6 +84,7 @@ void Custody::begin_stint() {
   std::map<RelayId, Holder> known = std::exchange(holders_, {});
   unseen_.clear();
   elsewhere_.clear();
+  std::erase_if(in_doubt_, [&](RelayId id) { return !lineage_.current.includes(id); });
   for (const Roster::Member& member : lineage_.current.members()) {
     if (member.id == self_) continue;
     const Holder& holder = holders_[member.id] = known[member.id];
@@ -77,6 +100,7 @@ void Custody::disk_damaged() {
   set_refilling(true);
   origin_ = Origin::kOld;
   refilled_ = false;
+  review_stranding();
   begin_stint();
 }
 
@@ -92,7 +116,7 @@ void Custody::set_refilling(bool refilling) {
 
 Custody::Standing Custody::standing() const {
   return {stint_, is_thorough() ? digest_ : 0,
-          lineage_.past == Past::kUnknown && lineage_.current.includes(self_)};
+          lineage_.past == Past::kUnknown && lineage_.current.includes(self_), lineage_.stranded};
 }
 
 bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing) {
@@ -106,7 +130,10 @@ bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const 
     elsewhere_.insert(from);
   }
   const Standing before = std::exchange(holder->second.standing, standing);
-  if (before.thorough != standing.thorough) enough_.reset();
+  const bool doubt_changed =
+      standing.newcomer || standing.stranded ? in_doubt_.insert(from).second : in_doubt_.erase(from) != 0;
+  if (doubt_changed || before.stranded != standing.stranded || before.thorough != standing.thorough)
+    enough_.reset();
   if (before.stint == standing.stint) return false;
   digest_ ^= share_of(from, before.stint) ^ share_of(from, standing.stint);
   unseen_.insert(from);
@@ -134,6 +161,7 @@ std::vector<std::uint64_t> Custody::former_keys() const {
 Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
                                     const std::vector<std::uint64_t>& keys) const {
   Legacy legacy{.known = lineage_.past == Past::kKnown, .expiry = lineage_.expiry};
+  legacy.seen_off.assign(seen_off_.begin(), seen_off_.end());
   const auto first = lineage_.first_runs.find(asker);
   legacy.met_before = first != lineage_.first_runs.end() && first->second != run;
   for (std::size_t index = 0; index < formers_.size() && !legacy.more; ++index) {
@@ -150,6 +178,9 @@ bool Custody::may_lack_births_from(RelayId relay) const {
 
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
   learn(legacy.expiry);
+  const std::size_t seen_before = seen_off_.size();
+  seen_off_.insert(legacy.seen_off.begin(), legacy.seen_off.end());
+  if (lineage_.stranded && seen_off_.size() > seen_before) review_stranding();
   if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) set_refilling(true);
   // Otherwise the peer is about to forget it too.
   if (legacy.former && !enough_are_thorough()) {
@@ -164,6 +195,7 @@ bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
       set_refilling(false);
     }
     add_former(std::move(*legacy.former));
+    if (!knows_the_past() && lineage_.refilling) review_stranding();
     if (legacy.more) return false;
   }
   if (legacy.known) unwritten_ |= std::exchange(lineage_.past, Past::kKnown) != Past::kKnown;
@@ -174,6 +206,7 @@ bool Custody::enough_are_thorough() {
   const auto says_so = [&](RelayId home) {
     return home == self_ ? is_thorough() : holders_.at(home).standing.thorough == digest_;
   };
+  if (!enough_ && may_anyone_be_stranded()) enough_ = false;
   for (Slot slot = 0; slot < kSlotCount && !enough_; ++slot) {
     if (std::cmp_less(std::ranges::count_if(homes_.of(slot), says_so), homes_.copies_needed()))
       enough_ = false;
@@ -201,13 +234,15 @@ std::optional<Lineage> Custody::review() {
     lineage_.first_runs.clear();
     unwritten_ = true;
   }
+  if (is_settled()) seen_off_.clear();
   // Until then, a copy that we lost as a former home has yet to be made again on the present ones.
   if (refilled_ && formers_.empty()) set_refilling(false);
   return std::exchange(unwritten_, false) ? std::optional(lineage_) : std::nullopt;
 }
 
 bool Custody::accounts_for_the_past() const {
-  return is_agreed() && (is_settled() || (is_thorough() && lineage_.past != Past::kUnreadable));
+  return is_agreed() &&
+         (is_settled() || (is_thorough() && lineage_.past != Past::kUnreadable && !may_anyone_be_stranded()));
 }
 
 std::uint64_t Custody::party_of(std::uint64_t layout) const {
@@ -247,6 +282,11 @@ bool Custody::has_heard_from_most() const {
     sites += lineage_.current.sites.size() > 1 ? std::min<std::size_t>(unheard, 1) : unheard;
   }
   return heard_most_.emplace(sites <= 1 || relays * 100 <= (holders_.size() + 1) * kStragglersPerHundred);
+}
+
+bool Custody::may_be_overlooked_by(std::size_t newcomers) const {
+  const std::size_t ours = holders_.size() + (lineage_.current.includes(self_) ? 1 : 0);
+  return lineage_.current.sites.size() == 1 || ours * 100 <= (ours + newcomers) * kStragglersPerHundred;
 }
 
 bool Custody::is_covered(Slot slot, const std::function<bool(RelayId)>& chosen) const {

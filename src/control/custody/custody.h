@@ -28,8 +28,9 @@ class Custody {
     Stint stint = 0;
     std::uint64_t thorough = 0;  ///< If it is, a digest of all the stints.
     bool newcomer = false;       ///< It holds results, and has yet to learn the mesh's past.
+    bool stranded = false;       ///< As in its Lineage.
 
-    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer); }
+    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded); }
   };
 
   /// What a relay tells one that compares with it.
@@ -39,8 +40,9 @@ class Custody {
     bool known = false;       ///< Lineage::Past::kKnown.
     bool met_before = false;  ///< The asker has had an earlier run since the homes changed.
     Expiry expiry{};
+    std::vector<RelayId> seen_off{};
 
-    void fields(auto& io) { io(former, more, known, met_before, expiry); }
+    void fields(auto& io) { io(former, more, known, met_before, expiry, seen_off); }
   };
 
   /// `first` is random. Takes `mesh` up, whatever there is to object to it.
@@ -81,6 +83,8 @@ class Custody {
   [[nodiscard]] bool knows_the_past() const { return lineage_.past == Lineage::Past::kKnown; }
   /// Every saved result is where the present roster would have put it.
   [[nodiscard]] bool is_settled() const { return knows_the_past() && formers_.empty(); }
+  /// If we are stranded: the relays that must come back, or be given up.
+  [[nodiscard]] const std::vector<std::string>& stranded_without() const { return stranded_without_; }
   /// No relay was last seen with another layout.
   [[nodiscard]] bool is_agreed() const { return elsewhere_.empty(); }
   /// Whatever we lack was saved under the present roster.
@@ -92,6 +96,8 @@ class Custody {
   [[nodiscard]] std::vector<RelayId> former_homes_of(Slot slot) const;
   /// The slot's former homes that may still go by their old file.
   [[nodiscard]] std::vector<RelayId> stragglers_of(Slot slot) const;
+  /// Whether so many newcomers would found matches without hearing from any relay of our roster.
+  [[nodiscard]] bool may_be_overlooked_by(std::size_t newcomers) const;
   /// Whether an inquiry about the slot, under any roster that may be in use, must hear from one of `chosen`.
   [[nodiscard]] bool is_covered(Slot slot, const std::function<bool(RelayId)>& chosen) const;
 
@@ -105,6 +111,8 @@ class Custody {
   [[nodiscard]] bool is_straggler(RelayId relay) const;
   [[nodiscard]] bool enough_are_thorough();
   [[nodiscard]] bool has_heard_from_most() const;
+  [[nodiscard]] bool may_anyone_be_stranded() const;
+  void review_stranding();
   void set_refilling(bool refilling);
   void add_former(Roster roster);
   void begin_stint();
@@ -117,8 +125,12 @@ class Custody {
   std::map<RelayId, Holder> holders_;  ///< The present roster, without us.
   std::set<RelayId> unseen_;           ///< Those that we have not compared with in their present stints.
   std::set<RelayId> elsewhere_;        ///< Those that last named another layout.
-  std::uint64_t digest_ = 0;           ///< Of their stints and ours.
-  std::optional<bool> enough_;         ///< The last answer of enough_are_thorough(), until anything changes.
+  std::set<RelayId> in_doubt_;         ///< Those that are newcomers, or stranded.
+  /// Relays that left in good order: one that stays had compared with them. Nobody is stranded without those.
+  std::set<RelayId> seen_off_;
+  std::vector<std::string> stranded_without_;
+  std::uint64_t digest_ = 0;    ///< Of their stints and ours.
+  std::optional<bool> enough_;  ///< The last answer of enough_are_thorough(), until anything changes.
   mutable std::optional<bool> heard_most_;  ///< Likewise of has_heard_from_most().
   bool refilled_ = false;                   ///< Since the homes last changed, or the disk was damaged.
   /// Why a disk that was empty at the start is so: we have only just joined, unless any relay met us before.

@@ -80,6 +80,22 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
   return names.empty() ? std::nullopt : std::optional(still_only_on(names));
 }
 
+Names departed_fellows(const Lineage& lineage, RelayId self, const std::set<RelayId>& except) {
+  std::map<RelayId, std::string> departed;
+  for (const Roster& roster : lineage.former) {
+    const Homes homes(roster);
+    for (const Roster::Member& member : roster.members()) {
+      if (lineage.current.includes(member.id) || except.contains(member.id)) continue;
+      for (Slot slot = 0; slot < kSlotCount && !departed.contains(member.id); ++slot) {
+        if (homes.includes(slot, self) && homes.includes(slot, member.id)) departed[member.id] = member.name;
+      }
+    }
+  }
+  Names names;
+  for (const auto& [id, name] : departed) names.push_back(name);
+  return names;
+}
+
 Lineage given_up_for(const Mesh& next, const Lineage& lineage) {
   // It is its own former, since whatever the relays that stay hold has yet to reach its new homes.
   Lineage left{Roster::of(next), {Roster::of(next)}, Lineage::Past::kKnown, false};

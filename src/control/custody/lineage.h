@@ -25,6 +25,8 @@ struct Lineage {
   /// While there are former rosters: the run in which we first heard from each relay.
   std::map<RelayId, std::uint64_t> first_runs;
   Expiry expiry{};
+  /// Our disk may have lost copies whose others are only on relays that have left since a former roster.
+  bool stranded = false;
 
   bool operator==(const Lineage&) const = default;
 };
@@ -33,6 +35,10 @@ struct Lineage {
 /// results `self` has fetched since they last started or changed their homes.
 [[nodiscard]] std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage, RelayId self,
                                                       const std::set<RelayId>& compared = {});
+
+/// The names of the relays that shared a slot with `self` under a former roster, and are not in the present.
+[[nodiscard]] std::vector<std::string> departed_fellows(const Lineage& lineage, RelayId self,
+                                                        const std::set<RelayId>& except);
 
 /// What is left to guard once the operator has given up whatever `next` leaves behind.
 [[nodiscard]] Lineage given_up_for(const Mesh& next, const Lineage& lineage);

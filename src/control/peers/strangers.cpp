@@ -7,7 +7,7 @@ namespace {
 
 /// Longer than the turn between two probes from one relay in the largest mesh.
 constexpr Duration kRemembered = 2min;
-constexpr std::ptrdiff_t kHomesOfAMatchMin = 2;
+constexpr std::size_t kHomesOfAMatchMin = 2;
 
 }  // namespace
 
@@ -27,9 +27,10 @@ void Strangers::examine(ByteSpan datagram) {
 }
 
 bool Strangers::may_have_matches() const {
-  return std::ranges::count_if(heard_at_, [&](const auto& entry) {
-           return context_.now < entry.second + kRemembered && context_.mesh->find(entry.first) == nullptr;
-         }) >= kHomesOfAMatchMin;
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(heard_at_, [&](const auto& entry) {
+    return context_.now < entry.second + kRemembered && context_.mesh->find(entry.first) == nullptr;
+  }));
+  return count >= kHomesOfAMatchMin && context_.custody.may_be_overlooked_by(count);
 }
 
 }  // namespace tw::control

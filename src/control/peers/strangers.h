@@ -14,7 +14,7 @@ class Strangers {
 
   /// For a datagram that the trunks refused.
   void examine(ByteSpan datagram);
-  /// Enough have been heard lately to be the homes of a match.
+  /// Enough have been heard lately to be the homes of a match, and to do without us.
   [[nodiscard]] bool may_have_matches() const;
 
  private:

@@ -11,7 +11,7 @@ constexpr Duration kDoubtTime = 2s;
 /// A beacon's journey is in its reading, so within this our own calendar is the more exact.
 constexpr std::int64_t kCloseMs = 2000;
 constexpr std::int64_t kJumpMs = 60'000;
-/// Of an even number, the two in the middle must be this close. Results are then kept longer by the
+/// Those that could be in the middle must be this close. Results are then kept longer by the
 /// difference.
 constexpr std::int64_t kSpreadMaxMs = 3'600'000;
 constexpr std::int64_t kCalendarMaxMs = std::int64_t{1} << 42;
@@ -67,8 +67,9 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
 
 bool Calendar::review(const MeshView& view, Instant now) {
   if (now >= review_at_) {
-    auto [votes, electorate] = poll(view);
-    agreed_ = agree(votes, view.mesh->relays.size());
+    Poll heard = poll(view);
+    agreed_ = agree(heard, view.mesh->relays.size());
+    auto& [votes, electorate] = heard;
     votes.resize(electorate);
     std::ranges::sort(votes, std::greater{}, &Vote::horizon_s);
     due_by_most_s_ = votes[electorate / 2].horizon_s;
@@ -96,7 +97,8 @@ Calendar::Poll Calendar::poll(const MeshView& view) const {
   return poll;
 }
 
-std::optional<Calendar::Vote> Calendar::agree(const std::vector<Vote>& votes, std::size_t relays) const {
+std::optional<Calendar::Vote> Calendar::agree(const Poll& poll, std::size_t relays) const {
+  const auto& [votes, electorate] = poll;
   const std::size_t count = votes.size();
   if (!own_ || count < std::min<std::size_t>(2, relays)) return std::nullopt;
   std::vector<std::int64_t> offsets_ms;
@@ -107,8 +109,10 @@ std::optional<Calendar::Vote> Calendar::agree(const std::vector<Vote>& votes, st
   }
   std::ranges::sort(offsets_ms);
   std::ranges::sort(retentions_s);
-  std::int64_t early = offsets_ms[(count - 1) / 2];
-  std::int64_t late = offsets_ms[count / 2];
+  // The median of all the sites may be any of these, by what the silent ones would say.
+  const std::size_t last = std::min(electorate / 2, count - 1);
+  std::int64_t early = offsets_ms[count - 1 - last];
+  std::int64_t late = offsets_ms[last];
   if (late - early > kSpreadMaxMs) return std::nullopt;
   if (own_->offset_ms - early < kCloseMs && late - own_->offset_ms < kCloseMs) early = late = own_->offset_ms;
   // A date is the second in which a result was stored, and all of that second has to be old enough.

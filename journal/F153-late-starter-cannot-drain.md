@@ -1,0 +1,11 @@
+# F153: a relay that starts after the others have drained cannot drain
+
+**Found by** an outside test of the operator's tools.
+
+**How it shows.** It waits a minute for another relay to take its recordings, and exits with 1. Nothing is lost.
+
+**Cause.** It knows that a peer has drained only from that peer's beacons in this run.
+
+**Still open,** with no fix built. Noting it on disk would prove nothing, since the others may have started again beyond a partition. An exit with 0 would then tell the operator that the disk can go.
+
+**Test.** `HandOver.HoldsUpNoRelayThatStartedAfterTheOthersHadDrained` is expected to fail.
