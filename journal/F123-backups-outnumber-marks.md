@@ -19,6 +19,8 @@ The new one has three guards, each with a test that passes before and after:
 
 **Found on the way.** A relay with no agreed calendar, as just after a start, took every copy for fresh, and gave it out without waiting for marks.
 
+**Still wrong** if one edit doubles the mesh, which drops the date since [F159](F159-newcomer-brings-its-expiry.md). The last check of the second test is expected to fail.
+
 **Cost.** While a relay has yet to learn the mesh's past, and for results within 10 s of their expiry, a read waits for every home that is up. `layout` has one more line.
 
 **Tests.** `Expiry.BackupsOfAllHomesButOneBringNoResultBack` and `Expiry.NewHomesThatCopyABackupBringNoResultBack`, which failed before.

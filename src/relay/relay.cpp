@@ -71,7 +71,9 @@ RelayProcess::RelayProcess(const Settings& settings, std::shared_ptr<const Mesh>
   setup.recording_store = std::make_unique<RecordingStore>(data, settings.recordings_bytes);
   spdlog::info("started relay={} site={} threads={} bind={} io={}", self->name,
                setup.mesh->sites[self->site].name, self->threads, settings.bind.to_string(), shards.back_end);
-  parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, std::move(layout), std::move(setup));
+  // This record is only read, and has no share in the lock, which ends with the threads that write.
+  parts_ = std::make_unique<Parts>(Io{shards.back_end, shards.refusal}, LayoutRecord(settings.data),
+                                   std::move(setup));
 }
 
 RelayProcess::~RelayProcess() = default;

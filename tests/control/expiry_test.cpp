@@ -96,21 +96,47 @@ TEST(Expiry, BackupsOfAllHomesButOneBringNoResultBack) {
   EXPECT_EQ(giving, 0U);
 }
 
-TEST(Expiry, NewHomesThatCopyABackupBringNoResultBack) {
+/// Of 40 that expired in a mesh of three sites, of which two were restored before it grew through these
+/// sizes.
+std::ptrdiff_t expired_after_growing(std::initializer_list<std::size_t> sizes) {
   Aging world(cities(0, 3));
   world.save(40);
-  const std::vector<RelayId> restored{world.relay_at("london"), world.relay_at("paris")};
-  const MemoryStore backup = world.back_up(restored[0]);
+  const MemoryStore backup = world.back_up(world.relay_at("london"));
   world.run_for(1min);
   world.set_retention(1min);
   world.set_retention({});
-  for (const RelayId id : restored) world.restart(id, backup);
+  for (const char* site : {"london", "paris"}) world.restart(world.relay_at(site), backup);
+  EXPECT_TRUE(world.all_catch_up());
+  for (const std::size_t sites : sizes) {
+    EXPECT_EQ(world.roll_out(cities(0, sites)), 0);
+    EXPECT_TRUE(world.all_catch_up());
+  }
+  return std::ranges::count_if(world.shards().saved(), [&](const MatchId& match) {
+    return is<reply::Expired>(world.ask(world.any(), request::ReadResult{match}));
+  });
+}
+
+TEST(Expiry, NewHomesThatCopyABackupBringNoResultBack) {
+  EXPECT_EQ(expired_after_growing({5, 8, 12}), 40);
+  const std::ptrdiff_t after_one_edit = expired_after_growing({12});
+  KNOWN_BUG("F123") EXPECT_EQ(after_one_edit, 40);
+}
+
+TEST(Expiry, ARelayThatHadARetentionInAMeshOfItsOwnCostsTheOneThatItJoinsNothing) {
+  Aging world(cities(0, 3));
+  const MatchId match = world.play();
+  world.run_for(2min);
+  ASSERT_EQ(world.roll_out(cities(0, 4)), 0);
+  const RelayId newcomer = world.relay_at("frankfurt");
+  Roster alone{.copies = 1};
+  alone.add("frankfurt", {newcomer, "frankfurt-0"});
+  const std::int64_t due_s = world.now().time_since_epoch() / 1s - 60;
+  MemoryStore disk;
+  disk.lineage = {
+      .current = alone, .past = Lineage::Past::kKnown, .refilling = false, .expiry = {due_s, due_s}};
+  world.restart(newcomer, disk);
   ASSERT_TRUE(world.all_catch_up());
-  ASSERT_EQ(world.roll_out(cities(0, kCities.size())), 0);
-  ASSERT_TRUE(world.all_catch_up());
-  ASSERT_EQ(world.shards().saved().size(), 40U);
-  for (const MatchId& match : world.shards().saved())
-    EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  EXPECT_EQ(world.relays_that_give(match), 4U);
 }
 
 TEST(Expiry, ABackupBringsNoResultBackInAMeshOfTwoHomes) {

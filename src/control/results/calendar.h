@@ -24,6 +24,8 @@ class Calendar {
   void set_own(const Reading& reading, Instant now);
   [[nodiscard]] Reading own(Instant now) const;
   void hear(RelayId from, const Reading& reading, Instant arrival);
+  /// Another set of sites votes from now on.
+  void mesh_changed() { review_at_ = kLongAgo; }
   /// Returns whether the others are to be asked afresh.
   bool review(const MeshView& view, Instant now);
 

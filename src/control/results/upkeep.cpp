@@ -22,6 +22,7 @@ void Upkeep::on(RelayId from, const Beacon& beacon, Instant arrival) {
 
 void Upkeep::mesh_changed() {
   context_.disks.mesh_changed();
+  context_.calendar.mesh_changed();
   context_.calendar.set_own({context_.calendar.own(context_.now).calendar_ms, context_.mesh->retention_s},
                             context_.now);
 }
