@@ -31,7 +31,11 @@ class Auditor {
   /// A relay has begun to serve as an epoch's authority.
   void leads(const Post& post, Epoch epoch);
   /// A seat has sent a vote, so an epoch may soon have an authority.
-  void voted(Epoch epoch) { first_vote_.try_emplace(epoch, timeline_.now()); }
+  /// The first votes may have gone before the backend had the match, and a straggler's is no stand-in for
+  /// them.
+  void voted(Epoch epoch) {
+    if (!has_published(epoch)) first_vote_.try_emplace(epoch, timeline_.now());
+  }
   /// `clock` is the sender's. A record tells that its head was due, even while the gate holds frames back.
   void replicated(Instant clock, const seat::Append& append);
   void submitted(PlayerIndex player, ConnectionId connection, InputSeq seq, const Input& input);

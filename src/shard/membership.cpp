@@ -147,10 +147,11 @@ void Membership::release_leavers(Instant now) {
     const auto stays = [&](SeatId seat) {
       const Standby* const other = leader_.find(seat);
       // The courier of one that needs it may be the very relay that leaves. And behind a long queue, a seat
-      // seems caught up though it could hardly commit.
+      // seems caught up though it could hardly commit. So does one that has just died, while support is long.
       return other == nullptr ||
              (other != &leaver && is_counted_on(*other) && leader_.is_caught_up(*other) &&
-              !context_.egress.couriers.carries(other->peer->peer()) && !other->peer->is_queued());
+              !context_.egress.couriers.carries(other->peer->peer()) && !other->peer->is_queued() &&
+              heard_until_ - other->peer->heard_at() < timing::kMarginMin);
     };
     if (!seating().is_quorum(stays)) continue;
     if (!released) released_.push_back(leaver.id);

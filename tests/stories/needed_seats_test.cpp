@@ -107,5 +107,21 @@ TEST(ANeededSeat, ThatNoSiteCanReplaceOutlastsItsRelaysRestart) {
   KNOWN_BUG("K3") EXPECT_LT(wait_ms, 5000);
 }
 
+// After a stall, support lasts so long that a seat which has just died still seems to keep up.
+TEST(ANeededSeat, IsNotLetGoOnTheStrengthOfOneThatHasFallenSilent) {
+  Stage stage(prop_region({}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  for (Node relay = 0; relay < 3; ++relay) fault::pause(stage, relay, 150ms);
+  stage.run_for(1s);
+  const Node victim = stage.seat(match, 1);
+  Machine& leaver = *stage.machines[stage.seat(match, 2)];
+  leaver.drain();
+  stage.run_for(1100ms);
+  fault::crash(stage, victim, kForGood);
+  stage.run_for(3s);
+  EXPECT_TRUE(leaver.is_running());
+  EXPECT_LT(stage.longest_wait_ms(1s), 100);
+}
+
 }  // namespace
 }  // namespace tw::sim
