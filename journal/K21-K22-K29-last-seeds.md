@@ -58,5 +58,5 @@ finer grid round the worst found 8 in 384. After the fifth, the worst of the 192
 **Still open in K21.** A run of lost frames, as above. In seed 25080263 with `--entries` (1,121 ms), a player's first view went down a dead path, and the next waited for the same back-off.
 In 20018571 (1,137 ms) the relay that carried a player's frames finished its drain just then. Neither has a story. The five seeds of 0.4.0 under K22 cannot be replayed, so that these cures cover them is not shown.
 
-A later sweep, from before these cures, had three more waits of over 5 s. Seed 22006760 looks like the client's clock. In 22011877, with 9 kB views and over 20 players, one player held one frame and got none of those that leaned on it.
-22027362 follows a narrowing of every line. Those two are not traced, and keep K22 open.
+A later sweep, from before these cures, had three more waits of over 5 s. Seed 22006760 looks like the client's clock. In 22011877 and 22027362, with 9 kB views and about 20 players or more, a player got only the frames that repeat a view at the confirmed tick.
+Those carry no verdicts, and the others, which hold two views, did not arrive. That keeps K22 open, with no fix tried: `LongWait.ForVerdictsWhenALineHasRoomForOneViewAndNotTwo` is expected to fail.

@@ -125,5 +125,23 @@ TEST(LongWait, WhenTwoHeirsQueuesGrowOnlyOnceTheyLead) {
   }
 }
 
+// With a late player in the match, a frame costs two views. This line's buffer has room for one, and the
+// frames that hold only one carry no verdicts.
+TEST(LongWait, ForVerdictsWhenALineHasRoomForOneViewAndNotTwo) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  layout.rules = {.tick_rate = 128, .ballast_bytes = 5000};
+  Stage stage(layout);
+  const reply::Created created = stage.create(stage.lobby(2));
+  const Guest late(stage, created.tickets[0], {}, 135ms);
+  const Guest guest(stage, created.tickets[1],
+                    {.access = {.delay = 2ms, .down_kbit_s = 20'000, .buffer_kb = 10}});
+  stage.run_for(3s);
+  const std::uint32_t applied = guest.applied;
+  stage.run_for(5s);
+  ASSERT_GT(guest.frames, 0U);
+  KNOWN_BUG("K22") EXPECT_GT(guest.applied, applied);
+}
+
 }  // namespace
 }  // namespace tw::sim
