@@ -10,6 +10,19 @@ constexpr Duration kSeekPeriod = 250ms;
 constexpr Duration kSeekAfter = 1s;
 /// Time enough to find a spool, if there is one.
 constexpr Duration kClosedStands = 3s;
+/// By then a spool at this site has been heard of, if there is one.
+constexpr Duration kOwnSiteAnswers = 150ms;
+
+/// There are other sites, and none is heard.
+bool is_cut_off(const MeshView& view) {
+  bool others = false;
+  for (const Relay& relay : view.mesh->relays) {
+    if (relay.site == view.me().site) continue;
+    if (view.of(relay).up) return false;
+    others = true;
+  }
+  return others;
+}
 
 }  // namespace
 
@@ -32,6 +45,7 @@ void Broadcast::hear_homes(std::optional<down::Closed> closed, Instant now) {
 }
 
 void Broadcast::tend(Instant now, Instant deadline) {
+  began_ = std::min(began_, now);
   if (const std::optional<Bytes> key = intake.take_key()) start(*key);
   for (int records = 0; records < kRecordsPerVisitMax && (records == 0 || host_.now() < deadline);
        ++records) {
@@ -89,11 +103,17 @@ Instant Broadcast::closed_ripens_at() const {
   return closed_at_ + std::max(secret ? showing_.delay() : Duration{}, kClosedStands);
 }
 
+/// A seat's word is not enough here: an authority that is cut off thinks itself in touch for some seconds.
+bool Broadcast::is_stranded(const Intake::Outlook& outlook, Instant now) const {
+  return !outlook.pending && !closed_ && !is_concluded() && began_ < now - kOwnSiteAnswers &&
+         intake.stalled_for(kSeekAfter, now) && is_cut_off(host_.view());
+}
+
 down::Programme Broadcast::programme(const Stand& stand, Instant now) const {
   using Status = down::Programme::Status;
   Intake::Outlook outlook = intake.outlook(now);
   down::Programme programme{Status::kWaiting, outlook.wait_ms};
-  if (failures_ >= kFailuresMax || outlook.barred) {
+  if (failures_ >= kFailuresMax || outlook.barred || is_stranded(outlook, now)) {
     programme.status = Status::kElsewhere;
   } else if (key_ && (!stand.channel || stand.channel->failed())) {
     programme.status = Status::kNoView;

@@ -70,6 +70,8 @@ class Broadcast {
   void stop();
   void tune(Audience audience, Stand& stand);
   [[nodiscard]] bool is_concluded() const { return key_ && key_->replica.ledger.outcome(); }
+  /// It has nothing more to show, and its site is cut off.
+  [[nodiscard]] bool is_stranded(const Intake::Outlook& outlook, Instant now) const;
   /// When the homes' word may be passed on although the replay has not reached the end.
   [[nodiscard]] Instant closed_ripens_at() const;
 
@@ -80,6 +82,7 @@ class Broadcast {
   int failures_ = 0;        ///< In a row.
   std::optional<down::Closed> closed_;
   Instant closed_at_;
+  Instant began_ = kNever;
   Instant sought_ = kLongAgo;
 };
 

@@ -1,4 +1,4 @@
-// A ticket of a private mesh names no seat, and most of its relays may be unable to show the match.
+// The relays nearest to a spectator may be unable to show the match.
 #include "lab/sim/onlooker.h"
 #include "spectate/tickets.h"
 #include "tests/stories/handmade.h"
@@ -66,6 +66,43 @@ TEST(Refusals, ARelayOutsideTheSitesStaysOutOfThatTicketsSearchForAWhile) {
   EXPECT_TRUE(is_answered(other_scout));
   story.run_for(kLinkIdleMax + 2s);
   EXPECT_TRUE(is_answered(scout));
+}
+
+TEST(Refusals, ASpectatorSoonGetsPastEveryRelayOfASiteThatIsCutOff) {
+  constexpr Place kFar{60, 0};
+  constexpr Node kFirstThere = 3;
+  Layout layout = region();
+  layout.sites.resize(3);
+  layout.sites.push_back({kFar, 4, 1, 1});
+  Story story(layout);
+  Fixture& match = story.play(wired(1));
+  Onlookers crowd(story, match, kFar);
+  const Onlookers::One& one = crowd.add(crowd.ticket());
+  story.run_for(20s);
+  ASSERT_GE(one.relay(), kFirstThere);
+  fault::partition(story, NodeSet{0b1111} << kFirstThere, 20s);
+  story.run_for(1s);
+  const Onlookers::One& newcomer = crowd.add(crowd.ticket());
+  EXPECT_TRUE(story.run_until([&] { return newcomer.states > 0; }, 3s));
+  story.run_for(15s);
+  EXPECT_LT(one.relay(), kFirstThere);
+  EXPECT_LT(to_ms(one.longest_wait), 4000);
+  story.conclude();
+}
+
+TEST(Refusals, ASpectatorSoonLeavesAnAuthorityWhoseTrunksAreCut) {
+  Story story;
+  Fixture& match = story.play(wired(1));
+  const Node authority = match.authority();
+  Onlookers crowd(story, match, story.place_of(authority));
+  const Onlookers::One& one = crowd.add(crowd.ticket());
+  story.run_for(2s);
+  ASSERT_EQ(one.relay(), authority);
+  fault::isolate(story, authority, 15s, fault::From::kRelays);
+  story.run_for(10s);
+  EXPECT_NE(one.relay(), authority);
+  EXPECT_LT(to_ms(one.longest_wait), 3000);
+  story.conclude();
 }
 
 }  // namespace
