@@ -13,6 +13,12 @@ constexpr Duration kClosedStands = 3s;
 /// By then a spool at this site has been heard of, if there is one.
 constexpr Duration kOwnSiteAnswers = 150ms;
 
+/// A showing's views take one part in so many of the time, and no more than the burst and one view at once.
+constexpr int kViewShare = 6;
+constexpr Duration kViewBurst = 10ms;
+/// Anything longer may as well have been a pause of the machine.
+constexpr Duration kViewChargedMax = 100ms;
+
 /// There are other sites, and none is heard.
 bool is_cut_off(const MeshView& view) {
   bool others = false;
@@ -35,7 +41,6 @@ Stand& Broadcast::add_stand(Audience audience) {
 void Broadcast::tune(Audience audience, Stand& stand) {
   if (!key_) return;
   stand.channel = SceneEncoder::open(*game_, *key_, {audience.first, audience.second});
-  if (stand.channel) stand.channel->reveal();
 }
 
 void Broadcast::hear_homes(std::optional<down::Closed> closed, Instant now) {
@@ -47,6 +52,7 @@ void Broadcast::hear_homes(std::optional<down::Closed> closed, Instant now) {
 void Broadcast::tend(Instant now, Instant deadline) {
   began_ = std::min(began_, now);
   if (const std::optional<Bytes> key = intake.take_key()) start(*key);
+  if (key_ && capture()) reveal();
   for (int records = 0; records < kRecordsPerVisitMax && (records == 0 || host_.now() < deadline);
        ++records) {
     const std::optional<Bytes> payload = intake.take_record();
@@ -78,18 +84,40 @@ void Broadcast::start(ByteView key) {
 }
 
 void Broadcast::replay(ByteView payload) {
-  const auto for_each_channel = [this](void (SceneEncoder::*act)()) {
-    for (auto& [audience, stand] : stands) {
-      if (stand.channel) (*stand.channel.*act)();
-    }
-  };
   Replica& replica = key_->replica;
-  if (!replica.replay(*game_, payload, [&] { for_each_channel(&SceneEncoder::capture); }) || !replica.fit) {
+  if (!replica.replay(*game_, payload, [this] { capture(); }) || !replica.fit) {
     ++failures_;
     return stop();
   }
   if (intake.caught_up()) failures_ = 0;
-  for_each_channel(&SceneEncoder::reveal);
+  capture();
+  reveal();
+}
+
+bool Broadcast::capture() {
+  bool made = false;
+  auto entry = stands.lower_bound(next_to_capture_);
+  for (std::size_t left = stands.size(); left > 0; --left, ++entry) {
+    if (entry == stands.end()) entry = stands.begin();
+    std::optional<SceneEncoder>& channel = entry->second.channel;
+    if (!channel || !channel->wants_capture()) continue;
+    const Instant began = host_.now();
+    if (began < views_paid_at_) {
+      next_to_capture_ = entry->first;
+      break;
+    }
+    channel->capture();
+    made = true;
+    const Duration took = std::min(host_.now() - began, kViewChargedMax);
+    views_paid_at_ = std::max(views_paid_at_, began - kViewShare * kViewBurst) + kViewShare * took;
+  }
+  return made;
+}
+
+void Broadcast::reveal() {
+  for (auto& [audience, stand] : stands) {
+    if (stand.channel) stand.channel->reveal();
+  }
 }
 
 void Broadcast::stop() {

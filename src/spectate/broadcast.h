@@ -67,6 +67,9 @@ class Broadcast {
  private:
   void start(ByteView key);
   void replay(ByteView payload);
+  /// Makes the views that are wanted, in turn, as far as their share of the time allows. Whether it made any.
+  bool capture();
+  void reveal();
   void stop();
   void tune(Audience audience, Stand& stand);
   [[nodiscard]] bool is_concluded() const { return key_ && key_->replica.ledger.outcome(); }
@@ -82,6 +85,8 @@ class Broadcast {
   int failures_ = 0;        ///< In a row.
   std::optional<down::Closed> closed_;
   Instant closed_at_;
+  Instant views_paid_at_ = kLongAgo;
+  Audience next_to_capture_;
   Instant began_ = kNever;
   Instant sought_ = kLongAgo;
 };

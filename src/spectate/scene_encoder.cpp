@@ -32,21 +32,20 @@ std::optional<SceneEncoder> SceneEncoder::open(const Game& game, const Key& key,
   } else if (table.public_view == nullptr) {
     return std::nullopt;
   }
-  channel.take_shot();
   return channel;
 }
 
-void SceneEncoder::capture() {
-  if (replica_->ledger.sealed().value % stride_ == 0) take_shot();
+/// A tick that is off the stride borrows the next one's number, so it is kept only if there is no next.
+bool SceneEncoder::wants_capture() const {
+  const Ledger& ledger = replica_->ledger;
+  return !failed_ && (ledger.sealed().value % stride_ == 0 || ledger.outcome()) &&
+         shot(watch::scene_number(ledger.sealed(), stride_)) == nullptr;
 }
 
-/// A tick that is off the stride borrows the next one's number, so it is kept only if there is no next.
-void SceneEncoder::take_shot() {
+void SceneEncoder::capture() {
   const Ledger& ledger = replica_->ledger;
-  if (ledger.sealed().value % stride_ != 0 && !ledger.outcome()) return;
   const FrameNumber number = watch::scene_number(ledger.sealed(), stride_);
   Shot& shot = shots_[number.value % kViewsKept];
-  if (shot.number == number || failed_) return;
   shot.view.resize(zeros_.size());
   failed_ = !(viewer_ ? game_->view(replica_->state, *viewer_, shot.view)
                       : game_->public_view(replica_->state, shot.view));
@@ -64,11 +63,14 @@ const SceneEncoder::Shot* SceneEncoder::shot(FrameNumber number) const {
 void SceneEncoder::reveal() {
   const Ledger& ledger = replica_->ledger;
   Tick tick = ledger.sealed();
-  if (ledger.outcome()) {
-    take_shot();
-  } else {
+  if (!ledger.outcome()) {
     tick = std::min(tick, ledger.head() - std::int64_t{window_ticks(game_->table().tick_rate)});
     tick.value -= tick.value % stride_;
+    Tick made;
+    for (const Shot& one : shots_) {
+      if (one.number != FrameNumber{} && one.tick <= tick) made = std::max(made, one.tick);
+    }
+    tick = made;
   }
   const FrameNumber number = watch::scene_number(tick, stride_);
   if (last_ || shot(number) == nullptr || (number <= shown_ && !ledger.outcome())) return;

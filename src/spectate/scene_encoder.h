@@ -16,7 +16,9 @@ class SceneEncoder {
   /// `game` outlive the channel.
   static std::optional<SceneEncoder> open(const Game& game, const Key& key, tw_audience audience);
 
-  /// Keeps the view of the tick just stepped, if it is one that spectators get.
+  /// The tick just stepped is one that spectators get, and its view has not been made.
+  [[nodiscard]] bool wants_capture() const;
+  /// Makes and keeps that view. Any may be left out, and then that scene is. The last waits until it is made.
   void capture();
   /// After a whole record, whose hash has matched: moves on to the newest scene that may be shown.
   void reveal();
@@ -74,7 +76,6 @@ class SceneEncoder {
   [[nodiscard]] const Shot* baseline_for(FrameNumber held) const {
     return held < shown_ && shown_ - held < kFramesRemembered ? shot(held) : nullptr;
   }
-  void take_shot();
   /// The one shown, without events. Its delta is good until the next call.
   down::Scene bare_scene(FrameNumber held, Figures& figures);
   [[nodiscard]] std::uint8_t baseline_age(FrameNumber held) const {

@@ -131,6 +131,28 @@ TEST(SlowGames, MakeTheirViewsInPieces) {
   for (const Guest& player : players) EXPECT_TRUE(player.saw_final);
 }
 
+TEST(SlowGames, MakeTheirSpectatorsViewsInPieces) {
+  SlowGame stage(with_slow_views());
+  const MatchId sound = stage.open(stage.lobby(1));
+  for (const char* const site : {"a", "b", "c"}) stage.open_at(site);
+  const Viewer bystander(stage, sound, {}, 0, {TW_SCOPE_PLAYER, 0});
+  const reply::Created slow = stage.create(stage.lobby(10, {.slowness = 25ms / kStep}));
+  std::deque<Guest> players;
+  std::deque<Viewer> viewers;
+  for (const Ticket& ticket : slow.tickets) {
+    players.emplace_back(stage, ticket);
+    viewers.emplace_back(stage, slow.match, Visitor::Line{}, 0, tw_audience{TW_SCOPE_PLAYER, ticket.player});
+  }
+  EXPECT_LT(stage.longest_wait_ms(12s), 150);
+  for (const Guest& neighbour : stage.guests) EXPECT_EQ(neighbour.epoch, 1U);
+  EXPECT_LT(to_ms(bystander.longest_wait()), 2000);
+  for (const Viewer& viewer : viewers) EXPECT_GT(viewer.states, 1U);
+
+  ASSERT_TRUE(stage.saves(0, slow.match));
+  stage.run_for(8s);
+  for (const Viewer& viewer : viewers) EXPECT_TRUE(viewer.saw_final);
+}
+
 TEST(SlowGames, AreTakenOverInPieces) {
   SlowGame stage;
   for (const char* const site : {"b", "c"}) stage.open_at(site);

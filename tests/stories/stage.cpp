@@ -87,12 +87,14 @@ void Guest::turn() {
   if (after_turn) after_turn();
 }
 
-Viewer::Viewer(World& world, const MatchId& match, const Line& line, std::uint16_t delay_s)
+Viewer::Viewer(World& world, const MatchId& match, const Line& line, std::uint16_t delay_s,
+               tw_audience audience)
     : Visitor(world,
-              spectate::issue_ticket(
-                  *world.mesh, match,
-                  {.delay_s = delay_s, .serial = static_cast<std::uint32_t>(world.network.node_count())},
-                  world.roll(match).newest().seats),
+              spectate::issue_ticket(*world.mesh, match,
+                                     {.delay_s = delay_s,
+                                      .audience = audience,
+                                      .serial = static_cast<std::uint32_t>(world.network.node_count())},
+                                     world.roll(match).newest().seats),
               line) {
   client_.reset(tw_spectator_open(&options_, nullptr));
   TW_CHECK(client_ != nullptr);

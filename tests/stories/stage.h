@@ -82,7 +82,8 @@ class Guest : public Visitor {
 
 class Viewer : public Visitor {
  public:
-  Viewer(World& world, const MatchId& match, const Line& line = {}, std::uint16_t delay_s = 0);
+  Viewer(World& world, const MatchId& match, const Line& line = {}, std::uint16_t delay_s = 0,
+         tw_audience audience = {});
 
   void arrive(Datagram datagram) override;
   [[nodiscard]] Node relay() const;
