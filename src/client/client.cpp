@@ -208,7 +208,11 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   if (!message) return false;
   paths_.take_sign_of_life(arrived);
   reports_.take_datagram(lost);
-  paths_.size_limit().take_datagram(datagram.size(), lost, arrived);
+  // The pieces of such a message may exceed the limit, so its short last one says nothing of what gets
+  // through.
+  const Piece* const scrap = std::get_if<Piece>(&*message);
+  const bool telling = scrap == nullptr || scrap->index + 1U < Piece::kCountMax;
+  paths_.size_limit().take_datagram(telling ? datagram.size() : 0, lost, arrived);
   std::visit(Overloaded{[&](const down::Frame& frame) { take_frame(frame, *path, arrived); },
                         [&](const Piece& piece) {
                           reports_.take_piece(piece.count);

@@ -7,6 +7,7 @@
 #include <array>
 #include <utility>
 
+#include "protocol/pieces.h"
 #include "protocol/up.h"
 
 namespace tw::client {
@@ -48,6 +49,8 @@ class SizeLimit {
     // Any lossy line has gaps. By themselves they count only if nothing larger than the next step has come
     // since the last frame.
     if (step_ + 1U < kSteps.size() && largest_ <= kSteps[step_ + 1U]) count_gap(arrived);
+    // All the pieces of a message that needs larger ones than the least size.
+    if (step_ + 1U == kSteps.size() && lost >= std::int64_t{Piece::kCountMax}) take_fragment(arrived);
   }
   /// That datagram held a frame, or a piece of some message, that was of no use by itself.
   void take_fragment(Instant arrived) {

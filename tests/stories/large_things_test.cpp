@@ -48,6 +48,18 @@ TEST(NarrowPaths, ACommandThatIsLargerThanThePathIsAnswered) {
   EXPECT_EQ(answered, 3);
 }
 
+TEST(NarrowPaths, APlayerWhoseViewFitsNoPiecesIsToldSo) {
+  for (const std::uint32_t view_bytes : {15'000U, 16'000U, 16'384U}) {
+    for (const std::size_t mtu : {290U, 300U, 320U}) {
+      SCOPED_TRACE(testing::Message() << view_bytes << " bytes, MTU " << mtu);
+      Stage stage(prop_region({.view_bytes = view_bytes}));
+      const Guest guest(stage, stage.create(stage.lobby(1)).tickets[0], narrow(mtu));
+      stage.run_for(30s);
+      EXPECT_TRUE(guest.frames > 0 || guest.closed == TW_CLOSE_DATAGRAMS_TOO_LARGE);
+    }
+  }
+}
+
 TEST(NarrowPaths, ASpectatorWatchesWhereAPlayerCanPlay) {
   Stage stage(prop_region({.view_bytes = 2048}));
   const MatchId match = stage.open(stage.lobby(1), narrow(1200));
