@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `Containment.AnExceptionKeepsItsTextThoughTheGameHasItsOwnRuntime` got `step aborted` before. The bug's script holds.
+**Test.** `OwnRuntime.AnExceptionKeepsItsTextAndLeavesNoneBehind` got `step aborted` before. The bug's script holds.

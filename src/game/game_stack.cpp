@@ -78,7 +78,7 @@ GameStack& GameStack::own() {
 GameStack::GameStack()
     : memory_(kIsApart ? std::make_unique<Fenced>(kReserveBytes + kGameStackBytes, kFrameBytesMax) : nullptr),
       reserve_is_open_(kIsApart) {
-  const ByteSpan stack = memory_ ? memory_->bytes().last(kGameStackBytes) : stack_of_this_thread();
+  const ByteSpan stack = bytes();
   bottom_ = reinterpret_cast<std::uintptr_t>(stack.data());
   top_ = bottom_ + stack.size();
   close_reserve();
@@ -92,6 +92,10 @@ GameStack::~GameStack() {
 void GameStack::run(void (*call)(void*), void* context) const {
   if (!memory_) return call(context);
   tw_call_on_stack(context, call, top_);
+}
+
+ByteSpan GameStack::bytes() const {
+  return memory_ ? memory_->bytes().last(kGameStackBytes) : stack_of_this_thread();
 }
 
 bool GameStack::is_just_above(std::uintptr_t address) const {

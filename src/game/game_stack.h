@@ -23,6 +23,7 @@ class GameStack {
   /// `call` must not throw. It may leave by a jump, and may damage anything on this stack.
   void run(void (*call)(void*), void* context) const;
 
+  [[nodiscard]] ByteSpan bytes() const;
   [[nodiscard]] bool holds(std::uintptr_t address) const { return address - bottom_ < top_ - bottom_; }
   [[nodiscard]] bool is_just_above(std::uintptr_t address) const;
 

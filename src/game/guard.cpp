@@ -6,6 +6,7 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <link.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
@@ -18,11 +19,11 @@
 #include <cstring>
 #include <filesystem>
 #include <mutex>
-#include <optional>
 #include <utility>
 
 #include "base/check.h"
 #include "game/diversion.h"
+#include "game/exception_state.h"
 #include "game/game_stack.h"
 #include "game/loader_locks.h"
 #include "game/surroundings.h"
@@ -47,6 +48,7 @@ constexpr bool kDiverts = false;
 #else
 constexpr bool kDiverts = true;
 #endif
+constexpr std::size_t kExceptionTextMax = 200;
 constexpr int kExit = 0;
 constexpr const char* kOverflowed = "overflowed the stack";
 
@@ -100,7 +102,9 @@ struct Caller {
   std::atomic<std::int64_t> held_bytes = 0;  ///< By the present call, as far as its module's own code shows.
   std::atomic<bool> starved = false;         ///< The present call is to unwind, and `fault` is its cause.
   bool has_starved = false;
-  std::optional<std::string> exception;  ///< What the last call threw, as a cause.
+  ExceptionState exceptions;  ///< Before the present call.
+  enum class Thrown : std::uint8_t { kNothing, kWithText, kOther } thrown = Thrown::kNothing;
+  std::array<char, kExceptionTextMax + 1> exception_text{};
 };
 
 /// A plain pointer, which a signal handler may read on any thread.
@@ -199,6 +203,13 @@ template <class Argument>
   std::abort();
 }
 
+/// It is looked up before any call, which must not wait for the loader.
+auto original_getattr() {
+  static const auto original =
+      reinterpret_cast<int (*)(pthread_t, pthread_attr_t*)>(dlsym(RTLD_NEXT, "pthread_getattr_np"));
+  return original;
+}
+
 sigset_t guarded_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -218,6 +229,7 @@ void install_handlers() {
   static std::once_flag installed;
   std::call_once(installed, [] {
     find_loader_locks();
+    TW_CHECK(original_getattr() != nullptr);
     for (const int signal : kSignals) handle(signal, &earlier_actions[signal]);
   });
 }
@@ -288,25 +300,31 @@ struct Call {
   const void* context;
 };
 
-/// On the game's stack. What it held before the call, it does not rely on afterwards.
+/// On the game's stack. What it held before the call, it does not rely on afterwards. An exception's
+/// what() and its destructor are the game's code too, so the call lasts until they have returned.
 void make_call(void* given) {
   const Call& call = *static_cast<const Call*>(given);
   try {
     call.function(call.context);
   } catch (const std::exception& exception) {
-    leave(*this_caller);
-    this_caller->exception = fmt::format("threw an exception: {:.200}", exception.what());
+    std::strncpy(this_caller->exception_text.data(), exception.what(), kExceptionTextMax);
+    this_caller->thrown = Caller::Thrown::kWithText;
   } catch (...) {
-    leave(*this_caller);
-    this_caller->exception = "threw an exception";
+    this_caller->thrown = Caller::Thrown::kOther;
   }
+}
+
+std::string describe_exception(const Caller& caller) {
+  if (caller.thrown == Caller::Thrown::kOther) return "threw an exception";
+  return fmt::format("threw an exception: {}", caller.exception_text.data());
 }
 
 [[gnu::cold]] bool fail(const char* name, const std::string& cause) {
   this_caller->stack.close_reserve();
   this_caller->has_starved |= this_caller->starved.exchange(false);
-  this_caller->exception.reset();
+  this_caller->thrown = Caller::Thrown::kNothing;
   release_loader();
+  this_caller->exceptions.restore();
   guarded_call_failure() = fmt::format("{} {}", name, cause);
   return false;
 }
@@ -322,6 +340,7 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
     return fail(name, describe(caller.fault, caller.stack));
   }
   reset_float_mode();
+  caller.exceptions = ExceptionState();
   caller.held_bytes.store(0, std::memory_order_relaxed);
   if (deadline == Deadline::kEnforced) caller.watched.begin_call();
   caller.in_game.store(true, std::memory_order_relaxed);
@@ -331,7 +350,7 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
   std::atomic_signal_fence(std::memory_order_seq_cst);
   leave(caller);
   if (caller.starved.load(std::memory_order_relaxed)) return fail(name, describe(caller.fault, caller.stack));
-  if (caller.exception) return fail(name, *std::exchange(caller.exception, std::nullopt));
+  if (caller.thrown != Caller::Thrown::kNothing) return fail(name, describe_exception(caller));
   caller.stack.close_reserve();
   return true;
 }
@@ -407,5 +426,18 @@ extern "C" {
   tw::refuse_exit(0);
   tw::call_original("pthread_exit", value);
 }
+
+#ifndef TW_SANITIZED  // Games then run on their thread's own stack.
+/// Script engines and collectors ask it where their stack is, which during a call is not the thread's own.
+[[gnu::visibility("default")]] int pthread_getattr_np(pthread_t thread, pthread_attr_t* attributes) noexcept {
+  const int error = tw::original_getattr()(thread, attributes);
+  const tw::Caller* const caller = tw::this_caller;
+  if (error != 0 || caller == nullptr || !caller->in_game.load(std::memory_order_relaxed) ||
+      pthread_equal(thread, pthread_self()) == 0)
+    return error;
+  const tw::ByteSpan stack = caller->stack.bytes();
+  return pthread_attr_setstack(attributes, stack.data(), stack.size());
+}
+#endif
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-*)

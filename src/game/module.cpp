@@ -15,6 +15,7 @@
 
 #include "crypto/keys.h"
 #include "game/elf_file.h"
+#include "game/exception_state.h"
 #include "game/frees.h"
 #include "game/guard.h"
 #include "game/module_copy.h"
@@ -191,6 +192,7 @@ class Modules {
       const bool shares = pass_trials(module, !std::ranges::all_of(imports.libraries, is_runtime));
       void* const library = open_library(fmt::format("/proc/self/fd/{}", copy));
       check_frees_of(library, imports);
+      note_runtime_of(library);
       if (shares) sharers_.push_back(module);
       return library;
     } catch (const Refusal&) {

@@ -109,10 +109,69 @@ TEST(Containment, AWildWriteReachesNothing) {
   KNOWN_BUG("K34") EXPECT_EQ(neighbour[0], 0);
 }
 
-TEST(Containment, AnExceptionKeepsItsTextThoughTheGameHasItsOwnRuntime) {
-  if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr)
-    GTEST_SKIP() << "The sanitizer's search for leaks can crash on that runtime's thread-local data.";
+/// The second call finds what the first has left, and so do other games and the program.
+void expect_no_exception_to_remain(const char* deed, const char* cause, const char* module = WRECKER_MODULE) {
+  for (int round = 0; round < 2; ++round) EXPECT_THAT(wreck(deed, module), StartsWith(cause)) << deed;
+  EXPECT_EQ(wreck(""), "") << deed;
+  EXPECT_EQ(std::uncaught_exceptions(), 0) << deed;
+  EXPECT_FALSE(std::current_exception()) << deed;
+}
+
+TEST(Containment, ACrashAmidAnExceptionLeavesNoneBehind) {
+  for (const char* const deed : {"amid-unwinding", "amid-catching"})
+    expect_no_exception_to_remain(deed, "step hit a trap");
+}
+
+TEST(Containment, AnExceptionsOwnCodeIsGuardedToo) {
+  for (const char* const deed : {"amid-text", "amid-disposal"})
+    expect_no_exception_to_remain(deed, "step hit a trap");
+}
+
+TEST(Containment, TheCallersOwnExceptionOutlastsAFailedCall) {
+  try {
+    throw std::logic_error("ours");
+  } catch (const std::logic_error&) {
+    const std::exception_ptr ours = std::current_exception();
+    const LeaksExcused excused;
+    EXPECT_FALSE(guarded("step", [] {
+      try {
+        throw std::runtime_error("theirs");
+      } catch (const std::runtime_error&) {
+        abandon_call("gave up", 0);
+      }
+    }));
+    EXPECT_EQ(std::current_exception(), ours);
+  }
+}
+
+class OwnRuntime : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr)
+      GTEST_SKIP() << "The sanitizer's search for leaks can crash on that runtime's thread-local data.";
+  }
+};
+
+TEST_F(OwnRuntime, AnExceptionKeepsItsTextAndLeavesNoneBehind) {
   EXPECT_EQ(wreck("throw", STATIC_WRECKER_MODULE), "step threw an exception: boom");
+  expect_no_exception_to_remain("throw", "step threw an exception: boom", STATIC_WRECKER_MODULE);
+}
+
+TEST_F(OwnRuntime, ACrashAmidAnExceptionLeavesNoneBehind) {
+  for (const char* const deed : {"amid-unwinding", "amid-catching"})
+    expect_no_exception_to_remain(deed, "step hit a trap", STATIC_WRECKER_MODULE);
+}
+
+TEST_F(OwnRuntime, ThatIsNotExportedIsLeftWithNoExceptionEither) {
+  ASSERT_THAT(wreck("amid-unwinding", VEILED_WRECKER_MODULE), StartsWith("step hit a trap"));
+  EXPECT_EQ(wreck(""), "");
+  const std::string again = wreck("amid-unwinding", VEILED_WRECKER_MODULE);
+  KNOWN_BUG("F161") EXPECT_THAT(again, StartsWith("step hit a trap"));
+}
+
+TEST(Containment, AGameFindsItsStackWhereItsThreadSaysThatItIs) {
+  EXPECT_EQ(wreck("check-stack"), "");
+  std::jthread([] { EXPECT_EQ(wreck("check-stack"), ""); }).join();
 }
 
 TEST(Containment, ABadFreeNeverReachesTheAllocator) {
@@ -171,6 +230,12 @@ TEST(Containment, AHangIsReportedAsOneThoughItsStackIsHardToWalk) {
     for (int round = 0; round < 10; ++round)
       ASSERT_THAT(wreck(deed), HasSubstr("did not return within 50 ms")) << deed;
   }
+}
+
+TEST(Containment, AHangAmidAnExceptionLeavesNoneBehind) {
+  for (const char* const deed :
+       {"amid-unwinding-hang", "amid-catching-hang", "amid-text-hang", "amid-disposal-hang"})
+    expect_no_exception_to_remain(deed, "step did not return");
 }
 
 #ifndef TW_SANITIZED  // Freeing is then too slow for the time that it is given.

@@ -17,9 +17,11 @@ foreach(module ${plain})
 endforeach()
 add_library(static_wrecker MODULE wrecker.cpp)
 target_link_options(static_wrecker PRIVATE -static-libstdc++ -static-libgcc)
+add_library(veiled_wrecker MODULE wrecker.cpp)
+target_link_options(veiled_wrecker PRIVATE -static-libstdc++ -static-libgcc LINKER:--exclude-libs,ALL)
 
 # These crash on purpose, so they are built as a studio's module would be: without our sanitizers.
-foreach(module registry house_registry lodger static_wrecker ${enrolled} ${plain})
+foreach(module registry house_registry lodger static_wrecker veiled_wrecker ${enrolled} ${plain})
   set_target_properties(${module} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_include_directories(${module} PRIVATE ${PROJECT_SOURCE_DIR}/include)
   target_compile_options(${module} PRIVATE -fno-sanitize=all -Wno-uninitialized)

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <list>
 #include <map>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -94,6 +95,45 @@ void hoard(int& held, bool crashes) {
   asm volatile("" : : "r"(grid) : "memory");
 }
 
+void break_down() {
+  while (deed.ends_with("hang") && for_ever) continue;
+  __builtin_trap();
+}
+
+struct Brittle : std::exception {
+  ~Brittle() override {
+    if (!deed.starts_with("amid-text")) break_down();
+  }
+  [[nodiscard]] const char* what() const noexcept override {
+    if (deed.starts_with("amid-text")) break_down();
+    return "brittle";
+  }
+};
+
+void break_down_amid_an_exception() {
+  if (deed.starts_with("amid-text") || deed.starts_with("amid-disposal")) throw Brittle();
+  try {
+    std::optional<Brittle> local;
+    if (deed.starts_with("amid-unwinding")) local.emplace();
+    throw std::runtime_error("boom");
+  } catch (const std::runtime_error&) {
+    break_down();
+  }
+}
+
+/// As a script engine does, to limit its recursion.
+void check_the_stack() {
+  pthread_attr_t attributes;
+  void* bottom = nullptr;
+  std::size_t size = 0;
+  if (pthread_getattr_np(pthread_self(), &attributes) != 0) throw std::runtime_error("no bounds");
+  pthread_attr_getstack(&attributes, &bottom, &size);
+  pthread_attr_destroy(&attributes);
+  const std::uintptr_t left =
+      reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) - reinterpret_cast<std::uintptr_t>(bottom);
+  if (left > size || left < (4 << 20)) throw std::runtime_error("the stack is not within its bounds");
+}
+
 // NOLINTBEGIN(clang-analyzer-*)
 void misuse_the_heap(void* state) {
   int local = 0;
@@ -120,6 +160,8 @@ void misuse_the_heap(void* state) {
 
 const char* init(void* state, const tw_setup* /*setup*/) {
   overrun("init", state, table.state_bytes);
+  if (std::uncaught_exceptions() != 0 || std::current_exception())
+    return "an earlier call's exception remains";
   return blocks_held > 0 ? "an earlier call's blocks are still held" : nullptr;
 }
 
@@ -138,6 +180,8 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed.starts_with("local-"))
     overrun_a_local(std::strtoul(deed.data() + deed.find('-') + 1, nullptr, 10));
   if (deed == "throw") throw std::runtime_error("boom");
+  if (deed.starts_with("amid-")) break_down_amid_an_exception();
+  if (deed == "check-stack") check_the_stack();
   while (deed.starts_with("allocate") && for_ever) churn();
   if (deed.starts_with("free")) misuse_the_heap(state);
   if (deed == "deaf") {
