@@ -1,0 +1,47 @@
+# K16: a mesh with room says `no_room`
+
+**Open.** One cause is shown on the mock mesh, and a second is suspected. A fix for the first was tried and undone.
+
+**Found by** the audit, on seeds 120001 and 120007 with `--step-us 200`, and by `burst.toml`. The burst has not been run again or traced.
+
+**How it showed.** Two matches were refused, 2.0 and 2.5 s after a fault had healed. Since F50 and F51, seed 305 with that step has had 26 refusals,
+2.4 to 2.9 s after all relays had shared one core. At the first of them they were 13 to 32% busy.
+
+## Causes
+
+**Costs outlast the starvation that raised them.** A seat's turns are timed by the clock, so a thread that waits for its core finds its game dear. The estimate then falls by a tenth of the way with each report,
+times the square of the share of players who are there (F51). In the audit that share is about a half. One traced relay was 22% busy, and had 43% on its books.
+
+On the mock mesh, five relays play 24 matches, whose work takes five times as long for 4 s. The table gives the seconds from then until a match is taken. The audit allows 2.
+
+| Busiest relay afterwards | All players there | Three quarters | Half | Half, with the fix that was undone |
+|---|---|---|---|---|
+| About 22% | 1.1 | 1.6 | 2.2 | 1.1 |
+| About 32% | 1.6 | 2.6 | 4.8 | 2.1 |
+| About 39% | 2.1 | 3.5 | 9.1 | 3.4 |
+
+**Suspected: a starved machine looks like a full link.** Both seeds ran at b08dac8, on sockets and with only two cores each, and had 486 and 461 refusals. Most of those show little, since the five relays' busy shares added up to
+a median of 1.8 and 1.9. But in 65 of the 70 seconds with a refusal, three relays or more had found a limit to their links, which the audit had not narrowed. Some offered nothing at 20% busy. The audit's trunk proxy shared
+those cores, and its queue would look like a link's. This has no test.
+
+## Tried and undone
+
+A report counted in full if it was under the estimate even with all its time charged to the players who were there. That gave the table's last column, which still misses 2 s.
+It also made cheap reports count for more than dear ones. With a game that does most of its work in one period of four, and half its players there, the mesh took 77 matches in place of 56, and a relay
+would have been 80% busy in place of 59%. A refusal can be repeated, and a match cannot be given back.
+
+Not tried: timing turns by the thread's own CPU time, which would keep waits out of a game's cost.
+
+## A wrong guess
+
+Seed 301 had 11 refusals near c5ecc41 and none near 298064e, which pointed at the standbys' hash of every tick (2f45663) or the games' own stack (45ec21d). Neither shows in a comparison side by side.
+At the two refusals whose status was read, all four relays were 53 to 65% busy, one of them with only four seats, and the machine's load was 45 to 50.
+
+| | 298064e | b08dac8 |
+|---|---|---|
+| Seed 301, once each, at the same time on two cores each: refusals outside faults | 0 | 0 |
+| Creations that failed in a fault or a stall | 51 | 30 |
+| The relays' CPU seconds, and the matches played | 119, 476 | 121, 444 |
+| `tidewater-logic-cost --matches 24 --seconds 20`, both on one core: µs a match and tick | 17.1, 17.2, 18.3 | 16.5, 17.6, 18.7 |
+
+**Tests.** `StaleCosts.AMeshOfHalfEmptyMatchesOpensSoonAfterItWasStarved` is expected to fail. `AMeshOfFullMatchesOpensSoonAfterItWasStarved` differs only in that all players are there, and passes.
