@@ -6,8 +6,10 @@
 
 **Cause.** A replay made every audience's view of every scene, in one piece, on the shard's thread. So did its start and its end.
 
-**Fix.** A showing's views get a sixth of the time, and 10 ms and one view at once. Audiences take turns, and a scene whose view was not made is left out. The first and the last view wait their turn. Events are not affected.
+**Fix.** A showing's views get a sixth of the time, and 10 ms and one view at once. Views of 5 ms or more also get no more than a third of what spectators have of a busy thread. Audiences take turns, and a scene whose view was not made is left out. The first and the last view wait their turn. Events are not affected.
 
 **Cost.** Two readings of the clock for each view. A slow match's spectators get fewer states. Each delay that is watched is a showing with a share of its own.
 
-**Test.** `SlowGames.MakeTheirSpectatorsViewsInPieces` had a neighbour wait 676 ms before, through takeovers.
+**What failed.** The sixth alone stopped the takeovers, but was all that spectators had at the slow match's authority, where a sound match's fell 9 s behind.
+
+**Tests.** `SlowGames.MakeTheirSpectatorsViewsInPieces` had a neighbour wait 676 ms before, through takeovers. `SlowGames.LeaveOtherSpectatorsTimeAtTheirAuthority` failed, narrowly, with the sixth alone.

@@ -49,6 +49,7 @@ class Allowance {
   }
   void spend(std::size_t bytes) { bytes_left_ -= static_cast<double>(bytes); }
 
+  [[nodiscard]] double time_share() const { return time_share_; }
   [[nodiscard]] bool has_time() const { return seconds_left_ > 0; }
   [[nodiscard]] bool has_bytes() const { return bytes_left_ > 0; }
 

@@ -16,6 +16,9 @@ constexpr Duration kOwnSiteAnswers = 150ms;
 /// A showing's views take one part in so many of the time, and no more than the burst and one view at once.
 constexpr int kViewShare = 6;
 constexpr Duration kViewBurst = 10ms;
+/// On a busy thread that could be all that spectators have. Slow views take one part in so many of that.
+constexpr int kSlowViewShare = 3;
+constexpr Duration kSlowView = 5ms;
 /// Anything longer may as well have been a pause of the machine.
 constexpr Duration kViewChargedMax = 100ms;
 
@@ -49,7 +52,8 @@ void Broadcast::hear_homes(std::optional<down::Closed> closed, Instant now) {
   closed_ = std::move(closed);
 }
 
-void Broadcast::tend(Instant now, Instant deadline) {
+void Broadcast::tend(Instant now, Instant deadline, double time_share) {
+  time_share_ = time_share;
   began_ = std::min(began_, now);
   if (const std::optional<Bytes> key = intake.take_key()) start(*key);
   if (key_ && capture()) reveal();
@@ -109,7 +113,9 @@ bool Broadcast::capture() {
     channel->capture();
     made = true;
     const Duration took = std::min(host_.now() - began, kViewChargedMax);
-    views_paid_at_ = std::max(views_paid_at_, began - kViewShare * kViewBurst) + kViewShare * took;
+    const int share =
+        took < kSlowView ? kViewShare : std::max(kViewShare, static_cast<int>(kSlowViewShare / time_share_));
+    views_paid_at_ = std::max(views_paid_at_, began - kViewShare * kViewBurst) + share * took;
   }
   return made;
 }

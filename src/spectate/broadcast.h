@@ -51,8 +51,9 @@ class Broadcast {
   Stand& add_stand(Audience audience);
   /// The homes' word that the match is no more, or nothing if they say that it lives.
   void hear_homes(std::optional<down::Closed> closed, Instant now);
-  /// Replays what has come, stopping soon after `deadline`, and asks for more.
-  void tend(Instant now, Instant deadline);
+  /// Replays what has come, stopping soon after `deadline`, and asks for more. All spectators together have
+  /// `time_share` of the thread.
+  void tend(Instant now, Instant deadline, double time_share = 1);
 
   /// Scenes may be sent.
   [[nodiscard]] bool is_live() const { return is_concluded() || (key_ && intake.caught_up()); }
@@ -85,6 +86,7 @@ class Broadcast {
   int failures_ = 0;        ///< In a row.
   std::optional<down::Closed> closed_;
   Instant closed_at_;
+  double time_share_ = 1;
   Instant views_paid_at_ = kLongAgo;
   Audience next_to_capture_;
   Instant began_ = kNever;

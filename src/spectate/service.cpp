@@ -228,7 +228,7 @@ bool Service::tend(const Showing& showing, Broadcast& feed, Instant now, Instant
     return entry.second.spectators.empty() && !entry.second.in_round;
   });
   if (feed.stands.empty()) return false;
-  feed.tend(now, deadline);
+  feed.tend(now, deadline, allowance_.time_share());
 
   for (auto& [audience, stand] : feed.stands) {
     const FrameNumber scene = feed.is_live() && stand.channel ? stand.channel->shown() : FrameNumber{};

@@ -153,6 +153,23 @@ TEST(SlowGames, MakeTheirSpectatorsViewsInPieces) {
   for (const Viewer& viewer : viewers) EXPECT_TRUE(viewer.saw_final);
 }
 
+TEST(SlowGames, LeaveOtherSpectatorsTimeAtTheirAuthority) {
+  SlowGame stage(with_slow_views());
+  const MatchId sound = stage.open(stage.lobby(1));
+  request::Create lobby = stage.lobby(10, {.slowness = 25ms / kStep});
+  lobby.pin = "a";
+  const Viewer bystander(stage, sound, {}, 0, {TW_SCOPE_PLAYER, 0});
+  const reply::Created slow = stage.create(lobby);
+  std::deque<Guest> players;
+  std::deque<Viewer> viewers;
+  for (const Ticket& ticket : slow.tickets) {
+    players.emplace_back(stage, ticket);
+    viewers.emplace_back(stage, slow.match, Visitor::Line{}, 0, tw_audience{TW_SCOPE_PLAYER, ticket.player});
+  }
+  stage.run_for(20s);
+  EXPECT_GT(bystander.states, 20U * 15);
+}
+
 TEST(SlowGames, AreTakenOverInPieces) {
   SlowGame stage;
   for (const char* const site : {"b", "c"}) stage.open_at(site);
