@@ -1,6 +1,6 @@
 # K16: a mesh with room says `no_room`
 
-**Open.** One cause is shown on the mock mesh, and a second is suspected. A fix for the first was tried and undone.
+**Open.** One cause is traced on real relays and shown on the mock mesh, and a second is suspected. A fix for the first was tried and undone.
 
 **Found by** the audit, on seeds 120001 and 120007 with `--step-us 200`, and by `burst.toml`. The burst has not been run again or traced.
 
@@ -10,7 +10,10 @@
 ## Causes
 
 **Costs outlast the starvation that raised them.** A seat's turns are timed by the clock, so a thread that waits for its core finds its game dear. The estimate then falls by a tenth of the way with each report,
-times the square of the share of players who are there (F51). In the audit that share is about a half. One traced relay was 22% busy, and had 43% on its books.
+times the square of the share of players who are there (F51). In the audit that share is about a half.
+
+Seed 120001, on four cores at b08dac8, had 53 refusals in four spells, and broke nothing else. Three spells came 2.1 to 2.5 s after every relay had been starved. The fourth followed a cut and a full disk, and
+its first match was limited to three sites. In each, the books came to 1.7 to 2.3 times the work that the relays could not give up, and no link had a limit. Part of that is meant, since absent players are booked too.
 
 On the mock mesh, five relays play 24 matches, whose work takes five times as long for 4 s. The table gives the seconds from then until a match is taken. The audit allows 2.
 
@@ -20,7 +23,7 @@ On the mock mesh, five relays play 24 matches, whose work takes five times as lo
 | About 32% | 1.6 | 2.6 | 4.8 | 2.1 |
 | About 39% | 2.1 | 3.5 | 9.1 | 3.4 |
 
-**Suspected: a starved machine looks like a full link.** Both seeds ran at b08dac8, on sockets and with only two cores each, and had 486 and 461 refusals. Most of those show little, since the five relays' busy shares added up to
+**Suspected: a starved machine looks like a full link.** Both seeds also ran at b08dac8, on sockets and with only two cores each, and had 486 and 461 refusals. Most of those show little, since the five relays' busy shares added up to
 a median of 1.8 and 1.9. But in 65 of the 70 seconds with a refusal, three relays or more had found a limit to their links, which the audit had not narrowed. Some offered nothing at 20% busy. The audit's trunk proxy shared
 those cores, and its queue would look like a link's. This has no test.
 
