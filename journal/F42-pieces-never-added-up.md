@@ -21,6 +21,7 @@ Its view is not the one that the match remembers under that frame's number, so i
 **Not chosen.** Pacing the pieces would cure the buffer and not the loss, and would need a timer for each link. Asking for the missing pieces would need a new client.
 
 **Costs.** The first frame on such a line may be seconds old, as if it had been delayed. A copy of it for each player that has yet to acknowledge one, and a hash of every message of over two datagrams.
-A game whose every *delta* is larger than the line's buffer still gets only these whole views, seconds apart.
+A game whose every *delta* is larger than the line's buffer gets only these whole views, seconds apart.
+Such a player first had to use up all its frame numbers on deltas that could not arrive, and waited 9.5 s in `LargeViews.KeepComing...`, and 25 s in a simulated run. A large delta that has gone unacknowledged for 400 ms and two round trips now gives way to a settled frame at once.
 
 **Tests.** `LargeViews.ReachAPlayerWhoseLineBuffersHalfOfOne` and `...WhoLoseAFifthOfTheirDatagrams`, which were expected to fail, and both `LargeScenes` stories, which failed before.

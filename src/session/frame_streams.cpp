@@ -35,6 +35,7 @@ constexpr Duration kAloneGapMin = 120ms;
 constexpr std::int64_t kAgeWhileRepeating = 20;
 /// A fresh frame is the better one, where it is likely to arrive.
 constexpr std::uint8_t kTriesBeforeRepeats = 2;
+constexpr Duration kLeaningInVainAfter = 400ms;
 constexpr Duration kRerouteGap = 50ms;
 /// Beyond a round trip, after which a frame that is not acknowledged counts as missed. With less, a brief
 /// stall of the relay would send all its players' frames by detours.
@@ -144,15 +145,20 @@ bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration 
   return true;
 }
 
+Duration FrameStreams::unacknowledged_for(PlayerIndex player, Instant now) const {
+  const Stream& stream = streams_[player];
+  const FrameNumber acked = stream.acked.own;
+  for (FrameNumber own = acked + 1; own <= std::min(stream.last.own, acked + kAgeMax); ++own) {
+    const Sent& sent = sent_[place_of(player, own)];
+    if (sent.numbers.own == own) return age_of(sent.at_us, now);
+  }
+  return {};
+}
+
 bool FrameStreams::has_missed_frames(PlayerIndex player, FrameNumber number, Instant arrival) const {
   const Stream& stream = streams_[player];
-  if (number != stream.acked.own) return false;
-  for (FrameNumber own = number + 1; own <= std::min(stream.last.own, number + kAgeMax); ++own) {
-    const Sent& sent = sent_[place_of(player, own)];
-    if (sent.numbers.own == own)
-      return age_of(sent.at_us, arrival) > stream.controller.base_round_trip() + kMissedAfter;
-  }
-  return false;
+  return number == stream.acked.own &&
+         unacknowledged_for(player, arrival) > stream.controller.base_round_trip() + kMissedAfter;
 }
 
 bool FrameStreams::belies_our_clock(PlayerIndex player, FrameNumber number, Duration held,
@@ -253,6 +259,14 @@ bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) {
          std::min(gap, std::max(time_for(stream.alone_bytes, kAloneRateMin), kAloneGapMin));
 }
 
+/// Frames that are nearly as large as a whole view, and do not arrive. Giving their baseline up costs little.
+bool FrameStreams::leans_in_vain(PlayerIndex player, Instant now) const {
+  const Stream& stream = streams_[player];
+  return stream.proven && stream.leaning_is_dear && stream.last_bytes > Piece::kAddsUpFromBytes &&
+         stream.last_bytes > stream.alone_bytes / 2 && 
+         unacknowledged_for(player, now) > 2 * stream.controller.round_trip() + kLeaningInVainAfter;
+}
+
 bool FrameStreams::may_lean_on_key(const Stream& stream) const {
   return stream.proven && stream.key.own > stream.baseline.own && !stream.rerouted &&
          bodies_.remembers(stream.key.frame) && stream.controller.loss() < kLossWhileLeaning &&
@@ -316,9 +330,10 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
   const bool in_reach = stream.baseline.own != FrameNumber{} && own - stream.baseline.own <= kAgeMax;
   const bool repeating = !stream.alone_frame.empty();
   if (repeating && own - stream.baseline.own > kAgeWhileRepeating) return std::nullopt;
-  const bool alone = !repeating && !(in_reach && stream.proven) && may_stand_alone(stream, now);
+  const bool stuck = leans_in_vain(player, now);
+  const bool alone = stuck || (!repeating && !(in_reach && stream.proven) && may_stand_alone(stream, now));
   if (!alone && !in_reach) return std::nullopt;
-  const bool settled = alone && stream.vain_tries == kTriesBeforeRepeats;
+  const bool settled = stuck || (alone && stream.vain_tries == kTriesBeforeRepeats);
   // A head never falls, and the last may have arrived.
   if (settled && bodies_.confirmed() < stream.last_head) return std::nullopt;
   if (first || own != stream.last.own + 1 || frame != stream.last.frame + 1) stream.unbroken_from = frame;

@@ -140,6 +140,8 @@ class FrameStreams {
   [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;
   [[nodiscard]] static bool may_send(Stream& stream, Instant now);
   [[nodiscard]] static bool may_stand_alone(const Stream& stream, Instant now);
+  [[nodiscard]] Duration unacknowledged_for(PlayerIndex player, Instant now) const;
+  [[nodiscard]] bool leans_in_vain(PlayerIndex player, Instant now) const;
   [[nodiscard]] std::int64_t ticks_per(std::int64_t per_s) const { return (tick_rate_ + per_s - 1) / per_s; }
   [[nodiscard]] bool may_lean_on_key(const Stream& stream) const;
   [[nodiscard]] bool follows_key(const Stream& stream) const;

@@ -92,6 +92,16 @@ TEST(LargeViews, ReachALonePlayerWhoseLineBuffersHalfOfOne) {
   EXPECT_GT(guest.frames, 120U);
 }
 
+TEST(LargeViews, KeepComingThoughEveryChangeIsLargerThanTheLinesBuffer) {
+  Stage stage(prop_region({.tick_rate = 20, .view_bytes = 12'000}));
+  const reply::Created created = stage.create(stage.lobby(2, {.churn_bytes = 11'000}));
+  stage.guests.emplace_back(stage, created.tickets[0], Visitor::Line{});
+  stage.guests.emplace_back(stage, created.tickets[1],
+                            Visitor::Line{.access = {.delay = 2ms, .down_kbit_s = 8000, .buffer_kb = 8}});
+  stage.run_for(5s);
+  EXPECT_LT(stage.longest_wait_ms(20s), 5000);
+}
+
 /// One player in five or so is lucky, so there are sixteen.
 TEST(LargeViews, ReachPlayersWhoLoseAFifthOfTheirDatagrams) {
   Stage stage(prop_region({.view_bytes = TW_VIEW_BYTES_MAX}));
