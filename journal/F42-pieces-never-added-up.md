@@ -16,7 +16,7 @@ in reach when it came. And the acknowledgement of a repeated frame does not time
 so each repeat published a state that lacked it. The second version gave a frame up at its first correction. That left the bug wherever inputs are often late, and on real relays the waits were still 0.3 to 5.1 s.
 
 The third repeats a *settled* frame, whose head is the confirmed tick. No rewind touches that, and released clients take it as any other frame. It is held until the confirmed tick has passed the last head that was sent, since a head never falls.
-Its view is not the one that the match remembers under that frame's number, so it goes into the player's own kept view, and no later frame names it as a reference. It carries no verdicts. At first it did, and seven of 8,000 seeds convicted it: other players already had later heads that lacked an input which this earlier head acknowledged. The script's waits are now 0.9 to 2.9 s, in one run.
+Its view is not the one that the match remembers under that frame's number, so it goes into the player's own kept view, and no later frame names it as a reference. It carries only verdicts that an earlier frame was sent with. At first it carried all, and seven of 8,000 seeds convicted it: other players already had later heads that lacked an input which this earlier head acknowledged. Then it carried none, and a player who got no other frames got no verdicts. The script's waits are now 0.9 to 2.9 s, in one run.
 
 **Not chosen.** Pacing the pieces would cure the buffer and not the loss, and would need a timer for each link. Asking for the missing pieces would need a new client.
 

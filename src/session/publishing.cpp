@@ -136,15 +136,17 @@ ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& sha
   const InputSeq committed = referee_.gate().committed().next_seq[player];
   scratch_.exceptions.clear();
   std::uint8_t count = 0;
-  // Every head past a verdict's reflects it. Some past a settled frame's were published before the input
-  // came.
-  for (; !shape.settled && session.first_open + count < committed; ++count) {
+  // Every head past a verdict's reflects it. Some past a settled frame's may have been published before the
+  // input came, so that frame only repeats verdicts.
+  const InputSeq end = shape.settled ? session.verdicts_sent : committed;
+  for (; session.first_open + count < end; ++count) {
     const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
     // A verdict is never ahead of the state that reflects it.
     if (ruling.applied_at > head || !referee_.has_played(ruling.applied_at)) break;
     if (ruling.verdict != Verdict{})
       Writer{scratch_.exceptions}(down::VerdictException{count, ruling.verdict});
   }
+  session.verdicts_sent = std::max(session.verdicts_sent, session.first_open + count);
   const InputSeq heard = heard_end(player, session.first_open + count, head);
   return scratch_.tail(
       down::FrameTail{.first_verdict = session.first_open,

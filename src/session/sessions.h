@@ -107,6 +107,7 @@ class Sessions {
     /// record, which was written afterwards, has committed. Nobody else waits on one player's word.
     LogIndex vouching_record;
     InputSeq first_open;
+    InputSeq verdicts_sent{};  ///< Those before it have gone in some frame.
     /// By seq, of its last inputs, if this authority timed them.
     std::array<std::optional<std::int16_t>, kOpenInputsMax> leads{};
     Limits limits;

@@ -99,7 +99,11 @@ TEST(LargeViews, KeepComingThoughEveryChangeIsLargerThanTheLinesBuffer) {
   stage.guests.emplace_back(stage, created.tickets[1],
                             Visitor::Line{.access = {.delay = 2ms, .down_kbit_s = 8000, .buffer_kb = 8}});
   stage.run_for(5s);
-  EXPECT_LT(stage.longest_wait_ms(20s), 5000);
+  const std::uint32_t applied_before = stage.guests.back().applied;
+  const std::int64_t wait_ms = stage.longest_wait_ms(20s);
+  EXPECT_LT(wait_ms, 5000);
+  EXPECT_GT(stage.guests.back().applied, applied_before);
+  KNOWN_BUG("K28") EXPECT_LT(wait_ms, 1000);
 }
 
 /// One player in five or so is lucky, so there are sixteen.
