@@ -7,6 +7,7 @@
 
 #include "protocol/terms.h"
 #include "tests/base/dice.h"
+#include "tests/base/known_bug.h"
 
 namespace tw {
 namespace {
@@ -164,6 +165,15 @@ TEST_F(Trunk, ADatagramIsGoodForOneLifeOfItsReceiverWhichOneGreetingMakesKnown) 
   alice.trunks.introduce(kBob.relay, Life{});
   alice.take(first_greeting);
   EXPECT_EQ(second.take(alice.post(kBob, greeting)), greeting);
+}
+
+/// It may be an input at the end of its window.
+TEST_F(Trunk, WhatWasSentToARestartedReceiverArrivesOnceThatHasGreeted) {
+  Port restarted(kBob, 1, Life{1});
+  ASSERT_TRUE(restarted.take(alice.post(kBob, greeting)).empty());
+  alice.take(restarted.post(kAlice, {}));
+  const std::vector<Bytes> arrived = restarted.take(alice.post(kBob, {}));
+  KNOWN_BUG("F163") EXPECT_EQ(arrived, greeting);
 }
 
 TEST_F(Trunk, ARunThatNewerOnesDisplacedIsNotTakenAfreshAndItsSenderOpensAnother) {
