@@ -106,6 +106,29 @@ TEST(LargeViews, KeepComingThoughEveryChangeIsLargerThanTheLinesBuffer) {
   KNOWN_BUG("K28") EXPECT_LT(wait_ms, 1000);
 }
 
+TEST(LargeViews, TheFinalOneBringsEveryVerdictThoughTheLineWasDarkAcrossTheEnd) {
+  for (Duration ends_after = 200ms; ends_after < 2s; ends_after += 200ms) {
+    Stage stage(prop_region({.view_bytes = 12'000}, 3));
+    const MatchId match = stage.open(stage.lobby(2, {.churn_bytes = 11'000}));
+    Guest& guest = stage.guests.back();
+    std::optional<std::uint32_t> applied_by_then;
+    guest.after_turn = [&] {
+      if (guest.saw_final && !applied_by_then) applied_by_then = guest.applied;
+    };
+    const auto darken = [&](bool on) {
+      for (Node relay = 0; relay < 3; ++relay) stage.network.cut(relay, guest.node(), on);
+    };
+    darken(true);
+    stage.run_for(ends_after);
+    stage.machines[0]->ask(request::End{match}, [](const Reply& /*reply*/) {});
+    stage.run_for(1500ms);
+    darken(false);
+    stage.run_until([&] { return guest.closed.has_value(); }, 20s);
+    EXPECT_EQ(guest.closed, TW_CLOSE_SAVED);
+    EXPECT_EQ(applied_by_then, guest.applied) << to_ms(ends_after);
+  }
+}
+
 /// One player in five or so is lucky, so there are sixteen.
 TEST(LargeViews, ReachPlayersWhoLoseAFifthOfTheirDatagrams) {
   Stage stage(prop_region({.view_bytes = TW_VIEW_BYTES_MAX}));
