@@ -263,7 +263,7 @@ bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) {
 bool FrameStreams::leans_in_vain(PlayerIndex player, Instant now) const {
   const Stream& stream = streams_[player];
   return stream.proven && stream.leaning_is_dear && stream.last_bytes > Piece::kAddsUpFromBytes &&
-         stream.last_bytes > stream.alone_bytes / 2 && 
+         stream.last_bytes > stream.alone_bytes / 2 &&
          unacknowledged_for(player, now) > 2 * stream.controller.round_trip() + kLeaningInVainAfter;
 }
 

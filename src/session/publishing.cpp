@@ -138,7 +138,8 @@ ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& sha
   std::uint8_t count = 0;
   // Every head past a verdict's reflects it. Some past a settled frame's may have been published before the
   // input came, so that frame only repeats verdicts. But a final one has no head past it, and owes them all.
-  const InputSeq end = shape.settled && !referee_.gate().committed().concluded ? session.verdicts_sent : committed;
+  const InputSeq end =
+      shape.settled && !referee_.gate().committed().concluded ? session.verdicts_sent : committed;
   for (; session.first_open + count < end; ++count) {
     const Ledger::Ruling ruling = referee_.ledger().ruling(player, session.first_open + count);
     // A verdict is never ahead of the state that reflects it.
