@@ -183,6 +183,7 @@ void FrameStreams::adopt_baseline(Stream& stream, Numbers held) const {
   stream.proven = true;
   stream.alone_frame = Bytes();
   stream.repeats = stream.vain_tries = 0;
+  stream.repeated_in_vain = false;
   stream.alone_count = 0;
 }
 
@@ -426,8 +427,9 @@ ByteView FrameStreams::repeat(PlayerIndex player, Instant now) {
     return {};
   }
   stream.controller.sent(stream.alone_bytes, now);
-  // Each brings the client nearer, so the first few are not slowed.
-  stream.alone_count = ++stream.repeats < Piece::kRepeatsMax / 2 ? 1 : kAloneBackoff;
+  // Each brings the client nearer, so they are hardly slowed until a whole round has been in vain.
+  const bool early = ++stream.repeats < Piece::kRepeatsMax / 2;
+  stream.alone_count = stream.repeated_in_vain ? (early ? 1 : kAloneBackoff) : (early ? 0 : 1);
   stream.alone_at = stream.last_at = now;
   stream.rerouted = false;
   return stream.alone_frame;

@@ -139,7 +139,8 @@ bool HandoffPolicy::loses_frames(const Sessions::Service& service) {
     blames_players_lines_ = false;
   if (blames_players_lines_) return false;
   restless_ = restless_ || service.losing >= 2;
-  return players_losing_;
+  // Whoever is still gathering a first view would have to begin again.
+  return players_losing_ && service.served + service.starving == service.heard;
 }
 
 bool HandoffPolicy::is_in_trouble(const Moment& moment, Duration behind) {
