@@ -18,6 +18,9 @@ so each repeat published a state that lacked it. The second version gave a frame
 The third repeats a *settled* frame, whose head is the confirmed tick. No rewind touches that, and released clients take it as any other frame. It is held until the confirmed tick has passed the last head that was sent, since a head never falls.
 Its view is not the one that the match remembers under that frame's number, so it goes into the player's own kept view, and no later frame names it as a reference. It carries only verdicts that an earlier frame was sent with. At first it carried all, and seven of 8,000 seeds convicted it: other players already had later heads that lacked an input which this earlier head acknowledged. Then it carried none, and a player who got no other frames got no verdicts. The script's waits are now 0.9 to 2.9 s, in one run.
 
+The handoff of [K23](K23-needless-and-missing-handoffs.md) then broke the story of sixteen lossy players: it moved the match while first views were adding up. It now waits for them. Over 16 seeds the longest wait was still up to 5.8 s,
+so the first round of repeats goes three times as fast, and it is 2.2 to 4.9 s.
+
 **Not chosen.** Pacing the pieces would cure the buffer and not the loss, and would need a timer for each link. Asking for the missing pieces would need a new client.
 
 **Costs.** The first frame on such a line may be seconds old, as if it had been delayed. A copy of it for each player that has yet to acknowledge one, and a hash of every message of over two datagrams.

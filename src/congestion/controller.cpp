@@ -233,8 +233,11 @@ void Controller::begin_trial(Phase phase, Instant from) {
 /// A queue of the sender's own goes when the sender slows. A longer route, or a stranger's queue, does not.
 void Controller::try_queue(bool shows_trial, Instant now) {
   const Duration target = tuning_->queue_target;
-  if (queue_delay() < queue_borne() * 8 / 15 + noise())
+  if (queue_delay() < queue_borne() * 8 / 15 + noise()) {
+    // What was lost so far was lost from that queue, and calls for no trial of its own.
+    arrived_ = lost_ = 0;
     return enter(Phase::kGrowing, level_ * kResumption, now);
+  }
   if (!shows_trial || least_ < last_least_ - target / 4 - noise() ||
       least_ > last_least_ + target + noise()) {
     last_least_ = least_;

@@ -125,8 +125,8 @@ TEST(LongWait, WhenTwoHeirsQueuesGrowOnlyOnceTheyLead) {
   }
 }
 
-// With a late player in the match, a frame costs two views. This line's buffer has room for one, and the
-// frames that hold only one carry no verdicts.
+// With a late player in the match, a frame costs two views. This line's buffer has room for one, so
+// the verdicts must come with the frames that hold only one.
 TEST(LongWait, ForVerdictsWhenALineHasRoomForOneViewAndNotTwo) {
   Layout layout = region();
   layout.sites.resize(3);
@@ -140,7 +140,7 @@ TEST(LongWait, ForVerdictsWhenALineHasRoomForOneViewAndNotTwo) {
   const std::uint32_t applied = guest.applied;
   stage.run_for(5s);
   ASSERT_GT(guest.frames, 0U);
-  KNOWN_BUG("K22") EXPECT_GT(guest.applied, applied);
+  EXPECT_GT(guest.applied, applied);
 }
 
 }  // namespace
