@@ -314,7 +314,6 @@ std::optional<FrameBodies::Shape> FrameStreams::plan(PlayerIndex player, const T
     stream.first = frame - 1;
     stream.acked = stream.last = {stream.first, stream.first};
   }
-  note_corrections(player);
   // Later frames may lean on this one, so it is not made only for a trunk to drop it.
   if (!has_room) return std::nullopt;
   std::int64_t stride = stride_of(stream, now);

@@ -28,7 +28,7 @@ class FrameStreams {
 
   /// The player has another client, which holds nothing.
   void restart(PlayerIndex player);
-  /// The same client has left a path that died. It must still be told of every correction since its last
+  /// The same client has left a path that died, or may go on. It must still be told of every correction since its last
   /// frame.
   void start_over(PlayerIndex player);
   /// Its frames go another way from now on, and those before may have gone nowhere.
@@ -53,9 +53,9 @@ class FrameStreams {
   /// That frame, if it is to go again now in place of the newest. The pieces of one frame add up at the
   /// client, where those of different frames do not.
   [[nodiscard]] ByteView repeat(PlayerIndex player, Instant now);
-  /// Those of the newest frame, which the player must be told of even if it is not sent that one.
-  void note_corrections(PlayerIndex player) {
-    streams_[player].corrected_from = std::min(streams_[player].corrected_from, bodies_.corrected_from());
+  /// Call it once each frame has begun: every player must be told of them, even if it is not sent that one.
+  void note_corrections() {
+    for (Stream& stream : streams_) stream.corrected_from = std::min(stream.corrected_from, bodies_.corrected_from());
   }
   /// Another way to make that frame, which is less sure to be of use and may be much smaller.
   [[nodiscard]] std::optional<FrameBodies::Shape> alternative(PlayerIndex player,

@@ -49,6 +49,7 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
   published_at_ = now;
   streams_.keep_views();
   bodies_.begin(terms.head, referee_.take_correction());
+  streams_.note_corrections();
   const Gate::Mark& committed = referee_.gate().committed();
   if (committed.concluded && !first_final_frame_) first_final_frame_ = bodies_.number();
   std::size_t bytes = 0;
@@ -62,16 +63,13 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     Session& session = sessions_[player];
     if (!session.streaming || (committed.sealed < held_from(player).tick && !committed.concluded)) continue;
     if ((to == To::kLatecomers && !is_latecomer(player)) || committed.index < session.vouching_record ||
-        session.events.holds_frames(now) || must_wait(player)) {
-      streams_.note_corrections(player);
+        session.events.holds_frames(now) || must_wait(player))
       continue;
-    }
     expected_ &= ~(1U << player);
     if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
     const Path path = session.detour.value_or(session.path);
     const bool has_room = downlink_.has_room(path, match_);
     if (const ByteView again = has_room ? streams_.repeat(player, now) : ByteView{}; !again.empty()) {
-      streams_.note_corrections(player);
       session.detour.reset();
       downlink_.send(path, again, {}, terms.lease_end);
       bytes += again.size();

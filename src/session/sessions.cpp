@@ -148,7 +148,8 @@ OrderOutcome Sessions::obey(const BackendOrder& order) {
   const OrderOutcome outcome = referee_.obey(order);
   if (referee_.ledger().orders().receipts.size() > logged && order.kind != BackendOrder::Kind::kCommand) {
     sessions_[order.player] = {.heard = sessions_[order.player].heard};
-    streams_.restart(order.player);
+    // A fault of the game may yet withdraw the order, and the same client then goes on.
+    streams_.start_over(order.player);
   }
   return outcome;
 }

@@ -1,7 +1,7 @@
 // What the backend's orders mean for the end of a match. The checker replays no orders, so these stories are
 // not concluded.
 #include "lab/sim/onlooker.h"
-#include "tests/stories/story.h"
+#include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
@@ -68,6 +68,35 @@ TEST(LastOrders, AreEitherSteppedOrRefusedWithoutTraceWhenTheGameBreaks) {
   }
   EXPECT_GT(refused, 0);
   EXPECT_LT(refused, 20);
+}
+
+/// The order stops its player's frames, and the fault takes it back.
+TEST(WithdrawnOrders, HideNoCorrectionFromThePlayerWhoStays) {
+  constexpr std::uint32_t kFailsAt = 240;
+  for (Duration before{}; before < 60ms; before += 5ms) {
+    Stage stage;
+    stage.game_trusted = false;
+    const reply::Created created = stage.create(stage.lobby(3, {.fails_at = kFailsAt}));
+    const Guest late(stage, created.tickets[0], {}, 100ms);
+    std::array<std::map<std::uint32_t, std::uint32_t>, 2> corrections;
+    for (std::size_t index = 0; index < corrections.size(); ++index) {
+      stage.guests.emplace_back(stage, created.tickets[index + 1]).on_event = [&, index](const tw_event& event) {
+        if (event.kind == TW_EVENT_FRAME) corrections[index][event.frame.number] = event.frame.corrected_from;
+      };
+    }
+    ASSERT_TRUE(stage.run_until([&] { return stage.guests[0].head >= kFailsAt - 5; }, 10s));
+    stage.run_for(before);
+    stage.ask(stage.seat(created.match, 0),
+              request::Order{created.match, {.key = {1}, .kind = BackendOrder::Kind::kReissue, .player = 2}});
+    stage.run_for(1s);
+    const auto& [bystander, ordered] = corrections;
+    for (const auto& [number, from] : ordered) {
+      const bool comparable = ordered.contains(number - 1) && bystander.contains(number - 1) && bystander.contains(number);
+      if (comparable) {
+        EXPECT_EQ(from, bystander.at(number)) << "frame " << number << ", " << to_ms(before) << " ms";
+      }
+    }
+  }
 }
 
 }  // namespace
