@@ -28,8 +28,8 @@ class FrameStreams {
 
   /// The player has another client, which holds nothing.
   void restart(PlayerIndex player);
-  /// The same client has left a path that died, or may go on. It must still be told of every correction since its last
-  /// frame.
+  /// The same client has left a path that died, or may go on. It must still be told of every correction since
+  /// its last frame.
   void start_over(PlayerIndex player);
   /// Its frames go another way from now on, and those before may have gone nowhere.
   void reroute(PlayerIndex player, Instant now);
@@ -55,7 +55,8 @@ class FrameStreams {
   [[nodiscard]] ByteView repeat(PlayerIndex player, Instant now);
   /// Call it once each frame has begun: every player must be told of them, even if it is not sent that one.
   void note_corrections() {
-    for (Stream& stream : streams_) stream.corrected_from = std::min(stream.corrected_from, bodies_.corrected_from());
+    for (Stream& stream : streams_)
+      stream.corrected_from = std::min(stream.corrected_from, bodies_.corrected_from());
   }
   /// Another way to make that frame, which is less sure to be of use and may be much smaller.
   [[nodiscard]] std::optional<FrameBodies::Shape> alternative(PlayerIndex player,

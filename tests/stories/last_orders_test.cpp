@@ -80,7 +80,8 @@ TEST(WithdrawnOrders, HideNoCorrectionFromThePlayerWhoStays) {
     const Guest late(stage, created.tickets[0], {}, 100ms);
     std::array<std::map<std::uint32_t, std::uint32_t>, 2> corrections;
     for (std::size_t index = 0; index < corrections.size(); ++index) {
-      stage.guests.emplace_back(stage, created.tickets[index + 1]).on_event = [&, index](const tw_event& event) {
+      stage.guests.emplace_back(stage, created.tickets[index + 1]).on_event = [&,
+                                                                               index](const tw_event& event) {
         if (event.kind == TW_EVENT_FRAME) corrections[index][event.frame.number] = event.frame.corrected_from;
       };
     }
@@ -91,7 +92,8 @@ TEST(WithdrawnOrders, HideNoCorrectionFromThePlayerWhoStays) {
     stage.run_for(1s);
     const auto& [bystander, ordered] = corrections;
     for (const auto& [number, from] : ordered) {
-      const bool comparable = ordered.contains(number - 1) && bystander.contains(number - 1) && bystander.contains(number);
+      const bool comparable =
+          ordered.contains(number - 1) && bystander.contains(number - 1) && bystander.contains(number);
       if (comparable) {
         EXPECT_EQ(from, bystander.at(number)) << "frame " << number << ", " << to_ms(before) << " ms";
       }
