@@ -16,11 +16,11 @@ A copy that old is given out only once two marks are impossible among all its ho
 
 I dropped, on paper, expiring copies by that date. A calendar that was wrong for a moment would then go on destroying results. As it is, such a date costs only availability, and one in the future is discarded.
 
-**The third fix** is that of [F123](F123-backups-outnumber-marks.md). It needs no second mark, so it holds with two homes.
+**The third fix** was that of [F123](F123-backups-outnumber-marks.md). It needed no second mark, so it held with two homes, but it is undone.
 
-**Still wrong.** A restored relay that has reached none that knows. Its disk and its file are then exactly those of a relay that was restored after every other disk was lost, with nothing expired, which is
+**Still wrong.** A mesh of two homes, where `Expiry.ABackupBringsNoResultBackInAMeshOfTwoHomes` is expected to fail. And a restored relay that has reached none that knows. Its disk and its file are then exactly those of a relay that was restored after every other disk was lost, with nothing expired, which is
 what a backup is for. No rule can give the result out in one case and not in the other. `Expiry.ABackupBringsNoResultBackBeforeItsRelayHasReachedAnother` is expected to fail.
 
 **Cost.** Reading an older result takes the round trip to the fourth-nearest of its five homes, and not to the nearest.
 
-**Tests.** `Expiry.ARestoredBackupBringsNoResultBack`, `...WhileOtherHomesAreDown`, `Expiry.ABackupBringsNoResultBackInAMeshOfTwoHomes` and `Expiry.AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt`.
+**Tests.** `Expiry.ARestoredBackupBringsNoResultBack`, `...WhileOtherHomesAreDown` and `Expiry.AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt`.

@@ -1,4 +1,4 @@
-# F123: expired results come back when backups outnumber the marks
+# F123: expired results come back when backups outnumber the marks (open)
 
 **Found by** the independent test of the fixes to stored data, from reading that of F12.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A restored copy is hidden, never emptied, and repair spreads it as readily as a mark. It is hidden only while two present homes hold marks.
 
-**Fix.** The proof of expiry no longer rests on marks. Relays keep the latest date that most of all the sites have found due, and every answer of a home carries it. A copy that old counts as a mark. It is not emptied.
+**The attempt, which is undone.** The proof of expiry no longer rested on marks. Relays kept the latest date that most of all the sites have found due, and every answer of a home carried it. A copy that old counted as a mark. It was not emptied.
 
 **Why not the date that F12 keeps.** That one rises whenever the sites that a relay can hear agree, so two sites that were cut off with a mistyped file would have had the whole mesh deny its results.
-The new one has three guards, each with a test that passes before and after:
+The new one had three guards, whose tests remain:
 
 - It takes a majority of all sites, up or not (`AFewSitesThatAreCutOffWith...`).
 - A vote counts as it was cast, and does not advance with our clock, or a relay that slept through a lengthening would expire what fell due meanwhile (`ARelayThatSleptThrough...`).
@@ -19,8 +19,10 @@ The new one has three guards, each with a test that passes before and after:
 
 **Found on the way.** A relay with no agreed calendar, as just after a start, took every copy for fresh, and gave it out without waiting for marks.
 
-**Still wrong** if one edit doubles the mesh, which drops the date since [F159](F159-newcomer-brings-its-expiry.md). The last check of the second test is expected to fail.
+**Why it was undone.** The date was a majority's word only in the mesh where it was reached. A relay that joined another mesh had all its older results denied for good ([F159](F159-newcomer-brings-its-expiry.md)).
+The repair of that failed in ordinary changes ([F168](F168-foreign-expiry-returns.md)), and two wrong calendars could erase the date ([F164](F164-two-calendars-erase-expiry.md)).
+To deny a saved result is worse than to give out an expired one. Another attempt has to tell a restored backup from an older result of a mesh that never had the retention.
 
-**Cost.** While a relay has yet to learn the mesh's past, and for results within 10 s of their expiry, a read waits for every home that is up. `layout` has one more line.
+**Cost of what stays.** While a relay has yet to learn the mesh's past, and for results within 10 s of their expiry, a read waits for every home that is up.
 
-**Tests.** `Expiry.BackupsOfAllHomesButOneBringNoResultBack` and `Expiry.NewHomesThatCopyABackupBringNoResultBack`, which failed before.
+**Tests**, expected to fail. `Expiry.BackupsOfAllHomesButOne...`, `NewHomesThatCopyABackup...`, `WhatWasDueStaysGone...`, and `WhatWentJustBeforeAStop...` with all homes up.

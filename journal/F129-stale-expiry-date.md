@@ -6,7 +6,7 @@
 
 **Cause.** That date is written in steps of an hour, and exactly only when a running relay sees the retention lengthen.
 
-**Fix.** It is written in steps of 5 s, and a copy up to 10 s younger is doubted too. Beside one mark, such a copy counts as expired by the date of [F123](F123-backups-outnumber-marks.md).
+**Fix.** It is written in steps of 5 s, and a copy up to 10 s younger is doubted too. If all homes answer and only one has a mark, it is given out: that is [F123](F123-backups-outnumber-marks.md).
 
 **What I dropped, on paper.** Adding the step as the date is read. Each restart would have moved it on, and passed that to the others.
 
@@ -14,4 +14,4 @@
 
 **Cost.** With a retention, `layout` is synced every 5 s. In its last 10 s a result is `unavailable` while two of its homes are down.
 
-**Test.** `Expiry.WhatWentJustBeforeAStopStaysGoneUnderALongerRetention`, which failed before.
+**Test.** `Expiry.WhatWentJustBeforeAStopStaysGoneUnderALongerRetention`, which failed before. Its case with all homes up is expected to fail for F123.

@@ -6,10 +6,10 @@
 
 **Cause.** The date that most sites have found due was a majority's word only where it was reached, but was kept through any edit, and taken from any one peer.
 
-**Fix.** A relay drops it at an edit unless the relays of its last file are most of the new one's, on most of its sites.
+**What failed.** A relay dropped it at an edit unless the relays of its last file were most of the new one's. See [F168](F168-foreign-expiry-returns.md).
 
-**Cost.** An edit that doubles a mesh drops the date everywhere, which leaves F123 open for that case.
+**Fix.** That date is gone: a live copy never counts as expired on another relay's date.
 
-**Not covered.** A smaller mesh that joins a larger one takes on its date. Its older results look just like restored backups.
+**Cost.** F123 is open again. The date that F12 keeps still spreads from another mesh, and makes older results `unavailable` while two of their homes do not answer.
 
 **Test.** `Expiry.ARelayThatHadARetentionInAMeshOfItsOwn...`, which failed before.

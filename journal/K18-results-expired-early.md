@@ -7,6 +7,6 @@
 **Fix.** The agreed retention is one second longer, so the end of that second counts.
 
 **Emptied late.** When many are due, their rows are emptied late, and lifting the retention brought those back. Finishing the old retention's work would take away the only way to stop a mistyped one.
-So the rows stay, and the date of [F123](F123-backups-outnumber-marks.md) has them answer as expired. That date trails the calendar by the age of the sites' beacons: a second or two, and under a minute among 1,000 relays.
+So the rows stay, and such results come back. That is part of [F123](F123-backups-outnumber-marks.md), whose fix was undone.
 
-**Tests.** `Expiry.NoResultGoesBeforeItsTime`, and `Expiry.WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt`, which failed before.
+**Tests.** `Expiry.NoResultGoesBeforeItsTime`, which failed before. `Expiry.WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt` is expected to fail.

@@ -2,7 +2,6 @@
 //
 //   layout 2 known whole        the format, Lineage::past, and `whole`, `refilling` or `stranded`
 //   expired 1790000005          Expiry::possible_s, unless it is 0
-//   certain 1790000000 0        the rest of it, likewise
 //   met 4 1234                  each of Lineage::first_runs
 //   roster 2                    the present one, with its number of copies
 //   1 london-1 london
@@ -65,7 +64,6 @@ std::optional<Lineage> read_format_2(std::istream& words) {
                   .refilling = disk != "whole",
                   .stranded = disk == "stranded"};
   if (words >> word && word == "expired") words >> lineage.expiry.possible_s >> word;
-  if (word == "certain") words >> lineage.expiry.certain_s >> lineage.expiry.corrections >> word;
   for (std::uint16_t id = 0; word == "met" && words >> id; words >> word)
     words >> lineage.first_runs[RelayId{id}];
   std::vector<Roster> rosters;
@@ -121,9 +119,7 @@ bool LayoutRecord::write(const Lineage& lineage) const {
                                  lineage.stranded    ? "stranded"
                                  : lineage.refilling ? "refilling"
                                                      : "whole");
-  const auto [possible_s, certain_s, corrections] = lineage.expiry;
-  if (possible_s != 0) text += fmt::format("expired {}\n", possible_s);
-  if (certain_s != 0 || corrections != 0) text += fmt::format("certain {} {}\n", certain_s, corrections);
+  if (lineage.expiry.possible_s != 0) text += fmt::format("expired {}\n", lineage.expiry.possible_s);
   for (const auto& [id, run] : lineage.first_runs)
     text += fmt::format("met {} {}\n", static_cast<unsigned>(id), run);
   text += text_of(lineage.current);

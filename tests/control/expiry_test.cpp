@@ -93,7 +93,7 @@ TEST(Expiry, BackupsOfAllHomesButOneBringNoResultBack) {
   for (std::size_t rank = 1; rank < homes.size(); ++rank) world.restart(homes[rank], backups[rank]);
   world.run_for(30s);
   const std::size_t giving = world.relays_that_give(match);
-  EXPECT_EQ(giving, 0U);
+  KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
 }
 
 /// Of 40 that expired in a mesh of three sites, of which two were restored before it grew through these
@@ -117,7 +117,8 @@ std::ptrdiff_t expired_after_growing(std::initializer_list<std::size_t> sizes) {
 }
 
 TEST(Expiry, NewHomesThatCopyABackupBringNoResultBack) {
-  EXPECT_EQ(expired_after_growing({5, 8, 12}), 40);
+  const std::ptrdiff_t after_steps = expired_after_growing({5, 8, 12});
+  KNOWN_BUG("F123") EXPECT_EQ(after_steps, 40);
   const std::ptrdiff_t after_one_edit = expired_after_growing({12});
   KNOWN_BUG("F123") EXPECT_EQ(after_one_edit, 40);
 }
@@ -133,7 +134,7 @@ TEST(Expiry, ARelayThatHadARetentionInAMeshOfItsOwnCostsTheOneThatItJoinsNothing
   const std::int64_t due_s = world.now().time_since_epoch() / 1s - 60;
   MemoryStore disk;
   disk.lineage = {
-      .current = alone, .past = Lineage::Past::kKnown, .refilling = false, .expiry = {due_s, due_s}};
+      .current = alone, .past = Lineage::Past::kKnown, .refilling = false, .expiry = {due_s}};
   world.restart(newcomer, disk);
   ASSERT_TRUE(world.all_catch_up());
   EXPECT_EQ(world.relays_that_give(match), 4U);
@@ -148,8 +149,10 @@ TEST(Expiry, ABackupBringsNoResultBackInAMeshOfTwoHomes) {
   world.set_retention(1min);
   world.set_retention({});
   world.restart(london, backup);
-  EXPECT_EQ(world.relays_that_give(match), 0U);
-  EXPECT_TRUE(is<reply::Expired>(world.ask(london, request::ReadResult{match})));
+  const std::size_t giving = world.relays_that_give(match);
+  KNOWN_BUG("F12") EXPECT_EQ(giving, 0U);
+  const Reply reply = world.ask(london, request::ReadResult{match});
+  KNOWN_BUG("F12") EXPECT_TRUE(is<reply::Expired>(reply));
 }
 
 TEST(Expiry, ABackupBringsNoResultBackBeforeItsRelayHasReachedAnother) {
@@ -185,7 +188,12 @@ TEST(Expiry, WhatWentJustBeforeAStopStaysGoneUnderALongerRetention) {
       world.start(homes[0]);
       for (std::size_t rank = 1; rank < homes_up; ++rank) world.restart(homes[rank], backup);
       world.run_for(3s);
-      EXPECT_EQ(world.relays_that_give(match), 0U);
+      const std::size_t giving = world.relays_that_give(match);
+      if (homes_up == homes.size()) {
+        KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
+      } else {
+        EXPECT_EQ(giving, 0U);
+      }
     }
   }
 }
@@ -200,7 +208,8 @@ TEST(Expiry, WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt) {
   world.set_retention({});
   for (const RelayId home : homes) world.start(home);
   ASSERT_TRUE(world.all_catch_up());
-  EXPECT_TRUE(is<reply::Expired>(world.ask(world.any(), request::ReadResult{match})));
+  const Reply reply = world.ask(world.any(), request::ReadResult{match});
+  KNOWN_BUG("F123") EXPECT_TRUE(is<reply::Expired>(reply));
   EXPECT_FALSE(world.machine(homes[0]).disk.copies().at(match).expired());
 }
 

@@ -136,7 +136,7 @@ TEST_F(LayoutFile, GivesBackWhatWasWritten) {
                         Lineage::Past::kKnown,
                         false,
                         {{RelayId{5}, ~std::uint64_t{0}}, {RelayId{6}, 1}},
-                        {1'790'000'005, 1'790'000'000, 2}};
+                        {1'790'000'005}};
   EXPECT_EQ(record_.read(sites_from(5)), Lineage{});
   ASSERT_TRUE(record_.write(lineage));
   EXPECT_EQ(record_.read(sites_from(5)), lineage);

@@ -11,16 +11,6 @@ std::uint64_t share_of(RelayId relay, Custody::Stint stint) {
   return scatter(static_cast<std::uint64_t>(relay), stint);
 }
 
-/// What most sites of one roster have found holds for another only if they are most of that too. Otherwise we
-/// may be joining a mesh that has older results, and never had our retention.
-bool speaks_for(const Roster& last, const Roster& next) {
-  const auto stays = [&](const Roster::Member& relay) { return last.includes(relay.id); };
-  const auto has_one = [&](const Roster::Site& site) { return std::ranges::any_of(site.relays, stays); };
-  const std::vector<Roster::Member> members = next.members();
-  return 2 * std::ranges::count_if(members, stays) > std::ssize(members) &&
-         2 * std::ranges::count_if(next.sites, has_one) > std::ssize(next.sites);
-}
-
 }  // namespace
 
 Custody::Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first)
@@ -44,7 +34,6 @@ std::optional<std::string> Custody::objection_to(const Mesh& next) const {
 }
 
 void Custody::give_up_for(const Mesh& next) {
-  if (!speaks_for(lineage_.current, Roster::of(next))) lineage_.expiry.certain_s = store::kUndated;
   lineage_ = given_up_for(next, lineage_);
   formers_ = std::vector<Homes>(lineage_.former.begin(), lineage_.former.end());
   homes_ = Homes(next);
@@ -56,7 +45,6 @@ void Custody::take_up(const Mesh& mesh) {
   Roster last = std::exchange(lineage_.current, Roster::of(mesh));
   unwritten_ = true;
   if (last.sites.empty() || last.key() == lineage_.current.key()) return;
-  if (!speaks_for(last, lineage_.current)) lineage_.expiry.certain_s = store::kUndated;
   for (const auto& [id, holder] : holders_) {
     if (!unseen_.contains(id) && !holds_results(mesh, id)) seen_off_.insert(id);
   }
@@ -227,9 +215,9 @@ bool Custody::enough_are_thorough() {
   return *enough_;
 }
 
-void Custody::note_expiry(std::int64_t date_s, std::int64_t horizon_s, std::int64_t by_most_s) {
+void Custody::note_expiry(std::int64_t date_s, std::int64_t horizon_s) {
   if (date_s == store::kUndated) return;
-  lineage_.expiry.advance(date_s, horizon_s, by_most_s);
+  lineage_.expiry.advance(date_s, horizon_s);
   if (!lineage_.expiry.supersedes(expiry_written_, horizon_s)) return;
   expiry_written_ = lineage_.expiry;
   unwritten_ = true;

@@ -73,7 +73,7 @@ class Custody {
   bool inherit(Legacy legacy, const Mesh& mesh);
 
   /// As Expiry::advance(). Any date may be store::kUndated.
-  void note_expiry(std::int64_t date_s, std::int64_t horizon_s, std::int64_t by_most_s);
+  void note_expiry(std::int64_t date_s, std::int64_t horizon_s);
   void learn(const Expiry& expiry) { lineage_.expiry.merge(expiry); }
   [[nodiscard]] const Expiry& expiry() const { return lineage_.expiry; }
 

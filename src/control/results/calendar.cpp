@@ -36,8 +36,7 @@ bool Calendar::Vote::is_like(const Vote& other) const {
 }
 
 Calendar::Vote Calendar::vote_of(const Reading& reading, Instant at) {
-  return {reading.calendar_ms - clock_ms(at), reading.retention_s,
-          store::horizon_of(reading.calendar_ms / 1000, reading.retention_s)};
+  return {reading.calendar_ms - clock_ms(at), reading.retention_s};
 }
 
 void Calendar::set_own(const Reading& reading, Instant now) {
@@ -67,12 +66,7 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
 
 bool Calendar::review(const MeshView& view, Instant now) {
   if (now >= review_at_) {
-    Poll heard = poll(view);
-    agreed_ = agree(heard, view.mesh->relays.size());
-    auto& [votes, electorate] = heard;
-    votes.resize(electorate);
-    std::ranges::sort(votes, std::greater{}, &Vote::horizon_s);
-    due_by_most_s_ = votes[electorate / 2].horizon_s;
+    agreed_ = agree(poll(view), view.mesh->relays.size());
     review_at_ = now + (agreed_ || votes_.empty() ? kReviewPeriod : kReviewPeriod / 10);
   }
   return std::exchange(jumped_, false);

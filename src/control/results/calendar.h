@@ -36,9 +36,6 @@ class Calendar {
   [[nodiscard]] bool has_expired(const store::Copy& copy, Instant now) const {
     return copy.is_due(store::horizon_of(date_s(now), retention_s()));
   }
-  /// The latest date that most of all the sites, up or not, have said is due. It does not rise with our
-  /// clock, so it is true after a pause of ours too.
-  [[nodiscard]] std::int64_t due_by_most_s() const { return due_by_most_s_; }
   /// It has by our own view, and there is no agreement to say otherwise, or it may be out of date.
   [[nodiscard]] bool may_have_expired(const store::Copy& copy, Instant now) const;
   /// How far ours is ahead of the agreed one.
@@ -48,7 +45,6 @@ class Calendar {
   struct Vote {
     std::int64_t offset_ms = 0;  ///< From our monotonic clock to the calendar.
     std::uint32_t retention_s = 0;
-    std::int64_t horizon_s = store::kUndated;  ///< When it was cast.
 
     [[nodiscard]] bool is_like(const Vote& other) const;
   };
@@ -65,7 +61,6 @@ class Calendar {
   std::optional<Vote> own_;
   RelayTable<Vote> votes_;
   std::optional<Vote> agreed_;
-  std::int64_t due_by_most_s_ = store::kUndated;
   Instant review_at_ = kLongAgo;
   Instant doubted_until_ = kLongAgo;
   bool jumped_ = false;

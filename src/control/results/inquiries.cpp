@@ -184,9 +184,6 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
   std::map<std::uint64_t, std::size_t> copies;  // By Custody::party_of().
   std::size_t vouched = 0;
   const bool patient = context_.now < inquiry.started_at + kWaitForEveryHome;
-  const bool marked = std::ranges::any_of(inquiry.told, [](const auto& word) {
-    return word.second.disk == Tell::Disk::kHeld && word.second.copy.expired();
-  });
   for (const RelayId home : context_.homes.of(inquiry.match)) {
     const auto found = inquiry.told.find(home);
     const bool read = found != inquiry.told.end() && found->second.disk != Tell::Disk::kReading;
@@ -199,8 +196,7 @@ Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
         read && tell.disk != Tell::Disk::kFailed && tell.layout == context_.homes.layout() ? 1 : 0;
     evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
     vouched += tell.disk == Tell::Disk::kUnsure && inquiry.vouched.contains(home) ? 1 : 0;
-    if (tell.disk == Tell::Disk::kHeld &&
-        (tell.copy.expired() || context_.custody.expiry().covers(tell.copy.stored_at_s, marked))) {
+    if (tell.disk == Tell::Disk::kHeld && tell.copy.expired()) {
       ++evidence.expired;
     } else if (tell.disk == Tell::Disk::kHeld) {
       evidence.copy = &tell.copy;

@@ -38,8 +38,7 @@ void Upkeep::beat() {
   const bool jumped = context_.calendar.review(*watch_.view(), context_.now);
   if (context_.disks.hear(context_.self, state()) || jumped) watch_.tell_all();
   const std::int64_t date_s = context_.calendar.date_s(context_.now);
-  context_.custody.note_expiry(date_s, store::horizon_of(date_s, context_.calendar.retention_s()),
-                               context_.calendar.due_by_most_s());
+  context_.custody.note_expiry(date_s, store::horizon_of(date_s, context_.calendar.retention_s()));
   if (context_.now >= tidy_at_) tidy();
   if (busy_) return;
   if (context_.now >= count_at_) return take_stock();
