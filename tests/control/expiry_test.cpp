@@ -133,8 +133,7 @@ TEST(Expiry, ARelayThatHadARetentionInAMeshOfItsOwnCostsTheOneThatItJoinsNothing
   alone.add("frankfurt", {newcomer, "frankfurt-0"});
   const std::int64_t due_s = world.now().time_since_epoch() / 1s - 60;
   MemoryStore disk;
-  disk.lineage = {
-      .current = alone, .past = Lineage::Past::kKnown, .refilling = false, .expiry = {due_s}};
+  disk.lineage = {.current = alone, .past = Lineage::Past::kKnown, .refilling = false, .expiry = {due_s}};
   world.restart(newcomer, disk);
   ASSERT_TRUE(world.all_catch_up());
   EXPECT_EQ(world.relays_that_give(match), 4U);
