@@ -287,6 +287,7 @@ TEST(MidChange, RunningMatchesOfARelayThatReloadsLateAreNotFedAsLost) {
   world.run_for(40s);
   world.finish_reloading();
   EXPECT_EQ(world.fed_as_lost(), 0);
+  for (const RelayId id : world.running()) EXPECT_TRUE(is<reply::Endings>(world.ask(id, request::Endings{})));
 }
 
 TEST(MidChange, MatchesThatEndWhileRelaysDisagreeAreNotFedAsLost) {
@@ -299,6 +300,7 @@ TEST(MidChange, MatchesThatEndWhileRelaysDisagreeAreNotFedAsLost) {
     EXPECT_EQ(world.fed_as_lost(), 0) << prompt;
     world.finish_reloading();
     EXPECT_EQ(world.fed_as_lost(), 0) << prompt;
+    for (const RelayId id : world.running()) EXPECT_TRUE(is<reply::Endings>(world.ask(id, request::Endings{})));
   }
 }
 

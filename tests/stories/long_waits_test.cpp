@@ -54,8 +54,13 @@ TEST(LongWait, WhenTheRelaysBufferIsTooShallowForTheFramesThatConfirm) {
   const Epoch before = stage.roll(created.match).newest().epoch;
   fault::crash(stage, stage.seat(created.match, 0), kForGood);
   EXPECT_LE(stage.longest_wait_ms(6s), 1000);
-  // The successor may try the other relay, once.
-  for (const Guest& guest : stage.guests) EXPECT_THAT(guest.epoch - before.value, testing::AnyOf(1U, 2U));
+  // Before the crash and after it, the match may try another relay once.
+  for (const Guest& guest : stage.guests) {
+    EXPECT_THAT(guest.epoch - before.value, testing::AnyOf(1U, 2U));
+    EXPECT_EQ(guest.epoch, stage.guests[0].epoch);
+  }
+  EXPECT_LE(before.value, 2U);
+  KNOWN_BUG("K23") EXPECT_EQ(stage.guests[0].epoch, 2U);
 }
 
 // A standby keeps its word, so support that covered a long queue would outlast it.
