@@ -98,7 +98,8 @@ bool broke_as_it_was_born(const Case& c) {
   if (c.result == nullptr) return false;
   const json result = json::parse(c.result->body);
   const Time played = Time(1s) * result.at("final_tick").get<uint32_t>() / kTickRate;
-  return result.at("reason") == "game_fault" && played < c.match.creation.answered - c.match.creation.asked && !json::parse(c.match.creation.body).at("whole").get<bool>();
+  return result.at("reason") == "game_fault" && played < c.match.creation.answered - c.match.creation.asked &&
+         !json::parse(c.match.creation.body).at("whole").get<bool>();
 }
 
 }  // namespace

@@ -300,7 +300,8 @@ TEST(MidChange, MatchesThatEndWhileRelaysDisagreeAreNotFedAsLost) {
     EXPECT_EQ(world.fed_as_lost(), 0) << prompt;
     world.finish_reloading();
     EXPECT_EQ(world.fed_as_lost(), 0) << prompt;
-    for (const RelayId id : world.running()) EXPECT_TRUE(is<reply::Endings>(world.ask(id, request::Endings{})));
+    for (const RelayId id : world.running())
+      EXPECT_TRUE(is<reply::Endings>(world.ask(id, request::Endings{})));
   }
 }
 
