@@ -189,7 +189,11 @@ void Follower::choose_successor(const Moment& moment) {
   }
   const Elector& first = *std::ranges::min_element(present, {}, [&](const Elector& elector) {
     const bool lags = longest.index - elector.standing.end.index > kLaggingRecords;
-    return std::tuple{elector.handicap + (lags ? kSlowHandicap : 0), elector.rank, elector.seat.id.token};
+    // It goes by a seating that our newer log has dropped, and a vote for it would be wasted.
+    const bool dropped =
+        elector.standing.end < own.standing.end && !group_.log().seating().has(elector.seat.id);
+    return std::tuple{dropped, elector.handicap + (lags ? kSlowHandicap : 0), elector.rank,
+                      elector.seat.id.token};
   });
   back(first.seat.id, newest + 1, shared_with(first.standing), moment.now);
 }

@@ -89,7 +89,7 @@ void Broadcast::start(ByteView key) {
 
 void Broadcast::replay(ByteView payload) {
   Replica& replica = key_->replica;
-  if (!replica.replay(*game_, payload, [this] { capture(); }) || !replica.fit) {
+  if (!replica.replay(*game_, payload, [this] { capture(true); }) || !replica.fit) {
     ++failures_;
     return stop();
   }
@@ -98,13 +98,13 @@ void Broadcast::replay(ByteView payload) {
   reveal();
 }
 
-bool Broadcast::capture() {
+bool Broadcast::capture(bool in_mid_record) {
   bool made = false;
   auto entry = stands.lower_bound(next_to_capture_);
   for (std::size_t left = stands.size(); left > 0; --left, ++entry) {
     if (entry == stands.end()) entry = stands.begin();
     std::optional<SceneEncoder>& channel = entry->second.channel;
-    if (!channel || !channel->wants_capture()) continue;
+    if (!channel || !channel->wants_capture(in_mid_record)) continue;
     const Instant began = host_.now();
     if (began < views_paid_at_) {
       next_to_capture_ = entry->first;

@@ -69,7 +69,7 @@ class Broadcast {
   void start(ByteView key);
   void replay(ByteView payload);
   /// Makes the views that are wanted, in turn, as far as their share of the time allows. Whether it made any.
-  bool capture();
+  bool capture(bool in_mid_record = false);
   void reveal();
   void stop();
   void tune(Audience audience, Stand& stand);

@@ -36,9 +36,10 @@ std::optional<SceneEncoder> SceneEncoder::open(const Game& game, const Key& key,
 }
 
 /// A tick that is off the stride borrows the next one's number, so it is kept only if there is no next.
-bool SceneEncoder::wants_capture() const {
+/// In the middle of a record there may be, though the ledger has read the outcome already.
+bool SceneEncoder::wants_capture(bool in_mid_record) const {
   const Ledger& ledger = replica_->ledger;
-  return !failed_ && (ledger.sealed().value % stride_ == 0 || ledger.outcome()) &&
+  return !failed_ && (ledger.sealed().value % stride_ == 0 || (ledger.outcome() && !in_mid_record)) &&
          shot(watch::scene_number(ledger.sealed(), stride_)) == nullptr;
 }
 

@@ -17,7 +17,7 @@ class SceneEncoder {
   static std::optional<SceneEncoder> open(const Game& game, const Key& key, tw_audience audience);
 
   /// The tick just stepped is one that spectators get, and its view has not been made.
-  [[nodiscard]] bool wants_capture() const;
+  [[nodiscard]] bool wants_capture(bool in_mid_record) const;
   /// Makes and keeps that view. Any may be left out, and then that scene is. The last waits until it is made.
   void capture();
   /// After a whole record, whose hash has matched: moves on to the newest scene that may be shown.

@@ -26,7 +26,8 @@ class Excuses : public testing::Test {
  protected:
   Excuses() {
     const json seats = {{{"relay", "relay-b"}, {"site", "site-b"}}};
-    match_.creation = {.status = 201, .body = json{{"seats", seats}, {"game", "tracer"}}.dump()};
+    match_.creation = {.status = 201,
+                       .body = json{{"seats", seats}, {"game", "tracer"}, {"whole", false}}.dump()};
     Connection& player =
         match_.connections.emplace_back(Connection{.joined = due(0), .stopped = due(kTicks)});
     for (uint32_t tick = 1; tick <= kTicks; ++tick) {

@@ -77,5 +77,23 @@ TEST_F(LoneFinalState, IsFlaggedThoughItWasConfirmedBeforeTheFault) {
   KNOWN_BUG("F118") EXPECT_TRUE(guest().saw_final);
 }
 
+/// With a late player, the record that concludes the match also seals several ticks.
+TEST(SpectatorsFinalState, IsThatOfTheLastTickOfABrokenGame) {
+  for (std::uint32_t fails_at = 240; fails_at < 244; ++fails_at) {
+    Stage stage;
+    stage.game_trusted = false;
+    const reply::Created created = stage.create(stage.lobby(1, {.fails_at = fails_at}));
+    const Guest late(stage, created.tickets[0], {}, 100ms);
+    stage.run_for(1s);
+    Viewer viewer(stage, created.match);
+    std::uint32_t final_tick = 0;
+    viewer.on_event = [&](const tw_event& event) {
+      if (event.kind == TW_EVENT_CONFIRMED && event.confirmed.final != 0) final_tick = event.confirmed.tick;
+    };
+    stage.run_until([&] { return viewer.closed.has_value(); }, 20s);
+    EXPECT_EQ(final_tick, fails_at - 1);
+  }
+}
+
 }  // namespace
 }  // namespace tw::sim
