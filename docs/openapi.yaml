@@ -551,7 +551,7 @@ components:
         draining: {type: boolean}
         drained: {type: boolean, description: It is about to exit. Its drain failed if it still waits for anything.}
         drain_waits_for: {type: string, description: What keeps a draining relay from exiting. Empty if nothing does.}
-        recordings_trouble: {type: string, description: Why it cannot use its file of recordings. Empty if it can.}
+        recordings_trouble: {type: string, description: Why it cannot store recordings. Empty if it can.}
         io: {type: string}
         io_refusal: {type: string}
         mesh_file: {type: string}

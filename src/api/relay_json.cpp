@@ -201,7 +201,7 @@ Json status_json(const reply::Status& status, const Context& context) {
             {"disk_days_left", status.disk_days_left ? Json(*status.disk_days_left) : Json()},
             {"disk_low", status.disk_low},
             {"calendar_error_s", status.calendar_error / 1s}}},
-          {"recordings_trouble", status.recordings.usage.trouble},
+          {"recordings_trouble", status.recordings.usage.complaint()},
           {"threads", threads_json(status.shards)},
           {"games", games_json(context.games)},
           {"sites", sites_json(context)},

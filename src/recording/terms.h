@@ -101,8 +101,13 @@ struct Usage {
   std::uint64_t damages = 0;
   std::uint64_t losses = 0;  ///< Times that it found pieces to be gone that it had not evicted.
   std::string trouble;       ///< Why the disk last failed. Empty if it has worked since.
+  bool crowded_out = false;  ///< It has a budget, but what the disk has left is kept for results.
 
   [[nodiscard]] Room room() const { return {bytes, allowed_bytes}; }
+  /// Why it stores nothing, for an operator. Empty if it does, or is not meant to.
+  [[nodiscard]] std::string complaint() const {
+    return trouble.empty() && crowded_out ? "the rest of its disk is kept for results" : trouble;
+  }
 };
 
 /// Totals since the relay started, but for the last four.

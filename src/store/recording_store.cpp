@@ -82,6 +82,7 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
   usage_.allowed_bytes = std::min(budget_bytes_, within_reach - std::min(within_reach, reserve_of(disk)));
 
   const bool has_room = usage_.allowed_bytes >= RecordingsFile::kUsefulBytesMin;
+  usage_.crowded_out = !has_room && usage_.allowed_bytes < budget_bytes_;
   if (!exists && !(has_room && std::ranges::any_of(tasks, brings_a_piece))) {
     std::vector<Answer> answers;
     for (const Task& task : tasks) answers.push_back(answer_when_bare(task, has_room));

@@ -118,6 +118,18 @@ TEST_F(OnDisk, RecordingsShrinkUnaskedAsSomethingElseFillsTheDisk) {
   EXPECT_EQ(put(21, {0, 1}), State::kHeld);
 }
 
+TEST_F(OnDisk, SaysWhenTheDiskAndNotTheBudgetLeavesNoRoom) {
+  const auto complaint = [&] { return recording_store->execute({}).usage.complaint(); };
+  EXPECT_EQ(complaint(), "");
+  others_bytes = kCapacity - RecordingStore::kReserveBytes * 3 / 4;
+  EXPECT_THAT(complaint(), HasSubstr("kept for results"));
+  reopen(0);
+  EXPECT_EQ(complaint(), "");
+  others_bytes = 0;
+  reopen();
+  EXPECT_EQ(complaint(), "");
+}
+
 TEST_F(OnDisk, ALargeShrinkIsMadeInStepsThatNeedLittleRoom) {
   reopen(100 * kMib);
   for (std::uint8_t match = 1; match <= 60; ++match) put(match, {0, 1}, kMib);
