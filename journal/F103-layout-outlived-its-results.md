@@ -14,4 +14,4 @@
 
 **Test.** `Program.ARelayWhoseResultsWereDeletedKeepsThoseThatItIsToBeRefilledFrom`.
 
-The independent test of the operator's tools found the same on real relays (F106): 50 of 50 results were denied. Its script now has the edit refused.
+The independent test of the operator's tools found the same on real relays ([F106](F106-deleted-results-passed-the-guard.md)): 50 of 50 results were denied. Its script now has the edit refused.
