@@ -152,7 +152,7 @@ void Wiretap::pass_down(Link& link, ByteView payload) {
   listener_.sent_down(node_of(link.relay), link.hello, *message);
 }
 
-void Wiretap::queued_on_trunk(const Datagram& datagram, Life life, bool is_new) {
+void Wiretap::queued_on_trunk(const Datagram& datagram, Life life) {
   const Relay& receiver = mesh_->relays.at(node_of(datagram.to));
   const Peer to{receiver.id, static_cast<PortIndex>(datagram.to.port - receiver.trunk_address.port)};
   opened_ = datagram.bytes;
@@ -160,7 +160,8 @@ void Wiretap::queued_on_trunk(const Datagram& datagram, Life life, bool is_new) 
       trunk_ends_.try_emplace({to, life}, mesh_, to, Secret{}, static_cast<Outlet&>(*this), life)
           .first->second.receive(opened_, {});
   const auto carried = under_way_.extract(datagram.bytes);
-  if (!carried || (is_new && delivery && delivery->stale_run)) return;
+  if (!carried) return;
+  if (delivery && delivery->stale_run) carried.mapped().dismissed.clear();
   for (const SeatToken seat : carried.mapped().dismissed) listener_.dismissal_came(seat);
   for (const Bytes& up : carried.mapped().ups)
     listener_.passed_up(node_of(datagram.from), node_of(datagram.to), decode<between::Up>(up).value());

@@ -40,8 +40,8 @@ class Wiretap : Outlet {
   void sent(const Datagram& datagram, Instant now);
   /// A relay's socket took it from a player. The relay knows no link that is older than its process.
   void queued(const Datagram& datagram, Instant process_started);
-  /// Likewise from a relay. It has arrived, unless its trunk `is_new` and it was not written for this `life`.
-  void queued_on_trunk(const Datagram& datagram, Life life, bool is_new);
+  /// Likewise from a relay. Its inputs have arrived, and the rest too if it was written for this `life`.
+  void queued_on_trunk(const Datagram& datagram, Life life);
   /// Relays that read this file forget their trunks from those that it lacks, which must open them again.
   void forget_trunks(const std::shared_ptr<const Mesh>& smaller);
 

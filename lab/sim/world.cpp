@@ -122,7 +122,6 @@ void World::expect_refusals(const std::shared_ptr<const Mesh>& smaller) {
   for (const auto& machine : machines) {
     if (smaller->find(machine->relay().id) != nullptr) continue;
     dropped |= 1U << machine->node();
-    new_trunks_.renew(machine->node());
     for (const auto& fixture : fixtures) {
       if (fixture->is_created()) fixture->auditor().forget_passed_by(machine->node());
     }
@@ -179,13 +178,7 @@ std::size_t World::sites_that_stored(const MatchId& match) const {
 void World::queued(const Machine& machine, const Datagram& datagram) {
   const Node from = node_of(datagram.from);
   if (from >= machines.size()) return wiretap_.queued(datagram, machine.started_at());
-  const Machine& sender = *machines[from];
-  const Node to = machine.node();
-  NewTrunks::Crossing crossing{sender.started_at(), machine.started_at(), std::nullopt};
-  if (sender.is_working() && machine.is_working() && ((dropped >> from | dropped >> to) & 1) == 0 &&
-      (from == to || network.is_clear(from, to)))
-    crossing.round_trip = place_of(from).round_trip_to(place_of(to)) + 2 * layout.backbone.delay;
-  wiretap_.queued_on_trunk(datagram, machine.life(), new_trunks_.use(datagram, crossing, timeline.now()));
+  wiretap_.queued_on_trunk(datagram, machine.life());
 }
 
 void World::reported(const Machine& machine, const Report& report) {

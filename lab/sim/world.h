@@ -5,7 +5,6 @@
 
 #include "lab/sim/failures.h"
 #include "lab/sim/layout.h"
-#include "lab/sim/new_trunks.h"
 #include "lab/sim/roll.h"
 #include "lab/sim/wiretap.h"
 
@@ -133,7 +132,6 @@ class World : MachineObserver, Wiretap::Listener {
   bool restart_relays();
 
   Wiretap wiretap_;
-  NewTrunks new_trunks_;
   Rolls rolls_;
   std::map<MatchId, Stored> stored_;
   std::map<MatchId, std::vector<EarlyAppend>> early_appends_;

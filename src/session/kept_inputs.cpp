@@ -9,6 +9,8 @@ using Offers = std::vector<Referee::Offer>;
 
 /// Of the two copies that a client sends, the direct one is the better way back.
 constexpr Duration kDirectPreferred = 50ms;
+/// Room for a client's open inputs, beside as many from its last message that was believed.
+constexpr std::size_t kUnprovenMax = std::size_t{2} * kOpenInputsMax;
 
 auto place_of(auto& inputs, InputSeq seq) {
   return std::ranges::lower_bound(inputs, seq, {}, &Referee::Offer::seq);
@@ -58,6 +60,16 @@ void KeptInputs::keep(const Origin& from, const up::Inputs& message) {
   for_each_input(message, [&](InputSeq seq, const Input& input) {
     if (seq >= kept.acks.first_open)
       add(kept.inputs, {from.player, from.ticket, from.connection, seq, input, from.arrival});
+    return true;
+  });
+}
+
+void KeptInputs::keep_run(const Origin& from, const up::Inputs& message) {
+  if (from.player >= TW_PLAYERS_MAX) return;
+  Offers& inputs = of(from.player).inputs;
+  for_each_input(message, [&](InputSeq seq, const Input& input) {
+    if (inputs.size() >= kUnprovenMax) return false;
+    add(inputs, {from.player, from.ticket, from.connection, seq, input, from.arrival});
     return true;
   });
 }

@@ -33,6 +33,8 @@ class KeptInputs {
   };
 
   void keep(const Origin& from, const up::Inputs& message);
+  /// Only the inputs, of a message that may be a recording. It displaces nothing.
+  void keep_run(const Origin& from, const up::Inputs& message);
   /// What an authority had judged, as it leaves office.
   void keep(std::span<const Referee::Offer> uncommitted);
   /// The player's client has every verdict before `first_open`. Says whether any input is left.

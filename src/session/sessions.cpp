@@ -287,6 +287,16 @@ void Sessions::take_inputs(const Origin& origin, const up::Inputs& message) {
   has_kept = has_kept && kept_.forget_before(origin.player, message.first_open);
 }
 
+void Sessions::receive_run(const Origin& origin, const up::Inputs& message) {
+  if (origin.player >= player_count()) return;
+  const Ledger::Player& player = entrant(origin.player);
+  const bool is_present = player.presence == Presence::kPresent && player.connection == origin.connection &&
+                          player.pass.admits(origin.ticket);
+  if (is_present && admit_run(origin, message) && referee_.is_settled(origin.player)) return;
+  kept_.keep_run(origin, message);
+  sessions_[origin.player].has_kept = true;
+}
+
 void Sessions::keep(const Origin& origin, const up::Inputs& message) {
   kept_.keep(origin, message);
   sessions_[origin.player].has_kept = true;

@@ -20,6 +20,8 @@ class Sessions {
 
   // sessions.cpp: from players.
   void receive(const Origin& origin, const up::Message& message);
+  /// Only the inputs: nothing else in the message is believed, nor its origin's path.
+  void receive_run(const Origin& origin, const up::Inputs& message);
   /// Passes it to the referee, and stops talking to a client whose ticket it revokes.
   OrderOutcome obey(const BackendOrder& order);
   void time_out(Instant heard_until);

@@ -31,6 +31,9 @@ class Authority {
     if (sessions_.is_latecomer(origin.player)) [[unlikely]]
       serve_latecomers();
   }
+  void receive_run(const Origin& origin, const up::Inputs& message) {
+    sessions_.receive_run(origin, message);
+  }
   /// Any message that does not depose it.
   void receive(RelayId from, const seat::Message& message, const Moment& moment);
   void hear_reply(RelayId from, const between::Reply& reply, Instant now) {

@@ -230,6 +230,18 @@ void Ingress::receive_relayed(Peer via, RelayId go_between, const between::Up& u
   take_relayed(*local, origin, up.message);
 }
 
+void Ingress::receive_unproven(const between::Up& up, Instant arrival) {
+  LocalMatch* const local = matches_.find(up.match);
+  const std::optional<up::Message> message = decode<up::Message>(up.message);
+  const auto* const inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
+  if (local == nullptr || !local->seat || inputs == nullptr) return;
+  empty_inbox(*local);
+  const Origin origin{
+      .player = up.player, .connection = up.connection, .arrival = arrival, .ticket = up.ticket};
+  if (Authority* const authority = local->authority()) return authority->receive_run(origin, *inputs);
+  local->kept.keep_run(origin, *inputs);
+}
+
 void Ingress::take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes) {
   const std::optional<up::Message> message = decode<up::Message>(bytes);
   if (!message) return void(++context_.counters.bad_datagrams);

@@ -18,6 +18,9 @@ class Ingress {
   void receive_up(const Received& datagram);
   /// The same from a link that ends at another shard.
   void receive_relayed(Peer via, RelayId go_between, const between::Up& up, Instant arrival);
+  /// Likewise, in a datagram that may be a recording. Only inputs are taken, which count once however often
+  /// they come. It is no sign of life, and shows no way to the player.
+  void receive_unproven(const between::Up& up, Instant arrival);
   /// What another relay has for players whose links end here.
   void receive_down(RelayId from, RelayId go_between, const between::Down& down, Instant arrival);
   void receive_bypass(RelayId from, const between::Bypass& bypass, Instant arrival);

@@ -34,6 +34,19 @@ void note_edit(ShardContext& context, const Mesh& after) {
   context.before_moves.push_back(context.view->mesh);
 }
 
+/// The player's message in these bytes, by whichever way it came, unless it has further to go.
+std::optional<between::Up> up_for(Peer self, ByteView bytes) {
+  std::optional<between::Message> message = between::decode_message(bytes);
+  if (const auto* const carried = message ? std::get_if<between::Carried>(&*message) : nullptr)
+    message = carried->target == self ? between::decode_message(ByteView{carried->message}) : std::nullopt;
+  if (!message) return std::nullopt;
+  const auto* const bypass = std::get_if<between::Bypass>(&*message);
+  const between::Up* const up = bypass != nullptr && bypass->target == self.relay
+                                    ? std::get_if<between::Up>(&bypass->message)
+                                    : std::get_if<between::Up>(&*message);
+  return up != nullptr ? std::optional(*up) : std::nullopt;
+}
+
 }  // namespace
 
 /// Hands each order and datagram to the part that it is for.
@@ -200,6 +213,10 @@ void Shard::Parts::receive_trunk(ByteSpan datagram, Instant arrival) {
   if (delivery->restarted) context_.transport.peer(delivery->from).hear_restart(arrival);
   if (delivery->stale_run) {
     ++context_.counters.duplicate_datagrams;
+    for (const ByteView message : delivery->messages) {
+      if (const std::optional<between::Up> up = up_for(context_.egress.self(), message))
+        ingress_.receive_unproven(*up, arrival);
+    }
     return context_.egress.trunks.greet(*delivery);
   }
   governor_.note_from_trunk();

@@ -78,6 +78,14 @@ struct Trunks::Greeting {
   void fields(auto& io) { io(Fixed<4>(life), Fixed<8>(run)); }
 };
 
+struct Trunks::Inbound {
+  std::uint64_t run;
+  TrunkOpener opener;
+  Secret secret;  ///< Of the mesh, when the run was first heard.
+  std::uint16_t arrived = 0;
+  Assembler assembler{};
+};
+
 struct Trunks::Outbound {
   Peer to;
   std::uint64_t run;
@@ -88,6 +96,7 @@ struct Trunks::Outbound {
   bool accepted =
       false;  ///< A receipt has shown that this life knows the run, so it need not be named again.
   std::optional<std::uint64_t> to_greet{};  ///< The peer's run that was for another life of ours.
+  std::unique_ptr<Inbound> stale{};         ///< The last such run, for its pieces alone.
   Batch lasting{};
   Batch perishable{};  ///< Kept apart, so that nothing else is dropped with it.
   std::uint32_t split_messages = 0;
@@ -96,14 +105,6 @@ struct Trunks::Outbound {
   Instant asked_at{};    ///< When the datagram arrived that `owed` confirms.
   Instant owed_since{};  ///< And the first that it stands for.
   Flow flow{};
-};
-
-struct Trunks::Inbound {
-  std::uint64_t run;
-  TrunkOpener opener;
-  Secret secret;  ///< Of the mesh, when the run was first heard.
-  std::uint16_t arrived = 0;
-  Assembler assembler{};
 };
 
 Trunks::Trunks(std::shared_ptr<const Mesh> mesh, Peer self, const Secret& seed, Outlet& outlet, Life life)
@@ -313,7 +314,13 @@ std::optional<Trunks::Delivery> Trunks::receive(ByteSpan datagram, Instant arriv
   if (header.flags.names_life) contents(Fixed<4>(named));
   // Recordings must not crowd out what is known of the runs that are in use.
   const bool stale = fresh && is_stale(header, named);
-  if (fresh && !stale) channel = remember(header.from, std::move(fresh));
+  if (stale) {
+    std::unique_ptr<Inbound>& last = outbound(header.from)->stale;
+    if (!last || last->run != header.run) last = std::move(fresh);
+    channel = last.get();
+  } else if (fresh) {
+    channel = remember(header.from, std::move(fresh));
+  }
   const bool restarted = header.flags.greets && take_greeting(header.from, contents.rest());
   const auto receipt = header.flags.answers ? std::optional(contents.read<TrunkReceipt>()) : std::nullopt;
   const bool has_messages = !header.flags.padding && !header.flags.greets;

@@ -7,7 +7,6 @@
 
 #include "protocol/terms.h"
 #include "tests/base/dice.h"
-#include "tests/base/known_bug.h"
 
 namespace tw {
 namespace {
@@ -168,12 +167,16 @@ TEST_F(Trunk, ADatagramIsGoodForOneLifeOfItsReceiverWhichOneGreetingMakesKnown) 
 }
 
 /// It may be an input at the end of its window.
-TEST_F(Trunk, WhatWasSentToARestartedReceiverArrivesOnceThatHasGreeted) {
+TEST_F(Trunk, WhatWasSentToARestartedReceiverArrivesWholeButMarked) {
   Port restarted(kBob, 1, Life{1});
-  ASSERT_TRUE(restarted.take(alice.post(kBob, greeting)).empty());
-  alice.take(restarted.post(kAlice, {}));
-  const std::vector<Bytes> arrived = restarted.take(alice.post(kBob, {}));
-  KNOWN_BUG("F163") EXPECT_EQ(arrived, greeting);
+  const std::vector<Bytes> messages{Bytes(10, 1), Bytes(1200, 2)};
+  std::vector<Bytes> arrived;
+  for (Bytes& datagram : alice.post(kBob, messages)) {
+    const std::optional<Trunks::Delivery> delivery = restarted.trunks.receive(datagram, {});
+    ASSERT_TRUE(delivery && delivery->stale_run);
+    for (const ByteView message : delivery->messages) arrived.push_back(copy_of(message));
+  }
+  EXPECT_EQ(arrived, messages);
 }
 
 TEST_F(Trunk, ARunThatNewerOnesDisplacedIsNotTakenAfreshAndItsSenderOpensAnother) {

@@ -1,0 +1,67 @@
+// Inputs on a trunk whose receiver cannot yet tell its datagrams from recordings.
+#include "tests/stories/story.h"
+
+namespace tw::sim {
+namespace {
+
+/// A match whose first player is late, and comes in by an entry relay that is far from the authority.
+struct ANewTrunk : testing::Test {
+  static constexpr Node kEntry = 3;
+
+  ANewTrunk() {
+    MatchPlan plan = wired(2);
+    plan.entries = {"d"};
+    plan.pin = "a";
+    plan.entrants[0].habits.late_by = 110ms;
+    match = &story.play(plan);
+  }
+
+  /// Leaves the authority knowing as little of the trunk as after a restart.
+  void forget_trunk() {
+    const auto smaller = std::make_shared<Mesh>(*story.mesh);
+    smaller->relays.erase(smaller->relays.begin() + kEntry);
+    story.machines[match->authority()]->reload(smaller);
+    story.run_for(5ms);
+    story.machines[match->authority()]->reload(story.mesh);
+  }
+
+  Story story{{.sites = {{{0, 0}}, {{8, 0}}, {{0, 10}}, {.place = {-90, 0}, .entries = 1}}}};
+  Fixture* match = nullptr;
+};
+
+TEST_F(ANewTrunk, CostsNoInputItsTick) {
+  story.run_for(2s);
+  story.expect_smooth_play(*match->players[0]);
+  forget_trunk();
+  const Player::Experience after = story.during(1s, *match->players[0]);
+  EXPECT_GT(after.verdicts, 50U);
+  EXPECT_EQ(after.on_tick, after.verdicts);
+}
+
+TEST_F(ANewTrunk, LetsNoRecordingKeepAPlayerPresentOrBringItBack) {
+  std::vector<Datagram> recorded;
+  const auto tap = story.network.on_send;
+  story.network.on_send = [&](const Datagram& datagram) {
+    if (node_of(datagram.from) == kEntry && node_of(datagram.to) == match->authority())
+      recorded.push_back(datagram);
+    tap(datagram);
+  };
+  story.run_for(300ms);
+  story.network.on_send = tap;
+  match->players[0]->stop();
+  forget_trunk();
+  for (int round = 0; round < 28; ++round) {
+    for (const Datagram& datagram : recorded) story.machines[match->authority()]->arrive(datagram);
+    story.run_for(250ms);
+  }
+  std::optional<bool> present;
+  story.machines[match->authority()]->ask(request::LookUp{match->id()}, [&](const Reply& reply) {
+    present = std::get<reply::Live>(reply).details.players.at(0).present;
+  });
+  story.run_for(100ms);
+  EXPECT_EQ(present, false);
+  story.conclude();
+}
+
+}  // namespace
+}  // namespace tw::sim
