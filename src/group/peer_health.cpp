@@ -13,6 +13,8 @@ constexpr float kLossWeight = 1.0F / 32;
 constexpr std::uint16_t kUsualSamplesMax = 2048;
 /// A longer run of lost pulses is an outage, and says nothing more about the line.
 constexpr int kLossRunMax = 8;
+/// About 18 s of them. A delay that has lasted through so many is a longer route.
+constexpr int kEchoesPerRun = 1024;
 
 std::uint32_t stamp_of(Instant time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / Pulse::kUnit) & Pulse::kStampMask;
@@ -135,6 +137,8 @@ void PeerHealth::take_echo(const Pulse& pulse, Instant arrival) {
   distance_ = std::min(distance_, kDistanceMax);
   queue_ = trip - distance_;
   least_trip_ = std::min(least_trip_, trip);
+  least_trip_of_run_ = std::min(least_trip_of_run_, trip);
+  if (++echoes_of_run_ % kEchoesPerRun == 0) least_trip_ = std::exchange(least_trip_of_run_, kDistanceMax);
   queued_ = trip > least_trip_ + kHarmAfter;
 
   if (sent <= echoed_) return;

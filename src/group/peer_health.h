@@ -107,7 +107,8 @@ class PeerHealth {
   [[nodiscard]] bool is_delayed() const { return delayed_; }
   /// And neither thread's stalls explain that either.
   [[nodiscard]] bool is_line_delayed() const { return line_delayed_; }
-  /// The last round trip was much longer than it has been, even if that is now taken for the distance.
+  /// The last round trip was much longer than the least of the last half minute or so, even if that is now
+  /// taken for the distance.
   [[nodiscard]] bool is_queued() const { return queued_; }
   /// By its own account.
   [[nodiscard]] bool is_link_full() const { return link_full_; }
@@ -195,7 +196,9 @@ class PeerHealth {
   bool delayed_ = false;
   bool line_delayed_ = false;
   bool queued_ = false;
-  Duration least_trip_;
+  Duration least_trip_;  ///< Of this run of echoes and the one before.
+  Duration least_trip_of_run_ = timing::kDistanceMax;
+  std::uint16_t echoes_of_run_ = 0;
   RecentPeak delay_;
   Duration queue_{};  ///< What the last round trip took beyond the distance.
   Duration peer_stall_{};

@@ -123,5 +123,21 @@ TEST(ANeededSeat, IsNotLetGoOnTheStrengthOfOneThatHasFallenSilent) {
   EXPECT_LT(stage.longest_wait_ms(1s), 100);
 }
 
+TEST(ANeededSeat, IsLetGoThoughTheOtherTwoHaveBecomeFarApartForGood) {
+  Stage stage(prop_region({.tick_rate = 20}, 3));
+  const MatchId match = stage.open(stage.lobby(1));
+  const Node first = stage.seat(match, 0);
+  const Node second = stage.seat(match, 1);
+  Machine& leaver = *stage.machines[stage.seat(match, 2)];
+  stage.network.degrade(first, second, {.delay = 140ms}, true);
+  stage.network.degrade(second, first, {.delay = 140ms}, true);
+  stage.run_for(2s);
+  leaver.drain();
+  stage.run_for(10s);
+  EXPECT_TRUE(leaver.is_running());
+  EXPECT_TRUE(stage.run_until([&] { return !leaver.is_running(); }, 40s));
+  EXPECT_LT(stage.longest_wait_ms(2s), 1000);
+}
+
 }  // namespace
 }  // namespace tw::sim
