@@ -17,8 +17,24 @@ Either would destroy the one right copy, and so end a match that today outlives 
 So the waiting successor now removes nobody, and adds two seats of other sites, wrong as their states are (`Membership::reinforce`). Five outlive the second death, and the group shrinks again afterwards. A group that is
 too large counts as whole only if all its seats are sound. It costs two snapshots. `Divergence.AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDiesTwoSecondsLater` was expected to fail until then.
 
-**Still open with four sites.** While the silent seat votes, it and one more are half of the seats that there can be, so no seating outlives both. `Divergence.AMatchGetsThatResultWithOnlyOneSiteToSpareToo` is expected to fail.
+**That left four sites.** While the silent seat votes, it and one more are half of the seats that there can be, so no seating outlives both. `Divergence.AMatchGetsThatResultWithOnlyOneSiteToSpareToo` was expected to fail.
 
 **Test.** `Survival.ADivergingGameGetsAResultThoughTwoSeatsDieTwoSecondsApart`, which was expected to fail until now. The bug's script holds.
 
 **Changed check.** The audit called `nondeterministic` untrue if it came within 3 s of the authority's failure. It still does after a pause or a cut, and no longer after a kill.
+
+## Four sites
+
+No seating outlives both deaths while the silent seat votes, so it stops voting. Where five seats cannot be had, the successor gives its place to the one spare and *benches* it (`Membership::bench`). The two objections above are met:
+
+- The leader keeps it as a recruit that already holds the log, so it is sent no snapshot. If it answers with a right state it is seated first, and gets the match as before.
+- A seat whose own state is wrong dismisses nobody. In this case all of them are wrong, or the match would have been handed to one.
+
+**A wrong turn.** At first the returning seat itself disregarded dismissals, if it knew of the divergence. But a game that keeps diverging spoils that seat's state too, as it replays its own last records.
+The wait only ever saves a match whose fault has passed, and then the absent seat mostly knows nothing of it.
+
+**Cost.** If the successor dies too while the seat is benched, the next one does not know of it. The match then ends as `nondeterministic`, with every acknowledged input, where the returning seat might have played on.
+
+With no relay to spare, two deaths are the loss of a majority, as for any game.
+
+**Tests.** `Divergence.AMatchGetsThatResultWithOnlyOneSiteToSpareToo` fails without the bench. `Heirless.AnAuthorityThatIsBackInTimePlaysOnThoughItsSeatWentToTheOnlySpareSite` fails if wrong seats dismiss.

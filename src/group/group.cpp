@@ -36,6 +36,8 @@ bool Group::turns_away(RelayId from, const seat::Message& message, Instant now) 
   const bool may_be_needed =
       settled.has(sender) || log_.seating().has(sender) || settled.revision <= standing->revision;
   if (!log_.closed() && may_be_needed) return false;
+  // It may have the only right state, and then its authority has benched it and will take it back.
+  if (!log_.closed() && !condition.fit) return true;
   send(reach(sender), seat::Dismiss{log_.closed() ? kLogClosed : log_.committed()}, now);
   return true;
 }

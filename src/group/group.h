@@ -85,7 +85,8 @@ class Group {
     transport_.send(to.peer->peer(), to.id.token, traffic, message);
   }
 
-  /// Dismisses the sender, and says so, if it takes part in a succession though it has lost its seat.
+  /// Whether the sender takes part in a succession though it has lost its seat. It is then dismissed, unless
+  /// our own state is wrong.
   [[nodiscard]] bool turns_away(RelayId from, const seat::Message& message, Instant now);
 
   /// An authority has asked for this seat again, perhaps before the seat knows that it is deposed. A

@@ -355,7 +355,7 @@ void Leader::drop_recruit(SeatId id, Instant now) {
     group_.send(group_.reach(id), seat::Dismiss{log_.committed()}, now);
 }
 
-void Leader::change_seats(const std::vector<SeatId>& seats, Instant now) {
+void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, SeatId benched) {
   TW_CHECK(may_change_seats());
   const Seating& before = log_.seating();
   const auto is_half = [&](const std::vector<SeatId>& half) {
@@ -366,7 +366,7 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now) {
   TW_CHECK(next.has(group_.self()) && !(before.is_joint() && next.is_joint()));
 
   std::erase_if(standbys_, [&](const Standby& standby) {
-    const bool goes = standby.is_member() && !next.has(standby.id);
+    const bool goes = standby.is_member() && !next.has(standby.id) && standby.id != benched;
     if (goes) removed_.push_back({standby.id, standby.peer});
     return goes;
   });

@@ -21,8 +21,12 @@ bool Membership::is_counted_on(const Standby& standby) const {
 }
 
 bool Membership::is_ready(const Standby& recruit, Instant now) const {
-  return is_well(recruit) && leader_.is_caught_up(recruit) &&
+  return (is_well(recruit) || is_back(recruit)) && leader_.is_caught_up(recruit) &&
          (recruit.condition.fit || !awaits_a_fit_seat(now));
+}
+
+bool Membership::is_back(const Standby& standby) const {
+  return standby.id == benched_ && standby.answered && is_heard(standby) && standby.condition.fit;
 }
 
 bool Membership::shares_site(RelayId a, RelayId b) const {
@@ -111,7 +115,9 @@ void Membership::notice_losses(Instant now) {
   const bool short_handed = static_cast<std::size_t>(well_members) + 1 < full_size();
   for (const Standby& standby : leader_.standbys()) {
     if (!standby.is_member()) {
-      if (!is_well(standby) || now - std::max(recruited_, standby.seeding_at) > timing::kCatchUpMax)
+      const bool is_awaited = (standby.id == benched_ && awaits_a_fit_seat(now)) || is_back(standby);
+      if (!(is_well(standby) || is_awaited) ||
+          now - std::max(recruited_, standby.seeding_at) > timing::kCatchUpMax)
         failed_recruit = standby.id;
     } else if (is_well(standby)) {
       std::erase(lost_, standby.id);
@@ -171,7 +177,9 @@ void Membership::reinforce(Instant now) {
   for (const SeatId seat : lost_) staying_.push_back(seat.relay);
   where.standbys = staying_;
   if (count_other_sites(staying_) + 1 < kEnough) {
-    if (const std::optional<RelayId> relay = choose_standby(where)) invite(*relay, now);
+    const std::optional<RelayId> relay = choose_standby(where);
+    if (!relay) return bench(lost_.front(), now);
+    invite(*relay, now);
   }
   for (const Standby& recruit : leader_.standbys()) {
     const auto is_mate = [&](SeatId seat) { return shares_site(seat.relay, recruit.id.relay); };
@@ -180,6 +188,22 @@ void Membership::reinforce(Instant now) {
       seats.push_back(recruit.id);
   }
   if (seats.size() == kEnough) leader_.change_seats(seats, now);
+}
+
+/// Where there cannot be five, the silent seat gives up its vote and keeps its state.
+void Membership::bench(SeatId silent, Instant now) {
+  if (benched_ != SeatId{} || is_heard(*leader_.find(silent))) return;
+  std::vector<SeatId> seats = seating().seats;
+  std::erase(seats, silent);
+  for (const Standby& recruit : leader_.standbys()) {
+    const auto is_mate = [&](SeatId seat) { return shares_site(seat.relay, recruit.id.relay); };
+    if (recruit.is_member() || !is_well(recruit) || !leader_.is_caught_up(recruit) ||
+        std::ranges::any_of(seats, is_mate))
+      continue;
+    benched_ = silent;
+    seats.push_back(recruit.id);
+    return leader_.change_seats(seats, now);
+  }
 }
 
 void Membership::invite(RelayId relay, Instant now) {
@@ -243,7 +267,7 @@ void Membership::begin_change(Instant now) {
 
 void Membership::finish_change(Instant now) {
   if (Seating::is_in(seating().seats, group_.self()))
-    return leader_.change_seats(std::vector(seating().seats), now);
+    return leader_.change_seats(std::vector(seating().seats), now, benched_);
   // Our own seat is the one to go, which only the heir can see to. If the handoff does not come, we stay.
   if (destination_.relay != kNoRelay && lost_.empty()) return;
   destination_ = {};
@@ -257,8 +281,11 @@ std::vector<SeatId> Membership::best_seats(Instant now) {
     if (standby.is_member() || is_ready(standby, now)) standbys.push_back(&standby);
   }
   std::ranges::stable_sort(standbys, {}, [&](const Standby* standby) {
-    return std::tuple{!is_heard(*standby) || Seating::is_in(released_, standby->id), !is_well(*standby),
-                      !leader_.keeps_up(*standby), standby->id.relay != destination_.relay,
+    return std::tuple{!is_back(*standby),
+                      !is_heard(*standby) || Seating::is_in(released_, standby->id),
+                      !is_well(*standby),
+                      !leader_.keeps_up(*standby),
+                      standby->id.relay != destination_.relay,
                       std::ranges::find(ranking, standby->id.relay) - ranking.begin()};
   });
 

@@ -63,6 +63,8 @@ class Membership {
   /// It is heard, means to stay, may stay, and is not hopelessly behind.
   [[nodiscard]] bool is_well(const Standby& standby) const;
   [[nodiscard]] bool is_ready(const Standby& recruit, Instant now) const;
+  /// It was benched, and has come back with a right state.
+  [[nodiscard]] bool is_back(const Standby& standby) const;
   [[nodiscard]] bool shares_site(RelayId a, RelayId b) const;
   /// The sites that these relays are on, ours apart.
   [[nodiscard]] std::size_t count_other_sites(std::span<const RelayId> relays) const;
@@ -75,6 +77,7 @@ class Membership {
   void notice_losses(Instant now);
   void release_leavers(Instant now);
   void reinforce(Instant now);
+  void bench(SeatId silent, Instant now);
   void invite(RelayId relay, Instant now);
   void send_invitations(Instant now);
   void begin_change(Instant now);
@@ -97,6 +100,7 @@ class Membership {
   Timed destination_;
   Instant recruited_;
   Instant awaiting_until_ = kLongAgo;
+  SeatId benched_;  ///< It was replaced while it was awaited, and may come back.
   std::vector<RelayId> staying_;
   std::vector<RelayId> avoiding_;
 };

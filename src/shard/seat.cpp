@@ -190,6 +190,7 @@ void Seat::take_office(const Moment& moment) {
   std::optional<Replica> replica = state_.inherit(now_);
   if (!replica) return;
   note_condition();
+  group_.condition.fit = replica->fit;
   const MatchClock clock = inherit_clock(replica->ledger.head());
   role_ = std::make_unique<Authority>(
       context_, charter_, group_,

@@ -1,5 +1,4 @@
 // What becomes of a match whose game is not deterministic.
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -73,8 +72,7 @@ TEST(Divergence, AMatchGetsAResultThoughItsAuthorityFallsSilentAndAnotherSeatDie
 }
 
 TEST(Divergence, AMatchGetsThatResultWithOnlyOneSiteToSpareToo) {
-  const bool saved = is_saved_though_its_authority_falls_silent_and_another_seat_dies(4);
-  KNOWN_BUG("K6") EXPECT_TRUE(saved);
+  EXPECT_TRUE(is_saved_though_its_authority_falls_silent_and_another_seat_dies(4));
 }
 
 }  // namespace

@@ -34,6 +34,31 @@ TEST(Heirless, AnAuthorityThatIsBackInTimePlaysOnThoughASiteIsSpare) {
   }
 }
 
+void expect_it_to_play_on_after_being_benched(Duration pause, bool hears_nothing, bool drains) {
+  SCOPED_TRACE(testing::Message() << to_ms(pause) << " ms, " << hears_nothing << ", " << drains);
+  Layout layout = region();
+  layout.sites.resize(4);
+  Story story(layout);
+  Fixture& match = story.play(wired(2));
+  const Node authority = match.authority();
+  if (hears_nothing) fault::isolate(story, authority, pause);
+  pause_the_only_right_seat(story, authority, pause);
+  EXPECT_THAT(match.roll().newest().seats, testing::Not(testing::Contains(story.mesh->relays[authority].id)));
+  if (drains) fault::drain(story, authority, kForGood);
+  story.run_for(5s);
+  story.expect_smooth_play(*match.players[0]);
+  story.conclude();
+  EXPECT_EQ(match.result().value().reason, EndReason::kEndedByBackend);
+}
+
+TEST(Heirless, AnAuthorityThatIsBackInTimePlaysOnThoughItsSeatWentToTheOnlySpareSite) {
+  for (const Duration pause : {1000ms, 2900ms}) {
+    for (const bool hears_nothing : {false, true})
+      expect_it_to_play_on_after_being_benched(pause, hears_nothing, false);
+  }
+  expect_it_to_play_on_after_being_benched(2s, false, true);
+}
+
 TEST(Heirless, AnAuthorityThatHeardNothingMeanwhileKeepsItsState) {
   Story story;
   Fixture& match = story.play(wired(2));
