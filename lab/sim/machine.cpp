@@ -5,6 +5,7 @@
 #include "game/watchdog.h"
 #include "group/timing.h"
 #include "lab/sim/witness/witness.h"
+#include "shard/input_sieve.h"
 #include "shard/shard.h"
 #include "shard/vouching.h"
 #include "shard/wills.h"
@@ -45,8 +46,7 @@ class Machine::Thread {
 
   bool queue(const Datagram& datagram) {
     if (inbox_.size() >= kSocketDatagramsMax) return false;
-    const bool from_player = !datagram.bytes.empty() && DatagramType{datagram.bytes[0]} == DatagramType::kUp;
-    if (from_player && inputs_thinned_ > 0 && machine_.dice_.chance(inputs_thinned_)) return false;
+    if (sieve_.drops(datagram.bytes)) return false;
     inbox_.emplace_back(datagram, machine_.now());
     return true;
   }
@@ -101,7 +101,7 @@ class Machine::Thread {
   Timeline& timeline_;
   PortIndex port_;
   Duration worked_{};  ///< In this turn.
-  double inputs_thinned_ = 0;
+  Sieve sieve_;
 
  private:
   void turn_at(Instant when) {
@@ -322,7 +322,7 @@ class Machine::ShardThread : public Thread, public ShardHost {
   void flush() override { send_held(); }
   std::span<std::byte> will_memory() override { return will_memory_; }
   void keep_company(const Company& company) override { company_ = company; }
-  void thin_inputs(double share) override { inputs_thinned_ = share; }
+  void thin_inputs(double share) override { sieve_ = input_sieve(share); }
   void report(Report report) override {
     if (process_.ended) return;
     machine_.around_.observer.reported(machine_, report);

@@ -8,6 +8,7 @@
 
 #include "base/outlet.h"
 #include "base/received.h"
+#include "base/sieve.h"
 
 namespace tw::net {
 
@@ -78,9 +79,9 @@ class Port : public Outlet {
   virtual void hurry(Instant /*next_call*/) {}
   /// When the last of them left, or kNever while one may be waiting.
   [[nodiscard]] virtual Instant left_at(Lingering /*datagrams*/) const { return kLongAgo; }
-  /// Has the kernel drop this share, at random, of the datagrams whose first byte is `kind`, and count them
-  /// as overflowed. A back end that reads a datagram for about the cost of dropping it need not.
-  virtual void thin(std::uint8_t /*kind*/, double /*share*/) {}
+  /// Has the kernel drop what the sieve does, and count that as overflowed. A back end that reads a datagram
+  /// for about the cost of dropping it need not.
+  virtual void thin(const Sieve& /*sieve*/) {}
 
   /// As bound, with the port that the kernel chose if 0 was asked for.
   [[nodiscard]] virtual Address address() const = 0;

@@ -56,13 +56,16 @@ class SocketPort final : public Port {
   Batch receive() override { return receiver_.receive(); }
 
   /// If the kernel refuses the filter, the queue overflows as it would have.
-  void thin(std::uint8_t kind, double share) override {
-    if (share <= 0) return void(set_option(socket_, SOL_SOCKET, SO_DETACH_FILTER, 0));
-    std::array<sock_filter, 6> steps{{
-        BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(udphdr)),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kind, 0, 3),
-        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM)),
-        BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, static_cast<std::uint32_t>(std::min(share, 1.0) * ~0U), 1, 0),
+  void thin(const Sieve& sieve) override {
+    if (sieve.kept == Sieve::kCounts) return void(set_option(socket_, SOL_SOCKET, SO_DETACH_FILTER, 0));
+    constexpr std::uint32_t kPayloadAt = sizeof(udphdr);
+    std::array<sock_filter, 8> steps{{
+        BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kPayloadAt),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, sieve.kind, 0, 5),
+        BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kPayloadAt + sieve.count_at),
+        BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, sieve.kept),
+        BPF_STMT(BPF_ALU | BPF_AND | BPF_K, Sieve::kCounts - 1),
+        BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, sieve.kept, 0, 1),
         BPF_STMT(BPF_RET | BPF_K, 0),
         BPF_STMT(BPF_RET | BPF_K, ~0U),
     }};

@@ -5,6 +5,7 @@
 
 #include "game/guard.h"
 #include "net/clock.h"
+#include "shard/input_sieve.h"
 
 namespace tw {
 namespace {
@@ -140,7 +141,7 @@ Instant ShardThread::left_at(Lingering frames) {
 }
 
 void ShardThread::thin_inputs(double share) {
-  port_->thin(static_cast<std::uint8_t>(DatagramType::kUp), share);
+  port_->thin(input_sieve(share));
 }
 
 void ShardThread::report(Report report) {

@@ -34,7 +34,7 @@ constexpr double kStrideMax = 7;  ///< That a frame can state.
 constexpr Duration kBehindMax = 20ms;
 /// Thinning is worth its rewinds only if reading takes this share of the time.
 constexpr double kReadingHeavy = 0.3;
-/// Nine datagrams carry an input within its window, and at this share one input in fifty misses it.
+/// Over a third, so that no player loses three datagrams in a row.
 constexpr double kInputsKeptMin = 0.35;
 constexpr double kThinningFactor = 0.6;
 constexpr double kThickeningStep = 0.1;

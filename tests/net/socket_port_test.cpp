@@ -140,30 +140,35 @@ TEST_F(SocketPort, OverflowIsCounted) {
   EXPECT_GT(small->counters().overflowed, 50U);
 }
 
-TEST_F(SocketPort, ThinningLosesAShareOfOneKindAndCountsIt) {
-  const Bytes thinned{7, 1};
-  const Bytes spared{8, 1};
-  const auto survivors = [&] {
-    for (int count = 0; count < 200; ++count) send_now(*sender, to, thinned);
+TEST_F(SocketPort, ThinningLosesAShareOfOneKindEvenlyAndCountsIt) {
+  constexpr std::uint8_t kThinned = 7;
+  const Bytes spared{8, 0, 1};
+  const auto survivors = [&](const Sieve& sieve) {
+    receiver->thin(sieve);
+    Bytes expected;
+    for (std::uint8_t count = 0; count < 200; ++count) {
+      const Bytes datagram{kThinned, 0, count};
+      if (!sieve.drops(datagram)) expected.push_back(count);
+      send_now(*sender, to, datagram);
+    }
     send_now(*sender, to, spared);
-    std::size_t count = 0;
+    Bytes counts;
     bool ended = false;
     for (const Instant give_up = net::now() + kPatience; !ended && net::now() < give_up;) {
       for (const net::Datagram& datagram : receiver->receive().datagrams) {
         ended = datagram.bytes[0] == spared[0];
-        count += ended ? 0 : 1;
+        if (!ended) counts.push_back(datagram.bytes[2]);
       }
     }
     EXPECT_TRUE(ended);
-    return count;
+    EXPECT_EQ(counts, expected);
+    return counts;
   };
-  receiver->thin(thinned[0], 0.75);
-  const std::size_t kept = survivors();
-  EXPECT_GT(kept, 10U);
-  EXPECT_LT(kept, 100U);
-  EXPECT_EQ(receiver->counters().overflowed, 200 - kept);
-  receiver->thin(thinned[0], 0);
-  EXPECT_EQ(survivors(), 200U);
+  const Bytes kept = survivors({kThinned, 2, Sieve::kept_after(0.65)});
+  EXPECT_EQ(kept.size(), 70U);
+  for (std::size_t index = 1; index < kept.size(); ++index) EXPECT_LE(kept[index] - kept[index - 1], 3);
+  EXPECT_EQ(receiver->counters().overflowed, 200 - kept.size());
+  EXPECT_EQ(survivors({kThinned, 2, Sieve::kept_after(0)}).size(), 200U);
 }
 
 TEST_F(SocketPort, TheIpv6WildcardServesBothFamilies) {
