@@ -24,3 +24,11 @@ At 5% nothing moves. Placement also tries the bad relay again every 7 s, at the 
 nothing for 250 ms was too slow as well, since players got frames whose confirmed views leaned on lost ones.
 
 **Tests.** `BadLines.AnAuthorityThatLosesAFifthOfItsLargeFramesGivesWay`, which was expected to fail, and `BadLines.OfThePlayersOwnMoveTheirMatchOnlyOnce`.
+
+## Again after each takeover
+
+That moving had not helped was known only to the authority, so its successor tried again. It now tells its standbys, by a spare bit in each append's heading, for as long as it blames the players' lines. Such appends lose their brief form, which costs a few bytes each.
+`BadLines.OfThePlayersOwnMoveTheirMatchOnlyOnce` now goes on through a takeover, and fails without this. The players' loss in the ledger would not do instead: it is that of their way up.
+
+**Still open.** The first move stays. One relay that loses frames to all its players sees just what it would if all their lines were bad, since the trunks are clean and only the authority sends large frames. Sending them from elsewhere is the move.
+To stay instead is the first half of this bug, and waits of up to 2.9 s. The story of the shallow buffer, in which only the last players lose frames, still moves both times, and is still expected to fail.

@@ -96,6 +96,9 @@ class Group {
 
   /// Kept up to date by the owner, and told to the other seats.
   seat::Condition condition;
+  /// The players have lost frames at two relays in turn, and still do, so moving the match will not help. The
+  /// authority tells its standbys.
+  bool blames_players_lines = false;
 
  private:
   SeatId self_;

@@ -60,7 +60,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       last_frame_(last_due_),
       state_(state),
       membership_(context, charter, group, leader_, moment.now),
-      handoff_(context, leader_, membership_, referee_, sessions_, state),
+      handoff_(context, group, leader_, membership_, referee_, sessions_, state),
       verification_(context, charter, group, leader_, referee_, state),
       next_measurements_(moment.now) {
   do {

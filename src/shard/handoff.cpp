@@ -137,6 +137,7 @@ bool HandoffPolicy::loses_frames(const Sessions::Service& service) {
   players_losing_ = service.losing >= 2 && 2 * service.losing > service.heard;
   if (frames_arrive_.note(service.served > 0 && service.losing == 0, now_) > timing::kSeatWaitMax)
     blames_players_lines_ = false;
+  group_.blames_players_lines = blames_players_lines_ && (players_losing_ || group_.blames_players_lines);
   if (blames_players_lines_) return false;
   restless_ = restless_ || service.losing >= 2;
   // Whoever is still gathering a first view would have to begin again.

@@ -20,9 +20,10 @@ struct StepDown {
 /// it is draining, its players cannot reach it, or a better site has room.
 class HandoffPolicy {
  public:
-  HandoffPolicy(ShardContext& context, Leader& leader, Membership& membership, Referee& referee,
+  HandoffPolicy(ShardContext& context, Group& group, Leader& leader, Membership& membership, Referee& referee,
                 const Sessions& sessions, const CommittedState& state)
       : context_(context),
+        group_(group),
         leader_(leader),
         membership_(membership),
         referee_(referee),
@@ -63,6 +64,7 @@ class HandoffPolicy {
   [[nodiscard]] std::optional<StepDown> wish_to_move(const Moment& moment, Duration tenure);
 
   ShardContext& context_;
+  Group& group_;
   const Leader& leader_;
   Membership& membership_;
   Referee& referee_;
@@ -81,8 +83,8 @@ class HandoffPolicy {
   Instant blames_no_line_until_ = kLongAgo;
   Spell frames_arrive_;
   bool players_losing_ = false;  ///< Most of them, on links of ours.
-  /// From a predecessor's trouble until frames have arrived well for a while.
-  bool blames_players_lines_ = false;
+  /// From a predecessor's trouble, or its word, until frames have arrived well for a while.
+  bool blames_players_lines_ = group_.blames_players_lines;
   Spell all_indirect_;
   Spell ready_to_go_;
 };

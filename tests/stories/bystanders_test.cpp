@@ -100,10 +100,15 @@ TEST(BadLines, AnAuthorityThatLosesAFifthOfItsLargeFramesGivesWay) {
 
 TEST(BadLines, OfThePlayersOwnMoveTheirMatchOnlyOnce) {
   Stage stage(prop_region({.view_bytes = 12'500}));
-  stage.open(stage.lobby(8, {.churn_bytes = 6'000}));
+  const MatchId match = stage.open(stage.lobby(8, {.churn_bytes = 6'000}));
   for (const Guest& guest : stage.guests) fault::degrade(stage, guest.node(), {.loss_pct = 12}, kForGood);
   stage.run_for(30s);
   EXPECT_LE(stage.guests[0].epoch, 2U);
+
+  const Epoch before = stage.roll(match).newest().epoch;
+  fault::crash(stage, stage.seat(match, 0), kForGood);
+  stage.run_for(8s);
+  EXPECT_EQ(stage.roll(match).newest().epoch, before + 1);
 }
 
 TEST(BadLines, MatchesPlayOnWithEveryLinkAtAThirdOfItsTraffic) {
