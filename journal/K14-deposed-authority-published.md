@@ -21,3 +21,18 @@ thread keep from being stopped between its look at the clock and its send. Eithe
 - A client could hide late frames by its own clock. It cannot tell them from those of a match that stood still, and released clients would not do it.
 
 **Cost.** Four bytes on each bundle of forwarded frames. If a trunk suddenly takes over 100 ms longer, players behind it get no frames for as long again. After a relay's clock jumps, that can be 2 s.
+
+## The strictest lease, tried
+
+The first of those was then built as an experiment: no head is published until its own record has committed. The authority was suspended for 2 s at nine phases of a tick, and cut off 10 ms later.
+
+| | Stale frames | Every frame's delay |
+|---|---|---|
+| As it is | 3 or 4 | |
+| Only committed heads | 1, at six of the nine phases | 10.4 ms more, within one region |
+
+So it makes every player of every match wait for a standby, and still fails: an answer that was on its way is read after the pause. It was taken out.
+
+**No fix is possible.** Take a run in which a relay rightly sends a frame. Stop its machine and its clock just before the send, until a successor has acknowledged an input, and let nothing reach it. It then goes on from the same
+memory, with the same clock and the same datagrams, so it sends the same frame. Only a relay that never sends is safe. To the player, that run cannot be told from one in which the frame left in time and the network held it.
+A client that has heard the successor ignores such frames.

@@ -22,3 +22,21 @@ It is still open, with a test that is expected to fail: `ANeededSeat.ThatNoSiteC
 - **Wait for the match to end.** A draining relay takes no new seats, so every match that is born meanwhile would have two, for as long as the longest match lasts. That exposes more matches for longer than a restart of a few seconds does.
 - **Shrink the group to the authority.** It would outlive the other standby's death, but not its own, and would acknowledge inputs that only one relay holds.
 - **Carry the seat across the restart on disk.** This is the real cure. But that seats keep nothing on disk is why none votes twice, and a restored backup would bring one back.
+
+## Waiting, tried
+
+The first cure was then built as an experiment, by never letting an unreplaced seat go. Three sites had a match of 40 s born every 2 s, and one relay was drained and was down for 5 s.
+
+| | The drain took | Seconds of matches with only two seats |
+|---|---|---|
+| As it is | 2 s | 120 |
+| Waiting | 41 s | 500 |
+
+It passes the test, whose one match is older than the drain, and exposes four times as much play. The drain also lasts as long as the longest match, which may be a day, where an operator expects seconds and the documented pod is killed after 120.
+If the draining relay took new seats it would never leave, and if the mesh refused new matches meanwhile, every rolling restart would be an outage. It was taken out.
+
+**No cure in memory is possible.** While one of three sites is down, a match that plays has two holders, A and B. If A falls silent, B may go on only with the vote of the restarted C, since A may just be cut off. By the same rule A may go on with C's vote.
+Let C vote with B and restart again: with nothing on disk it is as it was, and votes with A, and the match has two histories. A rule that favours one of the two outlives only the other's death.
+
+So the vote has to be on disk. A seat would be written there as the drain ends, and deleted before it is used. But a folder is most often copied just then, between a stop and a start, and restoring that copy gives the same second vote.
+That would trade a lost match, which promise 5 allows when two of three seats are gone, for a broken promise 3. It was not built. A fourth site, or a second relay at each, closes the gap.
