@@ -31,4 +31,10 @@ Tried on the simulator's diaries, it convicted 68 of 5,000 seeds. I guessed at a
 So the tighter rule stayed, and it is not applied in the simulator, whose auditor knows each arrival.
 
 **Left.** That rule misses a refusal that is early by less than a round trip. In a fleet nothing better is known. On a limited uplink the bot could open its own datagrams, as the audit does, which I did not build.
-A fleet keeps only its wired players' waits, and only for matches that resume. A player's wait is only counted if it is no more than a second plus the longest stall of its own line.
+A fleet keeps only its wired players' waits. A player's wait is only counted if it is no more than a second plus the longest stall of its own line.
+
+**A third pass.** A fleet saw a wait only if a new epoch ended it, so a match that waited for its paused authority, or never played again, passed. A part now keeps every wait of over a second that no new
+epoch ends, and the merge convicts it if the relay that led then had failed alone. A part's file is version 4. `StoppedMatch.*` has the cases. It has not run across machines.
+
+What is left has tests that are expected to fail: `Strictness.ARefusalOfAnInputThatWasOnTime...`, `Strictness.TheWholeWindowIsOwed...` and `StoppedMatch.IsAViolationWhateverItsPlayersLines`. To convict any would be a guess.
+In a fleet, an input that left in time may really have been lost, a gated epoch's ticks may really have been due sooner, and a wait on a rough line may be the line's own.

@@ -41,6 +41,24 @@ bool failed_alone(const Circumstances& around, RelayNumber relay, Instant wait_b
   return failed;
 }
 
+std::vector<Standstill> standstills_of(const MatchRecord& record, const Experience& player) {
+  const std::vector<RelayNumber>& seats = record.readings.at(0).seats;
+  if (record.far_flung || seats.size() < 3) return {};
+  std::vector<Standstill> found;
+  const std::vector<Instant>& news = player.confirmations;
+  for (std::size_t next = 1; next <= news.size(); ++next) {
+    const Interval wait{news[next - 1], std::min({next < news.size() ? news[next] : kNever,
+                                                  player.in_match.until, record.live.until})};
+    if (wait.length() <= kResumeMax) continue;
+    const auto change =
+        std::ranges::upper_bound(player.new_epochs, wait.from, {}, &std::pair<Epoch, Instant>::second);
+    if (change != player.new_epochs.end() && change->second <= wait.until) continue;
+    const Epoch epoch = change == player.new_epochs.begin() ? player.first_epoch : std::prev(change)->first;
+    found.push_back({to_string(record.match), epoch.value, wait, seats.front()});
+  }
+  return found;
+}
+
 }  // namespace
 
 Duration unix_offset() {
@@ -55,7 +73,7 @@ void Course::add(const Activity& event, Instant unix_time, std::uint32_t own_lat
     dealings.emplace(period, *event.other);
   if (event.kind != kTookOver && event.kind != kInherited) return;
   successions.push_back({to_string(event.match), event.epoch.value, unix_time,
-                         event.other.value_or(event.relay), event.kind == kInherited});
+                         event.other.value_or(event.relay), event.kind == kInherited, event.relay});
 }
 
 void Course::add(const MatchRecord& record, std::span<const Experience> wired, const Interval& own_timed,
@@ -73,6 +91,11 @@ void Course::add(const MatchRecord& record, std::span<const Experience> wired, c
       change.verdict_gap = std::max(change.verdict_gap, player.verdict_wait(around).length());
       change.frame_gap = std::max(change.frame_gap, player.frame_wait(around).length());
     }
+    for (Standstill& standstill : standstills_of(record, player)) {
+      if (!own_timed.contains(standstill.wait.from)) continue;
+      standstill.wait = {standstill.wait.from + offset, standstill.wait.until + offset};
+      standstills.push_back(std::move(standstill));
+    }
     const Interval played = player.in_match.within(own_timed);
     if (played.length() == 0s) continue;
     for (std::int64_t period = period_of(played.from + offset); start_of(period) - offset < played.until;
@@ -87,6 +110,7 @@ void Course::operator+=(const Course& other) {
   timed = {std::min(timed.from, other.timed.from), std::max(timed.until, other.timed.until)};
   std::ranges::copy(other.successions, std::back_inserter(successions));
   std::ranges::copy(other.changeovers, std::back_inserter(changeovers));
+  std::ranges::copy(other.standstills, std::back_inserter(standstills));
   dealings.insert(other.dealings.begin(), other.dealings.end());
   for (const auto& [period, counts] : other.ticks) ticks[period] += counts;
   for (const auto& [period, served] : other.service) service[period] += served;
@@ -111,6 +135,18 @@ std::vector<check::Violation> Course::late_resumptions(const Circumstances& arou
     late.push_back({check::Promise::kSavedAndResumed, parse_match_id(change.match).value_or(MatchId{}),
                     fmt::format("after the authority failed, a wired player waited {} ms for epoch {}",
                                 to_ms(change.gap), change.epoch)});
+  }
+  for (const Standstill& standstill : standstills) {
+    const auto succession = std::ranges::find_if(successions, [&](const Succession& one) {
+      return one.epoch == standstill.epoch && one.match == standstill.match;
+    });
+    if (succession == successions.end() && standstill.epoch != 1) continue;
+    const RelayNumber authority = standstill.epoch == 1 ? standstill.first_authority : succession->successor;
+    if (!failed_alone(around, authority, standstill.wait.from)) continue;
+    late.push_back(
+        {check::Promise::kSavedAndResumed, parse_match_id(standstill.match).value_or(MatchId{}),
+         fmt::format("after the authority of epoch {} failed, a wired player waited {} ms for no other",
+                     standstill.epoch, to_ms(standstill.wait.length()))});
   }
   return late;
 }

@@ -28,6 +28,7 @@ struct Succession {
   Instant at;
   RelayNumber predecessor = 0;
   bool handoff = false;
+  RelayNumber successor = 0;
 };
 
 /// The longest waits of a match's wired players when its frames came with a new epoch.
@@ -42,6 +43,14 @@ struct Changeover {
   bool far_flung = false;  ///< Its creation said that the second is not promised.
 };
 
+/// A wired player's wait of over a second for a confirmed tick, which no new epoch ended.
+struct Standstill {
+  std::string match;
+  std::uint32_t epoch = 0;
+  Interval wait;
+  RelayNumber first_authority = 0;
+};
+
 struct TickCounts {
   std::uint64_t due = 0;
   std::uint64_t late = 0;
@@ -53,6 +62,7 @@ struct Course {
   Interval timed{kNever, kLongAgo};  ///< From the first part's start to the last one's end.
   std::vector<Succession> successions;
   std::vector<Changeover> changeovers;
+  std::vector<Standstill> standstills;  ///< Only of matches that were promised the second.
   /// A relay, and another whose seat or match it lost or took then.
   std::set<std::pair<Period, RelayNumber>> dealings;
   std::map<Period, TickCounts> ticks;
@@ -68,7 +78,7 @@ struct Course {
 
   /// Sets the figures for frames and failover. `around` has the launcher's faults, in Unix time.
   void judge(const Circumstances& around, Figures& figures) const;
-  /// The takeovers after a lone failure for which a wired player waited over a second.
+  /// The lone failures of an authority after which a wired player waited over a second, or for good.
   [[nodiscard]] std::vector<check::Violation> late_resumptions(const Circumstances& around) const;
 
  private:

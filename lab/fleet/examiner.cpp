@@ -30,6 +30,15 @@ const ResultAnswer* first_saved(const std::vector<ResultAnswer>& answers) {
 
 }  // namespace
 
+std::vector<Experience> wired_players_of(const MatchRecord& record) {
+  std::vector<Experience> wired;
+  for (const Session& session : record.sessions) {
+    if (record.lineup.players[session.diary.player()].kind->name == kWired)
+      wired.emplace_back(session, std::nullopt);
+  }
+  return wired;
+}
+
 Examiner::Examiner(const Circumstances& circumstances, const Game& game, const MeshFile& mesh,
                    const PartOptions& options, Tally& tally)
     : around_(circumstances), game_(game), options_(options), tally_(tally), pool_(core_count(), kNiceness) {
@@ -50,11 +59,7 @@ void Examiner::file(MatchRecord record) {
 
 Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
   Tally tally{.figures = measure_match(record, Story(record, around_), around_)};
-  std::vector<Experience> wired;
-  for (const Session& session : record.sessions) {
-    if (record.lineup.players[session.diary.player()].kind->name == kWired)
-      wired.emplace_back(session, std::nullopt);
-  }
+  const std::vector<Experience> wired = wired_players_of(record);
   find_stalls(record, wired, tally);
   tally.course.add(record, wired, around_.timed, unix_offset_);
   const std::uint64_t player_ms = to_ms(tally.figures.match_time) * record.lineup.players.size();

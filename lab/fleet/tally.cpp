@@ -48,18 +48,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pulse, relays, leading, results_saved, takeov
                                    worst_late_pct)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unsaved, match, created_unix_s, last_frame_unix_s, last_epoch, first_seats,
                                    last_seats, homes, answers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Succession, match, epoch, at, predecessor, handoff, successor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standstill, match, epoch, wait, first_authority)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Changeover, match, epoch, at, first_authority, gap, verdict_gap, frame_gap,
                                    far_flung)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TickCounts, due, late, own_late, gated)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, dealings, ticks, service, remote)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, timed, successions, changeovers, standstills, dealings, ticks,
+                                   service, remote)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallSum, matches, longest_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, seed, part_count, parts, figures, totals, bots, checked, unchecked,
                                    course, stalls_by_second, worst_stalls)
 
 namespace {
 
-constexpr int kFormatVersion = 3;
+constexpr int kFormatVersion = 4;
 
 void rank(std::vector<Stall>& worst, const Stall& stall) {
   worst.insert(std::ranges::upper_bound(worst, stall.ms, std::greater{}, &Stall::ms), stall);

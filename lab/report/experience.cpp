@@ -29,6 +29,7 @@ Experience::Experience(const Session& session, std::optional<Tick> final_tick) {
       }
     };
     const auto on_frame = [&](const history::Provisional& frame) {
+      if (frames.empty()) first_epoch = frame.epoch;
       if (frame.epoch > epoch && !frames.empty()) new_epochs.emplace_back(frame.epoch, at);
       epoch = std::max(epoch, frame.epoch);
       frames.push_back(at);

@@ -30,6 +30,7 @@ struct Experience {
   std::vector<Input> inputs;
   std::vector<Instant> frames;
   std::vector<Instant> heads;  ///< Those of the frames that had a newer head than any before.
+  Epoch first_epoch;
   std::vector<std::pair<Epoch, Instant>> new_epochs;  ///< The first frame of each but the first.
   std::vector<Instant> verdicts;
   std::vector<Instant> confirmations;

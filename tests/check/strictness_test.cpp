@@ -3,6 +3,7 @@
 
 #include "lab/check/rules.h"
 #include "lab/sim/witness/witness.h"
+#include "tests/base/known_bug.h"
 
 namespace tw::check {
 namespace {
@@ -112,6 +113,19 @@ TEST_F(Strictness, SoIsOneThatComesBackOnALimitedUplink) {
   EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 8, .limited = true}),
               ElementsAre(HasSubstr("seq 99 was called late")));
   EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .limited = true}), IsEmpty());
+}
+
+/// Each input arrives as its tick is due, and is refused. Its verdict takes 150 ms to come back.
+TEST_F(Strictness, ARefusalOfAnInputThatWasOnTimeIsWrongHoweverLongItsVerdictTakes) {
+  const auto on_limited_uplink = complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .limited = true});
+  KNOWN_BUG("W3") EXPECT_THAT(on_limited_uplink, testing::SizeIs(1));
+  const auto in_a_fleet = complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .untimed = true});
+  KNOWN_BUG("W3") EXPECT_THAT(in_a_fleet, testing::SizeIs(1));
+}
+
+TEST_F(Strictness, TheWholeWindowIsOwedThoughTheGateHeldEveryFrame) {
+  const auto found = complaints({.refused_after = 120ms, .ticks_to_confirm = 10});
+  KNOWN_BUG("W3") EXPECT_THAT(found, testing::SizeIs(1));
 }
 
 TEST_F(Strictness, APlayerBehindAnEntryRelayOrAFullTrunkIsOwedTheSecondToo) {

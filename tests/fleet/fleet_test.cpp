@@ -13,6 +13,7 @@
 #include "lab/mesh/port_claims.h"
 #include "lab/trial/lab_game.h"
 #include "net/clock.h"
+#include "tests/base/known_bug.h"
 #include "tests/base/scratch.h"
 
 namespace tw::lab::fleet {
@@ -254,6 +255,67 @@ TEST_F(FleetTest, AWaitOfOverASecondAfterALoneFailureIsAViolation) {
   EXPECT_EQ(violations(1001ms, "pause,paris-1,1800000005,2\nkill,paris-1,1800000007,\n"), 1);
   EXPECT_EQ(violations(1001ms, "pause,paris-1,1800000009,2\n"), 0);
   EXPECT_EQ(violations(1001ms, "", true), 0);
+}
+
+/// One player's ticks stop when london-1 is paused, and no other relay takes its match over.
+class StoppedMatch : public FleetTest {
+ protected:
+  static constexpr Duration kToUnixTime = 1'800'000'000s;
+  static constexpr Instant kStart{};
+  static constexpr Instant kStruck = kStart + 10s;
+
+  StoppedMatch() {
+    record.lineup.players = {{.kind = &kind}};
+    record.readings = {{kStart, {0, 1, 2}}};
+    tally.course.timed = {kStart + kToUnixTime, kStart + kToUnixTime + 20s};
+  }
+
+  /// The player stops 5 s after the fault.
+  std::size_t violations(std::optional<Duration> wait, Epoch epoch = {1}) {
+    Session& session = record.sessions.emplace_back(Session{history::Diary(0), kStart, kStruck + 5s});
+    session.diary.write(kStart, history::Joined{});
+    Tick tick;
+    for (Instant at = kStart; at < session.ended; at += at == kStruck ? wait.value_or(1h) : 100ms) {
+      session.diary.write(at, history::Provisional{epoch, ++tick});
+      session.diary.write(at, history::Confirmed{tick});
+    }
+    Tally all = tally;
+    all.course.add(record, wired_players_of(record), {kStart, kStart + 20s}, kToUnixTime);
+    record.sessions.clear();
+    std::ofstream(dir / "faults.csv") << "kind,target,unix_s,for_s\npause,london-1,1800000010,2\n";
+    return merge(scenario, {save(all)}, dir / "faults.csv", dir, std::cout).at("violations").size();
+  }
+
+  PlayerKind kind{.name = "wired"};
+  MatchRecord record{.match = {{1}}};
+  Tally tally{.seed = 3, .part_count = 1, .parts = {0}, .totals = {.tick_rate = 60}};
+};
+
+TEST_F(StoppedMatch, IsAViolationIfItWaitsForItsAuthorityOrForGood) {
+  EXPECT_EQ(violations(1000ms), 0);
+  EXPECT_EQ(violations(1001ms), 1);
+  EXPECT_EQ(violations(std::nullopt), 1);
+}
+
+TEST_F(StoppedMatch, IsJudgedByTheRelayThatLedItThen) {
+  tally.course.successions = {{.match = to_string(record.match), .epoch = 2, .successor = 1}};
+  EXPECT_EQ(violations(2s, {2}), 0);
+  tally.course.successions.front().successor = 0;
+  EXPECT_EQ(violations(2s, {2}), 1);
+}
+
+TEST_F(StoppedMatch, IsExcusedIfItWasNotPromisedTheSecond) {
+  record.far_flung = true;
+  EXPECT_EQ(violations(2s), 0);
+  record.far_flung = false;
+  record.readings.front().seats.pop_back();
+  EXPECT_EQ(violations(2s), 0);
+}
+
+TEST_F(StoppedMatch, IsAViolationWhateverItsPlayersLines) {
+  kind.name = "wifi";
+  const std::size_t found = violations(std::nullopt);
+  KNOWN_BUG("W3") EXPECT_EQ(found, 1);
 }
 
 TEST_F(FleetTest, MergingRefusesWhatDoesNotBelong) {
