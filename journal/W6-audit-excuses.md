@@ -26,3 +26,9 @@ The first run with these changes found [F149](F149-result-waited-for-a-seat-that
 
 **One excuse was added.** Two of three runs failed `seats-on-distinct-sites` for a creation with one seat. Both games had broken before the answer, and since [F47](F47-match-over-before-its-birth.md) such a match is given out with the seats that it has.
 The check was out of date, and failed by chance. It now allows that case alone.
+
+That still let one seat pass for a game that had broken, but whose result was not yet saved, and so hung on one relay. The audit now asks for the result as soon as it has such an answer, and `not_finished` voids the excuse.
+A result that is saved between the two answers passes.
+
+**What is left** cannot be convicted while K6, K13 and K14 are open, or a run would fail by chance. Each has a planted record that is expected to pass unseen: `Heirless.SuchAWaitMissesTheSecondAllTheSame`,
+`Excuses.AnInputThatReachedItsRelaysMachineInTime...` and `Excuses.AStarvedAuthorityOwesItsLease`.

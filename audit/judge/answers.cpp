@@ -98,8 +98,11 @@ bool broke_as_it_was_born(const Case& c) {
   if (c.result == nullptr) return false;
   const json result = json::parse(c.result->body);
   const Time played = Time(1s) * result.at("final_tick").get<uint32_t>() / kTickRate;
+  const bool seen_unfinished = std::ranges::any_of(c.match.answers, [](const Answer& answer) {
+    return answer.call == Call::kResult && answer.status == 409;
+  });
   return result.at("reason") == "game_fault" && played < c.match.creation.answered - c.match.creation.asked &&
-         !json::parse(c.match.creation.body).at("whole").get<bool>();
+         !seen_unfinished && !json::parse(c.match.creation.body).at("whole").get<bool>();
 }
 
 }  // namespace

@@ -190,6 +190,8 @@ void Backend::host(Lobby& lobby, uint32_t near, const std::stop_token& stop) {
       const std::lock_guard lock(mutex_);
       match.id = created.at("match");
     }
+    // A game that has broken needs no standbys, but only if its result is saved already.
+    if (match.flaw != Flaw::kNone && created.at("seats").size() < 3) ask(lobby, Call::kResult, relay);
     Desk desk;
     std::jthread steering([&](const std::stop_token& over) {
       if (!basics_only_ && !is_left_empty(match)) steer_match(match, api_, desk, over);

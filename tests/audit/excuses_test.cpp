@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "audit/judge/judge.h"
+#include "tests/base/known_bug.h"
 
 namespace audit {
 namespace {
@@ -74,6 +75,28 @@ TEST_F(Excuses, AnOverflowExcusesOnlyItsOwnRelay) {
   }
 }
 
+TEST_F(Excuses, AnInputThatReachedItsRelaysMachineInTimeIsOwedItsTick) {
+  refuse(200);
+  record_.overflows = {{kAuthority, {due(190), due(210)}}};
+  const bool caught = breaks(kWindowCheck);
+  KNOWN_BUG("W6") EXPECT_TRUE(caught);
+}
+
+TEST_F(Excuses, AStarvedAuthorityOwesItsLease) {
+  constexpr const char* kLeaseCheck = "no-frame-outlives-its-lease";
+  std::vector<Frame>& frames = match_.connections.front().frames;
+  for (Frame& frame : std::span(frames).subspan(200)) frame.epoch = 2;
+  EXPECT_FALSE(breaks(kLeaseCheck));
+  frames[199].arrived = due(210);
+  EXPECT_TRUE(breaks(kLeaseCheck));
+
+  record_.episodes = {{.began = due(190), .ended = due(220), .faults = 1, .starves = true}};
+  const bool caught = breaks(kLeaseCheck);
+  KNOWN_BUG("W6") EXPECT_TRUE(caught);
+  frames[198].arrived = due(210);
+  EXPECT_TRUE(breaks(kLeaseCheck));
+}
+
 TEST_F(Excuses, ADrainingAuthorityOwesTheWindow) {
   refuse(200);
   strike(Kind::kDrain, due(190));
@@ -101,10 +124,10 @@ TEST_F(Excuses, ARepeatedOrderKeepsItsKeyAcrossTheSwapOfTheSecret) {
   EXPECT_TRUE(breaks("order-keeps-its-key"));
 }
 
-TEST_F(Excuses, AMatchMayBeCreatedWithOneSeatOnlyIfItsGameBrokeMeanwhile) {
+TEST_F(Excuses, AMatchMayBeCreatedWithOneSeatOnlyIfItsGameBrokeAndItWasSavedMeanwhile) {
   match_.connections.clear();
   match_.creation.answered = 100ms;
-  const auto breaks_if = [&](const char* reason, uint32_t final_tick) {
+  const auto breaks_if = [&](const char* reason, uint32_t final_tick, int first_status = 200) {
     json players = json::array();
     for (uint32_t i = 0; i < kPlayers; ++i)
       players.push_back({{"name", "player " + std::to_string(i)}, {"team", i % 2}});
@@ -112,11 +135,21 @@ TEST_F(Excuses, AMatchMayBeCreatedWithOneSeatOnlyIfItsGameBrokeMeanwhile) {
                          {"game", "tracer"},   {"reason", reason}, {"final_tick", final_tick},
                          {"players", players}};
     match_.answers = {{.asked = 1s, .answered = 1s, .status = 200, .body = result.dump()}};
+    if (first_status != 200)
+      match_.answers.insert(match_.answers.begin(),
+                            {.asked = 101ms, .answered = 102ms, .status = first_status});
     return breaks("seats-on-distinct-sites");
   };
   EXPECT_FALSE(breaks_if("game_fault", 5));
   EXPECT_TRUE(breaks_if("game_fault", 6));
   EXPECT_TRUE(breaks_if("ended_by_backend", 5));
+  EXPECT_TRUE(breaks_if("game_fault", 5, 409));
+  EXPECT_FALSE(breaks_if("game_fault", 5, 503));
+
+  json created = json::parse(match_.creation.body);
+  created["whole"] = true;
+  match_.creation.body = created.dump();
+  EXPECT_TRUE(breaks_if("game_fault", 5));
 }
 
 }  // namespace

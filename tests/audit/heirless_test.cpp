@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "audit/judge/judge.h"
+#include "tests/base/known_bug.h"
 
 namespace audit {
 namespace {
@@ -90,6 +91,13 @@ TEST_F(Heirless, PlayMayWaitForAnAuthorityThatIsPausedOrCutOff) {
     EXPECT_EQ(report_.counted[kExcused], 1U);
     EXPECT_FALSE(report_.counted.contains("waits of over a second that a stall explains"));
   }
+}
+
+TEST_F(Heirless, SuchAWaitMissesTheSecondAllTheSame) {
+  strike(Kind::kPause, kAuthority, 2400ms);
+  resume_after(2500ms);
+  const std::vector<std::string> checks = broken();
+  KNOWN_BUG("W6") EXPECT_THAT(checks, ElementsAre(kSecond));
 }
 
 TEST_F(Heirless, TheSecondCountsFromTheUndoingOfTheFault) {
