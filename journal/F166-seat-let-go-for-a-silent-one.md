@@ -13,4 +13,4 @@
 ## A false alarm in the same sweep
 
 In seed 22025044 an election was over before the backend had the match, and so before its auditor existed. A paused seat's late vote then passed for the first, and inputs that were truly late for ones that had come
-before the election. A vote no longer counts once its epoch has published.
+before the election. A vote no longer counts once its epoch has published. `Auditing.*` in `tests/stories/auditor_test.cpp` has both orders.

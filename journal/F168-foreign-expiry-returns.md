@@ -10,4 +10,4 @@
 
 **Cost.** F123 is open again.
 
-**Test.** None of its own. That of F159, `Expiry.ARelayThatHadARetentionInAMeshOfItsOwn...`, shows that a foreign date denies nothing.
+**Tests.** `Expiry.NorDoTwoSuchRelaysThatJoinByReloadsSomeSecondsApart` and `Expiry.NorDoesADiskFromAMeshWithTheSameIds`. Both fail with that date put back.

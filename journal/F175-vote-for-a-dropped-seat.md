@@ -6,4 +6,5 @@
 
 **Fix.** A seat that is not in our seating, and whose log is older than ours, comes last in the choice. That decides only for whom a seat votes, and not when.
 
-**Test.** That story, unchanged. It failed only in clang's builds, so the case has no story of its own.
+**Tests.** That story failed only in clang's builds. `ASeatingThatWasNeverCommitted.DrawsNoVoteToItsNewcomer` scripts the case, and takes two elections without the fix.
+Its first version passed without the fix: the newcomer had been away for a second, and so came last for its lagging log.

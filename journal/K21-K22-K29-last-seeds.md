@@ -64,5 +64,5 @@ Those carry no verdicts, and the others, which hold two views, did not arrive. T
 ## K29: frames that were thinned twice
 
 Over ten of 108,000 fresh seeds failed their recovery, most at 128 Hz with round trips of about 200 ms. A print of each stream showed no limit and no loss: such a player is due every second frame, and the stride counted the match's frames.
-The gate had already held a quarter of those back, so 64 a second became 48. The stride now counts ticks, which left 2 failures of that kind in the next 32,400 runs and 7 in a later 32,400, so any gain is not shown. It has no test of its own.
+The gate had already held a quarter of those back, so 64 a second became 48. The stride now counts ticks, which left 2 failures of that kind in the next 32,400 runs and 7 in a later 32,400, so any gain is not shown. `Streams.TicksThatTheGateHeldBackCountTowardsAStride` fails without it.
 What remains of that shape is the check's, which wants 58 frames a second of a player who is due 64 or 43. I left it as strict as it is.

@@ -276,6 +276,14 @@ TEST_F(Checker, OnceCatchesAForgottenRefusalUnlessOnlyTheResultGaveIt) {
   for (const Violation& violation : check().violations) EXPECT_NE(violation.promise, Promise::kOnce);
 }
 
+TEST_F(Checker, OnceCatchesAForgottenCommandThatTheResultCalledApplied) {
+  lines_[0].emplace_back(due(250), Commanded{{1}, {}});
+  lines_[0].emplace_back(due(252), CommandJudged{{1}, {kLastTick}});
+  lines_[0].emplace_back(due(252), down::Closed::saved({}, Tick{kLastTick}, match_.answers[0].outcome));
+  lines_[0].emplace_back(due(260), CommandsResume{{1}});
+  expect_broken(Promise::kOnce, "forgotten player 0's command 1");
+}
+
 TEST_F(Checker, OrderCatchesACommandThatOvertakesAnother) {
   lines_[0].emplace_back(due(250), Commanded{{1}, {}});
   lines_[0].emplace_back(due(251), CommandJudged{{1}, {kCommandTick - 1}});

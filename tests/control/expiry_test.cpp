@@ -28,6 +28,14 @@ class Aging : public Operator {
         running(), [&](RelayId id) { return is<reply::Saved>(ask(id, request::ReadResult{match})); });
   }
 
+  /// Either is a fault only of expiry. To deny the match would be another.
+  bool gives_or_calls_expired(const MatchId& match) {
+    return std::ranges::all_of(running(), [&](RelayId id) {
+      const Reply reply = ask(id, request::ReadResult{match});
+      return is<reply::Saved>(reply) || is<reply::Expired>(reply);
+    });
+  }
+
   /// Of the results alone, as the documented backup is.
   MemoryStore back_up(RelayId id) {
     MemoryStore backup = machine(id).disk;
@@ -94,6 +102,7 @@ TEST(Expiry, BackupsOfAllHomesButOneBringNoResultBack) {
   world.run_for(30s);
   const std::size_t giving = world.relays_that_give(match);
   KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
+  EXPECT_TRUE(world.gives_or_calls_expired(match));
 }
 
 /// Of 40 that expired in a mesh of three sites, of which two were restored before it grew through these
@@ -112,6 +121,7 @@ std::ptrdiff_t expired_after_growing(std::initializer_list<std::size_t> sizes) {
     EXPECT_TRUE(world.all_catch_up());
   }
   return std::ranges::count_if(world.shards().saved(), [&](const MatchId& match) {
+    EXPECT_TRUE(world.gives_or_calls_expired(match));
     return is<reply::Expired>(world.ask(world.any(), request::ReadResult{match}));
   });
 }
@@ -139,6 +149,38 @@ TEST(Expiry, ARelayThatHadARetentionInAMeshOfItsOwnCostsTheOneThatItJoinsNothing
   EXPECT_EQ(world.relays_that_give(match), 4U);
 }
 
+TEST(Expiry, NorDoTwoSuchRelaysThatJoinByReloadsSomeSecondsApart) {
+  Aging world(cities(0, 3));
+  const MatchId match = world.play();
+  world.rewrite_mesh(cities(3, 5));
+  world.rewrite_retention(60);
+  for (const RelayId newcomer : world.running()) world.reload(newcomer);
+  world.run_for(2min);
+  world.rewrite_mesh(cities(0, 5));
+  for (const RelayId id : world.running()) {
+    world.reload(id);
+    world.run_for(1s);
+    // The homes' answers carry their dates, also from the newcomer that has yet to reload.
+    EXPECT_FALSE(is<reply::Expired>(world.ask(id, request::ReadResult{match})));
+    world.run_for(1s);
+  }
+  ASSERT_TRUE(world.all_catch_up());
+  EXPECT_EQ(world.relays_that_give(match), 5U);
+}
+
+TEST(Expiry, NorDoesADiskFromAMeshWithTheSameIds) {
+  Aging world(cities(0, 3));
+  const MatchId match = world.play();
+  world.run_for(2min);
+  Aging other(cities(0, 3));
+  other.set_retention(1min);
+  other.run_for(world.now() - other.now());
+  const RelayId london = world.relay_at("london");
+  world.restart(london, other.machine(london).disk);
+  ASSERT_TRUE(world.all_catch_up());
+  EXPECT_EQ(world.relays_that_give(match), 3U);
+}
+
 TEST(Expiry, ABackupBringsNoResultBackInAMeshOfTwoHomes) {
   Aging world(cities(0, 2));
   const MatchId match = world.play();
@@ -152,6 +194,7 @@ TEST(Expiry, ABackupBringsNoResultBackInAMeshOfTwoHomes) {
   KNOWN_BUG("F12") EXPECT_EQ(giving, 0U);
   const Reply reply = world.ask(london, request::ReadResult{match});
   KNOWN_BUG("F12") EXPECT_TRUE(is<reply::Expired>(reply));
+  EXPECT_TRUE(world.gives_or_calls_expired(match));
 }
 
 TEST(Expiry, ABackupBringsNoResultBackBeforeItsRelayHasReachedAnother) {
@@ -190,6 +233,7 @@ TEST(Expiry, WhatWentJustBeforeAStopStaysGoneUnderALongerRetention) {
       const std::size_t giving = world.relays_that_give(match);
       if (homes_up == homes.size()) {
         KNOWN_BUG("F123") EXPECT_EQ(giving, 0U);
+        EXPECT_TRUE(world.gives_or_calls_expired(match));
       } else {
         EXPECT_EQ(giving, 0U);
       }
@@ -209,6 +253,7 @@ TEST(Expiry, WhatWasDueStaysGoneThoughNoHomeHadEmptiedIt) {
   ASSERT_TRUE(world.all_catch_up());
   const Reply reply = world.ask(world.any(), request::ReadResult{match});
   KNOWN_BUG("F123") EXPECT_TRUE(is<reply::Expired>(reply));
+  EXPECT_TRUE(world.gives_or_calls_expired(match));
   EXPECT_FALSE(world.machine(homes[0]).disk.copies().at(match).expired());
 }
 

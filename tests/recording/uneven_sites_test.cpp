@@ -95,6 +95,20 @@ TEST(UnevenSites, ADrainLetsGoOfWhatAgeHasTakenFromAllTheOthers) {
   EXPECT_TRUE(story.run_until([&] { return !story.machines[roomy]->is_running(); }, 10s));
 }
 
+TEST(UnevenSites, ARelayWithALargerBudgetStopsPromptlyThoughTheOthersAreFull) {
+  Recorded story;
+  set_equal_budgets(story);
+  const Fixture& match = story.play_to_the_end();
+  Machine& large = *story.machines[story.home(match, 0)];
+  large.recording_store.usage.allowed_bytes *= 4;
+  for (std::size_t rank = 1; rank < 5; ++rank) crowd_out(story, story.home(match, rank), match);
+  large.drain();
+  const auto has_exited = [&] { return !large.is_running(); };
+  const bool prompt = story.run_until(has_exited, 20s);
+  KNOWN_BUG("F90") EXPECT_TRUE(prompt);
+  EXPECT_TRUE(story.run_until(has_exited, 2min));
+}
+
 TEST(UnevenSites, NothingIsMendedOntoARelayThatIsLeaving) {
   Recorded story(uneven_sites());
   const auto [match, holder] = leave_last_copy(story);

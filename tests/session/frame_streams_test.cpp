@@ -12,7 +12,7 @@ class Streams : public testing::Test {
  protected:
   /// Makes the next frame, and sends it if the player's path has room.
   std::optional<FrameBodies::Shape> frame(std::optional<Tick> corrected_from = {}, bool has_room = true) {
-    const Tick head = bodies_.head() + 1;
+    const Tick head = bodies_.head() + 1 + std::exchange(gated_ticks, 0);
     const Instant now = clock_.due(head);
     streams.keep_views();
     bodies_.begin(head, corrected_from);
@@ -21,6 +21,12 @@ class Streams : public testing::Test {
     if (shape) streams.sent(0, *shape, 100, now);
     return shape;
   }
+
+  void ask_for_stride(std::uint8_t stride) {
+    streams.take_report(0, {.stride = stride}, clock_.due(bodies_.head()));
+  }
+
+  std::int64_t gated_ticks = 0;  ///< Before the next frame, which have no frames of their own.
 
  private:
   MatchClock clock_{Instant{1h}, 60};
@@ -45,6 +51,16 @@ TEST_F(Streams, ANewClientIsToldOfNone) {
   ASSERT_FALSE(frame(Tick{6}, false));
   streams.restart(0);
   EXPECT_LE(frame().value().corrected_ticks, 1);
+}
+
+TEST_F(Streams, TicksThatTheGateHeldBackCountTowardsAStride) {
+  ASSERT_TRUE(frame());
+  ask_for_stride(2);
+  EXPECT_FALSE(frame());
+  EXPECT_TRUE(frame());
+  gated_ticks = 1;
+  EXPECT_TRUE(frame());
+  EXPECT_FALSE(frame());
 }
 
 }  // namespace
