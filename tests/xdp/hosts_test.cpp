@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "net/socket_address.h"
+#include "tests/base/known_bug.h"
 #include "tests/xdp/fixture.h"
 
 namespace tw::testing {
@@ -106,6 +107,27 @@ TEST_F(Hosts, ADriverThatRefusesTheProgramHasItRunJustAbove) {
   const net::XdpPorts opened = open_on(host().interface);
   EXPECT_EQ(opened.mode, "xdp-generic");
   expect_fast_echo(*opened.ports[0], shard(0));
+}
+
+TEST_F(Hosts, ARunOfDatagramsArrivesApartAboveTheDriver) {
+  host().space.run(fmt::format("ethtool -L {} rx 1", host().interface));
+  const net::XdpPorts opened = open_on(host().interface);
+  ASSERT_EQ(opened.mode, "xdp-generic");
+  expect_fast_echo(*opened.ports[0], shard(0));
+  constexpr std::size_t kBurst = 8;
+  for (std::size_t sent = 0; sent < kBurst; ++sent) player->send(shard(0), pattern(40));
+  player->flush();
+  for (const Received& received : receive(*opened.ports[0], kBurst)) EXPECT_EQ(received.bytes, pattern(40));
+
+  network->players().run(fmt::format("ethtool -K {} tx-udp-segmentation on", host().players_interface));
+  for (std::size_t sent = 0; sent < kBurst; ++sent) player->send(shard(0), pattern(40));
+  player->flush();
+  std::size_t first_bytes = 0;
+  for (const Instant give_up = net::now() + kPatience; first_bytes == 0 && net::now() < give_up;)
+    opened.ports[0]->receive_turn(
+        [&](const net::Datagram& datagram) { first_bytes = datagram.bytes.size(); });
+  ASSERT_NE(first_bytes, 0U);
+  KNOWN_BUG("F192") EXPECT_EQ(first_bytes, 40U);
 }
 
 TEST_F(Hosts, AnInterfaceThatIsMadeOfOthersWorks) {
