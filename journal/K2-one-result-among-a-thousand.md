@@ -12,3 +12,7 @@ ever denied, or unreadable at the end. It never empties a last copy. Both its se
 **The guess, tried.** `Upheaval.*` in `tests/control/upheaval_test.cpp` saves a result on two to five of its homes. It then kills one and empties another, in all 40 ways, and reads through every relay. The result is never denied.
 It is `unavailable` for longer than 3 s only if those two homes alone had it, and is read again once the dead one is back. That would look as the fleet's reading did, and breaks no promise.
 So K2 has no test that is expected to fail: no case is known in which the mesh does wrong.
+
+**Causes that have been fixed since.** The fleet's reader never repeats a 4xx, so one wrong answer was enough. Two bugs of that time together give one: a result could [stay on two homes for 300 s](control-among-a-thousand.md),
+and with both out of reach the other three answered `presumed_lost` ([K10](K10-presumed-lost-without-proof.md)). That fits a run which killed a site and emptied 30 disks, but without its logs it is no proof.
+`mesh_scale upheaval --relays 96`, on seeds 2 and 3, now loses, denies and delays none of 2,172 results, and has each on four homes or more within 10 s. Two runs with 240 relays were stopped unfinished after seven minutes.

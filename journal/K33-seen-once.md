@@ -12,3 +12,11 @@
 So the first seems to have gone when handoffs were reworked. That is no proof, since the simulator has no threads or sockets.
 
 **Tests.** `AHandoff.*` in `tests/stories/paused_handoff_test.cpp` keep 80 such runs, as ordinary tests.
+
+## A second try
+
+| Event | What was found |
+|---|---|
+| The mesh on generic XDP | Such a mesh lost datagrams on the lab's network, and refused most matches, in every run ([F192](F192-generic-xdp-on-the-labs-network.md)). That is the likely cause. The benchmark itself was not run again |
+| The gap of 2,046 ms | Three runs of `restarts.toml` on four cores had longest gaps of 1,459, 1,230 and 1,242 ms, while their bots were up to 1,496, 1,207 and 1,198 ms late. So a stall of the lab gives such a gap, with no violation. The first one was recorded before the lab treated its stalls as faults (295d9a2), and may have been the same |
+| The hang under the thread sanitizer | Not tried. Two tests of the guard are known to hang there (3b5a324), but nothing ties a story to that |
