@@ -14,3 +14,8 @@ With enough such relays the first was forgiven before the last had been tried, w
 **What failed.** Replacing only "seeking" left waits of 5.6 s at the relay that had been the authority.
 
 **Tests.** `Refusals.ASpectatorSoonGetsPastEveryRelayOfASiteThatIsCutOff` and `Refusals.ASpectatorSoonLeavesAnAuthorityWhoseTrunksAreCut`, which waited 9.9 and 4.4 s before.
+
+## Two sites cut off together
+
+A story showed waits of 5.6 s with one relay at each, and 9.7 s with two or four. A relay that hears no more than half of the sites, and no spool within 600 ms, now sends its spectators elsewhere too. The waits are 2.3 to 4.3 s.
+The 600 ms are for a mesh that has really lost half of its sites, where a far spool must have time to answer. `Refusals.ASpectatorSoonGetsPastTwoSitesThatAreCutOffTogether` is that story.

@@ -12,6 +12,8 @@ constexpr Duration kSeekAfter = 1s;
 constexpr Duration kClosedStands = 3s;
 /// By then a spool at this site has been heard of, if there is one.
 constexpr Duration kOwnSiteAnswers = 150ms;
+/// And one anywhere.
+constexpr Duration kAnySiteAnswers = 600ms;
 
 /// A showing's views take one part in so many of the time, and no more than the burst and one view at once.
 constexpr int kViewShare = 6;
@@ -22,15 +24,17 @@ constexpr Duration kSlowView = 5ms;
 /// Anything longer may as well have been a pause of the machine.
 constexpr Duration kViewChargedMax = 100ms;
 
-/// There are other sites, and none is heard.
-bool is_cut_off(const MeshView& view) {
-  bool others = false;
-  for (const Relay& relay : view.mesh->relays) {
-    if (relay.site == view.me().site) continue;
-    if (view.of(relay).up) return false;
-    others = true;
-  }
-  return others;
+/// Of those that have relays, its own among them.
+struct Sites {
+  std::ptrdiff_t heard = 0;
+  std::ptrdiff_t unheard = 0;
+};
+
+Sites count_sites(const MeshView& view) {
+  std::vector<std::optional<bool>> heard(view.mesh->sites.size());
+  for (const Relay& relay : view.mesh->relays)
+    heard[relay.site] = heard[relay.site].value_or(false) || relay.id == view.self || view.of(relay).up;
+  return {std::ranges::count(heard, std::optional(true)), std::ranges::count(heard, std::optional(false))};
 }
 
 }  // namespace
@@ -139,8 +143,13 @@ Instant Broadcast::closed_ripens_at() const {
 
 /// A seat's word is not enough here: an authority that is cut off thinks itself in touch for some seconds.
 bool Broadcast::is_stranded(const Intake::Outlook& outlook, Instant now) const {
-  return !outlook.pending && !closed_ && !is_concluded() && began_ < now - kOwnSiteAnswers &&
-         intake.stalled_for(kSeekAfter, now) && is_cut_off(host_.view());
+  if (outlook.pending || closed_ || is_concluded() || began_ >= now - kOwnSiteAnswers ||
+      !intake.stalled_for(kSeekAfter, now))
+    return false;
+  const Sites sites = count_sites(host_.view());
+  if (sites.heard == 1) return sites.unheard > 0;
+  // Sites that are cut off together still hear each other.
+  return sites.unheard >= sites.heard && outlook.sources.empty() && began_ < now - kAnySiteAnswers;
 }
 
 down::Programme Broadcast::programme(const Stand& stand, Instant now) const {
@@ -149,7 +158,7 @@ down::Programme Broadcast::programme(const Stand& stand, Instant now) const {
   down::Programme programme{Status::kWaiting, outlook.wait_ms};
   if (failures_ >= kFailuresMax || outlook.barred || is_stranded(outlook, now)) {
     programme.status = Status::kElsewhere;
-  } else if (key_ && (!stand.channel || stand.channel->failed())) {
+  } else if (key_ && !stand.channel) {
     programme.status = Status::kNoView;
   } else if (is_live() && (outlook.flows() || is_concluded())) {
     programme = {Status::kLive, 0, static_cast<std::uint8_t>(game_->table().tick_rate),
@@ -172,8 +181,11 @@ const down::Closed* Broadcast::end_for(const Stand& stand, const Spectator& spec
     return now >= closed_ripens_at() && !hopeful ? &*closed_ : nullptr;
   }
   const std::optional<SceneEncoder>& channel = stand.channel;
-  const bool seen = channel && channel->is_last() && spectator.next_event >= channel->events_end() &&
-                    (channel->is_final() ? spectator.has_final : spectator.held >= channel->shown());
+  if (!channel) return nullptr;
+  // Once the game has failed to make a view, no last scene will come.
+  const bool seen =
+      channel->failed() || (channel->is_last() && spectator.next_event >= channel->events_end() &&
+                            (channel->is_final() ? spectator.has_final : spectator.held >= channel->shown()));
   return seen && closed_->why == down::Closed::Why::kSaved ? &*closed_ : nullptr;
 }
 

@@ -80,7 +80,7 @@ void Intake::hear(RelayId from, const Offer& offer, Instant now) {
     return ask(*source, Want::Ask::kRewind, now);
   }
   const bool needed = !started_ || (offer.key > received_ && stalled_for(kSkipAfter, now));
-  if (!needed || download_ || !has_usable_key(offer)) return;
+  if (!needed || download_ || !has_usable_key(offer) || awaits_older_key(offer, now)) return;
   download_ = {from,
                offer.key,
                offer.ripe,
@@ -89,6 +89,17 @@ void Intake::hear(RelayId from, const Offer& offer, Instant now) {
                now};
   download_->window = kChunksPerFetchMin;
   fetch(now);
+}
+
+/// The first to answer may be a seat that has only just replaced another.
+bool Intake::awaits_older_key(const Offer& offer, Instant now) {
+  if (!offer.lacks_events) return false;
+  first_offered_ = std::min(first_offered_, now);
+  const Duration waited = now - first_offered_;
+  return std::ranges::any_of(sources_, [&](const Source& other) {
+    if (other.heard == kLongAgo) return waited < kChoiceStands;
+    return waited < kOfferStands && has_usable_key(other.offer) && other.offer.key < offer.key;
+  });
 }
 
 void Intake::fetch(Instant now) {

@@ -76,6 +76,7 @@ class Intake {
   void ask(Source& source, Want::Ask ask, Instant now);
   /// Its relay is leaving, and all that is still to come from it is on the spool of one that stays.
   [[nodiscard]] bool can_spare(const Source& source, Instant now) const;
+  [[nodiscard]] bool awaits_older_key(const Offer& offer, Instant now);
   void fetch(Instant now);
   void unreel(const Reel& reel, Instant now);
   [[nodiscard]] bool has_usable_key(const Offer& offer) const {
@@ -88,6 +89,7 @@ class Intake {
   std::vector<Source> sources_;
   RelayId streaming_from_ = kNoRelay;
   Instant chosen_ = kLongAgo;
+  Instant first_offered_ = kNever;  ///< A key that lacks events.
   std::optional<Download> download_;
   std::optional<Bytes> key_;
 

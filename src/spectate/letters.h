@@ -39,17 +39,19 @@ struct Offer {
   bool adrift = false;     ///< But its seat is out of touch.
   bool leaving = false;    ///< Its relay is draining.
   bool concluded = false;  ///< It has the end of the match.
-  LogIndex unbroken;       ///< It has every record after this, up to `newest`.
+  /// A replay from `key` would lack some recent events. Another spool may go further back.
+  bool lacks_events = false;
+  LogIndex unbroken;  ///< It has every record after this, up to `newest`.
   LogIndex ripe;
   LogIndex newest;
-  LogIndex key;                 ///< The newest that is ripe.
+  LogIndex key;                 ///< The ripe one to start from.
   std::uint32_t key_bytes = 0;  ///< 0 if none is.
   std::uint32_t wait_ms = 0;    ///< And then, until one will be.
   std::vector<RelayId> seats;
 
   void fields(auto& io) {
-    io(barred, follows, seated, adrift, leaving, concluded, unbroken, ripe, newest, key, key_bytes, wait_ms,
-       seats);
+    io(barred, follows, seated, adrift, leaving, concluded, lacks_events, unbroken, ripe, newest, key,
+       key_bytes, wait_ms, seats);
     io.require(key_bytes <= kKeyBytesMax && seats.size() <= watch::kSourcesMax);
   }
 };

@@ -10,6 +10,8 @@ constexpr int kKeysPerSpan = 16;
 constexpr Duration kSlack = 5s;
 /// Time for the relay that has fetched a key to catch up from it.
 constexpr Duration kKeptAfterFetch = 10s;
+/// A spectator who was away for less than this gets no gap.
+constexpr Duration kEventsOwedFor = 10s;
 
 }  // namespace
 
@@ -34,7 +36,8 @@ bool Spool::add_key(const SeatView& seat, Instant now) {
   if (!seat.replica.fit || seat.replica.ledger.cut_short()) return false;
   Bytes key = Key::pack(seat.spec, seat.replica);
   if (key.size() > kKeyBytesMax) return false;
-  add(keys_, {seat.replayed, now, std::move(key)});
+  const bool is_crowded = std::ssize(seat.replica.ledger.events()) >= Ledger::kEventsKeptForAll;
+  add(keys_, {seat.replayed, now, std::move(key), kLongAgo, is_crowded ? now : kLongAgo});
   return true;
 }
 
@@ -75,13 +78,25 @@ Offer Spool::offer(LogIndex after, Instant ripe_by) const {
               .ripe = ripe(ripe_by),
               .newest = newest_};
   offer.follows = after < offer.ripe && record(after + 1) != nullptr;
-  if (const Item* const newest = newest_by(keys_, ripe_by)) {
-    offer.key = newest->index;
-    offer.key_bytes = static_cast<std::uint32_t>(newest->bytes.size());
+  if (const Item* key = newest_by(keys_, ripe_by)) {
+    // The spectators of a relay that begins to show the match may come from another, and be owed events.
+    if (after == LogIndex{}) {
+      const Instant since = ripe_by - kEventsOwedFor;
+      key = key_with_events(*key, since);
+      offer.lacks_events = key->events_since > since;
+    }
+    offer.key = key->index;
+    offer.key_bytes = static_cast<std::uint32_t>(key->bytes.size());
   } else if (!keys_.empty()) {
     offer.wait_ms = static_cast<std::uint32_t>(to_ms(keys_.front().at - ripe_by));
   }
   return offer;
+}
+
+const Spool::Item* Spool::key_with_events(const Item& newest, Instant since) const {
+  auto key = std::ranges::lower_bound(keys_, newest.index, {}, &Item::index);
+  while (key->events_since > since && key != keys_.begin() && std::prev(key)->index >= resumed_) --key;
+  return &*key;
 }
 
 const Spool::Item* Spool::find(const Items& items, LogIndex index) {

@@ -17,6 +17,8 @@ class Spool {
     Instant at;
     Bytes bytes;
     Instant fetched = kLongAgo;  ///< Of a key: when a relay last asked for a part of it.
+    Instant events_since =
+        kLongAgo;  ///< Of a key: its ledger may have dropped recent events from before this.
   };
 
   /// Copies what the seat has committed since the last call. If its log has moved on meanwhile, the spool has
@@ -42,6 +44,9 @@ class Spool {
   static const Item* newest_by(const Items& items, Instant by);
   void add(Items& items, Item item);
   void drop(Items& items, std::size_t place);
+  /// The newest key up to `newest` whose replay gives every event since then, or else the oldest that has all
+  /// its records.
+  [[nodiscard]] const Item* key_with_events(const Item& newest, Instant since) const;
   bool add_key(const SeatView& seat, Instant now);
 
   Items records_;

@@ -1,5 +1,6 @@
 // A spectator who is never away gets every event of a busy game, on any line that has room for them.
 #include "lab/sim/onlooker.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -36,6 +37,20 @@ TEST(BusyGames, AreFollowedFromAfarThroughMuchLoss) {
 
 TEST(BusyGames, EvenTheBusiestIsFollowedThroughLoss) {
   expect_to_keep_up(TW_EVENTS_PER_TICK_MAX, {.delay = 75ms, .loss_pct = 5});
+}
+
+TEST(BusyGames, EvenTheBusiestIsFollowedFromAfar) {
+  const QuirkyGame game({.events_per_tick = TW_EVENTS_PER_TICK_MAX, .event_bytes = TW_EVENT_BYTES_MAX});
+  Layout layout = region();
+  layout.rules.tick_rate = TW_TICK_RATE_MAX;
+  Story story(layout);
+  Onlookers crowd(story, story.play(wired(1)), {}, {.delay = 200ms});
+  const Onlookers::One& one = crowd.add(crowd.ticket());
+  story.run_for(3s);
+  const std::uint32_t gaps_for_coming_late = one.gaps;
+  story.run_for(16s);
+  EXPECT_GT(one.states, 300U);
+  KNOWN_BUG("F195") EXPECT_EQ(one.gaps, gaps_for_coming_late);
 }
 
 TEST(BusyGames, AreFollowedOnALineWithLittleRoom) {

@@ -90,6 +90,26 @@ TEST(Refusals, ASpectatorSoonGetsPastEveryRelayOfASiteThatIsCutOff) {
   story.conclude();
 }
 
+TEST(Refusals, ASpectatorSoonGetsPastTwoSitesThatAreCutOffTogether) {
+  constexpr Place kFar{60, 0};
+  constexpr Node kFirstThere = 3;
+  Layout layout = region();
+  layout.sites.resize(3);
+  layout.sites.push_back({kFar, 2});
+  layout.sites.push_back({{62, 0}, 2});
+  Story story(layout);
+  Fixture& match = story.play(wired(1));
+  Onlookers crowd(story, match, kFar);
+  const Onlookers::One& one = crowd.add(crowd.ticket());
+  story.run_for(5s);
+  ASSERT_GE(one.relay(), kFirstThere);
+  fault::partition(story, NodeSet{0b1111} << kFirstThere, 15s);
+  story.run_for(12s);
+  EXPECT_LT(one.relay(), kFirstThere);
+  EXPECT_LT(to_ms(one.longest_wait), 6000);
+  story.conclude();
+}
+
 TEST(Refusals, ASpectatorSoonLeavesAnAuthorityWhoseTrunksAreCut) {
   Story story;
   Fixture& match = story.play(wired(1));
