@@ -223,6 +223,8 @@ bool Ledger::apply_presence(PlayerIndex player, Presence presence, Tick tick) {
   const bool drops = presence == Presence::kTimedOut || (joins && was_present);
   entrant.presence = presence;
   entrant.presence_tick = tick;
+  // What a newcomer is being sent must not be forgotten meanwhile.
+  if (joins) heard_until_ = std::min(heard_until_, next_event_ - kEventsKeptForAll);
   // A player may still come back for its verdicts after the final tick, but the game is not told.
   if (ending_ && tick > ending_->final_tick) return true;
 

@@ -51,6 +51,18 @@ TEST(ManyEvents, AllComeOnALineThatHasLittleRoomToSpare) {
   expect_every_event(story, match, 16);
 }
 
+TEST(ManyEvents, AllComeToANewcomerAfterItsFirstGap) {
+  const QuirkyGame game(kBusiest);
+  Story story;
+  MatchPlan plan = wired(2);
+  plan.entrants[1].access = {.delay = 40ms};
+  plan.entrants[1].joins_after = 12s;
+  Fixture& match = story.play(plan);
+  story.run_for(15s);
+  story.conclude();
+  EXPECT_EQ(match.players[1]->experience().gaps, 1U);
+}
+
 TEST(ManyEvents, AllComeOnAPathThatCarriesTheFramesButNothingLarger) {
   const QuirkyGame game({.events_per_tick = TW_EVENTS_PER_TICK_MAX});
   Story story;
@@ -86,6 +98,27 @@ TEST(ManyEvents, AllComeToASpectator) {
   EXPECT_TRUE(story.run_until([&] { return one.closed.has_value(); }, 3s));
   EXPECT_EQ(one.gaps, gaps_for_coming_late);
   story.conclude();
+}
+
+/// No other relay shows the match, and a seat's own ledger has only the last half second's events.
+TEST(ManyEvents, AllComeToASpectatorWhoseRelayDies) {
+  const QuirkyGame game({.events_per_tick = TW_EVENTS_PER_TICK_MAX, .event_bytes = 16});
+  for (Node relay = 0; relay < 5; ++relay) {
+    SCOPED_TRACE(relay);
+    Story story;
+    Fixture& match = story.play(wired(1));
+    Onlookers crowd(story, match, story.place_of(relay));
+    const Onlookers::One& one = crowd.add(crowd.ticket());
+    story.run_for(3s + relay * 400ms);
+    const std::uint32_t gaps_for_coming_late = one.gaps;
+    fault::crash(story, one.relay(), 5s);
+    fault::isolate(story, crowd.node(), 3s);
+    story.run_for(6s);
+    match.end();
+    EXPECT_TRUE(story.run_until([&] { return one.closed.has_value(); }, 3s));
+    EXPECT_EQ(one.gaps, gaps_for_coming_late);
+    story.conclude();
+  }
 }
 
 /// It speaks as the libraries up to 0.4 do: it takes events from frames alone, and acknowledges them late.
