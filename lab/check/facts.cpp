@@ -147,10 +147,12 @@ class DiaryReader {
     if (closed.why != down::Closed::Why::kSaved) return;
     facts_.saved.push_back({at, closed.reason, closed.final_tick, closed.outcome});
     commands_.note_saved(at);
-    // A client that never had the final frame takes its last verdicts from the result.
-    if (stay_.confirmed != closed.final_tick) {
+    // A client that never had the final frame takes its last verdicts from the result: as it closes, or with
+    // the final state if that came by itself.
+    const bool had_final = stay_.confirmed == closed.final_tick;
+    if (!had_final || closed.reason == EndReason::kGameFault) {
       for (const InputSeq seq : judged_after_frame_) {
-        if (inputs_[seq.value].judged_at == at) inputs_[seq.value].judged_with.reset();
+        if (had_final || inputs_[seq.value].judged_at == at) inputs_[seq.value].judged_with.reset();
       }
     }
     if (frames_ >= kFramesToCatchUp && stay_.confirmed == closed.final_tick) {

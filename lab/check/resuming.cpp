@@ -76,6 +76,10 @@ Service service_of(const Facts& facts, std::size_t diary) {
     closed |= std::holds_alternative<down::Closed>(entry);
     if (!std::holds_alternative<history::Confirmed>(entry) && !std::holds_alternative<down::Closed>(entry))
       return;
+    const auto* const end = std::get_if<down::Closed>(&entry);
+    if (end != nullptr && end->why == down::Closed::Why::kSaved &&
+        facts.stays[diary].confirmed == end->final_tick)
+      return;
     const Instant since = service.progress.empty() ? at : service.progress.back();
     const auto explains = [&](const history::Trouble& trouble) {
       return trouble.from <= at && since <= trouble.until;

@@ -27,7 +27,8 @@ struct Lot {
   std::uint32_t ticks_to_confirm = 2;
   /// No datagram is known to have held the refused input until one a second later, as on a limited uplink.
   bool limited = false;
-  bool untimed = false;  ///< As in a fleet, nobody knows when its datagrams arrive.
+  bool untimed = false;                    ///< As in a fleet, nobody knows when its datagrams arrive.
+  std::optional<Duration> closes_after{};  ///< The last tick that it hears of is a broken game's final one.
 };
 
 class Strictness : public testing::Test {
@@ -53,6 +54,10 @@ class Strictness : public testing::Test {
         diary.write(due(now),
                     Judged{judged, refused ? Verdict{Fate::kTooLate, 10} : Verdict{Fate::kApplied}});
       }
+    }
+    if (lot.closes_after) {
+      diary.write(due(kLastTick) + *lot.closes_after,
+                  down::Closed::saved(EndReason::kGameFault, Tick{kLastTick - lot.ticks_to_confirm}, "{}"));
     }
   }
 
@@ -100,6 +105,13 @@ TEST_F(Strictness, OneServedPlayerDoesNotMeetTheSecondForAnother) {
               ElementsAre(HasSubstr("player 1 got no confirmed tick for 1016 ms")));
   EXPECT_THAT(complaints({.silences = {{200, kLastTick + 1}}}),
               ElementsAre(HasSubstr("player 1 got no confirmed tick again")));
+}
+
+TEST_F(Strictness, NoTickIsOwedAfterTheFinalOne) {
+  fail_authority_at(kLastTick - 10);
+  EXPECT_THAT(complaints({.closes_after = 2s}), IsEmpty());
+  EXPECT_THAT(complaints({.silences = {{kLastTick - 10, kLastTick + 1}}, .closes_after = 2s}),
+              ElementsAre(HasSubstr("player 1 got no confirmed tick")));
 }
 
 TEST_F(Strictness, ARefusalThatComesBackInsideTheWindowIsWrongWheneverItsInputArrived) {
