@@ -17,3 +17,7 @@ because confirmed ticks must rise. To avoid that, every confirmation of every ma
 
 **Tests.** `FinalState.ComesFromTheSuccessorOfAnAuthorityThatLoggedTheFault`. Its first form killed the authority a moment too late, when the log was closed and nobody took over, and so failed with the fix too.
 `FinalState.ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks` and `LargeFinalState.*` stopped three ticks short before. `LoneFinalState.IsFlaggedThoughItWasConfirmedBeforeTheFault` is expected to fail.
+
+**Why the relay cannot mend the rest.** Read against 0.4.0's `Play::take_frame`: a released client takes a confirmed state from a frame that is its newest, which it also shows as a `FRAME`, or from one that was overtaken, which needs a
+number of the old epoch that it lacks. The first would show a head that goes back, or one that was never stepped. The second would have the successor speak for an epoch that is not its own, and works only after a loss.
+For the flag, both libraries drop a confirmed tick that is not higher than the last, whatever its flags. So the state would have to be held back until the next tick is known not to break, in every match.

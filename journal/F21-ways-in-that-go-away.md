@@ -40,3 +40,6 @@ about 100 bytes each time. Both spectator stories in `tests/stories/ways_in_test
 the old code, and failed.
 
 `ReleasedClients.LearnTheNewAddressOfTheirRelay` shows what is left, and is expected to fail. Its client takes Routes as 0.4.0's does, which puts its ticket's addresses in place of a Route's if the ticket names entry relays. So no message can mend it.
+
+Read again against 0.4.0: its player passes every Route through `within_ticket` before it looks at it, and its spectator has no case for a Route at all. No other message holds an address: a `Programme` names relays by id, and a `Challenge`
+moves the client's end of a link. A link's far end is fixed when it is made, from the ticket. Only the old address, kept working, or a new ticket can reach such a client.

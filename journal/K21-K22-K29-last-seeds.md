@@ -66,3 +66,13 @@ Those carry no verdicts, and the others, which hold two views, did not arrive. T
 Over ten of 108,000 fresh seeds failed their recovery, most at 128 Hz with round trips of about 200 ms. A print of each stream showed no limit and no loss: such a player is due every second frame, and the stride counted the match's frames.
 The gate had already held a quarter of those back, so 64 a second became 48. The stride now counts ticks, which left 2 failures of that kind in the next 32,400 runs and 7 in a later 32,400, so any gain is not shown. `Streams.TicksThatTheGateHeldBackCountTowardsAStride` fails without it.
 What remains of that shape is the check's, which wants 58 frames a second of a player who is due 64 or 43. I left it as strict as it is.
+
+## K21: a run of first frames
+
+Only every third frame stood alone, and those between leaned on one that was lost. Then the window was full, and probes thinned out.
+
+**Fix, in part.** Until a player has acknowledged any, its first 16 whole views go 45 ms apart or so, whatever the window, if a view fits a datagram. `LongWait.WhenASuccessorsFirstFramesAreLost` now keeps the second.
+
+**Cost.** A line that is stalled across a takeover is sent up to 19 kB, and a player with a long round trip a few more whole views.
+
+**Left.** For larger views the same would put hundreds of kilobytes into a stalled line, and the relay cannot tell that from a run of loss. `LongWait.WhenASuccessorsFirstLargeFramesAreLost` is expected to fail.

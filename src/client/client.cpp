@@ -15,7 +15,7 @@ constexpr Duration kSearchAfter = 500ms;
 constexpr Duration kUnreachableAfter = 120s;
 /// A relay that says the match is gone is believed once none has said otherwise for this long.
 constexpr Duration kDenialStands = 3s;
-/// After a saved result, how long frames may stay away before the last of them is given up.
+/// After a saved result, how long the authority may be silent before the last frames are given up.
 constexpr Duration kLastFrameWait = 2s;
 /// Each comes with a Reckoning. So many without one are no loss, but relays of a release that sends none.
 constexpr unsigned kSavedWithoutReckoningMax = 32;
@@ -54,6 +54,10 @@ void Client::update(Instant now) {
   read_at_ = now;
   if (phase_ == Phase::kClosed) return;
 
+  if (reckoning_ && is_exchanging() && !was_replaced()) {
+    play_.give_final_view(*reckoning_, now);
+    if (play_.is_over() && reckoning_->account) commands_.settle(*reckoning_->account, now, play_.events());
+  }
   advance_phase(now);
   if (const std::optional<tw_close_cause> cause = cause_to_close(now)) return close(*cause, now);
   paths_.set_searching(now >=
@@ -164,10 +168,14 @@ std::optional<tw_close_cause> Client::cause_once_saved(Instant now) const {
   if (!reckoning_ && times_told_saved_ < kSavedWithoutReckoningMax) return std::nullopt;
   // The news may come just ahead of the last frames, unless no seat has a state to make them from.
   const bool stateless = ending_->reason == EndReason::kNondeterministic;
-  if (is_exchanging() && now < (stateless ? alive_at_ : std::max(ending_at_, alive_at_)) + kLastFrameWait)
-    return std::nullopt;
-  const bool replaced = reckoning_ && reckoning_->account && reckoning_->account->generation > generation_;
-  return replaced ? TW_CLOSE_REPLACED : TW_CLOSE_SAVED;
+  const Instant owed_at = play_.confirmed() == ending_->final_tick ? kLongAgo : echoed_at_;
+  const Instant hoped_at = stateless ? alive_at_ : std::max({ending_at_, alive_at_, owed_at});
+  if (is_exchanging() && now < hoped_at + kLastFrameWait) return std::nullopt;
+  return was_replaced() ? TW_CLOSE_REPLACED : TW_CLOSE_SAVED;
+}
+
+bool Client::was_replaced() const {
+  return reckoning_ && reckoning_->account && reckoning_->account->generation > generation_;
 }
 
 void Client::close(tw_close_cause cause, Instant now) {
@@ -180,7 +188,8 @@ void Client::close(tw_close_cause cause, Instant now) {
     if (reckoning.account) commands_.settle(*reckoning.account, now, play_.events());
   }
   phase_ = Phase::kClosed;
-  play_.events().push(TW_EVENT_CLOSED, now).closed = closure(cause, ending_ ? &*ending_ : nullptr);
+  play_.events().push(TW_EVENT_CLOSED, now).closed =
+      closure(cause, ending_ ? &*ending_ : nullptr, play_.confirmed());
 }
 
 void Client::receive(ByteSpan datagram, Instant arrived) {
@@ -225,6 +234,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         },
                         [&](const down::Standing& standing) { take_standing(standing, *path, arrived); },
                         [&](const down::Echo& echo) {
+                          echoed_at_ = arrived;
                           paths_.take_echo(*path, echo, arrived);
                           uplink_.take_sign_of_authority(arrived);
                         },
@@ -234,7 +244,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         [&](down::Closed& closed) { take_closed(closed, arrived); },
                         [&](down::Reckoning& reckoning) { reckoning_ = std::move(reckoning); },
                         [&](const down::Scene& scene) {
-                          if (is_exchanging()) play_.take_final_view(scene, arrived);
+                          if (is_exchanging()) play_.take_final_view(scene);
                         },
                         [&](down::Events& events) {
                           if (is_exchanging() && play_.take_events(std::move(events), arrived))

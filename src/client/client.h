@@ -62,6 +62,7 @@ class Client {
   void request(Instant now);
   [[nodiscard]] std::optional<tw_close_cause> cause_to_close(Instant now) const;
   [[nodiscard]] std::optional<tw_close_cause> cause_once_saved(Instant now) const;
+  [[nodiscard]] bool was_replaced() const;
   void close(tw_close_cause cause, Instant now);
 
   Phase phase_ = Phase::kJoining;
@@ -69,6 +70,7 @@ class Client {
   Instant read_at_ = kLongAgo;     ///< Whatever arrived before this has been taken.
   Instant alive_at_ = kNever;      ///< When an authority was last heard, or the wait for one began.
   Instant located_at_ = kLongAgo;  ///< When some relay last claimed to know where the match is.
+  Instant echoed_at_ = kLongAgo;   ///< Only an authority answers probes, so it still had frames to send.
   Instant phase_ends_at_ = kNever;
   Instant request_at_ = kLongAgo;
   unsigned requests_ = 0;

@@ -37,9 +37,13 @@ tw_close_cause cause_of(const down::Closed& ending) {
   return ending.why == down::Closed::Why::kPresumedLost ? TW_CLOSE_PRESUMED_LOST : TW_CLOSE_NO_SUCH_MATCH;
 }
 
-tw_closed closure(tw_close_cause cause, const down::Closed* ending) {
+tw_closed closure(tw_close_cause cause, const down::Closed* ending, std::optional<Tick> shown) {
   if (cause != TW_CLOSE_SAVED) return {.cause = cause, .message = describe(cause), .outcome = ""};
-  return {cause, describe(cause), static_cast<std::uint32_t>(ending->reason), ending->final_tick.value,
+  const char* const message =
+      shown == ending->final_tick
+          ? describe(cause)
+          : "the match is over, and its result is saved, but its final state did not come";
+  return {cause, message, static_cast<std::uint32_t>(ending->reason), ending->final_tick.value,
           ending->outcome.c_str()};
 }
 

@@ -94,12 +94,23 @@ bool Play::take_events(down::Events events, Instant arrived) {
   return match_events_.next() > before;
 }
 
-void Play::take_final_view(const down::Scene& scene, Instant arrived) {
-  if (!scene.final || scene.baseline_age != 0 || (confirmed_ && scene.tick <= *confirmed_)) return;
+void Play::take_final_view(const down::Scene& scene) {
+  if (!scene.final || scene.baseline_age != 0 || lone_final_) return;
   Bytes view(views_.view(views_.newest()).size());
-  if (events_.is_full() || !apply_delta(scene.delta, view)) return;
-  confirmed_ = scene.tick;
-  events_.push_confirmed(std::move(view), arrived).confirmed = {epoch().value, scene.tick.value, 1};
+  if (apply_delta(scene.delta, view)) lone_final_ = {scene.tick, std::move(view)};
+}
+
+void Play::give_final_view(const down::Reckoning& reckoning, Instant now) {
+  if (!lone_final_) return;
+  if (!confirmed_ || lone_final_->tick > *confirmed_) {
+    confirmed_ = lone_final_->tick;
+    events_.push_confirmed(std::move(lone_final_->view), now).confirmed = {epoch().value, confirmed_->value,
+                                                                           1};
+  }
+  if (!reckoning.account) return;
+  over_ = has_final_view_ = true;
+  events_pending_ = match_events_.next() < reckoning.event_count.value_or(down::EventBatch::kUnknownEnd);
+  give_last_verdicts(reckoning, now);
 }
 
 void Play::begin_batching() {
@@ -180,8 +191,13 @@ void Play::take_verdicts(const down::FrameTail& tail, Instant arrived) {
 }
 
 void Play::settle(const down::Reckoning& reckoning, Instant now) {
+  give_final_view(reckoning, now);
   if (!over_ || events_pending_)
     match_events_.finish(reckoning.event_count.value_or(down::EventBatch::kUnknownEnd), events_, now);
+  give_last_verdicts(reckoning, now);
+}
+
+void Play::give_last_verdicts(const down::Reckoning& reckoning, Instant now) {
   // A final frame had the verdict of every input that the match took. Without either, nothing is known.
   for (; (over_ || reckoning.account) && inputs_.count() > 0; inputs_.close_first()) {
     const InputSeq seq = inputs_.first();

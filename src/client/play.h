@@ -35,7 +35,9 @@ class Play {
   /// Whether the game has more of them now.
   bool take_events(down::Events events, Instant arrived);
   /// The final state of a broken game, from an authority that can make no frame.
-  void take_final_view(const down::Scene& scene, Instant arrived);
+  void take_final_view(const down::Scene& scene);
+  /// Gives the game that state, if it has come, and with it the verdicts that a final frame would have had.
+  void give_final_view(const down::Reckoning& reckoning, Instant now);
   /// Until the next frame says otherwise.
   void begin_batching();
   /// No more frames will come. Gives the game the verdicts, and the gap, that they have left it without.
@@ -47,6 +49,8 @@ class Play {
   /// The part of an Inputs message that acknowledges what came down.
   [[nodiscard]] up::Inputs acknowledgement(Instant now) const;
 
+  /// The newest tick that the game has been given as confirmed.
+  [[nodiscard]] std::optional<Tick> confirmed() const { return confirmed_; }
   /// The final tick is confirmed.
   [[nodiscard]] bool is_over() const { return over_; }
   /// And its view, every verdict and every match event have come.
@@ -93,6 +97,12 @@ class Play {
   void take_confirmed(const down::FrameBody& body, Instant arrived);
   std::optional<Hearing> take_hearing(const down::FrameTail& tail, Instant arrived);
   void take_verdicts(const down::FrameTail& tail, Instant arrived);
+  void give_last_verdicts(const down::Reckoning& reckoning, Instant now);
+
+  struct LoneFinal {
+    Tick tick;
+    Bytes view;  ///< Until the game is given it.
+  };
 
   TickRate rate_;
   PlayerIndex player_;
@@ -121,6 +131,7 @@ class Play {
   std::vector<tw_verdict> earlier_verdicts_;
   Bytes predicted_;
   OpenInputs inputs_;
+  std::optional<LoneFinal> lone_final_;
 };
 
 }  // namespace tw::client

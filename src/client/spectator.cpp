@@ -184,7 +184,8 @@ void Spectator::close(tw_close_cause cause, Instant now) {
     const EventNumber count = event_count_.value_or(has_final_ ? next_event_ : down::EventBatch::kUnknownEnd);
     events_.push_batch({count, count}, next_event_, now);
   }
-  events_.push(TW_EVENT_CLOSED, now).closed = closure(cause, &ending_);
+  const auto shown = views_.newest() == 0 ? std::nullopt : std::optional(views_.label(views_.newest()).head);
+  events_.push(TW_EVENT_CLOSED, now).closed = closure(cause, &ending_, shown);
 }
 
 std::optional<tw_screen> Spectator::screen(Instant now) {

@@ -68,6 +68,7 @@ class FrameBodies {
   [[nodiscard]] FrameNumber number() const { return frame_.number; }
   [[nodiscard]] Tick head() const { return frame_.head; }
   [[nodiscard]] Tick confirmed() const { return frame_.confirmed; }
+  [[nodiscard]] bool is_final() const { return frame_.final; }
   [[nodiscard]] Tick head_of(const Shape& shape) const { return shape.settled ? confirmed() : head(); }
   /// The earliest tick that differs from the last frame, or the one after that frame's head.
   [[nodiscard]] Tick corrected_from() const { return corrected_from_; }

@@ -31,6 +31,17 @@ constexpr std::int64_t kAloneRateMax = 80'000;
 constexpr std::int64_t kAloneRateMin = 4'000;
 constexpr int kAloneBackoff = 3;
 constexpr Duration kAloneGapMin = 120ms;
+/// A client that has heard that the match is saved may wait only 2 s for the final view, which can take
+/// several tries.
+constexpr Duration kFinalGapMax = 250ms;
+/// A successor has a second to be seen, and a run of loss is as likely then as a stall. So a stream's first
+/// frames do not back off, if a view fits a datagram.
+constexpr std::int64_t kFirstFrames = 16;
+constexpr Duration kFirstFramesGap = 45ms;
+/// A line that cannot buffer a frame loses at least this, and its client says so more often than that. With
+/// less loss, the frames may as well be waiting in a long queue.
+constexpr float kLossOfOverflow = 0.3F;
+constexpr Duration kOverflowStands = 2s;
 /// Frames that lean on a large one are of no use until all of it has come, and must leave numbers for then.
 constexpr std::int64_t kAgeWhileRepeating = 20;
 /// A fresh frame is the better one, where it is likely to arrive.
@@ -134,7 +145,8 @@ bool FrameStreams::acknowledge(PlayerIndex player, FrameNumber number, Duration 
        stream.unreported -= up::Report::kDatagramsCounted)
     stream.controller.count(up::Report::kDatagramsCounted, 0, pieces);
   const Duration age = age_of(sent.at_us, arrival);
-  if (stream.repeats > 0 && number == stream.baseline.own) {
+  stream.came_by_repeats = stream.repeats > 0 && number == stream.baseline.own;
+  if (stream.came_by_repeats) {
     // There is no telling which copy completed it.
     stream.controller.progressed(arrival);
   } else {
@@ -192,6 +204,8 @@ void FrameStreams::take_report(PlayerIndex player, const up::Report& report, Ins
   stream.wanted_stride = report.stride;
   stream.wanted_at = arrival;
   if (report.lost == 0) return;
+  if (static_cast<float>(report.lost) >= kLossOfOverflow * static_cast<float>(report.arrived + report.lost))
+    stream.overflowed_at = arrival;
   stream.controller.count(report.arrived, report.lost, pieces_of(stream.last_bytes));
   stream.unreported = 0;
   // A frame that stood alone was more likely lost than queued, so waiting longer will not help.
@@ -238,7 +252,21 @@ std::int64_t FrameStreams::stride_of(Stream& stream, Instant now) const {
                                  1 + weighed / kRoundTripPerStride});
 }
 
+bool FrameStreams::owes_first_view(const Stream& stream, Instant now) {
+  return stream.acked.own == stream.first && stream.first_tries < kFirstFrames &&
+         stream.alone_bytes <= kDatagramBytesMax && now - stream.alone_at >= kFirstFramesGap;
+}
+
+/// The controller would take its lost frames, and acknowledgements that cannot be timed, for a slow path.
+bool FrameStreams::lives_on_repeats(const Stream& stream, Instant now) {
+  return stream.came_by_repeats && stream.last_bytes > Piece::kAddsUpFromBytes &&
+         now - stream.overflowed_at < kOverflowStands;
+}
+
 bool FrameStreams::may_send(Stream& stream, Instant now) {
+  if (owes_first_view(stream, now)) return true;
+  if (lives_on_repeats(stream, now))
+    return now - stream.last_at >= time_for(std::min(stream.last_bytes, stream.alone_bytes), kAloneRateMax);
   // The silence of one path says nothing of the next.
   if (stream.rerouted && stream.controller.rate_limit() == 0 &&
       stream.last.own - stream.baseline.own < kAgeBeforeProbing && now - stream.last_at >= kRerouteGap)
@@ -250,7 +278,9 @@ bool FrameStreams::may_send(Stream& stream, Instant now) {
   return stream.controller.may_probe(now) && now - stream.last_at >= gap;
 }
 
-bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) {
+bool FrameStreams::may_stand_alone(const Stream& stream, Instant now) const {
+  if (bodies_.is_final() && now - stream.alone_at >= kFinalGapMax) return true;
+  if (owes_first_view(stream, now) || lives_on_repeats(stream, now)) return true;
   // A probe that leans on what may be lost is wasted, unless it is much smaller.
   if (stream.leaning_is_dear && stream.controller.is_stalled()) return true;
   Duration gap = time_for(stream.alone_bytes, kAloneRateMax);
@@ -265,7 +295,9 @@ bool FrameStreams::leans_in_vain(PlayerIndex player, Instant now) const {
   const Stream& stream = streams_[player];
   return stream.proven && stream.leaning_is_dear && stream.last_bytes > Piece::kAddsUpFromBytes &&
          stream.last_bytes > stream.alone_bytes / 2 &&
-         unacknowledged_for(player, now) > 2 * stream.controller.round_trip() + kLeaningInVainAfter;
+         unacknowledged_for(player, now) >
+             2 * stream.controller.round_trip() +
+                 (lives_on_repeats(stream, now) ? Duration{} : kLeaningInVainAfter);
 }
 
 bool FrameStreams::may_lean_on_key(const Stream& stream) const {
@@ -398,6 +430,7 @@ void FrameStreams::sent(PlayerIndex player, const FrameBodies::Shape& shape, std
 
   if (stream.baseline.own != FrameNumber{} && !stream.proven)
     stream.alone_count = std::min<std::uint8_t>(stream.alone_count + 1, kAloneBackoff);
+  if (stream.first_tries < kFirstFrames) ++stream.first_tries;
   stream.baseline = numbers;
   if (shape.settled) {
     std::ranges::copy(bodies_.confirmed_view(player), kept_view(player, stream.baseline_slot).begin());

@@ -83,6 +83,10 @@ class FrameStreams {
     const Stream& stream = streams_[player];
     return stream.acked.own == stream.first && stream.vain_tries > 0 && !stream.repeated_in_vain;
   }
+  /// It needs the repeats of a frame, and their pieces add up only on one link.
+  [[nodiscard]] bool is_adding_up(PlayerIndex player, Instant now) const {
+    return lives_on_repeats(streams_[player], now) && !streams_[player].repeated_in_vain;
+  }
   [[nodiscard]] const congestion::Controller& controller(PlayerIndex player) const {
     return streams_[player].controller;
   }
@@ -131,16 +135,21 @@ class FrameStreams {
     Instant alone_at = kLongAgo;  ///< When the last stood alone, or the player last acknowledged any.
     Duration alone_took{};        ///< For the first frame to be acknowledged, once it has been.
     Instant wanted_at = kLongAgo;
-    Bytes alone_frame{};  ///< The baseline as it was sent, while it is being repeated.
+    Bytes alone_frame{};           ///< The baseline as it was sent, while it is being repeated.
+    std::uint8_t first_tries = 0;  ///< Frames that stood alone, up to a few.
     std::uint8_t repeats = 0;
     std::uint8_t vain_tries = 0;  ///< Large frames that stood alone, since a baseline was proven.
     bool repeated_in_vain = false;
+    bool came_by_repeats = false;      ///< The last frame that it acknowledged had to go more than once.
+    Instant overflowed_at = kLongAgo;  ///< When it last reported heavy loss.
   };
 
   [[nodiscard]] Stream fresh_stream() const;
   [[nodiscard]] std::int64_t stride_of(Stream& stream, Instant now) const;
+  [[nodiscard]] static bool owes_first_view(const Stream& stream, Instant now);
+  [[nodiscard]] static bool lives_on_repeats(const Stream& stream, Instant now);
   [[nodiscard]] static bool may_send(Stream& stream, Instant now);
-  [[nodiscard]] static bool may_stand_alone(const Stream& stream, Instant now);
+  [[nodiscard]] bool may_stand_alone(const Stream& stream, Instant now) const;
   [[nodiscard]] Duration unacknowledged_for(PlayerIndex player, Instant now) const;
   [[nodiscard]] bool leans_in_vain(PlayerIndex player, Instant now) const;
   [[nodiscard]] std::int64_t ticks_per(std::int64_t per_s) const { return (tick_rate_ + per_s - 1) / per_s; }

@@ -132,6 +132,9 @@ ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& sha
   const Tick head = bodies_.head_of(shape);
   Session& session = sessions_[player];
   const InputSeq committed = referee_.gate().committed().next_seq[player];
+  // Kept inputs come without acknowledgements. But a client cannot have sent them with more than so many
+  // open.
+  session.first_open = std::max(session.first_open, entrant(player).next_seq - std::int64_t{kOpenInputsMax});
   scratch_.exceptions.clear();
   std::uint8_t count = 0;
   // Every head past a verdict's reflects it. Some past a settled frame's may have been published before the

@@ -50,6 +50,17 @@ TEST_F(FinalState, ComesFromASuccessorThatMeetsTheFaultInItsFirstTicks) {
   EXPECT_EQ(last_shown_, 399U);
 }
 
+TEST_F(FinalState, BringsEveryVerdictAndTheCloseThoughNoFrameCarriesIt) {
+  ASSERT_TRUE(stage_.run_until([&] { return guest().head >= 396; }, 10s));
+  fault::crash(stage_, stage_.seat(match_, 0), kForGood);
+  ASSERT_TRUE(stage_.run_until([&] { return guest().saw_final; }, 2s));
+  tw_client_stats stats{};
+  tw_client_get_stats(guest().client(), &stats);
+  EXPECT_EQ(stats.open_inputs, 0U);
+  stage_.run_for(500ms);
+  EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);
+}
+
 class LargeFinalState : public FinalState {
  protected:
   LargeFinalState() : FinalState(prop_region({.view_bytes = TW_VIEW_BYTES_MAX})) {}
@@ -62,6 +73,61 @@ TEST_F(LargeFinalState, ComesFromSuchASuccessorOverALossyLine) {
   stage_.run_for(6s);
   EXPECT_TRUE(guest().saw_final);
   EXPECT_EQ(last_shown_, 399U);
+}
+
+/// The successor has no baseline for the player, and all its whole views are lost until the line is back.
+class DarkEnd : public testing::Test {
+ protected:
+  DarkEnd() {
+    guest().on_event = [this](const tw_event& event) {
+      if (event.kind == TW_EVENT_CLOSED) message_ = event.closed.message;
+    };
+  }
+
+  Guest& guest() { return stage_.guests[0]; }
+  void lose_authority_and_end() {
+    const Node survivor = stage_.seat(match_, 1);
+    fault::crash(stage_, stage_.seat(match_, 0), kForGood);
+    stage_.run_for(1s);
+    ASSERT_TRUE(stage_.saves(survivor, match_));
+  }
+  void darken(Duration span) {
+    fault::isolate(stage_, guest().node(), span, fault::From::kAll, fault::Way::kInOnly);
+  }
+  bool closes() {
+    return stage_.run_until([&] { return guest().closed.has_value(); }, 45s);
+  }
+
+  Stage stage_{prop_region({.view_bytes = TW_VIEW_BYTES_MAX})};
+  MatchId match_ = stage_.open(stage_.lobby(2));
+  std::string message_;
+};
+
+/// Released clients wait only 2 s.
+TEST_F(DarkEnd, TheFinalStateComesSoonAfterTheLineIsBack) {
+  const Instant back_at = stage_.timeline.now() + 1500ms;
+  darken(1500ms);
+  lose_authority_and_end();
+  ASSERT_TRUE(closes());
+  EXPECT_TRUE(guest().saw_final);
+  EXPECT_LT(to_ms(stage_.timeline.now() - back_at), 1500);
+  EXPECT_THAT(message_, testing::Not(testing::HasSubstr("final state")));
+}
+
+TEST_F(DarkEnd, AClientWaitsWhileItHearsTheAuthority) {
+  fault::degrade(stage_, guest().node(), {.mtu = 150}, 5s);
+  lose_authority_and_end();
+  ASSERT_TRUE(closes());
+  EXPECT_TRUE(guest().saw_final);
+}
+
+TEST_F(DarkEnd, AClientThatOutlastsTheSeatsSaysThatItLacksTheFinalState) {
+  fault::isolate(stage_, guest().node(), 10s);
+  lose_authority_and_end();
+  ASSERT_TRUE(closes());
+  EXPECT_EQ(guest().closed, TW_CLOSE_SAVED);
+  EXPECT_FALSE(guest().saw_final);
+  EXPECT_THAT(message_, testing::HasSubstr("final state"));
 }
 
 /// A lone seat confirms each tick as it steps it.
@@ -91,8 +157,20 @@ TEST(SpectatorsFinalState, IsThatOfTheLastTickOfABrokenGame) {
       if (event.kind == TW_EVENT_CONFIRMED && event.confirmed.final != 0) final_tick = event.confirmed.tick;
     };
     stage.run_until([&] { return viewer.closed.has_value(); }, 20s);
+    EXPECT_EQ(viewer.closed, TW_CLOSE_SAVED);
     EXPECT_EQ(final_tick, fails_at - 1);
   }
+}
+
+TEST(SpectatorsFinalState, GivesWayToTheResultIfTheViewFails) {
+  const QuirkyGame game({.events_per_tick = 1, .view_fails_from = 240});
+  Stage stage(region());
+  stage.game_trusted = false;
+  const MatchId match = stage.open(stage.lobby(1));
+  Viewer viewer(stage, match);
+  stage.run_until([&] { return viewer.closed.has_value(); }, 20s);
+  EXPECT_GT(viewer.states, 0U);
+  EXPECT_EQ(viewer.closed, TW_CLOSE_SAVED);
 }
 
 }  // namespace

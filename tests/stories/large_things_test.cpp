@@ -101,8 +101,20 @@ TEST(LargeViews, KeepComingThoughEveryChangeIsLargerThanTheLinesBuffer) {
   stage.run_for(5s);
   const std::uint32_t applied_before = stage.guests.back().applied;
   const std::int64_t wait_ms = stage.longest_wait_ms(20s);
-  EXPECT_LT(wait_ms, 5000);
   EXPECT_GT(stage.guests.back().applied, applied_before);
+  EXPECT_LT(wait_ms, 1000);
+}
+
+/// Its client tries one link after another, and pieces add up only on one.
+TEST(LargeViews, KeepComingThoughTheLineBuffersAFifthOfOne) {
+  Stage stage(prop_region({.tick_rate = 20, .view_bytes = TW_VIEW_BYTES_MAX}));
+  const reply::Created created = stage.create(stage.lobby(2, {.churn_bytes = 16'000}));
+  stage.guests.emplace_back(stage, created.tickets[0], Visitor::Line{});
+  stage.guests.emplace_back(stage, created.tickets[1],
+                            Visitor::Line{.access = {.delay = 2ms, .down_kbit_s = 2000, .buffer_kb = 4}});
+  stage.run_for(5s);
+  const std::int64_t wait_ms = stage.longest_wait_ms(15s);
+  EXPECT_LT(wait_ms, 5000);
   KNOWN_BUG("K28") EXPECT_LT(wait_ms, 1000);
 }
 

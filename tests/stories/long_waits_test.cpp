@@ -20,7 +20,7 @@ class Unlucky : public Guest {
   unsigned to_lose = 0;
 };
 
-// At the tick rate these frames would take 700 ms, but the repeats back off.
+// At the tick rate these frames take 700 ms, which leaves no time to back off.
 TEST(LongWait, WhenASuccessorsFirstFramesAreLost) {
   Layout layout = region();
   layout.rules.tick_rate = 20;
@@ -32,6 +32,20 @@ TEST(LongWait, WhenASuccessorsFirstFramesAreLost) {
   fault::crash(stage, stage.seat(created.match, 0), kForGood);
   stage.run_for(20ms);
   player.to_lose = 14;
+  stage.run_for(5s);
+  ASSERT_EQ(player.to_lose, 0);
+  EXPECT_LE(to_ms(player.longest_wait()), 1000);
+}
+
+TEST(LongWait, WhenASuccessorsFirstLargeFramesAreLost) {
+  Stage stage(prop_region({.tick_rate = 20, .view_bytes = 4000}));
+  const reply::Created created = stage.create(stage.lobby(1));
+  Unlucky player(stage, created.tickets[0]);
+  stage.run_for(2s);
+  player.forget_waits();
+  fault::crash(stage, stage.seat(created.match, 0), kForGood);
+  stage.run_for(20ms);
+  player.to_lose = 20;
   stage.run_for(5s);
   ASSERT_EQ(player.to_lose, 0);
   EXPECT_LT(player.longest_wait(), 3s);
