@@ -249,8 +249,9 @@ struct ReadLog {
 struct LogRead {
   Question question = 0;
   EndingsPage page;
+  bool whole = false;  ///< From one keeper to another: it has copied every other log.
 
-  void fields(auto& io) { io(question, page); }
+  void fields(auto& io) { io(question, page, whole); }
 };
 
 // ---- Repair: a home pulls what it lacks ----

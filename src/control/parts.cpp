@@ -77,6 +77,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   recorder.mender.doubt_all();
   archive_.mesh_changed();
   repair_.start_over();
+  endings_feed_.homes_changed();
   inquiries_.mesh_changed();
 }
 

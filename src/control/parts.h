@@ -63,14 +63,14 @@ class Parts {
   Saver saver_{context, watch, detours_, [this](const MatchId& match) { saved(match); }};
   SeatCopies seat_copies_{context, detours_};
   Inquiries inquiries_{context, watch, detours_, saver_};
-  Repair repair_{context, watch, [this](const MatchId& match) {
+  EndingsFeed endings_feed_{context, watch};
+  Repair repair_{context, watch, endings_feed_, [this](const MatchId& match) {
                    home_.on(report::Orphaned{match, context.now});
                  }};
   Upkeep upkeep_{context, watch, repair_};
   Home home_{context, watch, detours_, repair_, leads_};
   Archive archive_{context, home_};
   SilentMatches silent_matches_{context, home_, inquiries_};
-  EndingsFeed endings_feed_{context, watch};
   FeedReaders feed_readers_{context, watch};
   ActivityLog feed_;
   Inspections inspections_{context, watch, leads_, feed_};

@@ -1,6 +1,6 @@
 // The feed of endings and the retention of results, on a mock mesh.
 #include "control/endings/endings_feed.h"
-#include "tests/control/fixture.h"
+#include "tests/control/operator.h"
 
 namespace tw::test {
 namespace {
@@ -248,6 +248,27 @@ TEST(Retention, OneWrongCalendarCostsNotEvenItsOwnCopy) {
   world.run_for(5s);
   EXPECT_TRUE(is<reply::Unavailable>(world.ask(homes[0], request::ReadResult{match})));
   EXPECT_FALSE(world.machine(homes[0]).disk.copies().at(match).expired());
+}
+
+TEST(Retention, TheEndingsOfExpiredResultsOutliveTheReplacementOfEveryRelay) {
+  constexpr std::size_t kEndings = 8000;
+  Operator world(cities(0, 3));
+  ASSERT_TRUE(world.all_catch_up());
+  // They are in the logs alone, as when their results have expired.
+  store::LogEndings old;
+  for (std::uint64_t number = 0; number < kEndings; ++number)
+    old.endings.push_back({.match = numbered_match(number), .reference = std::string(250, 'r')});
+  for (const RelayId id : world.running()) world.machine(id).disk.execute({{.task = old}});
+
+  ASSERT_EQ(world.roll_out(cities(0, 6)), 0U);
+  for (std::size_t site = 0; site < 3; ++site) {
+    ASSERT_TRUE(world.all_catch_up());
+    world.stop({kCities.at(site)});
+    ASSERT_EQ(world.roll_out(cities(site + 1, 6)), 0U);
+  }
+  Follower follower{world};
+  follower.follow_for(20s);
+  EXPECT_EQ(follower.ended.size(), kEndings);
 }
 
 TEST(Retention, TheFeedOutlivesShortPeriodsAndSaysWhenAReaderCameTooLate) {

@@ -36,6 +36,19 @@ std::span<const RelayId> keepers_of(const Homes& homes) {
   return relays.first(std::min(relays.size(), kKeepersMax));
 }
 
+bool EndingsFeed::is_whole() const {
+  return is_keeper(context_.self) && std::ranges::all_of(context_.mesh->relays, [&](const Relay& relay) {
+           return relay.id == context_.self || relay.entry || read_through_.contains(relay.id) ||
+                  watch_.is_lost(relay.id);
+         });
+}
+
+bool EndingsFeed::is_caught_up() const {
+  // A large mesh's log can take days to copy, and two keepers that have it are enough.
+  const auto stands_in = [&](RelayId keeper) { return !watch_.is_lost(keeper); };
+  return !is_keeper(context_.self) || is_whole() || std::ranges::count_if(whole_keepers_, stands_in) >= 2;
+}
+
 void EndingsFeed::on(RelayId from, const ReadLog& read) {
   store::ReadEndings task{.after = read.after, .limit = read.limit};
   if (read.for_backend) {
@@ -49,7 +62,7 @@ void EndingsFeed::on(RelayId from, const ReadLog& read) {
     auto* const page = std::get_if<EndingsPage>(&answer);
     if (page == nullptr) return;
     page->end.relay = context_.self;
-    context_.send(from, LogRead{question, std::move(*page)});
+    context_.send(from, LogRead{question, std::move(*page), is_keeper(from) && is_whole()});
   });
 }
 
@@ -67,7 +80,12 @@ void EndingsFeed::on(RelayId from, LogRead read) {
   const LogMark after = entry->second.after;
   EndingsPage& page = read.page;
   const bool partial = page.trimmed || page.partial;
-  if (page.end == after && (partial_ || !partial)) return void(pulls_.erase(entry));
+  whole_keepers_.erase(from);
+  if (read.whole) whole_keepers_.insert(from);
+  if (page.end == after && (partial_ || !partial)) {
+    read_through_.insert(from);
+    return void(pulls_.erase(entry));
+  }
 
   entry->second.give_up_at = kNever;
   context_.on_disk(
@@ -78,13 +96,17 @@ void EndingsFeed::on(RelayId from, LogRead read) {
         if (mark == nullptr) return;
         marks_[from] = *mark;
         partial_ |= partial;
-        if ((again || *mark != end) && !is_refilling()) pull(from);
+        if (!again && *mark == end) {
+          read_through_.insert(from);
+        } else if (!is_refilling()) {
+          pull(from);
+        }
       });
 }
 
 void EndingsFeed::beat() {
   std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
-  if (std::ranges::count(keepers_of(context_.homes), context_.self) == 0 || is_refilling()) return;
+  if (!is_keeper(context_.self) || is_refilling()) return;
 
   const std::vector<Relay>& relays = context_.mesh->relays;
   if (turn_ >= relays.size()) {

@@ -2,10 +2,11 @@
 //
 // A home logs an ending in the same transaction as the result. A few relays on different sites, the keepers,
 // pull every relay's log into their own, where repeats fall away. Nothing waits for a keeper, and any one
-// of them can be rebuilt from the homes.
+// of them can be rebuilt from the others' logs. Repair does not carry the endings of expired results.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/peers/watch.h"
 
@@ -24,8 +25,16 @@ class EndingsFeed {
   void start_over() {
     marks_.clear();
     partial_ = false;
+    homes_changed();
+  }
+  void homes_changed() {
+    read_through_.clear();
+    whole_keepers_.clear();
   }
   void beat();
+
+  /// As far as it depends on us, the feed would lose nothing with the relays of any one site.
+  [[nodiscard]] bool is_caught_up() const;
 
  private:
   struct Pull {
@@ -35,6 +44,11 @@ class EndingsFeed {
   };
 
   void pull(RelayId source);
+  [[nodiscard]] bool is_keeper(RelayId relay) const {
+    return std::ranges::count(keepers_of(context_.homes), relay) != 0;
+  }
+  /// We are a keeper, and have been to the end of the log of every relay that is up.
+  [[nodiscard]] bool is_whole() const;
   /// Repair is then logging endings in the order of their ids, at a small part of what pulling them would
   /// write.
   [[nodiscard]] bool is_refilling() const {
@@ -45,6 +59,8 @@ class EndingsFeed {
   const Watch& watch_;
   std::map<RelayId, LogMark> marks_;  ///< As our disk last gave them. It refuses a page from any other.
   std::map<RelayId, Pull> pulls_;
+  std::set<RelayId> read_through_;   ///< Since the homes last changed.
+  std::set<RelayId> whole_keepers_;  ///< As each last said.
   bool partial_ = false;  ///< Our disk has been told so.
   std::size_t turn_ = 0;  ///< In the mesh's relays.
   Instant round_at_ = kLongAgo;

@@ -43,8 +43,8 @@ PartDigests digests_of_parts(const IdRange& range, const std::vector<MatchId>& i
   return digests;
 }
 
-Repair::Repair(Context& context, const Watch& watch, std::function<void(const MatchId&)> on_birth)
-    : context_(context), watch_(watch), on_birth_(std::move(on_birth)) {
+Repair::Repair(Context& context, const Watch& watch, const EndingsFeed& feed, std::function<void(const MatchId&)> on_birth)
+    : context_(context), watch_(watch), feed_(feed), on_birth_(std::move(on_birth)) {
   start_over();
 }
 
@@ -113,7 +113,7 @@ bool Repair::has_done_what_it_can() const {
 }
 
 bool Repair::is_caught_up() const {
-  return has_done_what_it_can() && awaited().empty() && context_.custody.is_settled();
+  return has_done_what_it_can() && awaited().empty() && context_.custody.is_settled() && feed_.is_caught_up();
 }
 
 std::vector<RelayId> Repair::awaited() const {

@@ -12,6 +12,7 @@
 #include <map>
 #include <set>
 
+#include "control/endings/endings_feed.h"
 #include "control/peers/watch.h"
 #include "control/repair/request_window.h"
 
@@ -25,7 +26,7 @@ inline constexpr std::size_t kPageSlotsMax = 80;
 class Repair {
  public:
   /// `on_birth` is called for matches with no result that other relays know of, and this home may not.
-  Repair(Context& context, const Watch& watch, std::function<void(const MatchId&)> on_birth);
+  Repair(Context& context, const Watch& watch, const EndingsFeed& feed, std::function<void(const MatchId&)> on_birth);
 
   /// We can no longer vouch for what we hold: the homes have changed, or the disk was damaged.
   void start_over();
@@ -43,7 +44,8 @@ class Repair {
   [[nodiscard]] bool is_caught_up(Slot slot) const;
   /// Whether whatever we lack of any slot is with that slot's other homes.
   [[nodiscard]] bool lacks_only_what_homes_hold() const;
-  /// For all our slots, and with every relay that is up. And the mesh has absorbed every change of its file.
+  /// For all our slots, and with every relay that is up. And the mesh has absorbed every change of its file,
+  /// in the feed of endings too.
   [[nodiscard]] bool is_caught_up() const;
   /// If there is nothing left to do but wait for some relays that are down: those. Otherwise none.
   [[nodiscard]] std::vector<RelayId> awaited() const;
@@ -117,6 +119,7 @@ class Repair {
 
   Context& context_;
   const Watch& watch_;
+  const EndingsFeed& feed_;
   std::function<void(const MatchId&)> on_birth_;
   std::map<RelayId, Instant> due_at_;             ///< Every peer's next pass.
   std::set<std::pair<Instant, RelayId>> agenda_;  ///< The same in order of time, without those under way.
