@@ -61,8 +61,8 @@ class EndingsFeed {
   std::map<RelayId, Pull> pulls_;
   std::set<RelayId> read_through_;   ///< Since the homes last changed.
   std::set<RelayId> whole_keepers_;  ///< As each last said.
-  bool partial_ = false;  ///< Our disk has been told so.
-  std::size_t turn_ = 0;  ///< In the mesh's relays.
+  bool partial_ = false;             ///< Our disk has been told so.
+  std::size_t turn_ = 0;             ///< In the mesh's relays.
   Instant round_at_ = kLongAgo;
 };
 

@@ -43,7 +43,8 @@ PartDigests digests_of_parts(const IdRange& range, const std::vector<MatchId>& i
   return digests;
 }
 
-Repair::Repair(Context& context, const Watch& watch, const EndingsFeed& feed, std::function<void(const MatchId&)> on_birth)
+Repair::Repair(Context& context, const Watch& watch, const EndingsFeed& feed,
+               std::function<void(const MatchId&)> on_birth)
     : context_(context), watch_(watch), feed_(feed), on_birth_(std::move(on_birth)) {
   start_over();
 }

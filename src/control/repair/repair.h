@@ -26,7 +26,8 @@ inline constexpr std::size_t kPageSlotsMax = 80;
 class Repair {
  public:
   /// `on_birth` is called for matches with no result that other relays know of, and this home may not.
-  Repair(Context& context, const Watch& watch, const EndingsFeed& feed, std::function<void(const MatchId&)> on_birth);
+  Repair(Context& context, const Watch& watch, const EndingsFeed& feed,
+         std::function<void(const MatchId&)> on_birth);
 
   /// We can no longer vouch for what we hold: the homes have changed, or the disk was damaged.
   void start_over();
