@@ -35,3 +35,10 @@ would then have hidden verdicts again. It counts `Closed` messages instead: 32 w
 those that came 1.9 s or more after the last frame, which were just the ones at fault.
 
 `ReleasedClients.GetTheLastEventsOrAGapThoughTheyAreDeafAcrossTheEnd` shows what is left, and is expected to fail. Its client speaks as 0.4.0's does. Deaf for 4 s it gets every event, and deaf for 40 s it lacks 33 with no gap.
+
+**What a relay could still do.** Read against 0.4.0: events, gaps and verdicts reach its game only from the tail of a frame that becomes its newest, and that is shown as a `FRAME` too. A frame that repeats the client's own view would need
+that view's head, which the client never sends. That leaves two ways, and neither was built.
+
+- Keep every audience's final view with the result, up to 512 KiB, and have any relay make frames of it. That changes what is stored, repaired and expired.
+- Say "saved" only to a client that has shown that it lacks nothing. A `Where` shows nothing, so every relay would have to stop answering it as 0.4.0's protocol page says. The client would then close as `UNREACHABLE` after
+  two minutes, with no result. That would be every released player who timed out before the end, since each lacks at least the event of its own time-out.

@@ -21,6 +21,21 @@ constexpr Duration kHeadStartMax = 80ms;
 constexpr Duration kHeadStartStep = 20ms;
 constexpr int kHeadStartDecay = 32;
 
+/// Events go first from when they are this old on a full path, until it has not been full for a while.
+constexpr Duration kFirstFromAge = 1s;
+constexpr Duration kFirstFor = 20s;
+/// But not once they are this old, since the path is then too thin for them even so.
+constexpr Duration kFirstUntilAge = 8s;
+/// Nor while the client acknowledges none.
+constexpr Duration kEventsIdleMax = 1s;
+/// They go at this many hundredths of the rate at which they were emitted, or at half the frames' rate if
+/// that is more.
+constexpr std::int64_t kFirstPercent = 150;
+constexpr std::int64_t kFirstRateMin = 4'000;
+constexpr std::int64_t kEventsSampled = down::EventBatch::kUsualCount;
+/// A full path has no room to repeat all that follows a hole. A repeat is doubled if the hole was longer.
+constexpr std::int64_t kFirstRepeatCount = 28;
+
 down::EventBatch batch_of(const EventFeed::Source& source, EventNumber from, EventNumber until,
                           BatchSize size) {
   const Tick holder_since = source.ledger.tenure(source.player).tick;
@@ -30,6 +45,13 @@ down::EventBatch batch_of(const EventFeed::Source& source, EventNumber from, Eve
     return one.event.tick >= holder_since &&
            audience.index == (audience.scope == TW_SCOPE_TEAM ? source.team : source.player);
   });
+}
+
+/// Of one that is remembered. It is a tick at least.
+Duration age_of(const EventFeed::Source& source, EventNumber number) {
+  const Ledger& ledger = source.ledger;
+  return Duration{1s} * (ledger.sealed() + 1 - ledger.events()[number - ledger.oldest_event()].event.tick) /
+         source.tick_rate;
 }
 
 Duration patience(const EventFeed::Source& source) {
@@ -75,10 +97,47 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
 }
 
 std::size_t EventFeed::send_apart(const Source& source, const Send& send, Instant now) {
+  // On a full path the frames are skipped until it has carried this, so they get their share as well.
+  const std::int64_t rate = source.path.rate_limit() > 0 ? source.path.rate_limit() : kApartRateMax;
+  const Duration span = std::min(now - std::exchange(apart_at_, now), kBurstMax);
+  const auto budget = static_cast<std::size_t>(std::min(rate, kApartRateMax) * span / 1s);
+  return send_due(source, send, budget, source.confirmed - next_, now);
+}
+
+bool EventFeed::go_first(const Source& source, Instant now) {
+  if (std::exchange(last_next_, next_) != next_) progressed_at_ = now;
+  if (now >= progressed_at_ + kEventsIdleMax || next_ < source.ledger.oldest_event()) return false;
+  const Duration age = age_of(source, next_);
+  const bool is_full = source.path.rate_limit() > 0 || source.path.is_stalled();
+  if (is_full && (age > kFirstFromAge || now < first_until_)) first_until_ = now + kFirstFor;
+  return now < first_until_ && age < kFirstUntilAge;
+}
+
+std::size_t EventFeed::send_first(const Source& source, const Send& send, Instant now) {
+  const std::int64_t owed = source.confirmed - next_;
+  const auto sample = source.ledger.events().subspan(next_ - source.ledger.oldest_event(), kEventsSampled);
+  std::int64_t sample_bytes = 0;
+  for (const Ledger::Event& one : sample) sample_bytes += static_cast<std::int64_t>(wire_bytes(one.event));
+  const std::int64_t emitted = Duration{1s} * (sample_bytes * owed / kEventsSampled) / age_of(source, next_);
+  const std::int64_t rate =
+      std::clamp(std::max<std::int64_t>(emitted * kFirstPercent / 100, source.path.rate_limit() / 2),
+                 kFirstRateMin, kApartRateMax);
+  credit_ = std::min<std::int64_t>(credit_, 0) +
+            rate * std::min(now - std::exchange(apart_at_, now), kBurstMax) / 1s;
+  if (credit_ <= 0) return 0;
+  const std::int64_t repeat_max = std::max(next_ == repeat_end_ ? 2 * repeated_count_ : 0, kFirstRepeatCount);
+  const std::size_t bytes = send_due(source, send, static_cast<std::size_t>(credit_), repeat_max, now);
+  credit_ -= static_cast<std::int64_t>(bytes);
+  return bytes;
+}
+
+std::size_t EventFeed::send_due(const Source& source, const Send& send, std::size_t budget,
+                                std::int64_t repeat_max, Instant now) {
   const EventNumber first = std::clamp(source.ledger.oldest_event(), next_, source.confirmed);
   if (now >= due_at_ && repeat_from_ >= repeat_end_ && first < due_end_) {
     repeat_from_ = first;
-    repeat_end_ = due_end_;
+    repeated_count_ = std::min(due_end_ - first, repeat_max);
+    repeat_end_ = first + repeated_count_;
     vain_repeats_ = std::exchange(last_hole_, first) == first ? vain_repeats_ + 1 : 0;
     if (vain_repeats_ % kVainRepeatsMax == 0 && vain_repeats_ != 0 && size_step_ + 1U < kApartBytes.size()) {
       ++size_step_;
@@ -91,10 +150,6 @@ std::size_t EventFeed::send_apart(const Source& source, const Send& send, Instan
   repeat_from_ = std::max(repeat_from_, first);
   sent_end_ = std::max(sent_end_, first);
 
-  // On a full path the frames are skipped until it has carried this, so they get their share as well.
-  const std::int64_t rate = source.path.rate_limit() > 0 ? source.path.rate_limit() : kApartRateMax;
-  const Duration span = std::min(now - std::exchange(apart_at_, now), kBurstMax);
-  const auto budget = static_cast<std::size_t>(std::min(rate, kApartRateMax) * span / 1s);
   std::size_t bytes = 0;
   const auto send_from = [&](EventNumber& from, EventNumber until) {
     while (from < until && bytes <= budget) {

@@ -22,6 +22,7 @@ class EventFeed {
     bool final = false;
     FrameNumber frame{};         ///< The match's numbers for its newest,
     FrameNumber acknowledged{};  ///< and for the newest that the client is known to have.
+    std::int64_t tick_rate = 0;
   };
   /// Returns the bytes that it took.
   using Send = std::function<std::size_t(down::Events)>;
@@ -40,8 +41,15 @@ class EventFeed {
   [[nodiscard]] bool owes_apart(EventNumber confirmed) const { return apart_ && is_far_behind(confirmed); }
   /// Sends what is due. Returns the bytes.
   std::size_t send_apart(const Source& source, const Send& send, Instant now);
+  /// Whether those that are owed have fallen behind on a full path. They then go by send_first() on every
+  /// tick, ahead of its frame if it has one, and at a pace of their own.
+  [[nodiscard]] bool go_first(const Source& source, Instant now);
+  std::size_t send_first(const Source& source, const Send& send, Instant now);
 
  private:
+  /// Sends batches until they exceed the budget. One repeat is of `repeat_max` events at most.
+  std::size_t send_due(const Source& source, const Send& send, std::size_t budget, std::int64_t repeat_max,
+                       Instant now);
   /// The bytes that a large batch may have now, or 0.
   [[nodiscard]] std::size_t large_allowance(const Source& source, Instant now);
   [[nodiscard]] bool is_far_behind(EventNumber confirmed) const {
@@ -72,6 +80,12 @@ class EventFeed {
   Instant resized_at_ = kLongAgo;
   std::optional<EventNumber> last_hole_;
   unsigned vain_repeats_ = 0;  ///< Of that one.
+
+  EventNumber last_next_;  ///< `next_`, when it was last seen to have risen.
+  Instant progressed_at_ = kLongAgo;
+  Instant first_until_ = kLongAgo;
+  std::int64_t credit_ = 0;          ///< Bytes that may still go first, or if negative, that went too soon.
+  std::int64_t repeated_count_ = 0;  ///< In the last repeat.
 };
 
 }  // namespace tw

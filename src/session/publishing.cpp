@@ -69,6 +69,10 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
     const Path path = session.detour.value_or(session.path);
     const bool has_room = downlink_.has_room(path, match_);
+    const bool owes_events = session.events.owes_apart(committed.next_event);
+    const bool events_first = has_room && owes_events && session.events.go_first(events_for(player), now);
+    // The frames' controller is not told of these. It finds the path that much thinner.
+    if (events_first) bytes += session.events.send_first(events_for(player), event_sender(path), now);
     if (const ByteView again = has_room ? streams_.repeat(player, now) : ByteView{}; !again.empty()) {
       session.detour.reset();
       downlink_.send(path, again, {}, terms.lease_end);
@@ -90,8 +94,8 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     streams_.sent(player, *shape, size + kPacketHeaderBytes, now);
     streams_.keep_for_repeats(player, *shape, *body, tail);
     bytes += size;
-    if (session.events.owes_apart(committed.next_event)) [[unlikely]] {
-      const std::size_t apart = send_events_apart(player, path, now);
+    if (owes_events && !events_first) [[unlikely]] {
+      const std::size_t apart = session.events.send_apart(events_for(player), event_sender(path), now);
       if (apart != 0) streams_.sent_apart(player, apart, now);
       bytes += apart;
     }
@@ -162,16 +166,16 @@ ByteView Sessions::encode_tail(PlayerIndex player, const FrameBodies::Shape& sha
 EventFeed::Source Sessions::events_for(PlayerIndex player) const {
   const Gate::Mark& committed = referee_.gate().committed();
   return {referee_.ledger(),           committed.next_event, player,           setup_.players[player].team,
-          streams_.controller(player), committed.concluded,  bodies_.number(), streams_.acknowledged(player)};
+          streams_.controller(player), committed.concluded,  bodies_.number(), streams_.acknowledged(player),
+          referee_.clock().tick_rate};
 }
 
-std::size_t Sessions::send_events_apart(PlayerIndex player, const Path& path, Instant now) {
-  const auto send = [&](down::Events events) {
+EventFeed::Send Sessions::event_sender(const Path& path) {
+  return [this, &path](down::Events events) {
     const ByteView message = scratch_.tail(down::Message{std::move(events)});
     downlink_.send(path, {}, message, kNever);
     return DownHeader::datagram_bytes(message.size()) + kPacketHeaderBytes;
   };
-  return sessions_[player].events.send_apart(events_for(player), send, now);
 }
 
 void Sessions::tell(const Path& path, const down::Message& message) {
@@ -225,7 +229,8 @@ void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
       tell_final_state(player);
     }
     session.told_end_at = now;
-    if (frameless && referee_.knows_the_events()) send_events_apart(player, session.path, now);
+    if (frameless && referee_.knows_the_events())
+      session.events.send_apart(events_for(player), event_sender(session.path), now);
     tell(session.path, down::Reckoning::of(ledger.settlement(), player));
     tell(session.path,
          down::Closed::saved(ledger.ending()->reason, ledger.ending()->final_tick, *ledger.outcome()));

@@ -155,8 +155,8 @@ class Sessions {
   [[nodiscard]] ByteView encode_tail(PlayerIndex player, const FrameBodies::Shape& shape,
                                      std::size_t body_bytes, Instant now);
   [[nodiscard]] EventFeed::Source events_for(PlayerIndex player) const;
-  /// Returns the bytes sent.
-  std::size_t send_events_apart(PlayerIndex player, const Path& path, Instant now);
+  /// The path must outlive it.
+  [[nodiscard]] EventFeed::Send event_sender(const Path& path);
   [[nodiscard]] Ledger::Tenure held_from(PlayerIndex player) const {
     return referee_.ledger().tenure(player);
   }

@@ -51,6 +51,19 @@ TEST(ManyEvents, AllComeOnALineThatHasLittleRoomToSpare) {
   expect_every_event(story, match, 16);
 }
 
+TEST(ManyEvents, AllComeOnALineThatTheFramesAloneWouldFill) {
+  for (const auto& [per_tick, kbit_s] : {std::pair{8U, 1000.0}, {32U, 2000.0}}) {
+    SCOPED_TRACE(per_tick);
+    const QuirkyGame game({.events_per_tick = per_tick, .event_bytes = TW_EVENT_BYTES_MAX});
+    Layout layout = region();
+    layout.rules.ballast_bytes = 6000;
+    Story story(layout);
+    Fixture& match = story.play(one_player_on({.delay = 25ms, .down_kbit_s = kbit_s}));
+    story.run_for(25s);
+    expect_every_event(story, match, per_tick);
+  }
+}
+
 TEST(ManyEvents, AllComeToANewcomerAfterItsFirstGap) {
   const QuirkyGame game(kBusiest);
   Story story;
