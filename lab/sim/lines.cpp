@@ -53,6 +53,28 @@ double frames_affordable(const World& world, const Fixture& match, std::span<con
   return std::max(share, std::min(kThinnedFramesMin, world.layout.rules.tick_rate / 3.0));
 }
 
+/// By the shortest way that is open to the player, whichever it has chosen.
+Duration round_trip_of(const World& world, const Fixture& match, std::size_t player) {
+  const Entrant& entrant = match.plan().entrants[player];
+  const Place authority = world.place_of(match.authority());
+  if (match.plan().entries.empty())
+    return entrant.access.base_round_trip() + entrant.place.round_trip_to(authority);
+  Duration least = 1h;
+  for (const auto& machine : world.machines) {
+    const Place entry = world.place_of(machine->node());
+    if ((match.ways_in(player) >> machine->node() & 1) != 0)
+      least = std::min(least, entrant.place.round_trip_to(entry) + entry.round_trip_to(authority));
+  }
+  return entrant.access.base_round_trip() + least;
+}
+
+/// A long round trip gets every second or third frame, as docs/client.md says.
+double frames_due(std::uint32_t tick_rate, Duration round_trip) {
+  const double ticks = to_seconds(round_trip) * tick_rate;
+  const int stride = round_trip > 560ms || ticks > 39 ? 3 : round_trip > 280ms || ticks > 24 ? 2 : 1;
+  return static_cast<double>(tick_rate) / stride;
+}
+
 Service mean_of(std::span<const Service> windows) {
   Service mean = windows.front();
   for (const auto field : {&Service::bytes_per_s, &Service::frames_per_s, &Service::down_bytes_per_s}) {
@@ -63,25 +85,36 @@ Service mean_of(std::span<const Service> windows) {
   return mean;
 }
 
+/// A budget thins a young match until its relay has learnt which frames go to other relays and cost it
+/// nothing. Traffic may grow as the frames come back.
+double thinned_by(const World& world, const Service& before, const Service& now) {
+  const double had = std::reduce(before.frames_per_s.begin(), before.frames_per_s.end());
+  const double has = std::reduce(now.frames_per_s.begin(), now.frames_per_s.end());
+  return world.layout.egress_bytes_per_s > 0 && had > 0 ? std::max(has / had, 1.0) : 1;
+}
+
 /// What is not back to how it was, if anything.
 std::optional<std::string> shortfall(const World& world, const std::optional<Service>& before,
                                      const Service& now) {
+  const std::uint32_t tick_rate = world.layout.rules.tick_rate;
   std::size_t index = 0;
   for (const auto& fixture : world.fixtures) {
     // A match that is over or lost has its players and its homes asking after it.
     if (!fixture->is_created() || !fixture->watchdog().expects_play()) return std::nullopt;
     const double affordable = frames_affordable(
         world, *fixture, std::span(now.frames_per_s).subspan(index, fixture->players.size()), now);
-    for (const auto& player : fixture->players) {
-      const double had =
-          before ? before->frames_per_s[index] : kTicksWithFrames * world.layout.rules.tick_rate;
+    for (std::size_t place = 0; const auto& player : fixture->players) {
+      const double had = before ? before->frames_per_s[index] : kTicksWithFrames * tick_rate;
       const double has = now.frames_per_s[index++];
-      if (player->is_playing() && has < kFramesRegained * std::min(had, affordable))
+      const double due = frames_due(tick_rate, round_trip_of(world, *fixture, place++));
+      if (player->is_playing() && has < kFramesRegained * std::min({had, affordable, due}))
         return fmt::format("player node {} gets {:.0f} frames a second, and had {:.0f}", player->node(), has,
                            had);
     }
   }
-  if (!before || now.all_bytes_per_s() <= kTrafficRegained * before->all_bytes_per_s()) return std::nullopt;
+  if (!before ||
+      now.all_bytes_per_s() <= kTrafficRegained * thinned_by(world, *before, now) * before->all_bytes_per_s())
+    return std::nullopt;
   return fmt::format("{:.0f} bytes a second are sent, where {:.0f} were", now.all_bytes_per_s(),
                      before->all_bytes_per_s());
 }
