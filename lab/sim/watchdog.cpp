@@ -107,8 +107,9 @@ void Watchdog::look() {
 
   if (std::exchange(lone_fault_, world_.lone_fault_since()) != lone_fault_) {
     for (std::size_t i = 0; i < must_resume_.size(); ++i) {
-      must_resume_[i] =
-          lone_fault_ && was_fit_ && last_progress(*fixture_.players[i]) + kLately > *lone_fault_;
+      const Player& player = *fixture_.players[i];
+      must_resume_[i] = lone_fault_ && was_fit_ && player.has_found_match() &&
+                        last_progress(player) + kLately > *lone_fault_;
     }
     world_.tally.lone_faults += std::ranges::count(must_resume_, true) > 0 ? 1 : 0;
   }
