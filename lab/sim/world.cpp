@@ -139,6 +139,12 @@ bool World::restart_relays() {
   return std::ranges::none_of(machines, &Machine::is_draining);
 }
 
+void World::end_unplayed_matches(Machine& via) {
+  for (const MatchId& match : led_) {
+    if (fixture_of(match) == nullptr) via.ask(request::End{match}, [](const Reply& /*reply*/) {});
+  }
+}
+
 void World::conclude() {
   on_report = nullptr;
   lone_fault_since_.reset();
@@ -154,7 +160,10 @@ void World::conclude() {
 
   const bool all_saved = std::ranges::all_of(fixtures, [](const auto& match) { return !!match->result(); });
   const Duration patience = kDrainMax + (all_saved ? Duration{} : kOrphanWait);
-  run_until([&] { return restart_relays(); }, patience);
+  for (Duration waited{}; waited < patience && !restart_relays(); waited += 1s) {
+    end_unplayed_matches(*machines[waited / 1s % machines.size()]);
+    run_until([&] { return restart_relays(); }, 1s);
+  }
   for (const auto& machine : machines) {
     if (machine->is_draining())
       failures.add("drain", "{} has not left {} ms after the end", machine->relay().name, to_ms(patience));
@@ -186,6 +195,7 @@ void World::reported(const Machine& machine, const Report& report) {
   if (const auto* leading = std::get_if<report::Leading>(&report)) {
     const Whereabouts& whereabouts = leading->whereabouts;
     rolls_.hear(machine, whereabouts);
+    led_.insert(whereabouts.match);
     if (Fixture* fixture = fixture_of(whereabouts.match))
       fixture->auditor().leads(post_of(machine.node()), whereabouts.epoch);
   }

@@ -130,9 +130,12 @@ class World : MachineObserver, Wiretap::Listener {
   [[nodiscard]] Auditor::Post post_of(Node relay) const;
   /// Restarts those that are down, and says whether no drain is left.
   bool restart_relays();
+  /// A repeated creation makes a match that nobody joins, and a drain may rightly wait for that too.
+  void end_unplayed_matches(Machine& via);
 
   Wiretap wiretap_;
   Rolls rolls_;
+  std::set<MatchId> led_;
   std::map<MatchId, Stored> stored_;
   std::map<MatchId, std::vector<EarlyAppend>> early_appends_;
   std::map<Node, Instant> lease_trusted_from_;
