@@ -19,6 +19,11 @@ constexpr Duration kQueueBegun = 5ms;
 /// the paths' own.
 constexpr Duration kShortQueueWait = 500ms;
 constexpr Duration kShortQueueMax = 1200ms;
+/// A queue that neither drains nor floods for so long may be a route that is a little longer than it was. So
+/// less is sent for a while, which would drain a real one. That excuses no more than a short queue in all.
+constexpr Duration kWaveringMax = 2s;
+constexpr Duration kWaveringTrial = 500ms;
+constexpr double kGainInTrial = 0.8;
 constexpr std::size_t kReviewsToStand = 3;
 /// With a shallow buffer only loss shows. One burst stays in the evidence for four reviews.
 constexpr double kLossTolerance = 0.04;
@@ -122,8 +127,10 @@ void LinkLimit::review(const Reading& reading, Instant now) {
     return back_off(reading, loss, now);
   spell_.reset();
   if (!tight_) slack_at_ = now;
+  const bool outlasted_trial =
+      wavered_for() > kWaveringMax + kWaveringTrial && own_.queueing + standing_queue() <= kQueueFull;
   // It has neither drained nor grown, though the limit has.
-  if (now - std::max(slack_at_, full_at_) > kShortQueueMax) {
+  if (outlasted_trial || now - std::max(slack_at_, full_at_) > kShortQueueMax) {
     own_.queueing += standing_queue();
     slack_at_ = now;
   }
@@ -244,6 +251,12 @@ void LinkLimit::advance(double demand, double sent, double loss) {
     limit_ = limit_probed_ > limit_ ? limit_probed_ : 0;
     if (limit_ == 0) untried_until_ = at(0).at + kUntriedMax;
   }
+}
+
+double LinkLimit::allowed() const {
+  const bool on_trial = wavered_for() > kWaveringMax && wavered_for() <= kWaveringMax + kWaveringTrial;
+  const double gained = limit_ * (on_trial ? std::min(gain_, kGainInTrial) : gain_);
+  return limit_ > 0 && probe_ ? std::max(gained, probe_->rate) : gained;
 }
 
 double LinkLimit::sure_limit() const {

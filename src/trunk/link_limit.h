@@ -42,9 +42,7 @@ class LinkLimit {
   /// The same, but for findings that are in doubt.
   [[nodiscard]] double sure_limit() const;
   /// The limit, less what a queue needs to drain. 0 with the limit. Frames go before a probe's padding.
-  [[nodiscard]] double allowed() const {
-    return limit_ > 0 && probe_ ? std::max(limit_ * gain_, probe_->rate) : limit_ * gain_;
-  }
+  [[nodiscard]] double allowed() const;
   /// The most that the link is known to carry.
   [[nodiscard]] double proven() const;
   [[nodiscard]] bool is_probing() const { return probe_.has_value(); }
@@ -111,6 +109,9 @@ class LinkLimit {
   [[nodiscard]] double rate_heard_of() const;
   [[nodiscard]] double weigh(const Evidence& evidence, std::uint64_t bytes_sent, Instant now);
   [[nodiscard]] Duration standing_queue() const;
+  [[nodiscard]] Duration wavered_for() const {
+    return tight_ ? at(0).at - std::max(slack_at_, flooded_at_) : Duration{};
+  }
   void back_off(const Reading& reading, double loss, Instant now);
   [[nodiscard]] bool is_futile(const Reading& reading, const Passage& passage, Instant now);
   void advance(double demand, double sent, double loss);

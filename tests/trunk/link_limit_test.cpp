@@ -123,6 +123,25 @@ TEST(LinkLimit, TakesDelayOrLossThatSendingLessDoesNotCureForThePathsOwn) {
   }
 }
 
+// It is never steady for long enough to show that sending less is futile, nor clear for long enough to be
+// excused as a short queue.
+TEST(LinkLimit, ALongerRouteThatWaversAboutAFullLinksQueueKeepsNoLimit) {
+  Line line;
+  line.run_for(1s);
+  const auto waver_for = [&](Duration span) {
+    for (Duration time{}; time < span; time += 400ms) {
+      line.own_delay = 15ms;
+      line.run_for(150ms);
+      line.own_delay = 9ms;
+      line.run_for(250ms);
+    }
+  };
+  waver_for(6s);
+  EXPECT_GT(line.sent_share, 0.99);
+  waver_for(6s);
+  EXPECT_GT(line.sent_share, 0.99);
+}
+
 TEST(LinkLimit, ASlightlyLongerRouteDoesNotKeepALimitThatHasBeenLifted) {
   Line line;
   line.run_for(1s);
