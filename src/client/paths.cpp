@@ -299,7 +299,7 @@ void Paths::doubt_route(Instant arrived) {
 void Paths::take_echo(Path& path, const down::Echo& echo, Instant arrived) {
   const Duration rtt = std::chrono::microseconds{token_of(arrived) - (echo.token & ~kSentInTrouble)};
   if (rtt > kKeepaliveGap || arrived - rtt < authority_changed_at_) return;
-  if ((echo.token & kSentInTrouble) == 0) path.rtt.add(rtt);
+  if ((echo.token & kSentInTrouble) == 0 && !is_behind(path)) path.rtt.add(rtt);
   path.suspect = false;
   choose_primary(arrived);
 }

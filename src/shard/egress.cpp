@@ -1,5 +1,6 @@
 #include "shard/egress.h"
 
+#include "protocol/pieces.h"
 #include "shard/brief_forms.h"
 #include "shard/slices.h"
 
@@ -8,6 +9,13 @@ namespace {
 
 /// The most that a Bypass, its Down and one of the items add to the bytes that they carry, and a courier too.
 constexpr std::size_t kDownOverheadBytes = 46 + between::Carried::kOverheadBytes;
+/// A message is lost with any of its datagrams. So a bundle grows past this only for players who share a body
+/// that it has already.
+constexpr std::size_t kMixedBundleBytesMax = 3 * Piece::kBytesMax;
+
+bool is_same_way(const Path& a, const Path& b) {
+  return a.via == b.via && a.port == b.port && a.go_between == b.go_between;
+}
 
 }  // namespace
 
@@ -65,9 +73,11 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
     return;
   }
   const auto takes_it = [&](const Bundle& bundle) {
-    return bundle.way.via == path.via && bundle.way.port == path.port &&
-           bundle.way.go_between == path.go_between &&
-           bundle.items.size() + shared.size() + own.size() + kDownOverheadBytes <= Trunks::kMessageBytesMax;
+    if (!is_same_way(bundle.way, path)) return false;
+    const bool shares =
+        !shared.empty() && std::ranges::count(bundle.shared, shared.data(), &ByteView::data) != 0;
+    return bundle.items.size() + shared.size() + own.size() + kDownOverheadBytes <=
+           (shares ? Trunks::kMessageBytesMax : kMixedBundleBytesMax);
   };
   const std::span open = std::span(bundles_).first(bundle_count_);
   const auto position = static_cast<std::size_t>(std::ranges::find_if(open, takes_it) - open.begin());
@@ -85,6 +95,11 @@ void Egress::send(const Path& path, ByteView shared, ByteView own, Instant not_a
 }
 
 void Egress::send_down(Peer next, RelayId source, Peer target, between::Down down, Instant not_after) {
+  if (not_after == kNever || trunks.admits(next, Traffic::kFrames))
+    send_admitted(next, source, target, down, not_after);
+}
+
+void Egress::send_admitted(Peer next, RelayId source, Peer target, between::Down down, Instant not_after) {
   const auto message = [&] {
     return source == self_.relay && target == next ? between::Message{down}
                                                    : between::Bypass{source, target.relay, target.port, down};
@@ -93,18 +108,31 @@ void Egress::send_down(Peer next, RelayId source, Peer target, between::Down dow
   const Instant now = host_.now();
   if (source == self_.relay) down.sent_ms = between::Down::stamp_of(now);
   const auto units = (not_after - now) / between::Down::kLeaseUnit;
-  if (units <= 0 || !trunks.admits(next, Traffic::kFrames)) return;
+  if (units <= 0) return;
   down.lease_left = static_cast<std::uint8_t>(std::min<std::int64_t>(units, 0xff));
   trunks.send(next, encoder_(message()), not_after);
 }
 
 void Egress::finish(const MatchId& match) {
   const Instant not_after = std::exchange(bundles_not_after_, kNever);
-  for (Bundle& bundle : std::span(bundles_).first(std::exchange(bundle_count_, 0))) {
-    send_down(first_hop(bundle.way, match), self_.relay, {bundle.way.via, bundle.way.port},
-              {match, 0, bundle.items}, not_after);
+  const std::span open = std::span(bundles_).first(std::exchange(bundle_count_, 0));
+  for (Bundle& bundle : open) {
+    // The frames were made because the trunk had room. So it is asked again only after as much as one message
+    // can hold, or the first players' frames would keep the last players' off it.
+    std::size_t& admitted = std::ranges::find_if(open, [&](const Bundle& first) {
+                              return is_same_way(first.way, bundle.way);
+                            })->admitted_bytes;
+    const Peer next = first_hop(bundle.way, match);
+    if (admitted < bundle.items.size() && (not_after == kNever || trunks.admits(next, Traffic::kFrames)))
+      admitted = std::max(Trunks::kMessageBytesMax, bundle.items.size());
+    if (admitted < bundle.items.size()) continue;
+    admitted -= bundle.items.size();
+    send_admitted(next, self_.relay, {bundle.way.via, bundle.way.port}, {match, 0, bundle.items}, not_after);
+  }
+  for (Bundle& bundle : open) {
     bundle.shared.clear();
     bundle.items.clear();
+    bundle.admitted_bytes = 0;
   }
 }
 

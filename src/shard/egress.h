@@ -92,6 +92,7 @@ class Egress final : public Downlink {
     Path way;  ///< That of any of them.
     std::vector<ByteView> shared;
     Bytes items;
+    std::size_t admitted_bytes = 0;  ///< In the first of its way: what may yet go without asking the trunk.
   };
 
   /// A courier gets a Down as a go-between does, and so minds its lease.
@@ -102,6 +103,7 @@ class Egress final : public Downlink {
   [[nodiscard]] bool trunk_has_room(const Path& path, const MatchId& match) override {
     return trunks.admits(first_hop(path, match), Traffic::kFrames);
   }
+  void send_admitted(Peer next, RelayId source, Peer target, between::Down down, Instant not_after);
   void send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message);
 
   std::shared_ptr<const Mesh> mesh_;

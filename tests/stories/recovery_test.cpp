@@ -1,0 +1,36 @@
+// What kept frames or traffic from returning to normal once every fault had ended.
+#include "tests/stories/stage.h"
+
+namespace tw::sim {
+namespace {
+
+// It answers probes by itself, so for a while the way through it seems the shortest to its successor.
+TEST(Recovery, PlayersDoNotGoByWayOfADeposedAuthority) {
+  Story story({.sites = {{{0, 0}}, {{30, 0}}, {{30, 4}}}, .backbone = {.jitter = 200us}});
+  MatchPlan plan = wired(2);
+  plan.entrants[0].place = {0, 0};
+  plan.entrants[1].place = {27, 0};
+  Fixture& match = story.play(plan);
+  const Node deposed = match.authority();
+  fault::isolate(story, deposed, 2s, fault::From::kRelays);
+  story.run_for(3s);
+  ASSERT_NE(match.authority(), deposed);
+  const tw_client_stats stats = match.players[0]->stats();
+  EXPECT_EQ(stats.via_relay, stats.authority);
+}
+
+// Each frame is two datagrams, and so 4% of them should be lost.
+TEST(Recovery, PlayersBehindOneEntryDoNotLoseTheirFramesTogether) {
+  Layout layout{.sites = {{{0, 0}, 2, 1, 1}, {{0, 10}}, {{8, 8}}}, .backbone = {.loss_pct = 2}};
+  layout.rules = {.tick_rate = 30, .view_scope = TW_SCOPE_PLAYER, .ballast_bytes = 2500};
+  layout.rules.players_max = 16;
+  Story story(layout);
+  MatchPlan plan = wired(16);
+  plan.entries = {"a"};
+  plan.entrants[1].habits.late_by = 135ms;
+  const Player& player = *story.play(plan).players[0];
+  EXPECT_GE(story.during(5s, player).frames, 120U);
+}
+
+}  // namespace
+}  // namespace tw::sim
