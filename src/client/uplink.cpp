@@ -115,7 +115,8 @@ void Uplink::assess(Instant now) {
   follow_authority(now);
   follow_primary();
   if (controller_.rate_limit() > 0) paths_.put_off_survey(now);
-  if (paths_.is_held(now)) {
+  // A hold explains late frames, but not one that comes and still lacks inputs that are long overdue.
+  if (paths_.is_held(now) && !play_.is_hearing_overdue(play_.frame_at() - down::Hold::kPeriod)) {
     alarmed_at_ = kNever;
     return;
   }

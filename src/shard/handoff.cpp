@@ -64,6 +64,8 @@ const Standby* HandoffPolicy::heir(RelayId preferred) const {
   const Standby* best = nullptr;
   for (const Standby& standby : leader_.standbys()) {
     if (!membership_.is_counted_on(standby) || !leader_.is_proven_fit(standby) || standby.snapshot) continue;
+    // Its relay is sound again, so voters would wait in vain for a seat that is gone.
+    if (standby.asked <= standby.peer->restarted_at()) continue;
     if (best == nullptr || drawbacks(standby) < drawbacks(*best)) best = &standby;
   }
   return best;

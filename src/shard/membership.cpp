@@ -147,9 +147,15 @@ void Membership::notice_losses(Instant now) {
 /// stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
 void Membership::release_leavers(Instant now) {
   if (now - short_since_ <= timing::kRetryAfter) return;
-  for (const Standby& leaver : leader_.standbys()) {
+  // Every match lets the same relay go first, or two that drain together would each wait for the other.
+  std::vector<std::reference_wrapper<const Standby>> leavers;
+  std::ranges::copy_if(leader_.standbys(), std::back_inserter(leavers), [&](const Standby& standby) {
+    return standby.is_member() && (standby.condition.leaving || Seating::is_in(released_, standby.id)) &&
+           is_heard(standby);
+  });
+  std::ranges::sort(leavers, {}, [](const Standby& leaver) { return leaver.id.relay; });
+  for (const Standby& leaver : leavers) {
     const bool released = Seating::is_in(released_, leaver.id);
-    if (!leaver.is_member() || !(leaver.condition.leaving || released) || !is_heard(leaver)) continue;
     const auto stays = [&](SeatId seat) {
       const Standby* const other = leader_.find(seat);
       // The courier of one that needs it may be the very relay that leaves. And behind a long queue, a seat
