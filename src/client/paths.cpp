@@ -13,6 +13,8 @@ constexpr Duration kSuspectProbeGapMax = 1s;
 
 /// The way that costs least is watched while another is used, for the moment that it is as good again.
 constexpr Duration kPassedOverProbeGap = 1s;
+/// So is an entry relay that is this much nearer than the one in use.
+constexpr Duration kNearerEntry = 15ms;
 
 /// A survey waits this long after a change of authority, which has enough to do.
 constexpr Duration kSurveyDelay = 300ms;
@@ -199,7 +201,9 @@ Instant Paths::probe_due(const Path& path, Instant now) const {
     }
   }
   if (&path == primary_) return path.probed_at + kKeepaliveGap;
-  const bool passed_over = primary_ != nullptr && is_direct(path) && path.link.via() <= primary_->link.via();
+  if (primary_ == nullptr || path.link.via() > primary_->link.via()) return kNever;
+  const bool passed_over =
+      is_direct(path) || (!entries_.empty() && path.link.rtt() + kNearerEntry < primary_->link.rtt());
   return passed_over ? path.probed_at + kPassedOverProbeGap : kNever;
 }
 
