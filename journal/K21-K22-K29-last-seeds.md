@@ -76,3 +76,29 @@ Only every third frame stood alone, and those between leaned on one that was los
 **Cost.** A line that is stalled across a takeover is sent up to 19 kB, and a player with a long round trip a few more whole views.
 
 **Left.** For larger views the same would put hundreds of kilobytes into a stalled line, and the relay cannot tell that from a run of loss. `LongWait.WhenASuccessorsFirstLargeFramesAreLost` is expected to fail.
+
+## The seeds of 9f28892
+
+| Seeds | Cause | Cure | Test |
+|---|---|---|---|
+| 10798036 of 0.4.0 (K21) | The authority thought its link full, and sent `Hold` to players whom it no longer heard. That silences a client's alarm for 360 ms. The 60 scripted runs had no full link | A client heeds no hold once a frame has come that lacks inputs which were overdue by 120 ms. In 72 runs on nearly full links, the longest wait went from 1,927 ms to 602. Clients of 0.4 and earlier keep the fault | `InVain.PlayersAreNotHeld...` |
+| 23017051 (K21) | A match in trouble was handed to a standby that had died and restarted. Its relay answered pulses, so the voters waited out two lengths of support, 1.07 s | A seat that has owed an answer since before its relay restarted is no heir | `InVain.NobodyWaitsForAnHeir...` |
+| 23000094 | Two relays of three drained. Each match let one go, but not the same one, so each waited for the other until the matches ended | Leavers go in the order of their relays' numbers | `InVain.TwoRelaysThatDrain...` |
+| 23015990 (K29) | A deposed authority answered probes by itself. Once it knew better, those round trips made it the shortest way to its successor | Echoes by a relay that is behind the news are not timed | `Recovery.PlayersDoNotGoBy...` |
+| 28000441, 28020042 (K29) | All frames for one relay's players went as one message of up to 64 KiB, which is lost with any datagram. At 2% loss a player got 45 frames of 150 | A bundle takes another body only up to three datagrams. The trunk is still asked for room once in 64 KiB, or the last players would always lose | `Recovery.PlayersBehindOneEntry...` |
+| 23023531 (K29) | A clock that stood still made the trunks' least round trips 9 ms too short. With jitter that wavered about the 12 ms of a full link, so neither excuse for a path's own delay applied. A longer route does the same | After 2 s with no slack, a fifth less is sent for 500 ms. A queue that outlasts that is the paths' own, up to 12 ms in all | `LinkLimit.ALongerRouteThatWavers...` |
+| 44 with `--entries`, on a later commit (K29) | A player's near entry relay restarted while the match moved, and the client stayed on a far one until its next survey, 30 s on | An entry that is 15 ms nearer is probed once a second | `Recovery.APlayerReturns...` |
+
+**What failed.** Excusing a wavering queue with no trial made real queues longer, and `LinkLimit.FillsANarrowedLink...` failed: a link that is truly full wavers too.
+
+**Not mended.** Two drains still wait for each other if each is needed by a match that has only two seats, as in 23000094, or if they begin about 1.2 s apart. Seed 28020042 still had too few frames after the cure, for another player:
+4.4% loss on the trunk and 3.1% on its line, with frames that lean on keys which were not acknowledged.
+
+**Four checks were wrong.**
+
+| Seeds | The check | Now |
+|---|---|---|
+| 28010269, and 44 with `--entries` at 3207573 | It wanted 58 frames a second at 128 Hz, across round trips of 196 and 209 ms | It wants three quarters of what the documented thinning gives, on the shortest way by the layout |
+| 28020239 | Its baseline was taken while a budget thinned a young match to 19 frames a second, and 128 then cost "too much" | Under a budget, traffic may grow as the frames do |
+| 28000342 | A client that had started 80 ms before the fault was held to the second, for its predecessor had been playing | Only a client that has had a confirmed tick is |
+| 23000094 | It gave a drain 20 s while matches ran that the backend had never ended | The backend ends those too |
