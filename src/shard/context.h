@@ -65,16 +65,9 @@ struct ShardContext {
     return found != games.end() ? *found : nullptr;
   }
 
+  /// A private seat has the address of an entry relay, which passes its players on.
   [[nodiscard]] down::Route route(const MatchId& match, Epoch epoch, std::uint32_t revision,
-                                  RelayId authority, std::span<const RelayId> seats) const {
-    down::Route route{epoch, revision, authority};
-    for (const RelayId id : seats) {
-      const Relay* const relay = mesh().find(id);
-      if (relay == nullptr || std::ranges::count(route.seats, id, &down::SeatAddress::relay) != 0) continue;
-      route.seats.push_back({id, relay->address.plus_ports(relay->port_for(match))});
-    }
-    return route;
-  }
+                                  RelayId authority, std::span<const RelayId> seats) const;
 };
 
 }  // namespace tw

@@ -428,7 +428,8 @@ void Ingress::tell_route(LocalMatch& local) {
   for (Link* const link : local.links) tell(*link, route);
 }
 
-/// Every Route that goes down one of our links passes here. An entry relay keeps the seats to itself.
+/// Every Route that goes down one of our links passes here. An entry relay keeps the seats' addresses to
+/// itself.
 void Ingress::tell(Link& link, const down::Route& route) {
   const auto send = [&](down::Route told) {
     context_.egress.links.send(link, encode_into(encoded_, down::Message{std::move(told)}));
@@ -440,7 +441,15 @@ void Ingress::tell(Link& link, const down::Route& route) {
     link.offered_at = moment_.now;
     send({.authority = kNoRelay, .seats = ways_in_.to_offer(link.hello.match)});
   }
-  send({route.epoch, route.revision, route.authority});
+  // Once every seat is private, a client that went direct has nobody else to hear of them from.
+  std::vector<RelayId> seats(route.seats.size());
+  std::ranges::transform(route.seats, seats.begin(), &down::SeatAddress::relay);
+  const auto is_private = [&](RelayId id) {
+    const Relay* const relay = context_.mesh().find(id);
+    return relay == nullptr || relay->is_private;
+  };
+  if (!std::ranges::all_of(seats, is_private)) seats.clear();
+  send(context_.route(link.hello.match, route.epoch, route.revision, route.authority, seats));
   if (link.proven && moment_.now - link.heard < kReportWithin) ways_in_.report(link);
 }
 
