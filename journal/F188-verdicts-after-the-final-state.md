@@ -10,3 +10,6 @@
 The checker asks for no tick after the final one, and does not hold the last frame to verdicts that came with such a state.
 
 **Tests.** `FinalState.BringsEveryVerdictAndTheCloseThoughNoFrameCarriesIt` and `Strictness.NoTickIsOwedAfterTheFinalOne`. Both failed before.
+
+**A mistake in that fix,** found by a sweep of 6,000 seeds. It also refused open commands from the `Reckoning` before the close, in any match. A client that died in between and was reopened had that command's number given out again.
+Commands are answered by the authority, or at the close, as before.

@@ -54,10 +54,7 @@ void Client::update(Instant now) {
   read_at_ = now;
   if (phase_ == Phase::kClosed) return;
 
-  if (reckoning_ && is_exchanging() && !was_replaced()) {
-    play_.give_final_view(*reckoning_, now);
-    if (play_.is_over() && reckoning_->account) commands_.settle(*reckoning_->account, now, play_.events());
-  }
+  if (reckoning_ && is_exchanging() && !was_replaced()) play_.give_final_view(*reckoning_, now);
   advance_phase(now);
   if (const std::optional<tw_close_cause> cause = cause_to_close(now)) return close(*cause, now);
   paths_.set_searching(now >=
