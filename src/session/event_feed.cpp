@@ -21,10 +21,13 @@ constexpr Duration kHeadStartMax = 80ms;
 constexpr Duration kHeadStartStep = 20ms;
 constexpr int kHeadStartDecay = 32;
 
-/// Events go first from when they are this old on a full path, until it has not been full for a while.
-constexpr Duration kFirstFromAge = 1s;
+/// Events go first once they have fallen this much further behind on a full path, until it has not been full
+/// for a while.
+constexpr Duration kFirstFromLag = 1s;
 constexpr Duration kFirstFor = 20s;
-/// But not once they are this old, since the path is then too thin for them even so.
+/// A wide path that is long and lossy can seem full too. There they fall behind by going first, and go back.
+constexpr Duration kFirstLagMax = 3s;
+/// They do not go first once they are this old, since the path is then too thin for them even so.
 constexpr Duration kFirstUntilAge = 8s;
 /// Nor while the client acknowledges none.
 constexpr Duration kEventsIdleMax = 1s;
@@ -33,7 +36,8 @@ constexpr Duration kEventsIdleMax = 1s;
 constexpr std::int64_t kFirstPercent = 150;
 constexpr std::int64_t kFirstRateMin = 4'000;
 constexpr std::int64_t kEventsSampled = down::EventBatch::kUsualCount;
-/// A full path has no room to repeat all that follows a hole. A repeat is doubled if the hole was longer.
+/// A full path has no room to repeat all that follows a hole. A repeat is doubled if the hole was longer, or
+/// if more are owed than at the last.
 constexpr std::int64_t kFirstRepeatCount = 28;
 
 down::EventBatch batch_of(const EventFeed::Source& source, EventNumber from, EventNumber until,
@@ -109,7 +113,16 @@ bool EventFeed::go_first(const Source& source, Instant now) {
   if (now >= progressed_at_ + kEventsIdleMax || next_ < source.ledger.oldest_event()) return false;
   const Duration age = age_of(source, next_);
   const bool is_full = source.path.rate_limit() > 0 || source.path.is_stalled();
-  if (is_full && (age > kFirstFromAge || now < first_until_)) first_until_ = now + kFirstFor;
+  const bool was_first = now < first_until_;
+  least_age_ = std::min(least_age_, age);
+  const bool losing = age > least_age_ + (was_first ? kFirstLagMax : kFirstFromLag);
+  if (was_first && losing) {
+    first_until_ = kLongAgo;
+    least_age_ = age;
+  } else if (is_full && (was_first || losing)) {
+    first_until_ = now + kFirstFor;
+    if (!was_first) least_age_ = age;
+  }
   return now < first_until_ && age < kFirstUntilAge;
 }
 
@@ -125,7 +138,8 @@ std::size_t EventFeed::send_first(const Source& source, const Send& send, Instan
   credit_ = std::min<std::int64_t>(credit_, 0) +
             rate * std::min(now - std::exchange(apart_at_, now), kBurstMax) / 1s;
   if (credit_ <= 0) return 0;
-  const std::int64_t repeat_max = std::max(next_ == repeat_end_ ? 2 * repeated_count_ : 0, kFirstRepeatCount);
+  const bool widens = next_ == repeat_end_ || owed > owed_at_repeat_;
+  const std::int64_t repeat_max = std::max(widens ? 2 * repeated_count_ : 0, kFirstRepeatCount);
   const std::size_t bytes = send_due(source, send, static_cast<std::size_t>(credit_), repeat_max, now);
   credit_ -= static_cast<std::int64_t>(bytes);
   return bytes;
@@ -136,6 +150,7 @@ std::size_t EventFeed::send_due(const Source& source, const Send& send, std::siz
   const EventNumber first = std::clamp(source.ledger.oldest_event(), next_, source.confirmed);
   if (now >= due_at_ && repeat_from_ >= repeat_end_ && first < due_end_) {
     repeat_from_ = first;
+    owed_at_repeat_ = source.confirmed - first;
     repeated_count_ = std::min(due_end_ - first, repeat_max);
     repeat_end_ = first + repeated_count_;
     vain_repeats_ = std::exchange(last_hole_, first) == first ? vain_repeats_ + 1 : 0;

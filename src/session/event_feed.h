@@ -84,7 +84,9 @@ class EventFeed {
   EventNumber last_next_;  ///< `next_`, when it was last seen to have risen.
   Instant progressed_at_ = kLongAgo;
   Instant first_until_ = kLongAgo;
-  std::int64_t credit_ = 0;          ///< Bytes that may still go first, or if negative, that went too soon.
+  Duration least_age_{};     ///< Of the oldest that is owed, since they last began or ceased to go first.
+  std::int64_t credit_ = 0;  ///< Bytes that may still go first, or if negative, that went too soon.
+  std::int64_t owed_at_repeat_ = 0;
   std::int64_t repeated_count_ = 0;  ///< In the last repeat.
 };
 

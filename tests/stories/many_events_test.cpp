@@ -1,5 +1,6 @@
 // A game may emit 32 events a tick, and whoever is present gets them all.
 #include "lab/sim/onlooker.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
 
 namespace tw::sim {
@@ -62,6 +63,17 @@ TEST(ManyEvents, AllComeOnALineThatTheFramesAloneWouldFill) {
     story.run_for(25s);
     expect_every_event(story, match, per_tick);
   }
+}
+
+TEST(ManyEvents, AllComeOnALineThatBuffersLessThanOneFrame) {
+  const QuirkyGame game({.events_per_tick = 5, .event_bytes = TW_EVENT_BYTES_MAX});
+  Layout layout = region();
+  layout.rules.ballast_bytes = 6000;
+  Story story(layout);
+  Fixture& match = story.play(one_player_on({.delay = 25ms, .loss_pct = 3, .down_kbit_s = 400}));
+  story.run_for(30s);
+  EXPECT_GT(match.players[0]->experience().game_events, 0U);
+  KNOWN_BUG("F177") EXPECT_EQ(match.players[0]->experience().gaps, 0U);
 }
 
 TEST(ManyEvents, AllComeToANewcomerAfterItsFirstGap) {
