@@ -36,5 +36,5 @@ A fleet keeps only its wired players' waits. A player's wait is only counted if 
 **A third pass.** A fleet saw a wait only if a new epoch ended it, so a match that waited for its paused authority, or never played again, passed. A part now keeps every wait of over a second that no new
 epoch ends, and the merge convicts it if the relay that led then had failed alone. A part's file is version 4. `StoppedMatch.*` has the cases. It has not run across machines.
 
-What is left has tests that are expected to fail: `Strictness.ARefusalOfAnInputThatWasOnTime...`, `Strictness.TheWholeWindowIsOwed...` and `StoppedMatch.IsAViolationWhateverItsPlayersLines`. To convict any would be a guess.
-In a fleet, an input that left in time may really have been lost, a gated epoch's ticks may really have been due sooner, and a wait on a rough line may be the line's own.
+A gated epoch's clock is now read off its inputs (F194). What is left has tests that are expected to fail: `Strictness.ARefusalOfAnInputThatWasOnTime...` and `StoppedMatch.IsAViolationWhateverItsPlayersLines`. To convict any would be a guess.
+In a fleet, an input that left in time may really have been lost, and a wait on a rough line may be the line's own.

@@ -43,26 +43,27 @@ void check_player(const Facts& facts, const MatchClocks& clocks, const history::
       continue;
     }
     const Tick stamp = input.input.stamp;
-    const std::optional<Instant> was_due = clocks.due(succession.previous_epoch, stamp);
-    const std::optional<Instant> is_due = clocks.due(succession.epoch, stamp);
     const bool lost = input.verdict->fate == Fate::kTooLate || input.verdict->fate == Fate::kMoved;
     const std::optional<Instant> arrival =
         lost ? arrival_of(facts, player, seq, succession.relay) : std::nullopt;
-    const bool known = !lost || (was_due && is_due && arrival);
+    const std::optional<Instant> was_due =
+        arrival ? clocks.earliest_due(succession.previous_epoch, stamp) : std::nullopt;
+    const bool known = !lost || (was_due && clocks.knows(succession.epoch));
     ++notebook.counts(known).inherited_inputs;
     if (!known || !lost) continue;
 
-    const bool may_be_closed = *was_due + kRewindWindow - kClockSlack <= succession.log_ended_by ||
+    const bool may_be_closed = *was_due + kRewindWindow <= succession.log_ended_by ||
                                stamp + facts.window() <= clocks.newest_head(succession.previous_epoch);
     // A successor whose clock ran ahead of its predecessor's would have cut the window short.
-    const Duration lateness = *arrival - std::max(*was_due, *is_due);
-    if (may_be_closed || lateness >= kRewindWindow - kClockSlack) continue;
+    const Instant is_due = clocks.earliest_due(succession.epoch, stamp).value_or(*was_due);
+    const Duration lateness = *arrival - std::max(*was_due, is_due);
+    if (may_be_closed || lateness >= kRewindWindow) continue;
     ++notebook.counts(true).window_losses;
     notebook.broken(
         Promise::kWindow,
         "player {}'s seq {} reached the authority of epoch {} {} ms after tick {} was due, and lost "
         "its tick, though the inherited log cannot have closed it",
-        player, seq, succession.epoch, to_ms(lateness), stamp);
+        player, seq, succession.epoch, to_ms(lateness - kClockSlack), stamp);
   }
 }
 

@@ -48,16 +48,19 @@ class WindowCheck {
   /// Only if one epoch spans the input's whole life is it known which authority decided it.
   bool check_timely(const InputFact& input) {
     const Epoch epoch = input.submitted_after.epoch;
-    const std::optional<Instant> due = clocks_.due(epoch, input.input.stamp);
-    if (!due || !input.surely_delivered || !input.judged_with || input.judged_with->epoch != epoch)
+    if (!clocks_.knows(epoch) || !input.surely_delivered || !input.judged_with ||
+        input.judged_with->epoch != epoch)
       return false;
+    if (is_justified(input)) return true;
     // A client stops repeating an input whose window has ended, and then those after it wait for it.
-    if (late_until_ > input.input.stamp + facts_.window() && !is_justified(input)) return false;
+    if (late_until_ > input.input.stamp + facts_.window()) return false;
+    const std::optional<Instant> due = clocks_.earliest_due(epoch, input.input.stamp);
+    if (!due) return false;
     const Duration lateness = *input.delivered - *due;
-    if (lateness < kRewindWindow - clocks_.slack(epoch) && !is_justified(input)) {
+    if (lateness < kRewindWindow) {
       notebook_.broken(Promise::kWindow,
                        "player {}'s seq {} was delivered {} ms after tick {} was due, yet not applied there",
-                       player_, seq_, to_ms(lateness), input.input.stamp);
+                       player_, seq_, to_ms(lateness - kClockSlack), input.input.stamp);
     }
     return true;
   }

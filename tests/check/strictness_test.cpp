@@ -29,6 +29,7 @@ struct Lot {
   bool limited = false;
   bool untimed = false;                    ///< As in a fleet, nobody knows when its datagrams arrive.
   std::optional<Duration> closes_after{};  ///< The last tick that it hears of is a broken game's final one.
+  Duration held{};                         ///< Every frame comes this long after its tick was due.
 };
 
 class Strictness : public testing::Test {
@@ -46,12 +47,12 @@ class Strictness : public testing::Test {
       if (now == kRefusedTick + 60 && lot.limited) diary.write(due(now), Delivered{seq});
       const auto is_silent = [&](const auto& span) { return span.first < now && now < span.second; };
       if (std::ranges::any_of(lot.silences, is_silent)) continue;
-      diary.write(due(now), Provisional{{1}, {now}});
+      diary.write(due(now) + lot.held, Provisional{{1}, {now}});
       if (now <= lot.ticks_to_confirm) continue;
-      diary.write(due(now), Confirmed{{now - lot.ticks_to_confirm}});
+      diary.write(due(now) + lot.held, Confirmed{{now - lot.ticks_to_confirm}});
       for (; judged.value < now - lot.ticks_to_confirm; ++judged) {
         const bool refused = lot.refused_after && judged.value + 1 == kRefusedTick;
-        diary.write(due(now),
+        diary.write(due(now) + lot.held,
                     Judged{judged, refused ? Verdict{Fate::kTooLate, 10} : Verdict{Fate::kApplied}});
       }
     }
@@ -63,7 +64,7 @@ class Strictness : public testing::Test {
 
   std::vector<std::string> complaints(const Lot& lot) {
     match_.diaries.clear();
-    play(0, {.ticks_to_confirm = lot.ticks_to_confirm});
+    play(0, {.ticks_to_confirm = lot.ticks_to_confirm, .held = lot.held});
     play(1, lot);
     Notebook notebook(match_.match);
     const Facts facts = gather_facts(match_, *game_, notebook);
@@ -88,9 +89,12 @@ TEST_F(Strictness, TheWindowIsJudgedToWithinFiveMilliseconds) {
   EXPECT_THAT(complaints({.refused_after = 146ms}), IsEmpty());
 }
 
-TEST_F(Strictness, FramesThatTheGateMayAllHaveHeldGiveARougherClock) {
-  EXPECT_THAT(complaints({.refused_after = 144ms, .ticks_to_confirm = 10}), IsEmpty());
-  EXPECT_THAT(complaints({.refused_after = 99ms, .ticks_to_confirm = 10}), testing::SizeIs(1));
+TEST_F(Strictness, FramesThatTheGateHeldDoNotMoveTheWindow) {
+  for (const Duration held : {0ms, 40ms, 275ms}) {
+    EXPECT_THAT(complaints({.refused_after = 144ms, .ticks_to_confirm = 10, .held = held}),
+                testing::SizeIs(1));
+    EXPECT_THAT(complaints({.refused_after = 146ms, .ticks_to_confirm = 10, .held = held}), IsEmpty());
+  }
 }
 
 TEST_F(Strictness, TheWindowIsJudgedJustAfterAFailure) {
@@ -137,7 +141,7 @@ TEST_F(Strictness, ARefusalOfAnInputThatWasOnTimeIsWrongHoweverLongItsVerdictTak
 
 TEST_F(Strictness, TheWholeWindowIsOwedThoughTheGateHeldEveryFrame) {
   const auto found = complaints({.refused_after = 120ms, .ticks_to_confirm = 10});
-  KNOWN_BUG("W3") EXPECT_THAT(found, testing::SizeIs(1));
+  EXPECT_THAT(found, testing::SizeIs(1));
 }
 
 TEST_F(Strictness, APlayerBehindAnEntryRelayOrAFullTrunkIsOwedTheSecondToo) {
