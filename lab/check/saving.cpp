@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "api/json.h"
 #include "lab/check/rules.h"
 
 namespace tw::check {
@@ -10,10 +11,15 @@ using Status = history::ResultAnswer::Status;
 /// An answer is timed by when it was asked for, and a "saved" may be given this much later.
 constexpr Duration kAnswerSlack = 5s;
 
+/// As the API gives it, with U+FFFD for bytes that are not UTF-8.
+std::string as_text(const std::string& outcome) {
+  return nlohmann::json::parse(api::to_text(outcome)).get<std::string>();
+}
+
 }  // namespace
 
 bool same_outcome(const std::string& one, const std::string& other) {
-  if (one == other) return true;
+  if (one == other || as_text(one) == other || one == as_text(other)) return true;
   const auto value = nlohmann::json::parse(one, nullptr, false);
   return !value.is_discarded() && value == nlohmann::json::parse(other, nullptr, false);
 }

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "game/module.h"
+#include "lab/check/rules.h"
 #include "lab/history/files.h"
 #include "lab/sim/witness/witness.h"
 #include "tests/base/scratch.h"
@@ -436,6 +437,13 @@ TEST_F(Checker, OrderCatchesSuchACorrectionThatNobodyAdmits) {
   entry(0, &Provisional::head, 100).view =
       view_at(100, [](const tw_input& input) { return input.player == 0 || input.seq < 88; });
   expect_broken(Promise::kOrder, "seq 88 at tick 90, which was then changed outside the window");
+}
+
+TEST(SameOutcome, AllowsForTheApisReplacementOfBytesThatAreNotUtf8) {
+  EXPECT_TRUE(same_outcome("Jos\xe9 won", "Jos\xef\xbf\xbd won"));
+  EXPECT_TRUE(same_outcome("Jos\xef\xbf\xbd won", "Jos\xe9 won"));
+  EXPECT_FALSE(same_outcome("Jos\xe9 won", "Jos\xef\xbf\xbd lost"));
+  EXPECT_FALSE(same_outcome("Jos\xe9 won", "Jos\xe8 won"));
 }
 
 TEST_F(Checker, SavedCatchesAWrongOutcome) {
