@@ -6,6 +6,8 @@
 #include "game/module.h"
 #include "games/skyline_brawl/brawl.h"
 
+#include "game/guard.h"
+
 namespace tw::bench {
 
 PlainGame PlainGame::brawl() {
@@ -55,7 +57,10 @@ InputTape record_inputs(const PlainGame& game) {
       // Like the lab's bots, those of a game that has none of its own send four arbitrary bytes.
       Bytes& input = tape[tick - 1][player] = Bytes(TW_INPUT_BYTES_MAX, static_cast<std::uint8_t>(tick));
       const tw_bot_turn turn{view.data(), tick, tick + 1, player, player, memories[player].data()};
-      input.resize(table.bot != nullptr ? table.bot(&turn, input.data()) : 4);
+      std::uint32_t size = 4;
+      if (table.bot != nullptr && !guarded("bot", [&] { size = table.bot(&turn, input.data()); }))
+        throw std::runtime_error("the game broke: " + guarded_call_failure());
+      input.resize(std::min<std::uint32_t>(size, TW_INPUT_BYTES_MAX));
       match.take(player, input);
     }
   }

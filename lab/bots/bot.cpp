@@ -4,6 +4,8 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "game/guard.h"
+
 namespace tw::lab {
 namespace {
 
@@ -207,7 +209,10 @@ InputBytes Bot::choose_input(Instant now, Tick stamp) {
     std::memcpy(input.data.data(), &noise, input.size);
   } else if (tw_client_screen(client_.get(), local_ns(now), &screen) != 0) {
     const tw_bot_turn turn{screen.to_view, screen.to_tick, stamp.value, player_, seed_, memory_.data()};
-    const std::uint32_t size = game_.bot(&turn, input.data.data());
+    std::uint32_t size = 0;
+    if (!guarded("bot", [&] { size = game_.bot(&turn, input.data.data()); }))
+      throw std::runtime_error("the game broke at tick " + std::to_string(stamp.value) + ": " +
+                               guarded_call_failure());
     input.size = static_cast<std::uint8_t>(std::min<std::uint32_t>(size, TW_INPUT_BYTES_MAX));
   }
   return input;

@@ -102,7 +102,7 @@ class Part {
       reading.poll(net::now());
       return reading.done();
     });
-    tally_.totals.saved = reading.saved();
+    reading.add_to(tally_.totals);
     tally_.unsaved.resize(std::min(tally_.unsaved.size(), Tally::kListedMax));
     for (Unsaved& unsaved : tally_.unsaved) inquest_.hold(unsaved);
     turn_until([&] { return inquest_.done(); });

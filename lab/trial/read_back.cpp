@@ -1,5 +1,8 @@
 #include "lab/trial/read_back.h"
 
+#include <fmt/format.h>
+
+#include "api/match_json.h"
 #include "lab/trial/api_forms.h"
 #include "net/clock.h"
 
@@ -26,6 +29,15 @@ void ReadBack::poll(Instant now) {
     ask(std::move(due_.extract(due_.begin()).mapped()), now);
 }
 
+void ReadBack::add_to(TrialTotals& totals) const {
+  totals.saved = saved_;
+  for (const auto& [reason, matches] : broken_) {
+    totals.mishaps.push_back(fmt::format("the game broke: {} of {} results say {}, such as match {}'s",
+                                         matches.size(), saved_, api::name_of(reason),
+                                         to_string(matches.front())));
+  }
+}
+
 void ReadBack::ask(Reading reading, Instant now) {
   const MatchId match = reading.match;
   backend_.call(
@@ -36,6 +48,8 @@ void ReadBack::ask(Reading reading, Instant now) {
         reading.answers.push_back(read_result_answer(answer, now));
         if (answer.ok()) {
           ++saved_;
+          if (const EndReason reason = reading.answers.back().reason; game_broke(reason))
+            broken_[reason].push_back(reading.match);
           progressed_ = answered;
         } else if (answer.status / 100 != 4 && answered - progressed_ < kPatience) {
           due_.emplace(answered + kRetryPause, std::move(reading));

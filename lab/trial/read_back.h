@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/report/report.h"
 #include "lab/trial/backend.h"
 #include "lab/trial/roles.h"
 
@@ -12,7 +13,8 @@ class ReadBack {
 
   void poll(Instant now);
   [[nodiscard]] bool done() const { return open_ == 0; }
-  [[nodiscard]] std::size_t saved() const { return saved_; }
+  /// Counts the saved results, and makes a mishap of those in which the game broke.
+  void add_to(TrialTotals& totals) const;
 
  private:
   struct Reading {
@@ -28,6 +30,7 @@ class ReadBack {
   std::multimap<Instant, Reading> due_;
   std::size_t open_;
   std::size_t saved_ = 0;
+  std::map<EndReason, std::vector<MatchId>> broken_;
   Instant progressed_;
 };
 

@@ -124,7 +124,7 @@ class Trial {
       reading.poll(net::now());
       return reading.done() && archive_.idle();
     });
-    totals_.saved = reading.saved();
+    reading.add_to(totals_);
   }
 
   void turn_until(auto&& done) {

@@ -159,6 +159,26 @@ game = ")" CHAT_GAME R"(")");
   EXPECT_GT(report["checked"]["commands"], 20);
 }
 
+constexpr std::string_view kBrittle = R"(seed = 1
+duration_s = 2
+warmup_s = 1
+players = [{}]
+mesh.sites = ["paris"]
+matches.concurrent = 1
+matches.game = ")" BRITTLE_GAME "\"\n";
+
+TEST_F(TrialTest, AGameThatBreaksMissesTheServiceLevel) {
+  const api::Json report = trial(std::string(kBrittle));
+  EXPECT_THAT(api::to_text(report["missed"]), HasSubstr("results say game_fault"));
+}
+
+TEST_F(TrialTest, ABotThatCrashesEndsTheTrialWithTwoAndIsNamed) {
+  std::ofstream(dir / "s.toml") << kBrittle << "matches.game_options = \"bot\"\n";
+  EXPECT_EQ(ending_of(lab({"trial", dir / "s.toml", "--out", dir})), "exited with status 2");
+  EXPECT_THAT(contents(dir / "log"), testing::ContainsRegex("the game broke at tick .*bot"));
+  EXPECT_TRUE(relays_are_gone());
+}
+
 TEST_F(TrialTest, UpServesUntilItIsStopped) {
   Child up = lab({"up", "--out", dir});
   const api::Json first = await_relays().at(0);
