@@ -362,7 +362,9 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, SeatId 
     return std::ranges::is_permutation(seats, half);
   };
   Seating next{log_.last() + 1, seats};
-  if (!is_half(before.seats) && !is_half(before.former)) next.former = before.seats;
+  const bool adds_a_third = before.is_pair() && seats.size() == 3 &&
+                            std::ranges::all_of(before.seats, [&](SeatId seat) { return next.has(seat); });
+  if (!is_half(before.seats) && !is_half(before.former) && !adds_a_third) next.former = before.seats;
   TW_CHECK(next.has(group_.self()) && !(before.is_joint() && next.is_joint()));
 
   std::erase_if(standbys_, [&](const Standby& standby) {

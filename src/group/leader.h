@@ -95,9 +95,9 @@ class Leader {
   [[nodiscard]] bool may_change_seats() const {
     return established() && log_.seating().revision <= log_.committed();
   }
-  /// Moves to these seats, each of them ours or a standby's. New seats take two calls, the first of which
-  /// logs a joint seating. After that, `seats` is one half or the other, and has us in it. If
-  /// `benched` loses its seat, it is not dismissed: it stays as a recruit that needs no snapshot.
+  /// Moves to these seats, each of them ours or a standby's. But for a pair's third, new seats take two
+  /// calls, the first of which logs a joint seating. After that, `seats` is one half or the other, and has us
+  /// in it. If `benched` loses its seat, it is not dismissed: it stays as a recruit that needs no snapshot.
   void change_seats(const std::vector<SeatId>& seats, Instant now, SeatId benched = {});
 
  private:

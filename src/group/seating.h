@@ -29,12 +29,15 @@ inline constexpr std::size_t kSeatsMax = 8;
 ///
 /// Seats change by way of a joint seating, in which a quorum is a majority of the new seats and one of the
 /// former. The seats that stay are both, so neither the one that goes nor the one that comes is needed.
+/// A pair takes a third seat in one step, since any two of the three include one of the pair.
 struct Seating {
   LogIndex revision;           ///< The record that set it.
   std::vector<SeatId> seats;   ///< In order of succession.
   std::vector<SeatId> former;  ///< Empty unless it is joint.
 
   [[nodiscard]] bool is_joint() const { return !former.empty(); }
+  /// Both seats are in every quorum.
+  [[nodiscard]] bool is_pair() const { return seats.size() == 2 && !is_joint(); }
   [[nodiscard]] bool has(SeatId seat) const { return is_in(seats, seat) || is_in(former, seat); }
   /// The number of seats, for one that is not among the new ones.
   [[nodiscard]] std::size_t rank(SeatId seat) const {

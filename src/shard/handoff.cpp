@@ -38,6 +38,8 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
   if (passes_its_state) return std::nullopt;
   // An heir must be able to win with the seats that it knows.
   if (!leader_.may_change_seats()) return std::nullopt;
+  // The heir may be dead, and then only we can find a third seat.
+  if (group_.log().seating().is_pair() && !leader_.has_lease()) return std::nullopt;
 
   if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
     if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};

@@ -79,7 +79,11 @@ void Membership::review(const Moment& moment) {
   const Instant now = moment.now;
   heard_until_ = moment.heard_until;
   whole_ = whole_ && is_at_full_strength();
-  if (!leader_.has_lease()) return;  // The fault may be ours.
+  if (!leader_.has_lease()) {
+    // The fault may be ours. But a pair can have no other authority without our vote.
+    if (seating().is_pair() && full_size() > 2 && leader_.may_change_seats()) seek_a_third(now);
+    return;
+  }
   if (now >= destination_.until) destination_ = {};
   if (awaits_a_fit_seat(now) && awaits_only_the_dead()) awaiting_until_ = kLongAgo;
   notice_losses(now);
@@ -168,6 +172,26 @@ void Membership::release_leavers(Instant now) {
     if (!seating().is_quorum(stays)) continue;
     if (!released) released_.push_back(leaver.id);
     context_.egress.send(leaver.id, charter_.id, Traffic::kLog, seat::Dismiss{group_.log().committed()});
+  }
+}
+
+/// The other seat of a pair may be dead. A seat at a third site makes a quorum without it.
+void Membership::seek_a_third(Instant now) {
+  notice_losses(now);
+  std::vector<SeatId> seats = seating().seats;
+  const RelayId other = seats[seats[0] == group_.self() ? 1 : 0].relay;
+  Placing where = placing(now);
+  staying_.push_back(other);
+  where.standbys = staying_;
+  if (count_other_sites(staying_) < 2) {
+    if (const std::optional<RelayId> relay = choose_standby(where)) invite(*relay, now);
+  }
+  send_invitations(now);
+  for (const Standby& recruit : leader_.standbys()) {
+    const auto is_mate = [&](SeatId seat) { return shares_site(seat.relay, recruit.id.relay); };
+    if (recruit.is_member() || !is_ready(recruit, now) || std::ranges::any_of(seats, is_mate)) continue;
+    seats.push_back(recruit.id);
+    return leader_.change_seats(seats, now);
   }
 }
 

@@ -76,6 +76,7 @@ class Membership {
   [[nodiscard]] Placing placing(Instant now);
   void notice_losses(Instant now);
   void release_leavers(Instant now);
+  void seek_a_third(Instant now);
   void reinforce(Instant now);
   void bench(SeatId silent, Instant now);
   void invite(RelayId relay, Instant now);
