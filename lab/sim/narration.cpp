@@ -51,9 +51,9 @@ std::string describe(const down::Frame& frame) {
 }
 
 std::string describe(const down::Standing& standing) {
-  return fmt::format("standing: epoch {} generation {}{} next seq {} first tick {} due {}", standing.epoch,
-                     standing.generation, standing.left ? " left" : "", standing.next_seq,
-                     standing.first_tick, standing.due);
+  return fmt::format("standing: epoch {} generation {}{} next seq {} first tick {} due {} next command {}",
+                     standing.epoch, standing.generation, standing.left ? " left" : "", standing.next_seq,
+                     standing.first_tick, standing.due, standing.next_command);
 }
 
 std::string describe(const down::Route& route) {
@@ -68,6 +68,10 @@ std::string describe(const down::Closed& closed) {
 std::string describe(const up::Inputs& inputs) {
   return fmt::format("inputs from {}+{} ({} bytes) has frame {}.{}{}", inputs.first_open, inputs.skipped,
                      inputs.run.size(), inputs.epoch, inputs.frame, inputs.primary ? " primary" : "");
+}
+
+std::string describe(const up::Command& command) {
+  return fmt::format("command {}", command.number);
 }
 
 std::string describe(const seat::Append& append) {
