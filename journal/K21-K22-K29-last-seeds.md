@@ -102,3 +102,6 @@ Only every third frame stood alone, and those between leaned on one that was los
 | 28020239 | Its baseline was taken while a budget thinned a young match to 19 frames a second, and 128 then cost "too much" | Under a budget, traffic may grow as the frames do |
 | 28000342 | A client that had started 80 ms before the fault was held to the second, for its predecessor had been playing | Only a client that has had a confirmed tick is |
 | 23000094 | It gave a drain 20 s while matches ran that the backend had never ended | The backend ends those too |
+
+**A sweep after these cures** had two more complaints. In 32000756 a draining seat left a match whose only other seat was on a relay that had been out of the mesh file for 18 s. That is the documented way to end such a wait, so
+the check no longer counts that relay. In 32013806 a client refused its open commands by itself before it closed, and the checker took those for verdicts that the match had forgotten. 4ead882 has undone that.
