@@ -18,3 +18,24 @@ I had guessed that the clients' alarm was the whole cause, as it was at a half. 
 would have to stand still so that others could play. Either is a new design. The longer hold would also keep players at a relay that has been replaced.
 
 **Test.** `BadLines.MatchesPlayOnWithEveryLinkAtAThirdOfItsTraffic` is expected to fail.
+
+## A second try
+
+The test's mesh of six small matches stalls even at half. Its trace shows a collapse: each lost record is sent again with all behind it, so appends took 180 kB/s where they had taken 15, and the relays lost their
+links' limits altogether. Four matches were also handed off within half a second, to relays that were no better off. Two seeds each, with links narrowed for 8 s:
+
+| Change | Longest wait at half | At a third |
+|---|---|---|
+| None | 8 s | 8 s |
+| 1. Repairs at a tenth of the link, and floors of 2 to 4 kB/s for repairs, snapshots and frames | 8 s | |
+| 2. A limit is never given up as futile | 8 s | |
+| 3. No handoffs for trouble | 7.5 to 7.9 s | |
+| 4. Support, `Hold` and the wait for commits last 2 s | 8 s | |
+| 1, 2 and 3 | 7.5 to 7.9 s | |
+| All four, and pulses every 60 ms | 1.6 to 2.1 s | |
+| The same, with no echoes and fewer routes | 1.3 to 2.0 s | 8 s |
+
+So at a third nothing helped: appends and the gaps that they earn still filled the link. At half it took all of them, and each takes away a defence against one bad line or a dead authority. None was kept.
+
+Ten real relays with 30 matches, on four cores, had every line cut to 0.8 Mbit/s for 10 s, from a mean use of about 2.6. Nobody played for 10.3 s, and there were 31 takeovers. The checker found no violation in 271,000 inputs, though it
+could not judge when 35,000 had arrived. All 30 results were saved, and no frame was late 1.5 s after the lines were back.

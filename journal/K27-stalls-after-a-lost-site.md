@@ -16,3 +16,11 @@ but play stalled only where the lines were too thin for an even spread, which is
 **Still open.** No fix was tried. The collapse of 81,300 matches with no fault has no test: the simulator has at most 255 nodes, and its lines limit bytes, not datagrams.
 
 **Test.** `ALostSite.*` in `tests/stories/lost_site_test.cpp`, which is expected to fail. It goes on to another seed, up to six, until one stalls.
+
+## Measured again
+
+The fix of [F150](F150-survivor-too-busy.md) ends one kind of herd, and does not help here. Over twelve seeds the wait was 536 to 3,656 ms without it and the other changes of that time, and 528 ms to the whole 4 s with them. The median was about 1.8 and 1.6 s.
+[K25](K25-links-at-a-third.md#a-second-try) has what was tried against the collapse of a full link, which is the likely cause. Nothing else was tried.
+
+It did not show on real relays at that size. Ten on five sites played 30 matches of Skyline Brawl on lines of 4.2 Mbit/s, about 1.6 times their mean traffic, and a site was killed. In two runs the longest gap was 224 and 273 ms, with no needless takeover
+and no violation, and some frames were late for 11 s. The story's inputs are 32 bytes, so its standbys cost more traffic.

@@ -123,6 +123,7 @@ class Follower {
   enum class Trust : std::uint8_t { kFull, kShaken, kNone };
   [[nodiscard]] bool is_voter() const { return std::holds_alternative<Voter>(role_); }
   [[nodiscard]] Trust trust(Instant heard_until) const;
+  [[nodiscard]] Instant gives_up_at() const;
   void hear(const seat::Resign& resign, Instant now);
   void hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now);
   void hear(SeatId from, const seat::VoteRequest& request, Instant now);

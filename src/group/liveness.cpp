@@ -5,15 +5,34 @@
 #include "group/timing.h"
 
 namespace tw {
+namespace {
+
+Duration faded(Duration value, Duration elapsed, Duration half_life) {
+  const double kept = std::exp2(-std::chrono::duration<double>(elapsed) / half_life);
+  return std::chrono::duration_cast<Duration>(value * kept);
+}
+
+}  // namespace
+
+/// A thread on a crowded core takes a few quick turns whenever it gets that core.
+void Liveness::weigh_starvation(Duration gap) {
+  turn_ = faded(turn_, gap, timing::kStarvationHalfLife);
+  smooth_for_ = gap > timing::kStarvedTurn ? Duration{} : smooth_for_ + gap;
+  if (smooth_for_ > timing::kStarvedTurn) gaps_ = {};
+  if (gap <= timing::kStarvedTurn) return;
+  gaps_ = {gap, gaps_[0], gaps_[1]};
+  turn_ = std::max(turn_, std::ranges::min(gaps_));
+}
 
 bool Liveness::review(const Moment& moment) {
   const Duration gap = std::max(moment.now - std::exchange(reviewed_at_, moment.now), Duration{});
   const bool is_long = timing::kMarginPerStall * stall_ > timing::kMarginMax;
   const Duration half_life = is_long ? timing::kLongStallHalfLife : timing::kStallHalfLife;
-  const double kept = std::exp2(-std::chrono::duration<double>(gap) / half_life);
-  stall_ = std::chrono::duration_cast<Duration>(stall_ * kept);
+  stall_ = faded(stall_, gap, half_life);
+  weigh_starvation(gap);
+  const Duration forbearance = std::min(timing::kForbearancePerTurn * starvation(), timing::kForbearanceMax);
   // No margin would have ridden out a longer one.
-  if (gap <= timing::kMarginMax) stall_ = std::max(stall_, gap);
+  if (gap <= timing::kMarginMax + forbearance) stall_ = std::max(stall_, gap);
 
   bool news = false;
   active_.clear();
@@ -21,7 +40,7 @@ bool Liveness::review(const Moment& moment) {
     if (pair->is_idle()) continue;
     active_.push_back(pair->peer());
     if (gap > timing::kPulsePeriod) pair->excuse(moment.now);
-    news = pair->review(moment, stall_) || news;
+    news = pair->review(moment, stall_, forbearance) || news;
   }
   return news;
 }

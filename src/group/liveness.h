@@ -39,8 +39,12 @@ class Liveness {
   [[nodiscard]] const std::vector<Peer>& active() const { return active_; }
   /// The longest that this thread has lately gone between two turns.
   [[nodiscard]] Duration stall() const { return stall_; }
+  /// What it has lately gone between turns again and again, if that shows it to be starved of CPU. Otherwise
+  /// 0.
+  [[nodiscard]] Duration starvation() const { return turn_ > timing::kStarvedTurn ? turn_ : Duration{}; }
 
  private:
+  void weigh_starvation(Duration gap);
   static std::uint32_t key_of(Peer peer) { return static_cast<std::uint32_t>(peer.relay) << 8 | peer.port; }
 
   std::uint32_t run_;
@@ -49,6 +53,10 @@ class Liveness {
   std::vector<Peer> active_;
   Instant reviewed_at_ = kNever;
   Duration stall_{};
+  /// Its last long gaps between turns, since it last ran smoothly for as long. One or two may be pauses.
+  std::array<Duration, 3> gaps_{};
+  Duration smooth_for_{};
+  Duration turn_{};  ///< The most that the shortest of those has lately been.
 };
 
 }  // namespace tw

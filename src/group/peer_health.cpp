@@ -57,7 +57,7 @@ Instant PeerHealth::withdraw(Term term) {
 }
 
 Duration PeerHealth::margin_max() const {
-  return std::max({kMarginMax - 3 * distance_, distance_, kMarginMin});
+  return std::max({kMarginMax - 3 * distance_, distance_, kMarginMin}) + forbearance_;
 }
 
 void PeerHealth::hear(Instant arrival) {
@@ -156,7 +156,8 @@ void PeerHealth::excuse(Instant now) {
     excused_until_ = now + distance_ + kMarginMin;
 }
 
-bool PeerHealth::review(const Moment& moment, Duration own_stall) {
+bool PeerHealth::review(const Moment& moment, Duration own_stall, Duration forbearance) {
+  forbearance_ = peer_stall_ > kStarvedTurn ? forbearance : Duration{};
   idle_ = moment.now - std::max(wanted_at_, peer_wanted_at_) > kPairIdleAfter;
   const Duration stall = std::max(own_stall, peer_stall_);
   const Duration delay = delay_.at(moment.now) - kEchoAgeOrdinary;
@@ -165,7 +166,7 @@ bool PeerHealth::review(const Moment& moment, Duration own_stall) {
   // A line that falls silent for longer is better left than waited for. One that only queues is waited for.
   const Duration margin =
       std::max({kMarginPerStall * stall, std::min(kMarginMin + 2 * delay, kHarmAfter), kMarginMin + queue_});
-  const Duration length = distance_ + std::clamp(margin, kMarginMin, margin_max());
+  const Duration length = distance_ + std::clamp(margin + forbearance_, kMarginMin, margin_max());
   // A verdict stands until it is heard again, though the work that it brings may stall our own thread.
   if (state_ != State::kLost || contact_at_ > moment.heard_until - support_length_) support_length_ = length;
 

@@ -95,6 +95,9 @@ class PeerHealth {
   [[nodiscard]] Duration distance() const { return distance_; }
   /// How long support lasts: the round trip and a margin, which grows with stalls and delays.
   [[nodiscard]] Duration support_length() const { return support_length_; }
+  /// How much longer than usual it may take over anything, because our thread is starved of CPU and its own
+  /// stalls.
+  [[nodiscard]] Duration forbearance() const { return forbearance_; }
   /// The share of pulses that were lost lately, both ways together.
   [[nodiscard]] double loss() const { return (loss_ + reported_loss_) / 2; }
   /// Clearly more than over the last half minute, or too many to play by.
@@ -110,6 +113,10 @@ class PeerHealth {
   /// The last round trip was much longer than the least of the last half minute or so, even if that is now
   /// taken for the distance.
   [[nodiscard]] bool is_queued() const { return queued_; }
+  /// Our thread is starved of CPU, and by its own account so is the peer's.
+  [[nodiscard]] bool is_starved_too() const {
+    return forbearance_ > Duration{} && timing::kMarginPerStall * peer_stall_ > timing::kMarginMax;
+  }
   /// By its own account.
   [[nodiscard]] bool is_link_full() const { return link_full_; }
 
@@ -135,8 +142,9 @@ class PeerHealth {
   void hear_restart(Instant arrival);
   /// Our own thread has just stalled. So, perhaps, did the peer's, and it has not heard from us meanwhile.
   void excuse(Instant now);
-  /// Whether its seats should look again: it has got worse, or has restarted.
-  bool review(const Moment& moment, Duration own_stall);
+  /// Whether its seats should look again: it has got worse, or has restarted. `forbearance` is 0 unless our
+  /// own thread is starved.
+  bool review(const Moment& moment, Duration own_stall, Duration forbearance = {});
   /// The pulse to send now, if one is due.
   [[nodiscard]] std::optional<Pulse> pulse(Instant now, Duration own_stall);
   [[nodiscard]] bool is_idle() const { return idle_; }
@@ -169,6 +177,7 @@ class PeerHealth {
   std::array<Grant, 2> granted_;  ///< The newest term first.
   Duration distance_;
   Duration support_length_ = distance_;
+  Duration forbearance_{};
 
   Instant heard_at_ = kLongAgo;
   Instant contact_at_ = kLongAgo;  ///< When it was last heard while it was also hearing us.

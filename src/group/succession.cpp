@@ -31,8 +31,13 @@ bool Follower::Repeater::is_due(const Moment& moment) {
   return true;
 }
 
+/// An election's deadline goes by the support, which has the forbearance in it already.
+Instant Follower::gives_up_at() const {
+  return is_following() && backed_.peer != nullptr ? deadline_ + backed_.peer->forbearance() : deadline_;
+}
+
 Follower::Trust Follower::trust(Instant heard_until) const {
-  if (heard_until >= deadline_ || group_.release().epoch >= group_.epoch()) return Trust::kNone;
+  if (heard_until >= gives_up_at() || group_.release().epoch >= group_.epoch()) return Trust::kNone;
   if (backed_.peer == nullptr) return is_candidate() ? Trust::kFull : Trust::kNone;
   const Following* const following = std::get_if<Following>(&role_);
   if (following != nullptr && following->heard < backed_.peer->restarted_at()) return Trust::kNone;
@@ -59,7 +64,7 @@ void Follower::poll(const Moment& moment) {
   review_doubts(moment);
   if (Voter* const voter = std::get_if<Voter>(&role_)) cast_vote(*voter, moment);
   if (Candidate* const candidate = std::get_if<Candidate>(&role_)) campaign(*candidate, moment);
-  if (deadline_ > moment.heard_until) next_poll_ = std::min(next_poll_, deadline_);
+  if (gives_up_at() > moment.heard_until) next_poll_ = std::min(next_poll_, gives_up_at());
 }
 
 seat::Standing Follower::standing() const {

@@ -13,6 +13,14 @@ inline constexpr Duration kPulsePeriod = 18ms;
 inline constexpr Duration kMarginMin = 60ms;
 /// The most is this less three round trips, which leaves time to resume within a second.
 inline constexpr Duration kMarginMax = 600ms;
+/// A thread whose turns keep taking longer than this is starved of CPU, and so may its peers be. Nobody is
+/// owed the second then, and a successor would be no quicker. So it bears with them for longer, by up to
+/// this.
+inline constexpr Duration kStarvedTurn = 50ms;
+inline constexpr Duration kForbearanceMax = 1200ms;
+inline constexpr int kForbearancePerTurn = 8;
+/// The second is owed again soon after starvation has ended.
+inline constexpr Duration kStarvationHalfLife = 1s;
 /// A longer round trip is a queue, however long it lasts. Support that covered it would outlast the queue,
 /// and bind a standby to a dead authority for over a second.
 inline constexpr Duration kDistanceMax = 450ms;

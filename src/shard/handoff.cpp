@@ -86,7 +86,7 @@ bool HandoffPolicy::is_ready(const Standby* heir) const {
 /// A relay that is short of the same thing is no better off than we are. But busy cores beat a bad line.
 bool HandoffPolicy::is_pressed(const Standby& standby, Instant now) const {
   const Relay* const relay = context_.mesh().find(standby.id.relay);
-  if (relay == nullptr || standby.peer->is_link_full()) return true;
+  if (relay == nullptr || standby.peer->is_link_full() || standby.peer->is_starved_too()) return true;
   return far_behind_.is_on() && now < context_.view->of(*relay).pressed_at + timing::kSeatWaitMax;
 }
 

@@ -195,6 +195,10 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
     return context_.egress.links.shrink(*link, *shrink);
   if (const auto* const where = std::get_if<up::Where>(&*message))
     return answer_where(*link, *where, arrival);
+  // Late frames have every client probe every path. Answers would take the time that the frames lack, and
+  // each would have a client try that path again.
+  if (std::holds_alternative<up::Probe>(*message) && context_.transport.liveness.starvation() > Duration{})
+    return void(++counters.throttled_datagrams);
 
   take(*link->local,
        {link->hello.player,

@@ -125,12 +125,29 @@ TEST(BadLines, MatchesPlayOnWithEveryLinkAtAThirdOfItsTraffic) {
   KNOWN_BUG("K25") EXPECT_LT(wait_ms, 5000);
 }
 
+/// Four matches, on three relays that take so long over each datagram from now on.
+class Starved : public Stage {
+ public:
+  explicit Starved(Duration per_datagram) : Stage(prop_region({}, 3)) {
+    for (int count = 0; count < 4; ++count) open(lobby(6));
+    for (Node relay = 0; relay < 3; ++relay) fault::starve(*this, relay, {per_datagram, 30ms}, 8s);
+  }
+};
+
+TEST(Starvation, EveryPlayerGetsStatesWhileEveryRelayHasAFifthOfTheTimeThatItNeeds) {
+  Starved stage(1ms);
+  stage.run_for(1s);
+  for (Guest& guest : stage.guests) guest.states = 0;
+  stage.run_for(7s);
+  EXPECT_GT(std::ranges::min_element(stage.guests, {}, &Guest::states)->states, 0U);
+}
+
 TEST(Starvation, MatchesPlayOnThoughEveryRelayIsShortOfTime) {
-  Stage stage(prop_region({}, 3));
-  for (int count = 0; count < 4; ++count) stage.open(stage.lobby(6));
-  for (Node relay = 0; relay < 3; ++relay) fault::starve(stage, relay, {1ms, 30ms}, kForGood);
+  Starved stage(2ms);
   const std::int64_t wait_ms = stage.longest_wait_ms(8s);
   KNOWN_BUG("K26") EXPECT_LT(wait_ms, 5000);
+  stage.run_for(4s);
+  EXPECT_LT(stage.longest_wait_ms(1s), 250) << "It comes back by itself";
 }
 
 }  // namespace
