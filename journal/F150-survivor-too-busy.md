@@ -10,6 +10,20 @@
 
 **What is known.** In the two runs of the first row that I read, the mesh had taken as many matches as in a run that passed, and the survivors' mean was 68%. One relay inherited more than its share, and kept it. So heirs are uneven, and admission is not too generous.
 
-**Still open.** No fix was tried. Such a relay is still under the 90% at which it would thin frames.
+That guess was wrong: after the takeovers alone, no relay was over 66%.
 
-**Test.** `Reserve.HoldsOnEverySeedWithTwoRelaysAtEachSite`, which is expected to fail. It goes from seed to seed until one is too busy.
+**Cause.** It is the new standbys that were uneven. In one run a site's two relays got 57 and 125. A group with no heir gives much to get one, so if one relay of a site had room to inherit a single match and its mate had none,
+every group that had lost a seat chose it, on the same report.
+
+**Fix.** For a group that has lost a seat, room to inherit decides only between sites. Within a site it keeps to its partner unless that is crowded. The rationed search for an heir mends the rest later.
+
+| Two relays at each of four sites | Losses over 77% | Busiest |
+|---|---|---|
+| Before | 6 of 40 | 79.4% |
+| The same rule, but only once the control plane knows of the loss. Groups often choose sooner | 7 of 40 | 80.3% |
+| A random price for the second partner. It would leave new matches without an heir | 0 of 40 | 76.5% |
+| The fix | 0 of 120 | 75.8% |
+
+**Still open** is the second row of the first table, which the fix leaves at 3 of 40 and 83%. There one match is 6% of a thread, so two too many are enough. It is not traced.
+
+**Test.** `Reserve.HoldsOnEverySeedWithTwoRelaysAtEachSite`. `HoldsOnEverySeedAfterABurstOfDearMatches` is expected to fail.

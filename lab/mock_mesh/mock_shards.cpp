@@ -138,7 +138,8 @@ void MockShards::place(Match& match) {
 
   const std::size_t seated = seats.size();
   const auto placing = [&] {
-    return Placing{*host.view, match.whereabouts.match, match.spec, standbys, {}, world_.now()};
+    const bool lost_a_seat = !std::all_of(seats.begin() + 1, seats.end(), willing);
+    return Placing{*host.view, match.whereabouts.match, match.spec, standbys, {}, world_.now(), lost_a_seat};
   };
   const auto seat = [&](std::optional<RelayId> id) {
     if (!id || !willing(*id)) return false;

@@ -18,6 +18,7 @@ struct Placing {
   std::span<const RelayId> standbys;  ///< Those that are well, and that mean to stay.
   std::span<const RelayId> avoid;     ///< Relays that lately refused or failed this match.
   Instant now;
+  bool lost_a_seat = false;  ///< So have many others, most likely, and they all choose at once.
 };
 
 /// The seats of this match's group when it is whole: fewer than the mesh's, if it is allowed fewer sites.

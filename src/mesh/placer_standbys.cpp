@@ -164,12 +164,18 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
   const SiteSet others = sites_of(mesh_, placing_.standbys, leaving);
   const bool must_inherit = others.all().size() + 2 >= group_size_ && !has_heir(leaving);
   const double fair = fair_seats(others);
+  const auto heir_penalty = [&](const Relay& relay) {
+    return must_inherit && !could_inherit(relay) ? kNoHeirPenalty : 0;
+  };
+  // In a crowd that only decides between sites. A site's other relay would get every seat for having room to
+  // inherit one.
+  const bool in_crowd = placing_.lost_a_seat;
   const auto penalty_of = [&](const Relay& relay) {
     const double burden = crowding(relay) + herding(relay, fair);
     const bool fit = need == Need::kSeat
                          ? usable(relay)
                          : steady(relay) && (need == Need::kHeir ? could_inherit(relay) : burden == 0);
-    return fit ? burden + (must_inherit && !could_inherit(relay) ? kNoHeirPenalty : 0) : kUnfit;
+    return fit ? burden + (in_crowd ? 0 : heir_penalty(relay)) : kUnfit;
   };
   const auto for_each_candidate = [&](const double& limit, const auto& visit) {
     for (std::size_t index = 0; index < mesh_.sites.size(); ++index) {
@@ -178,7 +184,9 @@ const Relay* Placer::standby_beside(RelayId leaving, Need need) const {
       const double cost = spread(others.with(site));
       if (cost > limit) continue;
       const auto [relay, penalty] = candidate_at(site, penalty_of);
-      if (relay != nullptr && cost + penalty <= limit) visit(*relay, cost + penalty);
+      if (relay == nullptr) continue;
+      const double total = cost + penalty + (in_crowd ? heir_penalty(*relay) : 0);
+      if (total <= limit) visit(*relay, total);
     }
   };
 

@@ -72,7 +72,7 @@ Placing Membership::placing(Instant now) {
   std::erase_if(avoided_, [&](const Timed& avoided) { return now >= avoided.until; });
   avoiding_.clear();
   for (const Timed& avoided : avoided_) avoiding_.push_back(avoided.relay);
-  return {*context_.view, charter_.id, charter_.spec, staying_, avoiding_, now};
+  return {*context_.view, charter_.id, charter_.spec, staying_, avoiding_, now, !lost_.empty()};
 }
 
 void Membership::review(const Moment& moment) {

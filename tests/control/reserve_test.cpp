@@ -205,7 +205,11 @@ double worst_demand(const House& house, std::size_t wanted) {
 }
 
 TEST(Reserve, HoldsOnEverySeedWithTwoRelaysAtEachSite) {
-  const double demand = worst_demand({.plan = pairs()}, 900);
+  EXPECT_LT(worst_demand({.plan = pairs()}, 900), kDemandMax);
+}
+
+TEST(Reserve, HoldsOnEverySeedAfterABurstOfDearMatches) {
+  const double demand = worst_demand({.match_cost = 0.06, .standby_cost = 0.01, .ramp = 0s}, 600);
   KNOWN_BUG("F150") EXPECT_LT(demand, kDemandMax);
 }
 
