@@ -6,6 +6,23 @@
 
 **Cause.** Each birth sends its state to two standbys over shared trunks, and has 4 s, twice. The second try starts from nothing.
 
-**Still open,** with no fix tried. A longer limit would only move the edge, since a reply is owed in 10 s. Standbys that ran `init` themselves would need no state, but a game whose `init` differs between relays would then diverge at once.
+A longer limit would only move the edge, since a reply is owed in 10 s. Standbys that ran `init` themselves would need no state, but a game whose `init` differs between relays would then diverge at once.
 
-**Test.** `LargeBirths.AnIdleMeshTakesFourAtOnceOverFarTrunks` is expected to fail.
+## Fixed in part
+
+Transfers turned out to go one after another, in 1.1 s each between near sites and 2 s at 200 ms. So births at the back of the queue spent their 4 s waiting, and then queued again at the next relay.
+
+- The shard reports how much of the state has arrived. A birth that is on course goes on for up to 7.5 s.
+- A relay takes no more large births while 6 MiB a thread are unsent. The offer waits for a second, in which states that compress are gone, and then goes to another relay.
+
+| Matches created, of those asked for at once on three sites | Before | With the first alone | With both |
+|---|---|---|---|
+| Four, at 200 ms | 2 | 3 | 4 |
+| Eight, at 200 ms | 3 | 4 | 6 |
+| Eight, at 100 ms | 3 | 5 | 6 |
+| Eight, at 30 ms | 6 | 5 | 5 |
+
+The last row is no better. There some transfers ran at 1.8 MB/s, which is the 60 KB that the account saves, once a tick. I suspect that a round trip of about one tick (this game runs at 30 Hz) brings the answers
+just when the tick has spent that. It is not mended. Beyond what the trunks carry in 8 s, `unavailable` is the true answer, and it now comes after 3 to 4 s.
+
+**Test.** `LargeBirths.AnIdleMeshTakesFourAtOnceOverFarTrunks`. `AnIdleMeshTakesEightAtOnceOverFarTrunks` is expected to fail.

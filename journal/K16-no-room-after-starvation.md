@@ -1,6 +1,6 @@
 # K16: a mesh with room says `no_room`
 
-**Open.** One cause is traced on real relays and shown on the mock mesh, and a second is suspected. A fix for the first was tried and undone.
+**Fixed in part.** One cause is traced on real relays, and [mended](#waits-are-kept-apart) at the second try. Another is suspected.
 
 **Found by** the audit, on seeds 120001 and 120007 with `--step-us 200`, and by `burst.toml`. The burst has not been run again or traced.
 
@@ -33,7 +33,15 @@ A report counted in full if it was under the estimate even with all its time cha
 It also made cheap reports count for more than dear ones. With a game that does most of its work in one period of four, and half its players there, the mesh took 77 matches in place of 56, and a relay
 would have been 80% busy in place of 59%. A refusal can be repeated, and a match cannot be given back.
 
-Not tried: timing turns by the thread's own CPU time, which would keep waits out of a game's cost.
+## Waits are kept apart
+
+A thread reads its CPU time once for each report, and says how much of its load was waiting for its core. Costs are learned without that share, and divided by it as it is now. So while the waits last the books are
+what they were, and when they end the books fall in a few reports, whoever is playing. Waits of under a tenth of the time stay in the costs: on an idle thread they are late wake-ups, which do not grow with the work.
+
+Reading the CPU time around each seat's turn would cost two system calls a turn, and would leave the waits in the packets' cost. A host that is slow without making the thread wait is still taken for a dearer game.
+
+A trial of five real relays had 20 matches with a step of 200 µs, and half their players gone. All shards shared one core for 4 s, and were 22 to 42% busy afterwards. Eight matches were asked for, from 1 to 6 s later. In one run each,
+all eight were refused before, and none after: the relays offered room again within a second. The audit's seeds were not run again.
 
 ## A wrong guess
 
@@ -47,4 +55,4 @@ At the two refusals whose status was read, all four relays were 53 to 65% busy, 
 | The relays' CPU seconds, and the matches played | 119, 476 | 121, 444 |
 | `tidewater-logic-cost --matches 24 --seconds 20`, both on one core: µs a match and tick | 17.1, 17.2, 18.3 | 16.5, 17.6, 18.7 |
 
-**Tests.** `StaleCosts.AMeshOfHalfEmptyMatchesOpensSoonAfterItWasStarved` is expected to fail. `AMeshOfFullMatchesOpensSoonAfterItWasStarved` differs only in that all players are there, and passes.
+**Tests.** `StaleCosts.AMeshOfHalfEmptyMatchesOpensSoonAfterItWasStarved`, whose mock threads report their waits, and `WaitsForACoreThatLastAreBookedLikeWork`. `AMeshOfHalfEmptyMatchesOpensSoonAfterItRanSlowly` reports none, and is expected to fail.

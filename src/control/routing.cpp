@@ -83,6 +83,7 @@ void Parts::hear(PortIndex shard, Report& report) {
                    births_.on(gone);
                  },
                  [&](report::Stillborn& stillborn) { births_.on(stillborn); },
+                 [&](report::Seeding& seeding) { births_.on(seeding); },
                  [&](report::Finished& finished) { saver_.save(finished.result); },
                  [&](report::Unsaved& unsaved) { seat_copies_.on(unsaved); },
                  [&](report::Orphaned& orphaned) { home_.on(orphaned); },

@@ -147,6 +147,12 @@ struct Stillborn {
   bool by_game = false;  ///< The game refused the setup, so no other relay would do better.
 };
 
+/// A match that has no standby yet is sending its state to some. Repeated until they have it.
+struct Seeding {
+  MatchId match;
+  double share = 0;  ///< Of all that is to be sent, what they have acknowledged.
+};
+
 /// The end of a match is confirmed. Repeated every second until order::Saved.
 struct Finished {
   MatchResult result;
@@ -234,6 +240,7 @@ struct GameLoad {
 /// Every kLoadPeriod.
 struct Load {
   double busy = 0;         ///< The share of recent time that its thread worked, as the shell measured it.
+  double waiting = 0;      ///< The part of that in which it only waited for its core.
   bool real_time = false;  ///< No other thread can take its core.
   /// What it would ask of the relay's link if it gave nothing up, as a share of its part of what that link
   /// was found or set to carry. It may exceed 1, and is 0 while no limit is known.
@@ -297,9 +304,9 @@ struct Activity {
 
 }  // namespace report
 
-using Report = std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Finished,
-                            report::Unsaved, report::Orphaned, report::Seeking, report::Details, report::Load,
-                            report::Activity, report::Obeyed, recording::Cut>;
+using Report = std::variant<report::Leading, report::NotLeading, report::Stillborn, report::Seeding,
+                            report::Finished, report::Unsaved, report::Orphaned, report::Seeking,
+                            report::Details, report::Load, report::Activity, report::Obeyed, recording::Cut>;
 
 /// The shards that judge one shard's health.
 struct Company {
@@ -313,6 +320,8 @@ class ShardHost : public Outlet {
  public:
   /// Read often: a lease is checked, and a match's cost measured, against the time as it is then.
   virtual Instant now() = 0;
+  /// Of the time that the thread has meant to be awake since the last call, the share that it did not run.
+  virtual double take_waiting_share() { return 0; }
   /// Sends what the outlet holds.
   virtual void flush() = 0;
   /// The same, but frames may wait for a cheaper way out until `latest`.

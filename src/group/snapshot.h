@@ -33,6 +33,9 @@ class SnapshotSender {
 
   [[nodiscard]] LogIndex index() const { return index_; }
   [[nodiscard]] bool done() const { return missing_ == 0; }
+  [[nodiscard]] double share_done() const {
+    return 1 - static_cast<double>(missing_) / static_cast<double>(acknowledged_.size());
+  }
 
  private:
   LogIndex index_;

@@ -23,8 +23,8 @@ constexpr std::uint64_t kThrongedPerPeriod = 24'000;
 /// For the control thread's next turn.
 bool can_wait(const Report& report) {
   if (const auto* const leading = std::get_if<report::Leading>(&report)) return leading->refresh;
-  return std::holds_alternative<report::Load>(report) || std::holds_alternative<report::Activity>(report) ||
-         std::holds_alternative<recording::Cut>(report);
+  return std::holds_alternative<report::Load>(report) || std::holds_alternative<report::Seeding>(report) ||
+         std::holds_alternative<report::Activity>(report) || std::holds_alternative<recording::Cut>(report);
 }
 
 }  // namespace
@@ -80,6 +80,7 @@ bool ShardThread::obey_some(Shard& shard) {
 
 void ShardThread::run(Shard& shard, const std::stop_token& stop) {
   Duration slept{};
+  take_waiting_share();
   while (!stop.stop_requested()) {
     note_progress();
     const bool more_orders = obey_some(shard);
@@ -124,6 +125,14 @@ ByteSpan ShardThread::datagram(const Address& to, std::size_t size, Instant not_
 
 Instant ShardThread::now() {
   return net::now();
+}
+
+double ShardThread::take_waiting_share() {
+  const Duration awake_in_all = net::now().time_since_epoch() - slept_in_all_.load(std::memory_order_relaxed);
+  const Duration ran_in_all = net::thread_cpu_time();
+  const Duration awake = awake_in_all - std::exchange(awake_before_, awake_in_all);
+  const Duration ran = ran_in_all - std::exchange(ran_before_, ran_in_all);
+  return awake > ran ? 1 - to_seconds(ran) / to_seconds(awake) : 0;
 }
 
 void ShardThread::flush() {

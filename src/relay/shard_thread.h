@@ -40,6 +40,7 @@ class ShardThread final : private ShardHost {
  private:
   ByteSpan datagram(const Address& to, std::size_t size, Instant not_after) override;
   Instant now() override;
+  double take_waiting_share() override;
   void flush() override;
   Lingering flush_by(Instant latest) override;
   Instant left_at(Lingering frames) override;
@@ -63,6 +64,8 @@ class ShardThread final : private ShardHost {
   bool thronged_ = false;  ///< Frames may wait for a cheaper way out.
   std::uint64_t received_ = 0;
   Instant next_counters_ = kLongAgo;
+  Duration awake_before_{};  ///< This and the next are as take_waiting_share() last read them.
+  Duration ran_before_{};
   SleepMeter meter_;  ///< The control thread's. The two threads share the next two.
   std::atomic<Duration> slept_in_all_{};
   std::atomic<double> sleep_taken_{0};

@@ -13,12 +13,24 @@ constexpr Duration kUrgentDutiesPeriod = 30ms;
 constexpr Duration kMeasurementPeriod = 10s;
 constexpr Duration kFinishedPeriod = 1s;
 constexpr int kRouteRepeats = 3;
+/// A smaller state has no progress worth waking the control plane for.
+constexpr std::size_t kOneBurstBytes = 64 << 10;
 
 constexpr Duration kLingerMin = 300ms;
 constexpr Duration kLingerWhileHeard = 3s;
 /// For a player who is present and lacks some of the end. After that the result has to do, or one client
 /// could hold a match's seats, and a drain, for ever.
 constexpr Duration kLingerMax = 30s;
+
+/// The mean over its recruits, or nothing unless a snapshot is on its way.
+std::optional<double> share_seeded(std::span<const Leader::Standby> recruits) {
+  if (std::ranges::all_of(recruits, [](const Leader::Standby& recruit) { return !recruit.snapshot; }))
+    return std::nullopt;
+  double sum = 0;
+  for (const Leader::Standby& recruit : recruits)
+    sum += recruit.snapshot ? recruit.snapshot->share_done() : recruit.needs_snapshot ? 0 : 1;
+  return sum / static_cast<double>(recruits.size());
+}
 
 }  // namespace
 
@@ -42,6 +54,10 @@ std::optional<StepDown> Authority::attend_to_duties(const Moment& moment) {
     membership_.review(moment);
     report_whereabouts(now);
   }
+  const bool is_slow_birth =
+      reported_.seats.size() == 1 && charter_.game->table().state_bytes > kOneBurstBytes;
+  if (const auto share = is_slow_birth ? share_seeded(leader_.standbys()) : std::nullopt)
+    context_.host.report(report::Seeding{charter_.id, *share});
   verification_.review(now);
   if (routes_owed_ > 0) {
     --routes_owed_;

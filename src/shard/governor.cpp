@@ -98,6 +98,7 @@ void Governor::review(Instant now) {
   give_up_what_does_not_fit();
 
   load.busy = busy_;
+  load.waiting = waiting_;
   load.last_ways_in = context_.last_ways_in;
   link_.describe(frames_, load);
   context_.host.report(std::move(load));
@@ -107,8 +108,10 @@ void Governor::weigh_time(double busy, double junk, Duration period) {
   // A period in which the thread was stopped says nothing about its load. Two long ones in a row are its
   // load.
   const bool is_long = period >= 3 * report::kLoadPeriod;
+  const double waiting = busy * context_.host.take_waiting_share();
   if (std::exchange(last_period_was_long_, is_long) || !is_long) {
     busy_ += (busy - busy_) / 2;
+    waiting_ += (waiting - waiting_) / 2;
     // A flood would take whatever the matches gave up, so they give up nothing while their share is enough.
     busy = (busy - junk) / (1 - std::min(junk, kReadingShareMax));
     own_busy_ += (busy - own_busy_) / 2;

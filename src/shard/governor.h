@@ -63,6 +63,7 @@ class Governor {
   double inputs_kept_ = 1;
   std::uint64_t late_before_ = 0;
   double busy_ = 0;
+  double waiting_ = 0;      ///< The part of that in which it waited for its core.
   double own_busy_ = 0;     ///< The same, of the time that a flood of junk leaves to the matches.
   double time_demand_ = 0;  ///< How busy it would be if no match were slowed.
   double time_excess_ = 0;

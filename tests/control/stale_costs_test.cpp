@@ -33,9 +33,9 @@ TEST(StaleCosts, OneSlowMatchDoesNotKeepItsGameOutOfAnIdleMesh) {
   EXPECT_FALSE(is<reply::Full>(reply));
 }
 
-/// Five relays, each about a third busy, whose work takes five times as long for 4 s. Asks for a match as
+/// Five relays, each about a third busy, have a fifth of their cores for 4 s. Asks for a match as
 /// long after that as the audit allows. `playing` is the share of each match's players who are there.
-Reply ask_after_starvation(double playing) {
+Reply ask_after_starvation(double playing, bool waits_show = true) {
   const Plan plan = europe();
   World world(plan);
   const auto set_cost = [&](double cost) {
@@ -48,7 +48,9 @@ Reply ask_after_starvation(double playing) {
     world.run_for(300ms);
   }
   world.run_for(5s);
-  world.shards().meddle = [playing](RelayId /*relay*/, report::Load& load) {
+  double running = 1;
+  world.shards().meddle = [&](RelayId /*relay*/, report::Load& load) {
+    load.waiting = waits_show ? (1 - running) * load.busy : 0;
     for (report::GameLoad& game : load.games) {
       game.leading.joined *= playing;
       game.standing_by.joined *= playing;
@@ -57,8 +59,10 @@ Reply ask_after_starvation(double playing) {
   world.run_for(20s);
   world.create("london");
 
-  set_cost(0.15);
+  running = 0.2;
+  set_cost(0.03 / running);
   world.run_for(4s);
+  running = 1;
   set_cost(0.03);
   world.run_for(2s);
   for (const Relay& relay : world.mesh().relays) EXPECT_LT(world.shards().demand(relay.id), 0.4);
@@ -70,8 +74,32 @@ TEST(StaleCosts, AMeshOfFullMatchesOpensSoonAfterItWasStarved) {
 }
 
 TEST(StaleCosts, AMeshOfHalfEmptyMatchesOpensSoonAfterItWasStarved) {
-  const Reply reply = ask_after_starvation(0.5);
+  EXPECT_TRUE(is<reply::Created>(ask_after_starvation(0.5)));
+}
+
+TEST(StaleCosts, AMeshOfHalfEmptyMatchesOpensSoonAfterItRanSlowly) {
+  const Reply reply = ask_after_starvation(0.5, false);
   KNOWN_BUG("K16") EXPECT_FALSE(is<reply::Full>(reply));
+}
+
+/// How many of too many matches a mesh takes whose threads get that share of their cores all along.
+std::size_t matches_taken(double running, bool reported) {
+  World world(europe(4));
+  world.shards().match_cost = 0.012 / running;
+  world.shards().standby_cost = 0.002 / running;
+  world.shards().meddle = [&](RelayId /*relay*/, report::Load& load) {
+    load.waiting = reported ? (1 - running) * load.busy : 0;
+  };
+  for (int wave = 0; wave < 3; ++wave) {
+    for (const char* const site : {"london", "paris"}) world.surge(site, 60);
+    world.run_for(2s);
+  }
+  return world.shards().matches().size();
+}
+
+TEST(StaleCosts, WaitsForACoreThatLastAreBookedLikeWork) {
+  const auto as_work = static_cast<double>(matches_taken(0.5, false));
+  EXPECT_NEAR(static_cast<double>(matches_taken(0.5, true)), as_work, as_work / 20);
 }
 
 }  // namespace

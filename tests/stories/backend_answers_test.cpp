@@ -43,20 +43,30 @@ TEST(LargeBirths, AnIdleMeshTakesTheLargestStateAtTheLowestTickRate) {
   EXPECT_TRUE(std::holds_alternative<reply::Created>(reply));
 }
 
-TEST(LargeBirths, AnIdleMeshTakesFourAtOnceOverFarTrunks) {
+/// How many of so many matches with the largest state are created, if they are asked for at once.
+int created_over_far_trunks(int asked) {
   Stage stage({.sites = {{{0, 0}}, {{200, 0}}, {{100, 173}}},
                .game = make_prop_game({.tick_rate = 30, .state_bytes = TW_STATE_BYTES_MAX})});
   int answered = 0;
   int created = 0;
-  for (int each = 0; each < 4; ++each) {
+  for (int each = 0; each < asked; ++each) {
     stage.machines[0]->ask(stage.lobby(2), [&](const Reply& reply) {
       ++answered;
       created += std::holds_alternative<reply::Created>(reply) ? 1 : 0;
     });
   }
-  ASSERT_TRUE(stage.run_until([&] { return answered == 4; }, kRequestTimeout));
-  ASSERT_GT(created, 0);
-  KNOWN_BUG("F157") EXPECT_EQ(created, 4);
+  EXPECT_TRUE(stage.run_until([&] { return answered == asked; }, kRequestTimeout));
+  return created;
+}
+
+TEST(LargeBirths, AnIdleMeshTakesFourAtOnceOverFarTrunks) {
+  EXPECT_EQ(created_over_far_trunks(4), 4);
+}
+
+TEST(LargeBirths, AnIdleMeshTakesEightAtOnceOverFarTrunks) {
+  const int created = created_over_far_trunks(8);
+  EXPECT_GE(created, 4);
+  KNOWN_BUG("F157") EXPECT_EQ(created, 8);
 }
 
 request::Order numbered_order(const MatchId& match, BackendOrder::Kind kind, std::uint8_t number) {

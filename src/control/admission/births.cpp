@@ -7,6 +7,17 @@ namespace {
 
 /// Enough to seat standbys across an ocean, after trying one that had just died.
 constexpr Duration kBirthTimeMax = 4s;
+/// Another relay would start from nothing, so a birth goes on while its state crosses the trunks fast enough
+/// to be there by then. Its request is given up at 8 s.
+constexpr Duration kSeedingTimeMax = 7500ms;
+/// From the last part of the state, to seat its receivers and tell the homes.
+constexpr Duration kSeatingTimeMax = 2s;
+/// Smaller states cross a trunk by the dozen in a second.
+constexpr std::size_t kLargeStateBytes = 256 << 10;
+/// Of large states, for each thread. The second of the largest is in time even across an ocean, but no third.
+constexpr double kUnsentBytesMax = 1.5 * std::size_t{TW_STATE_BYTES_MAX};
+/// States that compress are gone by then. Behind others, an offer is better off with another relay's trunks.
+constexpr Duration kWaitForTrunks = 1s;
 /// Tickets wait until two homes know of the match, so that nobody can be told that there is no such match.
 /// For their disks they wait only this long.
 constexpr Duration kWaitForDisks = 1s;
@@ -39,6 +50,24 @@ std::optional<std::string> Births::excuse(const MatchSpec& spec) const {
     return "the relay does not have this version of the game";
   if (sites_able_to_host(spec) < seats_needed(spec)) return "no other site that has the game can be reached";
   return std::nullopt;
+}
+
+std::size_t Births::large_state_bytes(const MatchSpec& spec) const {
+  const auto game = std::ranges::find(context_.games, spec.game, &Game::version);
+  const std::size_t bytes = game != context_.games.end() ? (*game)->table().state_bytes : 0;
+  return bytes >= kLargeStateBytes ? bytes : 0;
+}
+
+std::optional<Duration> Births::trunks_full_for() const {
+  double unsent = 0;
+  Instant oldest = context_.now;
+  for (const auto& [match, birth] : under_way_) {
+    if (birth.large_state_bytes == 0) continue;
+    unsent += (1 - birth.seeded) * static_cast<double>(birth.large_state_bytes);
+    oldest = std::min(oldest, birth.started_at);
+  }
+  return unsent > kUnsentBytesMax * context_.me().threads ? std::optional(context_.now - oldest)
+                                                          : std::nullopt;
 }
 
 /// One whose homes we can reach. The slots are tried in turn, from that of a random id.
@@ -78,6 +107,12 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     return context_.send(from, answer);
   }
   const bool pinned = found.spec.pinned_site == context_.mesh->sites[context_.me().site].name;
+  const std::size_t large_bytes = large_state_bytes(found.spec);
+  if (const auto full_for = large_bytes > 0 && !pinned ? trunks_full_for() : std::nullopt) {
+    if (*full_for >= kWaitForTrunks) answer.state = Founding::State::kUnable;
+    answer.why = "the relay is sending the large states of other new matches";
+    return context_.send(from, answer);
+  }
   const auto [port, soon] =
       answers_.size() < kRememberedMax ? capacity_.admit(found.spec, pinned) : Capacity::Verdict{};
   if (!port) {
@@ -86,10 +121,11 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     return context_.send(from, answer);
   }
   const MatchId match = recording::marked(for_port(*id, *port), found.record);
-  under_way_.emplace(
-      match,
-      Birth{
-          offer, *port, {.game = found.spec.game, .allowed_sites = found.spec.allowed_sites}, context_.now});
+  under_way_.emplace(match, Birth{offer,
+                                  *port,
+                                  {.game = found.spec.game, .allowed_sites = found.spec.allowed_sites},
+                                  context_.now,
+                                  large_bytes});
   answers_.emplace(offer, answer);
   forget_at_.emplace_back(context_.now + kRequestTimeout, offer);
   context_.host.order(*port, order::Found{match, std::move(found.spec)});
@@ -99,6 +135,15 @@ void Births::on(RelayId from, Found found, Instant arrival) {
 void Births::on(const report::Stillborn& stillborn) {
   const auto state = stillborn.by_game ? Founding::State::kRejected : Founding::State::kUnable;
   conclude(stillborn.match, {.state = state, .why = stillborn.why});
+}
+
+void Births::on(const report::Seeding& seeding) {
+  const auto found = under_way_.find(seeding.match);
+  if (found == under_way_.end()) return;
+  Birth& birth = found->second;
+  birth.seeded = seeding.share;
+  if (context_.now - birth.started_at <= seeding.share * kSeedingTimeMax)
+    birth.seeding_until = std::min(context_.now + kSeatingTimeMax, birth.started_at + kSeedingTimeMax);
 }
 
 void Births::on(const report::NotLeading& gone) {
@@ -117,6 +162,7 @@ void Births::review(const MatchId& match) {
   if (found == under_way_.end()) return;
   const Birth& birth = found->second;
   const Duration age = context_.now - birth.started_at;
+  const bool overdue = age >= kBirthTimeMax && context_.now >= birth.seeding_until;
 
   const Whereabouts* const whereabouts = leads_.whereabouts_of(match);
   const bool seated = whereabouts != nullptr && whereabouts->seats.size() >= seats_needed(birth.needs);
@@ -125,9 +171,9 @@ void Births::review(const MatchId& match) {
       const std::size_t able = sites_able_to_host(birth.needs);
       return able < group_size(*context_.mesh, birth.needs) && whereabouts->seats.size() >= seats_on(able);
     };
-    if (whereabouts->whole || age >= kBirthTimeMax || as_large_as_can_be())
+    if (whereabouts->whole || overdue || as_large_as_can_be())
       conclude(match, {.state = Founding::State::kBorn, .whereabouts = *whereabouts});
-  } else if (age >= kBirthTimeMax) {
+  } else if (overdue) {
     // Nobody will get its tickets, so this is what would become of it in a minute.
     context_.host.order(birth.port, order::End{match, EndReason::kExpired});
     conclude(match, {.state = Founding::State::kUnable,

@@ -20,6 +20,7 @@ class Births {
 
   void on(RelayId from, Found found, Instant arrival);
   void on(const report::Stillborn& stillborn);
+  void on(const report::Seeding& seeding);
   void on(const report::NotLeading& gone);
   /// Call before its lead is forgotten.
   void saved(const MatchId& match);
@@ -37,11 +38,17 @@ class Births {
     PortIndex port = 0;
     MatchSpec needs;  ///< Only its game and its allowed sites.
     Instant started_at;
+    std::size_t large_state_bytes = 0;  ///< 0 if its game's state is small.
+    double seeded = 0;                  ///< The share of that which has reached its standbys.
+    Instant seeding_until = kLongAgo;   ///< Its state is on its way, and is worth waiting for until then.
   };
 
   [[nodiscard]] std::size_t sites_able_to_host(const MatchSpec& spec) const;
   [[nodiscard]] std::size_t seats_needed(const MatchSpec& spec) const;
   [[nodiscard]] std::optional<std::string> excuse(const MatchSpec& spec) const;
+  [[nodiscard]] std::size_t large_state_bytes(const MatchSpec& spec) const;
+  /// For how long large states have filled our trunks, or nothing if there is room for one more.
+  [[nodiscard]] std::optional<Duration> trunks_full_for() const;
   [[nodiscard]] std::optional<MatchId> draw_id();
   [[nodiscard]] MatchId for_port(MatchId match, PortIndex port);
   void conclude(MatchId match, Founding answer);

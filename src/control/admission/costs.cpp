@@ -36,6 +36,19 @@ constexpr double kStandbyTurn = 0.2;
 constexpr double kBusyWellMeasured = 0.45;
 constexpr double kSeatsWellMeasured = 5;
 
+/// Waits of up to this share of the time are mostly late wake-ups, which do not grow with the work. They stay
+/// in the costs.
+constexpr double kWaitingOrdinary = 0.1;
+constexpr double kRunningMin = 0.1;
+/// A cost that falls this fast is still held up by its peak.
+constexpr double kRunningSmoothing = 0.3;
+
+/// The share of its busy time in which the thread had its core.
+double running_share(const report::Load& load) {
+  const double waiting = std::min(2 * (load.waiting - kWaitingOrdinary), load.waiting);
+  return waiting > 0 ? std::max(1 - waiting / load.busy, kRunningMin) : 1;
+}
+
 std::uint32_t microcores(double cores) {
   return static_cast<std::uint32_t>(std::clamp(1e6 * cores, 1.0, 1e7));
 }
@@ -66,7 +79,7 @@ bool Costs::is_dear(const GameCosts& costs) const {
   return costs.leading.known() && costs.leading.value() + packets() > kUnknownGame;
 }
 
-void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led) const {
+void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led, double running) const {
   if (costs.is_doubted()) {
     costs.leading = {};
     costs.played = false;
@@ -76,7 +89,7 @@ void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led) co
   costs.played = costs.played || weight > kPlayedWeight;
   const double smoothing = kSmoothing / threads_ * (costs.played ? weight : 1);
   if (smoothing == 0) return;
-  costs.leading.note(led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), smoothing);
+  costs.leading.note(running * led.time, std::lerp(led.joined, led.timed, kUnjoinedTurn), smoothing);
   // One period makes up for what note() takes off.
   const double trust_s = is_dear(costs) ? costs.trust_s + 2 * to_seconds(report::kLoadPeriod) / threads_ : 0;
   costs.trust_s = std::clamp(trust_s, kTrustMinSeconds, kTrustMaxSeconds);
@@ -84,22 +97,24 @@ void Costs::note_leading(GameCosts& costs, const report::GameLoad::Role& led) co
 
 void Costs::note(const report::Load& load) {
   const double smoothing = kSmoothing / threads_;
-  double untimed = load.busy - kIdleBusy;
+  const double running = running_share(load);
+  running_ = std::lerp(running_, running, kRunningSmoothing / threads_);
+  double untimed = running * load.busy - kIdleBusy;
   double seats = 0;
   double seats_if_full = 0;
   double empty = 0;
   for (const report::GameLoad& game : load.games) {
     const report::GameLoad::Role& led = game.leading;
     const report::GameLoad::Role& followed = game.standing_by;
-    untimed -= led.time + followed.time + game.replaying;
+    untimed -= running * (led.time + followed.time + game.replaying);
     seats += led.joined + kStandbyPackets * followed.joined;
     seats_if_full += led.timed + kStandbyPackets * followed.timed;
     empty += led.timed - led.joined + (followed.timed - followed.joined) / 2;
     GameCosts& costs = games_[game.game];
-    if (led.timed > 0) note_leading(costs, led);
+    if (led.timed > 0) note_leading(costs, led, running);
     if (followed.timed == 0) continue;
-    costs.standing_by.note(followed.time, followed.timed, smoothing);
-    costs.replay.note(game.replaying, followed.timed, smoothing);
+    costs.standing_by.note(running * followed.time, followed.timed, smoothing);
+    costs.replay.note(running * game.replaying, followed.timed, smoothing);
     if (costs.replay.seats > kSeatsWellMeasured)
       costs.most_replay = std::max(costs.most_replay, costs.replay.value());
   }
@@ -112,7 +127,7 @@ void Costs::note(const report::Load& load) {
   for (auto& [version, costs] : games_) {
     if (!costs.leading.known()) continue;
     if (is_dear(costs)) costs.trust_s -= to_seconds(report::kLoadPeriod) / threads_;
-    const double lately = costs.leading.value() + packets();
+    const double lately = (costs.leading.value() + packets()) / running_;
     const double faded = std::lerp(costs.peak, lately, kPeakFading / threads_);
     // A lull may take the load below what is well measured, and that is just when the peak is needed.
     if (is_well_measured()) {
@@ -164,10 +179,11 @@ Cost Costs::cost_of(const GameCosts& game) const {
   if (const SeatCosts& told = game.least_of_peers; told.leading > 0)
     cost = {1e-6 * told.leading, 1e-6 * told.standing_by};
   if (game.is_measured() || (game.is_doubted() && game.peers.empty())) {
-    cost.leading = std::max(game.leading.value() + each, game.peak);
-    cost.standing_by = kStandbyPackets * each + kStandbyTurn * game.leading.value();
+    cost.leading = std::max((game.leading.value() + each) / running_, game.peak);
+    cost.standing_by = (kStandbyPackets * each + kStandbyTurn * game.leading.value()) / running_;
   }
-  if (game.standing_by.known()) cost.standing_by = game.standing_by.value() + kStandbyPackets * each;
+  if (game.standing_by.known())
+    cost.standing_by = (game.standing_by.value() + kStandbyPackets * each) / running_;
   cost.replay = game.most_replay;
   return cost;
 }

@@ -18,7 +18,9 @@ struct Cost {
 };
 
 /// A thread times each seat's turns, and that is the game's own part. What is left of its busy time is
-/// packets, mostly in the kernel, and is shared out by players.
+/// packets, mostly in the kernel, and is shared out by players. Waits for the core are kept out of both, and
+/// are added back as they are now: they come and go with the machine, and can be measured without any
+/// players.
 class Costs {
  public:
   /// What polling costs a thread, however few matches it has.
@@ -60,7 +62,7 @@ class Costs {
     Ratio standing_by;
     Ratio replay;
     double most_replay = 0;
-    double peak = 0;      ///< The most that leading has lately cost, packets included.
+    double peak = 0;      ///< The most that leading has lately cost, packets and waits included.
     bool played = false;  ///< `leading` comes from matches that had players.
     /// For how much longer `leading` is believed unless it is measured again.
     double trust_s = 0;
@@ -73,7 +75,7 @@ class Costs {
     [[nodiscard]] bool is_measured() const { return leading.known() && !is_doubted(); }
   };
 
-  void note_leading(GameCosts& costs, const report::GameLoad::Role& led) const;
+  void note_leading(GameCosts& costs, const report::GameLoad::Role& led, double running) const;
   [[nodiscard]] bool is_dear(const GameCosts& costs) const;
   [[nodiscard]] bool is_well_measured() const;
   [[nodiscard]] double packets() const;
@@ -82,6 +84,7 @@ class Costs {
   double threads_;
   std::map<GameVersion, GameCosts> games_;
   Ratio packets_;
+  double running_ = 1;  ///< The share of their busy time in which the threads have lately had their cores.
   double mean_busy_ = 0;
 };
 
