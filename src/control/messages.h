@@ -61,10 +61,11 @@ struct Beacon {
   Calendar::Reading calendar;
   Disks::State disk = Disks::State::kWell;
   Custody::Standing standing;
+  std::string own_site{};  ///< See RelayCondition.
 
   void fields(auto& io) {
     io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, threads, load, games, costs, news, mates,
-       calendar, disk, standing);
+       calendar, disk, standing, own_site);
     io.require(threads > 0);
   }
 };

@@ -42,6 +42,7 @@ struct Relay {
   Address trunk_address;     ///< Where other relays do.
   bool entry = false;        ///< It is only a way in for players: it holds no seat and is no home.
   bool is_private = false;   ///< Players cannot reach it, and are never told its address.
+  bool by_name = false;      ///< `address` is a DNS name's, so the relay can move with no edit of the file.
 
   /// The port of the shard that serves a match.
   [[nodiscard]] PortIndex port_for(const MatchId& match) const {
@@ -101,6 +102,8 @@ struct RelayCondition {
   RelayLoad load{.room = 1, .free_millicores = 1000};
   std::shared_ptr<const std::vector<GameVersion>> games;  ///< Null if it has not said.
   Life life{};                                            ///< Zero if it has not said.
+  /// Its site by its own mesh file, if it is found by name: it may have moved before we have reloaded.
+  std::string own_site{};
 
   [[nodiscard]] bool well() const { return up && !draining; }
   [[nodiscard]] bool can_host(const GameVersion& game) const {

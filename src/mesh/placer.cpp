@@ -44,8 +44,10 @@ bool Placer::clearly_better(SiteIndex site) const {
 }
 
 bool Placer::usable(const Relay& relay) const {
-  return view_.of(relay).can_host(placing_.spec.game) && std::ranges::count(placing_.avoid, relay.id) == 0 &&
-         placing_.spec.allows(mesh_.sites[relay.site].name);
+  const RelayCondition& condition = view_.of(relay);
+  return condition.can_host(placing_.spec.game) && std::ranges::count(placing_.avoid, relay.id) == 0 &&
+         placing_.spec.allows(mesh_.sites[relay.site].name) &&
+         (condition.own_site.empty() || placing_.spec.allows(condition.own_site));
 }
 
 bool Placer::steady(const Relay& relay) const {

@@ -68,6 +68,16 @@ class Placement : public testing::Test {
   Instant now{1h};
 };
 
+TEST_F(Placement, ARelayThatSaysItHasLeftTheAllowedSitesGetsNoSeat) {
+  spec.allowed_sites = {"us", "east", "far"};
+  condition(kEast).own_site = "east";
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Key(kEast)));
+  condition(kEast).own_site = "abroad";
+  EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Key(kFar)));
+  spec.allowed_sites.clear();
+  EXPECT_THAT(poll(choose_standby, {kWest, kMiddling, kFar}), ElementsAre(Key(kEast)));
+}
+
 TEST_F(Placement, NearRelaysShareStandbysByWhatTheyCanSpare) {
   condition(kWest).load.free_millicores = 200;
   EXPECT_THAT(poll(choose_standby, {}), ElementsAre(Pair(kEast, about(800)), Pair(kWest, about(200))));

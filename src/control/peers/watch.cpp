@@ -130,6 +130,7 @@ Beacon Watch::beacon() {
                 .calendar = context_.calendar.own(context_.now),
                 .disk = context_.disks.of(context_.self),
                 .standing = context_.custody.standing()};
+  if (context_.me().by_name) beacon.own_site = context_.mesh->sites[context_.me().site].name;
   for (const Rumour& rumour : rumours_)
     beacon.news.push_back({rumour.relay, records_.at(rumour.relay).condition.up});
 
@@ -237,6 +238,7 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     condition.since = context_.now;
     outdated_ = true;
   }
+  outdated_ |= std::exchange(condition.own_site, beacon.own_site) != beacon.own_site;
   take_load(record, beacon.load, beacon.clock_us);
   if (!condition.games || *condition.games != beacon.games) {
     condition.games = std::make_shared<const std::vector<GameVersion>>(beacon.games);
