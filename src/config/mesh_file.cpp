@@ -57,7 +57,7 @@ Mesh MeshFile::mesh() const {
                            .trunk_address = entry.trunk_address,
                            .entry = entry.entry,
                            .is_private = entry.is_private,
- .by_name = !entry.address_name.empty()});
+                           .by_name = !entry.address_name.empty()});
     mesh.sites[mesh.relays.back().site].holds_seats |= !entry.entry;
   }
   std::ranges::sort(mesh.relays, {}, &Relay::id);

@@ -8,7 +8,8 @@ void follow(std::string& name, const Mesh& before, const Mesh& after) {
   if (!old_site || after.find_site(name)) return;
   const auto was_there = [&](const Relay& relay) {
     const Relay* const old = before.find(relay.id);
-    return old != nullptr && old->site == *old_site && old->address == relay.address && !old->by_name && !relay.by_name;
+    return old != nullptr && old->site == *old_site && old->address == relay.address && !old->by_name &&
+           !relay.by_name;
   };
   const auto heir = std::ranges::find_if(after.relays, was_there);
   if (heir == after.relays.end() || before.find_site(after.sites[heir->site].name)) return;
