@@ -254,7 +254,8 @@ void Controller::try_queue(bool shows_trial, Instant now) {
 
 /// A full path loses nothing once it is sent less than arrived. A lossy one loses as much as before.
 void Controller::try_loss(bool judged, Instant now) {
-  if (!judged && now < phase_began_ + kLossTrialMax) return;
+  const bool clean = lost_ == 0 && arrived_ > 0;
+  if (!judged && now < phase_began_ + (clean ? tuning_->clean_trial_max : kLossTrialMax)) return;
   if (judged && loss_ - own_loss_ > (trial_loss_ - own_loss_) * kFutileLoss) {
     own_loss_ = std::min((trial_loss_ + loss_) / 2, kCut);
     return lift();

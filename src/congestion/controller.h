@@ -32,6 +32,8 @@ struct Tuning {
   Duration probe_gap_max = 1s;
   /// How far a sender under a rate may catch up. With less than the time between its chances, it never can.
   Duration burst = 20ms;
+  /// A trial of a lower rate that has lost nothing ends after this, though too little has gone to judge by.
+  Duration clean_trial_max = 1s;
 };
 
 /// A place in the stream. The sender keeps it, or has the receiver echo it, until it is confirmed.

@@ -13,6 +13,8 @@ constexpr Duration kEndTakesEffect = 80ms;
 constexpr Duration kEndPeriod = 120ms;
 /// An authority that has made no frame for this long cannot make any.
 constexpr Duration kFramesGoneAfter = 200ms;
+/// A player whose trunk has had no room for this long goes before those that have been served.
+constexpr Duration kOverdueAfter = 100ms;
 /// The golden section of 2^32. Its multiples go round evenly, and so does every nth of them.
 constexpr std::uint32_t kGoldenTurn = 0x9e3779b9;
 
@@ -68,7 +70,8 @@ std::size_t Sessions::publish(const Terms& terms, To to, Instant now, const std:
     expected_ &= ~(1U << player);
     if (session.detour && !downlink_.has_room(*session.detour, match_)) session.detour.reset();
     const Path path = session.detour.value_or(session.path);
-    const bool has_room = downlink_.has_room(path, match_);
+    const bool has_room = downlink_.has_room(path, match_, now >= session.overdue_at);
+    session.overdue_at = has_room ? kNever : std::min(session.overdue_at, now + kOverdueAfter);
     const bool owes_events = session.events.owes_apart(committed.next_event);
     const bool events_first = has_room && owes_events && session.events.go_first(events_for(player), now);
     // The frames' controller is not told of these. It finds the path that much thinner.

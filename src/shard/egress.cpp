@@ -123,7 +123,7 @@ void Egress::finish(const MatchId& match) {
                               return is_same_way(first.way, bundle.way);
                             })->admitted_bytes;
     const Peer next = first_hop(bundle.way, match);
-    if (admitted < bundle.items.size() && (not_after == kNever || trunks.admits(next, Traffic::kFrames)))
+    if (admitted < bundle.items.size() && (not_after == kNever || trunks.admits_overdue_frames(next)))
       admitted = std::max(Trunks::kMessageBytesMax, bundle.items.size());
     if (admitted < bundle.items.size()) continue;
     admitted -= bundle.items.size();

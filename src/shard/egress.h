@@ -100,8 +100,9 @@ class Egress final : public Downlink {
     return path.go_between != kNoRelay ? peer_for(path.go_between, match)
                                        : couriers.next_hop({path.via, path.port});
   }
-  [[nodiscard]] bool trunk_has_room(const Path& path, const MatchId& match) override {
-    return trunks.admits(first_hop(path, match), Traffic::kFrames);
+  [[nodiscard]] bool trunk_has_room(const Path& path, const MatchId& match, bool overdue) override {
+    const Peer next = first_hop(path, match);
+    return overdue ? trunks.admits_overdue_frames(next) : trunks.admits(next, Traffic::kFrames);
   }
   void send_admitted(Peer next, RelayId source, Peer target, between::Down down, Instant not_after);
   void send_encoded(Peer hop, Peer to, Traffic traffic, ByteView message);

@@ -11,7 +11,8 @@ constexpr congestion::Tuning kTuning{.queue_target = 30ms,
                                      .loss_tolerance = 0.1F,
                                      .window_min_bytes = 32'000,
                                      .rate_min = 16'000,
-                                     .even_growth = 15};
+                                     .even_growth = 15,
+ .clean_trial_max = 300ms};
 
 /// Requests thin out while they go unanswered, so that those remembered span any round trip.
 constexpr Duration kRequestGapMin = 10ms;
@@ -22,6 +23,9 @@ constexpr std::uint32_t kNumberMask = TrunkReceipt::kNumberMask;
 
 /// Under a rate, frames may run this far ahead of it, which leaves nothing for the classes after them.
 constexpr Duration kFramesAhead = 40ms;
+/// Those that have waited may run further, and so go first. Or the matches whose ticks come just after
+/// another's would find no room at any of them.
+constexpr Duration kOverdueAhead = 100ms;
 /// A longer queue may be on the receiver's way in, which all its peers would be repeating themselves into.
 constexpr Duration kQueueForSpareMax = 60ms;
 constexpr Duration kBasePeriod = 30s;
@@ -39,6 +43,11 @@ bool Flow::admits(Traffic traffic, Instant now) {
            (controller_.rate_limit() == 0 && figures().queueing < kQueueForSpareMax);
   return traffic == Traffic::kFrames && !controller_.is_stalled() &&
          controller_.ready_at() < now + kFramesAhead;
+}
+
+bool Flow::admits_overdue_frames(Instant now) {
+  return admits(Traffic::kFrames, now) ||
+         (!controller_.is_stalled() && controller_.ready_at() < now + kOverdueAhead);
 }
 
 bool Flow::needs_receipt() const {

@@ -156,6 +156,11 @@ bool Trunks::admits(Peer to, Traffic traffic) {
   return channel != nullptr && channel->flow.admits(traffic, now_);
 }
 
+bool Trunks::admits_overdue_frames(Peer to) {
+  Outbound* const channel = outbound(to);
+  return channel != nullptr && channel->flow.admits_overdue_frames(now_);
+}
+
 TrunkFigures Trunks::figures(Peer to) const {
   const auto found = outbound_.find(key_of(to));
   return found != outbound_.end() ? found->second->flow.figures() : TrunkFigures{};

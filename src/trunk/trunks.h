@@ -51,6 +51,8 @@ class Trunks {
 
   /// Whether the trunk has room for this class now. Ask only with something to send.
   [[nodiscard]] bool admits(Peer to, Traffic traffic);
+  /// For players who have long been refused. They get room at the others' cost.
+  [[nodiscard]] bool admits_overdue_frames(Peer to);
   /// Queues a message for the next flush. It is dropped if it cannot leave by `not_after`. One for a relay
   /// that is not in the mesh is dropped.
   void send(Peer to, ByteView message, Instant not_after = kNever);

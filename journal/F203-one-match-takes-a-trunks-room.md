@@ -1,0 +1,11 @@
+# F203: one match took all of a slow trunk's room
+
+**Found by** `Links.FramesDoNotFallAgainASecondAfterEveryLinkHasComeBack`, when one more byte in the beacon drew its run again. Four matches behind an entry relay had no frame for 0.7 s, while a fifth on the same trunk had them at every tick.
+
+**Cause.** Under a rate, a trunk takes frames while it is less than 40 ms ahead. The first match to tick after that took the room, and ticks keep their order, so it was always the same one.
+
+**Fix.** A player who has been refused for 100 ms may run 100 ms ahead. What it sends is paid for, so the others wait, and the rate holds.
+
+**A wrong guess.** I took this for the whole cause. Of 64 seeds, three missed before and one after, and that one was [F204](F204-trial-outlasts-the-loss.md). With faster growth tried, one seed had players at no frames again, which I did not trace.
+
+**Test.** That story, on its seed 7, failed without the fix. It has no test that is independent of the draw.
