@@ -104,7 +104,7 @@ class Sessions {
     Instant acked_at = kLongAgo;
     Instant losing_at = kLongAgo;
     Instant overdue_at = kNever;  ///< Set while its trunk has no room for it.
-    float reported_loss = 0;  ///< On links of ours, over its last few reports of any.
+    float reported_loss = 0;      ///< On links of ours, over its last few reports of any.
     Instant told_end_at = kLongAgo;
     /// Its clock says that ours has stood still, and so our lease may be over. It gets no frame until this
     /// record, which was written afterwards, has committed. Nobody else waits on one player's word.

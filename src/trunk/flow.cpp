@@ -12,7 +12,7 @@ constexpr congestion::Tuning kTuning{.queue_target = 30ms,
                                      .window_min_bytes = 32'000,
                                      .rate_min = 16'000,
                                      .even_growth = 15,
- .clean_trial_max = 300ms};
+                                     .clean_trial_max = 300ms};
 
 /// Requests thin out while they go unanswered, so that those remembered span any round trip.
 constexpr Duration kRequestGapMin = 10ms;
