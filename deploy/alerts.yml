@@ -108,7 +108,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} was asked for AF_XDP and is doing without; tidewater status says why"}
       - alert: TidewaterMeshFileStale
-        expr: tidewater_reload_refused == 1 or tidewater_peers_with_other_mesh > 0
+        expr: >-
+          tidewater_reload_refused == 1 or tidewater_peers_with_other_mesh > 0
+          or count by (job) (count by (job, fingerprint) (tidewater_mesh_file_info)) > 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} or its peers run with an old mesh file"}
+        annotations: {summary: "{{ or $labels.instance $labels.job }}: some relays run with an old mesh file"}

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "api/counters.h"
+#include "api/relay_json.h"
 #include "control/peers/link_figures.h"
 
 namespace tw::api {
@@ -142,16 +143,18 @@ void put_steps(Exposition& out, const reply::Status& status) {
   out.sample("_count", count);
 }
 
-void put_sites(Exposition& out, const reply::Status& status) {
+void put_sites(Exposition& out, const reply::Status& status, const Mesh& mesh) {
   struct Summary {
     std::uint64_t down = 0;
     std::uint64_t room = 0;
+    bool holds_seats = false;
     std::optional<Duration> rtt;
   };
   std::map<std::string, Summary> sites;  // By label.
   std::uint64_t disagreeing = 0;
   for (const reply::Status::Peer& peer : status.peers) {
     Summary& site = sites[fmt::format(R"({{peer_site="{}"}})", peer.seat.site)];
+    site.holds_seats |= !is_entry(peer.seat.id, mesh);
     if (!peer.up) {
       ++site.down;
       continue;
@@ -163,8 +166,11 @@ void put_sites(Exposition& out, const reply::Status& status) {
   out.gauge("peers_with_other_mesh", "Relays whose mesh file lists other sites or relays.", disagreeing);
   out.family("site_relays_down", "gauge", "Relays of a site that it does not hear.");
   for (const auto& [label, site] : sites) out.sample(label, site.down);
-  out.family("site_room", "gauge", "More matches that a site's relays offer to lead.");
-  for (const auto& [label, site] : sites) out.sample(label, site.room);
+  out.family("site_room", "gauge",
+             "More matches that a site's relays offer to lead. Absent if all are entry relays.");
+  for (const auto& [label, site] : sites) {
+    if (site.holds_seats) out.sample(label, site.room);
+  }
   out.family("site_rtt_seconds", "gauge", "The round trip to the nearest relay of a site.");
   for (const auto& [label, site] : sites) {
     if (site.rtt) out.sample(label, to_seconds(*site.rtt));
@@ -179,6 +185,8 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
   put_state(out, status);
   put_recordings(out, status.recordings);
   put_process(out);
+  out.family("mesh_file_info", "gauge", "The mesh file that is in force.");
+  out.sample(fmt::format(R"({{fingerprint="{}"}})", context.mesh_file), 1);
   out.gauge("reload_refused", "1 if it refused its mesh file at the last reload.",
             !context.reload_refusal.empty());
   const Network network = context.network();
@@ -188,7 +196,7 @@ std::string metrics_text(const reply::Status& status, const Context& context) {
     put_counter(out, counter);
   }
   put_steps(out, status);
-  put_sites(out, status);
+  put_sites(out, status, context.mesh);
   return out.take();
 }
 

@@ -55,11 +55,6 @@ Json certificate_json(const Certificate* certificate) {
           {"expires_s", certificate->facts().expires_s}};
 }
 
-bool is_entry(RelayId relay, const Mesh& mesh) {
-  const Relay* const listed = mesh.find(relay);
-  return listed != nullptr && listed->entry;
-}
-
 Json peers_json(const reply::Status& status, const Mesh& mesh) {
   Json list = Json::array();
   for (const reply::Status::Peer& peer : status.peers) {
@@ -165,6 +160,11 @@ std::string drain_debt_of(const reply::Status& status) {
 }
 
 }  // namespace
+
+bool is_entry(RelayId relay, const Mesh& mesh) {
+  const Relay* const listed = mesh.find(relay);
+  return listed != nullptr && listed->entry;
+}
 
 Json status_json(const reply::Status& status, const Context& context) {
   const Network network = context.network();

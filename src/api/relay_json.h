@@ -7,6 +7,8 @@
 
 namespace tw::api {
 
+bool is_entry(RelayId relay, const Mesh& mesh);
+
 Json status_json(const reply::Status& status, const Context& context);
 /// Written straight to text: a busy relay's feed is the API's largest and most frequent reply.
 std::string feed_text(const reply::Feed& feed, const Context& context);

@@ -128,6 +128,16 @@ void check_complaints(const Json& status, Findings& findings) {
   }
 }
 
+/// An awaited relay that is still in the mesh is named by check_trunks().
+void check_stranded(const Json& status, Findings& findings) {
+  for (const std::string& awaited : status.at("results").value("awaited", std::vector<std::string>{})) {
+    if (std::ranges::count(status.at("peers"), awaited, name_of) > 0) continue;
+    findings.insert(fmt::format(
+        "{} cannot catch up without {}, which is not in its mesh file; put it back, or give it up",
+        name_of(status), awaited));
+  }
+}
+
 void check_games(const std::vector<Json>& statuses, Findings& findings) {
   for (const Json& status : statuses) {
     if (status.at("games") == statuses.front().at("games")) continue;
@@ -189,6 +199,7 @@ std::vector<std::string> find_weaknesses(const MeshFile& file, const std::vector
     check_peers(status, findings);
     check_standby(file, status, findings);
     check_complaints(status, findings);
+    check_stranded(status, findings);
     check_certificate(file, status, findings);
   }
   check_copies(file, statuses, findings);

@@ -5,6 +5,7 @@
 #include <regex>
 #include <set>
 
+#include "api/metrics.h"
 #include "tests/api/fixtures.h"
 #include "tests/base/scratch.h"
 
@@ -177,6 +178,22 @@ TEST(Routes, MetricsSumPeersBySite) {
     EXPECT_THAT(text, HasSubstr("\ntidewater_" + std::string(line) + "\n"));
   }
   EXPECT_THAT(text, Not(HasSubstr("london-1")));
+}
+
+TEST(Routes, MetricsGiveNoRoomForASiteOfEntryRelays) {
+  Context context = test_context();
+  context.mesh.relays = {{.id = RelayId{2}, .entry = true}, {.id = RelayId{3}, .entry = true}};
+  const std::string text = metrics_text(busy_status(), context);
+  EXPECT_THAT(text, Not(HasSubstr("site_room{")));
+  EXPECT_THAT(text, HasSubstr(R"(site_relays_down{peer_site="london"} 1)"));
+  context.mesh.relays[1].entry = false;
+  EXPECT_THAT(metrics_text(busy_status(), context), HasSubstr(R"(site_room{peer_site="london"})"));
+}
+
+TEST(Routes, MetricsTellMeshFilesApart) {
+  Context context = test_context();
+  context.mesh_file = "00ff";
+  EXPECT_THAT(metrics_text(busy_status(), context), HasSubstr(R"(mesh_file_info{fingerprint="00ff"} 1)"));
 }
 
 TEST(Routes, AlertsAndTheDashboardUseOnlyMetricsThatExist) {

@@ -72,6 +72,13 @@ TEST_F(FindingsTest, NamesRelaysThatDisagreeOrCannotWrite) {
                           HasSubstr("oslo-1 offers other game"), "rome-1 cannot write results: disk full"));
 }
 
+TEST_F(FindingsTest, NamesARelayThatAwaitsOneWhichWasRemoved) {
+  statuses_[0]["results"]["awaited"] = {"#4", "rome-1"};
+  statuses_[0]["peers"][2]["up"] = false;
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("lima-1 cannot catch up without #4, which"),
+                                      "rome-1 is not heard by lima-1"));
+}
+
 TEST_F(FindingsTest, NamesADnsNameThatFails) {
   statuses_[1]["unresolved_names"].push_back("rome.test");
   EXPECT_THAT(findings(), ElementsAre("oslo-1 cannot resolve rome.test"));
