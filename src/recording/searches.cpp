@@ -111,7 +111,13 @@ void Searches::judge(Open::iterator entry) {
     return;
   }
 
-  if (sum.growing) return finish(entry, Missing{Why::kStillWriting, "the recording is still being written"});
+  const Missing out_of_reach{Why::kUnavailable,
+                             "some of the recording may be on a relay that is down or cannot read its disk"};
+  if (sum.growing) {
+    // That pieces came lately does not show that the rest is not on a silent home already.
+    if (std::ranges::any_of(host_.homes(search.match), is_silent)) return finish(entry, out_of_reach);
+    return finish(entry, Missing{Why::kStillWriting, "the recording is still being written"});
+  }
   if (!search.wide && asked.size() < host_.mesh().relays.size()) {
     if (!wide_questions_.take(kWideRate, now, static_cast<std::int64_t>(host_.mesh().relays.size())))
       return finish(entry, Missing{Why::kUnavailable, "this relay is searching for too many recordings"});
@@ -122,11 +128,7 @@ void Searches::judge(Open::iterator entry) {
   }
   // Any relay may be a former home, whose pieces have yet to move, or have taken what the homes evicted.
   const auto may_hold_some = [&](const Relay& relay) { return !relay.entry && is_silent(relay.id); };
-  if (std::ranges::any_of(host_.mesh().relays, may_hold_some)) {
-    return finish(entry,
-                  Missing{Why::kUnavailable,
-                          "some of the recording may be on a relay that is down or cannot read its disk"});
-  }
+  if (std::ranges::any_of(host_.mesh().relays, may_hold_some)) return finish(entry, out_of_reach);
   if (!host_.knows_every_relay())
     return finish(entry, Missing{Why::kUnavailable, "the relays do not all have the same mesh file"});
   const Missing evicted{Why::kEvicted, "the recording was evicted to make room for newer ones"};

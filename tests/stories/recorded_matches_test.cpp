@@ -115,6 +115,19 @@ TEST(RecordedMatches, AreNotCalledLostWhileTheFormerHomesThatHoldThemAreDown) {
   EXPECT_EQ(story.why_missing(story.home(2)), std::nullopt);
 }
 
+TEST(RecordedMatches, OneThatWasWholeIsNotCalledUnfinishedByARelayThatIsCutOff) {
+  Recording story;
+  story.begin();
+  // The first home misses the end, so it holds only a start that came lately.
+  story.run_for(20s);
+  const Node apart = story.home(0);
+  fault::isolate(story, apart, kForGood);
+  story.run_for(2s);
+  ASSERT_TRUE(story.saves(story.home(1), story.match));
+  ASSERT_EQ(story.why_missing(story.home(1)), std::nullopt);
+  EXPECT_EQ(story.why_missing(apart), Why::kUnavailable);
+}
+
 TEST(RecordedMatches, OneThatWasMendedIsStillEvictedBeforeANewerOne) {
   Recording story(2);
   MemoryRecordings& disk = story.machines[0]->recording_store;
