@@ -151,7 +151,8 @@ class RunningRelay {
         if (std::exchange(asked_to_reload, false)) reloading = start_reload();
       }
       if (signal != SIGTERM && signal != SIGINT) continue;
-      if (std::exchange(asked_to_drain, true) && signal == SIGINT) {
+      const bool asked_before = std::exchange(asked_to_drain, true);
+      if (signal == SIGINT && (asked_before || is_draining())) {
         relay_.stop();
       } else {
         spdlog::info("draining advice=\"Ctrl-C stops at once, and standbys take over\"");
@@ -169,6 +170,13 @@ class RunningRelay {
   }
 
  private:
+  /// The API may have begun a drain, here or by way of another relay.
+  bool is_draining() {
+    const Reply reply = relay_.ask(request::Status{});
+    const auto* const status = std::get_if<reply::Status>(&reply);
+    return status != nullptr && status->draining;
+  }
+
   void publish() {
     context_.unresolved_names = resolver_.failing();
     server_.use(std::make_shared<const api::Context>(context_));

@@ -26,6 +26,17 @@ TEST_F(Program, WaitingForADrainFailsIfTheRelayIsKilledInTheMiddleOfIt) {
   EXPECT_THAT(contents(folder_ / "waiting"), Not(HasSubstr("has exited")));
 }
 
+TEST_F(Program, OneSigintCutsShortADrainThatTheApiBegan) {
+  start_relays();
+  Json lobby = lobby_near("paris");
+  lobby["sites"] = {"paris"};
+  ASSERT_TRUE(eventually([&] { return client("paris-1").create(lobby).ok(); }));
+  ASSERT_EQ(run({"drain", "--relay", "paris-1"}).ending, kSuccess);
+  relays_.at("paris-1").signal(SIGINT);
+  EXPECT_TRUE(eventually([&] { return relays_.at("paris-1").ending().has_value(); }));
+  EXPECT_THAT(contents(folder_ / "paris-1"), HasSubstr("stopping drained=false"));
+}
+
 TEST_F(Program, ADrainThatCannotReadItsRecordingsExitsWithAFailure) {
   // No database can be opened there.
   fs::create_directories(file_.find("paris-1")->data / "recordings.db");
