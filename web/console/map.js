@@ -48,10 +48,10 @@ function toneOf({ heard, relays, room, busy }) {
 }
 
 /** @type {(site: Site) => string} */
-const describe = ({ heard, drained, leading, busy, room }) =>
+const describe = ({ heard, leftDraining, leading, busy, room }) =>
   heard === 0
-    ? drained
-      ? "drained"
+    ? leftDraining
+      ? "last heard draining"
       : "unknown"
     : `${decimal(leading ?? 0)} led, ${decimal(100 * (busy ?? 0))}% busy${room === null ? "" : `, room for ${decimal(room)}`}`;
 
@@ -123,7 +123,7 @@ export function worldMap(sites, vantage) {
   const roomy = placed.length <= ROOMY_SITES_MAX;
   const home = placed.find((site) => site.site === vantage);
   for (const site of placed)
-    if (home && site !== home && !site.drained && (roomy || site.heard < site.relays))
+    if (home && site !== home && !site.leftDraining && (roomy || site.heard < site.relays))
       map.append(trunk(pointOf(home), pointOf(site), site));
 
   const label = labeller(placed.map(pointOf));

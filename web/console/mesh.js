@@ -22,7 +22,7 @@ function summarise(peers) {
   return {
     relays: peers.length,
     heard: heard.length,
-    drained: peers.every((peer) => !peer.up && peer.draining),
+    leftDraining: peers.every((peer) => !peer.up && peer.draining),
     leading: total("leading"),
     standingBy: total("standing_by"),
     room: peers.every((peer) => peer.entry) ? null : total("room"),
@@ -54,7 +54,8 @@ const loadCells = (load) => [
 /** The worst first. @type {{label: string, tone: string, fits: (peer: Peer) => boolean}[]} */
 const CONDITIONS = [
   { label: "unheard", tone: "bad", fits: (peer) => !peer.up && !peer.draining },
-  { label: "drained", tone: "dim", fits: (peer) => !peer.up },
+  // Peers are not told whether a drain ended, or a crash cut it short.
+  { label: "last heard draining", tone: "warn", fits: (peer) => !peer.up },
   { label: "draining", tone: "warn", fits: (peer) => peer.draining },
   { label: "other mesh file", tone: "warn", fits: (peer) => !peer.same_mesh },
   { label: "full", tone: "warn", fits: (peer) => !peer.entry && peer.room === 0 },
@@ -113,7 +114,7 @@ export const meshPage = () => ({
           ["Site", "Relays heard", ...LOAD_HEADINGS],
           sites.map((site) => [
             linkTo("site", site.site),
-            site.drained ? toned("dim", "drained") : hearing(site.heard, site.relays),
+            site.leftDraining ? toned("warn", "last heard draining") : hearing(site.heard, site.relays),
             ...loadCells(site),
           ]),
         ),

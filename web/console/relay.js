@@ -163,8 +163,10 @@ export function relayPage(name, query) {
       if (body && drainOutcome && atS - body.uptime_us / 1e6 > drainOutcome.atS) drainOutcome = undefined;
       const outcome = drainOutcome && html("p", { role: "status" }, drainOutcome.text);
       if (error) {
-        const drained = mesh?.peers.some((peer) => peer.relay === name && !peer.up && peer.draining);
-        const why = drained ? card("Drained", note("It was draining when last heard.")) : trouble(error);
+        const left = mesh?.peers.some((peer) => peer.relay === name && !peer.up && peer.draining);
+        const why = left
+          ? card("Last heard draining", note("Its log says whether the drain ended, or was cut short."))
+          : trouble(error);
         return [heading(`Relay ${name}`), outcome, why];
       }
       return [
