@@ -132,9 +132,17 @@ void Spectator::learn_relays(std::span<const down::SeatAddress> offered) {
   }
 }
 
+/// A relay names only those that it hears, so one that is cut off leaves out some that still have the past.
+void Spectator::learn_sources(std::vector<RelayId> named) {
+  for (const RelayId former : ticket_.sources) {
+    if (named.size() < watch::kSourcesMax && std::ranges::count(named, former) == 0) named.push_back(former);
+  }
+  ticket_.sources = std::move(named);
+}
+
 void Spectator::take_programme(down::Programme& programme, Instant arrived) {
   if (programme.status == Status::kNoView) return close(TW_CLOSE_NO_VIEW, arrived);
-  if (!programme.sources.empty()) ticket_.sources = std::move(programme.sources);
+  learn_sources(programme.sources);
   if (programme.status == Status::kElsewhere) return leave_relay(arrived);
   wait_ms_ = programme.wait_ms;
   phase_ = programme.status == Status::kLive      ? TW_SPECTATOR_WATCHING

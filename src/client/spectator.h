@@ -30,6 +30,7 @@ class Spectator {
   [[nodiscard]] bool wants_relay(Instant now) const;
   void send_watch(Instant now);
   void learn_relays(std::span<const down::SeatAddress> offered);
+  void learn_sources(std::vector<RelayId> named);
   void take_programme(down::Programme& programme, Instant arrived);
   void take_scene(const down::Scene& scene, Instant arrived);
   void close(tw_close_cause cause, Instant now);

@@ -1,4 +1,6 @@
 // A spectator's first scene is a whole view, of which its line may never deliver every piece at once.
+#include "lab/sim/onlooker.h"
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -20,6 +22,20 @@ TEST(LargeScenes, ReachSpectatorsWhoLoseAFifthOfTheirDatagrams) {
     viewers.emplace_back(stage, match, Visitor::Line{.access = {.delay = 20ms, .loss_pct = 20}});
   stage.run_for(10s);
   for (const Viewer& viewer : viewers) EXPECT_LT(to_ms(viewer.longest_wait()), 5000);
+}
+
+TEST(LargeScenes, LeaveRoomForTheEventsOnALineThatTheyWouldFill) {
+  const QuirkyGame game({.events_per_tick = 8, .event_bytes = TW_EVENT_BYTES_MAX});
+  Layout layout = region();
+  layout.rules.ballast_bytes = 6000;
+  Story story(layout);
+  Fixture& match = story.play(wired(1));
+  Onlookers crowd(story, match, {}, {.delay = 25ms, .down_kbit_s = 1000});
+  const Onlookers::One& one = crowd.add(crowd.ticket());
+  ASSERT_TRUE(story.run_until([&] { return one.events > 0; }, 5s));
+  const std::uint32_t gaps_for_coming_late = one.gaps;
+  story.run_for(25s);
+  KNOWN_BUG("F199") EXPECT_EQ(one.gaps, gaps_for_coming_late);
 }
 
 }  // namespace
