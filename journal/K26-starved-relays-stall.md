@@ -36,4 +36,5 @@ takes several quick turns whenever it gets that core.
 
 **Still open.** At twice that cost nobody plays until the starvation ends. Every input must still be read, so some matches would have to stand still for others to play.
 
-**Tests.** `Forbearance.*` and `Starvation.EveryPlayerGetsStates...`. `Starvation.MatchesPlayOnThoughEveryRelayIsShortOfTime` is expected to fail, at 2 ms a datagram, and requires that play comes back.
+**Tests.** `Forbearance.*` and `Starvation.EveryPlayerGetsStates...`. `Starvation.MatchesPlayOnThoughEveryRelayIsShortOfTime`, which first showed the bug at 1 ms a datagram, passes as it was written.
+`Starvation.MatchesPlayOnThoughEveryRelayHasATenth...` is expected to fail, at 2 ms, and requires that play comes back.

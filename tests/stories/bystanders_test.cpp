@@ -143,6 +143,14 @@ TEST(Starvation, EveryPlayerGetsStatesWhileEveryRelayHasAFifthOfTheTimeThatItNee
 }
 
 TEST(Starvation, MatchesPlayOnThoughEveryRelayIsShortOfTime) {
+  Stage stage(prop_region({}, 3));
+  for (int count = 0; count < 4; ++count) stage.open(stage.lobby(6));
+  for (Node relay = 0; relay < 3; ++relay) fault::starve(stage, relay, {1ms, 30ms}, kForGood);
+  const std::int64_t wait_ms = stage.longest_wait_ms(8s);
+  EXPECT_LT(wait_ms, 5000);
+}
+
+TEST(Starvation, MatchesPlayOnThoughEveryRelayHasATenthOfTheTimeThatItNeeds) {
   Starved stage(2ms);
   const std::int64_t wait_ms = stage.longest_wait_ms(8s);
   KNOWN_BUG("K26") EXPECT_LT(wait_ms, 5000);
