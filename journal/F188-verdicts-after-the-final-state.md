@@ -13,3 +13,6 @@ The checker asks for no tick after the final one, and does not hold the last fra
 
 **A mistake in that fix,** found by a sweep of 6,000 seeds. It also refused open commands from the `Reckoning` before the close, in any match. A client that died in between and was reopened had that command's number given out again.
 Commands are answered by the authority, or at the close, as before.
+
+**The checker's excuse was too wide,** as a review found. After a `game_fault` it took in every verdict later than the last frame. It now covers only those that came with the final state, and only if no frame carried that.
+`Strictness.OnlyVerdictsThatCameWithALoneFinalState...` failed before.

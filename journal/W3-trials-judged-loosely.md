@@ -38,3 +38,6 @@ epoch ends, and the merge convicts it if the relay that led then had failed alon
 
 A gated epoch's clock is now read off its inputs (F194). What is left has tests that are expected to fail: `Strictness.ARefusalOfAnInputThatWasOnTime...` and `StoppedMatch.IsAViolationWhateverItsPlayersLines`. To convict any would be a guess.
 In a fleet, an input that left in time may really have been lost, and a wait on a rough line may be the line's own.
+
+A review found one more gap, which came with F194. Until an input of a gated epoch has been applied, nothing dates its ticks, so a refusal there counts as unchecked. Before, it was held to 100 ms.
+`Strictness.TheWindowIsOwedToTheFirstInputOfAGatedEpoch` is expected to fail.

@@ -124,6 +124,7 @@ class DiaryReader {
     }
     any_confirmed_ = true;
     stay_.confirmed = confirmed.tick;
+    confirmed_at_ = at;
     facts_.confirmed.push_back({confirmed.tick, facts_.audience_of(player_), confirmed.view, {}, at});
   }
 
@@ -151,8 +152,10 @@ class DiaryReader {
     // the final state if that came by itself.
     const bool had_final = stay_.confirmed == closed.final_tick;
     if (!had_final || closed.reason == EndReason::kGameFault) {
+      // These all came after the newest frame, so none came with a final state that a frame carried.
+      const Instant from_result_at = had_final ? confirmed_at_ : at;
       for (const InputSeq seq : judged_after_frame_) {
-        if (had_final || inputs_[seq.value].judged_at == at) inputs_[seq.value].judged_with.reset();
+        if (inputs_[seq.value].judged_at == from_result_at) inputs_[seq.value].judged_with.reset();
       }
     }
     if (frames_ >= kFramesToCatchUp && stay_.confirmed == closed.final_tick) {
@@ -169,6 +172,7 @@ class DiaryReader {
   std::size_t frames_ = 0;
   std::array<Tick, kFramesPerEventBatchMax> confirmed_before_{};  ///< Each of the last frames.
   bool any_confirmed_ = false;
+  Instant confirmed_at_ = kLongAgo;
   ViewHash newest_view_ = 0;
   std::size_t first_undelivered_ = SIZE_MAX;
   std::optional<InputSeq> next_verdict_;

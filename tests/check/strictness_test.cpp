@@ -22,7 +22,7 @@ Instant due(std::uint32_t tick) {
 
 /// What befalls one of two players, each of whom sends an input for every tick.
 struct Lot {
-  std::optional<Duration> refused_after{};  ///< The input for `kRefusedTick` came so late, and was refused.
+  std::optional<Duration> refused_after{};  ///< The input for `refused_tick` came so late, and was refused.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> silences{};  ///< Between these ticks it hears nothing.
   std::uint32_t ticks_to_confirm = 2;
   /// No datagram is known to have held the refused input until one a second later, as on a limited uplink.
@@ -30,6 +30,7 @@ struct Lot {
   bool untimed = false;                    ///< As in a fleet, nobody knows when its datagrams arrive.
   std::optional<Duration> closes_after{};  ///< The last tick that it hears of is a broken game's final one.
   Duration held{};                         ///< Every frame comes this long after its tick was due.
+  std::uint32_t refused_tick = kRefusedTick;
 };
 
 class Strictness : public testing::Test {
@@ -42,16 +43,16 @@ class Strictness : public testing::Test {
     for (std::uint32_t now = 1; now <= kLastTick; ++now) {
       const InputSeq seq{now - 1};
       diary.write(due(now), Submitted{seq, {{now}}});
-      if (now == kRefusedTick && lot.refused_after && !lot.untimed && !lot.limited)
+      if (now == lot.refused_tick && lot.refused_after && !lot.untimed && !lot.limited)
         diary.write(due(now) + *lot.refused_after, Delivered{seq});
-      if (now == kRefusedTick + 60 && lot.limited) diary.write(due(now), Delivered{seq});
+      if (now == lot.refused_tick + 60 && lot.limited) diary.write(due(now), Delivered{seq});
       const auto is_silent = [&](const auto& span) { return span.first < now && now < span.second; };
       if (std::ranges::any_of(lot.silences, is_silent)) continue;
       diary.write(due(now) + lot.held, Provisional{{1}, {now}});
       if (now <= lot.ticks_to_confirm) continue;
       diary.write(due(now) + lot.held, Confirmed{{now - lot.ticks_to_confirm}});
       for (; judged.value < now - lot.ticks_to_confirm; ++judged) {
-        const bool refused = lot.refused_after && judged.value + 1 == kRefusedTick;
+        const bool refused = lot.refused_after && judged.value + 1 == lot.refused_tick;
         diary.write(due(now) + lot.held,
                     Judged{judged, refused ? Verdict{Fate::kTooLate, 10} : Verdict{Fate::kApplied}});
       }
@@ -66,6 +67,11 @@ class Strictness : public testing::Test {
     match_.diaries.clear();
     play(0, {.ticks_to_confirm = lot.ticks_to_confirm, .held = lot.held});
     play(1, lot);
+    return complaints();
+  }
+
+  /// Of the diaries as they stand.
+  std::vector<std::string> complaints() {
     Notebook notebook(match_.match);
     const Facts facts = gather_facts(match_, *game_, notebook);
     check_window(facts, notebook);
@@ -118,6 +124,24 @@ TEST_F(Strictness, NoTickIsOwedAfterTheFinalOne) {
               ElementsAre(HasSubstr("player 1 got no confirmed tick")));
 }
 
+TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
+  const auto with_final_state_after = [&](Duration state_after) {
+    match_.diaries.clear();
+    play(0, {});
+    Diary& diary = match_.diaries.back();
+    const Instant last_frame = due(kLastTick);
+    const InputSeq seq{kLastTick - 2};
+    diary.write(last_frame, Delivered{seq});
+    diary.write(last_frame + state_after, Confirmed{{kLastTick}});
+    diary.write(last_frame + 200ms, Judged{seq, {Fate::kTooLate, 10}});
+    diary.write(last_frame + 300ms, down::Closed::saved(EndReason::kGameFault, Tick{kLastTick}, "{}"));
+    return complaints();
+  };
+  EXPECT_THAT(with_final_state_after(0ms), ElementsAre(HasSubstr("seq 398 was delivered")));
+  EXPECT_THAT(with_final_state_after(100ms), ElementsAre(HasSubstr("seq 398 was delivered")));
+  EXPECT_THAT(with_final_state_after(200ms), IsEmpty());
+}
+
 TEST_F(Strictness, ARefusalThatComesBackInsideTheWindowIsWrongWheneverItsInputArrived) {
   match_.troubles = {{due(0), due(kLastTick)}};
   EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 8, .untimed = true}),
@@ -142,6 +166,15 @@ TEST_F(Strictness, ARefusalOfAnInputThatWasOnTimeIsWrongHoweverLongItsVerdictTak
 TEST_F(Strictness, TheWholeWindowIsOwedThoughTheGateHeldEveryFrame) {
   const auto found = complaints({.refused_after = 120ms, .ticks_to_confirm = 10});
   EXPECT_THAT(found, testing::SizeIs(1));
+}
+
+/// The input for tick 2 is the first that is sent after a frame of the epoch.
+TEST_F(Strictness, TheWindowIsOwedToTheFirstInputOfAGatedEpoch) {
+  play(0, {.refused_after = 50ms, .ticks_to_confirm = 10, .refused_tick = 2});
+  const auto alone = complaints();
+  KNOWN_BUG("W3") EXPECT_THAT(alone, ElementsAre(HasSubstr("seq 1 was delivered")));
+  play(1, {.ticks_to_confirm = 10});
+  EXPECT_THAT(complaints(), ElementsAre(HasSubstr("seq 1 was delivered"))) << "Beside an applied input";
 }
 
 TEST_F(Strictness, APlayerBehindAnEntryRelayOrAFullTrunkIsOwedTheSecondToo) {
