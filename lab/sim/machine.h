@@ -90,6 +90,8 @@ class Machine : public Host {
   [[nodiscard]] bool is_draining() const;
   /// Whether every shard that runs has taken in a mesh file with as many relays.
   [[nodiscard]] bool knows(const Mesh& file) const;
+  /// Whether its own mesh file has that relay.
+  [[nodiscard]] bool lists(const Relay& other) const { return file_->find(other.id) != nullptr; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
   /// Of the process that runs.
   [[nodiscard]] Life life() const;

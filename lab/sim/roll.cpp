@@ -28,12 +28,13 @@ bool Roll::has_seat_among(NodeSet nodes, const Machines& machines) const {
   });
 }
 
-bool Roll::hangs_on(const Machine& relay, Instant known_by, NodeSet dropped, const Machines& machines) const {
+bool Roll::hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const {
   const auto counts = [&](const Seat& seat) {
     return machines[seat.node]->crashed_at(seat.process_started) >= known_by;
   };
   const Seat own{relay.node(), relay.started_at()};
-  return is_majority([&](const Seat& seat) { return (dropped >> seat.node & 1) == 0 && counts(seat); }) &&
+  return is_majority(
+             [&](const Seat& seat) { return relay.lists(machines[seat.node]->relay()) && counts(seat); }) &&
          !is_majority([&](const Seat& seat) { return seat != own && counts(seat); });
 }
 

@@ -26,9 +26,8 @@ class Roll {
   [[nodiscard]] bool has_seat_among(NodeSet nodes, const Machines& machines) const;
   /// Whether they are a majority with this relay's seat and none without it. A seat that has crashed counts
   /// unless that was before `known_by`, and one whose relay has drained never does. A majority that takes
-  /// a relay which is `dropped` from the mesh file is none.
-  [[nodiscard]] bool hangs_on(const Machine& relay, Instant known_by, NodeSet dropped,
-                              const Machines& machines) const;
+  /// a relay which this one's own mesh file lacks is none.
+  [[nodiscard]] bool hangs_on(const Machine& relay, Instant known_by, const Machines& machines) const;
   /// When its group last dealt with the relay's seat. Nothing unless a dismissal has reached that seat.
   [[nodiscard]] std::optional<Instant> let_go_at(const Machine& relay) const;
   /// The relays of those seatings.
