@@ -91,7 +91,7 @@ Only every third frame stood alone, and those between leaned on one that was los
 
 **What failed.** Excusing a wavering queue with no trial made real queues longer, and `LinkLimit.FillsANarrowedLink...` failed: a link that is truly full wavers too.
 
-**Not mended.** Two drains still wait for each other if each is needed by a match that has only two seats, as in 23000094, or if they begin about 1.2 s apart. Seed 28020042 still had too few frames after the cure, for another player:
+**Not mended.** Two drains still wait for each other if each is needed by a match that has only two seats, as in 23000094, or if they begin about 1.2 s apart ([F202](F202-staggered-drains-wait.md)). Seed 28020042 still had too few frames after the cure, for another player:
 4.4% loss on the trunk and 3.1% on its line, with frames that lean on keys which were not acknowledged.
 
 **Four checks were wrong.**
@@ -104,4 +104,4 @@ Only every third frame stood alone, and those between leaned on one that was los
 | 23000094 | It gave a drain 20 s while matches ran that the backend had never ended | The backend ends those too |
 
 **A sweep after these cures** had two more complaints. In 32000756 a draining seat left a match whose only other seat was on a relay that had been out of the mesh file for 18 s. That is the documented way to end such a wait, so
-the check no longer counts that relay. In 32013806 a client refused its open commands by itself before it closed, and the checker took those for verdicts that the match had forgotten. 4ead882 has undone that.
+the check no longer counts a relay that the leaver's own file lacks. In 32013806 a client refused its open commands by itself before it closed, and the checker took those for verdicts that the match had forgotten. 4ead882 has undone that.

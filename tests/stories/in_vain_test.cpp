@@ -1,4 +1,5 @@
 // Waits for something that would never have come.
+#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -50,6 +51,23 @@ TEST(InVain, TwoRelaysThatDrainTogetherDoNotWaitForEachOther) {
     return std::ranges::none_of(stage.machines, &Machine::is_draining);
   };
   EXPECT_TRUE(stage.run_until(both_have_left, 10s));
+}
+
+// The second drain begins just as the matches let the first relay go.
+TEST(InVain, TwoRelaysThatDrainASecondApartDoNotWaitForEachOther) {
+  Stage stage({.sites = {{{0, 0}}, {{8, 0}}, {{0, 8}}}, .game = make_prop_game()});
+  std::set<Node> first_heirs;
+  for (int match = 0; match < 8; ++match) first_heirs.insert(stage.seat(stage.open(stage.lobby(1)), 1));
+  ASSERT_EQ(first_heirs, (std::set<Node>{1, 2}));
+  stage.machines[2]->drain();
+  stage.run_for(1350ms);
+  stage.machines[1]->drain();
+  const auto both_have_left = [&] {
+    for (const Node relay : first_heirs) stage.machines[relay]->start();
+    return std::ranges::none_of(stage.machines, &Machine::is_draining);
+  };
+  const bool ended = stage.run_until(both_have_left, 10s);
+  KNOWN_BUG("F202") EXPECT_TRUE(ended);
 }
 
 }  // namespace
