@@ -23,7 +23,9 @@ public sealed class RubblePlayer : IDisposable {
     Client.Update(now);
     for (ClientEvent next; Client.Poll(out next);) {
       if (next.Kind == EventKind.Confirmed) Confirmed?.Invoke(next.Confirmed);
-      if (next.Kind == EventKind.Closed) Closed?.Invoke(next.Closed);
+      if (next.Kind != EventKind.Closed) continue;
+      Closed?.Invoke(next.Closed);
+      return;  // The handler may have disposed of us.
     }
 
     input[0] = (byte)driveX;

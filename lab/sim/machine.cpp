@@ -439,6 +439,7 @@ void Machine::ask(Request request, std::function<void(const Reply&)> answer) {
 void Machine::arrive(Datagram datagram) {
   if (!is_running()) return;
   const auto port = static_cast<PortIndex>(datagram.to.port - relay().address.port);
+  if (port == closed_port) return;
   if (port == kControlPort) {
     process_->control->queue(datagram);
     process_->control->wake_after({});

@@ -106,6 +106,7 @@ class Machine : public Host {
   /// How long a shard works, on average, between one reading of the clock and the next.
   Duration work_per_reading{};
   Starvation starvation;
+  std::optional<PortIndex> closed_port;  ///< A firewall drops what comes to it.
   /// What a step of the game takes.
   Duration step_cost{};
   /// The share of a shard's spare time that other matches would fill. It counts as load, and delays nothing.

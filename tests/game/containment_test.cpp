@@ -169,6 +169,12 @@ TEST_F(OwnRuntime, ThatIsNotExportedIsLeftWithNoExceptionEither) {
   KNOWN_BUG("F161") EXPECT_THAT(again, StartsWith("step hit a trap"));
 }
 
+TEST(Containment, ACrashUnderALockLeavesItFree) {
+  ASSERT_THAT(wreck("locked"), StartsWith("step hit a trap"));
+  const std::string again = wreck("locked");
+  KNOWN_BUG("F182") EXPECT_THAT(again, StartsWith("step hit a trap"));
+}
+
 TEST(Containment, AGameFindsItsStackWhereItsThreadSaysThatItIs) {
   EXPECT_EQ(wreck("check-stack"), "");
   std::jthread([] { EXPECT_EQ(wreck("check-stack"), ""); }).join();

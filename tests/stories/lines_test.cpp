@@ -1,4 +1,5 @@
 // Players whose own lines stall, are too thin, are long, or swallow large datagrams.
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -7,8 +8,9 @@ namespace {
 /// A match whose first player is on the line in question.
 class Line {
  public:
-  explicit Line(const lab::Link& access = {.delay = 20ms}, const WitnessRules& rules = {})
-      : story(layout(rules)) {
+  explicit Line(const lab::Link& access = {.delay = 20ms}, const WitnessRules& rules = {},
+                std::uint64_t seed = 1)
+      : story(layout(rules), seed) {
     MatchPlan plan = wired(3);
     plan.entrants[0].access = access;
     match_ = &story.play(plan);
@@ -91,14 +93,24 @@ TEST(PlayersLine, ThatIsTooThinGetsFreshFramesAndEveryVerdict) {
   EXPECT_EQ(line.player().stats().downlink_limited, 0U);
 }
 
+/// Of 60 a second.
+double on_tick_with_an_uplink_of(double kbit_s, std::uint64_t seed = 1) {
+  Line line({.delay = 25ms}, {}, seed);
+  line.story.network.free_inward(line.player().node());
+  line.limit(kbit_s * 1000 / 8);
+  line.story.run_for(6s);
+  return line.measure(30).on_tick;
+}
+
 TEST(PlayersLine, ThatIsTooThinOnTheWayUpKeepsItsInputsOnTheirTicks) {
-  for (const double kbit_s : {24, 28}) {
-    Line line({.delay = 25ms});
-    line.story.network.free_inward(line.player().node());
-    line.limit(kbit_s * 1000 / 8);
-    line.story.run_for(6s);
-    EXPECT_GT(line.measure(30).on_tick, 59) << kbit_s;
-  }
+  for (const double kbit_s : {24, 28}) EXPECT_GT(on_tick_with_an_uplink_of(kbit_s), 59) << kbit_s;
+}
+
+TEST(PlayersLine, ThatIsTooThinOnTheWayUpKeepsThemThereOnEverySeed) {
+  double worst = 60;
+  for (std::uint64_t seed = 2; seed <= 24 && worst > 59; ++seed)
+    worst = std::min(worst, on_tick_with_an_uplink_of(24, seed));
+  KNOWN_BUG("F200") EXPECT_GT(worst, 59);
 }
 
 TEST(PlayersLine, ThatIsThinShallowAndJitteryGetsItsLargeFramesWhole) {

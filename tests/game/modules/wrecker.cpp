@@ -10,6 +10,7 @@
 #include <cstring>
 #include <list>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -24,6 +25,7 @@ std::string_view deed;
 tw_game table;
 volatile bool for_ever = true;
 int blocks_held = 0;
+std::mutex cache_mutex;
 /// dlopen() is declared not to throw, so what became of an exception from it would be up to the compiler.
 void* (*volatile open_library)(const char*, int) = dlopen;
 
@@ -181,6 +183,11 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
     overrun_a_local(std::strtoul(deed.data() + deed.find('-') + 1, nullptr, 10));
   if (deed == "throw") throw std::runtime_error("boom");
   if (deed.starts_with("amid-")) break_down_amid_an_exception();
+  if (deed == "locked") {
+    const std::unique_lock lock(cache_mutex, std::try_to_lock);
+    if (!lock) throw std::runtime_error("an earlier call's lock is still held");
+    break_down();
+  }
   if (deed == "check-stack") check_the_stack();
   while (deed.starts_with("allocate") && for_ever) churn();
   if (deed.starts_with("free")) misuse_the_heap(state);

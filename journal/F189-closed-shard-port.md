@@ -1,0 +1,14 @@
+# F189: one closed port failed creations, and `mesh check` found nothing
+
+**Found by** the independent test of the operator's tools (`closed-port-passes-mesh-check`).
+
+**How it showed.** A relay went from one thread to two, and its firewall dropped the new port. Ten of 20 creations near it got 503 after 8 s, half the running matches lacked a seat, and `mesh check` said "no problem found".
+
+**Cause.** Only the control port was probed. The deaf thread had no load, so it was given every new match, and failed each after 4 s. At the next relay half of them waited 4 s more for a seat on that same thread.
+
+**A fix that was built, and is not in.** A shard that hears no trunk for a second knocks at other relays' shards. If ten knocks go unanswered while some relay is up, it leads no new match, and the status and `mesh check` name it.
+The script then got 20 of 20. Watching only the traffic of matches would have cost no datagrams, but would say nothing on an idle mesh, which is when an operator checks.
+
+The knocks draw every simulated run again. One seed then took 1,071 ms to resume, and two stories failed, one of them for [F200](F200-thin-uplink-loses-ticks.md). None of the three is traced, so the fix waits.
+
+**Test.** `AClosedPort.FailsNoCreation` is expected to fail.
