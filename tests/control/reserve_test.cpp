@@ -205,6 +205,9 @@ double worst_demand(const House& house, std::size_t wanted) {
 }
 
 TEST(Reserve, HoldsOnEverySeedWithTwoRelaysAtEachSite) {
+#ifdef TW_SANITIZED
+  GTEST_SKIP() << "too slow under a sanitizer, and HoldsOnMeshesOfOtherShapes runs one of its seeds";
+#endif
   EXPECT_LT(worst_demand({.plan = pairs()}, 900), kDemandMax);
 }
 
