@@ -21,9 +21,14 @@ constexpr Duration kCopyPeriod = 30ms;
 void Forwarding::take_route(const down::Route& route, RelayId from, Instant now) {
   if (route.authority == kNoRelay || route.seats.empty()) return;
   const auto order = std::tie(route.epoch, route.revision) <=> std::tie(route_.epoch, route_.revision);
+  // The authority alone renews a revision. The other seats confirm it by naming the same seats.
+  constexpr auto kRelay = &down::SeatAddress::relay;
+  const bool confirms = std::is_lt(order) && route.epoch == route_.epoch && route.revision != 0 &&
+                        route.authority == route_.authority &&
+                        std::ranges::is_permutation(route.seats, route_.seats, {}, kRelay, kRelay);
   // One that no seat confirms may be that of a candidate that never won.
-  if (std::is_lt(order) && this->route(now) != nullptr) return;
-  if (std::is_neq(order) || route.authority != route_.authority || authority_ == kNoRelay) {
+  if (std::is_lt(order) && !confirms && this->route(now) != nullptr) return;
+  if ((std::is_neq(order) && !confirms) || route.authority != route_.authority || authority_ == kNoRelay) {
     route_ = route;
     if (std::exchange(authority_, route.authority) != route.authority) out_of_reach_since_ = kNever;
   }

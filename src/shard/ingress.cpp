@@ -249,9 +249,13 @@ void Ingress::receive_unproven(const between::Up& up, Instant arrival) {
 void Ingress::take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes) {
   const std::optional<up::Message> message = decode<up::Message>(bytes);
   if (!message) return void(++context_.counters.bad_datagrams);
-  if (!std::holds_alternative<up::Where>(*message)) return take(local, origin, *message);
+  const auto* const where = std::get_if<up::Where>(&*message);
+  if (where == nullptr) return take(local, origin, *message);
   if (local.seat->adrift(origin.arrival)) return;
-  context_.egress.send(origin.path, encode_into(encoded_, down::Message{local.seat->route()}), {}, kNever);
+  // A relay that says what it knows already wants a newer revision of it.
+  const down::Route route =
+      where->authority != kNoRelay ? renewed_route(local, origin.arrival) : local.seat->route();
+  context_.egress.send(origin.path, encode_into(encoded_, down::Message{route}), {}, kNever);
   context_.egress.finish(local.match);
 }
 
@@ -295,9 +299,9 @@ void Ingress::receive_bypass(RelayId from, const between::Bypass& bypass, Instan
 /// Clients take only a newer Route than they have, and addresses change with no change of seats, at one relay
 /// after another. So the authority's word is kept the newest: each seating's revision is its place in the
 /// log.
-down::Route Ingress::route_from(LocalMatch& seated, Instant now) const {
+down::Route Ingress::renewed_route(LocalMatch& seated, Instant now) {
   down::Route route = seated.seat->route();
-  if (!context_.readdressed || seated.authority() == nullptr) return route;
+  if (seated.authority() == nullptr) return route;
   auto& renewed = seated.renewed;
   if (renewed.epoch != route.epoch || now >= renewed.at + kRenewalPeriod)
     renewed = {route.epoch, seated.seat->group().log().last().value, now};
@@ -311,9 +315,37 @@ void Ingress::answer_where(Link& link, const up::Where& where, Instant now) {
     link.claimed_epoch = where.epoch;
     link.claimed_authority = where.authority;
   }
-  if (local.seat && !local.seat->adrift(now)) return tell(link, route_from(local, now));
+  if (local.seat && !local.seat->adrift(now))
+    return tell(link, context_.readdressed ? renewed_route(local, now) : local.seat->route());
   keep_track(link, false, now);
-  if (const down::Route* const route = local.forwarding.route(now)) tell(link, *route);
+  const down::Route* const route = local.forwarding.route(now);
+  if (route == nullptr) return;
+  tell(link, *route);
+  if (context_.view->me().entry && link.proven) renew_stand_ins(link, *route);
+}
+
+/// Entry relays come, go and move with no change of seats, and a client would ignore a Route that said so.
+void Ingress::renew_stand_ins(const Link& link, const down::Route& route) {
+  const down::Route current = with_stand_ins(link.hello.match, route);
+  constexpr auto kAddress = &down::SeatAddress::address;
+  if (current.seats.empty() ||
+      std::ranges::equal(current.seats, link.local->told.seats, {}, kAddress, kAddress))
+    return;
+  const up::Message known = up::Where{route.epoch, route.authority};
+  send_up(route.authority, link, Traffic::kLog, encode_into(encoded_, known));
+}
+
+/// An entry relay names no seat until every one is private. A client that went direct then has nobody else to
+/// hear of them from.
+down::Route Ingress::with_stand_ins(const MatchId& match, const down::Route& route) const {
+  std::vector<RelayId> seats(route.seats.size());
+  std::ranges::transform(route.seats, seats.begin(), &down::SeatAddress::relay);
+  const auto is_private = [&](RelayId id) {
+    const Relay* const relay = context_.mesh().find(id);
+    return relay == nullptr || relay->is_private;
+  };
+  if (!std::ranges::all_of(seats, is_private)) seats.clear();
+  return context_.route(match, route.epoch, route.revision, route.authority, seats);
 }
 
 /// The seats are asked first, since that shares the trunks' datagrams and spares the control plane.
@@ -445,15 +477,10 @@ void Ingress::tell(Link& link, const down::Route& route) {
     link.offered_at = moment_.now;
     send({.authority = kNoRelay, .seats = ways_in_.to_offer(link.hello.match)});
   }
-  // Once every seat is private, a client that went direct has nobody else to hear of them from.
-  std::vector<RelayId> seats(route.seats.size());
-  std::ranges::transform(route.seats, seats.begin(), &down::SeatAddress::relay);
-  const auto is_private = [&](RelayId id) {
-    const Relay* const relay = context_.mesh().find(id);
-    return relay == nullptr || relay->is_private;
-  };
-  if (!std::ranges::all_of(seats, is_private)) seats.clear();
-  send(context_.route(link.hello.match, route.epoch, route.revision, route.authority, seats));
+  const down::Route shown = with_stand_ins(link.hello.match, route);
+  down::Route& first = link.local->told;
+  if (shown.epoch != first.epoch || shown.revision > first.revision) first = shown;
+  send(shown);
   if (link.proven && moment_.now - link.heard < kReportWithin) ways_in_.report(link);
 }
 

@@ -50,7 +50,9 @@ class Ingress {
   void open_up(ByteSpan datagram, const Address& from, Instant arrival);
   void take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes);
   void take(LocalMatch& local, const Origin& origin, const up::Message& message) const;
-  [[nodiscard]] down::Route route_from(LocalMatch& seated, Instant now) const;
+  [[nodiscard]] static down::Route renewed_route(LocalMatch& seated, Instant now);
+  [[nodiscard]] down::Route with_stand_ins(const MatchId& match, const down::Route& route) const;
+  void renew_stand_ins(const Link& link, const down::Route& route);
   void answer_where(Link& link, const up::Where& where, Instant now);
   [[nodiscard]] bool may_pass_on(Link& link, RelayId authority, const up::Message& message, std::size_t bytes,
                                  Instant arrival);

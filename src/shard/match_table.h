@@ -45,12 +45,14 @@ struct alignas(kCacheLineBytes) LocalMatch {
     Instant heard;
   };
   std::vector<WayIn> ways_in;
-  /// The revision that the authority's own Routes have at least: see Ingress::route_from.
+  /// The revision that the authority's own Routes have at least: see Ingress::renewed_route.
   struct {
     Epoch epoch;
     std::uint32_t revision = 0;
     Instant at = kLongAgo;
   } renewed;
+  /// At an entry relay: the newest Route, as its clients were first told it.
+  down::Route told;
 
   [[nodiscard]] Authority* authority() const { return seat ? seat->authority() : nullptr; }
 
