@@ -3,6 +3,8 @@ if(NOT TIDEWATER_SANITIZE)
   add_test(NAME install.ServesAStudioOutsideTheCheckout
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR})
 endif()
+add_test(NAME install.ThePackageLinksTheDataFolder
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/configure ${PROJECT_SOURCE_DIR})
 add_test(NAME install.APurgeDisablesItsRelays COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/purge ${PROJECT_SOURCE_DIR})
 
 # So that it gets our warnings and lint too.
