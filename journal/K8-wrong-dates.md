@@ -17,7 +17,13 @@
 
 **Cost.** While two sites of five are down, one wrong calendar holds up expiry, and is not named by `mesh check`.
 
-**Still open.** If every site that is up is wrong alike, only dating nothing without a majority would help, and that stops expiry for as long as most sites are down. And 0.2.1's dates have long been given new checksums, so they cannot be told from sound ones.
+**The second fix.** If every site that was up was wrong alike, they still agreed. Two of five that were behind dated a result too early, and two that ran ahead emptied every result that they held.
+Now there is no agreed date without a majority of all sites.
+
+**Its cost.** While half of the sites or more are down, nothing expires, and what is due is `unavailable`. What is saved meanwhile is kept longer, by up to that time.
+
+**Still open.** 0.2.1's dates have long been given new checksums, so they cannot be told from sound ones.
 I considered letting a copy that was never due outweigh two marks. But an undated backup is dated anew, and would bring its results back.
 
-**Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`. The one for the second row failed before, and two are expected to fail.
+**Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`. The one for the second row failed before the first fix, and both `...WhileAllOthersAreDown` before the second. The one for 0.2.1 is expected to fail.
+`Expiry.AFewSitesThatAreCutOff...` relied on a minority to empty a result, and now puts that mark on the disk itself.

@@ -57,8 +57,20 @@ TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileTwoOthersAreDown) {
 
 TEST_F(WrongDates, TwoCalendarsOfFiveAgeNothingWhileAllOthersAreDown) {
   save_while_only_the_first_are_up(2);
-  const std::size_t expired = relays_that_call_it_expired();
-  KNOWN_BUG("K8") EXPECT_EQ(expired, 0U);
+  EXPECT_EQ(relays_that_call_it_expired(), 0U);
+  for (const RelayId home : homes) world.machine(home).calendar_error += kRetention;
+  EXPECT_EQ(relays_that_call_it_expired(), homes.size());
+}
+
+TEST_F(WrongDates, TwoCalendarsOfFiveThatRunAheadExpireNothingWhileAllOthersAreDown) {
+  world.finish(homes[0], match);
+  world.run_for(2s);
+  for (const RelayId home : std::span(homes).subspan(2)) world.kill(home);
+  world.run_for(2s);
+  for (const RelayId home : std::span(homes).first(2)) world.machine(home).calendar_error += kYear;
+  world.run_for(10s);
+  for (const RelayId home : std::span(homes).subspan(2)) world.start(home);
+  EXPECT_EQ(relays_that_call_it_expired(), 0U);
 }
 
 /// A relay of 0.2.1 dated its copies by its own calendar, and an upgrade keeps those dates.

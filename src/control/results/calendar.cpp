@@ -94,7 +94,8 @@ Calendar::Poll Calendar::poll(const MeshView& view) const {
 std::optional<Calendar::Vote> Calendar::agree(const Poll& poll, std::size_t relays) const {
   const auto& [votes, electorate] = poll;
   const std::size_t count = votes.size();
-  if (!own_ || count < std::min<std::size_t>(2, relays)) return std::nullopt;
+  // A minority may all be wrong alike.
+  if (!own_ || count < std::min<std::size_t>(2, relays) || 2 * count <= electorate) return std::nullopt;
   std::vector<std::int64_t> offsets_ms;
   std::vector<std::int64_t> retentions_s;
   for (const Vote& vote : votes) {
@@ -104,7 +105,7 @@ std::optional<Calendar::Vote> Calendar::agree(const Poll& poll, std::size_t rela
   std::ranges::sort(offsets_ms);
   std::ranges::sort(retentions_s);
   // The median of all the sites may be any of these, by what the silent ones would say.
-  const std::size_t last = std::min(electorate / 2, count - 1);
+  const std::size_t last = electorate / 2;
   std::int64_t early = offsets_ms[count - 1 - last];
   std::int64_t late = offsets_ms[last];
   if (late - early > kSpreadMaxMs) return std::nullopt;
