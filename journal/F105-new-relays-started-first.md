@@ -1,4 +1,4 @@
-# F105: relays that started before any other had reloaded created matches that those denied (partly fixed)
+# F105: relays that started before any other had reloaded created matches that those denied
 
 **Found by** reading the guard, as a lead, and shown on the mock mesh.
 
@@ -12,10 +12,12 @@
 of relays that their file lacks. If two of those have yet to learn the mesh's past, they deny nothing until they reload. A removed relay that still runs knows the past, and does not count.
 At first any mesh did so, and one whose edit was taken back never caught up while the new relays ran on. Now only a mesh that they could overlook does.
 
-**Still wrong.** If the new relays cannot reach the old, or have been down for two minutes. Each side then sees just what it would in a mesh where it is right. Only refusing matches in a new mesh until every site
-has run would cure it, and 0.4.0 takes them.
+**The third fix,** for new relays that cannot reach the old, or have been down for two minutes. I had thought that each side then sees just what it would in a mesh where it is right, so that only refusing matches in a new mesh
+until every site has run would cure it. But one thing does cross the partition: the id that is asked about. A founder that has yet to learn the past, and has never heard from some relay, makes three bytes of the id a hash of the rest.
+The hash says whether the silent relays are of one site or of several. A mesh of one site denies neither kind, and a larger one does not deny the second. Nothing stored or sent changes its form.
 
 **Cost.** A new mesh takes no match while relays of two sites have never run. An old relay that has not reloaded answers `unavailable` for unknown ids, and says that it is catching up.
+A sealed id has 24 fewer random bits, which leaves a recorded match 72. One made-up id in 8 to 16 million looks sealed, and is `unavailable` where it would be `no_such_match`. So is a sealed match that such a mesh has lost and forgotten.
 
-**Tests.** `MidChange.RelaysThatStartBeforeAnyOtherHasReloaded...`, `MidChange.ALoneSiteDeniesNoMatch...`, whose first check failed before and whose second is expected to, `MidChange.RelaysThatWereRemovedAndStillRun...`
+**Tests.** `MidChange.RelaysThatStartBeforeAnyOtherHasReloaded...`, `MidChange.ALoneSiteDeniesNoMatch...`, whose checks failed before the second and third fixes, `MidChange.NorDoAFewSites...`, `MidChange.RelaysThatWereRemovedAndStillRun...`
 and `MidChange.ANewMeshTakesMatchesThoughOneSiteHasNeverRun`.

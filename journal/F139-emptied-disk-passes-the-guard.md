@@ -11,9 +11,12 @@ and in its beacons, and then no relay finishes the change or denies a match, unt
 
 **What failed.** Stranding for every such loss. `LargeMesh.DeniesAndLosesNoSavedResult` empties disks during removals, and never caught up. A removed relay that a running one had compared with is now excused.
 
-**Still wrong.** That comparison may be older than the results. Neither relay can then tell this from an ordinary removal.
+**The second fix.** That comparison may be older than the results, so it proves nothing. In a mesh of three sites, one relay that was cut off was enough. Now only a mesh of 20 relays or more, with five homes for each
+result, takes the excuse. In any other the relay is stranded.
 
-**Cost.** If all relays take a removal by restarting, and one loses data before they have caught up, the operator has to step in.
+**Still wrong.** In such a large mesh, if three homes of a result missed it. Without the excuse it would need its operator in most changes, as above.
 
-**Tests.** `MidChange.ARelayThatStartsEmptyWithoutItsFellowHome...` and `...SoDoesOneThatFindsItsDiskDamaged...` failed before. `...SoDoesOneWhoseOtherFellowWasOnlyCutOff` is expected to.
-`LayoutFile.CallsNoDiskWhole...` and `LayoutFile.RemembersThatTheRelayIsStranded...` cover the file.
+**Cost.** If a relay loses data during a removal, before the mesh has caught up, the operator has to step in. In a large mesh that is so only if all relays took the removal by restarting.
+
+**Tests.** `MidChange.ARelayThatStartsEmptyWithoutItsFellowHome...` and `...SoDoesOneThatFindsItsDiskDamaged...` failed before the first fix, and `...SoDoesOneWhoseOtherFellowWasOnlyCutOff` and `...WasCutOffAfterItHadReloaded` before the second.
+`...SoDoesOneOfALargeMesh...` is expected to. `LayoutFile.CallsNoDiskWhole...` and `LayoutFile.RemembersThatTheRelayIsStranded...` cover the file.

@@ -120,6 +120,22 @@ TEST(Disks, MatchesAreRefusedWhileTheRunningOnesCanStillBeSaved) {
   EXPECT_TRUE(is<reply::Created>(try_to_create(world)));
 }
 
+TEST(Disks, MatchesAreRefusedWhileOneOfThreeHomesIsFullAndAnotherIsDown) {
+  World world(europe(3));
+  const RelayId amsterdam = world.relay_at("amsterdam");
+  world.machine(world.relay_at("paris")).disk.set_full(true);
+  world.run_for(32s);
+  ASSERT_TRUE(is<reply::Created>(try_to_create(world)));
+  world.kill(amsterdam);
+  world.run_for(2s);
+  const Reply reply = try_to_create(world);
+  ASSERT_TRUE(is<reply::Unavailable>(reply));
+  EXPECT_THAT(std::get<reply::Unavailable>(reply).why, HasSubstr("have room"));
+  world.start(amsterdam);
+  world.run_for(5s);
+  EXPECT_TRUE(is<reply::Created>(try_to_create(world)));
+}
+
 TEST(Disks, WhenAllFailReadsGoOnAndMatchesAreRefusedUntilTheyRecover) {
   World world(europe(3));
   const MatchId saved = world.play();

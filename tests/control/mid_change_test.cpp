@@ -106,18 +106,85 @@ TEST(MidChange, SoDoesOneThatFindsItsDiskDamagedUntilTheOperatorGivesUp) {
   EXPECT_TRUE(world.all_catch_up());
 }
 
+/// All but London and Amsterdam miss 40 results. London is removed, and Amsterdam starts on an empty disk.
+class Missing : public Operator {
+ public:
+  explicit Missing(std::size_t sites) : Operator(cities(0, sites)), sites_(sites), others_(running()) {
+    others_.erase(others_.begin(), others_.begin() + 2);
+  }
+
+  void reload_the_others() {
+    rewrite_mesh(cities(1, sites_));
+    for (const RelayId id : others_) EXPECT_FALSE(offer_mesh(id));
+  }
+
+  void save_without_the_others() {
+    for (const RelayId id : others_) machine(id).cut_off = true;
+    for (std::uint64_t number = 0; number < 40; ++number) finish(london_, numbered_match(number));
+    run_for(500ms);
+    EXPECT_EQ(shards().saved().size(), 40);
+    kill(london_);
+    kill(amsterdam_);
+    for (const RelayId id : others_) machine(id).cut_off = false;
+  }
+
+  bool denies_after_the_restart() {
+    restart(amsterdam_, {});
+    run_for(5s);
+    return is<reply::NoSuchMatch>(ask(others_[0], request::ReadResult{*shards().saved().begin()}));
+  }
+
+  bool recovers_with_london() {
+    EXPECT_EQ(roll_out(cities(0, sites_)), 0);
+    start(relay_at("london"));
+    return all_catch_up() && reads_all();
+  }
+
+ private:
+  std::size_t sites_;
+  std::vector<RelayId> others_;
+  const RelayId london_ = relay_at("london");
+  const RelayId amsterdam_ = relay_at("amsterdam");
+};
+
 TEST(MidChange, SoDoesOneWhoseOtherFellowWasOnlyCutOff) {
-  Operator world(cities(0, 3));
-  const RelayId paris = world.relay_at("paris");
-  world.machine(paris).cut_off = true;
-  world.save(40);
-  ASSERT_EQ(world.shards().saved().size(), 40);
+  for (const std::size_t sites : {3, 5}) {
+    SCOPED_TRACE(sites);
+    Missing world(sites);
+    world.save_without_the_others();
+    world.reload_the_others();
+    EXPECT_FALSE(world.denies_after_the_restart());
+    EXPECT_TRUE(world.recovers_with_london());
+  }
+}
+
+TEST(MidChange, SoDoesOneWhoseOtherFellowWasCutOffAfterItHadReloaded) {
+  Missing world(3);
+  world.reload_the_others();
+  world.run_for(2s);
+  world.save_without_the_others();
+  world.run_for(2s);
+  EXPECT_FALSE(world.denies_after_the_restart());
+  EXPECT_TRUE(world.recovers_with_london());
+}
+
+TEST(MidChange, SoDoesOneOfALargeMeshWhoseOtherFellowsWereCutOff) {
+  Plan plan = cities(0, 5);
+  for (MockMesh::SitePlan& site : std::span(plan).subspan(2)) site.relays = 6;
+  Operator world(plan);
+  ASSERT_TRUE(world.all_catch_up());
+  const std::vector<RelayId> all = world.running();
+  const std::span others = std::span(all).subspan(2);
+  for (const RelayId id : others) world.machine(id).cut_off = true;
+  world.save(1);
+  ASSERT_EQ(world.shards().saved().size(), 1);
   world.stop({"london", "amsterdam"});
-  world.machine(paris).cut_off = false;
-  ASSERT_EQ(world.roll_out(cities(1, 3)), 0);
+  for (const RelayId id : others) world.machine(id).cut_off = false;
+  plan.erase(plan.begin());
+  ASSERT_EQ(world.roll_out(plan), 0);
   world.restart(world.relay_at("amsterdam"), {});
   world.run_for(5s);
-  const Reply reply = world.ask(paris, request::ReadResult{*world.shards().saved().begin()});
+  const Reply reply = world.ask(others[0], request::ReadResult{*world.shards().saved().begin()});
   KNOWN_BUG("F139") EXPECT_FALSE(is<reply::NoSuchMatch>(reply));
 }
 
@@ -190,8 +257,27 @@ TEST(MidChange, RelaysThatStartBeforeAnyOtherHasReloadedCreateNothingToBeDenied)
 
 TEST(MidChange, ALoneSiteDeniesNoMatchOfTheRelaysThatStartBeforeItHasReloaded) {
   EXPECT_EQ(denials_after_an_early_start(1), 0);
-  const std::size_t beyond_a_partition = denials_after_an_early_start(1, true);
-  KNOWN_BUG("F105") EXPECT_EQ(beyond_a_partition, 0);
+  EXPECT_EQ(denials_after_an_early_start(1, true), 0);
+}
+
+TEST(MidChange, NorDoAFewSitesThatAreCutOffFromManyNewRelays) {
+  Operator world(cities(0, 2));
+  const std::vector<RelayId> old = world.running();
+  Plan plan = cities(0, 6);
+  for (MockMesh::SitePlan& site : std::span(plan).subspan(2)) site.relays = 10;
+  world.rewrite_mesh(plan);
+  for (const RelayId id : world.running()) {
+    if (std::ranges::count(old, id) != 0) continue;
+    for (const RelayId ours : old) {
+      world.machine(ours).out_of_reach.insert(id);
+      world.machine(id).out_of_reach.insert(ours);
+    }
+  }
+  world.run_for(3s);
+  const Reply reply = world.ask(world.relay_at("paris"), world.lobby_in("paris"));
+  const MatchId match = std::get<reply::Created>(reply).match;
+  EXPECT_TRUE(is<reply::Unavailable>(world.ask(old[0], request::LookUp{match})));
+  EXPECT_TRUE(is<reply::NoSuchMatch>(world.ask(old[0], request::LookUp{numbered_match(1)})));
 }
 
 TEST(MidChange, NewRelaysThatCanFoundNothingLeaveTheOthersSure) {

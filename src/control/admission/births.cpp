@@ -70,13 +70,17 @@ std::optional<Duration> Births::trunks_full_for() const {
                                                           : std::nullopt;
 }
 
-/// One whose homes we can reach. The slots are tried in turn, from that of a random id.
+/// One whose homes we can reach, and could save its result. The slots are tried in turn, from that of a
+/// random id.
 std::optional<MatchId> Births::draw_id() {
   MatchId match;
   context_.random.fill(match.bytes);
   const auto is_up = [&](RelayId home) { return !watch_.is_lost(home); };
+  const auto can_save = [&](RelayId home) { return is_up(home) && context_.disks.has_room(home); };
   for (std::size_t step = 0; step < kSlotCount; ++step) {
     const auto slot = static_cast<Slot>((slot_of(match) + step) % kSlotCount);
+    const auto savers = std::ranges::count_if(context_.homes.of(slot), can_save);
+    if (std::cmp_less(savers, context_.homes.copies_needed())) continue;
     if (context_.custody.is_covered(slot, is_up)) return in_slot(match, slot);
   }
   return std::nullopt;
@@ -103,7 +107,7 @@ void Births::on(RelayId from, Found found, Instant arrival) {
   if (!id) {
     // Just started, it has yet to hear from the others. The offer will come again.
     if (watch_.has_tried_everyone() || context_.draining) answer.state = Founding::State::kUnable;
-    answer.why = why.value_or("too few of the relays that keep results can be reached");
+    answer.why = why.value_or("too few of the relays that keep results can be reached and have room");
     return context_.send(from, answer);
   }
   const bool pinned = found.spec.pinned_site == context_.mesh->sites[context_.me().site].name;
@@ -120,7 +124,8 @@ void Births::on(RelayId from, Found found, Instant arrival) {
     if (!soon || !found.patient) answer.state = Founding::State::kNoRoom;
     return context_.send(from, answer);
   }
-  const MatchId match = recording::marked(for_port(*id, *port), found.record);
+  const MatchId match =
+      context_.custody.sealed_if_unsure(recording::marked(for_port(*id, *port), found.record));
   under_way_.emplace(match, Birth{offer,
                                   *port,
                                   {.game = found.spec.game, .allowed_sites = found.spec.allowed_sites},

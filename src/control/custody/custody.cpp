@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/custody/seal.h"
+
 namespace tw::control {
 namespace {
 
@@ -9,6 +11,12 @@ using Past = Lineage::Past;
 
 std::uint64_t share_of(RelayId relay, Custody::Stint stint) {
   return scatter(static_cast<std::uint64_t>(relay), stint);
+}
+
+/// Among so many relays, disks are emptied during most changes, and the operator cannot step in for each. A
+/// comparison with a leaving relay may be older than a result, but then three more homes must have missed it.
+bool takes_comparisons_on_trust(const Roster& roster) {
+  return roster.sites.size() >= kHomesMax && roster.members().size() * kStragglersPerHundred >= 100;
 }
 
 }  // namespace
@@ -45,8 +53,10 @@ void Custody::take_up(const Mesh& mesh) {
   Roster last = std::exchange(lineage_.current, Roster::of(mesh));
   unwritten_ = true;
   if (last.sites.empty() || last.key() == lineage_.current.key()) return;
-  for (const auto& [id, holder] : holders_) {
-    if (!unseen_.contains(id) && !holds_results(mesh, id)) seen_off_.insert(id);
+  if (takes_comparisons_on_trust(last)) {
+    for (const auto& [id, holder] : holders_) {
+      if (!unseen_.contains(id) && !holds_results(mesh, id)) seen_off_.insert(id);
+    }
   }
   add_former(std::move(last));
   homes_ = Homes(mesh);
@@ -270,14 +280,17 @@ std::vector<RelayId> Custody::stragglers_of(Slot slot) const {
   return relays;
 }
 
+std::size_t Custody::unheard_at(const Roster::Site& site) const {
+  const auto is_unheard = [&](RelayId id) { return id != self_ && !holders_.at(id).layout; };
+  return static_cast<std::size_t>(std::ranges::count_if(site.relays, is_unheard, &Roster::Member::id));
+}
+
 bool Custody::has_heard_from_most() const {
   if (heard_most_) return *heard_most_;
-  const auto is_unheard = [&](RelayId id) { return id != self_ && !holders_.at(id).layout; };
   std::size_t relays = 0;
   std::size_t sites = 0;
   for (const Roster::Site& site : lineage_.current.sites) {
-    const auto unheard =
-        static_cast<std::size_t>(std::ranges::count_if(site.relays, is_unheard, &Roster::Member::id));
+    const std::size_t unheard = unheard_at(site);
     relays += unheard;
     sites += lineage_.current.sites.size() > 1 ? std::min<std::size_t>(unheard, 1) : unheard;
   }
@@ -287,6 +300,18 @@ bool Custody::has_heard_from_most() const {
 bool Custody::may_be_overlooked_by(std::size_t newcomers) const {
   const std::size_t ours = holders_.size() + (lineage_.current.includes(self_) ? 1 : 0);
   return lineage_.current.sites.size() == 1 || ours * 100 <= (ours + newcomers) * kStragglersPerHundred;
+}
+
+MatchId Custody::sealed_if_unsure(const MatchId& match) const {
+  if (lineage_.past != Past::kUnknown) return match;
+  const auto sites = std::ranges::count_if(lineage_.current.sites,
+                                           [&](const Roster::Site& site) { return unheard_at(site) > 0; });
+  return sites == 0 ? match : sealed(match, sites == 1 ? Unheard::kOneSite : Unheard::kSeveralSites);
+}
+
+bool Custody::may_have_been_founded_without_us(const MatchId& match) const {
+  return match == sealed(match, Unheard::kSeveralSites) ||
+         (lineage_.current.sites.size() == 1 && match == sealed(match, Unheard::kOneSite));
 }
 
 bool Custody::is_covered(Slot slot, const std::function<bool(RelayId)>& chosen) const {

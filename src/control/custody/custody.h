@@ -98,6 +98,10 @@ class Custody {
   [[nodiscard]] std::vector<RelayId> stragglers_of(Slot slot) const;
   /// Whether so many newcomers would found matches without hearing from any relay of our roster.
   [[nodiscard]] bool may_be_overlooked_by(std::size_t newcomers) const;
+  /// The id of a new match, with a seal if relays that we have never heard from may be an older mesh.
+  [[nodiscard]] MatchId sealed_if_unsure(const MatchId& match) const;
+  /// Whether its seal says that it may be a match of relays that our file lacks.
+  [[nodiscard]] bool may_have_been_founded_without_us(const MatchId& match) const;
   /// Whether an inquiry about the slot, under any roster that may be in use, must hear from one of `chosen`.
   [[nodiscard]] bool is_covered(Slot slot, const std::function<bool(RelayId)>& chosen) const;
 
@@ -110,6 +114,7 @@ class Custody {
   [[nodiscard]] bool is_thorough() const { return unseen_.empty(); }
   [[nodiscard]] bool is_straggler(RelayId relay) const;
   [[nodiscard]] bool enough_are_thorough();
+  [[nodiscard]] std::size_t unheard_at(const Roster::Site& site) const;
   [[nodiscard]] bool has_heard_from_most() const;
   [[nodiscard]] bool may_anyone_be_stranded() const;
   void review_stranding();
@@ -126,7 +131,8 @@ class Custody {
   std::set<RelayId> unseen_;           ///< Those that we have not compared with in their present stints.
   std::set<RelayId> elsewhere_;        ///< Those that last named another layout.
   std::set<RelayId> in_doubt_;         ///< Those that are newcomers, or stranded.
-  /// Relays that left in good order: one that stays had compared with them. Nobody is stranded without those.
+  /// Relays that left a large mesh after one that stays had compared with them. Nobody is stranded without
+  /// those.
   std::set<RelayId> seen_off_;
   std::vector<std::string> stranded_without_;
   std::uint64_t digest_ = 0;    ///< Of their stints and ours.

@@ -21,12 +21,12 @@ Disks::State Disks::of(RelayId relay) const {
 RelayId Disks::blocking(const Homes& homes) {
   if (blocked_) return *blocked_;
   blocked_ = kNoRelay;
-  const auto has_room = [&](RelayId home) { return of(home) < State::kLow; };
+  const auto takes = [&](RelayId home) { return has_room(home); };
   if (unwell_.size() + homes.copies_needed() <= homes.of(Slot{0}).size()) return kNoRelay;
   for (Slot slot = 0; slot < kSlotCount && *blocked_ == kNoRelay; ++slot) {
     const std::span<const RelayId> its = homes.of(slot);
-    if (static_cast<std::size_t>(std::ranges::count_if(its, has_room)) < homes.copies_needed())
-      blocked_ = *std::ranges::find_if_not(its, has_room);
+    if (static_cast<std::size_t>(std::ranges::count_if(its, takes)) < homes.copies_needed())
+      blocked_ = *std::ranges::find_if_not(its, takes);
   }
   return *blocked_;
 }

@@ -22,6 +22,8 @@ class Disks {
   void mesh_changed() { blocked_.reset(); }
 
   [[nodiscard]] State of(RelayId relay) const;
+  /// For the results of new matches.
+  [[nodiscard]] bool has_room(RelayId relay) const { return of(relay) < State::kLow; }
   /// If some slot has too few homes that can take new results: one of those that cannot.
   [[nodiscard]] RelayId blocking(const Homes& homes);
 

@@ -268,7 +268,8 @@ void Inquiries::judge(Open::iterator entry) {
   }
   if (evidence.copy != nullptr || evidence.awaited > 0) return;
   if (evidence.whereabouts != nullptr) return judge_silence(entry, evidence);
-  if (evidence.unsaved) finish(entry, reply::NoSuchMatch{});
+  if (evidence.unsaved && !context_.custody.may_have_been_founded_without_us(inquiry.match))
+    finish(entry, reply::NoSuchMatch{});
 }
 
 void Inquiries::read(Open::iterator entry, ByteView packed) {
