@@ -6,4 +6,5 @@
 
 **Fix, in part.** It says "last heard draining", as a warning. `tests/web/console.test.js` expects those words.
 
-**Open.** To tell the two apart, a relay's peers must learn how its drain ended. That was not tried, and no test is expected to fail for it.
+**Open.** To tell the two apart, a relay's peers must learn how its drain ended. That takes a last message which survives loss though its sender is gone, and a new field of the status. It was not built.
+`Program.PeersTellADrainThatEndedFromOneThatACrashCutShort` is expected to fail.

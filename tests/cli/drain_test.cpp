@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "tests/base/known_bug.h"
 #include "tests/cli/program.h"
 
 namespace tw::cli {
@@ -24,6 +25,45 @@ TEST_F(Program, WaitingForADrainFailsIfTheRelayIsKilledInTheMiddleOfIt) {
   ASSERT_TRUE(eventually([&] { return waiting.ending().has_value(); }));
   EXPECT_EQ(waiting.ending(), kFailure);
   EXPECT_THAT(contents(folder_ / "waiting"), Not(HasSubstr("has exited")));
+}
+
+/// The console has only this to go by.
+TEST_F(Program, PeersTellADrainThatEndedFromOneThatACrashCutShort) {
+  start_relays();
+  const auto heard_of = [&](const std::string& relay) {
+    const Json peers = client("frankfurt-1").status().body.at("peers");
+    Json peer = *std::ranges::find_if(peers, [&](const Json& one) { return one.at("relay") == relay; });
+    // These differ between any two relays.
+    for (const char* const field :
+         {"relay", "site", "rtt_ms", "busy", "leading", "standing_by", "room", "spare_cores"})
+      peer.erase(field);
+    return peer;
+  };
+  // Each drain waits for a match that no other site may take.
+  std::map<std::string, std::string> matches;
+  for (const std::string site : {"paris", "london"}) {
+    Json lobby = lobby_near(site);
+    lobby["sites"] = {site};
+    lobby.erase("reference");
+    ASSERT_TRUE(eventually([&] {
+      const api::Answer created = client(site + "-1").create(lobby);
+      if (created.ok()) matches[site] = created.body.at("match");
+      return created.ok();
+    }));
+    relays_.at(site + "-1").signal(SIGTERM);
+    ASSERT_TRUE(eventually([&] { return heard_of(site + "-1").at("draining") == true; }));
+  }
+  ASSERT_TRUE(eventually(
+      [&] { return client("frankfurt-1").post("/v1/matches/" + matches["london"] + "/end").ok(); }));
+  ASSERT_TRUE(eventually([&] { return relays_.at("london-1").ending().has_value(); }));
+  ASSERT_EQ(relays_.at("london-1").ending(), kSuccess);
+  ASSERT_FALSE(relays_.at("paris-1").ending());
+  relays_.at("paris-1").signal(SIGKILL);
+  for (const char* const relay : {"paris-1", "london-1"})
+    ASSERT_TRUE(eventually([&] { return heard_of(relay).at("up") == false; }));
+  const Json crashed = heard_of("paris-1");
+  const Json drained = heard_of("london-1");
+  KNOWN_BUG("F185") EXPECT_NE(crashed, drained);
 }
 
 TEST_F(Program, OneSigintCutsShortADrainThatTheApiBegan) {
