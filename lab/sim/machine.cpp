@@ -398,11 +398,11 @@ void Machine::pause(Duration span) {
   process_->any_thread_stopped_until = std::max(process_->any_thread_stopped_until, process_->paused_until);
 }
 
-void Machine::hang() {
+void Machine::hang(Duration reprieve) {
   if (!is_running()) return;
   const Duration unseen = dice_.between({}, kWatchPeriod);
-  pause(unseen + kWatchPeriod + kGameCallTimeMax);
-  for (Duration seen = kWatchPeriod; seen <= kGameCallTimeMax; seen += kWatchPeriod) {
+  pause(unseen + kWatchPeriod + kGameCallTimeMax + reprieve);
+  for (Duration seen = kWatchPeriod; seen <= kGameCallTimeMax + reprieve; seen += kWatchPeriod) {
     around_.timeline.after(unseen + seen, [&process = *process_] {
       if (process.ended) return;
       for (const auto& shard : process.shards) shard->vouch();

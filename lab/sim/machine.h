@@ -66,8 +66,8 @@ class Machine : public Host {
   /// The process exits when it has drained.
   void drain();
   void pause(Duration span);
-  /// Each shard is in a call into a game until the watchdog ends that.
-  void hang();
+  /// Each shard is in a call into a game until the watchdog ends that, after any `reprieve`.
+  void hang(Duration reprieve = {});
   /// Cuts every pause short, and sets a clock that stands still going.
   void resume();
   /// Stops a shard inside the `readings`-th reading of the clock from now, wherever in its code that is.

@@ -61,11 +61,9 @@ class ElfFile {
         const std::uint64_t at = offset_of(tags[DT_SYMTAB]) + symbol * sizeof(Elf64_Sym);
         const std::string_view name = name_at(read<Elf64_Sym>(at).st_name);
         const std::uint64_t type = ELF64_R_TYPE(relocation.r_info);
-        if (!is_allocators(name)) {
-          protect(at);
-        } else if (type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT) {
+        if (!is_allocators(name)) protect(at);
+        if (type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT)
           imports.functions.push_back({std::string(name), relocation.r_offset});
-        }
       }
     }
     for (const Elf64_Dyn& entry : entries) {

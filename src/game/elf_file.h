@@ -17,8 +17,8 @@ struct Imports {
   };
 
   std::vector<std::string> libraries;
-  std::vector<Function> functions;  ///< Only the allocator's.
-  std::uint64_t locked_from = 0;    ///< The part that the loader makes read-only once it has filled it in.
+  std::vector<Function> functions;
+  std::uint64_t locked_from = 0;  ///< The part that the loader makes read-only once it has filled it in.
   std::uint64_t locked_until = 0;
 };
 

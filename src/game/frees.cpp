@@ -1,17 +1,13 @@
 #include "game/frees.h"
 
 #include <dlfcn.h>
-#include <link.h>
 #include <malloc.h>
-#include <sys/mman.h>
 
 #include <array>
 #include <cstdlib>
-#include <map>
 #include <new>
 #include <utility>
 
-#include "base/check.h"
 #include "game/game_stack.h"
 #include "game/guard.h"
 
@@ -20,7 +16,6 @@ namespace {
 
 constexpr unsigned kPlaceBits = 10;
 constexpr std::size_t kHeldBytesMax = 4 << 20;
-constexpr std::uintptr_t kPageBytes = 4096;
 
 using Release = void (*)(void*);
 
@@ -131,33 +126,15 @@ void by_array_delete(void* block) {
 
 }  // namespace
 
-void check_frees_of(void* library, const Imports& imports) {
-  const std::map<std::string, void*> checks{
-      {"free", reinterpret_cast<void*>(checked_free<by_free>)},
-      {"realloc", reinterpret_cast<void*>(checked_realloc)},
-      {"_Znwm", reinterpret_cast<void*>(checked_new < ::operator new>)},
-      {"_Znam", reinterpret_cast<void*>(checked_new < ::operator new[]>)},
-      {"_ZdlPv", reinterpret_cast<void*>(checked_free<by_delete>)},
-      {"_ZdlPvm", reinterpret_cast<void*>(checked_free<by_delete>)},
-      {"_ZdaPv", reinterpret_cast<void*>(checked_free<by_array_delete>)},
-      {"_ZdaPvm", reinterpret_cast<void*>(checked_free<by_array_delete>)}};
-  link_map* loaded = nullptr;
-  TW_CHECK(dlinfo(library, RTLD_DI_LINKMAP, &loaded) == 0);
-  for (const auto& [name, offset] : imports.functions) {
-    const auto check = checks.find(name);
-    auto* const slot = reinterpret_cast<void**>(loaded->l_addr + offset);
-    if (check == checks.end() || *slot != dlsym(RTLD_DEFAULT, name.c_str())) continue;
-    const std::uintptr_t page = offset / kPageBytes * kPageBytes;
-    // The loader protects only pages that end within that part.
-    const bool is_locked =
-        page + kPageBytes > imports.locked_from && page + kPageBytes <= imports.locked_until;
-    const auto protect = [&](int access) {
-      return !is_locked || mprotect(reinterpret_cast<void*>(loaded->l_addr + page), kPageBytes, access) == 0;
-    };
-    if (!protect(PROT_READ | PROT_WRITE)) continue;
-    *slot = check->second;
-    protect(PROT_READ);
-  }
+Substitutes checked_allocator() {
+  return {{"free", reinterpret_cast<void*>(checked_free<by_free>)},
+          {"realloc", reinterpret_cast<void*>(checked_realloc)},
+          {"_Znwm", reinterpret_cast<void*>(checked_new < ::operator new>)},
+          {"_Znam", reinterpret_cast<void*>(checked_new < ::operator new[]>)},
+          {"_ZdlPv", reinterpret_cast<void*>(checked_free<by_delete>)},
+          {"_ZdlPvm", reinterpret_cast<void*>(checked_free<by_delete>)},
+          {"_ZdaPv", reinterpret_cast<void*>(checked_free<by_array_delete>)},
+          {"_ZdaPvm", reinterpret_cast<void*>(checked_free<by_array_delete>)}};
 }
 
 CheckedFrees::CheckedFrees(ByteView state) {

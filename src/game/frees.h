@@ -7,12 +7,11 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "game/elf_file.h"
+#include "game/imports.h"
 
 namespace tw {
 
-/// Puts the checks between a module that has just been opened and the allocator.
-void check_frees_of(void* library, const Imports& imports);
+[[nodiscard]] Substitutes checked_allocator();
 
 /// They are made only while one of these lives, round a guarded call that is given `state`.
 class CheckedFrees {

@@ -26,6 +26,7 @@
 #include "game/exception_state.h"
 #include "game/game_stack.h"
 #include "game/loader_locks.h"
+#include "game/locks.h"
 #include "game/surroundings.h"
 #include "game/watchdog.h"
 
@@ -40,6 +41,8 @@ constexpr std::uintptr_t kNearStackBytes = 64 * 1024;
 constexpr Duration kGraceAwake = 50ms;
 constexpr Duration kGraceAsleep = kWatchPeriod;
 constexpr Duration kGraceUnderLock = 2s;
+/// Before that, one that holds locks of the game's has so long to let go of them.
+constexpr Duration kGraceToUnlock = kReprieveMax - kGraceAwake;
 /// An abandoned call loses what it holds of the heap. One that holds so much has so long to unwind instead.
 constexpr std::int64_t kHoardBytes = 1 << 20;
 constexpr Duration kGraceToUnwind = 2 * kWatchPeriod;
@@ -102,7 +105,9 @@ struct Caller {
   std::atomic<std::int64_t> held_bytes = 0;  ///< By the present call, as far as its module's own code shows.
   std::atomic<bool> starved = false;         ///< The present call is to unwind, and `fault` is its cause.
   bool has_starved = false;
-  ExceptionState exceptions;  ///< Before the present call.
+  std::atomic<int> locks = 0;  ///< That the present call holds or waits for, by its module's own code.
+  std::atomic<bool> is_overdue = false;  ///< It is to be abandoned as soon as there are none.
+  ExceptionState exceptions;             ///< Before the present call.
   enum class Thrown : std::uint8_t { kNothing, kWithText, kOther } thrown = Thrown::kNothing;
   std::array<char, kExceptionTextMax + 1> exception_text{};
 };
@@ -166,6 +171,14 @@ bool unwinds(Caller& caller, const ucontext_t& context, Duration overdue) {
   return true;
 }
 
+/// Says whether an overdue call may go on for now.
+bool is_reprieved(Caller& caller, const siginfo_t& poke, const ucontext_t& context, Duration overdue) {
+  if (unwinds(caller, context, overdue)) return true;
+  caller.is_overdue = true;
+  if (caller.locks == 0) return goes_on(poke, context, overdue);
+  return overdue < kGraceToUnlock || goes_on(poke, context, overdue - kGraceToUnlock);
+}
+
 void on_signal(int signal, siginfo_t* info, void* given) {
   const auto& context = *static_cast<const ucontext_t*>(given);
   Caller* const caller = this_caller;
@@ -173,8 +186,8 @@ void on_signal(int signal, siginfo_t* info, void* given) {
   if (WatchedThread::is_poke(*info)) {
     if (!in_game) return;
     const Duration overdue = caller->watched.charge(*info) - kGameCallTimeMax;
-    if (overdue < Duration{} || unwinds(*caller, context, overdue) || goes_on(*info, context, overdue))
-      return;
+    if (overdue < Duration{}) return;
+    if (is_reprieved(*caller, *info, context, overdue)) return caller->watched.note_reprieve();
   } else if (!in_game || signal == kPokeSignal || !is_own_doing(*info)) {
     pass_on(signal, info, given);
     return;
@@ -324,6 +337,7 @@ std::string describe_exception(const Caller& caller) {
   this_caller->has_starved |= this_caller->starved.exchange(false);
   this_caller->thrown = Caller::Thrown::kNothing;
   release_loader();
+  abort_initialisers();
   this_caller->exceptions.restore();
   guarded_call_failure() = fmt::format("{} {}", name, cause);
   return false;
@@ -342,6 +356,8 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
   reset_float_mode();
   caller.exceptions = ExceptionState();
   caller.held_bytes.store(0, std::memory_order_relaxed);
+  caller.locks.store(0, std::memory_order_relaxed);
+  caller.is_overdue.store(false, std::memory_order_relaxed);
   if (deadline == Deadline::kEnforced) caller.watched.begin_call();
   caller.in_game.store(true, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -356,9 +372,22 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
 }
 
 void abandon_call(const char* deed, std::uintptr_t instruction) {
-  Caller* const caller = this_caller;
-  if (caller != nullptr && caller->in_game.load(std::memory_order_relaxed))
-    abandon(*caller, {.instruction = instruction, .deed = deed});
+  if (is_in_call()) abandon(*this_caller, {.instruction = instruction, .deed = deed});
+}
+
+bool is_in_call() {
+  return this_caller != nullptr && this_caller->in_game.load(std::memory_order_relaxed);
+}
+
+/// A poke before the count is raised has set the flag by the time that it is read. One after it sees the
+/// count.
+void note_locking(std::uintptr_t instruction) {
+  if (is_in_call() && this_caller->locks++ == 0 && this_caller->is_overdue) abandon_overdue(instruction);
+}
+
+void note_unlocked(std::uintptr_t instruction) {
+  if (is_in_call() && this_caller->locks > 0 && --this_caller->locks == 0 && this_caller->is_overdue)
+    abandon_overdue(instruction);
 }
 
 void note_allocation(std::int64_t bytes) {
@@ -384,7 +413,7 @@ void reclaim_signals() {
 }
 
 void on_long_call(std::function<void()> notify) {
-  own_caller().watched.on_long_call(std::move(notify), kGameCallTimeMax);
+  own_caller().watched.on_long_call(std::move(notify), kGameCallTimeMax, kReprieveMax);
 }
 
 void note_progress() {

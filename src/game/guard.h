@@ -2,7 +2,7 @@
 //
 // A signal handler jumps back to the start of the call. That is sound because a game's calls are pure:
 // one that is abandoned has changed nothing but the memory that it was given. The guard is no sandbox.
-// It cannot undo a stray write that did not fault, or release a lock of the game's.
+// It cannot undo a stray write that did not fault, or release a mutex of the game's.
 //
 // The first call installs the handlers and starts the watchdog's thread. A signal that no game caused
 // goes to the handler that was there before, or ends the process as it would have.
@@ -20,6 +20,10 @@ namespace tw {
 /// or waiting for a core does not count.
 inline constexpr Duration kGameCallTimeMax = 50ms;
 
+/// An overdue call is reprieved, so that it can let go of its locks and then get out of a library, for so
+/// long at most. Only the allocator and the loader get longer.
+inline constexpr Duration kReprieveMax = 100ms;
+
 enum class Deadline : bool { kNone, kEnforced };
 
 /// `name` is a string literal. Returns whether the call returned.
@@ -36,6 +40,13 @@ template <class Call>
 /// Fails the call that this thread is in, for a `deed` that is a string literal. Returns if there is none.
 void abandon_call(const char* deed, std::uintptr_t instruction);
 
+[[nodiscard]] bool is_in_call();
+
+/// A module is about to take a lock at `instruction`, or has let go of one there. An overdue call that holds
+/// no other is abandoned instead.
+void note_locking(std::uintptr_t instruction);
+void note_unlocked(std::uintptr_t instruction);
+
 /// A module's call has taken so many bytes of the heap, or has given them back if that is negative.
 void note_allocation(std::int64_t bytes);
 
@@ -50,7 +61,7 @@ void note_allocation(std::int64_t bytes);
 void reclaim_signals();
 
 /// Has another thread call `notify` every 10 ms while a call of this thread's drags on, until that call is
-/// due to be abandoned. What it uses must outlive this thread.
+/// due to be abandoned, or for kReprieveMax more if it is reprieved. What it uses must outlive this thread.
 void on_long_call(std::function<void()> notify);
 
 /// From the first time that a thread calls this, it counts as stuck whenever it has not done so for a while.

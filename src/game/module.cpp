@@ -18,8 +18,10 @@
 #include "game/exception_state.h"
 #include "game/frees.h"
 #include "game/guard.h"
+#include "game/locks.h"
 #include "game/module_copy.h"
 #include "game/module_trial.h"
+#include "game/sleeps.h"
 #include "game/surroundings.h"
 
 namespace tw {
@@ -191,7 +193,8 @@ class Modules {
       const TrialModule module{copy, options};
       const bool shares = pass_trials(module, !std::ranges::all_of(imports.libraries, is_runtime));
       void* const library = open_library(fmt::format("/proc/self/fd/{}", copy));
-      check_frees_of(library, imports);
+      for (const Substitutes& some : {checked_allocator(), followed_locks(), unbroken_sleeps()})
+        substitute(library, imports, some);
       note_runtime_of(library);
       if (shares) sharers_.push_back(module);
       return library;

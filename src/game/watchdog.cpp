@@ -48,9 +48,10 @@ class Watchdog {
 
   pthread_t thread() { return thread_.native_handle(); }
 
-  void watch(const WatchedThread& thread, std::function<void()> notify = {}, Duration limit = {}) {
+  void watch(const WatchedThread& thread, std::function<void()> notify = {}, Duration limit = {},
+             Duration reprieve = {}) {
     const std::scoped_lock lock(mutex_);
-    watches_[&thread] = {.notify = std::move(notify), .limit = limit};
+    watches_[&thread] = {.notify = std::move(notify), .limit = limit, .reprieve = reprieve};
   }
 
   void forget(const WatchedThread& thread) {
@@ -62,6 +63,7 @@ class Watchdog {
   struct Watch {
     std::function<void()> notify;
     Duration limit{};
+    Duration reprieve{};
     std::uint64_t last_call = WatchedThread::kNoCall;
     Duration seen_for{};
     std::uint64_t last_turn = 0;
@@ -100,7 +102,9 @@ class Watchdog {
         const bool goes_on = std::exchange(watch.last_call, call) == call && call != WatchedThread::kNoCall;
         watch.seen_for = goes_on ? watch.seen_for + kWatchPeriod : Duration{};
         if (!goes_on) continue;
-        if (watch.notify && watch.seen_for <= watch.limit) watch.notify();
+        const bool reprieved = thread->reprieved_call_.load(std::memory_order_relaxed) == call;
+        if (watch.notify && watch.seen_for <= watch.limit + (reprieved ? watch.reprieve : Duration{}))
+          watch.notify();
         const sigval sighting{.sival_int = is_asleep(thread->thread_id_) ? kAsleep : kRunnable};
         pthread_sigqueue(thread->thread_, kPokeSignal, sighting);
       }
@@ -128,8 +132,8 @@ WatchedThread::~WatchedThread() {
   Watchdog::instance().forget(*this);
 }
 
-void WatchedThread::on_long_call(std::function<void()> notify, Duration limit) {
-  Watchdog::instance().watch(*this, std::move(notify), limit);
+void WatchedThread::on_long_call(std::function<void()> notify, Duration limit, Duration reprieve) {
+  Watchdog::instance().watch(*this, std::move(notify), limit, reprieve);
 }
 
 bool WatchedThread::is_poke(const siginfo_t& info) {

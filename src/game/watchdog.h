@@ -39,13 +39,16 @@ class WatchedThread {
 
   void begin_call() { call_.store(++calls_made_, std::memory_order_relaxed); }
   void end_call() { call_.store(kNoCall, std::memory_order_relaxed); }
+  /// From the handler of kPokeSignal: the present call is overdue, and is being let finish something.
+  void note_reprieve() { reprieved_call_.store(charged_call_, std::memory_order_relaxed); }
   void note_progress() {
     turns_.store(turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   }
 
   /// The watchdog calls `notify` on its own thread each time that it finds a call still going on, for no
-  /// longer than `limit` of any one call. When this returns, it has finished with the one before.
-  void on_long_call(std::function<void()> notify, Duration limit);
+  /// longer than `limit` of any one call, and `reprieve` more of one that has been given that. When this
+  /// returns, it has finished with the one before.
+  void on_long_call(std::function<void()> notify, Duration limit, Duration reprieve);
 
   /// These three are for the handler of kPokeSignal.
   [[nodiscard]] static bool is_poke(const siginfo_t& info);
@@ -60,6 +63,7 @@ class WatchedThread {
   const pthread_t thread_;
   const pid_t thread_id_;
   std::atomic<std::uint64_t> call_ = kNoCall;
+  std::atomic<std::uint64_t> reprieved_call_ = kNoCall;
   std::uint64_t calls_made_ = 0;
   std::atomic<std::uint64_t> turns_ = 0;
 

@@ -175,6 +175,12 @@ TEST(Containment, ACrashUnderALockLeavesItFree) {
   KNOWN_BUG("F182") EXPECT_THAT(again, StartsWith("step hit a trap"));
 }
 
+TEST(Containment, AStaticWhoseInitialiserCrashedIsBuiltByTheNextCall) {
+  ASSERT_THAT(wreck("static"), StartsWith("step hit a trap"));
+  std::jthread([] { EXPECT_EQ(wreck("static"), ""); }).join();
+  EXPECT_EQ(wreck("static"), "");
+}
+
 TEST(Containment, AGameFindsItsStackWhereItsThreadSaysThatItIs) {
   EXPECT_EQ(wreck("check-stack"), "");
   std::jthread([] { EXPECT_EQ(wreck("check-stack"), ""); }).join();
@@ -242,6 +248,36 @@ TEST(Containment, AHangAmidAnExceptionLeavesNoneBehind) {
   for (const char* const deed :
        {"amid-unwinding-hang", "amid-catching-hang", "amid-text-hang", "amid-disposal-hang"})
     expect_no_exception_to_remain(deed, "step did not return");
+}
+
+TEST(Containment, AStaticWhoseInitialiserHungIsBuiltByTheNextCall) {
+  ASSERT_THAT(wreck("static-hang"), StartsWith("step did not return"));
+  EXPECT_EQ(wreck("static-hang"), "");
+}
+
+TEST_F(OwnRuntime, AStaticWhoseInitialiserCrashedIsBuiltByTheNextCall) {
+  ASSERT_THAT(wreck("static", STATIC_WRECKER_MODULE), StartsWith("step hit a trap"));
+  const std::string again = wreck("static", STATIC_WRECKER_MODULE);
+  KNOWN_BUG("F182") EXPECT_EQ(again, "");
+}
+
+TEST(Containment, AHangThatKeepsTakingALockLeavesItFree) {
+  for (const char* const deed : {"locking", "locking-briefly", "reading", "writing"}) {
+    for (int round = 0; round < 4; ++round)
+      ASSERT_THAT(wreck(deed), StartsWith("step did not return within 50 ms at module+")) << deed;
+  }
+}
+
+TEST(Containment, AHangThatNeverLetsGoOfALockLeavesItFree) {
+  ASSERT_THAT(wreck("locked-hang"), StartsWith("step did not return"));
+  const std::string again = wreck("locked-hang");
+  KNOWN_BUG("F182") EXPECT_THAT(again, StartsWith("step did not return"));
+}
+
+TEST(Containment, ALongSleepIsAHangThoughTheGuardsSignalWakesIt) {
+  for (const char* const deed : {"sleep", "sleep-micro", "sleep-nano", "sleep-by-clock"})
+    EXPECT_THAT(wreck(deed), StartsWith("step did not return within 50 ms")) << deed;
+  EXPECT_EQ(wreck("sleep-a-little"), "");
 }
 
 #ifndef TW_SANITIZED  // Freeing is then too slow for the time that it is given.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "game/module.h"
+#include "game/watchdog.h"
 
 namespace tw {
 namespace {
@@ -84,6 +85,35 @@ TEST(Guard, TellsOfACallThatDragsOnButNotForEver) {
     EXPECT_LE(told, 5);
   }).join();
 }
+
+#ifndef TW_THREAD_SANITIZER  // It gives no call time to get out of a library.
+Duration time_on(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+TEST(Guard, GoesOnTellingOfACallThatIsLetFinishALibrarysFunction) {
+  std::atomic<int> told = 0;
+  std::atomic<bool> is_over = false;
+  std::jthread([&] {
+    clockid_t own_cpu{};
+    ASSERT_EQ(pthread_getcpuclockid(pthread_self(), &own_cpu), 0);
+    // The watchdog waits for the call, so that it becomes overdue however little of a core it gets.
+    on_long_call([&, own_cpu] {
+      ++told;
+      const Duration until = time_on(own_cpu) + 2 * kWatchPeriod;
+      while (!is_over && time_on(own_cpu) < until) std::this_thread::sleep_for(1ms);
+    });
+    pthread_spinlock_t taken{};
+    pthread_spin_init(&taken, PTHREAD_PROCESS_PRIVATE);
+    pthread_spin_lock(&taken);
+    EXPECT_FALSE(guarded("step", [&] { pthread_spin_lock(&taken); }));
+    is_over = true;
+  }).join();
+  EXPECT_GT(told, kGameCallTimeMax / kWatchPeriod);
+}
+#endif
 
 TEST(Guard, SurvivesOnManyThreadsAtOnceThoughTheyBlockSignals) {
   std::vector<std::jthread> threads(8);

@@ -1,4 +1,5 @@
 // Deaths that are announced, support that adapts, and authorities that should let go.
+#include "game/guard.h"
 #include "lab/sim/lines.h"
 #include "tests/stories/story.h"
 
@@ -205,6 +206,18 @@ TEST(Support, OutlastsAGameThatHangs) {
       EXPECT_EQ(match.roll().newest().epoch, Epoch{1}) << distance_ms << " ms, seed " << seed;
       EXPECT_LE(match.players[0]->experience().longest_gap, 110ms);
     }
+  }
+}
+
+TEST(Support, OutlastsAGameThatHangsAndIsReprieved) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Story story({.sites = {{{0, 0}}, {{1, 0}}, {{0, 1}}}}, seed);
+    Fixture& match = story.play(pinned(2));
+    story.run_for(story.dice.between({}, 17ms));
+    story.machines[0]->hang(kReprieveMax);
+    story.run_for(500ms);
+    EXPECT_EQ(match.roll().newest().epoch, Epoch{1}) << "seed " << seed;
+    EXPECT_LE(match.players[0]->experience().longest_gap, 110ms + kReprieveMax);
   }
 }
 

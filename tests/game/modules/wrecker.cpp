@@ -8,13 +8,16 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <ctime>
 #include <list>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "tidewater/game.h"
@@ -26,6 +29,8 @@ tw_game table;
 volatile bool for_ever = true;
 int blocks_held = 0;
 std::mutex cache_mutex;
+std::shared_mutex index_mutex;
+bool has_broken_down = false;
 /// dlopen() is declared not to throw, so what became of an exception from it would be up to the compiler.
 void* (*volatile open_library)(const char*, int) = dlopen;
 
@@ -123,6 +128,42 @@ void break_down_amid_an_exception() {
   }
 }
 
+int break_down_once() {
+  if (!std::exchange(has_broken_down, true)) break_down();
+  return 1;
+}
+
+/// The outer table's first building fails, after the inner one is whole.
+void build_tables() {
+  static int inner_builds = 0;
+  static const int kOuter = [] {
+    static const int kInner = ++inner_builds;
+    return kInner + break_down_once();
+  }();
+  if (kOuter != 2) throw std::runtime_error("a whole table was built again");
+}
+
+/// A loop that spends nearly all its time under the lock, or in taking it.
+template <class Lock>
+void hang_with(typename Lock::mutex_type& mutex) {
+  if (!std::unique_lock(mutex, std::try_to_lock))
+    throw std::runtime_error("an earlier call's lock is still held");
+  const int rounds = deed.ends_with("briefly") ? 0 : 1000;
+  while (for_ever) {
+    const Lock lock(mutex);
+    for (int round = 0; round < rounds; ++round) for_ever = true;
+  }
+}
+
+void oversleep() {
+  const timespec span{.tv_sec = 100};
+  if (deed == "sleep") sleep(100);  // NOLINT(concurrency-mt-unsafe)
+  if (deed == "sleep-micro") usleep(100'000'000);
+  if (deed == "sleep-nano") nanosleep(&span, nullptr);
+  if (deed == "sleep-by-clock") clock_nanosleep(CLOCK_MONOTONIC, 0, &span, nullptr);
+  if (deed == "sleep-a-little" && usleep(1000) != 0) throw std::runtime_error("it was woken");
+}
+
 /// As a script engine does, to limit its recursion.
 void check_the_stack() {
   pthread_attr_t attributes;
@@ -183,11 +224,16 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
     overrun_a_local(std::strtoul(deed.data() + deed.find('-') + 1, nullptr, 10));
   if (deed == "throw") throw std::runtime_error("boom");
   if (deed.starts_with("amid-")) break_down_amid_an_exception();
-  if (deed == "locked") {
+  if (deed.starts_with("locked")) {
     const std::unique_lock lock(cache_mutex, std::try_to_lock);
     if (!lock) throw std::runtime_error("an earlier call's lock is still held");
     break_down();
   }
+  if (deed.starts_with("static")) build_tables();
+  if (deed.starts_with("locking")) hang_with<std::unique_lock<std::mutex>>(cache_mutex);
+  if (deed == "reading") hang_with<std::shared_lock<std::shared_mutex>>(index_mutex);
+  if (deed == "writing") hang_with<std::unique_lock<std::shared_mutex>>(index_mutex);
+  if (deed.starts_with("sleep")) oversleep();
   if (deed == "check-stack") check_the_stack();
   while (deed.starts_with("allocate") && for_ever) churn();
   if (deed.starts_with("free")) misuse_the_heap(state);
