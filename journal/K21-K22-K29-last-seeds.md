@@ -105,3 +105,8 @@ Only every third frame stood alone, and those between leaned on one that was los
 
 **A sweep after these cures** had two more complaints. In 32000756 a draining seat left a match whose only other seat was on a relay that had been out of the mesh file for 18 s. That is the documented way to end such a wait, so
 the check no longer counts a relay that the leaver's own file lacks. In 32013806 a client refused its open commands by itself before it closed, and the checker took those for verdicts that the match had forgotten. 4ead882 has undone that.
+
+## K29: a test of its own
+
+`LatePlayer.GetsItsFramesBackThoughItsLineBuffersLittleMoreThanAView` is modelled on seed 32000695: 128 Hz, views of 9 kB, and a player who is 149 ms late on 13 Mbit/s. It is expected to fail the simulator's own check of recovery.
+That player gets 2 frames a second behind a buffer of 12 kB, and recovers behind one of 128 kB. The fault is not the cause: runs of that shape had as few before it. A punctual player behind 12 kB got about 120.
