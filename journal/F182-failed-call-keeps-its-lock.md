@@ -13,13 +13,18 @@
 **Cost.** Two atomic operations for each lock that a game takes, not measured. A hang under a lock, or in waiting for one, holds its thread for 50 ms longer.
 An initialiser that is run again finds what its first run had written.
 
-**Still open.** A crash under a mutex, and a hang that never lets go. These ways were weighed, and none was built:
+**Still open.** A crash under a mutex, and a hang that never lets go.
+**Tried, and left out: moving the innocent match.** A prototype had an authority whose step timed out in the C library call itself unfit, as a successor with a wrong state does, and so hand off.
+In one run of the bug's script on three sites, all three later matches finished, but each was saved with `"diverged": true`, since the relay then fails every replay as a standby. On one site all three ended as `nondeterministic`, which blames them as before and gives no cause.
+By reading, it has two more faults. A match that itself crashes under the mutex would move on and jam the next relay too. And an authority has never become unfit in mid-term, with admitted inputs in its draft, which no story or seed covers.
+It needs a list of the locks that failed calls left, a state of its own for a seat that cannot run its game, and placement that avoids such a relay.
+
+Other ways were weighed, and not built:
 
 | Way | Why not |
 |---|---|
 | Release the mutex | Other matches would compute with data that is half changed, and an authority's state prevails over its standbys'. That turns a fault which is reported into a wrong result |
-| Hand the innocent match to another relay, as a successor with a wrong state does | The relay then fails every replay as a standby, which counts as divergence. With no fit seat the match ends as `nondeterministic`, so it would still be blamed. Seating and placement would have to learn that a relay has lost a game |
-| Load the module afresh, with new globals | It is the one way that is right for every match. But `tw_game_entry` has no limit of time, calls would have to wait for it, and no copy is ever unloaded |
+| Load the module afresh, with new globals | `tw_game_entry` has no limit of time, and calls would have to wait for it. It could read other assets than running matches began with, and no copy is ever unloaded |
 | Give a slow initialiser 2 s, as the loader has | One that never ends would stop its thread for 2 s in every match |
 
 A module with a runtime of its own, and a module's libraries, do not call through the pointers that are replaced. `pthread_once` is not followed: the C library resets it during the jump or not, by where the stacks lie,
