@@ -21,6 +21,8 @@ I dropped, on paper, expiring copies by that date. A calendar that was wrong for
 **Still wrong.** A mesh of two homes, where `Expiry.ABackupBringsNoResultBackInAMeshOfTwoHomes` is expected to fail. And a restored relay that has reached none that knows. Its disk and its file are then exactly those of a relay that was restored after every other disk was lost, with nothing expired, which is
 what a backup is for. No rule can give the result out in one case and not in the other. `Expiry.ABackupBringsNoResultBackBeforeItsRelayHasReachedAnother` is expected to fail.
 
+**A fourth attempt** let one mark outweigh a copy that old. It cured the mesh of two homes, but [denied saved results](F123-backups-outnumber-marks.md), since one home alone can empty a result by mistake. It was left out.
+
 **Cost.** Reading an older result takes the round trip to the fourth-nearest of its five homes, and not to the nearest.
 
 **Tests.** `Expiry.ARestoredBackupBringsNoResultBack`, `...WhileOtherHomesAreDown` and `Expiry.AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt`.

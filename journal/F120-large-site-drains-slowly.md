@@ -8,3 +8,6 @@
 
 **Still open.** Exiting with 0 would be F90 again, since a relay cannot tell a restart from a removal. Pushing the recordings into full homes would displace newer ones. The second minute was probably that of [F142](F142-new-relay-cannot-drain.md).
 `UnevenSites.AllOfTheLargeSiteStopsPromptlyThoughTheOthersAreFull` is expected to fail.
+
+**The attempt that failed.** I let a drain give up any recording that another home had evicted for its age, if nobody could take it. This test and F90's then passed, but the last copy was let go by a relay with room to spare,
+and `UnevenSites.ADrainWithRoomToSpareWaitsIfNobodyElseHasAny` failed. The relay has the only copy, and no other can take it without evicting a newer one. So an exit with 0, which says that the disk can go, would be untrue.

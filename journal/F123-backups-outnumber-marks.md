@@ -23,6 +23,10 @@ The new one had three guards, whose tests remain:
 The repair of that failed in ordinary changes ([F168](F168-foreign-expiry-returns.md)), and two wrong calendars could erase the date ([F164](F164-two-calendars-erase-expiry.md)).
 To deny a saved result is worse than to give out an expired one. Another attempt has to tell a restored backup from an older result of a mesh that never had the retention.
 
+**The second attempt, which failed.** One mark was enough if the copy was as old as the date that F12 keeps. A mark is of one result, so another mesh's date alone could deny nothing. That cured two of the tests below, part of a third, and F12's mesh of two homes.
+It also denied saved results: `Expiry.ARelayThatSleptThrough...` and `Expiry.AFewSitesThatAreCutOffWith...` failed. One home that wakes with an old retention leaves one mark, that date and four sound copies, and so do four restored backups.
+The disks are alike in the two cases, so any rule that reads them and hides the one result denies the other. With no mark at all there is only the date, which is the first attempt.
+
 **Cost of what stays.** While a relay has yet to learn the mesh's past, and for results within 10 s of their expiry, a read waits for every home that is up.
 
 **Tests**, expected to fail. `Expiry.BackupsOfAllHomesButOne...`, `NewHomesThatCopyABackup...`, `WhatWasDueStaysGone...`, and `WhatWentJustBeforeAStop...` with all homes up.

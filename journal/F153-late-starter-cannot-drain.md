@@ -6,6 +6,9 @@
 
 **Cause.** It knows that a peer has drained only from that peer's beacons in this run.
 
-**Still open,** with no fix built. Noting it on disk would prove nothing, since the others may have started again beyond a partition. An exit with 0 would then tell the operator that the disk can go.
+**The attempt that failed.** I counted silent relays as gone. The drain was then prompt, but a relay whose own link was down for a moment exited with the only copy (`HandOver.OutlastsABlipOfItsOwnLink`).
+Counting only those that were never heard in this run would do the same to a relay that starts while it is cut off, which sees exactly what this one does.
+
+**Still open.** Noting it on disk would prove nothing, since the others may have started again beyond a partition. An exit with 0 would then tell the operator that the disk can go.
 
 **Test.** `HandOver.HoldsUpNoRelayThatStartedAfterTheOthersHadDrained` is expected to fail.

@@ -23,7 +23,7 @@ unless it is full itself and all have answered. A request for an evicted recordi
 `unavailable` while any relay that stores recordings is down.
 
 **Not changed.** A relay with a much larger budget than the others still cannot drain cleanly once they are all full. It has the only copies, and says so. The same holds, with equal
-budgets, when all of a large site is stopped (F120). Exiting 0 there would be this bug again, and pushing the recordings into full homes would displace newer ones.
+budgets, when all of a large site is stopped (F120). Exiting 0 there would be this bug again, and pushing the recordings into full homes would displace newer ones. [F120](F120-large-site-drains-slowly.md) has the attempt that showed the first.
 
 **Tests.** `UnevenSites.*` in `tests/recording/uneven_sites_test.cpp`. All four failed before, and the one for the search also failed with only the sweep mended.
 `UnevenSites.ARelayWithALargerBudgetStopsPromptly...` shows what is left, and is expected to fail.

@@ -20,6 +20,10 @@ I dropped two designs on paper. Making the result wait for the piece breaks the 
 **Still open.** The end is lost if no home but the two that crash gets its datagram. The result and the piece go to different files, so only a result that waits for the piece could rule that out.
 `RecordedMatches.KeepTheirEndThoughTheOnlyTwoRelaysInReachCrashAtTheSave` is expected to fail.
 
+**The attempt that failed.** I built that wait: a recorded match's result was held back until its pieces were on some disk. The test above then passed. But `Recordings.AreFinishedByASeatThatOutlivesTheOthersAtTheEnd` failed, for want of its result:
+two seats crashed 100 ms after the end, when it would have been on its way to the homes. So the wait risks a result to keep a recording, and a hung `recordings.db` would hold up every recorded match's result. A wait with a limit is this bug again past the limit.
+Nor can the pieces go into the result's own commit as things are: a result never changes, and seats cut their pieces at different records.
+
 **Tests.** `RecordedMatches.GetTheirSecondCopyBackWhileAnotherHomeIsDown`, `Absences.OfAHomeHoldUpMendingForMinutesOnly` and `Refusals.ByEveryHomeLeavePiecesOnTheSeatsOwnDisks`.
 Only the script shows the sync. `KeepTheirEndThoughTheTwoSeatsThatSawItCrashAtTheSave` shows the end.
 `Recordings.StandbysSupplyWhatAnAuthorityTookWithIt` destroyed every authority that cut a last piece. The first now dies before the save, so it has a successor, and the test destroys only the first.

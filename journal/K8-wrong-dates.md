@@ -23,7 +23,8 @@ Now there is no agreed date without a majority of all sites.
 **Its cost.** While half of the sites or more are down, nothing expires, and what is due is `unavailable`. What is saved meanwhile is kept longer, by up to that time.
 
 **Still open.** 0.2.1's dates have long been given new checksums, so they cannot be told from sound ones.
-I considered letting a copy that was never due outweigh two marks. But an undated backup is dated anew, and would bring its results back.
+I tried letting a copy that was never due outweigh two marks. That passed the test of 0.2.1's dates, and failed `WrongDates.BackupsWithoutDates...`: such a backup is dated anew, and its expired result came back.
+Both cases leave two marks and three young copies, so no rule for reading serves both. The rule would also help only while a third home has a copy with the right date.
 
 **Tests.** `WrongDates.*` in `tests/control/wrong_dates_test.cpp`. The one for the second row failed before the first fix, and both `...WhileAllOthersAreDown` before the second. The one for 0.2.1 is expected to fail.
 `Expiry.AFewSitesThatAreCutOff...` relied on a minority to empty a result, and now puts that mark on the disk itself.

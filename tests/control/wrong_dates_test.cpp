@@ -89,5 +89,19 @@ TEST_F(WrongDates, ThoseThatAnEarlierReleaseWroteOnTwoDisksOfFiveExpireNothing) 
   KNOWN_BUG("K8") EXPECT_EQ(expired, 0U);
 }
 
+/// Two marks and three young copies again, but here the marks are right.
+TEST_F(WrongDates, BackupsWithoutDatesOnThreeDisksOfFiveBringNothingBack) {
+  world.finish(homes[0], match);
+  world.run_for(2s);
+  store::Copy copy = world.machine(homes[0]).disk.copies().at(match);
+  copy.stored_at_s = store::kUndated;
+  MemoryStore backup;
+  backup.execute({{.task = store::Put{copy}}});
+  for (const RelayId home : homes) world.machine(home).calendar_error += 2 * kRetention;
+  ASSERT_EQ(relays_that_call_it_expired(), homes.size());
+  for (const RelayId home : std::span(homes).subspan(2)) world.restart(home, backup);
+  EXPECT_EQ(relays_that_call_it_expired(), homes.size());
+}
+
 }  // namespace
 }  // namespace tw::test

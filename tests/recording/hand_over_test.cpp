@@ -125,6 +125,21 @@ TEST(HandOver, PassesOverAHomeThatHasEvictedTheRecording) {
   EXPECT_EQ(story.verify(match, story.home(match, 2)), std::nullopt);
 }
 
+TEST(HandOver, PassesOnThatARecordingWasEvicted) {
+  Recorded story;
+  const Fixture& match = story.play_to_the_end();
+  const std::vector holders{story.home(match, 0), story.home(match, 1)};
+  for (const Node relay : holders) evict_all(story, relay);
+  ASSERT_EQ(story.verify(match, story.home(match, 2)), recording::Missing::Why::kEvicted);
+  for (const Node relay : holders) {
+    story.retire({relay});
+    story.machines[relay]->start();
+    story.run_for(5s);
+  }
+  const auto why = story.verify(match, story.home(match, 2));
+  KNOWN_BUG("F215") EXPECT_EQ(why, recording::Missing::Why::kEvicted);
+}
+
 TEST(HandOver, GoesOnToALargerHomeIfTheFirstEvictsWhatItWasGiven) {
   Recorded story(three_sites());
   plant(story, 0, 12);
