@@ -161,12 +161,14 @@ class RunningRelay {
     }
     const Reply last = relay_.ask(request::Status{});
     const auto* const drained = std::get_if<reply::Status>(&last);
-    const std::string debt = drained != nullptr ? drained->recordings.drain_debt : "";
+    const std::string failure = drained == nullptr ? "the drain was cut short"
+                                : drained->recordings.drain_debt.empty()
+                                    ? ""
+                                    : "the drain gave up waiting for " + drained->recordings.drain_debt;
     if (drained != nullptr && status_asked_at_.load() > drained->now - kLastWord)
       std::this_thread::sleep_for(kLastWord);
-    if (reloading.valid()) finish_or_exit(reloading, debt.empty() ? EXIT_SUCCESS : EXIT_FAILURE);
-    if (!debt.empty())
-      throw std::runtime_error(fmt::format("the drain gave up waiting for {}: keep this disk", debt));
+    if (reloading.valid()) finish_or_exit(reloading, failure.empty() ? EXIT_SUCCESS : EXIT_FAILURE);
+    if (!failure.empty()) throw std::runtime_error(failure + ": keep this disk");
   }
 
  private:

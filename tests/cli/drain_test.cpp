@@ -75,6 +75,8 @@ TEST_F(Program, OneSigintCutsShortADrainThatTheApiBegan) {
   relays_.at("paris-1").signal(SIGINT);
   EXPECT_TRUE(eventually([&] { return relays_.at("paris-1").ending().has_value(); }));
   EXPECT_THAT(contents(folder_ / "paris-1"), HasSubstr("stopping drained=false"));
+  EXPECT_EQ(relays_.at("paris-1").ending(), kFailure) << "it took a match with it";
+  EXPECT_THAT(contents(folder_ / "paris-1"), HasSubstr("keep this disk"));
 }
 
 TEST_F(Program, ADrainThatCannotReadItsRecordingsExitsWithAFailure) {
