@@ -151,12 +151,10 @@ class DiaryReader {
     // A client that never had the final frame takes its last verdicts from the result: as it closes, or with
     // the final state if that came by itself.
     const bool had_final = stay_.confirmed == closed.final_tick;
-    if (!had_final || closed.reason == EndReason::kGameFault) {
-      // These all came after the newest frame, so none came with a final state that a frame carried.
-      const Instant from_result_at = had_final ? confirmed_at_ : at;
-      for (const InputSeq seq : judged_after_frame_) {
-        if (inputs_[seq.value].judged_at == from_result_at) inputs_[seq.value].judged_with.reset();
-      }
+    const Instant from_result_at = had_final ? confirmed_at_ : at;
+    // These all came after the newest frame, so none came with a final state that a frame carried.
+    for (const InputSeq seq : judged_after_frame_) {
+      if (inputs_[seq.value].judged_at == from_result_at) inputs_[seq.value].judged_with.reset();
     }
     if (frames_ >= kFramesToCatchUp && stay_.confirmed == closed.final_tick) {
       events_through_ = closed.final_tick;

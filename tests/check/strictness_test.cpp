@@ -125,7 +125,7 @@ TEST_F(Strictness, NoTickIsOwedAfterTheFinalOne) {
 }
 
 TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
-  const auto with_final_state_after = [&](Duration state_after) {
+  const auto with_final_state_after = [&](Duration state_after, EndReason reason) {
     match_.diaries.clear();
     play(0, {});
     Diary& diary = match_.diaries.back();
@@ -134,12 +134,14 @@ TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
     diary.write(last_frame, Delivered{seq});
     diary.write(last_frame + state_after, Confirmed{{kLastTick}});
     diary.write(last_frame + 200ms, Judged{seq, {Fate::kTooLate, 10}});
-    diary.write(last_frame + 300ms, down::Closed::saved(EndReason::kGameFault, Tick{kLastTick}, "{}"));
+    diary.write(last_frame + 300ms, down::Closed::saved(reason, Tick{kLastTick}, "{}"));
     return complaints();
   };
-  EXPECT_THAT(with_final_state_after(0ms), ElementsAre(HasSubstr("seq 398 was delivered")));
-  EXPECT_THAT(with_final_state_after(100ms), ElementsAre(HasSubstr("seq 398 was delivered")));
-  EXPECT_THAT(with_final_state_after(200ms), IsEmpty());
+  for (const EndReason reason : {EndReason::kGameFault, EndReason::kFinished}) {
+    EXPECT_THAT(with_final_state_after(0ms, reason), ElementsAre(HasSubstr("seq 398 was delivered")));
+    EXPECT_THAT(with_final_state_after(100ms, reason), ElementsAre(HasSubstr("seq 398 was delivered")));
+    EXPECT_THAT(with_final_state_after(200ms, reason), IsEmpty());
+  }
 }
 
 TEST_F(Strictness, ARefusalThatComesBackInsideTheWindowIsWrongWheneverItsInputArrived) {
