@@ -86,11 +86,12 @@ Service mean_of(std::span<const Service> windows) {
 }
 
 /// A budget thins a young match until its relay has learnt which frames go to other relays and cost it
-/// nothing. Traffic may grow as the frames come back.
-double thinned_by(const World& world, const Service& before, const Service& now) {
+/// nothing. What goes down to players may grow as the frames come back, and no other traffic may.
+double bytes_per_s_unthinned(const Service& before, const Service& now) {
   const double had = std::reduce(before.frames_per_s.begin(), before.frames_per_s.end());
   const double has = std::reduce(now.frames_per_s.begin(), now.frames_per_s.end());
-  return world.layout.egress_bytes_per_s > 0 && had > 0 ? std::max(has / had, 1.0) : 1;
+  const double down = std::reduce(before.down_bytes_per_s.begin(), before.down_bytes_per_s.end());
+  return before.all_bytes_per_s() + (has > had && had > 0 ? down * (has / had - 1) : 0);
 }
 
 /// What is not back to how it was, if anything.
@@ -112,8 +113,7 @@ std::optional<std::string> shortfall(const World& world, const std::optional<Ser
                            had);
     }
   }
-  if (!before ||
-      now.all_bytes_per_s() <= kTrafficRegained * thinned_by(world, *before, now) * before->all_bytes_per_s())
+  if (!before || now.all_bytes_per_s() <= kTrafficRegained * bytes_per_s_unthinned(*before, now))
     return std::nullopt;
   return fmt::format("{:.0f} bytes a second are sent, where {:.0f} were", now.all_bytes_per_s(),
                      before->all_bytes_per_s());
