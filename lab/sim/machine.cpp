@@ -31,6 +31,7 @@ struct Machine::Process {
   bool ended = false;
   bool draining = false;
   std::uint8_t threads = 0;
+  unsigned reloads_due = 0;
   Instant paused_until = kLongAgo;
   Instant any_thread_stopped_until = kLongAgo;
   std::unique_ptr<ControlThread> control;
@@ -234,7 +235,13 @@ class Machine::ShardThread : public Thread, public ShardHost {
                process.control->view(), machine.around_.games, *this),
         relays_known_(process.control->view()->mesh->relays.size()) {}
 
-  [[nodiscard]] std::size_t relays_known() const { return relays_known_; }
+  /// By the view that it goes by, and by every one that waits for its next turn.
+  [[nodiscard]] bool knows(const Mesh& file) const {
+    return relays_known_ == file.relays.size() && std::ranges::all_of(orders_, [&](const Order& order) {
+             const auto* const use = std::get_if<order::UseView>(&order);
+             return use == nullptr || use->view->mesh->relays.size() == relays_known_;
+           });
+  }
   void post(Order order) { orders_.push_back(std::move(order)); }
   void set_trap(const Trap& trap) { trap_ = trap; }
 
@@ -426,7 +433,9 @@ void Machine::pause_inside(PortIndex port, unsigned readings, Duration span, boo
 void Machine::reload(std::shared_ptr<const Mesh> file) {
   file_ = std::move(file);
   if (!is_running()) return;
-  process_->control->post([mesh = file_, games = around_.games](ControlPlane& plane, Instant now) {
+  ++process_->reloads_due;
+  process_->control->post([this, mesh = file_, games = around_.games](ControlPlane& plane, Instant now) {
+    --process_->reloads_due;
     // The operator does not wait for repair between two edits, and so overrides the guard.
     TW_CHECK(!plane.reload(mesh, games, now, true));
   });
@@ -467,9 +476,8 @@ Life Machine::life() const {
 }
 
 bool Machine::knows(const Mesh& file) const {
-  return !is_running() || std::ranges::all_of(process_->shards, [&](const auto& shard) {
-    return shard->relays_known() == file.relays.size();
-  });
+  const auto shard_knows = [&](const auto& shard) { return shard->knows(file); };
+  return !is_running() || (process_->reloads_due == 0 && std::ranges::all_of(process_->shards, shard_knows));
 }
 
 bool Machine::is_draining() const {

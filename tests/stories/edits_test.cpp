@@ -280,5 +280,21 @@ TEST(ARestartedRelay, ObeysNoDatagramThatWasForItsLastRun) {
   EXPECT_EQ(born, 0);
 }
 
+// The auditor counts on a relay taking what another passes up only once it does.
+TEST(Edits, AStoppedRelayDoesNotKnowItsFileWhileAnotherWaitsToBeRead) {
+  Story story;
+  Machine& relay = *story.machines[0];
+  fault::pause(story, 0, 500ms);
+  relay.reload(edited(story.mesh, [](Mesh& mesh) {
+    mesh.sites.pop_back();
+    mesh.relays.pop_back();
+  }));
+  relay.reload(story.mesh);
+  story.run_for(400ms);
+  EXPECT_FALSE(relay.knows(*story.mesh));
+  story.run_for(200ms);
+  EXPECT_TRUE(relay.knows(*story.mesh));
+}
+
 }  // namespace
 }  // namespace tw::sim
