@@ -105,6 +105,7 @@ void InputClock::summarise() {
 }
 
 void InputClock::take_head(Tick head, Instant arrived, Duration rtt) {
+  rtt = std::min(rtt, kRoundTripMax);
   const Instant seen = arrived - rate_.time_of(head);
   const Duration silence = arrived + patience() - std::exchange(wait_from_, arrived + patience());
   const bool may_have_slipped = silence + kStep > rate_.time_of(Tick{} + kOutageTicksMax);

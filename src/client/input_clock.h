@@ -17,6 +17,8 @@ class InputClock {
  public:
   /// The most that the median input is sent ahead of its deadline.
   static constexpr Duration kLeadMax = 28ms;
+  /// A longer one sat out a standstill. Ticks that were given so far ahead would be as long in coming round.
+  static constexpr Duration kRoundTripMax = 1s;
 
   InputClock(TickRate rate, std::optional<Duration> fixed_lead) : rate_(rate), fixed_lead_(fixed_lead) {}
 

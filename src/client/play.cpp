@@ -42,7 +42,7 @@ Play::Play(const Ticket& ticket, std::optional<Duration> fixed_lead)
 
 void Play::start(const down::Standing& standing, Instant arrived, Duration rtt) {
   const Duration match_time = rate_.time_of(standing.due) + std::chrono::microseconds{standing.due_for_us};
-  clock_.start(arrived - rtt - match_time, standing.first_tick, arrived);
+  clock_.start(arrived - std::min(rtt, InputClock::kRoundTripMax) - match_time, standing.first_tick, arrived);
   inputs_ = OpenInputs(standing.next_seq);
   next_lead_ = standing.next_seq;
   frame_at_ = arrived + rtt + rate_.period();

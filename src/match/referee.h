@@ -127,6 +127,8 @@ class Referee {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
   [[nodiscard]] const MatchClock& clock() const { return clock_; }
+  /// What the clock is at that instant, with any slip that is due by then.
+  [[nodiscard]] MatchClock clock_at(Instant now) const;
   /// The ticks by which the head is behind the clock, while it waits for memory, time or kept inputs.
   [[nodiscard]] std::uint8_t lag() const {
     return static_cast<std::uint8_t>(std::max<std::int64_t>(0, std::max(due_, slipped_to_) - ledger_.head()));
@@ -157,8 +159,6 @@ class Referee {
   [[nodiscard]] Verdict judge(PlayerIndex player, const Input& input, Instant arrival) const;
   [[nodiscard]] Tick next_presence_tick(PlayerIndex player) const;
   [[nodiscard]] Tick clock_limit() const;
-  /// What the clock is at that instant, with any slip that is due by then.
-  [[nodiscard]] MatchClock clock_at(Instant now) const;
   void admit_backlog();
   void fit_reach();
   void simulate(const std::function<bool()>& has_time);

@@ -381,16 +381,18 @@ bool Sessions::send_standing(PlayerIndex player, const Path& path, Instant now) 
   while (told < committed && referee_.has_played(referee_.ledger().ruling(player, told).applied_at)) ++told;
   // A client that is joining numbers its inputs from this.
   if (told < committed && !sessions_[player].streaming) return false;
-  const Tick due = referee_.clock().tick_at(now);
-  down::Standing standing{.epoch = epoch_,
-                          .generation = who.generation,
-                          .connection = who.connection,
-                          .left = who.presence == Presence::kLeft,
-                          .next_seq = told,
-                          .first_tick = who.last_stamp + 1,
-                          .due = due,
-                          .due_for_us = static_cast<std::uint32_t>(
-                              std::max<std::int64_t>(0, to_us(now - referee_.clock().due(due))))};
+  // After a pause, a commit can be read before the clock has slipped.
+  const MatchClock clock = referee_.clock_at(now);
+  const Tick due = clock.tick_at(now);
+  down::Standing standing{
+      .epoch = epoch_,
+      .generation = who.generation,
+      .connection = who.connection,
+      .left = who.presence == Presence::kLeft,
+      .next_seq = told,
+      .first_tick = who.last_stamp + 1,
+      .due = due,
+      .due_for_us = static_cast<std::uint32_t>(std::max<std::int64_t>(0, to_us(now - clock.due(due))))};
   standing.next_command = who.next_command;
   if (who.command_tick >= start.tick) standing.command_tick = who.command_tick;
   for (InputSeq seq = oldest; seq < standing.next_seq; ++seq)

@@ -80,6 +80,22 @@ TEST(Clock, SettlesThoughItsRoundTripWasMeasuredThroughAQueueThatHasGone) {
   EXPECT_GE(punctual, 127);
 }
 
+TEST(Clock, GivesTicksAgainWithinASecondThoughItsProbesSatOutAStandstill) {
+  constexpr Duration kStandstill = 4500ms;
+  const TickRate rate(60);
+  const Instant origin{1h};
+  InputClock clock(rate, std::nullopt);
+  clock.start(origin, Tick{1}, origin);
+  std::int64_t furthest = 0;
+  for (Tick head{1}; head <= Tick{20}; ++head) {
+    const Instant now = origin + kStandstill + rate.time_of(head);
+    clock.take_head(head, now, kStandstill);
+    while (const std::optional<Tick> tick = clock.take_tick(now)) furthest = std::max(furthest, *tick - head);
+  }
+  EXPECT_GT(furthest, 0);
+  EXPECT_LE(furthest, 61) << "No tick is given twice, so the player waits as long for its next";
+}
+
 TEST(Clock, StallsDoNotMoveIt) {
   FakeMesh mesh({.interfaces = {{.delay = 3ms, .stall_every = 2s, .stall = 220ms}}});
   Player player(mesh);

@@ -62,6 +62,24 @@ TEST(Slips, APlayerWhoJoinsAsAMatchComesOutOfAStandstillIsNotTooFarAhead) {
   }
 }
 
+// The join is answered as the authority wakes, before its clock has slipped.
+TEST(Slips, APlayerWhoseJoinSatOutTheAuthoritysPauseIsNotLeftWithoutTicks) {
+  for (Duration joined = 0ms; joined <= 60ms; joined += 4ms) {
+    SCOPED_TRACE(to_ms(joined));
+    Stage stage(prop_region({}, 2));
+    const reply::Created created = stage.create(stage.lobby(2));
+    const Guest first(stage, created.tickets[0]);
+    stage.run_for(500ms);
+    const Guest joiner(stage, created.tickets[1]);
+    stage.run_for(joined);
+    fault::pause(stage, stage.seat(created.match, 0), 4s);
+    stage.run_for(5500ms);
+    const std::uint32_t before = joiner.applied;
+    stage.run_for(500ms);
+    EXPECT_GE(joiner.applied - before, 25U);
+  }
+}
+
 TEST(Slips, APlayerWhoJoinsAsAMatchFallsIntoAStandstillIsNotTooFarAhead) {
   for (Duration joined = 0ms; joined <= 120ms; joined += 10ms) {
     SCOPED_TRACE(to_ms(joined));

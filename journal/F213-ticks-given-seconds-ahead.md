@@ -1,0 +1,16 @@
+# F213: after a standstill a player was given ticks seconds ahead, and then none
+
+**Found by** a sweep of the simulator at e410794. Seeds 41018606, 41037023 and 41080352 each had a player who waited 5 to 6 s.
+
+**How it showed.** Frames came as usual after a standstill of about 7 s, but the player sent no inputs. Its client had given a few ticks far ahead of the match, and no tick is given twice ([F43](F43-tick-given-twice.md)).
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 41037023, 41080352 | A paused authority woke, read the commit of a join and answered it before its clock had slipped. The `Standing` said that tick 500 was due, and the next head was 165 | The `Standing` goes by the clock with any slip that is due, as verdicts do. This helps released clients too |
+| 41018606 | Probes had sat out the standstill. The client took 4.4 s for its round trip, and set its clock that far ahead of the first head | The clock believes a round trip of at most 1 s |
+
+**Left.** Such probes can still cost a player up to a second without ticks, and clients of 0.4 and earlier up to 5 s. A lower limit would set the clock late on lines that are really that long.
+
+**Tests.** `Slips.APlayerWhoseJoinSatOutTheAuthoritysPause...` and `Clock.GivesTicksAgainWithinASecond...`. Both failed before.
+
+**A wrong guess.** I first blamed the round trip for all three, as in [K22](K21-K22-K29-last-seeds.md#k22-a-clients-clock-that-never-settled).
