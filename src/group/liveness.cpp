@@ -19,6 +19,7 @@ void Liveness::weigh_starvation(Duration gap) {
   turn_ = faded(turn_, gap, timing::kStarvationHalfLife);
   smooth_for_ = gap > timing::kStarvedTurn ? Duration{} : smooth_for_ + gap;
   if (smooth_for_ > timing::kStarvedTurn) gaps_ = {};
+  if (smooth_for_ > timing::kStarvationOverAfter) turn_ = {};
   if (gap <= timing::kStarvedTurn) return;
   gaps_ = {gap, gaps_[0], gaps_[1]};
   turn_ = std::max(turn_, std::ranges::min(gaps_));

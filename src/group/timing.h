@@ -19,8 +19,10 @@ inline constexpr Duration kMarginMax = 600ms;
 inline constexpr Duration kStarvedTurn = 50ms;
 inline constexpr Duration kForbearanceMax = 1200ms;
 inline constexpr int kForbearancePerTurn = 8;
-/// The second is owed again soon after starvation has ended.
 inline constexpr Duration kStarvationHalfLife = 1s;
+/// A thread that has run smoothly for this long is starved no more. The second is owed again, and what it has
+/// promised meanwhile must still run out.
+inline constexpr Duration kStarvationOverAfter = 250ms;
 /// A longer round trip is a queue, however long it lasts. Support that covered it would outlast the queue,
 /// and bind a standby to a dead authority for over a second.
 inline constexpr Duration kDistanceMax = 450ms;

@@ -36,7 +36,7 @@ TEST_F(Forbearance, StarvedThreadsSupportEachOtherForSeveralOfTheirTurns) {
 
 TEST_F(Forbearance, EndsSoonAfterTheStarvation) {
   take_turns(4, 200ms, 200);
-  take_turns(2100, 1ms, 200);
+  take_turns(260, 1ms, 200);
   EXPECT_EQ(peer_.forbearance(), Duration{});
 }
 

@@ -90,6 +90,22 @@ TEST(LongWait, WhenTheAuthorityFailsJustAfterLongQueuesHaveDrained) {
   EXPECT_LE(wait_ms, 1000);
 }
 
+// Starved relays promise each other long support, and keep their word.
+TEST(LongWait, WhenTheAuthorityFailsSoonAfterEveryRelayWasStarved) {
+  const auto wait_ms = [](Duration after) {
+    Stage stage(prop_region({}, 3));
+    const MatchId match = stage.open(stage.lobby(4));
+    for (Node relay = 0; relay < 3; ++relay) fault::starve(stage, relay, {500us, 200ms}, 2100ms);
+    stage.run_for(2100ms + after);
+    fault::crash(stage, stage.seat(match, 0), kForGood);
+    return stage.longest_wait_ms(3s);
+  };
+  EXPECT_LE(wait_ms(1500ms), 1000);
+  const std::int64_t at_once_ms = wait_ms(300ms);
+  EXPECT_LT(at_once_ms, 2000);
+  KNOWN_BUG("K21") EXPECT_LE(at_once_ms, 1000);
+}
+
 /// A match of five seats, of which the first few heirs have a narrow line from now on.
 class NarrowHeirs : public Stage {
  public:
