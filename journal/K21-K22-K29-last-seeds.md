@@ -110,3 +110,42 @@ the check no longer counts a relay that the leaver's own file lacks. In 32013806
 
 `LatePlayer.GetsItsFramesBackThoughItsLineBuffersLittleMoreThanAView` is modelled on seed 32000695: 128 Hz, views of 9 kB, and a player who is 149 ms late on 13 Mbit/s. It is expected to fail the simulator's own check of recovery.
 That player gets 2 frames a second behind a buffer of 12 kB, and recovers behind one of 128 kB. The fault is not the cause: runs of that shape had as few before it. A punctual player behind 12 kB got about 120.
+
+## The seeds of e410794
+
+**Three looked like wrong answers, and each was the check's.**
+
+| Seed | What happened | The check now |
+|---|---|---|
+| 41086650 | The backend had ended the match. A starved successor published no frame, and sent the final state by itself, with the verdicts. The checker held a frame from 4 s earlier to those | It knows such verdicts after any ending, not only after a game's fault |
+| 41093343 | The inputs came through a relay that had been dropped from the mesh file and put back. The stopped authority had yet to take in either file, and read them under the first. The simulator took it to have the second already | A relay has reloaded only when no other file waits at any of its threads. The seed gives the same trace, with no complaint |
+| 41076723 | Every line had a buffer of 444 bytes. The record of a command of 1 kB was dropped again and again, and lost with one authority after another, while their successors' inputs went on. It was applied once, after 10 s (K25) | The count starts again if the epoch changed while a line could not buffer a datagram, or in a trial while a fault touched a seat |
+
+A review also found that the check of recovery let all traffic grow with the frames under a budget. Now only what goes down to players may.
+
+**K21: support that outlasted starvation.** This was the cause of 41002903, 41011660, 41033529 and 41070623, and of 48003900 and 48005599 with `--entries`. The fix for [K26](K26-starved-relays-stall.md) lets starved threads promise up to 1.8 s,
+and they went on doing so for up to four seconds after the starvation. A thread now stops once it has run smoothly for 250 ms. Of 20 scripted runs that starve three relays and then crash the authority, these waited over a second:
+
+| The crash comes after | 0.6 s | 1.2 s | 1.5 s | 2 s | 3 s | Takeovers in 24 matches that stay starved, at 1 ms a datagram |
+|---|---|---|---|---|---|---|
+| Before | 15 | 12 | 12 | 9 | 2 | 0 |
+| Smooth for 900 ms | 15 | 11 | 7 | 1 | 0 | 0 |
+| Smooth for 400 ms | 14 | 9 | 3 | 0 | 0 | 12 |
+| Smooth for 250 ms (built) | 12 | 8 | 0 | 0 | 0 | 14 |
+
+**Cost.** The last column: relays that are starved by their own traffic run smoothly for a while between spells. Their longest wait was the same, 1.06 s. Six other kinds of starvation showed no change.
+
+**Left.** A promise that was made must run out, and even a restart does not void it, since the old process may still run. So a failure within about 1.5 s of the starvation can still take 1.8 s, and most of these six seeds had theirs that soon.
+`LongWait.WhenTheAuthorityFailsSoonAfterEveryRelayWasStarved` has both cases. The later failed before, as did `Forbearance.EndsSoonAfterTheStarvation`, which now allows 260 ms and not 2.1 s.
+
+**The rest.** Three waits of over 5 s were [F213](F213-ticks-given-seconds-ahead.md). For these I tried no fix. Those from 48,000,000 are with `--entries`.
+
+| Seed | What the trace shows |
+|---|---|
+| 41084405 (K21, 1.2 s) | An alarm a second earlier had spent the client's budget for copies to the standbys, so those went 500 ms apart |
+| 48003346 (K21, 1.3 s) | The trunk from the players' entry relay to the authority was cut one way. Frames kept coming, and a client took a second to turn to its other entry |
+| 48009440 (K21, 1.5 s) | The authority had been starved until 7 ms before its link went bad. The client sent no input for half a second, and the next were not heard. I did not establish why |
+| 48008525 (5.3 s) | One of the player's two entries was busy for 8 s with what it had queued while starved. Nothing of the player's was read at the other for 4.7 s. Its line loses bursts, so this may be lost Hellos, as in 32003130 |
+| 41014260 (K29) | A player is sent frames of 12 kB and gets two a second, much as in `LatePlayer` |
+| 41014737 (K29) | As many frames are sent as before, but each now changes the whole view |
+| 48002794 (K29) | The player goes by a far entry, and gets every second or third frame. The check goes by the near one, which had been draining |
