@@ -1,4 +1,5 @@
 #include "client/input_clock.h"
+#include "tests/base/known_bug.h"
 #include "tests/client/player.h"
 
 namespace tw::client::testing {
@@ -94,6 +95,7 @@ TEST(Clock, GivesTicksAgainWithinASecondThoughItsProbesSatOutAStandstill) {
   }
   EXPECT_GT(furthest, 0);
   EXPECT_LE(furthest, 61) << "No tick is given twice, so the player waits as long for its next";
+  KNOWN_BUG("F213") EXPECT_LE(furthest, ahead_ticks_max(60));
 }
 
 TEST(Clock, StallsDoNotMoveIt) {
