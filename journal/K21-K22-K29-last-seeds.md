@@ -135,7 +135,7 @@ and they went on doing so for up to four seconds after the starvation. A thread 
 
 **Cost.** The last column: relays that are starved by their own traffic run smoothly for a while between spells. Their longest wait was the same, 1.06 s. Six other kinds of starvation showed no change.
 
-**Left.** A promise that was made must run out, and even a restart does not void it, since the old process may still run. So a failure within about 1.5 s of the starvation can still take 1.8 s, and most of these six seeds had theirs that soon.
+**Left.** A promise that was made must run out, and even a restart does not void it, since the old process may still run. So a failure within about 1.5 s of the starvation can still take 2 s, and most of these six seeds had theirs that soon.
 `LongWait.WhenTheAuthorityFailsSoonAfterEveryRelayWasStarved` has both cases. The later failed before, as did `Forbearance.EndsSoonAfterTheStarvation`, which now allows 260 ms and not 2.1 s.
 
 **The rest.** Three waits of over 5 s were [F213](F213-ticks-given-seconds-ahead.md). For these I tried no fix. Those from 48,000,000 are with `--entries`.
@@ -149,3 +149,6 @@ and they went on doing so for up to four seconds after the starvation. A thread 
 | 41014260 (K29) | A player is sent frames of 12 kB and gets two a second, much as in `LatePlayer` |
 | 41014737 (K29) | As many frames are sent as before, but each now changes the whole view |
 | 48002794 (K29) | The player goes by a far entry, and gets every second or third frame. The check goes by the near one, which had been draining |
+
+**A sweep after these changes** failed 4 of 15,000 seeds, all for K21, and all four fail at e410794 too. In 53001815 the client left its cut-off entry after 0.8 s, for one that was 190 ms longer. I take the rest of its 2 s to be its clock
+following that, which needs ten leads at 20 Hz. The entry does not go round the dead trunk by itself, since each frame that comes straight tells it that the way is open.
