@@ -1,7 +1,13 @@
-# F205: a player on a thin line closes while its final state is arriving
+**Fix.** A piece of a frame or of the final scene, and a frame that cannot be decoded, now count as an echo does. The client knows such a piece by the first of its message.
+The finder's script then gave all 15 of its thin lines the final state.
 
-**Found by** the independent test of the fixes to delivery, from reading that of F174. With a view of 16,000 bytes on 256 to 1,000 kbit/s, 8 of 12 players closed as `SAVED` without it. It showed before that fix too.
+**What failed.**
 
-**Cause,** by reading. The client waits while it decodes frames or hears echoes. Pieces count as neither, and they clear the suspicion that would make it probe.
+- Counting every piece of a large message. A large outcome comes in pieces too, from any relay and for as long as the client asks. In a sweep of 216 stories, 63 clients then closed as `UNREACHABLE` after two minutes, and only 4 more got the final state.
+- For what is left, repeating the final frame at 80 kB a second and on one path, as [K28](K28-large-for-the-path.md) does for others. Of the 216, 93 got it either way.
 
-**Still open,** with no fix tried and no test. A piece could count as hearing the authority.
+**Left.** A repeat starts at one of 13 places, and a round has 12. Where only one or two datagrams of each get through, the 16 or more pieces of a view do not add up, during the match or after it. The cure is K28's: to pace the pieces.
+
+**Cost.** More of those players now wait for as long as the authority tries, which is 30 s.
+
+**Tests.** `ThinEnd.AClientWaitsWhileThePiecesOfTheFinalStateArrive`, which failed before. `ThinEnd.TheFinalStateComesOverALineThatBuffersOneDatagram` is expected to fail, but must close as `SAVED`.

@@ -165,7 +165,7 @@ std::optional<tw_close_cause> Client::cause_once_saved(Instant now) const {
   if (!reckoning_ && times_told_saved_ < kSavedWithoutReckoningMax) return std::nullopt;
   // The news may come just ahead of the last frames, unless no seat has a state to make them from.
   const bool stateless = ending_->reason == EndReason::kNondeterministic;
-  const Instant owed_at = play_.confirmed() == ending_->final_tick ? kLongAgo : echoed_at_;
+  const Instant owed_at = play_.confirmed() == ending_->final_tick ? kLongAgo : served_at_;
   const Instant hoped_at = stateless ? alive_at_ : std::max({ending_at_, alive_at_, owed_at});
   if (is_exchanging() && now < hoped_at + kLastFrameWait) return std::nullopt;
   return was_replaced() ? TW_CLOSE_REPLACED : TW_CLOSE_SAVED;
@@ -221,6 +221,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
   paths_.size_limit().take_datagram(telling ? datagram.size() : 0, lost, arrived);
   std::visit(Overloaded{[&](const down::Frame& frame) { take_frame(frame, *path, arrived); },
                         [&](const Piece& piece) {
+                          if (path->link.is_of_a_view(piece)) served_at_ = arrived;
                           reports_.take_piece(piece.count);
                           paths_.take_piece(*path, arrived);
                           paths_.size_limit().take_fragment(arrived);
@@ -231,7 +232,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
                         },
                         [&](const down::Standing& standing) { take_standing(standing, *path, arrived); },
                         [&](const down::Echo& echo) {
-                          echoed_at_ = arrived;
+                          served_at_ = arrived;
                           paths_.take_echo(*path, echo, arrived);
                           uplink_.take_sign_of_authority(arrived);
                         },
@@ -255,6 +256,7 @@ bool Client::dispatch(ByteSpan datagram, Instant arrived) {
 void Client::take_frame(const down::Frame& frame, Path& path, Instant arrived) {
   if (!is_exchanging()) return;
   if (ending_ && ending_->why != down::Closed::Why::kSaved) ending_.reset();
+  served_at_ = arrived;
   paths_.take_frame(path, frame.body.epoch, arrived);
   const Play::News news = play_.take_frame(frame, arrived, path.link.spread(), paths_.rtt(path));
   if (!news.decoded) return paths_.size_limit().take_fragment(arrived);

@@ -70,7 +70,9 @@ class Client {
   Instant read_at_ = kLongAgo;     ///< Whatever arrived before this has been taken.
   Instant alive_at_ = kNever;      ///< When an authority was last heard, or the wait for one began.
   Instant located_at_ = kLongAgo;  ///< When some relay last claimed to know where the match is.
-  Instant echoed_at_ = kLongAgo;   ///< Only an authority answers probes, so it still had frames to send.
+  /// The last echo, or part of a view. Only an authority sends those, so it still had the final state to
+  /// give.
+  Instant served_at_ = kLongAgo;
   Instant phase_ends_at_ = kNever;
   Instant request_at_ = kLongAgo;
   unsigned requests_ = 0;

@@ -13,6 +13,12 @@ constexpr Duration kSlowGreetingGap = 1s;
 constexpr Duration kPatienceBeyondRtts = 50ms;
 constexpr Duration kPatienceMax = 1s;
 
+bool begins_a_view(const Piece& piece) {
+  if (piece.index != 0 || piece.bytes.empty()) return false;
+  const std::size_t code = piece.bytes.front();
+  return code == down::Message{down::Frame{}}.index() || code == down::Message{down::Scene{}}.index();
+}
+
 }  // namespace
 
 Link::Link(LinkContext& context, std::uint8_t tag, std::uint32_t via, const Address& address)
@@ -26,6 +32,7 @@ void Link::start_over() {
   sealer_.reset();
   opener_.reset();
   assembler_.reset();
+  pieced_view_.reset();
   asked_at_ = kNever;
   greeted_at_ = kLongAgo;
   greetings_ = 0;
@@ -97,6 +104,7 @@ std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datag
     if (!assembler_) assembler_ = std::make_unique<Assembler>();
     if (std::exchange(pieced_message_, piece->message) != piece->message) pieces_began_ = arrived;
     spread_ = arrived - pieces_began_;
+    if (begins_a_view(*piece)) pieced_view_ = piece->message;
     if (const std::optional<ByteView> whole = assembler_->add(*piece))
       message = decode<down::Message>(*whole);
   }

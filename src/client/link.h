@@ -52,6 +52,8 @@ class Link {
   std::optional<down::Message> take(const DownHeader& header, ByteSpan datagram, Instant arrived);
   /// How long the pieces of the last message took to arrive, from first to last.
   [[nodiscard]] Duration spread() const { return spread_; }
+  /// The piece is known to be of a Frame or a Scene, because the first of its message has come.
+  [[nodiscard]] bool is_of_a_view(const Piece& piece) const { return piece.message == pieced_view_; }
 
   /// How many datagrams a new one shows to be missing; -1 if it was one of those.
   [[nodiscard]] std::int64_t lost_before(const DownHeader& header) const {
@@ -84,6 +86,7 @@ class Link {
   Duration spread_{};
   Instant pieces_began_;  ///< Since when the pieces that came have all been of `pieced_message_`.
   std::optional<std::uint32_t> pieced_message_;
+  std::optional<std::uint32_t> pieced_view_;
   Hello hello_;
   LinkNonce relay_nonce_{};
   std::unique_ptr<Assembler> assembler_;  ///< Most links never carry a Piece.

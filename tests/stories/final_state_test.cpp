@@ -130,6 +130,29 @@ TEST_F(DarkEnd, AClientThatOutlastsTheSeatsSaysThatItLacksTheFinalState) {
   EXPECT_THAT(message_, testing::HasSubstr("final state"));
 }
 
+/// Its view is 14 pieces or more, and each tick changes nearly all of it.
+bool gets_the_final_state_over(const lab::Link& line, std::uint32_t outcome_bytes = 2) {
+  Stage stage(prop_region({.view_bytes = 16'000}, 3));
+  const reply::Created created =
+      stage.create(stage.lobby(1, {.churn_bytes = 15'000, .outcome_bytes = outcome_bytes}));
+  const Guest guest(stage, created.tickets[0], {.access = line});
+  stage.run_for(6s);
+  EXPECT_TRUE(stage.saves(0, created.match));
+  stage.run_until([&] { return guest.closed.has_value(); }, 40s);
+  EXPECT_EQ(guest.closed, TW_CLOSE_SAVED);
+  return guest.saw_final;
+}
+
+TEST(ThinEnd, AClientWaitsWhileThePiecesOfTheFinalStateArrive) {
+  EXPECT_TRUE(gets_the_final_state_over({.delay = 25ms, .down_kbit_s = 256}));
+}
+
+/// The result comes in pieces too, from any relay and for as long as it is asked. Those keep nobody waiting.
+TEST(ThinEnd, TheFinalStateComesOverALineThatBuffersOneDatagram) {
+  const bool seen = gets_the_final_state_over({.delay = 25ms, .down_kbit_s = 128}, 4000);
+  KNOWN_BUG("F205") EXPECT_TRUE(seen);
+}
+
 /// A lone seat confirms each tick as it steps it.
 class LoneFinalState : public FinalState {
  protected:
