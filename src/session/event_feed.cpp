@@ -34,6 +34,8 @@ constexpr Duration kEventsIdleMax = 1s;
 /// They go at this many hundredths of the rate at which they were emitted, or at half the frames' rate if
 /// that is more.
 constexpr std::int64_t kFirstPercent = 150;
+/// Loss would use that up. So where the path has room they go at this many, and repeats are not limited.
+constexpr std::int64_t kRoomyPercent = 400;
 constexpr std::int64_t kFirstRateMin = 4'000;
 constexpr std::int64_t kEventsSampled = down::EventBatch::kUsualCount;
 /// A full path has no room to repeat all that follows a hole. A repeat is doubled if the hole was longer, or
@@ -110,6 +112,7 @@ std::size_t EventFeed::send_apart(const Source& source, const Send& send, Instan
 
 bool EventFeed::go_first(const Source& source, Instant now) {
   if (std::exchange(last_next_, next_) != next_) progressed_at_ = now;
+  headroom_.watch(source.path, source.acknowledged, now);
   if (now >= progressed_at_ + kEventsIdleMax || next_ < source.ledger.oldest_event()) return false;
   const Duration age = age_of(source, next_);
   const bool is_full = source.path.rate_limit() > 0 || source.path.is_stalled();
@@ -132,14 +135,17 @@ std::size_t EventFeed::send_first(const Source& source, const Send& send, Instan
   std::int64_t sample_bytes = 0;
   for (const Ledger::Event& one : sample) sample_bytes += static_cast<std::int64_t>(wire_bytes(one.event));
   const std::int64_t emitted = Duration{1s} * (sample_bytes * owed / kEventsSampled) / age_of(source, next_);
+  const bool roomy = headroom_.shows(now);
+  const std::int64_t percent = roomy ? kRoomyPercent : kFirstPercent;
   const std::int64_t rate =
-      std::clamp(std::max<std::int64_t>(emitted * kFirstPercent / 100, source.path.rate_limit() / 2),
-                 kFirstRateMin, kApartRateMax);
+      std::clamp(std::max<std::int64_t>(emitted * percent / 100, source.path.rate_limit() / 2), kFirstRateMin,
+                 kApartRateMax);
   credit_ = std::min<std::int64_t>(credit_, 0) +
             rate * std::min(now - std::exchange(apart_at_, now), kBurstMax) / 1s;
   if (credit_ <= 0) return 0;
   const bool widens = next_ == repeat_end_ || owed > owed_at_repeat_;
-  const std::int64_t repeat_max = std::max(widens ? 2 * repeated_count_ : 0, kFirstRepeatCount);
+  const std::int64_t repeat_max =
+      roomy ? owed : std::max(widens ? 2 * repeated_count_ : 0, kFirstRepeatCount);
   const std::size_t bytes = send_due(source, send, static_cast<std::size_t>(credit_), repeat_max, now);
   credit_ -= static_cast<std::int64_t>(bytes);
   return bytes;

@@ -5,6 +5,7 @@
 
 #include "congestion/controller.h"
 #include "match/event_batches.h"
+#include "session/headroom.h"
 
 namespace tw {
 
@@ -84,6 +85,7 @@ class EventFeed {
   EventNumber last_next_;  ///< `next_`, when it was last seen to have risen.
   Instant progressed_at_ = kLongAgo;
   Instant first_until_ = kLongAgo;
+  Headroom headroom_;
   Duration least_age_{};     ///< Of the oldest that is owed, since they last began or ceased to go first.
   std::int64_t credit_ = 0;  ///< Bytes that may still go first, or if negative, that went too soon.
   std::int64_t owed_at_repeat_ = 0;

@@ -76,6 +76,30 @@ TEST(ManyEvents, AllComeOnALineThatBuffersLessThanOneFrame) {
   KNOWN_BUG("F177") EXPECT_EQ(match.players[0]->experience().gaps, 0U);
 }
 
+/// How long after the end a player closes, whose line was dark for a while early in the match.
+Duration close_after_an_outage_on(const lab::Link& line) {
+  const QuirkyGame game(kBusiest);
+  Story story;
+  Fixture& match = story.play(one_player_on(line));
+  fault::isolate(story, match.players[0]->node(), 4400ms, fault::From::kAll, fault::Way::kInOnly);
+  story.run_for(22s);
+  match.end();
+  const Instant ended_at = story.timeline.now();
+  EXPECT_TRUE(story.run_until([&] { return match.players[0]->experience().closed.has_value(); }, 35s));
+  EXPECT_EQ(match.players[0]->experience().gaps, 0U);
+  return story.timeline.now() - ended_at;
+}
+
+TEST(ManyEvents, CatchUpAfterAnOutageOfAWideLossyLine) {
+  EXPECT_LT(to_ms(close_after_an_outage_on({.delay = 50ms, .loss_pct = 10})), 2000);
+  EXPECT_LT(to_ms(close_after_an_outage_on({.delay = 100ms, .loss_pct = 5})), 2000);
+}
+
+TEST(ManyEvents, CatchUpAfterAnOutageOfSuchALineWithJitter) {
+  const Duration wait = close_after_an_outage_on({.delay = 100ms, .jitter = 30ms, .loss_pct = 5});
+  KNOWN_BUG("F208") EXPECT_LT(to_ms(wait), 2000);
+}
+
 TEST(ManyEvents, AllComeToANewcomerAfterItsFirstGap) {
   const QuirkyGame game(kBusiest);
   Story story;
