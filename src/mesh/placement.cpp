@@ -51,6 +51,13 @@ Duration round_trip_to(const MeshView& view, RelayId relay) {
   return found != nullptr ? view.of(*found).rtt.value_or(guess) : guess;
 }
 
+bool is_within(std::span<const std::string> allowed_sites, const MeshView& view, const Relay& relay) {
+  if (allowed_sites.empty()) return true;
+  const auto allows = [&](const std::string& site) { return std::ranges::count(allowed_sites, site) != 0; };
+  const std::string& own_site = view.of(relay).own_site;
+  return allows(view.mesh->sites[relay.site].name) && (own_site.empty() || allows(own_site));
+}
+
 bool is_far_flung(const MeshView& view, std::span<const RelayId> seats) {
   if (seats.size() < 3) return true;
   // The lease runs out. Then the heir needs a pre-vote, a vote and a commit, and may defer for a round.

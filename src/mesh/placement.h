@@ -44,6 +44,10 @@ std::optional<RelayId> better_authority(const Placing& placing);
 /// inherit the match when they have none.
 std::optional<RelayId> better_standby(const Placing& placing);
 
+/// Whether a match that is limited to these sites, if any, may run on a relay. One that says it has moved
+/// must be allowed at both places.
+bool is_within(std::span<const std::string> allowed_sites, const MeshView& view, const Relay& relay);
+
 /// Our latest round trip to a relay, or a cautious guess.
 Duration round_trip_to(const MeshView& view, RelayId relay);
 

@@ -46,8 +46,7 @@ bool Placer::clearly_better(SiteIndex site) const {
 bool Placer::usable(const Relay& relay) const {
   const RelayCondition& condition = view_.of(relay);
   return condition.can_host(placing_.spec.game) && std::ranges::count(placing_.avoid, relay.id) == 0 &&
-         placing_.spec.allows(mesh_.sites[relay.site].name) &&
-         (condition.own_site.empty() || placing_.spec.allows(condition.own_site));
+         is_within(placing_.spec.allowed_sites, view_, relay);
 }
 
 bool Placer::steady(const Relay& relay) const {

@@ -1,5 +1,7 @@
 #include "spectate/supplier.h"
 
+#include "mesh/placement.h"
+
 namespace tw::spectate {
 namespace {
 
@@ -69,10 +71,8 @@ void Supplier::hear(Peer from, const Showing& showing, const Fetch& fetch, Insta
 
 /// A replay holds the whole state, as a seat does, so it is held to the same sites.
 bool Supplier::is_barred(RelayId relay, const Deck& deck) const {
-  const Mesh& mesh = *host_.view().mesh;
-  const Relay* const known = mesh.find(relay);
-  return known == nullptr || (!deck.allowed_sites.empty() &&
-                              std::ranges::count(deck.allowed_sites, mesh.sites[known->site].name) == 0);
+  const Relay* const known = host_.view().mesh->find(relay);
+  return known == nullptr || !is_within(deck.allowed_sites, host_.view(), *known);
 }
 
 bool Supplier::step(Instant now) {

@@ -3,16 +3,15 @@
 #include <gtest/gtest.h>
 
 #include "spectate/broadcast.h"
-#include "tests/match/summing_game.h"
+#include "tests/spectate/bare_host.h"
 
 namespace tw::spectate {
 namespace {
 
-constexpr RelayId kSeat{1};
-constexpr RelayId kSelf{2};
+constexpr RelayId kSeat = BareHost::kOther;
 const down::Closed kLost{down::Closed::Why::kPresumedLost};
 
-class PresumedLoss : public testing::Test, Host {
+class PresumedLoss : public testing::Test, protected BareHost {
  protected:
   enum class Seat : std::uint8_t { kSilent, kAdrift, kStreaming };
 
@@ -41,7 +40,6 @@ class PresumedLoss : public testing::Test, Host {
     }
   }
 
-  Instant now_{1h};
   Mail mail_{*this};
   Broadcast broadcast_{*this, mail_, {.delay_s = 10}};
   bool homes_answer_ = true;
@@ -55,22 +53,8 @@ class PresumedLoss : public testing::Test, Host {
         now_);
   }
 
-  Instant now() override { return now_; }
-  void flush() override {}
-  void send(Peer /*to*/, ByteView /*letter*/) override {}
-  bool admits(Peer /*to*/, std::size_t /*bytes*/) override { return true; }
   void seek(const MatchId& /*match*/) override { asked_ = true; }
-  [[nodiscard]] Peer self() const override { return {kSelf}; }
-  [[nodiscard]] Peer shard_for(RelayId relay, const MatchId& /*match*/) const override { return {relay}; }
-  [[nodiscard]] const MeshView& view() const override { return view_; }
-  [[nodiscard]] bool draining() const override { return false; }
-  [[nodiscard]] std::shared_ptr<const Game> game(const GameVersion& /*version*/) const override {
-    return {std::shared_ptr<void>(), &summing::game()};
-  }
-  std::optional<SeatView> seat(const MatchId& /*match*/) override { return std::nullopt; }
 
-  MeshView view_{std::make_shared<Mesh>(Mesh{.sites = {Site{}}, .relays = {{.id = kSeat}, {.id = kSelf}}}),
-                 kSelf};
   LogIndex newest_;
   bool asked_ = false;
 };
