@@ -4,4 +4,6 @@
 
 **Cause.** `Frame` went on polling after it had raised `Closed`.
 
-**Fix.** It returns. The finder's script shows it, and the project has no test of its own.
+**Fix.** It returns. That left the same mistake in a `Confirmed` handler, so `Frame` now returns after any handler that has disposed of the player.
+
+**Test.** In `tests/ports/run`, one C# client disposes of the sample from `Confirmed`, and another from `Closed`.

@@ -4,6 +4,7 @@ using Tidewater;
 
 public sealed class RubblePlayer : IDisposable {
   readonly byte[] input = new byte[3];
+  bool disposed;
 
   public RubblePlayer(string ticket) {
     Client = new Client(ticket);
@@ -23,9 +24,8 @@ public sealed class RubblePlayer : IDisposable {
     Client.Update(now);
     for (ClientEvent next; Client.Poll(out next);) {
       if (next.Kind == EventKind.Confirmed) Confirmed?.Invoke(next.Confirmed);
-      if (next.Kind != EventKind.Closed) continue;
-      Closed?.Invoke(next.Closed);
-      return;  // The handler may have disposed of us.
+      if (next.Kind == EventKind.Closed) Closed?.Invoke(next.Closed);
+      if (disposed || next.Kind == EventKind.Closed) return;  // A handler may call Dispose.
     }
 
     input[0] = (byte)driveX;
@@ -40,5 +40,8 @@ public sealed class RubblePlayer : IDisposable {
     if (Client.Screen(now, out screen)) Client.CopyView(screen.ToView, View);
   }
 
-  public void Dispose() => Client.Dispose();
+  public void Dispose() {
+    disposed = true;
+    Client.Dispose();
+  }
 }

@@ -65,7 +65,10 @@ static class Player {
         states.Add(state);
         hashes.Add(HashOf(state.View, player.Client.Info.ViewBytes));
       };
-      player.Closed += closed => end = closed;
+      player.Closed += closed => {
+        end = closed;
+        player.Dispose();
+      };
       for (int frame = 0; end == null; ++frame, Thread.Sleep(5)) {
         allocated = GC.GetAllocatedBytesForCurrentThread();
         if (frame == WarmUpFrames) warm = allocated;
@@ -78,10 +81,24 @@ static class Player {
     return Report(end.Value);
   }
 
+  // Disposes of the sample from its handler of the first state.
+  static int Quit(string ticket) {
+    int? status = null;
+    var player = new RubblePlayer(ticket);
+    player.Confirmed += state => {
+      status = 0;
+      player.Dispose();
+    };
+    player.Closed += closed => status = 1;
+    for (; status == null; Thread.Sleep(5)) player.Frame(0, 0, false);
+    return status.Value;
+  }
+
   static int Main(string[] arguments) {
     string ticket = Environment.GetEnvironmentVariable("TICKET");
     if (ticket == null) return PrintSizes();
     try {
+      if (arguments[0] == "quit") return Quit(ticket);
       return arguments[0] == "ping" ? Ping(ticket) : arguments[0] == "watch" ? Watch(ticket) : Play(ticket);
     } catch (TidewaterException refusal) {
       Console.WriteLine($"refused: {refusal.Message}");
