@@ -2,6 +2,16 @@
 
 **Found by** the independent test of the fixes to delivery. With a step of 3 ms and 4 events a tick, the wait was 8.6 to 9.3 s. Before the fix of F173 it was 2.2 s, and no event was lost.
 
-**Cause,** by reading. That fix has the next relay replay 10 to 12 s whenever the ledger holds 1,024 events, and it shows nothing meanwhile.
+**Cause.** That fix has the next relay replay 10 to 12 s whenever the ledger holds 1,024 events, and it shows nothing meanwhile.
 
-**Still open,** with no fix tried and no test. The relay should go back only as far as its spectators need. F173's fix stays, since it traded lost events for a wait.
+**Fix, in part.** The replay was only a way to get the events back. A spool now copies them from its seat's ledger, and each key brings those of the last 10 s, up to 256 KiB (`RecentEvents`).
+Such a key lacks nothing, so the newest is offered. In stories with 4 or 32 small events a tick the wait is 1.0 to 1.9 s, as with one. It was 8.1 to 9.1 s.
+
+**Set aside.** Going back only as far as the first spectator needs. A second who needs more would get a gap, or the replay would have to start again and freeze the first.
+
+**Left.** Where 10 s of events are larger, the relay still replays what the key lacks. The busiest game's would be 1.4 MB in every key, which a lossy trunk fetches at 32 KiB in 200 ms.
+A spool that is short of memory keeps no copies, and falls back on the replay too.
+
+**Cost.** In a game of over 100 events a second, keys are up to 256 KiB larger before compression. A spool holds up to 1.5 MB of copies. One more field in a key, which only trunks carry.
+
+**Test.** `ManyEvents.KeepNoSpectatorWaitingForAReplay`, which waited 8.5 s before. Its check of the busiest game is expected to fail.

@@ -324,6 +324,16 @@ void Ledger::seal_next(std::span<const tw_game_event> emitted) {
                                               [&](const Event& kept) { return kept.event.tick >= oldest; }));
 }
 
+void Ledger::recall(std::span<const Event> earlier) {
+  EventNumber oldest = oldest_event();
+  auto end = earlier.end();
+  while (end != earlier.begin() && std::prev(end)->event.number >= oldest) --end;
+  auto begin = end;
+  for (; begin != earlier.begin() && std::prev(begin)->event.number + 1 == oldest; --begin)
+    oldest = oldest - 1;
+  events_.insert(events_.begin(), begin, end);
+}
+
 void Ledger::trace(Footprint& footprint) const {
   footprint.add_elements(players_);
   const std::span<const OpenTick> open = open_.items_and_next();

@@ -123,6 +123,8 @@ class Ledger {
   [[nodiscard]] EventNumber heard_until() const { return heard_until_; }
   /// For a copy that serves others than the players: it forgets events only for their age.
   void keep_all_recent_events() { keeps_all_recent_events_ = true; }
+  /// For such a copy: takes back events that it has forgotten, as far as they lead up to its oldest.
+  void recall(std::span<const Event> earlier);
   [[nodiscard]] Tenure tenure(PlayerIndex player) const;
   [[nodiscard]] bool has_fenced(PlayerIndex player, ConnectionId connection) const {
     return std::ranges::count(fenced_, Fenced{player, connection}) != 0;

@@ -4,12 +4,12 @@
 
 namespace tw::spectate {
 
-Bytes Key::pack(const MatchSpec& spec, const Replica& replica) {
+Bytes Key::pack(const MatchSpec& spec, const Replica& replica, const std::vector<Ledger::Event>& earlier) {
   Bytes teams(spec.setup.players.size());
   std::ranges::transform(spec.setup.players, teams.begin(), &GameSetup::Player::team);
   Bytes zeros;
   StateCodec codec;
-  ByteView frame = codec.pack(encode(spec.game, teams, replica.ledger), zeros, replica.state);
+  ByteView frame = codec.pack(encode(spec.game, teams, replica.ledger, earlier), zeros, replica.state);
   return encode(replica.state.size(), Rest{frame});
 }
 
@@ -23,8 +23,11 @@ std::optional<Key> Key::unpack(ByteView packed) {
   Key key{.replica = {.state = StateBytes(state_bytes)}};
   contents->delta.apply(key.replica.state);
   Reader header(contents->header);
-  header(key.game, key.teams, key.replica.ledger);
-  return header.ok() ? std::optional(std::move(key)) : std::nullopt;
+  std::vector<Ledger::Event> earlier;
+  header(key.game, key.teams, key.replica.ledger, earlier);
+  if (!header.ok()) return std::nullopt;
+  key.replica.ledger.recall(earlier);
+  return key;
 }
 
 }  // namespace tw::spectate

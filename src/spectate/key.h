@@ -10,8 +10,9 @@ struct Key {
   Bytes teams;  ///< By player.
   Replica replica;
 
-  /// Compressed. The replica is fit.
-  static Bytes pack(const MatchSpec& spec, const Replica& replica);
+  /// Compressed. The replica is fit. Its ledger will begin with the `earlier` events, once it is unpacked.
+  static Bytes pack(const MatchSpec& spec, const Replica& replica,
+                    const std::vector<Ledger::Event>& earlier = {});
   /// Nothing if it is malformed.
   static std::optional<Key> unpack(ByteView packed);
 };

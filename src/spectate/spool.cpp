@@ -10,12 +10,20 @@ constexpr int kKeysPerSpan = 16;
 constexpr Duration kSlack = 5s;
 /// Time for the relay that has fetched a key to catch up from it.
 constexpr Duration kKeptAfterFetch = 10s;
-/// A spectator who was away for less than this gets no gap.
-constexpr Duration kEventsOwedFor = 10s;
+
+/// Once the game has broken, a seat counts as fit whatever its state, since it needs none any more.
+bool is_sound(const Replica& replica) {
+  return replica.fit && !replica.ledger.cut_short();
+}
 
 }  // namespace
 
 void Spool::follow(const SeatView& seat, Duration span, Instant now) {
+  if (is_sound(seat.replica)) {
+    events_.follow(seat.replica.ledger, now);
+  } else {
+    events_ = {};
+  }
   if (keys_.empty() || newest_ < seat.log.base()) {
     if (seat.replayed < seat.log.base() || !add_key(seat, now)) return;
     resumed_ = newest_ = seat.replayed;
@@ -32,16 +40,15 @@ void Spool::follow(const SeatView& seat, Duration span, Instant now) {
 }
 
 bool Spool::add_key(const SeatView& seat, Instant now) {
-  // Once the game has broken, a seat counts as fit whatever its state, since it needs none any more.
-  if (!seat.replica.fit || seat.replica.ledger.cut_short()) return false;
-  Bytes key = Key::pack(seat.spec, seat.replica);
+  if (!is_sound(seat.replica)) return false;
+  Bytes key = Key::pack(seat.spec, seat.replica, events_.for_key());
   if (key.size() > kKeyBytesMax) return false;
-  const bool is_crowded = std::ssize(seat.replica.ledger.events()) >= Ledger::kEventsKeptForAll;
-  add(keys_, {seat.replayed, now, std::move(key), kLongAgo, is_crowded ? now : kLongAgo});
+  add(keys_, {seat.replayed, now, std::move(key), kLongAgo, events_.lacking_until()});
   return true;
 }
 
 void Spool::trim(Duration span, bool has_room, Instant now) {
+  if (!has_room) events_.forget(now);
   const Duration kept = has_room ? std::chrono::seconds{watch::kDelaySecondsMax} : span;
   const auto is_surplus = [&](std::size_t place) {
     if (now < keys_[place].fetched + kKeptAfterFetch) return false;
@@ -81,7 +88,7 @@ Offer Spool::offer(LogIndex after, Instant ripe_by) const {
   if (const Item* key = newest_by(keys_, ripe_by)) {
     // The spectators of a relay that begins to show the match may come from another, and be owed events.
     if (after == LogIndex{}) {
-      const Instant since = ripe_by - kEventsOwedFor;
+      const Instant since = ripe_by - RecentEvents::kOwedFor;
       key = key_with_events(*key, since);
       offer.lacks_events = key->events_since > since;
     }

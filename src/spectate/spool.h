@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "spectate/host.h"
+#include "spectate/recent_events.h"
 
 namespace tw::spectate {
 
@@ -16,16 +17,15 @@ class Spool {
     LogIndex index;
     Instant at;
     Bytes bytes;
-    Instant fetched = kLongAgo;  ///< Of a key: when a relay last asked for a part of it.
-    Instant events_since =
-        kLongAgo;  ///< Of a key: its ledger may have dropped recent events from before this.
+    Instant fetched = kLongAgo;       ///< Of a key: when a relay last asked for a part of it.
+    Instant events_since = kLongAgo;  ///< Of a key: it may lack recent events from before this.
   };
 
   /// Copies what the seat has committed since the last call. If its log has moved on meanwhile, the spool has
   /// a hole, and goes on from a new key. `span` is the longest delay that the spool must serve.
   void follow(const SeatView& seat, Duration span, Instant now);
   /// Forgets some of what no showing with a delay of up to `span` can need. While it `has_room`, it keeps
-  /// enough for any delay that may yet be asked for.
+  /// enough for any delay that may yet be asked for, and the recent events.
   void trim(Duration span, bool has_room, Instant now);
 
   /// Null if it is not held. These are payloads, and empty for records that are not the match's own.
@@ -35,7 +35,7 @@ class Spool {
   /// The newest record that was copied by then, or 0.
   [[nodiscard]] LogIndex ripe(Instant by) const;
   [[nodiscard]] Offer offer(LogIndex after, Instant ripe_by) const;
-  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t bytes() const { return bytes_ + events_.bytes(); }
 
  private:
   using Items = std::deque<Item>;  ///< In rising order of both index and time.
@@ -51,6 +51,7 @@ class Spool {
 
   Items records_;
   Items keys_;
+  RecentEvents events_;
   LogIndex resumed_;  ///< After its last hole.
   LogIndex newest_;
   bool concluded_ = false;

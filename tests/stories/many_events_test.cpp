@@ -2,6 +2,7 @@
 #include "lab/sim/onlooker.h"
 #include "tests/base/known_bug.h"
 #include "tests/stories/handmade.h"
+#include "tests/stories/stage.h"
 
 namespace tw::sim {
 namespace {
@@ -168,6 +169,26 @@ TEST(ManyEvents, AllComeToASpectatorWhoseRelayDies) {
     EXPECT_EQ(one.gaps, gaps_for_coming_late);
     story.conclude();
   }
+}
+
+/// For its next state, in a game whose steps take 3 ms.
+std::int64_t wait_of_a_spectator_whose_relay_dies_ms(const Quirks& quirks) {
+  const QuirkyGame game(quirks);
+  Stage stage(region());
+  for (const auto& machine : stage.machines) machine->step_cost = 3ms;
+  Viewer viewer(stage, stage.open(stage.lobby(1)));
+  stage.run_for(13s);
+  viewer.on_event = [](const tw_event& event) { EXPECT_NE(event.kind, TW_EVENT_GAP); };
+  viewer.forget_waits();
+  fault::crash(stage, viewer.relay(), kForGood);
+  stage.run_for(12s);
+  return to_ms(viewer.longest_wait());
+}
+
+TEST(ManyEvents, KeepNoSpectatorWaitingForAReplay) {
+  EXPECT_LT(wait_of_a_spectator_whose_relay_dies_ms({.events_per_tick = 4, .event_bytes = 64}), 2600);
+  const std::int64_t in_the_busiest_game = wait_of_a_spectator_whose_relay_dies_ms(kBusiest);
+  KNOWN_BUG("F206") EXPECT_LT(in_the_busiest_game, 2600);
 }
 
 /// It speaks as the libraries up to 0.4 do: it takes events from frames alone, and acknowledges them late.
