@@ -1,6 +1,6 @@
 # W4 and W5: where the simulator looked away
 
-**Found by** the review of the checks before this round. No run failed: that was the trouble.
+**Found by** a review of the checks. No run failed: that was the trouble.
 
 | It used to | Now |
 |---|---|

@@ -111,5 +111,5 @@ behind, and two inputs that had come inside their window were judged late. The l
 were read first: a verdict goes by the first copy read. A source now waits while the other has an older backlog. With no backlog nothing waits, and a batch with
 nothing from the socket is not copied.
 
-A reviewer then stopped the thread between the two reads, and the queue overtook the socket again. A source now also waits if it was read over 1 ms after the other.
+A review then stopped the thread between the two reads, and the queue overtook the socket again. A source now also waits if it was read over 1 ms after the other.
 Malformed packets advance the queue's time too, or a flood of them would have held the socket up.
