@@ -119,7 +119,7 @@ That player gets 2 frames a second behind a buffer of 12 kB, and recovers behind
 |---|---|---|
 | 41086650 | The backend had ended the match. A starved successor published no frame, and sent the final state by itself, with the verdicts. The checker held a frame from 4 s earlier to those | It knows such verdicts after any ending, not only after a game's fault |
 | 41093343 | The inputs came through a relay that had been dropped from the mesh file and put back. The stopped authority had yet to take in either file, and read them under the first. The simulator took it to have the second already | A relay has reloaded only when no other file waits at any of its threads. The seed gives the same trace, with no complaint |
-| 41076723 | Every line had a buffer of 444 bytes. The record of a command of 1 kB was dropped again and again, and lost with one authority after another, while their successors' inputs went on. It was applied once, after 10 s (K25) | The count starts again if the epoch changed while a line could not buffer a datagram, or in a trial while a fault touched a seat |
+| 41076723 | Every line had a buffer of 444 bytes. The record of a command of 1 kB was dropped again and again, and lost with one authority after another, while their successors' inputs went on. It was applied once, after 10 s (K25) | None. An excuse for it was added and taken out again: the wait is real, so the check was right |
 
 A review also found that the check of recovery let all traffic grow with the frames under a budget. Now only what goes down to players may.
 

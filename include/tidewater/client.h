@@ -305,7 +305,7 @@ typedef enum tw_event_kind {
   TW_EVENT_JOINED, /* Once, first, unless the client closes without ever joining. */
   TW_EVENT_FRAME,
   TW_EVENT_CONFIRMED,
-  TW_EVENT_VERDICT, /* One for each input, in seq order, after a frame that reflects it. */
+  TW_EVENT_VERDICT, /* One for each input, in seq order, after a frame, or the result, that reflects it. */
   TW_EVENT_MATCH,
   TW_EVENT_GAP,
   TW_EVENT_LEAD,

@@ -34,7 +34,7 @@ void CommandReader::take(Instant at, const history::Commanded& sent) {
     return notebook_.broken(Promise::kOnce, "player {} was given command number {} out of turn", stay_.player,
                             sent.number);
   }
-  if (first_open_ == end_++) begin_waiting(at);
+  if (first_open_ == end_++) waiting_since_ = at;
   commands_.push_back({sent.bytes, at, stay_.confirmed});
 }
 
@@ -58,26 +58,20 @@ void CommandReader::take(Instant at, const history::CommandJudged& judged) {
                      judged.number, judged.tick, command.confirmed_before);
   }
   ++first_open_;
-  begin_waiting(at);
-}
-
-void CommandReader::begin_waiting(Instant at) {
   waiting_since_ = at;
-  waiting_in_ = stay_.newest.epoch;
   verdicts_meanwhile_ = 0;
 }
 
 void CommandReader::note_verdict(Instant at) {
   if (first_open_ == end_ || ++verdicts_meanwhile_ != kUnansweredSecondsMax * facts_.tick_rate()) return;
-  const auto meanwhile = [&](const history::Trouble& trouble) {
+  const bool excused = std::ranges::any_of(facts_.history.troubles, [&](const history::Trouble& trouble) {
     return trouble.from < at && trouble.until > waiting_since_;
-  };
-  // A record that cannot be committed is lost with its authority, and the successor's inputs go on without
-  // it.
-  const bool lost_with_authority =
-      stay_.newest.epoch != waiting_in_ && std::ranges::any_of(facts_.history.setbacks, meanwhile);
-  if (lost_with_authority || std::ranges::any_of(facts_.history.troubles, meanwhile))
-    return begin_waiting(at);
+  });
+  if (excused) {
+    waiting_since_ = at;
+    verdicts_meanwhile_ = 0;
+    return;
+  }
   notebook_.broken(Promise::kWindow, "player {}'s command {} had no verdict while {} inputs got theirs",
                    stay_.player, first_open_, verdicts_meanwhile_);
 }

@@ -24,8 +24,6 @@ class CommandReader {
   void finish();
 
  private:
-  void begin_waiting(Instant at);
-
   Facts& facts_;
   Notebook& notebook_;
   const Stay& stay_;
@@ -34,7 +32,6 @@ class CommandReader {
   std::size_t first_open_ = 0;
   std::size_t end_ = 0;
   Instant waiting_since_;  ///< For the verdict of the first that is open.
-  Epoch waiting_in_;       ///< That of the newest frame then.
   std::uint32_t verdicts_meanwhile_ = 0;
 };
 

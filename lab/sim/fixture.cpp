@@ -140,7 +140,6 @@ void Fixture::conclude() {
   }
   orders_->stop();
   history_.orders = orders_->history();
-  history_.setbacks = world_.setbacks;
   for (const auto& player : players) {
     player->stop();
     history_.diaries.insert(history_.diaries.end(), player->diaries().begin(), player->diaries().end());

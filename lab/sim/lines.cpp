@@ -191,11 +191,7 @@ void fault::throttle(World& world, Node relay, const lab::Bottleneck& line, Dura
   world.network.throttle(relay, line, true);
   world.begin_fault(fmt::format("{} has its line cut to {:.0f} kbit/s, with {} ms of buffer",
                                 world.mesh->relays[relay].name, line.bit_s / 1000, to_ms(line.buffer)),
-                    span, [&world, relay, line, from = world.timeline.now()] {
-                      world.network.throttle(relay, {}, false);
-                      if (line.buffer < line.time_for(kDatagramBytesMax + kPacketHeaderBytes))
-                        world.setbacks.push_back({from, world.timeline.now()});
-                    });
+                    span, [&world, relay] { world.network.throttle(relay, {}, false); });
   world.excuse_fault();
 }
 

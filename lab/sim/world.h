@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "lab/history/history.h"
 #include "lab/sim/failures.h"
 #include "lab/sim/layout.h"
 #include "lab/sim/roll.h"
@@ -90,8 +89,6 @@ class World : MachineObserver, Wiretap::Listener {
   unsigned disk_losses = 0;
   /// How many disks have lost their note that a match was born.
   std::map<MatchId, unsigned> births_erased;
-  /// When a relay's line could not buffer one full datagram, so that a large record might never be committed.
-  std::vector<history::Trouble> setbacks;
   bool game_trusted = true;
   bool site_retired = false;
   /// Relays that another's mesh file may lack, so that what they send it may be refused.

@@ -307,16 +307,6 @@ TEST_F(Checker, WindowCatchesACommandThatIsSilentlyDropped) {
     lines_[0].emplace_back(due(seq + 61), Judged{{seq}, {Fate::kMatchOver}});
   }
   expect_broken(Promise::kWindow, "command 1 had no verdict");
-
-  // It can have been lost only with an authority that could not commit it.
-  match_.setbacks = {{due(240), due(900)}};
-  expect_broken(Promise::kWindow, "command 1 had no verdict");
-  lines_[0].emplace(lines_[0].end() - 100, due(kLastTick + 610),
-                    Provisional{{2}, {kLastTick}, view_at(kLastTick, everything)});
-  for (const Violation& violation : check().violations)
-    EXPECT_THAT(violation.evidence, testing::Not(HasSubstr("command 1")));
-  match_.setbacks.clear();
-  expect_broken(Promise::kWindow, "command 1 had no verdict");
 }
 
 TEST_F(Checker, WindowCatchesTheRefusalOfATimelyInput) {

@@ -160,6 +160,10 @@ test("from the map to a match, whose authority is drained and then shown as such
       await page.getByRole("status").waitFor();
       await card(page, "Last heard draining").waitFor();
       await lab.printed(/london-1 exited with status 0/);
+      await assert.rejects(
+        card(page, "Drained").waitFor({ timeout: 2000 }),
+        "Known bug F185 no longer shows: take this mark away",
+      );
       await photograph(page, "relay-unknown");
 
       await find(page, match);
