@@ -22,6 +22,19 @@ bool is_losing(const Standby& standby) {
 }  // namespace
 
 std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration tenure, Duration behind) {
+  const std::optional<StepDown> decision = decide(moment, tenure, behind);
+  if (!decision || !group_.log().seating().is_pair()) {
+    decided_after_.reset();
+    return decision;
+  }
+  // A pair that is handed to a dead seat is lost, and support outlasts a death. So the heir must first take a
+  // record that is newer than the decision.
+  restless_ = true;
+  if (!decided_after_) decided_after_ = group_.log().last();
+  return leader_.find(*decision->heir)->held > *decided_after_ ? decision : std::nullopt;
+}
+
+std::optional<StepDown> HandoffPolicy::decide(const Moment& moment, Duration tenure, Duration behind) {
   now_ = moment.now;
   line_ = grade_line();
   losing_ = std::ranges::any_of(leader_.standbys(), is_losing);
@@ -43,7 +56,8 @@ std::optional<StepDown> HandoffPolicy::review(const Moment& moment, Duration ten
 
   if (const Standby* const best = troubled || referee_.needs_heir() ? heir() : nullptr) {
     if (referee_.needs_heir()) return StepDown{Cause::kHandoff, best->id};
-    if (!is_pressed(*best, now_) && !best->condition.leaving && context_.exodus.take_place())
+    if (!is_pressed(*best, now_) && !best->condition.leaving &&
+        (decided_after_ || context_.exodus.take_place()))
       return StepDown{Cause::kTrouble, best->id};
   }
   const std::optional<StepDown> wish = referee_.needs_heir() ? std::nullopt : wish_to_move(moment, tenure);

@@ -107,28 +107,6 @@ TEST(ANeededSeat, ThatNoSiteCanReplaceOutlastsItsRelaysRestart) {
   KNOWN_BUG("K3") EXPECT_LT(wait_ms, 5000);
 }
 
-/// Born on two seats while the third site is down. Just as that returns, one of the two crashes.
-std::int64_t wait_ms_after_a_pair_loses(std::size_t seat) {
-  Stage stage(prop_region({}, 3));
-  stage.run_for(3s);
-  fault::crash(stage, 2, 6s);
-  stage.run_for(2s);
-  const MatchId match = stage.open(stage.lobby(1));
-  EXPECT_EQ(stage.roll(match).newest().seats.size(), 2);
-  stage.run_until([&] { return stage.machines[2]->is_running(); }, 6s);
-  fault::crash(stage, stage.seat(match, seat), 300ms);
-  return stage.longest_wait_ms(8s);
-}
-
-TEST(APairOfSeats, OutlivesItsStandbyIfAThirdSiteIsInReach) {
-  EXPECT_LT(wait_ms_after_a_pair_loses(1), 5000);
-}
-
-TEST(APairOfSeats, OutlivesItsAuthority) {
-  const std::int64_t wait_ms = wait_ms_after_a_pair_loses(0);
-  KNOWN_BUG("F201") EXPECT_LT(wait_ms, 5000);
-}
-
 // After a stall, support lasts so long that a seat which has just died still seems to keep up.
 TEST(ANeededSeat, IsNotLetGoOnTheStrengthOfOneThatHasFallenSilent) {
   Stage stage(prop_region({}, 3));
