@@ -51,7 +51,7 @@ struct Beacon {
   std::uint64_t run = 0;     ///< Differs for each run of the process.
   std::uint64_t layout = 0;  ///< Homes::layout().
   std::int64_t clock_us = 0;
-  bool draining = false;
+  std::uint8_t drain_turn = 0;  ///< Zero unless it is draining. See RelayCondition.
   std::uint8_t threads = 1;
   RelayLoad load;
   std::vector<GameVersion> games;
@@ -64,7 +64,7 @@ struct Beacon {
   std::string own_site{};  ///< See RelayCondition.
 
   void fields(auto& io) {
-    io(Fixed<8>(run), Fixed<8>(layout), clock_us, draining, threads, load, games, costs, news, mates,
+    io(Fixed<8>(run), Fixed<8>(layout), clock_us, drain_turn, threads, load, games, costs, news, mates,
        calendar, disk, standing, own_site);
     io.require(threads > 0);
   }

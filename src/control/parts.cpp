@@ -84,7 +84,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
 void Parts::drain() {
   if (std::exchange(context.draining, true)) return;
   drain_began_at_ = context.now;
-  watch.tell_all();
+  watch.announce_drain();
   publish();
   order_all(order::Drain{});
 }

@@ -95,6 +95,8 @@ struct Peer {
 struct RelayCondition {
   bool up = true;
   bool draining = false;
+  /// While it drains: higher than that of every drain which it knew of when its own began.
+  std::uint8_t drain_turn = 0;
   Instant since = kLongAgo;       ///< When it last came, went or began to drain.
   Instant steady_at = kLongAgo;   ///< From then on, running matches may move to it.
   Instant pressed_at = kLongAgo;  ///< When its load was last seen to be pressed.

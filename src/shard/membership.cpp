@@ -151,13 +151,18 @@ void Membership::notice_losses(Instant now) {
 /// stay in the seating as dead seats would. The rest wait, and are replaced when those relays return.
 void Membership::release_leavers(Instant now) {
   if (now - short_since_ <= timing::kRetryAfter) return;
-  // Every match lets the same relay go first, or two that drain together would each wait for the other.
+  // Every match lets the same relay go first, or two that drain would each wait for the other. It must be the
+  // earlier, which some matches may have let go before the other began.
   std::vector<std::reference_wrapper<const Standby>> leavers;
   std::ranges::copy_if(leader_.standbys(), std::back_inserter(leavers), [&](const Standby& standby) {
     return standby.is_member() && (standby.condition.leaving || Seating::is_in(released_, standby.id)) &&
            is_heard(standby);
   });
-  std::ranges::sort(leavers, {}, [](const Standby& leaver) { return leaver.id.relay; });
+  std::ranges::sort(leavers, {}, [&](const Standby& leaver) {
+    const Relay* const relay = context_.mesh().find(leaver.id.relay);
+    const std::uint8_t turn = relay != nullptr ? context_.view->of(*relay).drain_turn : 0;
+    return std::tuple{turn == 0, turn, leaver.id.relay};
+  });
   for (const Standby& leaver : leavers) {
     const bool released = Seating::is_in(released_, leaver.id);
     const auto stays = [&](SeatId seat) {

@@ -59,7 +59,7 @@ TEST_F(Versions, ASecondProcessUnderOneNameIsNamedAndDisturbsNothing) {
   const Instant before = since();
   std::string verdict;
   for (std::int64_t probes = 0; probes < 20; ++probes) {
-    const control::Message probe = control::Probe{{.run = 7, .clock_us = probes, .draining = true}};
+    const control::Message probe = control::Probe{{.run = 7, .clock_us = probes, .drain_turn = 1}};
     verdict = verdict_after(sealed(encode(control::kMessageVersion, probe)));
   }
   EXPECT_THAT(verdict, HasSubstr("a second process"));

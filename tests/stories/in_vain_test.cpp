@@ -66,6 +66,27 @@ TEST(InVain, TwoRelaysThatDrainASecondApartDoNotWaitForEachOther) {
     for (const Node relay : first_heirs) stage.machines[relay]->start();
     return std::ranges::none_of(stage.machines, &Machine::is_draining);
   };
+  EXPECT_TRUE(stage.run_until(both_have_left, 10s));
+}
+
+// Each match was born while its relay could not reach the other's.
+TEST(InVain, TwoRelaysThatAreEachNeededByAPairDoNotWaitForEachOther) {
+  Stage stage(prop_region({}, 3));
+  stage.run_for(2s);
+  fault::cut(stage, 1, 2, kForGood);
+  stage.run_for(2s);
+  for (const Node relay : {Node{1}, Node{2}}) {
+    request::Create lobby = stage.lobby(1);
+    lobby.pin = stage.mesh->sites[relay].name;
+    const MatchId match = stage.open(lobby);
+    ASSERT_EQ(stage.roll(match).newest().seats.size(), 2);
+  }
+  for (const Node relay : {Node{1}, Node{2}}) stage.machines[relay]->drain();
+  stage.heal();
+  const auto both_have_left = [&] {
+    for (const Node relay : {Node{1}, Node{2}}) stage.machines[relay]->start();
+    return std::ranges::none_of(stage.machines, &Machine::is_draining);
+  };
   const bool ended = stage.run_until(both_have_left, 10s);
   KNOWN_BUG("F202") EXPECT_TRUE(ended);
 }

@@ -114,6 +114,15 @@ void Watch::tell_all() {
   outdated_ = true;
 }
 
+void Watch::announce_drain() {
+  int last = 0;
+  for (const auto& [id, record] : records_) {
+    if (record.condition.up) last = std::max<int>(last, record.condition.drain_turn);
+  }
+  own_.drain_turn = static_cast<std::uint8_t>(std::min(last + 1, UINT8_MAX));
+  tell_all();
+}
+
 void Watch::check(RelayId id) {
   if (records_.contains(id) && !unanswered_.contains(id)) to_check_.insert(id);
 }
@@ -122,7 +131,7 @@ Beacon Watch::beacon() {
   Beacon beacon{.run = context_.run,
                 .layout = context_.homes.layout(),
                 .clock_us = clock_us(context_.now),
-                .draining = context_.draining,
+                .drain_turn = own_.drain_turn,
                 .threads = context_.me().threads,
                 .load = own_.load,
                 .games = *own_.games,
@@ -234,7 +243,8 @@ void Watch::absorb(RelayId from, Record& record, const Beacon& beacon) {
     returned_.push_back(from);
     outdated_ = true;
   }
-  if (std::exchange(condition.draining, beacon.draining) != beacon.draining) {
+  if (std::exchange(condition.drain_turn, beacon.drain_turn) != beacon.drain_turn) {
+    condition.draining = beacon.drain_turn != 0;
     condition.since = context_.now;
     outdated_ = true;
   }

@@ -35,6 +35,8 @@ class Watch {
   }
   /// Probes everybody soon, so that all hear of a change in us.
   void tell_all();
+  /// Takes the next turn to drain, and tells every relay.
+  void announce_drain();
   /// Finds out whether a relay is still there.
   void check(RelayId id);
 
