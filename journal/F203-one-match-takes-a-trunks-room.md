@@ -8,4 +8,5 @@
 
 **A wrong guess.** I took this for the whole cause. Of 64 seeds, three missed before and one after, and that one was [F204](F204-trial-outlasts-the-loss.md). With faster growth tried, one seed had players at no frames again, which I did not trace.
 
-**Test.** That story, on its seed 7, failed without the fix. It has no test that is independent of the draw.
+**Test.** That story, on its seed 7, failed without the fix. `ASlowTrunk.IsSharedByAllItsMatches` does not hang on a draw: it puts five matches on a trunk of 400 kbit/s.
+In ten seeds the worst-served player had 6 to 9 frames a second with the fix, and 1 to 5 without. The test takes the mean of four, and fails without the fix. On slower trunks some players still go half a second without a frame.

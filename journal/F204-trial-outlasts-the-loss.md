@@ -11,3 +11,6 @@
 **Cost.** A lossy trunk that carries little may need more trials to learn that the loss is its own.
 
 **Test.** That story, on its seed 3, failed without the fix. With it and [F203](F203-one-match-takes-a-trunks-room.md)'s, seeds 1 to 96 all recover in time.
+`TrunkFlow.ATrialOfLossThatBeginsAsTheLinkComesBack...` scripts the case, and fails without the fix.
+
+**Left.** That test first had a round trip of 20 ms, and the fix did nothing there. By reading, a loss from before the trial is counted in it unless its first round ends on an older datagram, so the trial is not clean and lasts its second.

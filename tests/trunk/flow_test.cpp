@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 
 #include "lab/shaping/shaper.h"
@@ -130,6 +131,34 @@ TEST(TrunkFlow, PaddingKeepsNoFrameOffALongTrunkOrOneThatWasNarrow) {
     EXPECT_GT(path.trunks().bytes_sent() - before, 500'000U);
     EXPECT_EQ(refused, 0) << kbit_s;
   }
+}
+
+// At the least rate, a trial takes most of a second to send enough to judge by.
+TEST(TrunkFlow, ATrialOfLossThatBeginsAsTheLinkComesBackIsCutShort) {
+  Flow flow;
+  Instant now{};
+  std::deque<std::pair<Instant, TrunkReceipt>> receipts;
+  std::uint64_t sent = 0;
+  std::uint16_t arrived = 0;
+  const auto send = [&](bool arrives) {
+    flow.charge(600, now);
+    flow.request(++sent, now);
+    if (arrives) receipts.emplace_back(now + 50ms, TrunkReceipt::of(1, sent, ++arrived));
+  };
+  const auto run_for = [&](Duration span) {
+    for (now += span; !receipts.empty() && receipts.front().first <= now; receipts.pop_front())
+      flow.confirm(receipts.front().second, 1, receipts.front().first);
+  };
+  // Every other datagram is lost until there is a rate, which leaves no room for what can be spared.
+  for (; flow.admits(Traffic::kSpare, now); run_for(30ms)) {
+    ASSERT_LT(sent, 1000U);
+    send(sent % 2 == 0);
+  }
+  const std::uint64_t before = sent;
+  for (const Instant end = now + 800ms; now < end; run_for(kStep)) {
+    if (flow.admits(Traffic::kBulk, now)) send(true);
+  }
+  EXPECT_GT(sent - before, 30U);  // The least rate allows 22.
 }
 
 TEST(TrunkFlow, ASilentPeerIsSentOnlyTheLogAndEverythingOnceItAnswers) {
