@@ -153,7 +153,10 @@ bool HandoffPolicy::starves_players(const Sessions::Service& service) {
 bool HandoffPolicy::loses_frames(const Sessions::Service& service) {
   if (referee_.game().table().view_bytes < kLargeViewBytes) return false;
   players_losing_ = service.losing >= 2 && 2 * service.losing > service.heard;
-  if (frames_arrive_.note(service.served > 0 && service.losing == 0, now_) > timing::kSeatWaitMax)
+  // A few players' bad lines must not keep the rest at a bad relay. But once most have lost frames at two
+  // relays, their loss may only be wavering, and more of them must be well.
+  const bool are_well = group_.blames_players_lines ? 4 * service.losing <= service.heard : !players_losing_;
+  if (frames_arrive_.note(service.served > 0 && are_well, now_) > timing::kSeatWaitMax)
     blames_players_lines_ = false;
   group_.blames_players_lines = blames_players_lines_ && (players_losing_ || group_.blames_players_lines);
   if (blames_players_lines_) return false;

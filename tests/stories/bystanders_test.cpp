@@ -98,6 +98,21 @@ TEST(BadLines, AnAuthorityThatLosesAFifthOfItsLargeFramesGivesWay) {
   EXPECT_LT(wait_ms, 1000);
 }
 
+TEST(BadLines, OnePlayersOwnDoesNotKeepAMatchAtTheNextAuthorityThatLosesFrames) {
+  Stage stage(prop_region({.view_bytes = 12'500}));
+  const MatchId match = stage.open(stage.lobby(5, {.churn_bytes = 6'000}));
+  fault::degrade(stage, stage.guests[4].node(), {.loss_pct = 12}, kForGood);
+  // The second fault comes before placement may take the match back to the first relay.
+  for (const Duration span : {5s, 1s}) {
+    const Node authority = stage.seat(match, 0);
+    for (const Guest& guest : stage.guests)
+      stage.network.degrade(authority, guest.node(), {.loss_pct = 20}, true);
+    stage.run_for(1s);
+    EXPECT_NE(stage.seat(match, 0), authority);
+    stage.run_for(span - 1s);
+  }
+}
+
 TEST(BadLines, OfThePlayersOwnMoveTheirMatchOnlyOnce) {
   Stage stage(prop_region({.view_bytes = 12'500}));
   const MatchId match = stage.open(stage.lobby(8, {.churn_bytes = 6'000}));
