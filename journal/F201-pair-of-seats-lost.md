@@ -11,7 +11,21 @@
 **Fix, for the standby's death.** A pair takes a third seat in one record. A pair's only quorum is both seats, and any two of the three include one of them, so the quorums meet. As for any change, the last seating and a record of the authority's own must be committed.
 A pair's authority seeks that seat without a lease too, and does not hand off without one: nobody can be elected without its vote.
 
-**Left.** The authority still resigns after 3 s without a lease, and a pair whose authority dies is lost. The survivor may go on alone only if the other seat is dead for certain, not just cut off, since an authority that is cut off may now
-take a third seat. Nor could it then know that this had not happened before the death. A rule can favour only one of the two (see K3), and a mistake would give two histories. Refusing to create a match on two seats would stop a mesh of three sites at every restart.
+**Fix, for the authority's crash.** Its watcher is certain of the death, and its will can say what the standby cannot know. While its seating is a committed pair, the will is a *bequest*. That is cleared before any seating is logged.
+A standby that gets one knows three things: the authority will never act again, every commit needed its own acknowledgement, and no other seat is in any seating that could be elected. It takes office with no vote, logs a seating of itself alone, and grows as a new match does.
 
-**Test.** `APairOfSeats.OutlivesItsStandbyIfAThirdSiteIsInReach`, which failed before. `APairOfSeats.OutlivesItsAuthority` is expected to fail. The Spin model does not have the step from two seats to three.
+**Cost.** Until it has a second seat, it acknowledges inputs that only it holds. If it dies then, the match is lost, as it would have been already. A match that can never have a third site makes no bequest, and is as before.
+
+**The same mistake elsewhere.** The homes called a match `presumed_lost` if its unheard seats were no majority. But one seat of a pair can be playing beyond a partition, by either fix. A pair now needs word from both relays.
+So with one of them dead, its look-up says `unavailable` until that relay is back or out of the mesh file. The feed is as it was.
+
+**No fix is possible for a silent death,** beside the first fix. Let A lead, and B stand by. In one run A's machine dies. In another, B is only cut off, A seats C, they acknowledge inputs, and then both die and C restarts.
+B has heard the same in both, and so has every relay that it can ask, since seats keep nothing on disk. If B goes on in the first run, it goes on in the second, without acknowledged inputs and with other confirmed ticks.
+Without the first fix, B could go on with a third site's help and A could not, which only swaps the death that is survived. An arbiter would need its vote on disk, with the danger that [K3](K3-drain-gave-up-on-a-seat.md) describes.
+Refusing to create a match on two seats would stop a mesh of three sites at every restart.
+
+**Left.** That, a notice that is lost, and an authority that finds no third seat in the 3 s before it resigns.
+
+**Tests.** In `APairOfSeats`, `OutlivesItsStandbyIfAThirdSiteIsInReach` and `OutlivesTheCrashOfItsAuthorityAndBecomesWhole` fail without their fixes, as does `PresumedLost.IsNotSaidOfAPair...`.
+`HasOneHistoryIfItsAuthorityDiesJustAfterSeatingAThird` and `IsNotResumedByAStandbyThatMissedAThirdSeat...` cut the standby off, under the auditor. They fail if the bequest is not cleared.
+`OutlivesTheSilentDeathOfItsAuthority` is expected to fail. The Spin model has neither the step from two seats to three nor the bequest.

@@ -102,6 +102,10 @@ std::string describe(const seat::Vote& vote) {
   return "votes " + describe(vote.standing);
 }
 
+std::string describe(const seat::Bequest& bequest) {
+  return fmt::format("bequeaths epoch {} at head {}", bequest.release.epoch, bequest.release.head);
+}
+
 std::string describe(const seat::Resign& resign) {
   return fmt::format("releases epoch {} at head {}, for relay {}", resign.release.epoch, resign.release.head,
                      static_cast<int>(resign.heir.relay));

@@ -59,8 +59,10 @@ void Rolls::hear(const Machine& authority, const Whereabouts& whereabouts) {
   roll.authorities_.emplace(whereabouts.epoch, authority.node());
   if (whereabouts.epoch < roll.newest_.epoch) return;
   roll.newest_ = whereabouts;
-  if (whereabouts.revision == 0)
-    roll.seatings_[{Epoch{1}, {}}] = {{Roll::Seat{authority.node(), authority.started_at()}}};
+  // A seating of one may never have crossed a trunk.
+  if (whereabouts.seats.size() == 1)
+    roll.seatings_[{whereabouts.epoch, LogIndex{whereabouts.revision}}] = {
+        {Roll::Seat{authority.node(), authority.started_at()}}};
 
   // An authority that serves has settled the fate of every earlier epoch's proposals.
   std::optional<std::pair<Epoch, LogIndex>> committed;

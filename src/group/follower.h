@@ -34,6 +34,8 @@ class Follower {
 
   /// It has won its epoch, as of the last poll: replace it with a Leader.
   [[nodiscard]] bool is_elected() const { return elected_; }
+  /// It stands by a Bequest, and so needs no vote.
+  [[nodiscard]] bool is_sole_heir() const { return is_candidate() && std::get<Candidate>(role_).sole_heir; }
   /// The end of the shortest log that another seat is known to have.
   [[nodiscard]] LogIndex shortest_log() const;
   [[nodiscard]] bool is_candidate() const { return std::holds_alternative<Candidate>(role_); }
@@ -91,6 +93,7 @@ class Follower {
   struct Candidate {
     std::vector<Elector> voters{};
     Repeater repeater{};
+    bool sole_heir = false;
   };
 
   /// Beside any of those, while it wants another authority.
@@ -125,6 +128,7 @@ class Follower {
   [[nodiscard]] Trust trust(Instant heard_until) const;
   [[nodiscard]] Instant gives_up_at() const;
   void hear(const seat::Resign& resign, Instant now);
+  void hear(const seat::Bequest& bequest, Instant now);
   void hear(SeatId from, const seat::Doubt& doubt, Instant arrival, Instant now);
   void hear(SeatId from, const seat::VoteRequest& request, Instant now);
   void hear(SeatId from, const seat::Vote& vote, Instant now);

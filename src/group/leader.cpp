@@ -77,6 +77,7 @@ const Leader::Standby* Leader::find(SeatId id) const {
 
 LogIndex Leader::append(Record::Kind kind, ByteView payload, Instant now, bool urgent, bool slipped,
                         std::uint8_t lag) {
+  if (kind == Record::Kind::kSeats && before_seating_) before_seating_();
   const Record record{group_.epoch(), kind, payload, slipped, lag};
   TW_CHECK(log_.append(record, encoder_(record), now));
   if (kind == Record::Kind::kSeats) note_halves();
@@ -373,6 +374,11 @@ void Leader::change_seats(const std::vector<SeatId>& seats, Instant now, SeatId 
     return goes;
   });
   append(Record::Kind::kSeats, encode(next), now);
+}
+
+void Leader::go_on_alone(Instant now) {
+  standbys_.clear();
+  append(Record::Kind::kSeats, encode(Seating{log_.last() + 1, {group_.self()}}), now);
 }
 
 }  // namespace tw

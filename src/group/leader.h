@@ -1,6 +1,7 @@
 // The authority's side of replication: appends, commits, the lease, and changes of seats.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -99,6 +100,10 @@ class Leader {
   /// calls, the first of which logs a joint seating. After that, `seats` is one half or the other, and has us
   /// in it. If `benched` loses its seat, it is not dismissed: it stays as a recruit that needs no snapshot.
   void change_seats(const std::vector<SeatId>& seats, Instant now, SeatId benched = {});
+  /// For a sole heir. It makes a group of one, which then grows as a new one does.
+  void go_on_alone(Instant now);
+  /// `call` runs before each seating is logged.
+  void before_each_seating(std::function<void()> call) { before_seating_ = std::move(call); }
 
  private:
   Standby& add_standby(SeatId id, Instant now);
@@ -130,6 +135,7 @@ class Leader {
   Instant losing_until_ = kLongAgo;
   std::vector<Correspondent> removed_;  ///< To be dismissed once their removal is committed.
   Encoder encoder_;
+  std::function<void()> before_seating_;
 };
 
 }  // namespace tw

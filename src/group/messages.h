@@ -152,6 +152,15 @@ struct Resign {
   void fields(auto& io) { io(release, heir); }
 };
 
+/// From the watcher of a pair's authority that has died, to the other seat alone. It had logged no seating
+/// since the pair's was committed. So the receiver holds all that was committed, and nobody else can be
+/// elected.
+struct Bequest {
+  Release release;
+
+  void fields(auto& io) { io(release); }
+};
+
 /// Opens all that a seat says while there is no authority.
 struct Standing {
   SeatToken from{};
@@ -189,6 +198,7 @@ struct Vote {
   void fields(auto& io) { io(standing, run); }
 };
 
-using Message = std::variant<Append, Ack, SnapshotPart, PartAck, Dismiss, Resign, Doubt, VoteRequest, Vote>;
+using Message =
+    std::variant<Append, Ack, SnapshotPart, PartAck, Dismiss, Resign, Doubt, VoteRequest, Vote, Bequest>;
 
 }  // namespace tw::seat

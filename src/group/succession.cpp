@@ -2,7 +2,8 @@
 //
 // Safety rests on three rules, all in back(), cast_vote() and campaign(): a seat's vote goes to one candidate
 // in an epoch, not before its pledge has run out, and a vote counts only for a log as good as the voter's.
-// The doubts only decide when to vote, and for whom.
+// The doubts only decide when to vote, and for whom. A Bequest stands for the vote of a pair's dead
+// authority.
 
 #include "group/follower.h"
 #include "group/timing.h"
@@ -216,6 +217,13 @@ void Follower::hear(const seat::Resign& resign, Instant now) {
     back(resign.heir, resign.release.epoch + 1, group_.log().last(), now);
 }
 
+void Follower::hear(const seat::Bequest& bequest, Instant now) {
+  group_.note(bequest.release);
+  if (bequest.release.epoch != group_.epoch() || !group_.log().seating().is_pair()) return;
+  back(group_.self(), group_.epoch() + 1, {}, now);
+  std::get<Candidate>(role_).sole_heir = true;
+}
+
 void Follower::hear(SeatId from, const seat::VoteRequest& request, Instant now) {
   if (group_.log().seating().seats.empty()) return;
   if (request.standing.epoch > group_.epoch() ||
@@ -329,7 +337,8 @@ bool Follower::has_vote_of(SeatId seat) const {
 
 bool Follower::has_quorum() const {
   const Seating& seating = group_.log().seating();
-  return seating.has(group_.self()) && seating.is_quorum([&](SeatId seat) { return has_vote_of(seat); });
+  return seating.has(group_.self()) &&
+         (is_sole_heir() || seating.is_quorum([&](SeatId seat) { return has_vote_of(seat); }));
 }
 
 void Follower::campaign(Candidate& candidate, const Moment& moment) {

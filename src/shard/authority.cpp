@@ -66,6 +66,8 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
   do {
     write_record(moment);
   } while (referee_.has_backlog());
+  if (inheritance.sole_heir) leader_.go_on_alone(moment.now);
+  leader_.before_each_seating([this] { will_.bequeath(false); });
   take_commits(moment.now);
   revise_will();
 }

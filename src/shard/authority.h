@@ -17,6 +17,7 @@ class Authority {
     MatchClock clock;
     KeptInputs& kept;         ///< It outlives the office.
     LogIndex shortest_log{};  ///< That another seat is known to have.
+    bool sole_heir = false;   ///< The other seat of its pair is dead.
   };
 
   /// Writes the epoch's first record. It keeps `state` close behind the log's commits.

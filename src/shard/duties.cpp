@@ -90,9 +90,13 @@ void Authority::revise_will() {
     if (standby.is_member() && &standby != heir) names[count++] = standby.id;
   }
   const std::span<const SeatId> named = std::span(names).first(count);
-  if (std::ranges::equal(named, willed_)) return;
-  willed_.assign(named.begin(), named.end());
-  will_.name(named, *context_.view);
+  if (!std::ranges::equal(named, willed_)) {
+    willed_.assign(named.begin(), named.end());
+    will_.name(named, *context_.view);
+  }
+  // Where there can be no third seat, the heir would play on with one copy for as long as we are away.
+  if (group_.log().seating().is_pair())
+    will_.bequeath(leader_.may_change_seats() && group_size(context_.mesh(), charter_.spec) > 2);
 }
 
 Whereabouts Authority::whereabouts() const {

@@ -194,8 +194,9 @@ void Seat::take_office(const Moment& moment) {
   const MatchClock clock = inherit_clock(replica->ledger.head());
   role_ = std::make_unique<Authority>(
       context_, charter_, group_,
-      Authority::Inheritance{*std::move(replica), clock, kept_, standby()->follower.shortest_log()}, state_,
-      moment);
+      Authority::Inheritance{*std::move(replica), clock, kept_, standby()->follower.shortest_log(),
+                             standby()->follower.is_sole_heir()},
+      state_, moment);
   trim_log();
 }
 

@@ -36,14 +36,15 @@ void Wills::announce(std::span<const std::byte> memory, const Secret& seed, Outl
   for (const Slot& slot : slots) {
     const seat::Release release{Epoch{slot.epoch}, Tick{slot.head}, seat::Release::Cause::kDeath};
     if (release.epoch == Epoch{}) continue;
-    const seat::Resign resign{release, {slot.standbys[0].relay, slot.standbys[0].token}};
+    seat::Message notice = seat::Resign{release, {slot.standbys[0].relay, slot.standbys[0].token}};
+    if (slot.bequeaths) notice = seat::Bequest{release};
     for (const Addressee& to : slot.standbys) {
       if (to.threads == 0) break;
       const Relay& relay =
           relays[to.relay] = {.id = to.relay, .threads = to.threads, .trunk_address = to.trunk_address};
       lives[to.relay] = to.life;
       notices.emplace_back(Peer{to.relay, relay.port_for(slot.match)},
-                           encode(between::Message{between::ToSeat{to.token, resign}}));
+                           encode(between::Message{between::ToSeat{to.token, notice}}));
     }
   }
   const auto mesh = std::make_shared<Mesh>(Mesh{.secret = header.secret});
@@ -75,6 +76,7 @@ Will::~Will() {
 void Will::name(std::span<const SeatId> standbys, const MeshView& view) {
   if (slot_ == nullptr) return;
   slot_->epoch = 0;
+  slot_->bequeaths = false;
   slot_->standbys = {};
   std::size_t count = 0;
   for (const SeatId seat : standbys) {

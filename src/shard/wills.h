@@ -41,6 +41,7 @@ class Wills {
   struct Slot {
     std::atomic<std::uint32_t> epoch;
     std::atomic<std::uint32_t> head;
+    std::atomic<bool> bequeaths;
     MatchId match;
     std::array<Addressee, 6> standbys;  ///< The heir first.
   };
@@ -67,8 +68,12 @@ class Will {
   void note_head(Tick head) {
     if (slot_ != nullptr) slot_->head.store(head.value, std::memory_order_release);
   }
-  /// The heir first.
+  /// The heir first. It ends a bequest.
   void name(std::span<const SeatId> standbys, const MeshView& view);
+  /// Whether the one standby that is named gets a seat::Bequest. That must end before a seating is logged.
+  void bequeath(bool whether) {
+    if (slot_ != nullptr) slot_->bequeaths = whether;
+  }
 
   [[nodiscard]] const void* memory() const { return slot_; }
 

@@ -99,6 +99,17 @@ TEST(PresumedLost, IsNotSaidOfAMatchOnOneSiteThatIsCutOffWhileItsHomesRestart) {
   EXPECT_EQ(denied(world, rest[0], matches), 0);
 }
 
+TEST(PresumedLost, IsNotSaidOfAPairWhileEitherSeatIsBeyondAPartition) {
+  World world(europe(8));
+  request::Create create = world.lobby_in("london");
+  create.sites = {"london", "paris"};
+  const auto created = std::get<reply::Created>(world.ask(world.relay_at("london"), create));
+  ASSERT_EQ(created.seats.size(), 2);
+  const std::vector<RelayId> rest = part(world, {created.seats[0].id});
+  world.run_for(2 * control::kLostAfter + 5s);
+  EXPECT_EQ(denied(world, rest[0], {created.match}), 0);
+}
+
 TEST(PresumedLost, IsSaidOnceTheSeatsAreBackWithoutTheMatch) {
   World world(europe(8));
   const reply::Created created = world.create("london");

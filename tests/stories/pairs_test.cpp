@@ -70,6 +70,79 @@ TEST(APairOfSeats, IsHandedOverInADrain) {
   }
 }
 
+/// A pair under the auditor and the checker.
+struct AuditedPair : Story {
+  AuditedPair() : Story(three_sites()) {
+    run_for(2s);
+    cut_third_site(*this, true);
+    run_for(2s);
+    match = &play(wired(2));
+    EXPECT_EQ(match->roll().newest().seats.size(), 2);
+    EXPECT_EQ(match->authority(), 0);
+  }
+
+  /// The standby is only cut off. Returns as the authority sends the record that seats the third.
+  void take_a_third_behind_its_back() {
+    cut_apart(*this, 0, 1, true);
+    cut_apart(*this, 0, 2, false);
+    for (int step = 0; step < 3000 && match->roll().nodes() != 0b111; ++step) run_for(1ms);
+    ASSERT_EQ(match->roll().nodes(), 0b111);
+  }
+
+  void mend_all_cuts() {
+    cut_apart(*this, 0, 1, false);
+    cut_third_site(*this, false);
+  }
+
+  Fixture* match = nullptr;
+};
+
+TEST(APairOfSeats, OutlivesTheCrashOfItsAuthorityAndBecomesWhole) {
+  for (Duration after = 0ms; after < 18ms; after += 3ms) {
+    SCOPED_TRACE(to_ms(after));
+    AuditedPair pair;
+    pair.run_for(after);
+    fault::crash_aloud(pair, 0, 2s);
+    pair.run_for(500ms);
+    pair.expect_smooth_play(*pair.match->players[0]);
+    pair.mend_all_cuts();
+    EXPECT_TRUE(pair.run_until([&] { return pair.match->roll().newest().whole; }, 8s));
+    pair.conclude();
+    EXPECT_TRUE(pair.match->result());
+  }
+}
+
+TEST(APairOfSeats, HasOneHistoryIfItsAuthorityDiesJustAfterSeatingAThird) {
+  for (const auto crash : {fault::crash, fault::crash_aloud}) {
+    for (const Duration after : {0ms, 3ms, 10ms, 20ms, 40ms, 500ms}) {
+      SCOPED_TRACE(to_ms(after));
+      AuditedPair pair;
+      pair.take_a_third_behind_its_back();
+      pair.run_for(after);
+      cut_apart(pair, 0, 1, false);
+      crash(pair, 0, kForGood, fault::Disk::kKept);
+      pair.run_for(1s);
+      EXPECT_EQ(pair.match->roll().authorities().size(), 1);
+      pair.mend_all_cuts();
+      pair.run_for(3s);
+      pair.expect_smooth_play(*pair.match->players[0]);
+      pair.conclude();
+    }
+  }
+}
+
+// No relay that is left knows of the inputs that the authority and the third acknowledged.
+TEST(APairOfSeats, IsNotResumedByAStandbyThatMissedAThirdSeatWhichHasDiedToo) {
+  AuditedPair pair;
+  pair.take_a_third_behind_its_back();
+  pair.run_for(500ms);
+  pair.mend_all_cuts();
+  for (const Node relay : {Node{0}, Node{2}}) fault::crash_aloud(pair, relay, 300ms);
+  pair.run_for(200ms);
+  EXPECT_EQ(pair.during(8s, *pair.match->players[0]).frames, 0);
+  EXPECT_EQ(pair.match->roll().authorities().size(), 1);
+}
+
 TEST(APairOfSeats, OutlivesTheSilentDeathOfItsAuthority) {
   Pair pair;
   cut_third_site(pair, false);

@@ -350,7 +350,8 @@ bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<Rela
     if (word != inquiry.vacant.end() && !word->second) return false;
     unheard += relay != nullptr && (word == inquiry.vacant.end() || !is_in_steady_touch(*relay)) ? 1 : 0;
   }
-  return 2 * unheard <= seats.size();
+  // Either seat of a pair can go on without the other.
+  return 2 * unheard < seats.size() + (seats.size() == 2 ? 0 : 1);
 }
 
 void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
