@@ -42,3 +42,14 @@ that view's head, which the client never sends. That leaves two ways, and neithe
 - Keep every audience's final view with the result, up to 512 KiB, and have any relay make frames of it. That changes what is stored, repaired and expired.
 - Say "saved" only to a client that has shown that it lacks nothing. A `Where` shows nothing, so every relay would have to stop answering it as 0.4.0's protocol page says. The client would then close as `UNREACHABLE` after
   two minutes, with no result. That would be every released player who timed out before the end, since each lacks at least the event of its own time-out.
+
+**Why neither is a fix,** by reading 0.4.0's `Client::cause_to_close` and `Play::take_frame`. Neither was built.
+
+- The second cannot be limited to the clients that need it. A relay answers the `Where` of a fresh link, which does not show the client's release or what it lacks. And 0.4.0 has no close that brings a result without
+  claiming to be whole. So a released game that reads its result after a time-out, as its manual allows, would get none.
+- The first leaves a race. The client closes 2 s after any relay's `Closed` unless it has decoded a frame, whatever else it hears. A whole view of 16 KiB from a relay that has no stream, pacing or repeats for it
+  would often miss that, and `Closed` could be held back for it only at the second way's price. It would help with small views, for a new stored format. Results that 0.4.0 saved would still have no view.
+
+A third way would keep the authority for the two minutes after which a released client gives up. Every match that a player had dropped out of would then hold its seats, and any drain, for that long. The documented pod is killed after 120 s.
+
+The case of a player who hears the authority throughout is [F218](F218-released-player-left-behind.md).

@@ -84,6 +84,7 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
   if (next_ >= source.confirmed) return std::nullopt;
   // An empty batch still says that there are more, and which are forgotten.
   if (owes_apart(source.confirmed)) return batch_of(source, next_, source.confirmed, {});
+  if (given_up_ && !apart_) return down::EventBatch{source.confirmed, source.confirmed};
 
   const std::size_t large = is_far_behind(source.confirmed) ? large_allowance(source, now) : 0;
   // A final frame with no events says that there are no more.

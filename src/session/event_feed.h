@@ -32,6 +32,9 @@ class EventFeed {
   [[nodiscard]] EventNumber next() const { return next_; }
   void acknowledge(EventNumber next) { next_ = std::max(next_, next); }
   void allow_apart() { apart_ = true; }
+  /// The match is over, and there is no time for the rest. Frames then say that it is forgotten, which is the
+  /// only way that a client of 0.4 or earlier can hear of a gap.
+  void give_up() { given_up_ = true; }
 
   /// For a frame whose body has so many bytes.
   [[nodiscard]] std::optional<down::EventBatch> for_frame(const Source& source, std::size_t body_bytes,
@@ -60,6 +63,7 @@ class EventFeed {
   EventNumber next_;
   Instant in_frame_at_ = kLongAgo;
   bool apart_ = false;
+  bool given_up_ = false;
   LargeBatches large_;
   struct Carried {
     FrameNumber frame;

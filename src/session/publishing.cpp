@@ -11,6 +11,8 @@ constexpr Duration kHeardForHold = 300ms;
 constexpr Duration kEndTakesEffect = 80ms;
 /// It holds the outcome, which may be as large as many frames.
 constexpr Duration kEndPeriod = 120ms;
+/// An authority stays for 30 s after the save. Its last seconds go to saying which events will not come.
+constexpr Duration kEventsOwedAfterEnd = 25s;
 /// An authority that has made no frame for this long cannot make any.
 constexpr Duration kFramesGoneAfter = 200ms;
 /// A player whose trunk has had no room for this long goes before those that have been served.
@@ -221,8 +223,10 @@ void Sessions::tell_final_state(PlayerIndex player) {
 void Sessions::tell_end(Instant now, const std::function<bool()>& has_time) {
   const Ledger& ledger = referee_.ledger();
   const bool frameless = now - published_at_ > kFramesGoneAfter;
+  saved_at_ = std::min(saved_at_, now);
   for (PlayerIndex player = 0; player < player_count(); ++player) {
     Session& session = sessions_[player];
+    if (now >= saved_at_ + kEventsOwedAfterEnd) session.events.give_up();
     if (!session.streaming || now - session.heard >= kPlayerTimeout) continue;
     if (now < session.told_end_at + kEndPeriod || session.heard < session.told_end_at + kEndTakesEffect)
       continue;

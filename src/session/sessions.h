@@ -179,6 +179,7 @@ class Sessions {
   bool ran_out_of_time_ = false;   ///< For the last frame's views.
   Instant expected_until_;
   Instant published_at_ = kLongAgo;
+  Instant saved_at_ = kNever;  ///< When the end was first told.
   std::optional<FrameNumber> first_final_frame_;
   FrameBodies bodies_;
   FrameStreams streams_;

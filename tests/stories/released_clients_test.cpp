@@ -26,6 +26,7 @@ class ReleasedClient {
     way_in = relay_.address;
     link_.greet(1);
     link_.on_message = [this](const down::Message& message) {
+      if (loses_one_in != 0 && jitter_() % loses_one_in == 0) return;
       carry([this, bytes = encode(message)] { take(decode<down::Message>(bytes).value()); });
     };
     link_.say(encode(up::Message{up::Join{}}));
@@ -52,6 +53,7 @@ class ReleasedClient {
   std::optional<down::Closed> closed;
   Address way_in;  ///< Where it believes its relay to be.
   bool deaf = false;
+  std::uint32_t loses_one_in = 0;  ///< Of the datagrams that come down, if not 0.
 
  private:
   void carry(std::function<void()> then) {
@@ -152,6 +154,22 @@ TEST(ReleasedClients, GetTheLastEventsOrAGapThoughTheyAreDeafAcrossTheEnd) {
   EXPECT_EQ(events_hidden_by_deafness_across_the_end(4s), 0U);
   const std::uint32_t hidden = events_hidden_by_deafness_across_the_end(40s);
   KNOWN_BUG("F37") EXPECT_EQ(hidden, 0U);
+}
+
+/// It is 10 s behind when the match ends, and the authority's time does not suffice for the rest.
+TEST(ReleasedClients, GetAGapForTheEventsThatTheAuthorityHasNoTimeLeftFor) {
+  const QuirkyGame game({.events_per_tick = TW_EVENTS_PER_TICK_MAX, .event_bytes = TW_EVENT_BYTES_MAX});
+  Story story;
+  Fixture& match = story.play(with_a_free_place());
+  ReleasedClient client(story, match, 1, {.delay = 150ms, .jitter = {}, .loop = 16ms});
+  client.loses_one_in = 10;
+  client.play(12s);
+  match.end();
+  client.play(20s);
+  const EventNumber events = match.result().value().settlement.event_count.value();
+  ASSERT_LT(client.acks.next_event, events);
+  client.play(12s);
+  EXPECT_EQ(client.acks.next_event, events);
 }
 
 bool follows_a_renumbering(std::optional<Node> entry) {
