@@ -10,7 +10,7 @@ Such a key lacks nothing, so the newest is offered. In stories with 4 or 32 smal
 **Set aside.** Going back only as far as the first spectator needs. A second who needs more would get a gap, or the replay would have to start again and freeze the first.
 
 **Left.** Where 10 s of events are larger, the relay still replays what the key lacks. The busiest game's would be 1.4 MB in every key, which a lossy trunk fetches at 32 KiB in 200 ms.
-A spool that is short of memory keeps no copies, and falls back on the replay too.
+Beyond three quarters of their memory, spools keep no copies, and fall back on the replay too. At first I set that at half, but the past that nobody has asked for keeps them hovering just there.
 
 **Cost.** In a game of over 100 events a second, keys are up to 256 KiB larger before compression. A spool holds up to 1.5 MB of copies. One more field in a key, which only trunks carry.
 

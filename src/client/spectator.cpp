@@ -132,11 +132,9 @@ void Spectator::learn_relays(std::span<const down::SeatAddress> offered) {
   }
 }
 
-/// A relay names only those that it hears, so one that is cut off leaves out some that still have the past.
+/// A relay names only those that it has heard, so one that is cut off may leave out some that have the past.
 void Spectator::learn_sources(std::vector<RelayId> named) {
-  for (const RelayId former : ticket_.sources) {
-    if (named.size() < watch::kSourcesMax && std::ranges::count(named, former) == 0) named.push_back(former);
-  }
+  watch::add_sources(named, ticket_.sources);
   ticket_.sources = std::move(named);
 }
 

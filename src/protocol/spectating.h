@@ -12,6 +12,13 @@ namespace tw::watch {
 inline constexpr std::uint16_t kDelaySecondsMax = 600;
 inline constexpr std::size_t kSourcesMax = 16;
 
+/// Appends those that are not among the sources yet, as far as there is room.
+void add_sources(std::vector<RelayId>& sources, const auto& more) {
+  for (const RelayId relay : more) {
+    if (sources.size() < kSourcesMax && std::ranges::count(sources, relay) == 0) sources.push_back(relay);
+  }
+}
+
 /// A spectator's Hello carries this as its `connection`. The key depends on it, so it cannot be altered.
 struct Grant {
   std::uint16_t delay_s = 0;

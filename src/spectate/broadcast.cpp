@@ -168,6 +168,7 @@ down::Programme Broadcast::programme(const Stand& stand, Instant now) const {
     programme.status = Status::kSeeking;
   }
   programme.sources = std::move(outlook.sources);
+  intake.add_former_sources(programme.sources);
   return programme;
 }
 

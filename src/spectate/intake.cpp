@@ -71,6 +71,8 @@ void Intake::hear(RelayId from, const Offer& offer, Instant now) {
   if (source == sources_.end()) return;
   source->named = source->heard = now;
   source->offer = offer;
+  if (std::ranges::count(answered_, from) == 0) answered_.push_front(from);
+  if (answered_.size() > watch::kSourcesMax) answered_.pop_back();
   if (!stalled_for(kStall, now) && streaming_from_ != kNoRelay) return;
 
   if (started_ && offer.follows && offer.ripe > received_) {
@@ -180,6 +182,10 @@ void Intake::start_over() {
   streaming_from_ = kNoRelay;
   waiting_.clear();
   waiting_bytes_ = 0;
+}
+
+void Intake::add_former_sources(std::vector<RelayId>& relays) const {
+  watch::add_sources(relays, answered_);
 }
 
 Intake::Outlook Intake::outlook(Instant now) const {

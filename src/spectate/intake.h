@@ -51,6 +51,9 @@ class Intake {
     [[nodiscard]] bool flows() const { return in_touch || pending; }
   };
   [[nodiscard]] Outlook outlook(Instant now) const;
+  /// Fills a list of sources up with those that answered earlier. If we are cut off, they still have the
+  /// past.
+  void add_former_sources(std::vector<RelayId>& relays) const;
 
  private:
   struct Source {
@@ -87,6 +90,7 @@ class Intake {
   Mail& mail_;
   Showing showing_;
   std::vector<Source> sources_;
+  std::deque<RelayId> answered_;  ///< The last that ever did, newest first.
   RelayId streaming_from_ = kNoRelay;
   Instant chosen_ = kLongAgo;
   Instant first_offered_ = kNever;  ///< A key that lacks events.

@@ -48,7 +48,6 @@ bool Spool::add_key(const SeatView& seat, Instant now) {
 }
 
 void Spool::trim(Duration span, bool has_room, Instant now) {
-  if (!has_room) events_.forget(now);
   const Duration kept = has_room ? std::chrono::seconds{watch::kDelaySecondsMax} : span;
   const auto is_surplus = [&](std::size_t place) {
     if (now < keys_[place].fetched + kKeptAfterFetch) return false;

@@ -25,8 +25,10 @@ class Spool {
   /// a hole, and goes on from a new key. `span` is the longest delay that the spool must serve.
   void follow(const SeatView& seat, Duration span, Instant now);
   /// Forgets some of what no showing with a delay of up to `span` can need. While it `has_room`, it keeps
-  /// enough for any delay that may yet be asked for, and the recent events.
+  /// enough for any delay that may yet be asked for.
   void trim(Duration span, bool has_room, Instant now);
+  /// To spare memory. A relay that needs the recent events must then replay them.
+  void forget_events(Instant now) { events_.forget(now); }
 
   /// Null if it is not held. These are payloads, and empty for records that are not the match's own.
   [[nodiscard]] const Item* record(LogIndex index) const { return find(records_, index); }

@@ -89,9 +89,13 @@ void Supplier::follow(Deck& deck, const SeatView& seat, Instant now) {
 bool Supplier::tend(const MatchId& match, Deck& deck, Instant now) {
   if (const std::optional<SeatView> seat = host_.seat(match)) follow(deck, *seat, now);
   const bool has_room = deck.spool.bytes() < kSpoolBytesMax / 2 && bytes_ < kBytesMax / 2;
+  const bool is_pressed = deck.spool.bytes() > kSpoolBytesMax / 4 * 3 || bytes_ > kBytesMax / 4 * 3;
   bytes_ -= deck.spool.bytes();
   owed_ -= deck.owed ? 1 : 0;
-  if (now > std::min(deck.wanted, deck.seated + deck.span) + kSpoolUnwantedMax) return false;
+  // The spectators of a relay that is cut off first see all that it has, and only then turn up elsewhere.
+  const Instant wanted = deck.wanted + (is_pressed ? Duration{} : deck.span);
+  if (now > std::min(wanted, deck.seated + deck.span) + kSpoolUnwantedMax) return false;
+  if (is_pressed) deck.spool.forget_events(now);
   deck.spool.trim(deck.span, has_room, now);
   std::erase_if(deck.needed, [&](const auto& need) { return now - need.second > kNeedLasts; });
   deck.owed = !deck.needed.empty();

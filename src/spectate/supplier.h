@@ -16,7 +16,8 @@ class Supplier {
   static constexpr std::size_t kSpoolsMax = 4096;
   static constexpr std::size_t kStreamsPerSpoolMax = 1024;
   /// At either bound a spool stops growing until it has been trimmed, and its spectators skip that stretch.
-  /// Up to half of each goes to a past that no spectator has asked for yet.
+  /// Up to half of each goes to a past that no spectator has asked for yet. Up to three quarters, they
+  /// also keep recent events, and abandoned shows for their delay.
   static constexpr std::size_t kSpoolBytesMax = 64 << 20;
   static constexpr std::size_t kBytesMax = 256 << 20;
 

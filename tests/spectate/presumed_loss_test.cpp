@@ -67,6 +67,13 @@ TEST_F(PresumedLoss, IsPassedOnOnceItIsAsOldAsTheDelay) {
   EXPECT_TRUE(closed_);
 }
 
+/// A client of 0.4 or earlier remembers only the sources that it was last told.
+TEST_F(PresumedLoss, LeavesTheSilentSeatAmongTheSourcesThatAreNamed) {
+  start_replay();
+  run_for(10s, Seat::kSilent);
+  EXPECT_EQ(broadcast_.programme({}, now_).sources, std::vector{kSeat});
+}
+
 TEST_F(PresumedLoss, IsPassedOnThoughALoneSeatStillAnswers) {
   start_replay();
   run_for(12s, Seat::kAdrift);

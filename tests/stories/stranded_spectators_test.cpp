@@ -1,6 +1,5 @@
 // A spectator whose relay is cut off goes on at another, even if the match has ended meanwhile.
 #include "lab/sim/onlooker.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -29,8 +28,7 @@ TEST(StrandedSpectators, SeeTheEndOfAMatchThatEndedDuringTheCut) {
 }
 
 TEST(StrandedSpectators, SeeItAfterALongDelayToo) {
-  const bool seen = sees_an_end_that_its_relay_missed(35);
-  KNOWN_BUG("F198") EXPECT_TRUE(seen);
+  EXPECT_TRUE(sees_an_end_that_its_relay_missed(35));
 }
 
 }  // namespace
