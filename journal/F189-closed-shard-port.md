@@ -11,4 +11,11 @@ The script then got 20 of 20. Watching only the traffic of matches would have co
 
 The knocks draw every simulated run again. One seed then took 1,071 ms to resume, and two stories failed, one of them for [F200](F200-thin-uplink-loses-ticks.md). None of the three is traced, so the fix waits.
 
+**A second try,** on later code and with no check eased. CI's 2,200 seeds passed, and every story but `LongWait.WhenTheFirstHeirIsBehindALongQueue`, which took 1,156 ms.
+The knocks are not its cause. The queued seat began to doubt 0.3 s before the crash, when its idle trunks to the other standbys had shown no queue yet, so its doubts bore no handicap. They arrived as the authority died, and it got the votes.
+Of 100 times for the crash, 18 took over a second, and none over 1.3 s. That is two faults, for which the promise is 5 s.
+
+To count a standby that does not answer as a sign of a bad line left 6 of the 100, the story's own among them. The rest would need a handicap before there is any evidence, which could split the votes when the authority's line is the bad one.
+That is a worse risk than a closed port, so neither change is in.
+
 **Test.** `AClosedPort.FailsNoCreation` is expected to fail.

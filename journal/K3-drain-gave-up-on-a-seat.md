@@ -40,3 +40,8 @@ Let C vote with B and restart again: with nothing on disk it is as it was, and v
 
 So the vote has to be on disk. A seat would be written there as the drain ends, and deleted before it is used. But a folder is most often copied just then, between a stop and a start, and restoring that copy gives the same second vote.
 That would trade a lost match, which promise 5 allows when two of three seats are gone, for a broken promise 3. It was not built. A fourth site, or a second relay at each, closes the gap.
+
+## A way that was not tried
+
+Since the fixes of [F201](F201-pair-of-seats-lost.md), a pair outlives more than three seats of which one has gone: its authority's crash, and its standby's death if the drained relay is back within 3 s.
+So a drain could shrink the group to a pair, and not leave a dead seat in it. That would narrow this bug and not end it, since the authority's silent death, which the test has, would still lose the match. It changes every drain in a mesh of three sites, and was not built.
