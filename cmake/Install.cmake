@@ -11,6 +11,7 @@ endforeach()
 install(TARGETS skyline_brawl heavy_brawl DESTINATION lib/tidewater/lib COMPONENT relay)
 
 install(DIRECTORY docs/ DESTINATION share/doc/tidewater COMPONENT relay)
+install(FILES CHANGELOG.md README.md DESTINATION share/doc/tidewater COMPONENT relay)
 install(DIRECTORY scenarios DESTINATION share/tidewater COMPONENT relay)
 install(FILES deploy/alerts.yml deploy/dashboard.json DESTINATION share/tidewater COMPONENT relay)
 install(FILES deploy/tidewater@.service DESTINATION lib/systemd/system COMPONENT relay)

@@ -2,6 +2,7 @@
 
 #include <cxxabi.h>
 #include <pthread.h>
+#include <threads.h>
 
 #include <algorithm>
 #include <array>
@@ -27,11 +28,13 @@ std::uintptr_t number_of(void* instruction) {
   return reinterpret_cast<std::uintptr_t>(instruction);
 }
 
-template <auto take, class Lock>
-int followed_take(Lock* lock) {
+static_assert(thrd_success == 0);
+
+template <auto take, class Lock, class... Limit>
+int followed_take(Lock* lock, Limit... limit) {
   const std::uintptr_t from = number_of(__builtin_return_address(0));
   note_locking(from);
-  const int error = take(lock);
+  const int error = take(lock, limit...);
   if (error != 0) note_unlocked(from);
   return error;
 }
@@ -72,7 +75,23 @@ bool is_initialised(abi::__guard* guard) {
 
 Substitutes followed_locks() {
   const auto plain = [](auto* function) { return reinterpret_cast<void*>(function); };
-  return {{"pthread_mutex_lock", plain(followed_take<pthread_mutex_lock, pthread_mutex_t>)},
+  using Until = const timespec*;
+  return {{"mtx_lock", plain(followed_take<mtx_lock, mtx_t>)},
+          {"mtx_trylock", plain(followed_take<mtx_trylock, mtx_t>)},
+          {"mtx_timedlock", plain(followed_take<mtx_timedlock, mtx_t, Until>)},
+          {"mtx_unlock", plain(followed_release<mtx_unlock, mtx_t>)},
+          {"pthread_mutex_timedlock", plain(followed_take<pthread_mutex_timedlock, pthread_mutex_t, Until>)},
+          {"pthread_mutex_clocklock",
+           plain(followed_take<pthread_mutex_clocklock, pthread_mutex_t, clockid_t, Until>)},
+          {"pthread_rwlock_timedrdlock",
+           plain(followed_take<pthread_rwlock_timedrdlock, pthread_rwlock_t, Until>)},
+          {"pthread_rwlock_timedwrlock",
+           plain(followed_take<pthread_rwlock_timedwrlock, pthread_rwlock_t, Until>)},
+          {"pthread_rwlock_clockrdlock",
+           plain(followed_take<pthread_rwlock_clockrdlock, pthread_rwlock_t, clockid_t, Until>)},
+          {"pthread_rwlock_clockwrlock",
+           plain(followed_take<pthread_rwlock_clockwrlock, pthread_rwlock_t, clockid_t, Until>)},
+          {"pthread_mutex_lock", plain(followed_take<pthread_mutex_lock, pthread_mutex_t>)},
           {"pthread_mutex_trylock", plain(followed_take<pthread_mutex_trylock, pthread_mutex_t>)},
           {"pthread_mutex_unlock", plain(followed_release<pthread_mutex_unlock, pthread_mutex_t>)},
           {"pthread_rwlock_rdlock", plain(followed_take<pthread_rwlock_rdlock, pthread_rwlock_t>)},

@@ -262,7 +262,8 @@ TEST_F(OwnRuntime, AStaticWhoseInitialiserCrashedIsBuiltByTheNextCall) {
 }
 
 TEST(Containment, AHangThatKeepsTakingALockLeavesItFree) {
-  for (const char* const deed : {"locking", "locking-briefly", "reading", "writing"}) {
+  for (const char* const deed :
+       {"locking", "locking-briefly", "reading", "writing", "patient", "standard-c"}) {
     for (int round = 0; round < 4; ++round)
       ASSERT_THAT(wreck(deed), StartsWith("step did not return within 50 ms at module+")) << deed;
   }

@@ -2,6 +2,7 @@
 // or an address to write to.
 #include <dlfcn.h>
 #include <pthread.h>
+#include <threads.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -155,6 +156,22 @@ void hang_with(typename Lock::mutex_type& mutex) {
   }
 }
 
+/// Its `lock` is one with a time limit.
+struct PatientMutex : std::timed_mutex {
+  void lock() {
+    while (!try_lock_until(std::chrono::system_clock::now() + std::chrono::seconds(1))) continue;
+  }
+} patient_mutex;
+
+struct StandardCMutex {
+  StandardCMutex() { mtx_init(&mutex, mtx_plain); }
+  void lock() { mtx_lock(&mutex); }
+  bool try_lock() { return mtx_trylock(&mutex) == thrd_success; }
+  void unlock() { mtx_unlock(&mutex); }
+
+  mtx_t mutex{};
+} c_mutex;
+
 void oversleep() {
   const timespec span{.tv_sec = 100};
   if (deed == "sleep") sleep(100);  // NOLINT(concurrency-mt-unsafe)
@@ -233,6 +250,8 @@ std::uint32_t step(void* state, const tw_tick* /*tick*/, tw_game_event* events) 
   if (deed.starts_with("locking")) hang_with<std::unique_lock<std::mutex>>(cache_mutex);
   if (deed == "reading") hang_with<std::shared_lock<std::shared_mutex>>(index_mutex);
   if (deed == "writing") hang_with<std::unique_lock<std::shared_mutex>>(index_mutex);
+  if (deed == "patient") hang_with<std::unique_lock<PatientMutex>>(patient_mutex);
+  if (deed == "standard-c") hang_with<std::unique_lock<StandardCMutex>>(c_mutex);
   if (deed.starts_with("sleep")) oversleep();
   if (deed == "check-stack") check_the_stack();
   while (deed.starts_with("allocate") && for_ever) churn();
