@@ -60,7 +60,7 @@ bool Intake::can_spare(const Source& source, Instant now) const {
   return std::ranges::any_of(sources_, [&](const Source& other) {
     const Offer& offer = other.offer;
     return now - other.heard <= kOfferStands && !offer.leaving && offer.newest > LogIndex{} &&
-           offer.unbroken <= (started_ ? received_ : its.unbroken) &&
+           offer.unbroken <= (started_ ? received_ : std::max(its.unbroken, least_key_)) &&
            (offer.concluded || offer.newest >= its.newest || (offer.seated && !offer.adrift));
   });
 }

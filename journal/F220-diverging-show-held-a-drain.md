@@ -1,0 +1,9 @@
+# F220: a show that kept diverging held a drain for several times its delay
+
+**Found by** an outside test of drains. With a delay of 2 s, and standbys that had just been restarted, a drain took 12 to 14 s.
+
+**Cause.** A replay that has failed starts over from a later key. Meanwhile its relay spared a leaving spool only for one that went back as far, though it could no longer use those keys.
+
+**Fix.** The other spool need only go back to where the replay failed. The finder's drain then took 2.4 s.
+
+**Test.** `Sparing.NeedsNoPastFromBeforeAFailedReplay`, which failed before.
