@@ -20,6 +20,8 @@ class Reports {
   /// `lost` is how many before it are missing on its link, or -1 if it was one of those.
   void take_datagram(std::int64_t lost) {
     ++open_.arrived;
+    // It may be their events that make the frames too large to arrive.
+    crowded_ = crowded_ || (lost > 0 && open_.pieces > 1 && open_.pieces <= kPiecesOfBatch);
     (lost < 0 && closed_.lost > 0 ? closed_ : open_).lost +=
         static_cast<std::int32_t>(std::min<std::int64_t>(lost, kCounted));
     // A full path drops the ends of frames. A longer run is a fade or a blackout, and counts as one frame.
@@ -75,6 +77,8 @@ class Reports {
 
   static constexpr std::int32_t kCounted = up::Report::kDatagramsCounted;
   static constexpr Duration kStragglersWithin = 20ms;
+  /// With a small view. Frames of more are large anyway, and may be so few that events had better go in them.
+  static constexpr std::int32_t kPiecesOfBatch = 3;
   static constexpr std::int32_t kNotableLoss = 3;
   static constexpr int kRepeatsOfChange = 3;
   static constexpr Duration kRepeatGap = 100ms;
@@ -94,7 +98,7 @@ class Reports {
   Instant wish_at_ = kLongAgo;
   bool dear_ = false;  ///< The newest frame's confirmed view was.
   Instant fewer_at_ = kLongAgo;
-  bool crowded_ = false;  ///< A frame had as many events as it usually may.
+  bool crowded_ = false;  ///< A frame had as many events as it usually may, or one of a few pieces was lost.
   Instant apart_at_ = kLongAgo;
   Bytes encoded_;
 };

@@ -5,6 +5,10 @@ namespace {
 
 /// Events are repeated until they are acknowledged, but no more often than this, however long that takes.
 constexpr int kBatchesPerRoundTrip = 6;
+/// When no frame has been acknowledged for this much too long, the usual batch may be just what is in the
+/// way.
+constexpr Duration kStalledAfter = 300ms;
+constexpr BatchSize kStalledBatch{.count = 1, .bytes = 400};
 /// Beyond a round trip, for the client's next datagram and for jitter.
 constexpr Duration kAcknowledgedWithin = 60ms;
 /// With its last event, a batch of so many bytes fits a datagram of 1,200, 548 or 256.
@@ -81,6 +85,8 @@ std::size_t EventFeed::large_allowance(const Source& source, Instant now) {
 
 std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::size_t body_bytes,
                                                      Instant now) {
+  if (std::exchange(acknowledged_, source.acknowledged) != source.acknowledged || unanswered_since_ == kNever)
+    unanswered_since_ = now;
   if (next_ >= source.confirmed) return std::nullopt;
   // An empty batch still says that there are more, and which are forgotten.
   if (owes_apart(source.confirmed)) return batch_of(source, next_, source.confirmed, {});
@@ -92,6 +98,10 @@ std::optional<down::EventBatch> EventFeed::for_frame(const Source& source, std::
       now - in_frame_at_ < source.path.base_round_trip() / kBatchesPerRoundTrip)
     return std::nullopt;
   in_frame_at_ = now;
+  const bool stalled = now > unanswered_since_ + patience(source) + kStalledAfter;
+  // A large body goes by repeats, seldom and with the same tail, so that had better be full.
+  if (large == 0 && stalled && body_bytes <= Piece::kAddsUpFromBytes)
+    return batch_of(source, next_, source.confirmed, kStalledBatch);
   const std::size_t room =
       LargeBatches::kMessageBytesMax - std::min(body_bytes, LargeBatches::kMessageBytesMax);
   down::EventBatch batch =

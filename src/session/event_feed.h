@@ -62,6 +62,8 @@ class EventFeed {
 
   EventNumber next_;
   Instant in_frame_at_ = kLongAgo;
+  FrameNumber acknowledged_;
+  Instant unanswered_since_ = kNever;  ///< When the first frame went, after that was acknowledged.
   bool apart_ = false;
   bool given_up_ = false;
   LargeBatches large_;

@@ -77,6 +77,15 @@ TEST(ManyEvents, AllComeOnALineThatBuffersLessThanOneFrame) {
   KNOWN_BUG("F177") EXPECT_EQ(match.players[0]->experience().gaps, 0U);
 }
 
+TEST(ManyEvents, StopNoFramesOnALineThatCannotBufferOneBatch) {
+  const QuirkyGame game({.events_per_tick = 1, .event_bytes = TW_EVENT_BYTES_MAX});
+  Story story;
+  Fixture& match = story.play(one_player_on({.delay = 25ms, .down_kbit_s = 256, .buffer_kb = 1.6}));
+  fault::isolate(story, match.players[0]->node(), 1s, fault::From::kAll, fault::Way::kInOnly);
+  story.run_for(15s);
+  expect_every_event(story, match, 1);
+}
+
 /// How long after the end a player closes, whose line was dark for a while early in the match.
 Duration close_after_an_outage_on(const lab::Link& line) {
   const QuirkyGame game(kBusiest);

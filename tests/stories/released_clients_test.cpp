@@ -53,7 +53,8 @@ class ReleasedClient {
   std::optional<down::Closed> closed;
   Address way_in;  ///< Where it believes its relay to be.
   bool deaf = false;
-  std::uint32_t loses_one_in = 0;  ///< Of the datagrams that come down, if not 0.
+  std::uint32_t loses_one_in = 0;                  ///< Of the datagrams that come down, if not 0.
+  std::size_t pieces_buffered = Piece::kCountMax;  ///< The rest of a message are lost.
 
  private:
   void carry(std::function<void()> then) {
@@ -76,6 +77,7 @@ class ReleasedClient {
     if (const auto* const route = std::get_if<down::Route>(&message)) take(*route);
     if (const auto* const closing = std::get_if<down::Closed>(&message)) closed = *closing;
     if (const auto* const piece = std::get_if<Piece>(&message)) {
+      if (piece->index >= pieces_buffered) return;
       if (const std::optional<ByteView> whole = pieces_.add(*piece))
         take(decode<down::Message>(*whole).value());
     }
@@ -131,6 +133,15 @@ TEST(ReleasedClients, KeepUpWithManyEventsAtTenTurnsASecond) {
 }
 
 constexpr ReleasedClient::Line kCleanLine{.delay = 2ms, .jitter = {}, .loop = 16ms};
+
+TEST(ReleasedClients, GetFramesOverALineThatCannotBufferOneBatchOfEvents) {
+  const QuirkyGame game({.events_per_tick = 1, .event_bytes = TW_EVENT_BYTES_MAX});
+  Story story;
+  ReleasedClient client(story, story.play(with_a_free_place()), 1, kCleanLine);
+  client.pieces_buffered = 1;
+  client.play(5s);
+  EXPECT_GT(client.confirmed.value, 5U * 60);
+}
 
 /// How many events it lacks, and was told of no gap for, when it hears that the match is saved.
 std::uint32_t events_hidden_by_deafness_across_the_end(Duration deaf_for) {
