@@ -9,14 +9,13 @@ Address address_for(const Relay& relay, const MatchId& match) {
   return relay.address.plus_ports(relay.port_for(match));
 }
 
-/// The entry relay that players should use in place of a private seat: one that is well, that stands for no
-/// other seat yet, and that is near. Null if the mesh has none.
+/// The entry relay that players should use in place of a private seat: one that stands for no other seat yet,
+/// that is well, and that is near. One that is down may be back when it is needed. Null if the mesh has none.
 const Relay* stand_in_for(const Relay& seat, const MeshView& view, const MatchId& match,
                           std::span<const down::SeatAddress> others) {
   const auto drawbacks = [&](const Relay& entry) {
-    return std::tuple{!view.of(entry).well(),
-                      std::ranges::count(others, address_for(entry, match), &down::SeatAddress::address),
-                      entry.site != seat.site, view.rtt_ms(seat.site, entry.site),
+    return std::tuple{std::ranges::count(others, address_for(entry, match), &down::SeatAddress::address),
+                      !view.of(entry).well(), entry.site != seat.site, view.rtt_ms(seat.site, entry.site),
                       scatter(match.lane(), static_cast<std::uint64_t>(entry.id))};
   };
   const Relay* best = nullptr;

@@ -479,7 +479,10 @@ void Ingress::tell(Link& link, const down::Route& route) {
   }
   const down::Route shown = with_stand_ins(link.hello.match, route);
   down::Route& first = link.local->told;
-  if (shown.epoch != first.epoch || shown.revision > first.revision) first = shown;
+  if (shown.epoch != first.epoch || shown.revision > first.revision) {
+    // Before our first, they may have been told anything.
+    if (std::exchange(first, shown).epoch == Epoch{}) first.seats.clear();
+  }
   send(shown);
   if (link.proven && moment_.now - link.heard < kReportWithin) ways_in_.report(link);
 }

@@ -83,5 +83,39 @@ TEST_F(PrivateSeats, TellTheirDirectPlayersOfAnEntryRelayThatCameLater) {
   EXPECT_EQ(leaked, 0U);
 }
 
+TEST_F(PrivateSeats, LetTheirDirectPlayersKeepAnEntryRelayThatIsDown) {
+  drain_the_public_relays();
+  stage.machines[kAnEntry]->crash();
+  EXPECT_LT(stage.longest_wait_ms(10s), 1000);
+
+  fault::crash(stage, kOtherEntry, kForGood);
+  stage.machines[kAnEntry]->start();
+  EXPECT_LT(stage.longest_wait_ms(8s), 5000);
+}
+
+TEST_F(PrivateSeats, TellTheirDirectPlayersTheAddressesThatEntryRelaysHaveAfterARestart) {
+  drain_the_public_relays();
+  const auto renumber = [&](std::uint8_t last) {
+    file = std::make_shared<Mesh>(*file);
+    for (const Node entry : {kAnEntry, kOtherEntry}) file->relays[entry].address.ip[15] = last;
+    for (const auto& machine : stage.machines) machine->reload(file);
+  };
+  std::set<std::uint8_t> greeted;
+  stage.network.on_send = [&, tap = stage.network.on_send](const Datagram& datagram) {
+    if (node_of(datagram.from) == stage.guests[0].node()) greeted.insert(datagram.to.ip[15]);
+    tap(datagram);
+  };
+  renumber(2);
+  stage.run_for(12s);
+  EXPECT_TRUE(greeted.contains(2));
+
+  for (const Node entry : {kAnEntry, kOtherEntry}) stage.machines[entry]->crash();
+  renumber(3);
+  for (const Node entry : {kAnEntry, kOtherEntry}) stage.machines[entry]->start();
+  stage.run_for(15s);
+  EXPECT_TRUE(greeted.contains(3));
+  stage.network.on_send = [](const Datagram&) {};
+}
+
 }  // namespace
 }  // namespace tw::sim
