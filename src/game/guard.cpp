@@ -105,6 +105,7 @@ struct Caller {
   std::atomic<std::int64_t> held_bytes = 0;  ///< By the present call, as far as its module's own code shows.
   std::atomic<bool> starved = false;         ///< The present call is to unwind, and `fault` is its cause.
   bool has_starved = false;
+  std::atomic<unsigned> pokes = 0;
   std::atomic<int> locks = 0;  ///< That the present call holds or waits for, by its module's own code.
   std::atomic<bool> is_overdue = false;  ///< It is to be abandoned as soon as there are none.
   ExceptionState exceptions;             ///< Before the present call.
@@ -185,6 +186,7 @@ void on_signal(int signal, siginfo_t* info, void* given) {
   const bool in_game = caller != nullptr && caller->in_game.load(std::memory_order_relaxed);
   if (WatchedThread::is_poke(*info)) {
     if (!in_game) return;
+    ++caller->pokes;
     const Duration overdue = caller->watched.charge(*info) - kGameCallTimeMax;
     if (overdue < Duration{}) return;
     if (is_reprieved(*caller, *info, context, overdue)) return caller->watched.note_reprieve();
@@ -373,6 +375,10 @@ bool run_guarded(const char* name, void (*call)(const void*), const void* contex
 
 void abandon_call(const char* deed, std::uintptr_t instruction) {
   if (is_in_call()) abandon(*this_caller, {.instruction = instruction, .deed = deed});
+}
+
+unsigned pokes_taken() {
+  return this_caller != nullptr ? this_caller->pokes.load() : 0;
 }
 
 bool is_in_call() {

@@ -41,6 +41,8 @@ template <class Call>
 void abandon_call(const char* deed, std::uintptr_t instruction);
 
 [[nodiscard]] bool is_in_call();
+/// How often the watchdog's signal has interrupted this thread's calls.
+[[nodiscard]] unsigned pokes_taken();
 
 /// A module is about to take a lock at `instruction`, or has let go of one there. An overdue call that holds
 /// no other is abandoned instead.

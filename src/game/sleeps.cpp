@@ -13,9 +13,14 @@ namespace {
 int unbroken_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
   if (!is_in_call()) return clock_nanosleep(clock, flags, time, left);
   timespec rest = *time;  // An absolute time is left as it is.
-  int error = EINTR;
-  while (error == EINTR) error = clock_nanosleep(clock, flags, &rest, &rest);
-  return error;
+  for (;;) {
+    const unsigned pokes = pokes_taken();
+    const int error = clock_nanosleep(clock, flags, &rest, &rest);
+    if (error != EINTR) return error;
+    if (pokes_taken() == pokes) break;
+  }
+  if (left != nullptr && (flags & TIMER_ABSTIME) == 0) *left = rest;
+  return EINTR;
 }
 
 int unbroken_nanosleep(const timespec* span, timespec* left) {

@@ -1,4 +1,4 @@
-// Keeps a module's calls asleep for as long as they ask.
+// Keeps a module's calls asleep for as long as they ask, or until a signal of the game's own.
 //
 // The watchdog's signal wakes a call that sleeps. One that then returned would never be found to hang.
 #pragma once

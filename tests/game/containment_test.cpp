@@ -281,6 +281,10 @@ TEST(Containment, ALongSleepIsAHangThoughTheGuardsSignalWakesIt) {
   EXPECT_EQ(wreck("sleep-a-little"), "");
 }
 
+TEST(Containment, AGamesOwnSignalEndsItsSleep) {
+  EXPECT_EQ(wreck("sleep-until-woken"), "");
+}
+
 #ifndef TW_SANITIZED  // Freeing is then too slow for the time that it is given.
 TEST(Containment, AHangThatHoardsMemoryGivesItBack) {
   for (int round = 0; round < 3; ++round)

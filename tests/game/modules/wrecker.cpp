@@ -172,9 +172,27 @@ struct StandardCMutex {
   mtx_t mutex{};
 } c_mutex;
 
+/// The signal is sent again and again, since the first may come before the sleep.
+void sleep_until_woken() {
+  struct sigaction waking {};
+  waking.sa_handler = [](int) {};
+  sigaction(SIGUSR2, &waking, nullptr);
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = SIGUSR2;
+  event._sigev_un._tid = gettid();
+  timer_t timer{};
+  timer_create(CLOCK_MONOTONIC, &event, &timer);
+  const itimerspec period{{.tv_nsec = 1'000'000}, {.tv_nsec = 1'000'000}};
+  timer_settime(timer, 0, &period, nullptr);
+  usleep(100'000'000);
+  timer_delete(timer);
+}
+
 void oversleep() {
   const timespec span{.tv_sec = 100};
   if (deed == "sleep") sleep(100);  // NOLINT(concurrency-mt-unsafe)
+  if (deed == "sleep-until-woken") sleep_until_woken();
   if (deed == "sleep-micro") usleep(100'000'000);
   if (deed == "sleep-nano") nanosleep(&span, nullptr);
   if (deed == "sleep-by-clock") clock_nanosleep(CLOCK_MONOTONIC, 0, &span, nullptr);
