@@ -327,6 +327,17 @@ TEST(Expiry, AShorterRetentionHoldsOnceFourSitesOfFiveHaveIt) {
   EXPECT_EQ(giving, 0U);
 }
 
+TEST(Expiry, ComesToALoneRelayThatHasAnEntryRelay) {
+  Plan plan = cities(0, 1);
+  plan.front().entries = 1;
+  Aging world(plan);
+  world.set_retention(10s);
+  const MatchId match = world.play();
+  world.run_for(20s);
+  for (const RelayId id : world.running())
+    EXPECT_TRUE(is<reply::Expired>(world.ask(id, request::ReadResult{match})));
+}
+
 TEST(Expiry, NoResultGoesBeforeItsTime) {
   constexpr Duration kRetention = 10s;
   Duration shortest_life = kRetention;

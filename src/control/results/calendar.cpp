@@ -66,7 +66,7 @@ void Calendar::hear(RelayId from, const Reading& reading, Instant arrival) {
 
 bool Calendar::review(const MeshView& view, Instant now) {
   if (now >= review_at_) {
-    agreed_ = agree(poll(view), view.mesh->relays.size());
+    agreed_ = agree(poll(view));
     review_at_ = now + (agreed_ || votes_.empty() ? kReviewPeriod : kReviewPeriod / 10);
   }
   return std::exchange(jumped_, false);
@@ -91,11 +91,11 @@ Calendar::Poll Calendar::poll(const MeshView& view) const {
   return poll;
 }
 
-std::optional<Calendar::Vote> Calendar::agree(const Poll& poll, std::size_t relays) const {
+std::optional<Calendar::Vote> Calendar::agree(const Poll& poll) const {
   const auto& [votes, electorate] = poll;
   const std::size_t count = votes.size();
   // A minority may all be wrong alike.
-  if (!own_ || count < std::min<std::size_t>(2, relays) || 2 * count <= electorate) return std::nullopt;
+  if (!own_ || 2 * count <= electorate) return std::nullopt;
   std::vector<std::int64_t> offsets_ms;
   std::vector<std::int64_t> retentions_s;
   for (const Vote& vote : votes) {

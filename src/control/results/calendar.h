@@ -56,7 +56,7 @@ class Calendar {
 
   [[nodiscard]] static Vote vote_of(const Reading& reading, Instant at);
   [[nodiscard]] Poll poll(const MeshView& view) const;
-  [[nodiscard]] std::optional<Vote> agree(const Poll& poll, std::size_t relays) const;
+  [[nodiscard]] std::optional<Vote> agree(const Poll& poll) const;
 
   std::optional<Vote> own_;
   RelayTable<Vote> votes_;
