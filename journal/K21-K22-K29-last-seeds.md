@@ -152,3 +152,11 @@ and they went on doing so for up to four seconds after the starvation. A thread 
 
 **A sweep after these changes** failed 4 of 15,000 seeds, all for K21, and all four fail at e410794 too. In 53001815 the client left its cut-off entry after 0.8 s, for one that was 190 ms longer. I take the rest of its 2 s to be its clock
 following that, which needs ten leads at 20 Hz. The entry does not go round the dead trunk by itself, since each frame that comes straight tells it that the way is open.
+
+## The sweep for 0.5.0
+
+Seeds 70050172, and 71012388 with `--entries`, were convicted of a frame that lacked an acknowledged input. The verdicts had come with a lone final state, which held the input, and a successor's frames followed it.
+The checker forgot at each frame which verdicts had come without one, and so held the frame before them to those. It now remembers, and still convicts a verdict that came at any other moment.
+
+In 70044563 a client was told from the result that the match was over before its inputs 35 and 36, which no relay had heard. Its replacement joined the lingering authority and was given those numbers again.
+No input can be applied by then, so both get the same verdict. The complaint stands, and nothing was changed.

@@ -108,7 +108,7 @@ class DiaryReader {
       notebook_.broken(Promise::kOrder, "player {} had seen head {}, and then tick {} was corrected", player_,
                        stay_.newest.head, *frame.corrected_from);
     }
-    judged_after_frame_.clear();
+    std::erase_if(judged_after_frame_, [&](InputSeq seq) { return inputs_[seq.value].judged_at == at; });
     confirmed_before_[frames_++ % kFramesPerEventBatchMax] = stay_.confirmed;
     stay_.newest = {frame.epoch, frame.head};
     stay_.newest_at = at;
@@ -152,7 +152,7 @@ class DiaryReader {
     // the final state if that came by itself.
     const bool had_final = stay_.confirmed == closed.final_tick;
     const Instant from_result_at = had_final ? confirmed_at_ : at;
-    // These all came after the newest frame, so none came with a final state that a frame carried.
+    // These all came at other times than frames, so none came with a final state that a frame carried.
     for (const InputSeq seq : judged_after_frame_) {
       if (inputs_[seq.value].judged_at == from_result_at) inputs_[seq.value].judged_with.reset();
     }
@@ -174,7 +174,7 @@ class DiaryReader {
   ViewHash newest_view_ = 0;
   std::size_t first_undelivered_ = SIZE_MAX;
   std::optional<InputSeq> next_verdict_;
-  std::vector<InputSeq> judged_after_frame_;  ///< Later than the newest frame, and so not by it.
+  std::vector<InputSeq> judged_after_frame_;  ///< At another time than any frame, and so not by one.
   EventNumber next_event_;
   Tick events_from_;
   Tick events_through_;

@@ -125,7 +125,8 @@ TEST_F(Strictness, NoTickIsOwedAfterTheFinalOne) {
 }
 
 TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
-  const auto with_final_state_after = [&](Duration state_after, EndReason reason) {
+  const auto with_final_state_after = [&](Duration state_after, EndReason reason,
+                                          std::optional<Duration> frame_after = {}) {
     match_.diaries.clear();
     play(0, {});
     Diary& diary = match_.diaries.back();
@@ -134,6 +135,7 @@ TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
     diary.write(last_frame, Delivered{seq});
     diary.write(last_frame + state_after, Confirmed{{kLastTick}});
     diary.write(last_frame + 200ms, Judged{seq, {Fate::kTooLate, 10}});
+    if (frame_after) diary.write(last_frame + *frame_after, Provisional{{2}, {kLastTick}});
     diary.write(last_frame + 300ms, down::Closed::saved(reason, Tick{kLastTick}, "{}"));
     return complaints();
   };
@@ -141,6 +143,12 @@ TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
     EXPECT_THAT(with_final_state_after(0ms, reason), ElementsAre(HasSubstr("seq 398 was delivered")));
     EXPECT_THAT(with_final_state_after(100ms, reason), ElementsAre(HasSubstr("seq 398 was delivered")));
     EXPECT_THAT(with_final_state_after(200ms, reason), IsEmpty());
+    // A successor's frames may yet follow that state.
+    EXPECT_THAT(with_final_state_after(200ms, reason, 250ms), IsEmpty());
+    EXPECT_THAT(with_final_state_after(200ms, reason, 200ms),
+                ElementsAre(HasSubstr("seq 398 was delivered")));
+    EXPECT_THAT(with_final_state_after(100ms, reason, 250ms),
+                ElementsAre(HasSubstr("seq 398 was delivered")));
   }
 }
 
