@@ -143,6 +143,28 @@ TEST(APairOfSeats, IsNotResumedByAStandbyThatMissedAThirdSeatWhichHasDiedToo) {
   EXPECT_EQ(pair.match->roll().authorities().size(), 1);
 }
 
+TEST(APairOfSeats, OutlivesTheCrashOfAnAuthorityThatHasJustHandedOff) {
+  const auto wait_ms = [](Duration after) {
+    Pair pair(three_sites());
+    bool has_left_office = false;
+    pair.on_report = [&](Node /*relay*/, const Report& report) {
+      const auto* const activity = std::get_if<report::Activity>(&report);
+      has_left_office |= activity != nullptr && activity->kind == report::Activity::Kind::kHandingOff;
+    };
+    pair.machines[0]->drain();
+    for (int step = 0; step < 3000 && !has_left_office; ++step) pair.run_for(1ms);
+    EXPECT_TRUE(has_left_office);
+    pair.on_report = {};
+    pair.run_for(after);
+    fault::crash_aloud(pair, 0, 300ms);
+    cut_third_site(pair, false);
+    return pair.longest_wait_ms(8s);
+  };
+  EXPECT_LT(wait_ms(300ms), 5000);
+  const std::int64_t at_once = wait_ms(0ms);
+  KNOWN_BUG("F226") EXPECT_LT(at_once, 5000);
+}
+
 TEST(APairOfSeats, OutlivesTheSilentDeathOfItsAuthority) {
   Pair pair;
   cut_third_site(pair, false);
