@@ -338,11 +338,11 @@ bool Inquiries::is_in_steady_touch(const Relay& relay) const {
 /// Seats that do not answer may be dead, or playing on beyond a partition. So they must be no majority.
 bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const {
   const Mesh& mesh = *context_.mesh;
-  if (seats.empty()) {
-    // The homes have it only from their disks, so it may sit anywhere, and on one site alone.
-    return std::ranges::all_of(mesh.relays,
-                               [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); });
-  }
+  // If the homes have it only from their disks, it may sit anywhere, and on one site alone. So may a pair,
+  // since either seat can go on without the other and pass it on in turn.
+  const auto would_have_told = [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); };
+  if ((seats.empty() || seats.size() == 2) && !std::ranges::all_of(mesh.relays, would_have_told))
+    return false;
   std::size_t unheard = 0;
   for (const RelayId seat : seats) {
     const Relay* const relay = mesh.find(seat);
@@ -350,8 +350,7 @@ bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<Rela
     if (word != inquiry.vacant.end() && !word->second) return false;
     unheard += relay != nullptr && (word == inquiry.vacant.end() || !is_in_steady_touch(*relay)) ? 1 : 0;
   }
-  // Either seat of a pair can go on without the other.
-  return 2 * unheard < seats.size() + (seats.size() == 2 ? 0 : 1);
+  return seats.size() == 2 ? unheard == 0 : 2 * unheard <= seats.size();
 }
 
 void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {

@@ -1,0 +1,16 @@
+# F227: a pair that had been passed on was answered `presumed_lost`
+
+**Found by** the independent test of the fix for [F201](F201-pair-of-seats-lost.md), which had made it possible. Before that fix these faults really lost the match.
+
+**How it showed.** Beyond a partition, a pair's authority crashed, the heir seated a third relay, and crashed in turn. Both restarted on the homes' side. Ten of 32 look-ups then said `presumed_lost`, and the matches played on after the healing.
+
+**Cause.** The homes ask only the seats that they last heard of. That those hold nothing does not show that no other relay does.
+
+**Fix, in part.** For a pair, every relay that can hold a seat must also be in steady touch, as for a match that is known only from disks. One that led it would then have told the homes.
+
+**Cost.** A pair that is really lost answers `unavailable` while any such relay is down. The feed reports it as before.
+
+**Left.** By reading, a larger group that replaces most of its seats beyond a partition has the same hole. Nobody has shown it, so it has no test.
+The same rule would close it, but in a large mesh some relay is nearly always down, and no lost match's players would ever be told.
+
+**Test.** `PresumedLost.IsNotSaidOfAPairThatMayHavePassedToARelayBeyondAPartition` fails without the fix.
