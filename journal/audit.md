@@ -528,3 +528,8 @@ Promises 1 to 4 count the checks in their rows above. Promise 5 counts `resumes-
 
 Until the last old relay is upgraded, a diverging game can still meet the defects of its release: 0.2.0 may end it although its authority is back within 3 s,
 and a draining relay of 0.1 may hand it to an unfit standby, so that players miss its last states. This run's two upgrades met neither, and none was from 0.1.
+
+## The sweep for 0.5.0
+
+Seed 250000 failed `verdict-follows-its-frame`. A game broke at tick 155 while its authority was paused, and the player got the final state by itself, with its last verdicts in the same instant.
+That is as promised, but the audit knew only of verdicts that come as a client closes. It now also allows those that follow a final state which no frame that the client had seen could have carried.

@@ -34,10 +34,14 @@ bool was_cut_short(const Case& c) {
   return reason == "game_fault" || reason == "nondeterministic";
 }
 
-/// A client that the last frames did not reach takes its last verdicts from the result, as it closes.
+/// A client that the last frames did not reach takes its last verdicts from the result: after the final state
+/// if that came by itself, and else as it closes.
 bool came_with_the_result(const Verdict& verdict, const Connection& connection) {
-  return closed_as_saved(connection) && !saw_the_final_state(connection) &&
-         verdict.frames_seen == connection.frames.size() &&
+  if (saw_the_final_state(connection)) {
+    const auto& last = connection.confirmed.back();
+    return verdict.at >= last.at && connection.frames[verdict.frames_seen - 1].head < last.tick;
+  }
+  return closed_as_saved(connection) && verdict.frames_seen == connection.frames.size() &&
          connection.closing.at - verdict.at < verdict.at - connection.frames.back().at;
 }
 
