@@ -118,6 +118,21 @@ TEST(LargeViews, KeepComingThoughTheLineBuffersAFifthOfOne) {
   KNOWN_BUG("K28") EXPECT_LT(wait_ms, 1000);
 }
 
+TEST(LargeViews, OfTwoDatagramsComeOverALineThatBuffersOne) {
+  const auto inputs_applied = [](std::uint32_t bytes) {
+    Stage stage(prop_region({.view_bytes = bytes + 200}));
+    const reply::Created created = stage.create(stage.lobby(1, {.churn_bytes = bytes}));
+    stage.guests.emplace_back(
+        stage, created.tickets[0],
+        Visitor::Line{.access = {.delay = 25ms, .down_kbit_s = 1000, .buffer_kb = 1.9}});
+    stage.run_for(15s);
+    return stage.guests.back().applied;
+  };
+  EXPECT_GT(inputs_applied(2400), 0U);
+  const std::uint32_t with_a_smaller_view = inputs_applied(1900);
+  KNOWN_BUG("F228") EXPECT_GT(with_a_smaller_view, 0U);
+}
+
 TEST(LargeViews, TheFinalOneBringsEveryVerdictThoughTheLineWasDarkAcrossTheEnd) {
   for (Duration ends_after = 200ms; ends_after < 2s; ends_after += 200ms) {
     Stage stage(prop_region({.view_bytes = 12'000}, 3));
