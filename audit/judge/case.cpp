@@ -206,8 +206,10 @@ Time Case::first_confirmed(uint32_t tick) const {
 }
 
 uint32_t Case::seats() const {
-  return match.sites.empty() ? record.seats
-                             : std::min(record.seats, static_cast<uint32_t>(match.sites.size()));
+  if (match.sites.empty()) return record.seats;
+  // Five seats need five sites. With four, a group has three.
+  const auto sites = static_cast<uint32_t>(match.sites.size());
+  return std::min(record.seats, sites == 4 ? 3 : sites);
 }
 
 bool Case::may_be_lost(Time by) const {
