@@ -532,6 +532,6 @@ and a draining relay of 0.1 may hand it to an unfit standby, so that players mis
 ## The sweep for 0.5.0
 
 Seed 250000 failed `verdict-follows-its-frame`. A game broke at tick 155 while its authority was paused, and the player got the final state by itself, with its last verdicts in the same instant.
-That is as promised, but the audit knew only of verdicts that come as a client closes. It now also allows those that follow a final state which no frame that the client had seen could have carried.
+That is as promised, but the audit knew only of verdicts that come as a client closes. It now also allows those that follow a final state which no frame could have carried, if no frame comes after them.
 
 Seed 250004 has `seats = 5`, and failed two checks of the number of seats in 21 matches, all limited to four sites. They have had three seats since [F25](F25-four-seats.md), as the manual says. The audit still asked for four, and now asks for three.

@@ -37,11 +37,12 @@ bool was_cut_short(const Case& c) {
 /// A client that the last frames did not reach takes its last verdicts from the result: after the final state
 /// if that came by itself, and else as it closes.
 bool came_with_the_result(const Verdict& verdict, const Connection& connection) {
+  if (verdict.frames_seen != connection.frames.size()) return false;
   if (saw_the_final_state(connection)) {
     const auto& last = connection.confirmed.back();
-    return verdict.at >= last.at && connection.frames[verdict.frames_seen - 1].head < last.tick;
+    return verdict.at >= last.at && connection.frames.back().head < last.tick;
   }
-  return closed_as_saved(connection) && verdict.frames_seen == connection.frames.size() &&
+  return closed_as_saved(connection) &&
          connection.closing.at - verdict.at < verdict.at - connection.frames.back().at;
 }
 

@@ -94,7 +94,7 @@ class DiaryReader {
     }
     input.verdict = judged.verdict;
     input.judged_at = at;
-    if (frames_ > 0) input.judged_with = stay_.newest;
+    if (frames_ > 0) input.judged_with = input.judged_after = stay_.newest;
     input.judged_with_view = newest_view_;
     if (at > stay_.newest_at) judged_after_frame_.push_back(judged.seq);
   }
