@@ -6,9 +6,11 @@
 
 **Cause.** The homes ask only the seats that they last heard of. That those hold nothing does not show that no other relay does.
 
-**Fix, in part.** For a pair, every relay that can hold a seat must also be in steady touch, as for a match that is known only from disks. One that led it would then have told the homes.
+**Fix, in part.** For a match of one or two seats, every relay that can hold a seat must also be in steady touch, as for a match that is known only from disks. One that led it would then have told the homes.
 
-**Cost.** A pair that is really lost answers `unavailable` while any such relay is down. The feed reports it as before.
+My first change left out one seat, which is what an heir reports. A review saw that.
+
+**Cost.** Such a match that is really lost answers `unavailable`, and its players are not told, while any such relay is down, also outside its `sites`. The feed reports it as before.
 
 **Left.** By reading, a larger group that replaces most of its seats beyond a partition has the same hole. Nobody has shown it, so it has no test.
 The same rule would close it, but in a large mesh some relay is nearly always down, and no lost match's players would ever be told.

@@ -112,19 +112,21 @@ TEST(PresumedLost, IsNotSaidOfAPairWhileEitherSeatIsBeyondAPartition) {
 
 // The homes cannot tell seats that lost the match from seats that it has left.
 TEST(PresumedLost, IsNotSaidOfAPairThatMayHavePassedToARelayBeyondAPartition) {
-  World world(europe(8));
-  request::Create create = world.lobby_in("london");
-  create.sites = {"london", "paris"};
-  const auto created = std::get<reply::Created>(world.ask(world.relay_at("london"), create));
-  for (const reply::Seat& seat : created.seats) world.kill(seat.id);
-  for (const reply::Seat& seat : created.seats) world.start(seat.id);
-  const std::vector<RelayId> rest = part(world, {world.mesh().relays.back().id});
-  world.run_for(2 * control::kLostAfter + 5s);
-  EXPECT_EQ(denied(world, rest[0], {created.match}), 0);
+  for (const auto& sites : std::vector<std::vector<std::string>>{{"london", "paris"}, {"london"}}) {
+    World world(europe(8));
+    request::Create create = world.lobby_in("london");
+    create.sites = sites;
+    const auto created = std::get<reply::Created>(world.ask(world.relay_at("london"), create));
+    for (const reply::Seat& seat : created.seats) world.kill(seat.id);
+    for (const reply::Seat& seat : created.seats) world.start(seat.id);
+    const std::vector<RelayId> rest = part(world, {world.mesh().relays.back().id});
+    world.run_for(2 * control::kLostAfter + 5s);
+    EXPECT_EQ(denied(world, rest[0], {created.match}), 0);
 
-  for (const Relay& relay : world.mesh().relays) world.machine(relay.id).out_of_reach.clear();
-  world.run_for(control::kLostAfter);
-  EXPECT_EQ(denied(world, rest[0], {created.match}), 1);
+    for (const Relay& relay : world.mesh().relays) world.machine(relay.id).out_of_reach.clear();
+    world.run_for(control::kLostAfter);
+    EXPECT_EQ(denied(world, rest[0], {created.match}), 1);
+  }
 }
 
 TEST(PresumedLost, IsSaidOnceTheSeatsAreBackWithoutTheMatch) {

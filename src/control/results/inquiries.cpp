@@ -339,10 +339,9 @@ bool Inquiries::is_in_steady_touch(const Relay& relay) const {
 bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const {
   const Mesh& mesh = *context_.mesh;
   // If the homes have it only from their disks, it may sit anywhere, and on one site alone. So may a pair,
-  // since either seat can go on without the other and pass it on in turn.
+  // or what is left of one, since either seat can go on without the other and pass it on in turn.
   const auto would_have_told = [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); };
-  if ((seats.empty() || seats.size() == 2) && !std::ranges::all_of(mesh.relays, would_have_told))
-    return false;
+  if (seats.size() <= 2 && !std::ranges::all_of(mesh.relays, would_have_told)) return false;
   std::size_t unheard = 0;
   for (const RelayId seat : seats) {
     const Relay* const relay = mesh.find(seat);
