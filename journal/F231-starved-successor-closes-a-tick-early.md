@@ -1,4 +1,4 @@
-# F230: a starved successor refused an input that had reached it in time (open)
+# F231: a starved successor refused an input that had reached it in time (open)
 
 **Found by** the simulator's check of the window, in seed 70079389 of the sweep for 0.5.0.
 
