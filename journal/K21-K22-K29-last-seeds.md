@@ -160,3 +160,6 @@ The checker forgot at each frame which verdicts had come without one, and so hel
 
 In 70044563 a client was told from the result that the match was over before its inputs 35 and 36, which no relay had heard. Its replacement joined the lingering authority and was given those numbers again.
 No input can be applied by then, so both get the same verdict. The complaint stands, and nothing was changed.
+
+In 70190940 a confirmed state differed from the replay, which looked like a broken history. A late player's last frame was a repeated one, which brings no new verdicts, and the match was lost before any other came.
+The checker assumes that an input with no verdict is in no confirmed state of its player. With those inputs put in doubt the seed passes, and the wiretap, which sees every verdict, had no complaint. The check is unchanged, since that would blind it in other runs.
