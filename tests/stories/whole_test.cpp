@@ -1,6 +1,7 @@
 // A group that is called whole would outlive the loss of any one site.
 #include <set>
 
+#include "tests/base/known_bug.h"
 #include "tests/stories/story.h"
 
 namespace tw::sim {
@@ -33,6 +34,24 @@ TEST(Whole, AStandbyThatFallsSilentAndItsSiteMateAreNotBothSeated) {
     EXPECT_EQ(sites_seated(story, match), 5);
     story.conclude();
   }
+}
+
+TEST(Whole, ARelayThatWasLeftForItsTroubleIsSeatedSoonAfterARestartIfNoOtherCanBe) {
+  Layout layout = region();
+  layout.sites.resize(3);
+  Story story(layout);
+  Fixture& match = story.play(wired(2));
+  const Node troubled = match.authority();
+  for (const auto& player : match.players) fault::cut(story, player->node(), troubled, 1500ms);
+  story.run_for(1500ms);
+  ASSERT_NE(match.authority(), troubled);
+  fault::crash(story, troubled, 100ms);
+  ASSERT_TRUE(story.run_until([&] { return !match.roll().newest().whole; }, 1s));
+
+  const auto is_whole = [&] { return match.roll().newest().whole; };
+  const bool soon = story.run_until(is_whole, 2s);
+  KNOWN_BUG("F232") EXPECT_TRUE(soon);
+  EXPECT_TRUE(story.run_until(is_whole, 8s));
 }
 
 TEST(Whole, AGroupOfFiveWithFourSitesUpHasThreeSeatsUntilTheFifthReturns) {

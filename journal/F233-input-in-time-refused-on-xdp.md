@@ -1,4 +1,4 @@
-# F232: one input that came in time was refused (open)
+# F233: one input that came in time was refused (open)
 
 **Found by** the audit's check `in-window-keeps-its-tick`, in seed 250007 with `--io xdp --step-us 200`, on a busy machine.
 
