@@ -156,7 +156,7 @@ following that, which needs ten leads at 20 Hz. The entry does not go round the 
 ## The sweep for 0.5.0
 
 Seeds 70050172, and 71012388 with `--entries`, were convicted of a frame that lacked an acknowledged input. The verdicts had come with a lone final state, which held the input, and a successor's frames followed it.
-The checker forgot at each frame which verdicts had come without one, and so held the frame before them to those. It now remembers, and still convicts a verdict that came at any other moment. My first change also let the later frames off, which the review caught.
+The checker forgot at each frame which verdicts had come without one, and so held the frame before them to those. It now remembers, and still convicts a verdict that came at any other moment. My first change also let the later frames off, which the review caught. My second held every frame after the player's last one to them, other players' too, and two stories of a player who was cut off failed. The duty begins with the next frame that this player gets.
 
 In 70044563 a client was told from the result that the match was over before its inputs 35 and 36, which no relay had heard. Its replacement joined the lingering authority and was given those numbers again.
 No input can be applied by then, so both get the same verdict. The complaint stands, and nothing was changed.

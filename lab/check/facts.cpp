@@ -94,7 +94,7 @@ class DiaryReader {
     }
     input.verdict = judged.verdict;
     input.judged_at = at;
-    if (frames_ > 0) input.judged_with = input.judged_after = stay_.newest;
+    if (frames_ > 0) input.judged_with = stay_.newest;
     input.judged_with_view = newest_view_;
     if (at > stay_.newest_at) judged_after_frame_.push_back(judged.seq);
   }
@@ -112,6 +112,9 @@ class DiaryReader {
     confirmed_before_[frames_++ % kFramesPerEventBatchMax] = stay_.confirmed;
     stay_.newest = {frame.epoch, frame.head};
     stay_.newest_at = at;
+    for (const InputSeq seq : judged_after_frame_) {
+      if (!inputs_[seq.value].next_frame) inputs_[seq.value].next_frame = stay_.newest;
+    }
     newest_view_ = frame.view;
     facts_.provisional.push_back({frame.head, facts_.audience_of(player_), frame.view, frame.epoch,
                                   at - std::chrono::microseconds{frame.age_us}});

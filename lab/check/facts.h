@@ -34,8 +34,8 @@ struct InputFact {
   Instant judged_at = kNever;
   std::optional<Position> judged_with;
   history::ViewHash judged_with_view = 0;
-  /// The newest frame then, even if the verdict came from the result. Every later one must hold the input.
-  std::optional<Position> judged_after;
+  /// If it came apart from any frame: the next one that its player got.
+  std::optional<Position> next_frame;
 
   /// A datagram that left when `newest` was submitted is sure to repeat this. Older ones it may leave out.
   [[nodiscard]] bool goes_with(const InputFact& newest) const {

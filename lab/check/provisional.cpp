@@ -88,7 +88,8 @@ class Inquiry {
     const InputFact& fact = *input.fact;
     const Position position{frame_.epoch, frame_.tick};
     const bool same_frame = fact.judged_with == position && fact.judged_with_view == frame_.view;
-    const bool later_frame = fact.judged_after && *fact.judged_after < position;
+    const bool later_frame =
+        fact.judged_with ? *fact.judged_with < position : fact.next_frame && *fact.next_frame <= position;
     const bool deposed =
         fact.judged_with && fact.judged_with->epoch > frame_.epoch && fact.judged_at < published_;
     if (same_frame || later_frame || deposed) return Promise::kOnce;
