@@ -113,7 +113,10 @@ class DiaryReader {
     stay_.newest = {frame.epoch, frame.head};
     stay_.newest_at = at;
     for (const InputSeq seq : judged_after_frame_) {
-      if (!inputs_[seq.value].next_frame) inputs_[seq.value].next_frame = stay_.newest;
+      InputFact& input = inputs_[seq.value];
+      if (input.next_frame) continue;
+      input.next_frame = stay_.newest;
+      input.next_view = frame.view;
     }
     newest_view_ = frame.view;
     facts_.provisional.push_back({frame.head, facts_.audience_of(player_), frame.view, frame.epoch,

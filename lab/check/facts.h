@@ -36,6 +36,7 @@ struct InputFact {
   history::ViewHash judged_with_view = 0;
   /// If it came apart from any frame: the next one that its player got.
   std::optional<Position> next_frame;
+  history::ViewHash next_view = 0;
 
   /// A datagram that left when `newest` was submitted is sure to repeat this. Older ones it may leave out.
   [[nodiscard]] bool goes_with(const InputFact& newest) const {

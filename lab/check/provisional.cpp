@@ -87,9 +87,10 @@ class Inquiry {
   [[nodiscard]] std::optional<Promise> duty(const Landed& input) const {
     const InputFact& fact = *input.fact;
     const Position position{frame_.epoch, frame_.tick};
-    const bool same_frame = fact.judged_with == position && fact.judged_with_view == frame_.view;
-    const bool later_frame =
-        fact.judged_with ? *fact.judged_with < position : fact.next_frame && *fact.next_frame <= position;
+    const std::optional<Position>& owed_from = fact.judged_with ? fact.judged_with : fact.next_frame;
+    const bool same_frame =
+        owed_from == position && (fact.judged_with ? fact.judged_with_view : fact.next_view) == frame_.view;
+    const bool later_frame = owed_from && *owed_from < position;
     const bool deposed =
         fact.judged_with && fact.judged_with->epoch > frame_.epoch && fact.judged_at < published_;
     if (same_frame || later_frame || deposed) return Promise::kOnce;
