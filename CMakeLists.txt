@@ -2,12 +2,15 @@ cmake_minimum_required(VERSION 3.25)
 project(Tidewater VERSION 0.5.0 LANGUAGES C CXX)
 
 include(cmake/Settings.cmake)
+include(cmake/CompileTime.cmake)
 include(cmake/Components.cmake)
 
 if(TIDEWATER_SDK_ONLY)
   include(cmake/Sdk.cmake)
   return()
 endif()
+
+find_package(fmt REQUIRED GLOBAL)
 
 # Lowest layer first. But for loading games, these use no sockets, disks, threads or clocks.
 add_subdirectory(src/base)

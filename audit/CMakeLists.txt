@@ -1,6 +1,5 @@
 # The audit stands outside the product: src/ is not on its include path, and it links only the shipped client.
 find_package(CLI11 REQUIRED)
-find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(audit_httplib REQUIRED IMPORTED_TARGET cpp-httplib)
@@ -12,6 +11,9 @@ target_include_directories(tracer PRIVATE ${PROJECT_SOURCE_DIR}/include ${PROJEC
 
 file(GLOB sources CONFIGURE_DEPENDS record/*.cpp live/*.cpp judge/*.cpp)
 add_library(tw_audit STATIC ${sources})
+tidewater_precompile(tw_audit shell)
+target_compile_options(tw_audit PRIVATE $<$<CONFIG:Release>:-O1>)
+tidewater_unity(tw_audit)
 add_dependencies(tw_audit tidewater tracer)
 target_include_directories(tw_audit PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR})
 target_compile_definitions(tw_audit PRIVATE

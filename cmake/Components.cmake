@@ -7,6 +7,15 @@ function(tidewater_component name)
   target_include_directories(tw_${name} PUBLIC
     ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(tw_${name} PUBLIC ${ARGN})
+  tidewater_unity(tw_${name})
+  if(name IN_LIST TIDEWATER_SHELL_COMPONENTS)
+    tidewater_precompile(tw_${name} shell)
+  else()
+    tidewater_precompile(tw_${name} standard)
+  endif()
+  if(name IN_LIST TIDEWATER_COLD_COMPONENTS)
+    target_compile_options(tw_${name} PRIVATE $<$<CONFIG:Release>:-O1>)
+  endif()
 endfunction()
 
 # tidewater_products() makes the target `products` from every target defined before the call.
@@ -34,7 +43,9 @@ function(tidewater_tests name)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
   target_compile_options(${name}_test PRIVATE -O1)  # Assertions are slow to optimise further.
-  target_link_libraries(${name}_test PRIVATE ${arg_UNPARSED_ARGUMENTS} GTest::gmock_main)
+  target_link_libraries(${name}_test PRIVATE ${arg_UNPARSED_ARGUMENTS} fmt::fmt GTest::gmock_main)
+  tidewater_precompile(${name}_test tests)
+  tidewater_unity(${name}_test)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     ${properties})
 endfunction()

@@ -31,7 +31,6 @@ function(tidewater_notices component package)
 endfunction()
 tidewater_notices(relay tidewater libabsl-dev libbpf-dev libcli11-dev libcpp-httplib-dev libfmt-dev libipsec-mb-dev
   libspdlog-dev libtomlplusplus-dev libxdp-dev libxxhash-dev nlohmann-json3-dev)
-tidewater_notices(sdk libtidewater-dev libfmt-dev)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Tidewater project")

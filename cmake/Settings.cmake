@@ -2,6 +2,7 @@ option(TIDEWATER_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(TIDEWATER_FUZZ "Build the fuzz targets, with clang" OFF)
 string(COMPARE NOTEQUAL "${PROJECT_SOURCE_DIR}" "${CMAKE_SOURCE_DIR}" embedded)
 option(TIDEWATER_SDK_ONLY "Build only the client library and the game header" ${embedded})
+option(TIDEWATER_UNITY "Compile sources in groups, which is quicker" ON)
 option(TIDEWATER_WERROR "Treat warnings as errors" OFF)
 set(TIDEWATER_SANITIZE "" CACHE STRING "Sanitizers, as given to -fsanitize=")
 

@@ -1,1 +1,1 @@
-tidewater_component(shaping tw_base)
+tidewater_component(shaping tw_base fmt::fmt)

@@ -9,7 +9,7 @@
 namespace tw::lab {
 namespace {
 
-constexpr Duration kRetryPause = 300ms;
+constexpr Duration kReadRetryPause = 300ms;
 /// A home that has just restarted answers "unavailable" until it has caught up.
 constexpr Duration kPatience = 8s;
 
@@ -52,7 +52,7 @@ void ReadBack::ask(Reading reading, Instant now) {
             broken_[reason].push_back(reading.match);
           progressed_ = answered;
         } else if (answer.status / 100 != 4 && answered - progressed_ < kPatience) {
-          due_.emplace(answered + kRetryPause, std::move(reading));
+          due_.emplace(answered + kReadRetryPause, std::move(reading));
           return;
         }
         archive_.amend(reading.match, std::move(reading.answers));

@@ -20,7 +20,7 @@ namespace {
 
 constexpr Duration kTurn = 4ms;
 /// Winding down gives up when no match has been saved for this long.
-constexpr Duration kPatience = 15s;
+constexpr Duration kTrialPatience = 15s;
 /// Lateness of the lab's own, at the 99th percentile, that would show in the players' figures.
 constexpr double kLabLateMsMax = 4;
 
@@ -112,7 +112,7 @@ class Trial {
     turn_until([&] {
       if (std::exchange(saved, matchmaker_.progress().saved) != matchmaker_.progress().saved)
         progressed = net::now();
-      if (net::now() - progressed > kPatience) matchmaker_.give_up();
+      if (net::now() - progressed > kTrialPatience) matchmaker_.give_up();
       if (matchmaker_.done()) archive_.hasten();  // Any sooner, it would hold up the last bots.
       return matchmaker_.done() && usher_.idle() && archive_.idle();
     });

@@ -8,9 +8,9 @@ namespace {
 
 constexpr std::size_t kSpectatorsPerThread = 2000;
 constexpr std::size_t kTicketsPerCall = 100;
-constexpr Duration kRetryPause = 200ms;
+constexpr Duration kUsherRetryPause = 200ms;
 /// Beyond its delay, for a spectator to hear of the end.
-constexpr Duration kFarewell = 8s;
+constexpr Duration kUsherFarewell = 8s;
 
 }  // namespace
 
@@ -40,7 +40,7 @@ void Usher::poll(const std::vector<MatchId>& created, Instant now) {
   for (auto entry = watched_.begin(); entry != watched_.end();) {
     auto& [id, match] = *entry;
     if (now >= match.dismiss_at) {
-      match.dismiss_at = now + kFarewell;
+      match.dismiss_at = now + kUsherFarewell;
       for (const auto& crowd : crowds_) crowd->dismiss(id);
     }
     if (!match.record || match.awaited > 0) {
@@ -82,7 +82,8 @@ void Usher::ask(const Request& request) {
               {request.match, request.kind, answer.body.at("tickets").get<std::vector<std::string>>()});
         }
         if (answer.status == 400) throw std::runtime_error("spectators got no tickets: " + answer.message());
-        if (!over_.contains(request.match)) return void(retries_.emplace(net::now() + kRetryPause, request));
+        if (!over_.contains(request.match))
+          return void(retries_.emplace(net::now() + kUsherRetryPause, request));
         watched_.at(request.match).awaited -= request.count;
       });
 }
@@ -94,7 +95,7 @@ void Usher::file(MatchRecord record) {
   Watched& match = found->second;
   match.record = std::move(record);
   match.dismiss_at =
-      net::now() + kFarewell + 1s * std::ranges::max(match.kinds, {}, &SpectatorKind::delay_s)->delay_s;
+      net::now() + kUsherFarewell + 1s * std::ranges::max(match.kinds, {}, &SpectatorKind::delay_s)->delay_s;
 }
 
 CarrierFigures Usher::stop() {

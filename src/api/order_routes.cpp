@@ -61,13 +61,13 @@ Outcome give(const Call& call, const JsonObject& body, BackendOrder order) {
       request::Order{match, std::move(order)},
       [echo = std::move(echo), issues_ticket, entries = std::move(entries)](const reply::Applied& applied,
                                                                             const Context& context) {
-        Json json = echo;
-        json["tick"] = applied.tick.value;
+        Json reply_body = echo;
+        reply_body["tick"] = applied.tick.value;
         if (issues_ticket)
-          json["ticket"] = applied.ticket
-                               ? Json(ticket_to_text(with_entries(*applied.ticket, entries, *context.view())))
-                               : Json();
-        return json_response(200, json);
+          reply_body["ticket"] =
+              applied.ticket ? Json(ticket_to_text(with_entries(*applied.ticket, entries, *context.view())))
+                             : Json();
+        return json_response(200, reply_body);
       },
       [](const reply::Refused& refused, const Context&) { return refusal(refused); },
       [](const reply::OutcomeUnknown&, const Context&) { return outcome_unknown(); },

@@ -1,7 +1,5 @@
 #include "base/address.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <charconv>
 
@@ -40,11 +38,9 @@ Address Address::from_v4(std::array<std::uint8_t, 4> ip, std::uint16_t port) {
 
 std::string Address::to_string() const {
   std::array<char, INET6_ADDRSTRLEN> host{};
-  if (is_v4()) {
-    return fmt::format("{}:{}", inet_ntop(AF_INET, &ip[kMappedPrefix.size()], host.data(), host.size()),
-                       port);
-  }
-  return fmt::format("[{}]:{}", inet_ntop(AF_INET6, ip.data(), host.data(), host.size()), port);
+  const std::string after = std::string(":").append(std::to_string(port));
+  if (is_v4()) return inet_ntop(AF_INET, &ip[kMappedPrefix.size()], host.data(), host.size()) + after;
+  return std::string("[") + inet_ntop(AF_INET6, ip.data(), host.data(), host.size()) + "]" + after;
 }
 
 }  // namespace tw

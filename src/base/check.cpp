@@ -1,13 +1,12 @@
 #include "base/check.h"
 
-#include <fmt/format.h>
-
+#include <cstdio>
 #include <cstdlib>
 
 namespace tw {
 
 void check_failed(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "tidewater: broken invariant at {}:{}: {}\n", file, line, condition);
+  std::fprintf(stderr, "tidewater: broken invariant at %s:%d: %s\n", file, line, condition);
   std::abort();
 }
 

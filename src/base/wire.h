@@ -324,12 +324,18 @@ Bytes encode(const auto&... values) {
 
 /// Decodes a whole message: bytes left over are an error.
 template <class T>
-[[gnu::flatten]] std::optional<T> decode(ByteView bytes) {
+std::optional<T> decode(ByteView bytes) {
   std::optional<T> value(std::in_place);
   Reader reader(bytes);
   reader(*value);
   if (!reader.ok() || !reader.empty()) value.reset();
   return value;
+}
+
+/// `decode` with every call inlined, for messages that come each tick. It is many times slower to compile.
+template <class T>
+[[gnu::flatten]] std::optional<T> decode_hot(ByteView bytes) {
+  return decode<T>(bytes);
 }
 
 }  // namespace tw

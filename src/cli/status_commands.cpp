@@ -11,7 +11,7 @@
 namespace tw::cli {
 namespace {
 
-constexpr Duration kPollPeriod = 200ms;
+constexpr Duration kStatusPollPeriod = 200ms;
 /// Longer than a route usually stays away.
 constexpr Duration kRefusedMax = 30s;
 
@@ -107,7 +107,7 @@ bool shows_end_of_drain(const api::Json& status) {
 void await_exit(api::Client& client, const api::Json& first) {
   // Up to 0.4.0 a relay did not say.
   bool drained = !first.contains("drained");
-  for (Instant refused_since = kNever;; std::this_thread::sleep_for(kPollPeriod)) {
+  for (Instant refused_since = kNever;; std::this_thread::sleep_for(kStatusPollPeriod)) {
     const api::Answer status = client.status();
     const bool refused = status.code() == "refused";
     const bool replaced = status.ok() && status.body.at("run") != first.at("run");

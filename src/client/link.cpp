@@ -99,14 +99,14 @@ std::optional<down::Message> Link::take(const DownHeader& header, ByteSpan datag
   greetings_ = 0;
   spread_ = {};
 
-  std::optional<down::Message> message = decode<down::Message>(*payload);
+  std::optional<down::Message> message = decode_hot<down::Message>(*payload);
   if (const Piece* piece = message ? std::get_if<Piece>(&*message) : nullptr) {
     if (!assembler_) assembler_ = std::make_unique<Assembler>();
     if (std::exchange(pieced_message_, piece->message) != piece->message) pieces_began_ = arrived;
     spread_ = arrived - pieces_began_;
     if (begins_a_view(*piece)) pieced_view_ = piece->message;
     if (const std::optional<ByteView> whole = assembler_->add(*piece))
-      message = decode<down::Message>(*whole);
+      message = decode_hot<down::Message>(*whole);
   }
   return message;
 }

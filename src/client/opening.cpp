@@ -1,7 +1,5 @@
 #include "client/opening.h"
 
-#include <fmt/format.h>
-
 #include "client/error.h"
 
 namespace tw::client {
@@ -28,8 +26,8 @@ std::optional<std::string> fault_in(const tw_client_options* options) {
   if (transport == nullptr) return std::nullopt;
   if (transport->send == nullptr) return "the transport has no send function";
   if (transport->interface_count == 0 || transport->interface_count > TW_INTERFACES_MAX) {
-    return fmt::format("the transport has {} interfaces, and must have 1 to {}", transport->interface_count,
-                       int{TW_INTERFACES_MAX});
+    return "the transport has " + std::to_string(transport->interface_count) +
+           " interfaces, and must have 1 to " + std::to_string(TW_INTERFACES_MAX);
   }
   return std::nullopt;
 }
@@ -52,8 +50,8 @@ std::optional<Opening> prepare(const tw_client_options* options, Purpose purpose
   Opening opening{std::get<Ticket>(std::move(ticket))};
   if (const Purpose its = purpose_of(opening.ticket); its != purpose) {
     const Words& needed = kWords[static_cast<std::size_t>(purpose)];
-    return refuse(fmt::format("this is {}, and {} needs {}", kWords[static_cast<std::size_t>(its)].ticket,
-                              needed.act, needed.ticket));
+    return refuse("this is " + std::string(kWords[static_cast<std::size_t>(its)].ticket) + ", and " +
+                  std::string(needed.act) + " needs " + std::string(needed.ticket));
   }
 
   static_assert(sizeof(Secret) == TW_SEED_BYTES);

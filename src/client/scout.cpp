@@ -6,7 +6,7 @@ namespace tw::client {
 namespace {
 
 /// Longer than any round trip on Earth, since only answers to the last round count.
-constexpr Duration kRoundGap = 500ms;
+constexpr Duration kScoutRoundGap = 500ms;
 constexpr unsigned kQuickRounds = 6;
 constexpr Duration kSlowRoundGap = 2s;
 /// When a relay dies its whole crowd finds out at once, and must not greet every other in one burst.
@@ -39,7 +39,7 @@ void Scout::update(Instant now) {
   }
   seats_only_ = refusals_ >= kRefusalsBeforeSeats && rounds_ % 2 == 0 &&
                 std::ranges::any_of(positions, is_willing_seat);
-  next_round_ = now + (rounds_ < kQuickRounds || !tried_all_ ? kRoundGap : kSlowRoundGap);
+  next_round_ = now + (rounds_ < kQuickRounds || !tried_all_ ? kScoutRoundGap : kSlowRoundGap);
   hello_ = context_.hello;
   hello_->player = kScoutPlayer;
   context_.random.fill(hello_->nonce);

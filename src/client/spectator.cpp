@@ -12,9 +12,9 @@ constexpr Duration kSilenceMax = 600ms;
 /// A handshake and the first answer, from anywhere.
 constexpr Duration kOpeningMax = 1500ms;
 constexpr Duration kUselessMax = 2s;
-constexpr Duration kUnreachableAfter = 120s;
+constexpr Duration kShowUnreachableAfter = 120s;
 /// A longer time between updates was the game's pause, and no silence of the match.
-constexpr Duration kPause = 1s;
+constexpr Duration kSpectatorPause = 1s;
 constexpr Duration kUpdateGapMax = 100ms;
 /// A relay sends no further large batch until it hears of the last, so such a one is acknowledged at once.
 constexpr std::int64_t kManyEvents = 24;
@@ -33,7 +33,7 @@ Spectator::Spectator(Ticket ticket, const tw_transport& transport, const Secret&
 
 void Spectator::update(Instant now) {
   if (phase_ == TW_SPECTATOR_CLOSED) return;
-  if (const Duration pause = now - std::exchange(updated_at_, now); pause > kPause) {
+  if (const Duration pause = now - std::exchange(updated_at_, now); pause > kSpectatorPause) {
     alive_at_ += pause;
     useful_at_ += pause;
   }
@@ -41,7 +41,7 @@ void Spectator::update(Instant now) {
   useful_at_ = std::min(useful_at_, now);
   context_.network.read(now, [this](ByteSpan datagram, Instant arrived) { receive(datagram, arrived); });
   if (phase_ == TW_SPECTATOR_CLOSED) return;
-  if (now - alive_at_ > kUnreachableAfter) return close(TW_CLOSE_UNREACHABLE, now);
+  if (now - alive_at_ > kShowUnreachableAfter) return close(TW_CLOSE_UNREACHABLE, now);
 
   if (link_ && now - useful_at_ > kUselessMax) leave_relay(now);
   if (wants_relay(now)) {

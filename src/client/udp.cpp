@@ -1,5 +1,5 @@
 // The standard transport: a socket for each of the device's ways out.
-#include <fmt/format.h>
+#include <string>
 
 #include <memory>
 #include <vector>
@@ -47,8 +47,8 @@ using tw::client::Udp;
 
 int tw_udp_open(const char* const* devices, uint32_t device_count, tw_transport* transport, tw_error* error) {
   if (device_count > TW_INTERFACES_MAX) {
-    report(error,
-           fmt::format("{} devices were named, and the most is {}", device_count, int{TW_INTERFACES_MAX}));
+    report(error, std::to_string(device_count) + " devices were named, and the most is " +
+                      std::to_string(TW_INTERFACES_MAX));
     return 0;
   }
   std::vector<std::unique_ptr<Socket>> sockets;
@@ -56,9 +56,8 @@ int tw_udp_open(const char* const* devices, uint32_t device_count, tw_transport*
     const char* const device = device_count > 0 ? devices[via] : nullptr;
     std::error_code cause;
     if (sockets.emplace_back(Socket::open(device, cause))) continue;
-    report(error, device == nullptr
-                      ? fmt::format("cannot open a UDP socket: {}", cause.message())
-                      : fmt::format("cannot open a UDP socket on '{}': {}", device, cause.message()));
+    const std::string where = device == nullptr ? "" : std::string(" on '") + device + "'";
+    report(error, "cannot open a UDP socket" + where + ": " + cause.message());
     return 0;
   }
   transport->interface_count = static_cast<uint32_t>(sockets.size());

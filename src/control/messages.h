@@ -370,9 +370,7 @@ using Message =
                  Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
                  Vouch, recording::Message, Deliver, report::Obeyed, ReadLog, LogRead, Detour>;
 
-inline std::optional<Message> message_in(ByteView bytes) {
-  if (bytes.empty() || bytes[0] != kMessageVersion) return std::nullopt;
-  return decode<Message>(bytes.subspan(1));
-}
+/// Nothing if the bytes are malformed, or of another version.
+std::optional<Message> message_in(ByteView bytes);
 
 }  // namespace tw::control

@@ -1,4 +1,3 @@
-find_package(fmt REQUIRED GLOBAL)
 find_package(Threads REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 tidewater_component(game tw_crypto PkgConfig::xxhash fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})

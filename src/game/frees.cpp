@@ -68,18 +68,18 @@ HeldBlocks& held_blocks() {
   return held;
 }
 
-struct Call {
+struct FreeCall {
   ByteView state;
   bool is_under_way = false;
 };
 
-constinit thread_local Call call;
+constinit thread_local FreeCall free_call;
 
 bool is_from_elsewhere(void* block) {
   const auto address = reinterpret_cast<std::uintptr_t>(block);
   dl_find_object file{};
   return address % alignof(void*) != 0 || GameStack::own().holds(address) ||
-         address - reinterpret_cast<std::uintptr_t>(call.state.data()) < call.state.size() ||
+         address - reinterpret_cast<std::uintptr_t>(free_call.state.data()) < free_call.state.size() ||
          _dl_find_object(block, &file) == 0;
 }
 
@@ -95,19 +95,19 @@ bool may_free(void* block, void* caller) {
 /// It also stands in for a `delete` with a size, which the allocator would believe.
 template <Release release>
 void checked_free(void* block) {
-  if (block == nullptr || !call.is_under_way) return release(block);
+  if (block == nullptr || !free_call.is_under_way) return release(block);
   if (may_free(block, __builtin_return_address(0))) held_blocks().add(block, release);
 }
 
 void* checked_realloc(void* block, std::size_t size) {
-  const bool is_checked = block != nullptr && call.is_under_way;
+  const bool is_checked = block != nullptr && free_call.is_under_way;
   return !is_checked || may_free(block, __builtin_return_address(0)) ? std::realloc(block, size) : nullptr;
 }
 
 /// Failing to allocate is the one way out of a hang that is sure to run the game's destructors.
 template <void* (*allocate)(std::size_t)>
 void* checked_new(std::size_t size) {
-  if (!call.is_under_way) return allocate(size);
+  if (!free_call.is_under_way) return allocate(size);
   if (starve_call(reinterpret_cast<std::uintptr_t>(__builtin_return_address(0)))) throw std::bad_alloc();
   void* const block = allocate(size);
   note_allocation(static_cast<std::int64_t>(malloc_usable_size(block)));
@@ -138,11 +138,11 @@ Substitutes checked_allocator() {
 }
 
 CheckedFrees::CheckedFrees(ByteView state) {
-  call = {state, true};
+  free_call = {state, true};
 }
 
 CheckedFrees::~CheckedFrees() {
-  call = {};
+  free_call = {};
 }
 
 }  // namespace tw

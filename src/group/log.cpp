@@ -34,7 +34,7 @@ std::optional<LogIndex> Log::merge(const RecordRun& run) {
   LogIndex index = run.previous.index;
   for (Reader reader(run.records); !reader.empty(); ++index) {
     const auto encoded = reader.read<ByteView>();
-    const std::optional<Record> record = decode<Record>(encoded);
+    const std::optional<Record> record = decode_hot<Record>(encoded);
     if (!record) break;
     if (agrees({record->epoch, index + 1})) continue;
     if (index < last()) truncate_from(index + 1);

@@ -14,8 +14,8 @@ namespace {
 
 using Word = std::uint32_t;
 using Mask = std::uint16_t;
-constexpr std::size_t kLineBytes = 64;
-using Line = std::array<Word, kLineBytes / sizeof(Word)>;
+constexpr std::size_t kCodedLineBytes = 64;
+using Line = std::array<Word, kCodedLineBytes / sizeof(Word)>;
 
 constexpr int kCompressionLevel = 1;
 /// More than the fullest ledger takes.
@@ -24,8 +24,8 @@ constexpr std::size_t kHeaderBytesMax = 8 << 20;
 /// A state's last line may be short.
 Line load(ByteView state, std::size_t at) {
   Line line{};
-  if (at + kLineBytes <= state.size()) [[likely]] {
-    std::memcpy(line.data(), &state[at], kLineBytes);
+  if (at + kCodedLineBytes <= state.size()) [[likely]] {
+    std::memcpy(line.data(), &state[at], kCodedLineBytes);
   } else {
     std::memcpy(line.data(), &state[at], state.size() - at);
   }
@@ -33,15 +33,15 @@ Line load(ByteView state, std::size_t at) {
 }
 
 void store(const Line& line, ByteSpan state, std::size_t at) {
-  std::memcpy(&state[at], line.data(), std::min(kLineBytes, state.size() - at));
+  std::memcpy(&state[at], line.data(), std::min(kCodedLineBytes, state.size() - at));
 }
 
 /// Calls `visit` with the offset and mask of each line that differs. False if the list is malformed.
 bool for_each_line(ByteView lines, std::size_t state_bytes, const auto& visit) {
   Reader reader(lines);
-  for (std::size_t at = 0; !reader.empty(); at += kLineBytes) {
+  for (std::size_t at = 0; !reader.empty(); at += kCodedLineBytes) {
     Mask mask = 0;
-    at += reader.read<std::uint32_t>() * kLineBytes;
+    at += reader.read<std::uint32_t>() * kCodedLineBytes;
     reader(Fixed<sizeof mask>(mask));
     if (!reader.ok() || at >= state_bytes) return false;
     visit(at, mask);
@@ -88,7 +88,7 @@ ByteView StateCodec::pack(ByteView header, Bytes& base, ByteView state) {
     Writer words(plain_);
     Writer lines(lines_);
     std::uint32_t skipped = 0;
-    for (std::size_t at = 0; at < state.size(); at += kLineBytes) {
+    for (std::size_t at = 0; at < state.size(); at += kCodedLineBytes) {
       const Line now = load(state, at);
       Line change = load(base, at);
       Word any = 0;

@@ -1,2 +1,2 @@
-tidewater_component(net tw_base)
+tidewater_component(net tw_base fmt::fmt)
 add_subdirectory(xdp)

@@ -25,7 +25,7 @@ bool is_proven(ByteView datagram, const Secret& key) {
 template <class Message>
 std::optional<Message> peek(ByteView datagram, DatagramType type) {
   if (datagram.size() <= kProofBytes || datagram[0] != static_cast<std::uint8_t>(type)) return std::nullopt;
-  return decode<Message>(without_proof(datagram).subspan(1));
+  return decode_hot<Message>(without_proof(datagram).subspan(1));
 }
 
 Secret welcome_key(const Secret& player_key, const Hello& hello) {

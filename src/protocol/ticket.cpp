@@ -1,7 +1,5 @@
 #include "protocol/ticket.h"
 
-#include <fmt/format.h>
-
 namespace tw {
 namespace {
 
@@ -29,7 +27,8 @@ std::string ticket_to_text(const Ticket& ticket) {
 }
 
 std::variant<Ticket, std::string> ticket_from_text(std::string_view text) {
-  if (text.size() > kTextBytesMax) return fmt::format("the ticket is longer than {} bytes", kTextBytesMax);
+  if (text.size() > kTextBytesMax)
+    return "the ticket is longer than " + std::to_string(kTextBytesMax) + " bytes";
   const std::optional<Bytes> bytes = from_base64(text);
   if (!bytes) return "the ticket is not base64url text: it is cut short, or has quotes or other characters";
   if (bytes->size() <= kChecksumBytes) return "the ticket is empty or cut short";
@@ -39,8 +38,8 @@ std::variant<Ticket, std::string> ticket_from_text(std::string_view text) {
     return "the ticket's checksum is wrong: it was cut short or changed";
   }
   if (body[0] != kProtocolVersion) {
-    return fmt::format("the ticket is for protocol version {}, and this client speaks {}", body[0],
-                       kProtocolVersion);
+    return "the ticket is for protocol version " + std::to_string(body[0]) + ", and this client speaks " +
+           std::to_string(kProtocolVersion);
   }
   std::optional<Ticket> ticket = decode<Ticket>(body.subspan(1));
   if (!ticket) return "the ticket is malformed";

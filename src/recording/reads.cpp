@@ -5,11 +5,11 @@
 namespace tw::recording {
 namespace {
 
-constexpr Duration kDiskPatience = 250ms;
+constexpr Duration kReadPatience = 250ms;
 /// Within the time that a request may take.
 constexpr Duration kReadTimeMax = 8s;
 /// After every source has been tried.
-constexpr Duration kRoundPause = 250ms;
+constexpr Duration kReadRoundPause = 250ms;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ void Reads::on(RelayId from, const Pulled& pulled) {
     const auto good = std::ranges::find(sources, from);
     std::rotate(sources.begin(), good, good + 1);
   } else {
-    lane.ask_at = ++lane.misses % sources.size() == 0 ? host_.now() + kRoundPause : kLongAgo;
+    lane.ask_at = ++lane.misses % sources.size() == 0 ? host_.now() + kReadRoundPause : kLongAgo;
   }
   advance(entry);
 }
@@ -79,7 +79,7 @@ void Reads::pull(Open::iterator entry, Lane& lane) {
   lane.question = host_.new_question();
   // Longer after each round, or a disk that is slow but sound would never be waited for.
   const auto rounds = static_cast<int>(1 + lane.misses / cursor.sources.size());
-  lane.ask_at = host_.now() + host_.patience_with(lane.source) + rounds * kDiskPatience;
+  lane.ask_at = host_.now() + host_.patience_with(lane.source) + rounds * kReadPatience;
   pulls_.emplace(*lane.question, entry->first);
   host_.send(lane.source, {Task{Pull{*lane.question, cursor.match, lane.wanted.first}}});
 }

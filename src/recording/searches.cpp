@@ -7,7 +7,7 @@ namespace {
 
 using Why = Missing::Why;
 
-constexpr Duration kRepeatPeriod = 200ms;
+constexpr Duration kSearchRepeatPeriod = 200ms;
 /// For the homes, and again for the whole mesh. It outlasts a standby's wait with the last piece.
 constexpr Duration kSearchTimeMax = 3s;
 /// Counted in relays asked.
@@ -104,7 +104,7 @@ void Searches::judge(Open::iterator entry) {
   const std::vector<RelayId> asked = asked_in(search);
   if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || sum.growing)) {
     if (now < search.ask_at) return;
-    search.ask_at = now + kRepeatPeriod;
+    search.ask_at = now + kSearchRepeatPeriod;
     for (const RelayId relay : asked) {
       if (!search.wide || is_awaited(relay)) host_.send(relay, {Task{Seek{entry->first, search.match}}});
     }

@@ -3,7 +3,7 @@
 namespace tw::recording {
 namespace {
 
-constexpr Duration kRepeatPeriod = 500ms;
+constexpr Duration kSweepRepeatPeriod = 500ms;
 /// After this a draining relay makes do with those that have answered, if one of them will take a copy.
 constexpr Duration kPromptAnswer = 3s;
 constexpr Duration kCheckTimeMax = 10s;
@@ -124,7 +124,7 @@ std::optional<std::vector<RelayId>> Sweep::keepers_of(const MatchId& match) cons
 void Sweep::on(const Listed& listed) {
   if (listed.question != question_) return;
   question_ = 0;
-  ask_at_ = host_.now() + kRepeatPeriod;
+  ask_at_ = host_.now() + kSweepRepeatPeriod;
   if (!listed.readable) return;
   own_disk_asked_at_ = kNever;
   next_page_ = listed.matches.empty() ? std::nullopt : std::optional(listed.next);
@@ -165,7 +165,7 @@ void Sweep::ask_about_checks() {
     for (const RelayId relay : silent) seek(relay, question, check.match);
     return false;
   });
-  ask_at_ = checks_.empty() ? kLongAgo : host_.now() + kRepeatPeriod;
+  ask_at_ = checks_.empty() ? kLongAgo : host_.now() + kSweepRepeatPeriod;
 }
 
 void Sweep::on(RelayId from, const Holdings& holdings) {

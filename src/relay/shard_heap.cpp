@@ -28,7 +28,7 @@ constexpr std::size_t kSmallPageBytes = 4096;
 constexpr double kBusyForHugePages = 0.45;
 /// Small pages are touched so many bytes at a time, with a pause for whoever else wants the core.
 constexpr std::size_t kPieceBytes = 64 << 10;
-constexpr Duration kPause = 100us;
+constexpr Duration kHeapPause = 100us;
 /// How soon to try again when the kernel has no memory to give.
 constexpr Duration kRetryPeriod = 10s;
 
@@ -53,7 +53,7 @@ void* fault_in_chunk(unsigned node, bool huge) {
   syscall(SYS_mbind, chunk, kChunkBytes, MPOL_PREFERRED, &nodes, 64 + 1, 0);
   for (std::size_t offset = 0; offset < kChunkBytes; offset += kSmallPageBytes) {
     static_cast<volatile char*>(chunk)[offset] = 0;
-    if (!huge && offset % kPieceBytes == 0) net::sleep_until(net::now() + kPause);
+    if (!huge && offset % kPieceBytes == 0) net::sleep_until(net::now() + kHeapPause);
   }
   return chunk;
 }

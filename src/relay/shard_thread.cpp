@@ -15,7 +15,7 @@ constexpr std::size_t kOrdersPerTurn = 32;
 /// And no further one after this long, since a game's `init` may take 50 ms.
 constexpr Duration kOrdersTimeMax = 3ms;
 /// Bounds how long an order, or the end of the process, waits for a shard with nothing to do.
-constexpr Duration kSleepMax = 50ms;
+constexpr Duration kShardSleepMax = 50ms;
 constexpr Duration kCountersPeriod = 1s;
 /// Datagrams received: forty matches' worth. With fewer, a millisecond matters more than the work it saves.
 constexpr std::uint64_t kThrongedPerPeriod = 24'000;
@@ -98,7 +98,7 @@ void ShardThread::run(Shard& shard, const std::stop_token& stop) {
       if (rested > finished) net::sleep_until(rested);
       continue;
     }
-    const Instant wake = std::min(next, finished + kSleepMax);
+    const Instant wake = std::min(next, finished + kShardSleepMax);
     net::sleep_until(std::max(wake, rested));
     // Waiting for a core after the timer fired is not spare time: no match could have used it.
     slept = wake - finished;

@@ -5,7 +5,7 @@
 namespace tw {
 namespace {
 
-constexpr Duration kUnprovenMax = 3s;
+constexpr Duration kUnprovenTimeMax = 3s;
 constexpr Duration kChallengePeriod = 30ms;
 constexpr std::size_t kSweptPerCall = 4;
 
@@ -168,7 +168,7 @@ Link* Links::next_idle(Instant heard_until) {
   for (std::size_t looked = 0; looked < std::min(kSweptPerCall, slots_.size()); ++looked) {
     swept_ = (swept_ + 1) % slots_.size();
     Link* const link = slots_[swept_].link.get();
-    if (link != nullptr && heard_until - link->heard > (link->proven ? kLinkIdleMax : kUnprovenMax))
+    if (link != nullptr && heard_until - link->heard > (link->proven ? kLinkIdleMax : kUnprovenTimeMax))
       return link;
   }
   return nullptr;

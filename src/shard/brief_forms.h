@@ -52,7 +52,7 @@ inline ByteView encode_to_seat(Encoder& encoder, SeatToken to, const seat::Messa
 
 /// Any message, in either form. Nothing if it is malformed.
 inline std::optional<Message> decode_message(ByteView bytes) {
-  if (bytes.empty() || bytes[0] < brief::kAppend) return decode<Message>(bytes);
+  if (bytes.empty() || bytes[0] < brief::kAppend) return decode_hot<Message>(bytes);
   Reader reader(bytes);
   const auto first = reader.read<std::uint8_t>();
   const auto second = reader.read<std::uint8_t>();
@@ -66,9 +66,9 @@ inline std::optional<Message> decode_message(ByteView bytes) {
     const std::int32_t committed = brief::kCommittedMin + (second >> brief::kTagBits);
     return ToSeat{to, seat::Append{{epoch, tag}, committed, {{epoch, index}, reader.rest()}}};
   }
-  const auto condition = decode<seat::Condition>(reader.rest());
-  if (!condition || second != tag) return std::nullopt;
-  return ToSeat{to, seat::Ack{.epoch = epoch, .tag = tag, .index = index, .condition = *condition}};
+  const auto condition = reader.read<seat::Condition>();
+  if (!reader.ok() || !reader.empty() || second != tag) return std::nullopt;
+  return ToSeat{to, seat::Ack{.epoch = epoch, .tag = tag, .index = index, .condition = condition}};
 }
 
 }  // namespace tw::between

@@ -176,7 +176,7 @@ void Ingress::open_up(ByteSpan datagram, const Address& from, Instant arrival) {
   const auto lost = static_cast<std::int32_t>(
       std::clamp<std::int64_t>(header->number - static_cast<std::int64_t>(link->opener.end()), -1, 1 << 16));
   const std::optional<ByteView> payload = link->opener.open(header->number, datagram, UpHeader::kBytes);
-  const std::optional<up::Message> message = payload ? decode<up::Message>(*payload) : std::nullopt;
+  const std::optional<up::Message> message = payload ? decode_hot<up::Message>(*payload) : std::nullopt;
   if (!message) return void(++counters.bad_datagrams);
   if (!link->datagrams.take(kLinkRate, arrival)) return void(++counters.throttled_datagrams);
   ++counters.player_datagrams_in;
@@ -236,7 +236,7 @@ void Ingress::receive_relayed(Peer via, RelayId go_between, const between::Up& u
 
 void Ingress::receive_unproven(const between::Up& up, Instant arrival) {
   LocalMatch* const local = matches_.find(up.match);
-  const std::optional<up::Message> message = decode<up::Message>(up.message);
+  const std::optional<up::Message> message = decode_hot<up::Message>(up.message);
   const auto* const inputs = message ? std::get_if<up::Inputs>(&*message) : nullptr;
   if (local == nullptr || !local->seat || inputs == nullptr) return;
   empty_inbox(*local);
@@ -247,7 +247,7 @@ void Ingress::receive_unproven(const between::Up& up, Instant arrival) {
 }
 
 void Ingress::take_relayed(LocalMatch& local, const Origin& origin, ByteView bytes) {
-  const std::optional<up::Message> message = decode<up::Message>(bytes);
+  const std::optional<up::Message> message = decode_hot<up::Message>(bytes);
   if (!message) return void(++context_.counters.bad_datagrams);
   const auto* const where = std::get_if<up::Where>(&*message);
   if (where == nullptr) return take(local, origin, *message);

@@ -428,7 +428,7 @@ bool Trunks::unpack(Inbound* channel, ByteView payload) {
       delivered_.push_back(message);
       continue;
     }
-    const std::optional<Piece> piece = decode<Piece>(reader.rest());
+    const std::optional<Piece> piece = decode_hot<Piece>(reader.rest());
     if (!piece) return false;
     if (channel == nullptr) break;
     if (const std::optional<ByteView> whole = channel->assembler.add(*piece)) delivered_.push_back(*whole);

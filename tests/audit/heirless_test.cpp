@@ -16,7 +16,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Kind = Outage::Kind;
 
-constexpr uint8_t kAuthority = 1;
+constexpr uint8_t kHeirless = 1;
 constexpr uint8_t kStandby = 2;
 constexpr uint32_t kLastTick = 120;  // Before the fault.
 constexpr Time kStruck = 2s;
@@ -32,7 +32,7 @@ class Heirless : public testing::Test {
                         {{"relay", "relay-a"}, {"site", "site-a"}}};
     match_.creation = {.status = 201, .body = json{{"seats", seats}, {"game", "tracer"}}.dump()};
     match_.connections = {{.joined = 0s, .stopped = kStruck}};
-    for (uint32_t tick = 1; tick <= kLastTick; ++tick) show(kStruck * tick / kLastTick, 1, kAuthority);
+    for (uint32_t tick = 1; tick <= kLastTick; ++tick) show(kStruck * tick / kLastTick, 1, kHeirless);
   }
 
   Connection& player() { return match_.connections.front(); }
@@ -51,7 +51,7 @@ class Heirless : public testing::Test {
         {.began = at, .ended = at + 20s, .faults = 1, .outages = {{kind, relay, {at, at + length}}}}};
   }
 
-  void resume_after(Time wait, uint8_t authority = kAuthority) { show(kStruck + wait, 2, authority); }
+  void resume_after(Time wait, uint8_t authority = kHeirless) { show(kStruck + wait, 2, authority); }
 
   void end_after(Time wait) {
     json players = json::array();
@@ -86,7 +86,7 @@ class Heirless : public testing::Test {
 TEST_F(Heirless, PlayMayWaitForAnAuthorityThatIsPausedOrCutOff) {
   resume_after(3400ms);
   for (const Kind kind : {Kind::kPause, Kind::kCut}) {
-    strike(kind, kAuthority, 2400ms);
+    strike(kind, kHeirless, 2400ms);
     EXPECT_THAT(broken(), IsEmpty());
     EXPECT_EQ(report_.counted[kExcused], 1U);
     EXPECT_FALSE(report_.counted.contains("waits of over a second that a stall explains"));
@@ -94,28 +94,28 @@ TEST_F(Heirless, PlayMayWaitForAnAuthorityThatIsPausedOrCutOff) {
 }
 
 TEST_F(Heirless, SuchAWaitMissesTheSecondAllTheSame) {
-  strike(Kind::kPause, kAuthority, 2400ms);
+  strike(Kind::kPause, kHeirless, 2400ms);
   resume_after(2500ms);
   const std::vector<std::string> checks = broken();
   KNOWN_BUG("W6") EXPECT_THAT(checks, ElementsAre(kSecond));
 }
 
 TEST_F(Heirless, TheSecondCountsFromTheUndoingOfTheFault) {
-  strike(Kind::kPause, kAuthority, 2400ms);
+  strike(Kind::kPause, kHeirless, 2400ms);
   resume_after(3401ms);
   EXPECT_THAT(broken(), ElementsAre(kSecond));
 }
 
 TEST_F(Heirless, ASoundGameHasNoSuchExcuse) {
   match_.flaw = Flaw::kNone;
-  strike(Kind::kPause, kAuthority, 2s);
+  strike(Kind::kPause, kHeirless, 2s);
   resume_after(2s);
   EXPECT_THAT(broken(), ElementsAre(kSecond));
 }
 
 TEST_F(Heirless, AFaultBeforeTheFlawIsNoExcuse) {
   match_.flaw_tick = kLastTick + 1;
-  strike(Kind::kPause, kAuthority, 2s);
+  strike(Kind::kPause, kHeirless, 2s);
   resume_after(2100ms);
   EXPECT_THAT(broken(), ElementsAre(kSecond));
 }
@@ -127,7 +127,7 @@ TEST_F(Heirless, AFaultOfAnotherRelayIsNoExcuse) {
 }
 
 TEST_F(Heirless, ADrainIsNoExcuse) {
-  strike(Kind::kDrain, kAuthority);
+  strike(Kind::kDrain, kHeirless);
   end_after(10s);
   EXPECT_THAT(broken(), ElementsAre(kSecond, "end-reason-is-true"));
 }
@@ -139,13 +139,13 @@ TEST_F(Heirless, AFaultThatLetsTheAuthorityLeadIsNoExcuse) {
 }
 
 TEST_F(Heirless, AFaultAfterTheSecondHasPassedIsNoExcuse) {
-  strike(Kind::kPause, kAuthority, 1s, kStruck + 1001ms);
+  strike(Kind::kPause, kHeirless, 1s, kStruck + 1001ms);
   resume_after(2100ms);
   EXPECT_THAT(broken(), ElementsAre(kSecond));
 }
 
 TEST_F(Heirless, AnHeirThatTakesOverIsHeldToTheSecond) {
-  strike(Kind::kKill, kAuthority);
+  strike(Kind::kKill, kHeirless);
   resume_after(1001ms, kStandby);
   EXPECT_THAT(broken(), ElementsAre(kSecond));
 }
@@ -153,7 +153,7 @@ TEST_F(Heirless, AnHeirThatTakesOverIsHeldToTheSecond) {
 TEST_F(Heirless, TheMatchEndsWithinFourSecondsAndWaitsThreeUnlessItsAuthorityWasKilled) {
   for (const auto& [kind, length] :
        {std::pair(Kind::kKill, kNever), {Kind::kPause, 6s}, {Kind::kCut, 3100ms}}) {
-    strike(kind, kAuthority, length);
+    strike(kind, kHeirless, length);
     end_after(2999ms);
     EXPECT_EQ(broken(), kind == Kind::kKill ? std::vector<std::string>{}
                                             : std::vector<std::string>{"end-reason-is-true"});
@@ -168,7 +168,7 @@ TEST_F(Heirless, TheMatchEndsWithinFourSecondsAndWaitsThreeUnlessItsAuthorityWas
 }
 
 TEST_F(Heirless, APlayerWhoWaitsIsToldOfTheEndWithinTheFourSeconds) {
-  strike(Kind::kKill, kAuthority);
+  strike(Kind::kKill, kHeirless);
   end_after(4002ms);
   match_.answers.erase(match_.answers.begin());
   EXPECT_THAT(broken(), ElementsAre("heirless-match-ends"));
@@ -177,7 +177,7 @@ TEST_F(Heirless, APlayerWhoWaitsIsToldOfTheEndWithinTheFourSeconds) {
 }
 
 TEST_F(Heirless, AMatchThatLostItsMajorityEarlierIsOwedNoResult) {
-  strike(Kind::kKill, kAuthority, kNever, kStruck + 45s);
+  strike(Kind::kKill, kHeirless, kNever, kStruck + 45s);
   const Episode both{.began = kStruck,
                      .ended = kStruck + 2s,
                      .faults = 2,
@@ -191,18 +191,18 @@ TEST_F(Heirless, AMatchThatLostItsMajorityEarlierIsOwedNoResult) {
 
   // It played on, so it had kept its majority.
   record_.episodes.back() = both;
-  show(both.ended + 1ms, 1, kAuthority);
+  show(both.ended + 1ms, 1, kHeirless);
   EXPECT_THAT(broken(), ElementsAre("heirless-match-ends"));
 }
 
 TEST_F(Heirless, PlayDoesNotGoOnAfterTheMatchWasDueToEnd) {
-  strike(Kind::kPause, kAuthority, 5s);
+  strike(Kind::kPause, kHeirless, 5s);
   resume_after(5100ms);
   EXPECT_THAT(broken(), ElementsAre("heirless-match-ends", kSecond));
 }
 
 TEST_F(Heirless, TheMatchDoesNotEndIfItsAuthorityIsBackInTime) {
-  strike(Kind::kPause, kAuthority, 2900ms);
+  strike(Kind::kPause, kHeirless, 2900ms);
   end_after(3500ms);
   EXPECT_THAT(broken(), ElementsAre("end-reason-is-true"));
 }
@@ -214,15 +214,15 @@ TEST_F(Heirless, TheMatchDoesNotEndForAFaultOfAnotherRelay) {
 }
 
 TEST_F(Heirless, ADrainNeverEndsTheMatch) {
-  strike(Kind::kDrain, kAuthority);
-  for (Time wait = 500ms; wait < 10s; wait += 500ms) show(kStruck + wait, 1, kAuthority);
+  strike(Kind::kDrain, kHeirless);
+  for (Time wait = 500ms; wait < 10s; wait += 500ms) show(kStruck + wait, 1, kHeirless);
   end_after(10s);
   EXPECT_THAT(broken(), ElementsAre("end-reason-is-true"));
 }
 
 TEST_F(Heirless, ASpectatorIsOwedTheResultButNoStateFromTheFlawOn) {
-  for (Time wait = 500ms; wait < 20s; wait += 500ms) show(kStruck + wait, 1, kAuthority);
-  strike(Kind::kKill, kAuthority, kNever, kStruck + 20s);
+  for (Time wait = 500ms; wait < 20s; wait += 500ms) show(kStruck + wait, 1, kHeirless);
+  strike(Kind::kKill, kHeirless, kNever, kStruck + 20s);
   record_.episodes.front().ended = kStruck + 21s;
   end_after(23500ms);
   match_.spectators = {{.player = kSpectator, .stopped = kStruck + 38500ms}};

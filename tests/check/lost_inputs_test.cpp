@@ -44,7 +44,7 @@ ViewHash view(std::uint32_t tick, bool held) {
   return hash_view({reinterpret_cast<const std::uint8_t*>(&button), sizeof button});
 }
 
-Instant due(std::uint32_t tick) {
+Instant due_at(std::uint32_t tick) {
   return Instant{1s + Duration{1s} * tick / 60};
 }
 
@@ -53,16 +53,16 @@ Instant due(std::uint32_t tick) {
 std::vector<Violation> violations_if_next_is(bool held, std::uint32_t stamp, Epoch refused_by) {
   MatchHistory match{.setup = {.players = {1, GameSetup::Player{}}}};
   Diary& diary = match.diaries.emplace_back(0);
-  diary.write(due(0), Joined{});
-  diary.write(due(1), Announced{{0}, {1}, MatchEvent::Kind::kJoined, 0});
-  diary.write(due(19), Submitted{{0}, {{20}, IfLate::kRefuse, {1, {1}}}});
-  diary.write(due(20), Submitted{{1}, {{stamp}, IfLate::kRefuse, {1, {static_cast<std::uint8_t>(held)}}}});
-  diary.write(due(21), Provisional{{1}, {21}, view(21, true)});
-  diary.write(due(21), Judged{{0}, {Fate::kApplied, 0}});
-  diary.write(due(23), Provisional{{1}, {23}, view(23, false)});
-  diary.write(due(50), Provisional{refused_by, {50}, view(50, true)});
-  diary.write(due(50), Confirmed{{40}, view(40, true)});
-  diary.write(due(50), Judged{{1}, {Fate::kTooLate, 20}});
+  diary.write(due_at(0), Joined{});
+  diary.write(due_at(1), Announced{{0}, {1}, MatchEvent::Kind::kJoined, 0});
+  diary.write(due_at(19), Submitted{{0}, {{20}, IfLate::kRefuse, {1, {1}}}});
+  diary.write(due_at(20), Submitted{{1}, {{stamp}, IfLate::kRefuse, {1, {static_cast<std::uint8_t>(held)}}}});
+  diary.write(due_at(21), Provisional{{1}, {21}, view(21, true)});
+  diary.write(due_at(21), Judged{{0}, {Fate::kApplied, 0}});
+  diary.write(due_at(23), Provisional{{1}, {23}, view(23, false)});
+  diary.write(due_at(50), Provisional{refused_by, {50}, view(50, true)});
+  diary.write(due_at(50), Confirmed{{40}, view(40, true)});
+  diary.write(due_at(50), Judged{{1}, {Fate::kTooLate, 20}});
   return check_match(match, button_game()).violations;
 }
 

@@ -13,10 +13,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr std::uint32_t kLastTick = 400;
+constexpr std::uint32_t kFinalTick = 400;
 constexpr std::uint32_t kRefusedTick = 100;
 
-Instant due(std::uint32_t tick) {
+Instant due_time(std::uint32_t tick) {
   return Instant{1s + Duration{1s} * tick / 60};
 }
 
@@ -37,29 +37,29 @@ class Strictness : public testing::Test {
  protected:
   void play(PlayerIndex player, const Lot& lot) {
     Diary& diary = match_.diaries.emplace_back(player);
-    diary.write(due(0), Joined{});
-    if (lot.untimed) diary.write(due(0), Untimed{});
+    diary.write(due_time(0), Joined{});
+    if (lot.untimed) diary.write(due_time(0), Untimed{});
     InputSeq judged;
-    for (std::uint32_t now = 1; now <= kLastTick; ++now) {
+    for (std::uint32_t now = 1; now <= kFinalTick; ++now) {
       const InputSeq seq{now - 1};
-      diary.write(due(now), Submitted{seq, {{now}}});
+      diary.write(due_time(now), Submitted{seq, {{now}}});
       if (now == lot.refused_tick && lot.refused_after && !lot.untimed && !lot.limited)
-        diary.write(due(now) + *lot.refused_after, Delivered{seq});
-      if (now == lot.refused_tick + 60 && lot.limited) diary.write(due(now), Delivered{seq});
+        diary.write(due_time(now) + *lot.refused_after, Delivered{seq});
+      if (now == lot.refused_tick + 60 && lot.limited) diary.write(due_time(now), Delivered{seq});
       const auto is_silent = [&](const auto& span) { return span.first < now && now < span.second; };
       if (std::ranges::any_of(lot.silences, is_silent)) continue;
-      diary.write(due(now) + lot.held, Provisional{{1}, {now}});
+      diary.write(due_time(now) + lot.held, Provisional{{1}, {now}});
       if (now <= lot.ticks_to_confirm) continue;
-      diary.write(due(now) + lot.held, Confirmed{{now - lot.ticks_to_confirm}});
+      diary.write(due_time(now) + lot.held, Confirmed{{now - lot.ticks_to_confirm}});
       for (; judged.value < now - lot.ticks_to_confirm; ++judged) {
         const bool refused = lot.refused_after && judged.value + 1 == lot.refused_tick;
-        diary.write(due(now) + lot.held,
+        diary.write(due_time(now) + lot.held,
                     Judged{judged, refused ? Verdict{Fate::kTooLate, 10} : Verdict{Fate::kApplied}});
       }
     }
     if (lot.closes_after) {
-      diary.write(due(kLastTick) + *lot.closes_after,
-                  down::Closed::saved(EndReason::kGameFault, Tick{kLastTick - lot.ticks_to_confirm}, "{}"));
+      diary.write(due_time(kFinalTick) + *lot.closes_after,
+                  down::Closed::saved(EndReason::kGameFault, Tick{kFinalTick - lot.ticks_to_confirm}, "{}"));
     }
   }
 
@@ -83,7 +83,9 @@ class Strictness : public testing::Test {
     return all;
   }
 
-  void fail_authority_at(std::uint32_t tick) { match_.troubles = {{due(tick), due(tick) + 2s, true}}; }
+  void fail_authority_at(std::uint32_t tick) {
+    match_.troubles = {{due_time(tick), due_time(tick) + 2s, true}};
+  }
 
   std::shared_ptr<const Game> game_ = sim::make_witness_game({});
   MatchHistory match_{.setup = {7, sim::witness_setup({}), {2, GameSetup::Player{}}}};
@@ -113,14 +115,14 @@ TEST_F(Strictness, OneServedPlayerDoesNotMeetTheSecondForAnother) {
   EXPECT_THAT(complaints({.silences = {{200, 259}}}), IsEmpty());
   EXPECT_THAT(complaints({.silences = {{200, 261}}}),
               ElementsAre(HasSubstr("player 1 got no confirmed tick for 1016 ms")));
-  EXPECT_THAT(complaints({.silences = {{200, kLastTick + 1}}}),
+  EXPECT_THAT(complaints({.silences = {{200, kFinalTick + 1}}}),
               ElementsAre(HasSubstr("player 1 got no confirmed tick again")));
 }
 
 TEST_F(Strictness, NoTickIsOwedAfterTheFinalOne) {
-  fail_authority_at(kLastTick - 10);
+  fail_authority_at(kFinalTick - 10);
   EXPECT_THAT(complaints({.closes_after = 2s}), IsEmpty());
-  EXPECT_THAT(complaints({.silences = {{kLastTick - 10, kLastTick + 1}}, .closes_after = 2s}),
+  EXPECT_THAT(complaints({.silences = {{kFinalTick - 10, kFinalTick + 1}}, .closes_after = 2s}),
               ElementsAre(HasSubstr("player 1 got no confirmed tick")));
 }
 
@@ -130,13 +132,13 @@ TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
     match_.diaries.clear();
     play(0, {});
     Diary& diary = match_.diaries.back();
-    const Instant last_frame = due(kLastTick);
-    const InputSeq seq{kLastTick - 2};
+    const Instant last_frame = due_time(kFinalTick);
+    const InputSeq seq{kFinalTick - 2};
     diary.write(last_frame, Delivered{seq});
-    diary.write(last_frame + state_after, Confirmed{{kLastTick}});
+    diary.write(last_frame + state_after, Confirmed{{kFinalTick}});
     diary.write(last_frame + 200ms, Judged{seq, {Fate::kTooLate, 10}});
-    if (frame_after) diary.write(last_frame + *frame_after, Provisional{{2}, {kLastTick}});
-    diary.write(last_frame + 300ms, down::Closed::saved(reason, Tick{kLastTick}, "{}"));
+    if (frame_after) diary.write(last_frame + *frame_after, Provisional{{2}, {kFinalTick}});
+    diary.write(last_frame + 300ms, down::Closed::saved(reason, Tick{kFinalTick}, "{}"));
     return complaints();
   };
   for (const EndReason reason : {EndReason::kGameFault, EndReason::kFinished}) {
@@ -153,7 +155,7 @@ TEST_F(Strictness, OnlyVerdictsThatCameWithALoneFinalStateBelongToNoFrame) {
 }
 
 TEST_F(Strictness, ARefusalThatComesBackInsideTheWindowIsWrongWheneverItsInputArrived) {
-  match_.troubles = {{due(0), due(kLastTick)}};
+  match_.troubles = {{due_time(0), due_time(kFinalTick)}};
   EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 8, .untimed = true}),
               ElementsAre(HasSubstr("seq 99 was called late")));
   EXPECT_THAT(complaints({.refused_after = 0ms, .ticks_to_confirm = 9, .untimed = true}), IsEmpty());

@@ -10,7 +10,8 @@ namespace {
 
 TEST(Slips, NoComplaintQuotesAToken) {
   const std::string token = "hT3xq9LmZ0vB7cKe2RwY5nUa8sDf1GjP";
-  const auto discreet = testing::ThrowsMessage<std::runtime_error>(testing::Not(testing::HasSubstr(token)));
+  const auto discreet =
+      ::testing::ThrowsMessage<std::runtime_error>(::testing::Not(::testing::HasSubstr(token)));
   EXPECT_THAT([&] { match_id(token); }, discreet);
   EXPECT_THAT([&] { relay_named({.relays = {{.name = "oslo-1"}}}, token, "mesh.toml"); }, discreet);
   EXPECT_THAT([&] { load_games({.games = {{.path = "/" + token}}}); }, discreet);

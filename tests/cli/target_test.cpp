@@ -12,7 +12,7 @@ struct Behaviour {
 constexpr Behaviour kPaused{Duration::max()};
 
 /// Relays that take a set time to answer, and a count of the time that a command would wait for them.
-class ChoosingARelay : public testing::Test {
+class ChoosingARelay : public ::testing::Test {
  protected:
   std::string choose(const std::vector<Behaviour>& behaviours) {
     MeshFile file;
@@ -42,8 +42,8 @@ TEST_F(ChoosingARelay, ASlowOneIsBetterThanOneThatDrains) {
 TEST_F(ChoosingARelay, OneThatDrainsIsBetterThanNone) {
   EXPECT_EQ(choose({kPaused, {.draining = true}}), "1");
   const auto among_the_silent = [&] { choose({kPaused, kPaused}); };
-  EXPECT_THAT(among_the_silent, testing::ThrowsMessage<std::runtime_error>(
-                                    testing::StrEq("no relay of mesh.toml answered. it is silent")));
+  EXPECT_THAT(among_the_silent, ::testing::ThrowsMessage<std::runtime_error>(
+                                    ::testing::StrEq("no relay of mesh.toml answered. it is silent")));
 }
 
 }  // namespace

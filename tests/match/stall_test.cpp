@@ -7,7 +7,7 @@
 namespace tw {
 namespace {
 
-constexpr std::int64_t kWindow = window_ticks(60);
+constexpr std::int64_t kWindowTicks = window_ticks(60);
 
 /// A full roster that joined for tick 1, and a standby that replays every record.
 class Table {
@@ -53,7 +53,7 @@ TEST(Stall, HoldsFewLargeStatesAndThenMakesUpItsTicks) {
   const Tick confirmed = table.referee->gate().committed().sealed;
   const Tick end = Table::kStart + 300;
   for (Tick tick = Table::kStart + 1; tick <= end; ++tick) table.write(table.clock.due(tick));
-  EXPECT_LE(table.head() - confirmed, 3 * (kWindow + 1));
+  EXPECT_LE(table.head() - confirmed, 3 * (kWindowTicks + 1));
 
   for (int round = 0; round < 3; ++round) table.commit(table.clock.due(end));
   EXPECT_EQ(table.head(), Table::kStart + 52);
@@ -66,7 +66,7 @@ TEST(Stall, ASuccessorThatCannotCommitHoldsFewLargeStatesToo) {
   table.referee.emplace(table.game, table.standby, Referee::Succession::kTakeover, table.clock,
                         table.clock.due(Tick{60}));
   for (Tick tick{60}; tick < Tick{300}; ++tick) table.write(table.clock.due(tick));
-  EXPECT_LE(table.head() - inherited, 3 * (kWindow + 1));
+  EXPECT_LE(table.head() - inherited, 3 * (kWindowTicks + 1));
 }
 
 TEST(Stall, TheMatchGoesOnWhereItStopped) {

@@ -14,7 +14,7 @@ void cut_third_site(World& world, bool cut) {
   for (const Node relay : {Node{0}, Node{1}}) cut_apart(world, 2, relay, cut);
 }
 
-Layout three_sites() {
+Layout three_small_sites() {
   Layout layout = region();
   layout.sites.resize(3);
   return layout;
@@ -60,7 +60,7 @@ TEST(APairOfSeats, IsNotHandedInADrainToAStandbyThatHasJustDied) {
 
 TEST(APairOfSeats, IsHandedOverInADrain) {
   for (const bool diverges : {false, true}) {
-    Pair pair(three_sites());
+    Pair pair(three_small_sites());
     if (diverges) fault::diverge(pair);
     pair.run_for(2s);
     pair.machines[0]->drain();
@@ -72,7 +72,7 @@ TEST(APairOfSeats, IsHandedOverInADrain) {
 
 /// A pair under the auditor and the checker.
 struct AuditedPair : Story {
-  AuditedPair() : Story(three_sites()) {
+  AuditedPair() : Story(three_small_sites()) {
     run_for(2s);
     cut_third_site(*this, true);
     run_for(2s);
@@ -145,7 +145,7 @@ TEST(APairOfSeats, IsNotResumedByAStandbyThatMissedAThirdSeatWhichHasDiedToo) {
 
 TEST(APairOfSeats, OutlivesTheCrashOfAnAuthorityThatHasJustHandedOff) {
   const auto wait_ms = [](Duration after) {
-    Pair pair(three_sites());
+    Pair pair(three_small_sites());
     bool has_left_office = false;
     pair.on_report = [&](Node /*relay*/, const Report& report) {
       const auto* const activity = std::get_if<report::Activity>(&report);

@@ -34,15 +34,15 @@ TEST(Recovery, PlayersBehindOneEntryDoNotLoseTheirFramesTogether) {
 
 // The match moves meanwhile, so what was known of the way through that entry no longer counts.
 TEST(Recovery, APlayerReturnsToItsNearestEntry) {
-  constexpr Node kNearEntry = 1;
+  constexpr Node kNearestEntry = 1;
   Story story({.sites = {{{0, 0}, 2, 1, 1}, {{100, 0}, 2, 1, 1}, {{0, 10}}, {{8, 8}}}});
   MatchPlan plan = wired(1);
   plan.entries = {"a"};
   Fixture& match = story.play(plan);
-  fault::crash(story, kNearEntry, 3s);
+  fault::crash(story, kNearestEntry, 3s);
   fault::crash(story, match.authority(), kForGood);
   story.run_for(10s);
-  EXPECT_EQ(node_of(static_cast<RelayId>(match.players[0]->stats().via_relay)), kNearEntry);
+  EXPECT_EQ(node_of(static_cast<RelayId>(match.players[0]->stats().via_relay)), kNearestEntry);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ constexpr std::uint64_t kBulkResults = 1000;
 constexpr int kTriesMax = 8;
 
 constexpr Duration kSchedulingPeriod = 100ms;
-constexpr Duration kRetryPeriod = 2s;
+constexpr Duration kRepairRetryPeriod = 2s;
 /// Routine passes make up for lost writes. Those are with the fellow homes of our slots, which are about 80
 /// among 1,000 relays. The rest hold only what a seat could not save, and take their turns more slowly.
 constexpr Duration kRoutinePeriodMin = 10s;
@@ -161,7 +161,7 @@ void Repair::beat() {
 }
 
 void Repair::say_if_caught_up() {
-  review_at_ = context_.now + kRetryPeriod;
+  review_at_ = context_.now + kRepairRetryPeriod;
   said_caught_up_ = is_caught_up();
   if (said_caught_up_) context_.host.log(ControlHost::Severity::kInfo, "store_caught_up");
 }
@@ -397,7 +397,7 @@ void Repair::end_pass(RelayId peer, bool complete) {
     context_.send(peer, Absorbed{context_.homes.layout(), {page.begin(), page.end()}});
     left = left.subspan(page.size());
   }
-  const Duration wait = complete ? routine_period(peer) : kRetryPeriod;
+  const Duration wait = complete ? routine_period(peer) : kRepairRetryPeriod;
   schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
   if (complete && behind_.erase(peer) != 0) count_stragglers();
   if (complete && !context_.custody.compared(peer, pass.stint)) hurry(peer);

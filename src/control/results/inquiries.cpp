@@ -8,7 +8,7 @@
 namespace tw::control {
 namespace {
 
-constexpr Duration kRepeatPeriod = 200ms;
+constexpr Duration kInquiryRepeatPeriod = 200ms;
 /// For a home that answers probes but not questions: its disk may be slow.
 constexpr Duration kWaitForEveryHome = 1s;
 /// Seats that have only just come back in touch may be about to elect an authority.
@@ -97,7 +97,7 @@ void Inquiries::mesh_changed() {
 
 void Inquiries::ask(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
-  inquiry.ask_at = context_.now + kRepeatPeriod;
+  inquiry.ask_at = context_.now + kInquiryRepeatPeriod;
   inquiry.seats_asked = false;
   const Ask ask{entry->first, inquiry.match, context_.homes.layout()};
   for (const RelayId home : context_.homes.of(inquiry.match)) detours_.ask(home, ask, is_slow(inquiry));

@@ -3,7 +3,7 @@
 namespace tw::control {
 namespace {
 
-constexpr Duration kRepeatPeriod = 350ms;
+constexpr Duration kLeadRepeatPeriod = 350ms;
 /// Refreshes are gathered for this long. Sent singly, each would wake all of its match's homes.
 constexpr Duration kGatheringPeriod = 200ms;
 /// A report that crossed the order to stop reporting must not leave a lead behind.
@@ -43,7 +43,7 @@ void Leads::announce(const Lead& lead, bool refresh) {
     awaited |= wanted;
   }
   if (awaited || !is_noted(match)) {
-    announce_at_[match] = context_.now + kRepeatPeriod;
+    announce_at_[match] = context_.now + kLeadRepeatPeriod;
   } else {
     announce_at_.erase(match);
   }

@@ -34,11 +34,11 @@ constexpr std::string_view kOlderProcessor =
     "as on an older processor: the C library's sin, exp, pow and the like round differently without FMA. Use "
     "your own, or build the game with tidewater-heap-game, which brings its own";
 
-enum class Verdict : std::uint8_t { kPassed, kFailed, kNotChecked };
+enum class Conclusion : std::uint8_t { kPassed, kFailed, kNotChecked };
 
 /// What a child hands back.
 struct Report {
-  Verdict verdict = Verdict::kPassed;
+  Conclusion verdict = Conclusion::kPassed;
   std::string text;
   std::vector<Recording> recordings;
 
@@ -50,9 +50,9 @@ Report report_on(const std::function<void(Report&)>& work) {
   try {
     work(report);
   } catch (const Flaw& flaw) {
-    return {Verdict::kFailed, fmt::format("{}FAILED   {}\n", report.text, flaw.what())};
+    return {Conclusion::kFailed, fmt::format("{}FAILED   {}\n", report.text, flaw.what())};
   } catch (const std::exception& error) {
-    return {Verdict::kNotChecked, fmt::format("{}cannot check: {}\n", report.text, error.what())};
+    return {Conclusion::kNotChecked, fmt::format("{}cannot check: {}\n", report.text, error.what())};
   }
   return report;
 }
@@ -194,11 +194,11 @@ Bytes replay_task(ByteView task) {
 int run_game_check(const GameCheckRequest& request, std::ostream& out) {
   const Report first = report_apart([&](Report& report) { rehearse_matches(request, report); });
   out << first.text << std::flush;
-  if (first.verdict != Verdict::kPassed) return static_cast<int>(first.verdict);
+  if (first.verdict != Conclusion::kPassed) return static_cast<int>(first.verdict);
   const Report second = report_of_child(
       [&] { return run_afresh(encode(request.module.string(), request.options, first.recordings)); });
   out << second.text << std::flush;
-  if (second.verdict != Verdict::kPassed) return static_cast<int>(second.verdict);
+  if (second.verdict != Conclusion::kPassed) return static_cast<int>(second.verdict);
   const Report third =
       report_apart([&](Report& report) { replay_as_older_processor(request, first.recordings, report); });
   out << third.text << std::flush;
