@@ -193,9 +193,11 @@ void Leader::take(RelayId from, const seat::Ack& ack, Instant now) {
   Standby* const standby = answering(from, ack.epoch, ack.tag);
   if (standby == nullptr || ack.index > log_.last()) return;
   if (ack.pledge) standby->pledge = *ack.pledge;
+  // A seat that holds records has a state, so this answer was overtaken.
+  if (!ack.condition.fit && !ack.condition.diverged && standby->held != LogIndex{}) return;
   standby->condition = ack.condition;
   if (!ack.condition.fit) {
-    saw_divergence_ = saw_divergence_ || standby->is_member();
+    saw_divergence_ = saw_divergence_ || (ack.condition.diverged && standby->is_member());
     if (now >= standby->seeded_at + timing::kProbation && !standby->snapshot) standby->needs_snapshot = true;
   }
 

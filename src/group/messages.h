@@ -55,13 +55,15 @@ struct Condition {
   bool fit = false;      ///< Its state agrees with the log, so it may serve.
   bool leaving = false;  ///< It wants to be replaced.
   std::uint8_t linked_players = 0;
+  bool diverged = false;  ///< Its state differs from the log. Until its first snapshot it is neither.
 
   void fields(auto& io) {
-    auto packed = static_cast<std::uint8_t>(linked_players << 1 | (fit ? 1 : 0));
+    auto packed = static_cast<std::uint8_t>(linked_players * 3 + (fit ? 1 : diverged ? 2 : 0));
     with_flag(io, packed, leaving);
     if constexpr (std::remove_reference_t<decltype(io)>::kReading) {
-      linked_players = packed >> 1;
-      fit = (packed & 1) != 0;
+      linked_players = packed / 3;
+      fit = packed % 3 == 1;
+      diverged = packed % 3 == 2;
     }
   }
 };

@@ -69,6 +69,7 @@ void Seat::wanted_again(Instant now) {
 
 void Seat::note_condition() {
   group_.condition.fit = state_.fit();
+  group_.condition.diverged = state_.seeded() && !state_.fit();
   group_.condition.leaving = context_.draining || state_.is_overwhelmed(now_);
 }
 
