@@ -19,7 +19,12 @@ bool Log::append(const Record& record, ByteView encoded, Instant written) {
     if (!seating || seating->revision != last() + 1) return false;
     seatings_.push_back(*std::move(seating));
   }
-  closed_ = closed_ || record.kind == Record::Kind::kClosed;
+  if (record.kind == Record::Kind::kClosed) {
+    const std::optional<LogIndex> committed = decode<LogIndex>(record.payload);
+    if (!committed || *committed > last()) return false;
+    commit_through(*committed);
+    closed_ = true;
+  }
   append_with_length(bytes_, encoded);
   slots_.push_back({static_cast<std::uint32_t>(bytes_.size()), record.epoch, written});
   if (record.slipped) last_slip_ = end();

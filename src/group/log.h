@@ -49,7 +49,8 @@ class Log {
   /// It has no seats until the first snapshot.
   [[nodiscard]] const Seating& seating() const { return seatings_.back(); }
   [[nodiscard]] const Seating& seating_at(LogIndex index) const;
-  /// Whether it has ever held a kClosed record. That needs no commit: it is written only once true.
+  /// Whether it has ever held a kClosed record. That needs no commit: it is written only once true. The
+  /// match's conclusion is then committed here too, whichever way that record came.
   [[nodiscard]] bool closed() const { return closed_; }
 
   /// The newest record that it has held which says that the clock slipped, or a snapshot that may stand for

@@ -10,7 +10,7 @@ struct Record {
   enum class Kind : std::uint8_t {
     kPlay,    ///< The payload is the match's.
     kSeats,   ///< The payload is a Seating.
-    kClosed,  ///< The result is saved, and the seats may go.
+    kClosed,  ///< The result is saved, and the seats may go. The payload is how far the log was committed.
   };
 
   Epoch epoch;

@@ -40,7 +40,6 @@ void Tape::take(const Log& log) {
     add(record.kind == Record::Kind::kPlay ? record.payload : ByteView{});
     if (span.end % kBlockItems == 0 || record.kind == Record::Kind::kSeats) cut();
   }
-  // That record is written after the conclusion is committed, and travels with the news of it.
   ended_ = log.closed();
   if (ended_) cut(true);
 }

@@ -155,7 +155,7 @@ void Authority::see_to_the_end(Instant now) {
 void Authority::saved(Instant now) {
   if (saved_at_ || !referee_.gate().committed().concluded) return;
   saved_at_ = next_finished_ = now;
-  leader_.append(Record::Kind::kClosed, {}, now);
+  leader_.append(Record::Kind::kClosed, encode(group_.log().committed()), now);
   next_duties_ = kLongAgo;
 }
 

@@ -45,7 +45,7 @@ class Studio {
   MatchResult finish() {
     referee.end(EndReason::kEndedByBackend);
     while (!referee.ledger().outcome()) frame();
-    append(log_, Record::Kind::kClosed, {});
+    append(log_, Record::Kind::kClosed, encode(log_.committed()));
     tape_.follow(log_, true);
     return result_of(match_, spec_, game_, referee.ledger());
   }

@@ -36,10 +36,22 @@ TEST(Mark, IsOnAnIdOnlyIfItWasAskedFor) {
 
 TEST_F(Taping, CutsAtBlocksAndEndsWhenTheLogCloses) {
   play(600);
-  append(log, Record::Kind::kClosed, {});
+  append(log, Record::Kind::kClosed, encode(log.committed()));
   play(40);
   tape.finish(log);
   EXPECT_THAT(spans(), ElementsAre(Span{0, 1}, Span{1, 256}, Span{256, 512}, Span{512, 603}));
+  EXPECT_TRUE(cuts.back().label.last);
+}
+
+TEST_F(Taping, ReachesTheConclusionThoughNoAppendHasToldOfItsCommit) {
+  play(254);
+  const Record undecided{Epoch{1}, Record::Kind::kPlay};
+  for (int count = 0; count < 5; ++count) ASSERT_TRUE(log.append(undecided, encode(undecided)));
+  const Bytes conclusion = encode(log.last());
+  const Record closing{Epoch{1}, Record::Kind::kClosed, conclusion};
+  ASSERT_TRUE(log.append(closing, encode(closing)));
+  tape.follow(log, false);
+  EXPECT_EQ(spans().back(), (Span{256, 260}));
   EXPECT_TRUE(cuts.back().label.last);
 }
 
