@@ -62,6 +62,7 @@ Authority::Authority(ShardContext& context, const Charter& charter, Group& group
       membership_(context, charter, group, leader_, moment.now),
       handoff_(context, group, leader_, membership_, referee_, sessions_, state),
       verification_(context, charter, group, leader_, referee_, state),
+      tape_(inheritance.tape),
       next_measurements_(moment.now) {
   do {
     write_record(moment);

@@ -1,6 +1,7 @@
 // A seat in office. It sets the pace of everything that an authority does, and holds none of the rules.
 #pragma once
 
+#include "recording/tape.h"
 #include "session/sessions.h"
 #include "shard/committed_state.h"
 #include "shard/handoff.h"
@@ -15,9 +16,10 @@ class Authority {
   struct Inheritance {
     Replica replica;  ///< With every record in the log.
     MatchClock clock;
-    KeptInputs& kept;         ///< It outlives the office.
-    LogIndex shortest_log{};  ///< That another seat is known to have.
-    bool sole_heir = false;   ///< The other seat of its pair is dead.
+    KeptInputs& kept;                 ///< It outlives the office.
+    LogIndex shortest_log{};          ///< That another seat is known to have.
+    bool sole_heir = false;           ///< The other seat of its pair is dead.
+    recording::Tape* tape = nullptr;  ///< Its seat's, if the match is recorded.
   };
 
   /// Writes the epoch's first record. It keeps `state` close behind the log's commits.
@@ -69,8 +71,6 @@ class Authority {
   void end(EndReason reason) { referee_.end(reason); }
   void obey(const order::Obey& obey);
   void saved(Instant now);
-  /// The record that fixes the result is committed.
-  [[nodiscard]] bool has_concluded() const { return referee_.gate().committed().concluded; }
   /// The result is saved, and the players have had time to hear so.
   [[nodiscard]] bool done() const { return done_; }
 
@@ -156,6 +156,7 @@ class Authority {
   // An ordinary tick touches nothing from here on.
   HandoffPolicy handoff_;
   Verification verification_;
+  recording::Tape* tape_;
   Instant held_at_ = kLongAgo;
   Instant next_measurements_;
   Instant next_refresh_ = kLongAgo;

@@ -148,6 +148,8 @@ void Authority::see_to_the_end(Instant now) {
       announce(Kind::kGameFault, kNoRelay, now);
     }
     next_finished_ = now + kFinishedPeriod;
+    // The last piece comes first, since it is saved with the result.
+    if (tape_ != nullptr) tape_->conclude(group_.log());
     context_.host.report(report::Finished{result_of(charter_.id, charter_.spec, *charter_.game, ledger)});
   }
 }

@@ -34,9 +34,10 @@ void Seat::found(MatchSpec spec, Bytes state, MatchClock clock, const Moment& mo
   state_.found(std::move(state));
   group_.found();
   note_condition();
-  role_ = std::make_unique<Authority>(context_, charter_, group_,
-                                      Authority::Inheritance{state_.replica(), clock, kept_}, state_, moment);
-  start_tape();
+  start_tape(true);
+  role_ = std::make_unique<Authority>(
+      context_, charter_, group_,
+      Authority::Inheritance{state_.replica(), clock, kept_, {}, false, tape_.get()}, state_, moment);
 }
 
 void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, const Moment& moment) {
@@ -53,7 +54,7 @@ void Seat::receive(RelayId from, const seat::Message& message, Instant arrival, 
   if (received.snapshot) {
     state_.adopt(*received.snapshot, now_);
     note_condition();
-    start_tape();
+    start_tape(false);
   }
   if (std::holds_alternative<seat::Append>(message) && group_.log().last() != last) follow_clock(arrival);
   if (!received.wants_poll || state_.broken()) return;
@@ -73,17 +74,15 @@ void Seat::note_condition() {
   group_.condition.leaving = context_.draining || state_.is_overwhelmed(now_);
 }
 
-void Seat::start_tape() {
+void Seat::start_tape(bool leading) {
   if (tape_ || state_.broken() || !recording::is_recorded(charter_.id)) return;
   tape_ = std::make_unique<recording::Tape>(
-      charter_.id, recording::Opening::of(charter_.spec, *charter_.game), group_.log(),
-      authority() != nullptr, [&host = context_.host](recording::Cut cut) { host.report(std::move(cut)); });
+      charter_.id, recording::Opening::of(charter_.spec, *charter_.game), group_.log(), leading,
+      [&host = context_.host](recording::Cut cut) { host.report(std::move(cut)); });
 }
 
 void Seat::trim_log() {
   if (tape_) tape_->follow(group_.log(), authority() != nullptr);
-  // The last piece leaves with the result, and not after it is saved.
-  if (tape_ && authority() != nullptr && authority()->has_concluded()) tape_->conclude(group_.log());
   group_.log().cut_through(state_.spent(authority() != nullptr ? &authority()->leader() : nullptr));
 }
 
@@ -196,7 +195,7 @@ void Seat::take_office(const Moment& moment) {
   role_ = std::make_unique<Authority>(
       context_, charter_, group_,
       Authority::Inheritance{*std::move(replica), clock, kept_, standby()->follower.shortest_log(),
-                             standby()->follower.is_sole_heir()},
+                             standby()->follower.is_sole_heir(), tape_.get()},
       state_, moment);
   trim_log();
 }

@@ -124,7 +124,7 @@ class Seat {
   [[nodiscard]] bool wants_to_go(Instant now) const;
   [[nodiscard]] std::vector<RelayId> relays() const;
   void note_condition();
-  void start_tape();
+  void start_tape(bool leading);
   void trim_log();
   void follow_clock(Instant arrival);
   [[nodiscard]] bool holds_next_frame(const Summary& summary) const;
