@@ -147,8 +147,9 @@ struct Noted {
 
 struct Keep {
   store::Copy copy;
+  std::vector<recording::Label> tail{};  ///< To be stored with it. Each piece is sent just before.
 
-  void fields(auto& io) { io(copy); }
+  void fields(auto& io) { io(copy, tail); }
 };
 
 /// The copy is durable here, and we are one of the match's homes.
@@ -365,10 +366,10 @@ struct Detour {
   void fields(auto& io) { io(from, to, message); }
 };
 
-using Message =
-    std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell, Visit,
-                 Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed, Inspect, Inspected,
-                 Vouch, recording::Message, Deliver, report::Obeyed, ReadLog, LogRead, Detour>;
+using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
+                             Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
+                             Inspect, Inspected, Vouch, recording::Message, recording::Piece, Deliver,
+                             report::Obeyed, ReadLog, LogRead, Detour>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

@@ -42,6 +42,7 @@ void Parts::beat() {
   if (std::optional<Lineage> lineage = context.custody.review()) context.host.remember(std::move(*lineage));
   upkeep_.beat();
   home_.beat();
+  tails_.beat();
   silent_matches_.beat();
   endings_feed_.beat();
   feed_readers_.beat();

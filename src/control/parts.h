@@ -60,15 +60,17 @@ class Parts {
   Leads leads_{context, watch, detours_};
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
-  Saver saver_{context, watch, detours_, [this](const MatchId& match) { saved(match); }};
-  SeatCopies seat_copies_{context, detours_};
+  Tails tails_{context, detours_, recorder.outbox,
+               [this](RelayId from, store::Put put) { home_.keep(from, std::move(put)); }};
+  Saver saver_{context, watch, detours_, tails_, [this](const MatchId& match) { saved(match); }};
+  SeatCopies seat_copies_{context, detours_, tails_};
   Inquiries inquiries_{context, watch, detours_, saver_};
   EndingsFeed endings_feed_{context, watch};
   Repair repair_{context, watch, endings_feed_, [this](const MatchId& match) {
                    home_.on(report::Orphaned{match, context.now});
                  }};
   Upkeep upkeep_{context, watch, repair_};
-  Home home_{context, watch, detours_, repair_, leads_};
+  Home home_{context, watch, detours_, tails_, repair_, leads_};
   Archive archive_{context, home_};
   SilentMatches silent_matches_{context, home_, inquiries_};
   FeedReaders feed_readers_{context, watch};

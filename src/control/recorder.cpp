@@ -14,7 +14,6 @@ void Recorder::on(RelayId from, recording::Message message) {
   if (auto* const task = std::get_if<recording::Task>(&message.body))
     return keeper.on(from, std::move(*task));
   if (const auto* const lost = std::get_if<recording::Lost>(&message.body)) return mender.on(from, *lost);
-  if (auto* const spare = std::get_if<recording::Spare>(&message.body)) return outbox.hold(std::move(*spare));
   std::optional<recording::Sweep>& sweep = context_.draining ? hand_over.sweep : mender.sweep;
   std::visit(Overloaded{[&](recording::Offered& offered) { outbox.on(from, offered); },
                         [&](recording::Holdings& holdings) {

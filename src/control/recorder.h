@@ -21,7 +21,7 @@ class Recorder final : private recording::Host {
 
   recording::Figures figures;
   recording::Outbox outbox{*this, figures};
-  recording::Keeper keeper{*this, figures};
+  recording::Keeper keeper{*this, outbox, figures};
   recording::Mender mender{*this, outbox, figures};
   recording::HandOver hand_over{*this, outbox, figures};
   recording::Searches searches{*this};

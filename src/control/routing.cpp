@@ -18,7 +18,8 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                    leads_.on(from, noted);
                    births_.review(noted.match);
                  },
-                 [&](Keep& keep) { home_.on(from, std::move(keep)); },
+                 [&](Keep& keep) { tails_.on(from, std::move(keep)); },
+                 [&](recording::Piece& piece) { tails_.on(std::move(piece)); },
                  [&](Kept& kept) { saver_.on(from, kept); },
                  [&](Settled& settled) { home_.on(from, settled); },
                  [&](Ask& ask) { home_.on(from, ask); },

@@ -50,7 +50,9 @@ void Keeper::answer(const Job& job, Answer answer, bool busy) {
     if (offered->state == Offered::State::kHeld && !job.from_disk && growing_[0].size() < kGrowingMax)
       growing_[0].insert(job.match);
   } else if (auto* const holdings = std::get_if<Holdings>(&answer)) {
-    holdings->growing = growing_[0].contains(job.match) || growing_[1].contains(job.match);
+    holdings->growing = growing_[0].contains(job.match) || growing_[1].contains(job.match) ||
+                        !outbox_.unplaced(job.match).empty();
+    holdings->partial = !outbox_.has_recalled();
     holdings->room = figures_.usage.room();
     holdings->leaving = leaving;
   }

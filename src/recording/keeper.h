@@ -4,7 +4,7 @@
 #include <deque>
 #include <unordered_set>
 
-#include "recording/host.h"
+#include "recording/outbox.h"
 
 namespace tw::recording {
 
@@ -13,7 +13,8 @@ class Keeper {
   /// Past this, tasks are turned away at once, so that a slow disk costs bounded memory.
   static constexpr std::size_t kQueuedBytesMax = 8U << 20;
 
-  Keeper(Host& host, Figures& figures) : host_(host), figures_(figures) {}
+  Keeper(Host& host, const Outbox& outbox, Figures& figures)
+      : host_(host), outbox_(outbox), figures_(figures) {}
 
   void on(RelayId from, Task task);
   void task_done(TaskDone task_done);
@@ -31,6 +32,7 @@ class Keeper {
   void answer(const Job& job, Answer answer, bool busy);
 
   Host& host_;
+  const Outbox& outbox_;
   Figures& figures_;
   std::deque<Job> jobs_;  ///< Answers come in this order.
   std::size_t queued_bytes_ = 0;

@@ -13,9 +13,6 @@ using Question = std::uint64_t;
 
 /// Keep this piece. Without a frame, it only asks whether the piece is needed.
 struct Offer {
-  /// Above the longest record, and low enough that whatever is kept fits in a message again.
-  static constexpr std::size_t kFrameBytesMax = 63 * 1024;
-
   Question question = 0;
   Label label;
   Bytes frame;
@@ -26,7 +23,7 @@ struct Offer {
 
   void fields(auto& io) {
     io(question, label, frame, frames_sent, age_us);
-    io.require(frame.size() <= kFrameBytesMax);
+    io.require(frame.size() <= Piece::kFrameBytesMax);
   }
 };
 
@@ -63,7 +60,7 @@ struct Holdings {
   Question question = 0;
   bool readable = false;           ///< If not, the rest says nothing.
   bool evicted = false;            ///< At some time. It may have taken pieces again since.
-  bool growing = false;            ///< Pieces have come lately.
+  bool growing = false;            ///< Pieces have come lately, or its relay has some to place.
   std::optional<Position> length;  ///< The least end of any last piece.
   std::vector<Span> spans;
   std::uint64_t age_us = 0;  ///< Since a seat last added to it.
@@ -71,9 +68,10 @@ struct Holdings {
   std::uint64_t kept_age_us = 0;
   Room room;
   bool leaving = false;  ///< As in Offered.
+  bool partial = false;  ///< Its relay has yet to read the pieces that it saved with results.
 
   void fields(auto& io) {
-    io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving);
+    io(question, readable, evicted, growing, length, spans, age_us, kept_age_us, room, leaving, partial);
   }
 };
 
@@ -124,19 +122,8 @@ struct Lost {
   void fields(auto& io) { io(number); }
 };
 
-/// A piece from the end of a match. Hold it as a standby would, in case its seats crash with it.
-struct Spare {
-  Label label;
-  Bytes frame;
-
-  void fields(auto& io) {
-    io(label, frame);
-    io.require(!frame.empty() && frame.size() <= Offer::kFrameBytesMax);
-  }
-};
-
 struct Message {
-  std::variant<Task, Answer, Lost, Spare> body;
+  std::variant<Task, Answer, Lost> body;
 
   void fields(auto& io) { io(body); }
 };

@@ -26,37 +26,43 @@ constexpr std::size_t kParcelBytes = 512;
 
 void Outbox::add(Cut cut) {
   const bool waits = !cut.leading && !hurried_;
-  const std::optional<MatchId> ended =
-      cut.leading && cut.label.last ? std::optional(cut.label.match) : std::nullopt;
   const auto entry = open({.cut = std::move(cut)});
   if (waits) return schedule(entry, host_.now() + kStandbyWait);
   pursue(entry);
-  if (ended) send_spares(*ended);
 }
 
-/// Of its recent pieces that are not yet on two disks, to the homes that have not been offered them.
-void Outbox::send_spares(const MatchId& match) {
-  for (auto entry = parcels_.rbegin(); entry != parcels_.rend(); ++entry) {
-    Parcel& parcel = entry->second;
-    if (host_.now() >= parcel.since + kStandbyWait) return;
-    if (parcel.cut.label.match != match || !parcel.cut.leading) continue;
-    for (const RelayId home : host_.homes(match)) {
-      // One that seems lost may only be unheard, and is sent the result too.
-      const auto attempt = parcel.attempts.find(home);
-      const bool offered = attempt != parcel.attempts.end() && attempt->second.frames_sent > 0;
-      if (home == host_.self() || host_.is_leaving(home) || offered) continue;
-      const Bytes& frame = frame_of(parcel);
-      if (!sent_bytes_.take(kSendRate, host_.now(), std::ssize(frame))) return;
-      figures_.bytes_sent += frame.size();
-      host_.send(home, {Spare{parcel.cut.label, frame}});
-    }
+void Outbox::hold(Piece piece) {
+  if (!has_room_to_hold() || find(piece.label)) return;
+  schedule(open({.cut = {piece.label}, .frame = std::move(piece.frame), .owed = !hurried_}),
+           hurried_ ? host_.now() : host_.now() + kStandbyWait);
+}
+
+void Outbox::recall(std::vector<Piece> pieces) {
+  recalled_ = true;
+  for (Piece& piece : pieces)
+    schedule(open({.cut = {piece.label}, .frame = std::move(piece.frame)}), host_.now());
+}
+
+std::vector<Label> Outbox::unplaced(const MatchId& match) const {
+  std::vector<Label> labels;
+  for (auto entry = unplaced_.lower_bound({Label{match}, 0});
+       entry != unplaced_.end() && entry->first.match == match; ++entry) {
+    if (labels.empty() || labels.back() != entry->first) labels.push_back(entry->first);
   }
+  std::ranges::reverse(labels);
+  return labels;
 }
 
-/// It must not crowd out a piece of our own seats, or hold up a drain.
-void Outbox::hold(Spare spare) {
-  if (hurried_ || figures_.waiting_bytes > kWaitingBytesMax / 2) return;
-  schedule(open({.cut = {spare.label}, .frame = std::move(spare.frame)}), host_.now() + kStandbyWait);
+std::optional<Piece> Outbox::find(const Label& label) {
+  const auto entry = unplaced_.lower_bound({label, 0});
+  if (entry == unplaced_.end() || entry->first != label) return std::nullopt;
+  return Piece{label, frame_of(parcels_.at(entry->second))};
+}
+
+bool Outbox::may_send(std::size_t bytes) {
+  if (!sent_bytes_.take(kSendRate, host_.now(), static_cast<std::int64_t>(bytes))) return false;
+  figures_.bytes_sent += bytes;
+  return true;
 }
 
 const Bytes& Outbox::frame_of(Parcel& parcel) {
@@ -73,7 +79,7 @@ void Outbox::mend(const Label& label, Bytes frame, Errand errand) {
 }
 
 bool Outbox::has_room_to_mend() const {
-  return mending_bytes_ < window_bytes_ && figures_.waiting_bytes <= kWaitingBytesMax / 2;
+  return mending_bytes_ < window_bytes_ && has_room_to_hold();
 }
 
 void Outbox::drop_mends() {
@@ -90,7 +96,7 @@ std::size_t Outbox::Parcel::copies(bool staying_only) const {
 
 bool Outbox::has_unsafe_piece(bool anywhere) const {
   return std::ranges::any_of(parcels_, [&](const auto& entry) {
-    return !entry.second.errand && entry.second.copies(!anywhere) == 0;
+    return !entry.second.errand && entry.second.owed && entry.second.copies(!anywhere) == 0;
   });
 }
 
@@ -100,7 +106,9 @@ Outbox::Parcels::iterator Outbox::open(Parcel parcel) {
   figures_.waiting_bytes += parcel.cost_bytes;
   if (parcel.errand) mending_bytes_ += parcel.cost_bytes;
   while (figures_.waiting_bytes > kWaitingBytesMax) close(parcels_.begin(), false);
-  return parcels_.emplace_hint(parcels_.end(), host_.new_question(), std::move(parcel));
+  const Question question = host_.new_question();
+  if (!parcel.errand) unplaced_.emplace(parcel.cut.label, question);
+  return parcels_.emplace_hint(parcels_.end(), question, std::move(parcel));
 }
 
 void Outbox::on(RelayId from, const Offered& offered) {
@@ -183,13 +191,12 @@ void Outbox::offer(Parcels::iterator entry, RelayId home, Attempt& attempt) {
       attempt.unanswered == 0 && (parcel.cut.leading || attempt.heard == State::kLacking ||
                                   (parcel.errand && parcel.errand->hands_over && attempt.frames_sent == 0));
   if (with_frame) {
-    if (!sent_bytes_.take(kSendRate, host_.now(), std::ssize(frame_of(parcel)))) {
+    if (!may_send(frame_of(parcel).size())) {
       attempt.again_at = host_.now() + kPacedPause;
       return;
     }
     offer.frame = parcel.frame;
     ++attempt.frames_sent;
-    figures_.bytes_sent += offer.frame.size();
   }
   offer.frames_sent = attempt.frames_sent;
   attempt = {.frames_sent = attempt.frames_sent,
@@ -215,7 +222,7 @@ void Outbox::schedule(Parcels::iterator entry, Instant due) {
 }
 
 void Outbox::close(Parcels::iterator entry, bool kept) {
-  ++(kept ? figures_.pieces_kept : figures_.pieces_short);
+  if (entry->second.owed) ++(kept ? figures_.pieces_kept : figures_.pieces_short);
   if (kept && entry->second.errand)
     window_bytes_ = std::min(kWindowBytesMax, window_bytes_ + entry->second.cost_bytes / 4);
   drop(entry);
@@ -225,6 +232,7 @@ void Outbox::drop(Parcels::iterator entry) {
   if (entry->second.errand) mending_bytes_ -= entry->second.cost_bytes;
   figures_.waiting_bytes -= entry->second.cost_bytes;
   agenda_.erase({entry->second.due, entry->first});
+  unplaced_.erase({entry->second.cut.label, entry->first});
   parcels_.erase(entry);
 }
 

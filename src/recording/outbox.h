@@ -2,8 +2,7 @@
 //
 // The authority's relay sends a piece at once. A standby's waits, then asks the homes whether they have it,
 // and nearly always drops it without ever compressing it. Nothing has to be handed over when an authority
-// fails, because nobody was relying on it. The result does not wait for the last pieces, and a standby may
-// lack them, so the other homes get spares to hold in the same way.
+// fails, because nobody was relying on it. Pieces that come with a result are held as a standby's are.
 #pragma once
 
 #include <map>
@@ -31,7 +30,18 @@ class Outbox {
   Outbox(Host& host, Figures& figures) : host_(host), figures_(figures) {}
 
   void add(Cut cut);
-  void hold(Spare spare);
+  /// Another relay's piece. They must not crowd out those of our own seats.
+  void hold(Piece piece);
+  [[nodiscard]] bool has_room_to_hold() const { return figures_.waiting_bytes <= kWaitingBytesMax / 2; }
+  /// Once, with the pieces that the last run of the process left unplaced.
+  void recall(std::vector<Piece> pieces);
+  [[nodiscard]] bool has_recalled() const { return recalled_; }
+  /// The match's pieces that are not yet known to be on two sites, the newest first. No mend is among them.
+  [[nodiscard]] std::vector<Label> unplaced(const MatchId& match) const;
+  /// Nothing unless it is one of those.
+  [[nodiscard]] std::optional<Piece> find(const Label& label);
+  /// Whether so many bytes of pieces may leave now. If so, they are counted.
+  [[nodiscard]] bool may_send(std::size_t bytes);
   /// A piece from our own disk. With no frame, it only says where the recording ends.
   void mend(const Label& label, Bytes frame, Errand errand);
   [[nodiscard]] bool mending() const { return mending_bytes_ > 0; }
@@ -61,6 +71,7 @@ class Outbox {
     Cut cut;  ///< Its items are dropped once there is a frame.
     Bytes frame;
     std::optional<Errand> errand;  ///< If it is from our disk.
+    bool owed = true;  ///< If not, it came during our drain, which would never end if it waited for those.
     std::size_t cost_bytes = 0;
     Instant since;
     Instant due = kNever;
@@ -72,7 +83,6 @@ class Outbox {
 
   Parcels::iterator open(Parcel parcel);
   const Bytes& frame_of(Parcel& parcel);
-  void send_spares(const MatchId& match);
   void pursue(Parcels::iterator entry);
   [[nodiscard]] std::vector<RelayId> homes_for(const Parcel& parcel) const;
   void slow_down(RelayId home);
@@ -84,10 +94,12 @@ class Outbox {
   Host& host_;
   Figures& figures_;
   Parcels parcels_;
+  std::set<std::pair<Label, Question>> unplaced_;
   std::set<std::pair<Instant, Question>> agenda_;
   Compressor compress_;
   TokenBucket sent_bytes_;
   bool hurried_ = false;
+  bool recalled_ = false;
   std::size_t mending_bytes_ = 0;
   std::size_t window_bytes_ =
       kWindowBytesMin;  ///< For those. It grows with deliveries, and halves at a loss.

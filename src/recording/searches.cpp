@@ -99,7 +99,10 @@ void Searches::judge(Open::iterator entry) {
 
   const Instant now = host_.now();
   const Sum sum(search.heard);
-  const auto is_silent = [&](RelayId relay) { return find_relay(search.heard, relay) == search.heard.end(); };
+  const auto is_silent = [&](RelayId relay) {
+    const auto heard = find_relay(search.heard, relay);
+    return heard == search.heard.end() || heard->second.partial;
+  };
   const auto is_awaited = [&](RelayId relay) { return is_silent(relay) && !host_.is_lost(relay); };
   const std::vector<RelayId> asked = asked_in(search);
   if (now < search.deadline && (std::ranges::any_of(asked, is_awaited) || sum.growing)) {

@@ -68,6 +68,7 @@ struct Label {
   Span span;
   bool last = false;  ///< The match's conclusion is before `span.end`. The span may be empty.
 
+  auto operator<=>(const Label&) const = default;
   void fields(auto& io) {
     io(match, span, last);
     io.require(span.end - block_of(span.first) <= kBlockItems);
@@ -79,6 +80,20 @@ struct Cut {
   Label label;
   bool leading = false;  ///< Its seat is the authority, whose relay sends it first.
   Bytes items;           ///< Each after its length.
+};
+
+/// A piece as it is sent and stored.
+struct Piece {
+  /// Above the longest record, and low enough that whatever is kept fits in a message again.
+  static constexpr std::size_t kFrameBytesMax = 63 * 1024;
+
+  Label label;
+  Bytes frame;
+
+  void fields(auto& io) {
+    io(label, frame);
+    io.require(!frame.empty() && frame.size() <= kFrameBytesMax);
+  }
 };
 
 /// How full a relay's file of recordings is.

@@ -21,7 +21,19 @@ void MemoryStore::corrupt(const MatchId& match) {
   damaged_ = true;
 }
 
+bool MemoryStore::add_tail(const std::vector<recording::Piece>& tail) {
+  if (full_) return tail.empty();
+  for (const recording::Piece& piece : tail) tails_.emplace(piece.label, piece.frame);
+  return true;
+}
+
+store::Answer MemoryStore::perform(const store::DropTail& drop) {
+  std::erase_if(tails_, [&](const auto& piece) { return piece.first.match == drop.match; });
+  return store::Done{};
+}
+
 store::Answer MemoryStore::perform(const store::Put& put) {
+  if (!add_tail(put.tail)) return store::Failed{"the disk is full"};
   if (const auto held = copies_.find(put.copy.match); held != copies_.end()) {
     held->second.settled |= put.copy.settled;
     return store::Done{};
@@ -37,6 +49,7 @@ store::Answer MemoryStore::perform(const store::Put& put) {
 }
 
 store::Answer MemoryStore::perform(const store::PutAll& put) {
+  if (!add_tail(put.tail)) return store::Failed{"the disk is full"};
   for (const store::Copy& copy : put.copies) {
     if (store::Answer answer = perform(store::Put{copy}); !std::holds_alternative<store::Done>(answer))
       return answer;
@@ -87,7 +100,9 @@ store::Answer MemoryStore::perform(const store::MarkUnfinished& mark) {
 }
 
 store::Answer MemoryStore::perform(const store::ListUnfinished& /*list*/) {
-  return store::Ids{{unfinished_.begin(), unfinished_.end()}};
+  store::Unfinished found{{unfinished_.begin(), unfinished_.end()}};
+  for (const auto& [label, frame] : tails_) found.tails.push_back({label, frame});
+  return found;
 }
 
 store::Answer MemoryStore::perform(const store::LogEndings& log) {

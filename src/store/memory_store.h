@@ -27,12 +27,15 @@ class MemoryStore : public Store {
 
   [[nodiscard]] const std::map<MatchId, store::Copy>& copies() const { return copies_; }
   [[nodiscard]] const std::set<MatchId>& unfinished() const { return unfinished_; }
+  [[nodiscard]] const std::map<recording::Label, Bytes>& tails() const { return tails_; }
 
   Lineage lineage;  ///< As a file beside the results would be.
 
  private:
   store::Answer perform(const store::Put& put);
   store::Answer perform(const store::PutAll& put);
+  store::Answer perform(const store::DropTail& drop);
+  [[nodiscard]] bool add_tail(const std::vector<recording::Piece>& tail);
   store::Answer perform(const store::Settle& settle);
   store::Answer perform(const store::Get& get);
   store::Answer perform(const store::Summarize& summarize);
@@ -53,6 +56,7 @@ class MemoryStore : public Store {
   std::map<Slot, store::SlotDigest> digests_;          ///< Of the slots that are not empty.
   std::set<std::pair<std::int64_t, MatchId>> by_age_;  ///< The copies that have not expired.
   std::set<MatchId> unfinished_;
+  std::map<recording::Label, Bytes> tails_;
   MemoryEndings endings_;
   std::int64_t calendar_s_ = 0;
   std::int64_t now_s_ = store::kUndated;  ///< Of the job in hand.

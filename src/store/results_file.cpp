@@ -14,7 +14,8 @@ bool is_refused(const store::Task& task, const ResultsFile::Refusal& refusal) {
   return refusal.all_writes &&
          (std::holds_alternative<store::Settle>(task) || std::holds_alternative<store::Drop>(task) ||
           std::holds_alternative<store::MarkUnfinished>(task) ||
-          std::holds_alternative<store::Expire>(task) || std::holds_alternative<store::Tidy>(task));
+          std::holds_alternative<store::DropTail>(task) || std::holds_alternative<store::Expire>(task) ||
+          std::holds_alternative<store::Tidy>(task));
 }
 
 }  // namespace
@@ -148,11 +149,13 @@ void ResultsFile::keep(const store::Copy& copy) {
 
 store::Answer ResultsFile::perform(const store::Put& put) {
   keep(put.copy);
+  tails_.add(put.tail);
   return store::Done{};
 }
 
 store::Answer ResultsFile::perform(const store::PutAll& put) {
   for (const store::Copy& copy : put.copies) keep(copy);
+  tails_.add(put.tail);
   return store::Done{};
 }
 
@@ -224,7 +227,7 @@ store::Answer ResultsFile::perform(const store::MarkUnfinished& mark) {
 }
 
 store::Answer ResultsFile::perform(const store::ListUnfinished& /*list*/) {
-  store::Ids unfinished;
+  store::Unfinished unfinished{.tails = tails_.list()};
   for (sqlite::Rows rows = database_.query("SELECT id FROM unfinished ORDER BY id"); rows.next();) {
     if (const std::optional<MatchId> id = id_in(rows, 0)) unfinished.ids.push_back(*id);
   }

@@ -8,6 +8,7 @@
 #include "control/results/store.h"
 #include "store/endings_tables.h"
 #include "store/salvager.h"
+#include "store/tails_table.h"
 
 namespace tw {
 
@@ -48,6 +49,7 @@ class ResultsFile : public Refuge {
 
   store::Answer perform(const store::Put& put);
   store::Answer perform(const store::PutAll& put);
+  store::Answer perform(const store::DropTail& drop) { return tails_.drop(drop.match); }
   store::Answer perform(const store::Settle& settle);
   store::Answer perform(const store::Get& get);
   store::Answer perform(const store::Summarize& summarize);
@@ -76,6 +78,7 @@ class ResultsFile : public Refuge {
   std::int64_t now_s_ = store::kUndated;  ///< Of the job in hand.
   sqlite::Database database_;
   EndingsTables endings_{database_};
+  TailsTable tails_{database_};
   std::vector<Tally> tallies_;  ///< The table `slots`, by slot.
   /// These two are written once, at the end of the transaction. The second holds each block's oldest new row.
   std::set<Slot> tallies_changed_;

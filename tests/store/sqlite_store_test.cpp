@@ -41,6 +41,7 @@ Bytes flatten(const store::Answer& answer) {
                  },
                  [](const store::Summary& summary) { return encode(3, summary.count, summary.slots); },
                  [](const store::Ids& held) { return encode(4, held.ids); },
+                 [](const store::Unfinished& found) { return encode(8, found.ids, found.tails); },
                  [](const LogMark& mark) { return encode(5, mark); },
                  [](const EndingsPage& page) { return encode(6, page); },
                  [](const store::Tidied& tidied) { return encode(7, tidied.more); }},
@@ -317,7 +318,7 @@ TEST_F(SqliteStore, OpensTheSecondReleasesFileWholeAndGuardsItsDates) {
   for (const store::Copy& copy : before) EXPECT_EQ(held(copy.match).result, copy.result);
   EXPECT_EQ(held(before[1].match).stored_at_s, saved_s);
   EXPECT_EQ(std::get<EndingsPage>(run(store::ReadEndings{LogMark{}, 100})).endings.size(), 3U);
-  EXPECT_EQ(std::get<store::Ids>(run(store::ListUnfinished{})).ids.size(), 1U);
+  EXPECT_EQ(std::get<store::Unfinished>(run(store::ListUnfinished{})).ids.size(), 1U);
   EXPECT_FALSE(damaged);
 
   alter("UPDATE results SET stored_at = stored_at - 1024 WHERE rowid = (SELECT max(rowid) FROM results)");
@@ -599,6 +600,25 @@ TEST_F(SqliteStore, RefusesWhatOnlyAnOperatorCanMend) {
   store.reset();
   sqlite::Database(file, SQLITE_OPEN_READWRITE).run("PRAGMA user_version = 4");
   EXPECT_THAT(std::get<std::string>(open_sqlite_store(directory)), HasSubstr("version 4"));
+}
+
+TEST_F(SqliteStore, ATailOutlivesARestartUntilItIsDropped) {
+  const store::Copy copy = copy_number(1);
+  const std::vector<recording::Piece> tail{{{copy.match, {1, 256}}, Bytes(9000, 1)},
+                                           {{copy.match, {256, 300}, true}, Bytes(100, 2)}};
+  const auto listed = [&] { return std::get<store::Unfinished>(run(store::ListUnfinished{})).tails; };
+  EXPECT_TRUE(std::holds_alternative<store::Done>(run(store::DropTail{copy.match})));
+  EXPECT_TRUE(listed().empty());
+  run(store::Put{copy, {tail[1]}});
+  run(store::PutAll{{}, tail});
+  reopen();
+  EXPECT_EQ(encode(listed()), encode(tail));
+
+  alter("UPDATE tails SET checksum = 0 WHERE length(piece) > 9000");
+  EXPECT_EQ(encode(listed()), encode(std::vector{tail[1]}));
+  run(store::DropTail{copy.match});
+  EXPECT_TRUE(listed().empty());
+  EXPECT_EQ(held(copy.match).result, copy.result);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // Whether a recording is whole after faults, and what a download is told if it is not to be had.
 #include "control/results/homes.h"
-#include "tests/base/known_bug.h"
 #include "tests/stories/stage.h"
 
 namespace tw::sim {
@@ -80,7 +79,7 @@ TEST(RecordedMatches, KeepTheirEndThoughTheOnlyTwoRelaysInReachCrashAtTheSave) {
   story.run_for(60s);
   ASSERT_TRUE(std::holds_alternative<reply::Saved>(story.ask(survivor, request::ReadResult{story.match})));
   const std::optional<Why> why = story.why_missing(survivor);
-  KNOWN_BUG("K7") EXPECT_EQ(why, std::nullopt);
+  EXPECT_EQ(why, std::nullopt);
 }
 
 TEST(RecordedMatches, GetTheirSecondCopyBackWhileAnotherHomeIsDown) {

@@ -14,7 +14,7 @@ bool is_one_of(const Message& message) {
 }
 
 bool is_question(const Message& message) {
-  return is_one_of<Announce, Keep, Settled, Ask, Visit, Deliver>(message);
+  return is_one_of<Announce, Keep, recording::Piece, Settled, Ask, Visit, Deliver>(message);
 }
 
 bool is_answer(const Message& message) {

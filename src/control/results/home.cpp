@@ -53,8 +53,9 @@ void Home::note_birth(Entry& entry, const MatchId& match, std::function<void()> 
 void Home::recall_unfinished() {
   recall_at_ = kNever;
   context_.on_disk(store::ListUnfinished{}, [this](const store::Answer& answer) {
-    const auto* const unfinished = std::get_if<store::Ids>(&answer);
+    const auto* const unfinished = std::get_if<store::Unfinished>(&answer);
     if (unfinished == nullptr) return void(recall_at_ = context_.now + kRecallRetryPeriod);
+    tails_.recall(unfinished->tails);
     for (const MatchId& match : unfinished->ids) {
       if (entries_.size() < kEntriesMax)
         entries_.try_emplace(match, Entry{{match}, context_.now, Entry::OnDisk::kYes});
@@ -91,20 +92,20 @@ void Home::forget(const MatchId& match) {
   context_.on_disk(store::MarkUnfinished{match, false}, [](const store::Answer&) {});
 }
 
-void Home::on(RelayId from, Keep keep) {
+void Home::keep(RelayId from, store::Put keep) {
   const MatchId match = keep.copy.match;
   // A copy taken under a mesh file that we have left behind would be where no home has yet to look.
   if (!is_home_of(match) || !writing_.emplace(match, from).second) return;
   // The two copies that save a result go by two relays' dates.
   const std::int64_t date_s = context_.calendar.date_s(context_.now);
   if (!keep.copy.settled && date_s != store::kUndated) keep.copy.stored_at_s = date_s;
-  context_.on_disk(store::Put{std::move(keep.copy)},
-                   [this, match, from, layout = context_.homes.layout()](const store::Answer& answer) {
-                     writing_.erase({match, from});
-                     if (!std::holds_alternative<store::Done>(answer)) return;
-                     entries_.erase(match);
-                     detours_.answer(from, Kept{match, layout});
-                   });
+  tails_.write(std::move(keep),
+               [this, match, from, layout = context_.homes.layout()](const store::Answer& answer) {
+                 writing_.erase({match, from});
+                 if (!std::holds_alternative<store::Done>(answer)) return;
+                 entries_.erase(match);
+                 detours_.answer(from, Kept{match, layout});
+               });
 }
 
 void Home::on(RelayId /*from*/, const Settled& settled) {

@@ -7,6 +7,7 @@
 #include "control/peers/detours.h"
 #include "control/repair/repair.h"
 #include "control/results/leads.h"
+#include "control/results/tails.h"
 
 namespace tw::control {
 
@@ -18,11 +19,12 @@ class Home {
   /// Near this many, the matches that are presumed lost are forgotten early.
   static constexpr std::size_t kEntriesMax = 500'000;
 
-  Home(Context& context, const Watch& watch, Detours& detours, const Repair& repair, const Leads& leads)
-      : context_(context), watch_(watch), detours_(detours), repair_(repair), leads_(leads) {}
+  Home(Context& context, const Watch& watch, Detours& detours, Tails& tails, const Repair& repair,
+       const Leads& leads)
+      : context_(context), watch_(watch), detours_(detours), tails_(tails), repair_(repair), leads_(leads) {}
 
   void on(RelayId from, const Announce& announce);
-  void on(RelayId from, Keep keep);
+  void keep(RelayId from, store::Put keep);
   void on(RelayId from, const Settled& settled);
   void on(RelayId from, const Ask& ask);
   /// Its homes may never have heard of the match, so we watch over it too, home or not.
@@ -65,6 +67,7 @@ class Home {
   Context& context_;
   const Watch& watch_;
   Detours& detours_;
+  Tails& tails_;
   const Repair& repair_;
   const Leads& leads_;
   std::map<MatchId, Entry>

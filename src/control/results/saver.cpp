@@ -56,10 +56,13 @@ void Saver::complete(const store::Copy& copy) {
 bool Saver::send(Saving& saving) {
   // The date is for homes that cannot tell it, and those that take the result only after it was saved.
   if (!saving.copy.settled) saving.copy.stored_at_s = context_.calendar.date_s(context_.now);
+  const bool overdue = context_.now >= saving.go_round_at;
+  const std::vector<recording::Piece> tail =
+      overdue ? tails_.leave_here(saving.copy.match) : tails_.of(saving.copy.match);
   bool sent = false;
   for (const RelayId home : context_.homes.of(saving.copy.match)) {
     if (saving.copy.settled && (saving.kept.contains(home) || watch_.is_lost(home))) continue;
-    detours_.ask(home, Keep{saving.copy}, context_.now >= saving.go_round_at);
+    tails_.send(home, saving.copy, tail, overdue);
     sent = true;
   }
   saving.send_at = context_.now + saving.backoff;

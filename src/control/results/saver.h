@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "control/peers/detours.h"
+#include "control/results/tails.h"
 
 namespace tw::control {
 
@@ -15,8 +15,9 @@ class Saver {
 
   /// `on_saved` is called for results that a shard of ours finished, perhaps more than once. A result's pages
   /// of receipts are saved before it is sent anywhere.
-  Saver(Context& context, const Watch& watch, Detours& detours, std::function<void(const MatchId&)> on_saved)
-      : context_(context), watch_(watch), detours_(detours), on_saved_(std::move(on_saved)) {}
+  Saver(Context& context, const Watch& watch, Detours& detours, Tails& tails,
+        std::function<void(const MatchId&)> on_saved)
+      : context_(context), watch_(watch), detours_(detours), tails_(tails), on_saved_(std::move(on_saved)) {}
 
   void save(const MatchResult& result);
   /// Completes a write that reached only one home.
@@ -55,6 +56,7 @@ class Saver {
   Context& context_;
   const Watch& watch_;
   Detours& detours_;
+  Tails& tails_;
   std::function<void(const MatchId&)> on_saved_;
   std::map<MatchId, Saving> open_;
 };

@@ -19,12 +19,12 @@ void SeatCopies::on(const report::Unsaved& unsaved) {
   open_.emplace(question, Guest{match});
   std::vector<store::Copy> copies = receipt_pages_of(unsaved.result);
   copies.push_back({match, pack_result(unsaved.result)});
-  context_.on_disk(store::PutAll{std::move(copies)},
-                   [this, question, match, seats = unsaved.seats](const store::Answer& answer) {
-                     if (!std::holds_alternative<store::Done>(answer)) return void(open_.erase(question));
-                     open_.at(question).forget_at = context_.now + kWaitForOthers;
-                     ask_other_sites(question, match, seats);
-                   });
+  tails_.write(store::PutAll{std::move(copies), tails_.of(match)},
+               [this, question, match, seats = unsaved.seats](const store::Answer& answer) {
+                 if (!std::holds_alternative<store::Done>(answer)) return void(open_.erase(question));
+                 open_.at(question).forget_at = context_.now + kWaitForOthers;
+                 ask_other_sites(question, match, seats);
+               });
 }
 
 void SeatCopies::ask_other_sites(Question question, const MatchId& match, const std::vector<RelayId>& seats) {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "control/peers/detours.h"
+#include "control/results/tails.h"
 
 namespace tw::control {
 
@@ -14,7 +14,8 @@ class SeatCopies {
   /// again.
   static constexpr std::size_t kOpenMax = 512;
 
-  SeatCopies(Context& context, Detours& detours) : context_(context), detours_(detours) {}
+  SeatCopies(Context& context, Detours& detours, Tails& tails)
+      : context_(context), detours_(detours), tails_(tails) {}
 
   void on(const report::Unsaved& unsaved);
   /// Returns whether the question was ours.
@@ -31,6 +32,7 @@ class SeatCopies {
 
   Context& context_;
   Detours& detours_;
+  Tails& tails_;
   std::map<Question, Guest> open_;
 };
 

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "control/endings/endings.h"
 #include "control/repair/id_range.h"
+#include "recording/terms.h"
 
 namespace tw::store {
 
@@ -47,11 +48,18 @@ inline std::int64_t date_for(const Copy& copy, std::int64_t now_s) {
 /// logged with it, and the match is no longer unfinished.
 struct Put {
   Copy copy;
+  std::vector<recording::Piece> tail{};  ///< Written in the same transaction. See control/results/tails.h.
 };
 
 /// Done. As a Put of each. In rising order of id, they rewrite the fewest pages.
 struct PutAll {
   std::vector<Copy> copies;
+  std::vector<recording::Piece> tail{};
+};
+
+/// Done, whether or not the match has a tail.
+struct DropTail {
+  MatchId match;
 };
 
 /// Done, whether or not there is a copy.
@@ -89,7 +97,7 @@ struct MarkUnfinished {
   bool unfinished = true;  ///< Ignored if there is a copy.
 };
 
-/// Ids, in rising order.
+/// Unfinished: what an earlier run left to this one.
 struct ListUnfinished {};
 
 /// LogMark: how far we now have the log that they came from. Endings that are known are skipped, and so is
@@ -162,14 +170,20 @@ struct Ids {
   std::vector<MatchId> ids;
 };
 
+/// Both in rising order.
+struct Unfinished {
+  std::vector<MatchId> ids;
+  std::vector<recording::Piece> tails;
+};
+
 /// Any job may end so. A write that failed may yet have happened.
 struct Failed {
   std::string why;
 };
 
-using Task = std::variant<Put, PutAll, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished,
+using Task = std::variant<Put, PutAll, DropTail, Settle, Get, Summarize, List, Scrub, Drop, MarkUnfinished,
                           ListUnfinished, LogEndings, ReadEndings, Expire, Tidy>;
-using Answer = std::variant<Failed, Done, Copies, Summary, Ids, LogMark, EndingsPage, Tidied>;
+using Answer = std::variant<Failed, Done, Copies, Unfinished, Summary, Ids, LogMark, EndingsPage, Tidied>;
 
 /// Whether it may need more room than it frees. A full disk refuses these, and does the rest.
 inline bool grows(const Task& task) {

@@ -1,0 +1,90 @@
+// The pieces that are saved with a result.
+#include "tests/recording/recorded.h"
+
+namespace tw::sim {
+namespace {
+
+void end_until_stored(Recorded& story, Fixture& match, std::size_t sites) {
+  story.machines[match.authority()]->ask(request::End{match.id()}, [](const Reply& /*reply*/) {});
+  for (int looks = 0; story.sites_that_stored(match.id()) < sites; ++looks) {
+    ASSERT_LT(looks, 10'000);
+    story.run_for(1ms);
+  }
+}
+
+void cut_all_power(Recorded& story) {
+  for (const auto& machine : story.machines) {
+    fault::crash(story, machine->node(), 1s);
+    machine->recording_store.extra_latency = {};
+  }
+  story.heal();
+}
+
+TEST(Tails, OutliveTheCrashOfEveryRelayOnceAnyDiskHasTheResult) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Layout layout = region();
+    layout.backbone = {.jitter = 10ms, .loss_pct = seed % 2 == 0 ? 5.0 : 0.0};
+    Recorded story(layout, seed);
+    // No piece reaches a file of recordings, so the tail is the whole of it.
+    for (const auto& machine : story.machines) machine->recording_store.extra_latency = kForGood;
+    Fixture& match = story.play_recorded();
+    story.run_for(10s);
+    end_until_stored(story, match, 1);
+    cut_all_power(story);
+    story.finish(match);
+    EXPECT_EQ(story.verify(match, 0), std::nullopt) << seed;
+    story.run_for(10s);
+    for (const auto& machine : story.machines) EXPECT_TRUE(machine->disk.tails().empty()) << seed;
+  }
+}
+
+TEST(Tails, GoToHomesThatOnlySeemLost) {
+  Recorded story;
+  Fixture& match = story.play_recorded();
+  const Node authority = match.authority();
+  story.machines[authority]->closed_port = kControlPort;
+  story.run_for(5s);
+  ASSERT_EQ(match.authority(), authority);
+  for (const auto& machine : story.machines) machine->recording_store.extra_latency = kForGood;
+  end_until_stored(story, match, 2);
+  story.machines[authority]->closed_port.reset();
+  story.lose_with_its_disk(authority, 1s);
+  cut_all_power(story);
+  story.finish(match);
+  EXPECT_EQ(story.verify(match, 0), std::nullopt);
+}
+
+TEST(Tails, ThatNoTrunkCarriesCostNoResultAndAreNotCalledLost) {
+  Layout layout = region();
+  layout.sites.resize(9, {{5, 5}});
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Recorded story(layout, seed);
+    Fixture& match = story.play_recorded();
+    story.run_for(1s);
+    for (const auto& machine : story.machines)
+      fault::degrade(story, machine->node(), {.mtu = 1000}, kForGood);
+    const Instant began = story.timeline.now();
+    story.finish(match);
+    EXPECT_LT(story.timeline.now() - began, 3s) << seed;
+    cut_all_power(story);
+    story.run_for(1s);
+    EXPECT_EQ(story.verify(match, 0), std::nullopt) << seed;
+  }
+}
+
+TEST(Tails, OnADiskThatCannotBeReadLeaveTheRecordingUnavailable) {
+  Recorded story;
+  for (const auto& machine : story.machines) machine->recording_store.extra_latency = kForGood;
+  Fixture& match = story.play_recorded();
+  story.finish(match);
+  cut_all_power(story);
+  for (const auto& machine : story.machines) machine->disk.set_unreadable(true);
+  story.run_for(2s);
+  EXPECT_EQ(story.verify(match, 0), Why::kUnavailable);
+  for (const auto& machine : story.machines) machine->disk.set_unreadable(false);
+  story.run_for(15s);
+  EXPECT_EQ(story.verify(match, 0), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tw::sim
