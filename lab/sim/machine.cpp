@@ -194,9 +194,13 @@ class Machine::ControlThread : public Thread, public ControlHost {
     if (storing_.size() > 1) return;
     timeline_.after(machine_.disk_latency + machine_.recording_store.extra_latency, [this] {
       if (process_.ended) return;
-      post([done = machine_.recording_store.execute(std::exchange(storing_, {}), timeline_.now())](
+      post([done = machine_.recording_store.execute(std::exchange(storing_, {}), machine_.now())](
                ControlPlane& plane, Instant now) { plane.task_done(done, now); });
     });
+  }
+
+  void set_calendar_offset(std::optional<std::int64_t> offset_us) override {
+    machine_.recording_store.time.calendar_offset_us = offset_us;
   }
 
   std::vector<store::Outcome> execute() {

@@ -9,8 +9,9 @@ namespace tw::sim {
 class MemoryRecordings {
  public:
   recording::TaskDone execute(std::span<const recording::Task> tasks, Instant now = {}) {
+    time.clock_us = std::max(time.clock_us, to_us(now.time_since_epoch()));
     if (!file_) file_.emplace(":memory:", usage);
-    return {file_->execute(tasks, to_us(now.time_since_epoch())), usage};
+    return {file_->execute(tasks, time), usage};
   }
 
   void wipe() {
@@ -18,6 +19,7 @@ class MemoryRecordings {
     usage.recordings = 0;
   }
 
+  recording::TaskTime time;
   Duration extra_latency{};
   recording::Usage usage{.allowed_bytes = 1U << 30};
 

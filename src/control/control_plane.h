@@ -31,6 +31,8 @@ class ControlHost : public Outlet {
   /// Likewise for RecordingStore::execute() and ControlPlane::task_done(). A host with no store may ignore
   /// it.
   virtual void start_task(recording::Task /*task*/) {}  // NOLINT(performance-unnecessary-value-param)
+  /// Each beat, for the TaskTime of those tasks.
+  virtual void set_calendar_offset(std::optional<std::int64_t> /*offset_us*/) {}
   /// To be kept with the results, in place of the last, for the next run's Settings.
   virtual void remember(Lineage lineage) = 0;
   /// May come before ask() has returned.

@@ -31,6 +31,7 @@ void Recorder::on(RelayId from, recording::Message message) {
 }
 
 void Recorder::beat() {
+  context_.host.set_calendar_offset(context_.calendar.offset_us());
   if (context_.draining) {
     outbox.hurry();
     mender.stand_down();

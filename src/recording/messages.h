@@ -137,6 +137,13 @@ inline Answer refusal_of(const Task& task) {
                     task);
 }
 
+/// When a disk does its tasks.
+struct TaskTime {
+  std::int64_t clock_us = 0;  ///< By the machine's monotonic clock.
+  /// From that to the time since 1970, by the calendar that the mesh agrees on, if it does.
+  std::optional<std::int64_t> calendar_offset_us;
+};
+
 /// One answer for each task, in their order.
 struct TaskDone {
   std::vector<Answer> answers;

@@ -55,6 +55,9 @@ class ControlThread final : private ControlHost {
   void order(PortIndex shard, Order order) override;
   void store(store::Job job) override;
   void start_task(recording::Task task) override { recording_store_->submit(std::move(task)); }
+  void set_calendar_offset(std::optional<std::int64_t> offset_us) override {
+    recording_store_->set_calendar_offset(offset_us);
+  }
   void remember(Lineage lineage) override { layout_->submit(std::move(lineage)); }
   void reply(RequestId id, Reply reply) override;
   void log(Severity severity, std::string_view line) override;

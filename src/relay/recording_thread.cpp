@@ -27,6 +27,11 @@ void RecordingThread::submit(recording::Task task) {
   worker_->tasks.push_back(std::move(task));
 }
 
+void RecordingThread::set_calendar_offset(std::optional<std::int64_t> offset_us) {
+  const std::scoped_lock lock(worker_->mutex);
+  worker_->calendar_offset_us = offset_us;
+}
+
 std::optional<recording::TaskDone> RecordingThread::take_task_done() {
   const std::scoped_lock lock(worker_->mutex);
   recording::TaskDone& task_done = worker_->task_done;
@@ -48,10 +53,11 @@ void RecordingThread::run(DiskWorker<State>::Shared& state, const std::stop_toke
   while (!stop.stop_requested()) {
     const std::vector<recording::Task> tasks = std::exchange(state.tasks, {});
     const Instant start = net::now();
+    const recording::TaskTime time{to_us(start.time_since_epoch()), state.calendar_offset_us};
     state.has_reads = false;
     state.hung_at = start + store::kHungAfter;
     lock.unlock();
-    recording::TaskDone done = state.recording_store->execute(tasks);
+    recording::TaskDone done = state.recording_store->execute(tasks, time);
     const Duration took = net::now() - start;
     const bool shrinking = done.usage.bytes < std::exchange(last_bytes, done.usage.bytes) &&
                            done.usage.bytes > done.usage.allowed_bytes;

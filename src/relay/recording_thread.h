@@ -15,6 +15,7 @@ class RecordingThread {
 
   /// The control plane bounds how many wait.
   void submit(recording::Task task);
+  void set_calendar_offset(std::optional<std::int64_t> offset_us);
   /// Nothing if there is no news since the last call. A disk that hangs is news.
   std::optional<recording::TaskDone> take_task_done();
 
@@ -26,6 +27,7 @@ class RecordingThread {
     std::unique_ptr<RecordingStore> recording_store;
     net::Doorbell& control;
     std::vector<recording::Task> tasks;
+    std::optional<std::int64_t> calendar_offset_us;
     bool has_reads = false;
     recording::TaskDone task_done;
     bool has_news = false;

@@ -18,10 +18,6 @@ std::uint64_t reserve_of(const fs::space_info& disk) {
   return std::min<std::uint64_t>(RecordingStore::kReserveBytes, disk.capacity / 4);
 }
 
-std::int64_t calendar_us() {
-  return to_us(std::chrono::system_clock::now().time_since_epoch());
-}
-
 /// What a store with no file answers.
 Answer answer_when_bare(const Task& task, bool has_room) {
   if (const auto* const seek = std::get_if<Seek>(&task)) return Holdings{seek->question, true};
@@ -45,9 +41,9 @@ RecordingStore::RecordingStore(const DataFolder& folder, std::uint64_t budget_by
       measure_(std::move(measure)),
       salvager_(path_, measure_, read_patience) {}
 
-TaskDone RecordingStore::execute(std::span<const Task> tasks) {
+TaskDone RecordingStore::execute(std::span<const Task> tasks, const TaskTime& time) {
   try {
-    std::vector<Answer> answers = attempt(tasks);
+    std::vector<Answer> answers = attempt(tasks, time);
     if (!tasks.empty()) usage_.trouble.clear();
     return {std::move(answers), usage_};
   } catch (const sqlite::Error& error) {
@@ -61,7 +57,7 @@ TaskDone RecordingStore::execute(std::span<const Task> tasks) {
   return refused;
 }
 
-std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
+std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks, const TaskTime& time) {
   if (file_ && file_->has_moved()) {
     file_.reset();
     count_as_lost();
@@ -69,7 +65,7 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
   if (const auto why = file_ ? std::nullopt : folder_.claim()) throw std::runtime_error(*why);
   if (!file_ || salvager_.wants_a_look()) close_and_inspect();
   if (salvager_.has_work()) {
-    if (!file_) file_.emplace(path_, usage_, calendar_us());
+    if (!file_) file_.emplace(path_, usage_);
     salvager_.salvage_into(*file_);
   }
   const bool exists = file_ || fs::exists(path_);
@@ -88,8 +84,8 @@ std::vector<Answer> RecordingStore::attempt(std::span<const Task> tasks) {
     for (const Task& task : tasks) answers.push_back(answer_when_bare(task, has_room));
     return answers;
   }
-  if (!file_) file_.emplace(path_, usage_, calendar_us());
-  std::vector<Answer> answers = file_->execute(tasks, calendar_us());
+  if (!file_) file_.emplace(path_, usage_);
+  std::vector<Answer> answers = file_->execute(tasks, time);
   if (file_->has_moved()) throw sqlite::Error(SQLITE_IOERR, "it or its log was deleted");
   if (ours > std::max(usage_.bytes, usage_.allowed_bytes)) file_->give_back();
   return answers;

@@ -17,10 +17,11 @@ class RecordingStore {
                  Duration read_patience = kReadPatience);
 
   /// With no tasks, it still gives back room that the disk has come to need.
-  recording::TaskDone execute(std::span<const recording::Task> tasks);
+  recording::TaskDone execute(std::span<const recording::Task> tasks, const recording::TaskTime& time = {});
 
  private:
-  std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks);
+  std::vector<recording::Answer> attempt(std::span<const recording::Task> tasks,
+                                         const recording::TaskTime& time);
   void recover_from(const sqlite::Error& error);
   void close_and_inspect();
   bool give_up_a_wreck();

@@ -22,6 +22,10 @@ constexpr std::int64_t kPageBytes = 4096;
 constexpr std::int64_t kPagesShedMax = 4096;
 /// In microseconds since 1970: the year 2112.
 constexpr std::int64_t kWrittenMax = std::int64_t{1} << 52;
+/// A file's time until it has learned the date: the year 2005.
+constexpr std::int64_t kFirstDate = std::int64_t{1} << 50;
+/// And one that has is past 2020.
+constexpr std::int64_t kDatedMin = 1'577'836'800'000'000;
 /// Below this, `written` is an earlier release's count of writes. Each is taken to have lasted a second.
 constexpr std::int64_t kCountMax = std::int64_t{1} << 40;
 constexpr std::int64_t kCountedWriteUs = 1'000'000;
@@ -97,13 +101,13 @@ Span span_in(const sqlite::Rows& rows) {
 
 }  // namespace
 
-RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage, std::int64_t calendar_us)
+RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage)
     : database_(file, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE), usage_(usage) {
   check_format();
   database_.run_script(kSettings);
-  if (calendar_us > kCountMax) date_counted_writes(calendar_us);
+  date_counted_writes();
   last_inherited_ = database_.integer("SELECT max(number) FROM recordings");
-  writes_ = database_.integer("SELECT max(written) FROM recordings");
+  now_us_ = std::max(kFirstDate, database_.integer("SELECT max(written) FROM recordings"));
   usage_.recordings = database_.integer("SELECT count(*) FROM recordings");
   database_.watch_log();
   guard_bare_lengths();
@@ -112,11 +116,49 @@ RecordingsFile::RecordingsFile(const std::filesystem::path& file, Usage& usage, 
 
 /// Each file began its count at another time, but relays write at like rates and are upgraded together. So
 /// counting back from now gives ages that they can compare.
-void RecordingsFile::date_counted_writes(std::int64_t calendar_us) {
+void RecordingsFile::date_counted_writes() {
   const std::int64_t newest = database_.integer("SELECT max(written) FROM recordings");
   if (newest <= 0 || newest >= kCountMax) return;
+  database_.run_script(
+      "DROP TABLE IF EXISTS guarded; DROP TABLE IF EXISTS calendar");  // Their dates are void.
   database_.run("UPDATE recordings SET written = max(?1, ?2 - (?3 - written) * ?4) WHERE written > 0",
-                kCountMax, calendar_us, newest, kCountedWriteUs);
+                kCountMax, kFirstDate, newest, kCountedWriteUs);
+}
+
+/// A file of 0.5.0 has no `calendar`, and its time was the calendar's. One that has never had a date has no
+/// way to tell for how long it was closed.
+void RecordingsFile::keep_time(const TaskTime& time) {
+  now_us_ += time.clock_us - std::exchange(clock_us_, time.clock_us).value_or(time.clock_us);
+  if (!time.calendar_offset_us) return;
+  const std::int64_t date_us = time.clock_us + *time.calendar_offset_us;
+  if (!lead_us_) {
+    const bool noted = database_.integer("SELECT count(*) FROM sqlite_schema WHERE name = 'calendar'") != 0;
+    const std::int64_t lead_us =
+        noted ? database_.integer("SELECT lead FROM calendar WHERE lead = ~inverse") : 0;
+    if (!noted && now_us_ < kDatedMin) {
+      for (sqlite::Rows rows = database_.query("SELECT number FROM recordings WHERE written > 0");
+           rows.next();)
+        written_early_.insert(rows.integer(0));
+    }
+    skip_to(date_us + lead_us);
+    written_early_.clear();
+    lead_us_ = lead_us;
+  }
+  if (std::cmp_less(std::abs(now_us_ - date_us - *lead_us_), kAgeSkewUs)) return;
+  lead_us_ = now_us_ - date_us;
+  database_.run(
+      "CREATE TABLE IF NOT EXISTS calendar(only INTEGER PRIMARY KEY, lead INTEGER NOT NULL, inverse INTEGER "
+      "NOT NULL)");
+  database_.run("REPLACE INTO calendar VALUES(0, ?1, ~?1)", *lead_us_);
+}
+
+void RecordingsFile::skip_to(std::int64_t now_us) {
+  if (now_us <= now_us_) return;
+  for (const std::int64_t number : written_early_) {
+    database_.run("UPDATE recordings SET written = written + ? WHERE number = ?", now_us - now_us_, number);
+    has_written_ = true;
+  }
+  now_us_ = now_us;
 }
 
 /// `guarded` holds the latest date that we gave. A later one is an earlier release's, with a bare length.
@@ -138,8 +180,8 @@ void RecordingsFile::guard_bare_lengths() {
                   entry.number);
     add_end(match, entry);
   }
-  has_written_ = writes_ > noted;
-  writes_ = std::max(writes_, noted);
+  has_written_ = now_us_ > noted;
+  now_us_ = std::max(now_us_, noted);
   commit();
 }
 
@@ -166,10 +208,10 @@ void RecordingsFile::check_format() {
       kPageBytes, kSchema, kApplicationId, kSchemaVersion));
 }
 
-std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks, std::int64_t calendar_us) {
-  writes_ = std::max(writes_, calendar_us);
+std::vector<Answer> RecordingsFile::execute(std::span<const Task> tasks, const TaskTime& time) {
   std::vector<Answer> answers;
   database_.run("BEGIN");
+  keep_time(time);
   for (const Task& task : tasks)
     answers.push_back(std::visit([this](const auto& kind) { return this->perform(kind); }, task));
   make_room();
@@ -288,7 +330,7 @@ bool RecordingsFile::is_evicted(const MatchId& match) {
 }
 
 std::uint64_t RecordingsFile::age_of(std::int64_t written) const {
-  return static_cast<std::uint64_t>(writes_ - std::clamp<std::int64_t>(written, 0, writes_));
+  return static_cast<std::uint64_t>(now_us_ - std::clamp<std::int64_t>(written, 0, now_us_));
 }
 
 /// Homes date a recording a little differently, so the oldest eighth of our range counts as about to go.
@@ -308,13 +350,14 @@ bool RecordingsFile::holds(const Entry& entry, const Label& label) {
 
 void RecordingsFile::add(const Offer& offer) {
   const Label& label = offer.label;
-  ++writes_;
+  ++now_us_;
   has_written_ = true;
-  const auto age = static_cast<std::int64_t>(std::min<std::uint64_t>(offer.age_us.value_or(0), writes_ - 1));
+  const auto age = static_cast<std::int64_t>(std::min<std::uint64_t>(offer.age_us.value_or(0), now_us_ - 1));
   Entry entry = find_or_add(label.match);
   const bool ends = label.last && (!entry.length || label.span.end < *entry.length);
   if (ends) entry.length = label.span.end;
-  entry.written = std::max(entry.written, writes_ - age);
+  if (!lead_us_ && now_us_ - age > entry.written) written_early_.insert(entry.number);
+  entry.written = std::max(entry.written, now_us_ - age);
   database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
                 length_column(label.match, entry.length), entry.written, entry.number);
   if (label.span.first != label.span.end) add_piece(entry, label, offer.frame);
@@ -377,7 +420,7 @@ void RecordingsFile::restore(const MatchId& match, std::optional<Position> lengt
   const bool ends = length && !entry.length;
   if (ends) entry.length = length;
   if (entry.written == 0) entry.written = salvaged_date(written);
-  writes_ = std::max(writes_, entry.written);
+  skip_to(entry.written);
   database_.run("UPDATE recordings SET length = ?, written = ? WHERE number = ?",
                 length_column(match, entry.length), entry.written, entry.number);
   if (ends) add_end(match, entry);
@@ -422,6 +465,7 @@ bool RecordingsFile::evict_oldest() {
       "DELETE FROM evicted WHERE rowid <= (SELECT max(rowid) FROM evicted) - ?",
       static_cast<std::int64_t>(std::max(kEvictedIdsMin, usage_.allowed_bytes / kBytesPerEvictedId)));
   verified_.erase(oldest);
+  written_early_.erase(oldest);
   --usage_.recordings;
   ++usage_.evictions;
   return true;

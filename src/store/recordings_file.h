@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "recording/messages.h"
 #include "store/salvager.h"
@@ -15,12 +16,12 @@ class RecordingsFile : public Refuge {
   static constexpr std::uint64_t kUsefulBytesMin = 256 * 1024;
 
   /// Makes the file if there is none. It adds to the counters in `usage`, which outlives it.
-  RecordingsFile(const std::filesystem::path& file, recording::Usage& usage, std::int64_t calendar_us = 0);
+  RecordingsFile(const std::filesystem::path& file, recording::Usage& usage);
 
   /// One transaction, which ends by shrinking the file to `usage.allowed_bytes`, or a step toward that. If it
-  /// throws, the object is of no further use. Without a calendar, ages are counted in writes.
+  /// throws, the object is of no further use.
   std::vector<recording::Answer> execute(std::span<const recording::Task> tasks,
-                                         std::int64_t calendar_us = 0);
+                                         const recording::TaskTime& time);
 
   /// The file only shrinks on disk at a checkpoint. This makes one now.
   void give_back() { database_.run("PRAGMA wal_checkpoint(TRUNCATE)"); }
@@ -38,7 +39,10 @@ class RecordingsFile : public Refuge {
   };
 
   void check_format();
-  void date_counted_writes(std::int64_t calendar_us);
+  void date_counted_writes();
+  void keep_time(const recording::TaskTime& time);
+  /// So much time had passed before the file was opened. What it has taken since gets no older by that.
+  void skip_to(std::int64_t now_us);
   void guard_bare_lengths();
   void commit();
   bool take_in(const LooseRow& row);
@@ -69,9 +73,14 @@ class RecordingsFile : public Refuge {
   recording::Usage& usage_;
   std::int64_t last_inherited_ = 0;
   std::map<std::int64_t, std::uint64_t> verified_;  ///< By number: for which audit it last was.
-  /// Dates pieces, and so orders recordings. It follows the calendar, but never back.
-  std::int64_t writes_ = 0;
-  bool has_written_ = false;  ///< In this transaction.
+  /// The file's own time, which dates pieces and so orders recordings. It runs with the monotonic clock, so
+  /// no step of a calendar ages anything. Only the time for which the file was closed is read from one.
+  std::int64_t now_us_ = 0;
+  std::optional<std::int64_t> clock_us_;  ///< At the last tasks.
+  std::optional<std::int64_t>
+      lead_us_;  ///< Over the mesh's calendar, as the file has it. Set once that is agreed.
+  std::set<std::int64_t> written_early_;  ///< The numbers of the recordings that were dated before then.
+  bool has_written_ = false;              ///< In this transaction.
 };
 
 }  // namespace tw

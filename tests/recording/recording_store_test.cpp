@@ -18,6 +18,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr std::uint64_t kMib = 1 << 20;
+constexpr Duration kToday = 1'800'000'000s;
 
 class OnDisk : public testing::Test {
  protected:
@@ -33,7 +34,7 @@ class OnDisk : public testing::Test {
 
   template <class Kind>
   Kind ask(const Task& task) {
-    TaskDone task_done = recording_store->execute({&task, 1});
+    TaskDone task_done = recording_store->execute({&task, 1}, time);
     usage = task_done.usage;
     return std::get<Kind>(task_done.answers.at(0));
   }
@@ -41,6 +42,10 @@ class OnDisk : public testing::Test {
     return ask<Offered>(Offer{0, {recorded_id(match), span, last}, Bytes(bytes, match)}).state;
   }
   Holdings seek(std::uint8_t match) { return ask<Holdings>(Seek{0, recorded_id(match)}); }
+  std::int64_t age_s(std::uint8_t match) {
+    return std::llround(static_cast<double>(seek(match).age_us) / 1e6);
+  }
+  void set_date(Duration date) { time.calendar_offset_us = to_us(date) - time.clock_us; }
   Pulled pull(std::uint8_t match, Position position) {
     return ask<Pulled>(Pull{0, recorded_id(match), position});
   }
@@ -63,6 +68,7 @@ class OnDisk : public testing::Test {
   std::uint64_t others_bytes = 0;
   std::optional<RecordingStore> recording_store;
   Usage usage;
+  TaskTime time;
 };
 
 TEST_F(OnDisk, ThereIsNoFileUntilAPieceComes) {
@@ -183,9 +189,35 @@ TEST_F(OnDisk, RecordingsOfAnEarlierReleaseHaveAgesThatOtherRelaysCanCompare) {
   // Two relays' counts of their writes may be anything.
   for (const int first : {1, 10'000'000}) {
     tamper(fmt::format("UPDATE recordings SET written = {} + 100 * number", first));
+    set_date(kToday);
     EXPECT_NEAR(static_cast<double>(seek(1).age_us), 100e6, 50e6);
     EXPECT_LT(seek(2).age_us, 50'000'000U);
   }
+}
+
+TEST_F(OnDisk, NoStepOfTheCalendarChangesAnAge) {
+  set_date(kToday);
+  std::uint8_t count = 0;
+  for (const Duration step : {24h, 0h, -24h, 0h, 48h}) {
+    put(++count, {0, 1});
+    time.clock_us += to_us(10s);
+    set_date(kToday + 10s * count + step);
+    for (std::uint8_t match = 1; match <= count; ++match) EXPECT_EQ(age_s(match), 10 * (count + 1 - match));
+  }
+  reopen();
+  EXPECT_EQ(age_s(1), 50);
+}
+
+TEST_F(OnDisk, TheTimeThatARelayWasDownAgesOnlyWhatItHadBefore) {
+  set_date(kToday);
+  put(1, {0, 1});
+  reopen();
+  time = {to_us(500h)};
+  put(2, {0, 1});
+  time.clock_us += to_us(5s);
+  set_date(kToday + 1h);
+  EXPECT_EQ(age_s(1), 3600);
+  EXPECT_EQ(age_s(2), 5);
 }
 
 TEST_F(OnDisk, NoFileIsMadeInAFolderThatAnotherRelayUses) {

@@ -31,6 +31,10 @@ class Calendar {
 
   /// store::kUndated while there is no agreement.
   [[nodiscard]] std::int64_t date_s(Instant now) const;
+  /// From our monotonic clock to the agreed calendar.
+  [[nodiscard]] std::optional<std::int64_t> offset_us() const {
+    return agreed_ ? std::optional(agreed_->offset_ms * 1000) : std::nullopt;
+  }
   /// 0 is for ever. Never less than our own.
   [[nodiscard]] std::uint32_t retention_s() const { return agreed_ ? agreed_->retention_s : 0; }
   [[nodiscard]] bool has_expired(const store::Copy& copy, Instant now) const {
