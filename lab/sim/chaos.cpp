@@ -1,5 +1,7 @@
 #include "lab/sim/chaos.h"
 
+#include "lab/sim/disorder.h"
+#include "lab/sim/downloads.h"
 #include "lab/sim/faults.h"
 #include "lab/sim/fixture.h"
 #include "lab/sim/lines.h"
@@ -130,10 +132,16 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
     world.timeline.note("{} is relay {}, at ({:.0f}, {:.0f})", machine->relay().name, machine->node() + 1,
                         place.x, place.y);
   }
+  Disorder disorder(world, scatter(seed));
   world.run_for(dice.chance(0.1) ? 0ms : 500ms);
 
+  disorder.strike_within(1s);
   const Duration length = dice.between(2s, 5s);
-  for (int count = dice.chance(0.1) ? 2 : 1; count > 0; --count) world.host(draw_match(dice, layout, length));
+  for (int count = dice.chance(0.1) ? 2 : 1; count > 0; --count) {
+    MatchPlan plan = draw_match(dice, layout, length);
+    plan.record = seed % 2 == 0;
+    world.host(std::move(plan));
+  }
   draw_relay_lines(world);
   Storm storm(world);
   std::optional<Service> usual;
@@ -141,6 +149,7 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
     await_play(world);
     usual = Service::usual(world);
   }
+  disorder.strike_within(length);
   if (dice.chance(0.2)) {
     await_play(world);
     for (const auto& machine : world.machines) {
@@ -161,7 +170,10 @@ RunOutcome run_seed(std::uint64_t seed, std::ostream* trace, bool entries) {
   world.run_until([&] { return !world.has_passing_faults(); }, kForGood);
   await_play(world);
   check_recovery(world, usual);
+  disorder.strike_at_the_end();
   world.conclude();
+  check_recordings(world);
+  disorder.check_dates();
   return {world.failures.lines(), world.tally, world.network.fingerprint()};
 }
 

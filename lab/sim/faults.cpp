@@ -58,8 +58,11 @@ void await_reloads(World& world) {
 }  // namespace
 
 void crash(World& world, Node relay, Duration span, Disk disk) {
-  if (disk == Disk::kEmpty) return crash_to(world, relay, span, {});
   Machine& machine = *world.machines[relay];
+  if (disk == Disk::kEmpty) {
+    machine.recording_store.wipe();
+    return crash_to(world, relay, span, {});
+  }
   machine.crash();
   note(world, relay, "crashes", span, [&machine] { machine.start(); });
 }
@@ -73,6 +76,7 @@ void crash_aloud(World& world, Node relay, Duration span, Disk disk) {
 void crash_to(World& world, Node relay, Duration span, MemoryStore old) {
   crash(world, relay, span);
   MemoryStore& disk = world.machines[relay]->disk;
+  ++world.disks_replaced;
   if (disk.copies().size() > old.copies().size()) ++world.disk_losses;
   for (const MatchId& match : disk.unfinished())
     world.births_erased[match] += old.unfinished().contains(match) ? 0 : 1;
@@ -117,6 +121,15 @@ void jump_clock(World& world, Node relay, Duration by) {
   }
   world.machines[relay]->clock.offset += by;
   note(world, relay, fmt::format("has its clock jump by {} ms", to_ms(by)), {});
+}
+
+void step_calendar(World& world, Node relay, Duration by, Duration span) {
+  std::optional<Duration>& offset = world.machines[relay]->calendar_offset;
+  if (!offset) return;
+  *offset += by;
+  world.timeline.note("{} has its calendar {} s ahead for {} ms", name_of(world, relay), by / 1s,
+                      to_ms(span));
+  world.timeline.after(span, [&offset, by] { offset.value() -= by; });
 }
 
 void strain(World& world, Node relay, Duration work_per_reading, Duration span) {
@@ -218,6 +231,24 @@ void degrade(World& world, Node node, const lab::Link& link, Duration span) {
        span, [set] { set(false); });
   if (link.loss_pct > kPromisedLossPctMax || link.delay + link.jitter > kPromisedDelayMax)
     world.excuse_fault();
+}
+
+void reorder(World& world, NodeSet from, NodeSet to, Reordering reordering, Duration span) {
+  Paths paths;
+  for (const auto& sender : world.machines) {
+    for (const auto& receiver : world.machines) {
+      if (sender != receiver && (from >> sender->node() & to >> receiver->node() & 1) != 0)
+        paths.emplace_back(sender->node(), receiver->node());
+    }
+  }
+  const auto set = [&world, paths, reordering](bool on) {
+    for (const auto& [sender, receiver] : paths) world.network.reorder(sender, receiver, reordering, on);
+  };
+  set(true);
+  world.begin_fault(fmt::format("{} trunks hold {:.0f}% of their datagrams for up to {} ms", paths.size(),
+                                100 * reordering.share, to_ms(reordering.hold_max)),
+                    span, [set] { set(false); });
+  if (reordering.hold_max > kPromisedDelayMax) world.excuse_fault();
 }
 
 void fill_disk(World& world, Node relay, Duration span) {

@@ -25,6 +25,8 @@ void pause_inside(World& world, Node relay, Duration span, bool whole_process);
 /// A pause that the machine's clock does not count, as when a virtual machine is moved.
 void suspend(World& world, Node relay, Duration span);
 void jump_clock(World& world, Node relay, Duration by);
+/// Its monotonic clock is not affected. Does nothing to a machine with no calendar.
+void step_calendar(World& world, Node relay, Duration by, Duration span);
 
 /// The relay's shards work so slowly that they fall behind, slow their matches and shed them.
 void strain(World& world, Node relay, Duration work_per_reading, Duration span);
@@ -39,6 +41,8 @@ void retire_site(World& world, Node relay, Duration span);
 void isolate(World& world, Node node, Duration span, From from = From::kAll, Way way = Way::kBoth);
 void cut(World& world, Node node, Node peer, Duration span, Way way = Way::kBoth);
 void degrade(World& world, Node node, const lab::Link& link, Duration span);
+/// The trunks from each relay in `from` to each in `to`.
+void reorder(World& world, NodeSet from, NodeSet to, Reordering reordering, Duration span);
 /// Parts the relays in `side` from the other relays.
 void partition(World& world, NodeSet side, Duration span, Way way = Way::kBoth);
 

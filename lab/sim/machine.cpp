@@ -205,6 +205,8 @@ class Machine::ControlThread : public Thread, public ControlHost {
 
   std::vector<store::Outcome> execute() {
     const std::vector<store::Job> jobs = std::exchange(writing_, {});
+    if (const std::optional<Duration> offset = machine_.calendar_offset)
+      machine_.disk.set_time((timeline_.now().time_since_epoch() + *offset) / 1s);
     std::vector<store::Outcome> outcomes = machine_.disk.execute(jobs);
     const auto note = [&](const store::Copy& copy) {
       if (machine_.disk.copies().contains(copy.match)) machine_.around_.observer.made_durable(machine_, copy);

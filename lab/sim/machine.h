@@ -100,6 +100,8 @@ class Machine : public Host {
   [[nodiscard]] Instant now() const { return clock.read(around_.timeline.now()); }
 
   LocalClock clock;
+  /// Its calendar when the timeline began. If unset, the calendar is whatever `disk` was last told.
+  std::optional<Duration> calendar_offset;
   MemoryStore disk;
   MemoryRecordings recording_store;
   Duration disk_latency = kUsualDiskLatency;

@@ -33,7 +33,9 @@ void Network::send(Datagram datagram) {
     timeline_.note("= node {}'s full line drops {} bytes to node {}", node_of(datagram.from), size,
                    node_of(datagram.to));
   if (!left || way.cuts > 0) return;
-  const lab::Passage passage = way.usual.pass(*left, size);
+  lab::Passage passage = way.usual.pass(*left, size);
+  if (way.reorderings > 0 && dice_.chance(way.reordering.share))
+    passage.times[0] += dice_.between({}, way.reordering.hold_max);
   if (passage.copies == 1 && !way.degraded) return deliver(passage.times[0], std::move(datagram));
   for (const Instant when : passage) {
     for (const Instant later : way.degraded ? way.degraded->pass(when, size) : lab::Passage{{when}, 1}) {
@@ -74,6 +76,12 @@ void Network::degrade(Node from, Node to, const lab::Link& link, bool on) {
   way.degradations += on ? 1 : -1;
   if (on) way.degraded = shaper_for(link);
   if (way.degradations == 0) way.degraded.reset();
+}
+
+void Network::reorder(Node from, Node to, Reordering reordering, bool on) {
+  Path& way = path(from, to);
+  way.reorderings += on ? 1 : -1;
+  if (on) way.reordering = reordering;
 }
 
 bool Network::is_clear(Node a, Node b) const {

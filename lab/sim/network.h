@@ -29,6 +29,12 @@ struct Datagram {
   Bytes bytes;
 };
 
+/// So many of a path's datagrams are held for up to so long, and the rest overtake them.
+struct Reordering {
+  double share = 0;
+  Duration hold_max{};
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -47,6 +53,7 @@ class Network {
   /// Cuts and degradations nest: each ends with a call that has `on` false.
   void cut(Node from, Node to, bool on) { path(from, to).cuts += on ? 1 : -1; }
   void degrade(Node from, Node to, const lab::Link& link, bool on);
+  void reorder(Node from, Node to, Reordering reordering, bool on);
 
   /// A relay's own line, which all its paths share. It has the same rate each way.
   void set_line(Node relay, const lab::Bottleneck& line) { lines_[relay].usual = line; }
@@ -59,7 +66,7 @@ class Network {
   /// Bytes that a node has offered to its line, with IP and UDP headers.
   [[nodiscard]] std::uint64_t bytes_sent(Node node) const { return lines_[node].bytes_sent; }
 
-  /// No fault affects either direction.
+  /// No fault affects either direction, but for reordering, through which play must go on.
   [[nodiscard]] bool is_clear(Node a, Node b) const;
   [[nodiscard]] std::size_t node_count() const { return hosts_.size(); }
   [[nodiscard]] bool are_linked(Node a, Node b) const { return paths_.contains({a, b}); }
@@ -76,6 +83,8 @@ class Network {
     std::optional<lab::Shaper> degraded{};
     int degradations = 0;
     int cuts = 0;
+    Reordering reordering{};
+    int reorderings = 0;
   };
 
   struct Line {

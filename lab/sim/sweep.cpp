@@ -87,8 +87,8 @@ void summarize(const Sweep& sweep, const Scoreboard& board, std::ostream& out) {
                      sum.faults, sum.takeovers, sum.handoffs, sum.lone_faults)
       << fmt::format("{} matches: {} saved, {} lost their majority\n", sum.matches, sum.saved,
                      sum.beyond_saving)
-      << fmt::format("checked {} frames, {} inputs, {} times of arrival\n", sum.frames, sum.inputs,
-                     sum.arrivals);
+      << fmt::format("checked {} frames, {} inputs, {} times of arrival, {} recordings\n", sum.frames,
+                     sum.inputs, sum.arrivals, sum.recordings);
   out << (board.failed == 0
               ? "No promise was broken.\n"
               : fmt::format("{} seeds failed. To follow one: tidewater-lab sim --seed SEED{} --trace\n",

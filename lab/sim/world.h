@@ -24,6 +24,7 @@ struct Tally {
   std::uint64_t matches = 0;
   std::uint64_t saved = 0;
   std::uint64_t beyond_saving = 0;  ///< They lost a majority of their seats.
+  std::uint64_t recordings = 0;     ///< Downloaded and replayed.
   std::uint64_t frames = 0;
   std::uint64_t inputs = 0;
   std::uint64_t arrivals = 0;     ///< Inputs held to the window by their exact time of arrival.
@@ -87,6 +88,8 @@ class World : MachineObserver, Wiretap::Listener {
   std::map<Node, std::uint64_t> down_bytes;
   /// Times that a disk lost what it had synced. A saved result must outlive one.
   unsigned disk_losses = 0;
+  /// By an empty or an older one, whatever they held. A recording must outlive one.
+  unsigned disks_replaced = 0;
   /// How many disks have lost their note that a match was born.
   std::map<MatchId, unsigned> births_erased;
   bool game_trusted = true;

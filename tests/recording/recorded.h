@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/results/homes.h"
+#include "lab/sim/downloads.h"
 #include "tests/recording/studio.h"
 #include "tests/stories/story.h"
 
@@ -36,21 +37,9 @@ class Recorded : public Story {
   /// Downloads as the API does, and replays. Returns why not, if it cannot be had.
   std::optional<Why> verify(
       const Fixture& match, Node relay, const std::function<void()>& once_located = [] {}) {
-    Reply reply = ask(relay, recording::Locate{match.id()});
-    if (const auto* const missing = std::get_if<Missing>(&reply)) return missing->why;
-    recording::Cursor cursor = std::get<recording::Located>(reply).cursor;
-    once_located();
-    Bytes file = recording::file_header();
-    while (cursor.next < cursor.length) {
-      reply = ask(relay, recording::Read{cursor});
-      if (const auto* const missing = std::get_if<Missing>(&reply)) return missing->why;
-      const auto& sections = std::get<recording::Sections>(reply);
-      file.insert(file.end(), sections.bytes.begin(), sections.bytes.end());
-      cursor = sections.cursor;
-    }
-    recording::append_closing(file, match.result().value(), cursor.length);
-    EXPECT_GT(recording::replay_bytes(file, *game).hashes, 0U);
-    return std::nullopt;
+    const std::optional<Missing> missing =
+        verify_recording(*this, MatchResult(match.result().value()), relay, once_located);
+    return missing ? std::optional(missing->why) : std::nullopt;
   }
 
   Node home(const Fixture& match, std::size_t rank) const {

@@ -16,6 +16,7 @@ TEST(Seeds, KeepEveryPromise) {
   }
   EXPECT_GT(sum.takeovers, 10);
   EXPECT_GT(sum.arrivals, 1000);
+  EXPECT_GT(sum.recordings, 10);
 }
 
 TEST(Seeds, ReproduceARunToTheLastByteWhetherOrNotItIsTraced) {
