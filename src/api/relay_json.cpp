@@ -153,9 +153,9 @@ std::string drain_debt_of(const reply::Status& status) {
   if (const auto links = total(status, &report::Load::last_ways_in); links > 0)
     return fmt::format("{} players to find another entry relay, or to leave", links);
   const auto shows = total(status, &spectate::Figures::spools_owed);
-  if (status.draining && seats == 0 && shows > 0 && status.recordings.drain_debt.empty())
+  if (status.draining && seats == 0 && shows > 0 && status.drain_debt.empty())
     return fmt::format("{} matches to be shown to their delayed spectators", shows);
-  if (!status.draining || seats == 0) return status.recordings.drain_debt;
+  if (!status.draining || seats == 0) return status.drain_debt;
   return fmt::format("{} matches to end, or to do without its seats", seats);
 }
 

@@ -162,9 +162,9 @@ class RunningRelay {
     const Reply last = relay_.ask(request::Status{});
     const auto* const drained = std::get_if<reply::Status>(&last);
     const std::string failure = drained == nullptr ? "the drain was cut short"
-                                : drained->recordings.drain_debt.empty()
+                                : drained->drain_debt.empty()
                                     ? ""
-                                    : "the drain gave up waiting for " + drained->recordings.drain_debt;
+                                    : "the drain gave up waiting for " + drained->drain_debt;
     if (drained != nullptr && status_asked_at_.load() > drained->now - kLastWord)
       std::this_thread::sleep_for(kLastWord);
     if (reloading.valid()) finish_or_exit(reloading, failure.empty() ? EXIT_SUCCESS : EXIT_FAILURE);

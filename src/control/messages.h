@@ -152,12 +152,13 @@ struct Keep {
   void fields(auto& io) { io(copy, tail); }
 };
 
-/// The copy is durable here, and we are one of the match's homes.
+/// The copy is durable here, and we are one of the match's homes, or some of those are away.
 struct Kept {
   MatchId match;
   std::uint64_t layout = 0;  ///< Under which we took it.
+  std::vector<RelayId> in_place_of{};  ///< The homes that were still away once it was durable.
 
-  void fields(auto& io) { io(match, Fixed<8>(layout)); }
+  void fields(auto& io) { io(match, Fixed<8>(layout), in_place_of); }
 };
 
 struct Settled {
@@ -197,6 +198,8 @@ struct Tell {
   /// A seat or a home of the match is up, and goes by another layout. Its news may be going elsewhere.
   bool disputed = false;
   Expiry expiry{};
+
+  [[nodiscard]] bool has_read() const { return disk != Disk::kReading && disk != Disk::kFailed; }
 
   void fields(auto& io) {
     io(question, disk, copy, whereabouts, silent_ms, Fixed<8>(layout), leading, disputed, expiry);
@@ -267,9 +270,10 @@ struct Survey {
   std::vector<std::uint64_t> former_keys;  ///< Of the former rosters that we know.
   std::uint64_t run = 0;
   bool wants_births = false;
+  Absences::Count absence = 0;  ///< Ours. Whoever answers takes nothing more in our place, if we are back.
 
   void fields(auto& io) {
-    io(question, Fixed<8>(layout), first, span, former_keys, Fixed<8>(run), wants_births);
+    io(question, Fixed<8>(layout), first, span, former_keys, Fixed<8>(run), wants_births, absence);
     io.require(first < kSlotCount && span <= kSlotCount);
   }
 };
@@ -338,6 +342,24 @@ struct Absorbed {
   void fields(auto& io) { io(Fixed<8>(layout), slots); }
 };
 
+/// From a relay that is about to exit: compare with me once more, and fetch what I list for you.
+struct Take {
+  Question question = 0;
+  Absences::Count absence = 0;
+
+  void fields(auto& io) { io(question, absence); }
+};
+
+/// Only a relay that stays answers.
+struct Taken {
+  Question question = 0;
+  Absences::Count absence = 0;  ///< The asker's, as far as we know.
+  bool done = false;
+  std::uint64_t fetched = 0;  ///< Rises while we are getting on.
+
+  void fields(auto& io) { io(question, absence, done, fetched); }
+};
+
 // ---- Inspecting ----
 
 struct Inspect {
@@ -369,7 +391,7 @@ struct Detour {
 using Message = std::variant<Probe, Echo, Found, Founding, Announce, Noted, Keep, Kept, Settled, Ask, Tell,
                              Visit, Visited, Survey, Surveyed, Compare, Compared, Fetch, Fetched, Absorbed,
                              Inspect, Inspected, Vouch, recording::Message, recording::Piece, Deliver,
-                             report::Obeyed, ReadLog, LogRead, Detour>;
+                             report::Obeyed, ReadLog, LogRead, Detour, Take, Taken>;
 
 /// Nothing if the bytes are malformed, or of another version.
 std::optional<Message> message_in(ByteView bytes);

@@ -29,7 +29,9 @@ void Parts::beat() {
   watch.set_own(capacity_.load(), capacity_.costs());
   watch.beat();
   if (watch.mesh_is_outdated()) reload(context.mesh, context.games);
-  if (watch.view_is_outdated() || context.now >= published_at_ + kViewPeriod) publish();
+  const bool relays_changed = watch.view_is_outdated();
+  if (relays_changed || context.now >= published_at_ + kViewPeriod) publish();
+  if (relays_changed) leads_.remind_stand_ins();
   ready |= watch.has_tried_everyone();
   creations_.beat();
   births_.beat();
@@ -78,6 +80,7 @@ void Parts::reload(std::shared_ptr<const Mesh> mesh, GameList games) {
   recorder.mender.doubt_all();
   archive_.mesh_changed();
   repair_.start_over();
+  if (hand_over_.has_begun()) hand_over_.start_over();
   endings_feed_.homes_changed();
   inquiries_.mesh_changed();
 }
@@ -95,6 +98,9 @@ void Parts::review_drain() {
   emptied_at_ = std::min(emptied_at_, context.now);
   const auto owes_a_show = [](const report::Load& load) { return load.counters.spectating.spools_owed > 0; };
   if (!recorder.may_exit(emptied_at_) || std::ranges::any_of(capacity_.reports(), owes_a_show)) return;
+  // A drain that has failed already does not wait as long again.
+  const bool failed = !recorder.figures.drain_debt.empty();
+  if (!hand_over_.may_exit(failed ? kDrainGrace : recording::HandOver::kPatience)) return;
   drained |= (creations_.idle() && inquiries_.idle()) || context.now >= emptied_at_ + kDrainGrace;
 }
 
@@ -113,6 +119,7 @@ reply::Status Parts::status() const {
   for (const RelayId relay : repair_.awaited()) status.awaited.emplace_back(context.name_of(relay));
   std::ranges::copy(context.custody.stranded_without(), std::back_inserter(status.awaited));
   status.recordings = recorder.figures;
+  status.drain_debt = recorder.figures.drain_debt.empty() ? hand_over_.debt() : recorder.figures.drain_debt;
   upkeep_.describe(status);
   for (const RelayId relay : keepers_of(context.homes)) status.keepers.emplace_back(context.name_of(relay));
   status.counters.trunk_bytes_out = context.trunks.bytes_sent();

@@ -61,7 +61,7 @@ class Parts {
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
   Tails tails_{context, detours_, recorder.outbox,
-               [this](RelayId from, store::Put put) { home_.keep(from, std::move(put)); }};
+               [this](RelayId from, store::Put put) { if (!hand_over_.has_begun()) home_.keep(from, std::move(put)); }};
   Saver saver_{context, watch, detours_, tails_, [this](const MatchId& match) { saved(match); }};
   SeatCopies seat_copies_{context, detours_, tails_};
   Inquiries inquiries_{context, watch, detours_, saver_};
@@ -71,7 +71,8 @@ class Parts {
                  }};
   Upkeep upkeep_{context, watch, repair_};
   Home home_{context, watch, detours_, tails_, repair_, leads_};
-  Archive archive_{context, home_};
+  HandOver hand_over_{context, watch};
+  Archive archive_{context, home_, hand_over_};
   SilentMatches silent_matches_{context, home_, inquiries_};
   FeedReaders feed_readers_{context, watch};
   ActivityLog feed_;

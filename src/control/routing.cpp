@@ -45,6 +45,8 @@ void Parts::deliver(RelayId from, Message& message, Instant arrival) {
                  [&](Fetch& fetch) { archive_.on(from, fetch, arrival); },
                  [&](Fetched& fetched) { repair_.on(from, std::move(fetched), arrival); },
                  [&](Absorbed& absorbed) { archive_.on(from, absorbed); },
+                 [&](Take& take) { repair_.on(from, take); },
+                 [&](Taken& taken) { hand_over_.on(from, taken); },
                  [&](Inspect& inspect) {
                    if (inspections_.orders_drain(inspect)) drain();
                    inspections_.answer(from, inspect, status());
@@ -71,6 +73,10 @@ void Parts::welcome_returned() {
     recorder.mender.doubt(peer);
     repair_.hurry(peer);
   }
+  const std::vector<RelayId> news = context.custody.take_absence_news();
+  if (!news.empty()) leads_.remind_stand_ins();
+  // Our disk had forgotten it, so those that we have compared with were not told that we are back.
+  if (std::ranges::count(news, context.self) != 0) repair_.start_over();
 }
 
 void Parts::hear(PortIndex shard, Report& report) {

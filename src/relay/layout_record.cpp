@@ -3,6 +3,7 @@
 //   layout 2 known whole        the format, Lineage::past, and `whole`, `refilling` or `stranded`
 //   expired 1790000005          Expiry::possible_s, unless it is 0
 //   met 4 1234                  each of Lineage::first_runs
+//   absence 4 1                 each of Lineage::absences
 //   roster 2                    the present one, with its number of copies
 //   1 london-1 london
 //   roster 2                    each former one
@@ -66,6 +67,8 @@ std::optional<Lineage> read_format_2(std::istream& words) {
   if (words >> word && word == "expired") words >> lineage.expiry.possible_s >> word;
   for (std::uint16_t id = 0; word == "met" && words >> id; words >> word)
     words >> lineage.first_runs[RelayId{id}];
+  for (std::uint16_t id = 0; word == "absence" && words >> id; words >> word)
+    words >> lineage.absences.counts[RelayId{id}];
   std::vector<Roster> rosters;
   for (int copies = 0; word == "roster" && words >> copies; words >> word) {
     std::optional<Roster> roster = read_roster(words, [](RelayId /*id*/) { return true; });
@@ -122,6 +125,8 @@ bool LayoutRecord::write(const Lineage& lineage) const {
   if (lineage.expiry.possible_s != 0) text += fmt::format("expired {}\n", lineage.expiry.possible_s);
   for (const auto& [id, run] : lineage.first_runs)
     text += fmt::format("met {} {}\n", static_cast<unsigned>(id), run);
+  for (const auto& [id, count] : lineage.absences.counts)
+    text += fmt::format("absence {} {}\n", static_cast<unsigned>(id), count);
   text += text_of(lineage.current);
   for (const Roster& roster : lineage.former) text += text_of(roster);
   text += "end\n";

@@ -28,6 +28,7 @@ Custody::Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first)
       stint_(first),
       origin_(lineage_.past == Past::kUnknown ? Origin::kUnknown : Origin::kOld) {
   for (const Roster& roster : lineage_.former) formers_.emplace_back(roster);
+  correct_own_absence();
   take_up(mesh);
   if (lineage_.stranded) review_stranding();
   begin_stint();
@@ -126,12 +127,14 @@ void Custody::set_refilling(bool refilling) {
 
 Custody::Standing Custody::standing() const {
   return {stint_, is_thorough() ? digest_ : 0,
-          lineage_.past == Past::kUnknown && lineage_.current.includes(self_), lineage_.stranded};
+          lineage_.past == Past::kUnknown && lineage_.current.includes(self_), lineage_.stranded,
+ lineage_.absences.count_of(self_)};
 }
 
 bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing) {
   const auto holder = holders_.find(from);
   if (holder == holders_.end()) return false;
+  learn_absence({from, standing.absence});
   if (!std::exchange(holder->second.layout, layout)) heard_most_.reset();
   if (!formers_.empty()) unwritten_ |= lineage_.first_runs.try_emplace(from, run).second;
   if (layout == homes_.layout()) {
@@ -172,6 +175,9 @@ Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
                                     const std::vector<std::uint64_t>& keys) const {
   Legacy legacy{.known = lineage_.past == Past::kKnown, .expiry = lineage_.expiry};
   legacy.seen_off.assign(seen_off_.begin(), seen_off_.end());
+  for (const auto& [relay, count] : lineage_.absences.counts) {
+    if (relay == asker || !lineage_.absences.is_present(relay)) legacy.absences.push_back({relay, count});
+  }
   const auto first = lineage_.first_runs.find(asker);
   legacy.met_before = first != lineage_.first_runs.end() && first->second != run;
   for (std::size_t index = 0; index < formers_.size() && !legacy.more; ++index) {
@@ -188,6 +194,7 @@ bool Custody::may_lack_births_from(RelayId relay) const {
 
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
   learn(legacy.expiry);
+  for (const Absences::Entry& entry : legacy.absences) learn_absence(entry);
   const std::size_t seen_before = seen_off_.size();
   seen_off_.insert(legacy.seen_off.begin(), legacy.seen_off.end());
   if (lineage_.stranded && seen_off_.size() > seen_before) review_stranding();
@@ -225,6 +232,46 @@ bool Custody::enough_are_thorough() {
   return *enough_;
 }
 
+bool Custody::go_away() {
+  if (std::exchange(away_, true)) return false;
+  correct_own_absence();
+  seen_absences_ = unwritten_ = true;
+  return true;
+}
+
+void Custody::correct_own_absence() {
+  if (away_) {
+    lineage_.absences.advance(self_, Absences::State::kAway);
+  } else if (lineage_.absences.is_away(self_)) {
+    lineage_.absences.advance(self_, Absences::State::kReturning);
+  }
+}
+
+bool Custody::learn_absence(const Absences::Entry& entry) {
+  if (entry.count <= lineage_.absences.count_of(entry.relay) || is_gone_for_good(entry.relay)) return false;
+  lineage_.absences.counts[entry.relay] = entry.count;
+  if (entry.relay == self_) {
+    correct_own_absence();
+    begin_stint();
+  }
+  seen_absences_ |= !lineage_.absences.is_present(entry.relay);
+  absence_news_.push_back(entry.relay);
+  unwritten_ = true;
+  return true;
+}
+
+bool Custody::may_have_stand_ins(Slot slot) const {
+  return seen_absences_ &&
+         !std::ranges::all_of(homes_.of(slot), [&](RelayId home) { return absences().is_present(home); });
+}
+
+std::vector<RelayId> Custody::homes_away_from(Slot slot) const {
+  std::vector<RelayId> away;
+  std::ranges::copy_if(homes_.of(slot), std::back_inserter(away),
+                       [&](RelayId home) { return absences().is_away(home); });
+  return away;
+}
+
 void Custody::note_expiry(std::int64_t date_s, std::int64_t horizon_s) {
   if (date_s == store::kUndated) return;
   lineage_.expiry.advance(date_s, horizon_s);
@@ -245,6 +292,12 @@ std::optional<Lineage> Custody::review() {
     unwritten_ = true;
   }
   if (is_settled()) seen_off_.clear();
+  if (lineage_.absences.of(self_) == Absences::State::kReturning && is_thorough()) {
+    lineage_.absences.advance(self_, Absences::State::kPresent);
+    unwritten_ = true;
+  }
+  unwritten_ |=
+      std::erase_if(lineage_.absences.counts, [&](const auto& entry) { return is_gone_for_good(entry.first); }) > 0;
   // Until then, a copy that we lost as a former home has yet to be made again on the present ones.
   if (refilled_ && formers_.empty()) set_refilling(false);
   return std::exchange(unwritten_, false) ? std::optional(lineage_) : std::nullopt;

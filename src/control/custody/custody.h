@@ -29,8 +29,9 @@ class Custody {
     std::uint64_t thorough = 0;  ///< If it is, a digest of all the stints.
     bool newcomer = false;       ///< It holds results, and has yet to learn the mesh's past.
     bool stranded = false;       ///< As in its Lineage.
+    Absences::Count absence = 0;
 
-    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded); }
+    void fields(auto& io) { io(Fixed<8>(stint), Fixed<8>(thorough), newcomer, stranded, absence); }
   };
 
   /// What a relay tells one that compares with it.
@@ -41,8 +42,9 @@ class Custody {
     bool met_before = false;  ///< The asker has had an earlier run since the homes changed.
     Expiry expiry{};
     std::vector<RelayId> seen_off{};
+    std::vector<Absences::Entry> absences{};  ///< The asker's own, and of all that are not present.
 
-    void fields(auto& io) { io(former, more, known, met_before, expiry, seen_off); }
+    void fields(auto& io) { io(former, more, known, met_before, expiry, seen_off, absences); }
   };
 
   /// `first` is random. Takes `mesh` up, whatever there is to object to it.
@@ -71,6 +73,18 @@ class Custody {
   [[nodiscard]] bool may_lack_births_from(RelayId relay) const;
   /// Returns false if there is more to ask for.
   bool inherit(Legacy legacy, const Mesh& mesh);
+
+  /// Leaves our duties as a home to stand-ins, for the rest of this run. Returns false if we had already.
+  bool go_away();
+  /// Returns whether it is news.
+  bool learn_absence(const Absences::Entry& entry);
+  /// The relays of which there has been such news since the last call. We may be one.
+  std::vector<RelayId> take_absence_news() { return std::exchange(absence_news_, {}); }
+  [[nodiscard]] const Absences& absences() const { return lineage_.absences; }
+  /// There have been some in this run, so a result that we lack may be on any relay.
+  [[nodiscard]] bool has_seen_absences() const { return seen_absences_; }
+  [[nodiscard]] bool may_have_stand_ins(Slot slot) const;
+  [[nodiscard]] std::vector<RelayId> homes_away_from(Slot slot) const;
 
   /// As Expiry::advance(). Any date may be store::kUndated.
   void note_expiry(std::int64_t date_s, std::int64_t horizon_s);
@@ -112,6 +126,10 @@ class Custody {
   };
 
   [[nodiscard]] bool is_thorough() const { return unseen_.empty(); }
+  /// It is out of the file, and whatever was saved in its place is on the present homes.
+  [[nodiscard]] bool is_gone_for_good(RelayId relay) const {
+    return is_settled() && relay != self_ && !holders_.contains(relay);
+  }
   [[nodiscard]] bool is_straggler(RelayId relay) const;
   [[nodiscard]] bool enough_are_thorough();
   [[nodiscard]] std::size_t unheard_at(const Roster::Site& site) const;
@@ -121,6 +139,7 @@ class Custody {
   void set_refilling(bool refilling);
   void add_former(Roster roster);
   void begin_stint();
+  void correct_own_absence();
 
   RelayId self_;
   Lineage lineage_;
@@ -143,6 +162,9 @@ class Custody {
   enum class Origin : std::uint8_t { kUnknown, kJoined, kOld } origin_;
   bool unrecorded_ = lineage_.past != Lineage::Past::kKnown;  ///< At the start, and until note_slots().
   Expiry expiry_written_ = lineage_.expiry;
+  bool away_ = false;
+  bool seen_absences_ = lineage_.absences.any();
+  std::vector<RelayId> absence_news_;
   bool unwritten_ = true;
 };
 

@@ -39,6 +39,21 @@ Names last_holders(const Roster& roster, const Mesh& next, const std::optional<E
   return {};
 }
 
+/// Likewise, if stand-ins may have saved a result: those can be any two relays that are apart.
+Names last_stand_ins(const Roster& roster, const Mesh& next, const std::optional<Emptied>& emptied) {
+  const Homes homes(roster);
+  Names names;
+  RelayId first = emptied && roster.includes(emptied->relay) ? emptied->relay : kNoRelay;
+  bool two = false;
+  for (const Roster::Member& member : roster.members()) {
+    if (holds_results(next, member.id)) continue;
+    names.push_back(member.name);
+    if (first == kNoRelay) first = member.id;
+    two |= homes.are_apart(first, member.id);
+  }
+  return two ? names : Names{};
+}
+
 std::string still_only_on(const Names& names) {
   return fmt::format(
       "some results may still be only on relays that the mesh file leaves out ({}). Go back to the last file "
@@ -73,10 +88,13 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
 
   std::optional<Emptied> emptied;
   if (lineage.refilling) emptied = Emptied{self, Homes(lineage.current), compared};
-  Names names = last_holders(lineage.current, next, emptied);
-  for (const Roster& roster : lineage.former) {
+  Names names;
+  const auto check = [&](const Roster& roster) {
     if (names.empty()) names = last_holders(roster, next, emptied);
-  }
+    if (names.empty() && lineage.absences.any()) names = last_stand_ins(roster, next, emptied);
+  };
+  check(lineage.current);
+  std::ranges::for_each(lineage.former, check);
   return names.empty() ? std::nullopt : std::optional(still_only_on(names));
 }
 
@@ -86,6 +104,7 @@ Names departed_fellows(const Lineage& lineage, RelayId self, const std::set<Rela
     const Homes homes(roster);
     for (const Roster::Member& member : roster.members()) {
       if (lineage.current.includes(member.id) || except.contains(member.id)) continue;
+      if (lineage.absences.any() && homes.are_apart(self, member.id)) departed[member.id] = member.name;
       for (Slot slot = 0; slot < kSlotCount && !departed.contains(member.id); ++slot) {
         if (homes.includes(slot, self) && homes.includes(slot, member.id)) departed[member.id] = member.name;
       }
@@ -100,6 +119,7 @@ Lineage given_up_for(const Mesh& next, const Lineage& lineage) {
   // It is its own former, since whatever the relays that stay hold has yet to reach its new homes.
   Lineage left{Roster::of(next), {Roster::of(next)}, Lineage::Past::kKnown, false};
   left.expiry = lineage.expiry;
+  left.absences = lineage.absences;
   const auto keep_if_safe = [&](const Roster& roster) {
     if (roster.key() != left.current.key() && last_holders(roster, next).empty())
       left.former.push_back(roster);

@@ -5,12 +5,14 @@
 #include <optional>
 #include <set>
 
+#include "control/custody/absences.h"
 #include "control/custody/expiry.h"
 #include "control/custody/roster.h"
 
 namespace tw {
 
 /// If `past` is kKnown, every saved result is on `copies` of its homes under `current` or one of `former`.
+/// While there are `absences`, other relays may hold it in their place.
 struct Lineage {
   enum class Past : std::uint8_t {
     kUnknown,     ///< The disk is new. Any relay that we have not compared with may have run without us.
@@ -27,6 +29,7 @@ struct Lineage {
   Expiry expiry{};
   /// Our disk may have lost copies whose others are only on relays that have left since a former roster.
   bool stranded = false;
+  Absences absences{};
 
   bool operator==(const Lineage&) const = default;
 };

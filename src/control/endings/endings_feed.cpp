@@ -1,9 +1,10 @@
 #include "control/endings/endings_feed.h"
 
+#include "control/results/stand_ins.h"
+
 namespace tw::control {
 namespace {
 
-constexpr Slot kKeepersSlot = 0;
 constexpr std::size_t kKeepersMax = 3;
 
 constexpr Duration kRoundPeriodMin = 250ms;
@@ -34,6 +35,27 @@ bool lags(const Context& context, RelayId keeper) {
 std::span<const RelayId> keepers_of(const Homes& homes) {
   const std::span<const RelayId> relays = homes.of(kKeepersSlot);
   return relays.first(std::min(relays.size(), kKeepersMax));
+}
+
+RelayId stand_in_keeper(const Context& context, const Watch& watch) {
+  const StandIns stand_ins(context, watch);
+  const MeshView& view = *watch.view();
+  bool drained = false;
+  for (const RelayId keeper : keepers_of(context.homes)) {
+    if (stand_ins.stays(keeper)) return kNoRelay;
+    drained |= view.of(*view.mesh->find(keeper)).draining || context.custody.absences().is_away(keeper);
+  }
+  const std::vector<RelayId> staff = stand_ins.staff_of(kKeepersSlot);
+  return drained && !staff.empty() ? staff.front() : kNoRelay;
+}
+
+bool EndingsFeed::needs_log_of(RelayId source) const {
+  return !read_through_.contains(source) && stand_in_keeper(context_, watch_) == context_.self;
+}
+
+std::uint64_t EndingsFeed::pulled_from(RelayId source) const {
+  const auto mark = marks_.find(source);
+  return mark != marks_.end() ? mark->second.position : 0;
 }
 
 bool EndingsFeed::is_whole() const {
@@ -106,7 +128,8 @@ void EndingsFeed::on(RelayId from, LogRead read) {
 
 void EndingsFeed::beat() {
   std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
-  if (!is_keeper(context_.self) || is_refilling()) return;
+  if (!is_keeper(context_.self) && stand_in_keeper(context_, watch_) != context_.self) return read_through_.clear();
+  if (is_refilling()) return;
 
   const std::vector<Relay>& relays = context_.mesh->relays;
   if (turn_ >= relays.size()) {

@@ -12,8 +12,13 @@
 
 namespace tw::control {
 
+/// The keepers are the first of its homes.
+inline constexpr Slot kKeepersSlot = 0;
+
 /// One relay on each of three sites. Every relay with the same mesh file agrees.
 std::span<const RelayId> keepers_of(const Homes& homes);
+/// If drains have left the feed with no keeper: the relay that keeps it meanwhile. Otherwise kNoRelay.
+RelayId stand_in_keeper(const Context& context, const Watch& watch);
 
 class EndingsFeed {
  public:
@@ -35,6 +40,9 @@ class EndingsFeed {
 
   /// As far as it depends on us, the feed would lose nothing with the relays of any one site.
   [[nodiscard]] bool is_caught_up() const;
+  /// We stand in for the keepers, and have yet to get to the end of that relay's log.
+  [[nodiscard]] bool needs_log_of(RelayId source) const;
+  [[nodiscard]] std::uint64_t pulled_from(RelayId source) const;
 
  private:
   struct Pull {

@@ -33,6 +33,8 @@ void FeedReaders::start(RequestId id, request::Endings request) {
                   .request = std::move(request),
                   .keepers = {keepers.begin(), keepers.end()},
                   .next_keeper_at = context_.now + kWaitForKeeper};
+  if (const RelayId stand_in = stand_in_keeper(context_, watch_); stand_in != kNoRelay)
+    reading.keepers.push_back(stand_in);
   const std::vector<LogMark>& marks = reading.request.cursor.marks;
   std::ranges::stable_sort(reading.keepers, {}, [&](RelayId keeper) {
     return std::ranges::find(marks, keeper, &LogMark::relay) - marks.begin();

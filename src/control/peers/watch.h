@@ -62,6 +62,8 @@ class Watch {
   /// Some relay that is up gives matches other homes than we do.
   [[nodiscard]] bool layouts_differ() const { return layouts_differ_ || strangers.may_have_matches(); }
   [[nodiscard]] bool has_tried_everyone() const { return undecided_ == 0; }
+  /// When another relay of the mesh last answered a probe.
+  [[nodiscard]] Instant answered_at(RelayId id) const { return records_.find(id)->second.answered_at; }
   /// How long to wait for an answer before asking again.
   [[nodiscard]] Duration patience_with(RelayId id) const;
 

@@ -30,8 +30,8 @@ void Archive::add_births(RelayId home, const Survey& survey, Surveyed& page) con
     if (page.births.size() >= kPageBirths && slot != slot_of(page.births.back()))
       page.covered = std::min(page.covered, offset_in(survey, slot));
     if (offset_in(survey, slot) >= page.covered) return false;
-    if (context_.homes.includes(slot, home) && page.births.size() < kSlotBirthsMax)
-      page.births.push_back(match);
+    const bool wanted = (survey.wants_births && context_.homes.includes(slot, home)) || hand_over_.leaves_to(home, slot);
+    if (wanted && page.births.size() < kSlotBirthsMax) page.births.push_back(match);
     return true;
   });
 }
@@ -40,7 +40,7 @@ Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summ
   Surveyed page{.question = survey.question,
                 .covered = survey.span,
                 .legacy = context_.custody.legacy_for(home, survey.run, survey.former_keys)};
-  if (survey.wants_births) add_births(home, survey, page);
+  if (survey.wants_births || hand_over_.has_begun()) add_births(home, survey, page);
   const std::vector<store::SlotDigest>& slots = summary.slots;
   const std::size_t start =
       std::ranges::lower_bound(slots, survey.first, {}, &store::SlotDigest::slot) - slots.begin();
@@ -52,12 +52,13 @@ Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summ
       page.covered = offset;
       break;
     }
-    if (context_.homes.includes(held.slot, home)) page.slots.push_back(held);
+    if (context_.homes.includes(held.slot, home) || hand_over_.leaves_to(home, held.slot)) page.slots.push_back(held);
   }
   return page;
 }
 
 void Archive::on(RelayId from, const Survey& survey, Instant arrival) {
+  context_.custody.learn_absence({from, survey.absence});
   // Under another mesh file we might yet take a result that this home will think it has seen the last of.
   if (survey.layout != context_.homes.layout()) return;
   context_.on_disk(store::Summarize{}, [this, from, survey, arrival](const store::Answer& answer) {
@@ -111,6 +112,8 @@ void Archive::on(RelayId from, const Absorbed& absorbed) {
   if (absorbed.layout != context_.homes.layout()) return;
   for (const auto& [slot, digest, count] : absorbed.slots) {
     if (context_.homes.includes(slot, context_.self) || !context_.homes.includes(slot, from)) continue;
+    // One that had it all may have left since, and counted on us.
+    if (!context_.custody.homes_away_from(slot).empty()) continue;
     Stray& stray = strays_[slot];
     if (stray.digest != digest) stray = {digest};
     stray.absorbed_by.insert(from);

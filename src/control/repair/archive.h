@@ -1,17 +1,18 @@
-// The results on our disk, as other relays' repair sees them. It also lets go of those that a change of the
-// mesh file has given to other homes.
+// The results on our disk, as other relays' repair sees them. It also lets go of those that we are no home of,
+// once their homes have them.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "control/results/hand_over.h"
 #include "control/results/home.h"
 
 namespace tw::control {
 
 class Archive {
  public:
-  Archive(Context& context, const Home& home) : context_(context), home_(home) {}
+  Archive(Context& context, const Home& home, const HandOver& hand_over) : context_(context), home_(home), hand_over_(hand_over) {}
 
   void on(RelayId from, const Survey& survey, Instant arrival);
   void on(RelayId from, const Compare& compare, Instant arrival);
@@ -31,6 +32,7 @@ class Archive {
 
   Context& context_;
   const Home& home_;
+  const HandOver& hand_over_;
   std::map<Slot, Stray> strays_;
 };
 

@@ -96,7 +96,10 @@ Duration Repair::routine_period(RelayId peer) const {
 }
 
 bool Repair::lacks_only_what_homes_hold() const {
-  return few_behind_ && !watch_.layouts_differ() && context_.custody.accounts_for_the_past();
+  // Any relay may have stood in for us, or have the other copy of one that our disk lost.
+  const Custody& custody = context_.custody;
+  if (custody.absences().is_away(context_.self) || (custody.has_seen_absences() && holders_behind_)) return false;
+  return few_behind_ && !watch_.layouts_differ() && custody.accounts_for_the_past();
 }
 
 bool Repair::is_caught_up(Slot slot) const {
@@ -121,7 +124,7 @@ std::vector<RelayId> Repair::awaited() const {
   std::vector<RelayId> relays;
   if (!has_done_what_it_can()) return relays;
   for (const Relay& peer : context_.mesh->relays) {
-    const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id));
+    const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id) || (context_.custody.has_seen_absences() && !peer.entry));
     if (needed || (!context_.custody.is_settled() && !peer.entry && watch_.is_lost(peer.id)))
       relays.push_back(peer.id);
   }
@@ -137,6 +140,8 @@ void Repair::count_stragglers() {
                 std::ranges::all_of(behind_, [&](RelayId id) {
                   return mesh.find(id)->site == mesh.find(*behind_.begin())->site;
                 });
+  holders_behind_ = std::ranges::any_of(behind_, [&](RelayId id) { return holds_results(mesh, id); });
+  if (holders_behind_ && context_.custody.has_seen_absences()) return;
   if (std::ranges::none_of(fellow_homes_, [&](RelayId home) { return behind_.contains(home); }))
     context_.custody.refilled();
 }
@@ -174,7 +179,7 @@ void Repair::begin_due_passes() {
     if (watch_.is_lost(peer) || !watch_.shares_layout(peer)) continue;
     const Duration round_trip = watch_.view()->of(*context_.mesh->find(peer)).rtt.value_or(1h);
     passes_.emplace(peer, Pass{RequestWindow(round_trip), static_cast<Slot>(context_.random() % kSlotCount),
-                               context_.custody.stint_of(peer)});
+                               context_.custody.stint_of(peer), takes_[peer].question});
     advance(peer);
   }
 }
@@ -195,7 +200,7 @@ void Repair::advance(RelayId peer) {
       const Question question = open_errand(peer, {});
       send(errands_.at(question),
            Survey{question, context_.homes.layout(), pass.first, pass.span, context_.custody.former_keys(),
-                  context_.run, context_.custody.may_lack_births_from(peer)});
+                  context_.run, context_.custody.may_lack_births_from(peer), context_.custody.absences().count_of(context_.self)});
     } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
       Chore chore = std::move(pass.chores.front());
       pass.chores.pop_front();
@@ -311,8 +316,9 @@ void Repair::on(RelayId from, Fetched fetched, Instant arrival) {
   if (!fetched.copies.empty() && !fetched.left_out.empty())
     passes_.at(from).chores.push_front({claim, std::nullopt, std::move(fetched.left_out)});
   for (store::Copy& copy : fetched.copies) {
-    // A copy that a seat kept does not count: an inquiry asks only homes, and must not miss both.
-    copy.settled |= context_.homes.includes(slot_of(copy.match), from);
+    // Only homes' copies count: it is they who could deny the result.
+    const Slot slot = slot_of(copy.match);
+    copy.settled |= context_.homes.includes(slot, from) && context_.homes.includes(slot, context_.self);
     batch_.bytes += copy.result.size() + kBytesPerCopy;
     batch_.copies.push_back(std::move(copy));
   }
@@ -401,6 +407,28 @@ void Repair::end_pass(RelayId peer, bool complete) {
   schedule(peer, context_.now + wait / 2 + wait * static_cast<int>(context_.random() % 1000) / 1000);
   if (complete && behind_.erase(peer) != 0) count_stragglers();
   if (complete && !context_.custody.compared(peer, pass.stint)) hurry(peer);
+  Taken& taken = takes_[peer];
+  if (!complete || taken.question == 0 || taken.done) return;
+  taken.done = pass.take == taken.question;
+  taken.done ? answer_take(peer) : hurry(peer);
+}
+
+void Repair::on(RelayId from, const Take& take) {
+  context_.custody.learn_absence({from, take.absence});
+  if (takes_[from].question != take.question) {
+    takes_[from] = {take.question};
+    hurry(from);
+  }
+  answer_take(from);
+}
+
+void Repair::answer_take(RelayId peer) {
+  if (context_.draining) return;
+  Taken taken = takes_.at(peer);
+  taken.absence = context_.custody.absences().count_of(peer);
+  taken.done = taken.done && !feed_.needs_log_of(peer);
+  taken.fetched = context_.counters.results_repaired + (feed_.needs_log_of(peer) ? feed_.pulled_from(peer) : 0);
+  context_.send(peer, taken);
 }
 
 }  // namespace tw::control

@@ -39,6 +39,7 @@ class Repair {
   void on(RelayId from, Surveyed surveyed, Instant arrival);
   void on(RelayId from, const Compared& compared, Instant arrival);
   void on(RelayId from, Fetched fetched, Instant arrival);
+  void on(RelayId from, const Take& take);
   void beat();
 
   /// Whether we hold every result of the slot that we ever held, or that was saved before we were its home.
@@ -68,6 +69,7 @@ class Repair {
     RequestWindow window;
     Slot first = 0;            ///< Of the slots left to survey. Passes start at different ones.
     Custody::Stint stint = 0;  ///< The peer's, when the pass began.
+    Question take = 0;         ///< The peer's last Take before that.
     std::uint16_t span = kSlotCount;
     bool surveying = false;
     std::deque<store::SlotDigest> differing;  ///< The peer's, and not yet claimed.
@@ -114,6 +116,7 @@ class Repair {
   void send(Errand& errand, Message request);
   void close_errand(Question question);
   void end_pass(RelayId peer, bool complete);
+  void answer_take(RelayId peer);
   void count_stragglers();
   void say_if_caught_up();
   [[nodiscard]] bool has_done_what_it_can() const;
@@ -127,8 +130,10 @@ class Repair {
   std::set<RelayId> behind_;                      ///< Peers with no complete pass since we started over.
   std::set<RelayId> fellow_homes_;                ///< Of our slots.
   bool few_behind_ = false;
+  bool holders_behind_ = true;  ///< Any but entry relays.
   bool said_caught_up_ = false;
   std::map<RelayId, Pass> passes_;
+  std::map<RelayId, Taken> takes_;  ///< How far we are with each peer's last Take.
   std::map<Question, Errand> errands_;
   std::set<Slot> claimed_;
   std::size_t listing_ = 0;  ///< Slots whose ids our disk is reading.

@@ -11,8 +11,10 @@ constexpr std::size_t kForgottenPerSweepMax = Context::kJobsMax / 2;
 
 }  // namespace
 
-bool Home::is_home_of(const MatchId& match) const {
-  return context_.homes.includes(slot_of(match), context_.self);
+bool Home::takes_result_of(const MatchId& match) const {
+  const Slot slot = slot_of(match);
+  return context_.homes.includes(slot, context_.self) ||
+         (!context_.me().entry && !context_.custody.homes_away_from(slot).empty());
 }
 
 void Home::on(RelayId from, const Announce& announce) {
@@ -95,7 +97,7 @@ void Home::forget(const MatchId& match) {
 void Home::keep(RelayId from, store::Put keep) {
   const MatchId match = keep.copy.match;
   // A copy taken under a mesh file that we have left behind would be where no home has yet to look.
-  if (!is_home_of(match) || !writing_.emplace(match, from).second) return;
+  if (!takes_result_of(match) || !writing_.emplace(match, from).second) return;
   // The two copies that save a result go by two relays' dates.
   const std::int64_t date_s = context_.calendar.date_s(context_.now);
   if (!keep.copy.settled && date_s != store::kUndated) keep.copy.stored_at_s = date_s;
@@ -104,7 +106,7 @@ void Home::keep(RelayId from, store::Put keep) {
                  writing_.erase({match, from});
                  if (!std::holds_alternative<store::Done>(answer)) return;
                  entries_.erase(match);
-                 detours_.answer(from, Kept{match, layout});
+                 detours_.answer(from, Kept{match, layout, context_.custody.homes_away_from(slot_of(match))});
                });
 }
 

@@ -1,4 +1,4 @@
-// This relay as a home: it remembers where matches are, keeps their results, and tells those who ask.
+// This relay as a home or a stand-in: it remembers where matches are, keeps their results, and tells those who ask.
 #pragma once
 
 #include <map>
@@ -60,7 +60,7 @@ class Home {
   void note_birth(Entry& entry, const MatchId& match, std::function<void()> then);
   void recall_unfinished();
   void expire_and_tell(RelayId asker, Tell tell);
-  [[nodiscard]] bool is_home_of(const MatchId& match) const;
+  [[nodiscard]] bool takes_result_of(const MatchId& match) const;
   [[nodiscard]] bool is_disputed(const MatchId& match) const;
   [[nodiscard]] Tell recall(const Ask& ask) const;
 

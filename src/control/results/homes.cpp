@@ -10,8 +10,10 @@ Homes::Homes(const Roster& roster)
       // The relays of a lone site stand in for sites, and rank as they would within it.
       if (roster.sites.size() == 1) sites_.push_back({static_cast<std::uint64_t>(relay.id)});
       sites_.back().relays.push_back(relay.id);
+      site_of_.emplace_back(relay.id, sites_.size() - 1);
     }
   }
+  std::ranges::sort(site_of_);
   count_ = std::min(kHomesMax, sites_.size());
 }
 
@@ -32,6 +34,21 @@ std::span<const RelayId> Homes::of(Slot slot) const {
 
 bool Homes::includes(Slot slot, RelayId relay) const {
   return std::ranges::count(of(slot), relay) != 0;
+}
+
+std::vector<RelayId> Homes::others_of(Slot slot) const {
+  std::vector<RelayId> others;
+  for (const auto& [relay, site] : site_of_) {
+    if (!includes(slot, relay)) others.push_back(relay);
+  }
+  std::ranges::sort(others, {}, [&](RelayId id) { return scatter(static_cast<std::uint64_t>(id), slot); });
+  return others;
+}
+
+bool Homes::are_apart(RelayId a, RelayId b) const {
+  const auto first = std::ranges::equal_range(site_of_, a, {}, &std::pair<RelayId, std::size_t>::first);
+  const auto second = std::ranges::equal_range(site_of_, b, {}, &std::pair<RelayId, std::size_t>::first);
+  return !first.empty() && !second.empty() && first.front().second != second.front().second;
 }
 
 }  // namespace tw

@@ -24,6 +24,10 @@ class Homes {
   [[nodiscard]] std::span<const RelayId> of(Slot slot) const;
   [[nodiscard]] std::span<const RelayId> of(const MatchId& match) const { return of(slot_of(match)); }
   [[nodiscard]] bool includes(Slot slot, RelayId relay) const;
+  /// Every relay that is not its home, in the order in which they stand in for those.
+  [[nodiscard]] std::vector<RelayId> others_of(Slot slot) const;
+  /// Whether both hold results, and their copies count as two.
+  [[nodiscard]] bool are_apart(RelayId a, RelayId b) const;
 
   /// On how many homes a result must be durable to count as saved: two, unless there is only one relay.
   [[nodiscard]] std::size_t copies_needed() const { return copies_; }
@@ -38,6 +42,7 @@ class Homes {
   };
 
   std::vector<Candidate> sites_;
+  std::vector<std::pair<RelayId, std::size_t>> site_of_;  ///< Places in `sites_`, in rising order of id.
   std::size_t count_ = 0;
   std::size_t copies_;
   std::uint64_t layout_;

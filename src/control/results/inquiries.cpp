@@ -9,10 +9,6 @@ namespace tw::control {
 namespace {
 
 constexpr Duration kInquiryRepeatPeriod = 200ms;
-/// For a home that answers probes but not questions: its disk may be slow.
-constexpr Duration kWaitForEveryHome = 1s;
-/// Seats that have only just come back in touch may be about to elect an authority.
-constexpr Duration kReunionTime = 3s;
 /// Outlasts a takeover, and a restarted home's catching up if it missed little.
 constexpr Duration kInquiryTimeMax = 3s;
 /// An order that is older may not live to be answered, so it goes after those that will.
@@ -79,6 +75,7 @@ void Inquiries::open(Inquiry inquiry) {
 
 void Inquiries::pose(Inquiry inquiry) {
   inquiry.ask_at = context_.now;
+  inquiry.evidence.emplace(context_, watch_, inquiry.match, inquiry.started_at);
   const bool waits =
       inquiry.purpose == Purpose::kOrder && !pacer_.take_turn(inquiry.tab, false, context_.now);
   const auto entry = open_.emplace(context_.new_question(), std::move(inquiry)).first;
@@ -87,12 +84,7 @@ void Inquiries::pose(Inquiry inquiry) {
 
 /// What a home said of the old set of homes proves nothing of the new, so each question gets a new number.
 void Inquiries::mesh_changed() {
-  for (auto& [question, inquiry] : std::exchange(open_, {})) {
-    inquiry.told.clear();
-    inquiry.vouched.clear();
-    inquiry.vacant.clear();
-    pose(std::move(inquiry));
-  }
+  for (auto& [question, inquiry] : std::exchange(open_, {})) pose(std::move(inquiry));
 }
 
 void Inquiries::ask(Open::iterator entry) {
@@ -100,10 +92,12 @@ void Inquiries::ask(Open::iterator entry) {
   inquiry.ask_at = context_.now + kInquiryRepeatPeriod;
   inquiry.seats_asked = false;
   const Ask ask{entry->first, inquiry.match, context_.homes.layout()};
-  for (const RelayId home : context_.homes.of(inquiry.match)) detours_.ask(home, ask, is_slow(inquiry));
+  const Slot slot = slot_of(inquiry.match);
+  for (const RelayId home : stand_ins_.with_homes(slot)) detours_.ask(home, ask, is_slow(inquiry));
+  for (const RelayId relay : stand_ins_.to_search(slot, inquiry.rounds++)) context_.send(relay, ask);
   if (!inquiry.then) return;
   // A relay that has yet to reload tells them alone, and may not even answer us.
-  for (const RelayId home : context_.custody.former_homes_of(slot_of(inquiry.match)))
+  for (const RelayId home : context_.custody.former_homes_of(slot))
     detours_.ask(home, ask, is_slow(inquiry));
 }
 
@@ -126,27 +120,14 @@ void Inquiries::on(RelayId from, Tell tell) {
   const auto entry = open_.find(tell.question);
   if (entry == open_.end()) return;
   context_.custody.learn(tell.expiry);
-  entry->second.contested |= tell.disputed || tell.disk == Tell::Disk::kHeld ||
-                             (tell.whereabouts && std::chrono::milliseconds(tell.silent_ms) < kLostAfter);
-  if (tell.disk != Tell::Disk::kReading) {
-    entry->second.vacant[from] =
-        !tell.leading && tell.disk != Tell::Disk::kHeld && tell.layout == context_.homes.layout();
-  }
-  if (!context_.homes.includes(slot_of(entry->second.match), from)) return judge(entry);
-  Tell& known = entry->second.told[from];
-  if (tell.disk == Tell::Disk::kReading) {
-    known.whereabouts = std::move(tell.whereabouts);
-    known.silent_ms = tell.silent_ms;
-  } else {
-    known = std::move(tell);
-  }
+  entry->second.evidence->add(from, std::move(tell));
   judge(entry);
 }
 
 void Inquiries::on(RelayId from, const Vouch& vouch) {
   const auto entry = open_.find(vouch.question);
-  if (entry == open_.end() || vouch.layout != context_.homes.layout()) return;
-  entry->second.vouched.insert(from);
+  if (entry == open_.end()) return;
+  entry->second.evidence->add(from, vouch);
   judge(entry);
 }
 
@@ -179,59 +160,15 @@ void Inquiries::on(const report::Obeyed& obeyed) {
     finish(entry, reply_to(entry->second.order, entry->second.match, obeyed, context_));
 }
 
-Inquiries::Evidence Inquiries::weigh(const Inquiry& inquiry) const {
-  Evidence evidence;
-  std::map<std::uint64_t, std::size_t> copies;  // By Custody::party_of().
-  std::size_t vouched = 0;
-  const bool patient = context_.now < inquiry.started_at + kWaitForEveryHome;
-  for (const RelayId home : context_.homes.of(inquiry.match)) {
-    const auto found = inquiry.told.find(home);
-    const bool read = found != inquiry.told.end() && found->second.disk != Tell::Disk::kReading;
-    if (!read && patient && !watch_.is_lost(home)) ++evidence.awaited;
-    if (!read || found->second.disk == Tell::Disk::kFailed) ++evidence.silent;
-    if (found == inquiry.told.end()) continue;
-
-    const Tell& tell = found->second;
-    evidence.read +=
-        read && tell.disk != Tell::Disk::kFailed && tell.layout == context_.homes.layout() ? 1 : 0;
-    evidence.absent += tell.disk == Tell::Disk::kAbsent ? 1 : 0;
-    vouched += tell.disk == Tell::Disk::kUnsure && inquiry.vouched.contains(home) ? 1 : 0;
-    if (tell.disk == Tell::Disk::kHeld && tell.copy.expired()) {
-      ++evidence.expired;
-    } else if (tell.disk == Tell::Disk::kHeld) {
-      evidence.copy = &tell.copy;
-      evidence.saved |= tell.copy.settled ||
-                        ++copies[context_.custody.party_of(tell.layout)] >= context_.homes.copies_needed();
-    }
-    if (!tell.whereabouts) continue;
-    evidence.silent_for = std::min<Duration>(evidence.silent_for, std::chrono::milliseconds(tell.silent_ms));
-    const Whereabouts* const newest = evidence.whereabouts;
-    if (newest == nullptr || std::tie(tell.whereabouts->epoch, tell.whereabouts->revision) >
-                                 std::tie(newest->epoch, newest->revision)) {
-      evidence.whereabouts = &*tell.whereabouts;
-    }
-  }
-  const bool all_read = evidence.read == context_.homes.of(inquiry.match).size();
-  if (all_read && evidence.copy == nullptr) evidence.absent += vouched;
-  evidence.unsaved =
-      evidence.absent + context_.homes.copies_needed() > context_.homes.of(inquiry.match).size();
-  evidence.saved |= evidence.copy != nullptr && evidence.expired > 0;
-  return evidence;
-}
-
-bool Inquiries::Evidence::is_live() const {
-  return whereabouts != nullptr && silent_for < kLostAfter;
-}
-
 /// If it is ending and no authority answers, it may as well have been saved on disks that are gone.
-bool Inquiries::is_running(const Inquiry& inquiry, const Evidence& evidence) {
+bool Inquiries::is_running(const Inquiry& inquiry, const Evidence::Summary& evidence) {
   return inquiry.purpose == Purpose::kReadResult && evidence.is_live() && evidence.unsaved &&
          (!evidence.whereabouts->ending || inquiry.first_seen);
 }
 
 void Inquiries::judge(Open::iterator entry) {
   Inquiry& inquiry = entry->second;
-  const Evidence evidence = weigh(inquiry);
+  const Evidence::Summary evidence = inquiry.evidence->weigh();
   const std::size_t needed = context_.homes.copies_needed();
 
   // One home's calendar may be wrong, but two outweigh a copy from an old disk or under a longer retention.
@@ -257,7 +194,7 @@ void Inquiries::judge(Open::iterator entry) {
   const bool live = evidence.is_live();
   if (live && inquiry.purpose == Purpose::kSeek) {
     // One home alone may have missed a takeover.
-    if (inquiry.told.size() < needed && evidence.awaited > 0) return;
+    if (inquiry.evidence->answers() < needed && evidence.awaited > 0) return;
     tell_seekers({inquiry.match, *evidence.whereabouts});
     return close(entry);
   }
@@ -300,59 +237,24 @@ void Inquiries::read(Open::iterator entry, ByteView packed) {
   pose(std::move(next));
 }
 
-bool Inquiries::awaits_former_homes(const Inquiry& inquiry) const {
-  return context_.now < inquiry.started_at + kWaitForEveryHome &&
-         std::ranges::any_of(context_.custody.former_homes_of(slot_of(inquiry.match)), [&](RelayId home) {
-           return !inquiry.vacant.contains(home) && !watch_.is_lost(home);
-         });
-}
-
-void Inquiries::judge_silence(Open::iterator entry, const Evidence& evidence) {
+void Inquiries::judge_silence(Open::iterator entry, const Evidence::Summary& evidence) {
   Inquiry& inquiry = entry->second;
-  const bool majority = 2 * evidence.read > context_.homes.of(inquiry.match).size();
   const reply::PresumedLost lost{evidence.silent_for};
-  // Our own look-ups only feed the endings, where a result overrides a loss, so they need no proof. A
-  // minority may be the side that is cut off, and waits longer.
+  // Our own look-ups only feed the endings.
   if (inquiry.then) {
-    if (inquiry.contested || awaits_former_homes(inquiry)) return;
-    const bool overdue =
-        evidence.read >= context_.homes.copies_needed() && evidence.silent_for >= 2 * kLostAfter;
-    if (majority || overdue) finish(entry, lost);
+    if (inquiry.evidence->suggests_loss(evidence)) finish(entry, lost);
     return;
   }
-  const std::vector<RelayId>& seats = evidence.whereabouts->seats;
-  if (majority && evidence.unsaved && cannot_be_playing(inquiry, seats)) return finish(entry, lost);
+  if (inquiry.evidence->proves_loss(evidence)) return finish(entry, lost);
   if (context_.draining && inquiry.purpose != Purpose::kSeek) return give_up(entry, evidence);
   if (std::exchange(inquiry.seats_asked, true)) return;
-  for (const RelayId seat : seats) {
+  for (const RelayId seat : evidence.whereabouts->seats) {
     if (!context_.homes.includes(slot_of(inquiry.match), seat))
       context_.send(seat, Ask{entry->first, inquiry.match, context_.homes.layout()});
   }
 }
 
-bool Inquiries::is_in_steady_touch(const Relay& relay) const {
-  const RelayCondition& condition = watch_.view()->of(relay);
-  return condition.up && context_.now >= condition.since + kReunionTime;
-}
-
-/// Seats that do not answer may be dead, or playing on beyond a partition. So they must be no majority.
-bool Inquiries::cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const {
-  const Mesh& mesh = *context_.mesh;
-  // If the homes have it only from their disks, it may sit anywhere, and on one site alone. So may a pair,
-  // or what is left of one, since either seat can go on without the other and pass it on in turn.
-  const auto would_have_told = [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); };
-  if (seats.size() <= 2 && !std::ranges::all_of(mesh.relays, would_have_told)) return false;
-  std::size_t unheard = 0;
-  for (const RelayId seat : seats) {
-    const Relay* const relay = mesh.find(seat);
-    const auto word = inquiry.vacant.find(seat);
-    if (word != inquiry.vacant.end() && !word->second) return false;
-    unheard += relay != nullptr && (word == inquiry.vacant.end() || !is_in_steady_touch(*relay)) ? 1 : 0;
-  }
-  return seats.size() == 2 ? unheard == 0 : 2 * unheard <= seats.size();
-}
-
-void Inquiries::give_up(Open::iterator entry, const Evidence& evidence) {
+void Inquiries::give_up(Open::iterator entry, const Evidence::Summary& evidence) {
   const bool live = evidence.is_live();
   if (is_running(entry->second, evidence)) return finish(entry, reply::Running{});
   if (entry->second.purpose == Purpose::kOrder && !entry->second.tab.has_had_turn())
@@ -374,7 +276,7 @@ bool Inquiries::may_ask_again(const Inquiry& inquiry) {
 
 void Inquiries::ask_again(Open::iterator entry) {
   ask(entry);
-  const Evidence evidence = weigh(entry->second);
+  const Evidence::Summary evidence = entry->second.evidence->weigh();
   if (evidence.copy != nullptr) saver_.complete(*evidence.copy);
   if (evidence.whereabouts != nullptr && entry->second.purpose != Purpose::kSeek)
     visit(entry, *evidence.whereabouts, true);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "control/results/evidence.h"
 #include "control/results/order_pacer.h"
 #include "control/results/receipt_pages.h"
 #include "control/results/saver.h"
@@ -44,12 +45,8 @@ class Inquiries {
     MatchId match;
     Instant started_at;
     Instant ask_at;
-    std::map<RelayId, Tell> told;
-    std::set<RelayId> vouched;
-    /// For our own look-ups, which former homes answer too: someone has shown that it may not be lost.
-    bool contested = false;
-    /// Whether each relay that answered neither leads the match nor holds its result, and has our homes.
-    std::map<RelayId, bool> vacant;
+    std::optional<Evidence> evidence{};  ///< From when it is posed.
+    std::size_t rounds = 0;
     bool seats_asked = false;               ///< In this round.
     std::optional<Epoch> visited;           ///< The epoch whose seats were last visited.
     std::optional<Whereabouts> first_seen;  ///< As the latest authority to answer first gave them.
@@ -61,22 +58,6 @@ class Inquiries {
     std::function<void(const Reply&)> then;  ///< In place of a reply to the host.
   };
   using Open = std::map<Question, Inquiry>;
-
-  /// What the homes have said so far, taken together.
-  struct Evidence {
-    const store::Copy* copy = nullptr;
-    bool saved = false;
-    bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
-    const Whereabouts* whereabouts = nullptr;  ///< The newest.
-    Duration silent_for = Duration::max();     ///< The least.
-    std::size_t read = 0;  ///< Homes that go by our mesh file, and could read their disks.
-    std::size_t absent = 0;
-    std::size_t expired = 0;  ///< Homes whose copies have.
-    std::size_t silent = 0;   ///< Homes that have not said what their disks hold.
-    std::size_t awaited = 0;  ///< Homes that may yet answer, and are worth waiting for.
-
-    [[nodiscard]] bool is_live() const;
-  };
 
   void admit(Inquiry inquiry);
   void tell_seekers(const order::Sighting& sighting);
@@ -91,16 +72,12 @@ class Inquiries {
   [[nodiscard]] bool may_ask_again(const Inquiry& inquiry);
   void ask_again(Open::iterator entry);
   void give_orders_their_turns();
-  [[nodiscard]] Evidence weigh(const Inquiry& inquiry) const;
-  [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence& evidence);
+  [[nodiscard]] static bool is_running(const Inquiry& inquiry, const Evidence::Summary& evidence);
   void judge(Open::iterator entry);
   /// What the homes hold is saved.
   void read(Open::iterator entry, ByteView packed);
-  [[nodiscard]] bool awaits_former_homes(const Inquiry& inquiry) const;
-  void judge_silence(Open::iterator entry, const Evidence& evidence);
-  [[nodiscard]] bool is_in_steady_touch(const Relay& relay) const;
-  [[nodiscard]] bool cannot_be_playing(const Inquiry& inquiry, const std::vector<RelayId>& seats) const;
-  void give_up(Open::iterator entry, const Evidence& evidence);
+  void judge_silence(Open::iterator entry, const Evidence::Summary& evidence);
+  void give_up(Open::iterator entry, const Evidence::Summary& evidence);
   void finish(Open::iterator entry, Reply reply);
   void close(Open::iterator entry);
 
@@ -108,6 +85,7 @@ class Inquiries {
   const Watch& watch_;
   Detours& detours_;
   Saver& saver_;
+  StandIns stand_ins_{context_, watch_};
   Open open_;
   std::map<MatchId, std::set<PortIndex>> seeking_;  ///< The shards that asked.
   std::map<MatchId, Instant> sought_at_;  ///< When a shard last asked for each match, if that was lately.

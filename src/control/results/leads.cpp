@@ -33,8 +33,8 @@ void Leads::announce(const Lead& lead, bool refresh) {
   const MatchId& match = lead.whereabouts.match;
   bool awaited = false;
   // A former home that still goes by its old file would take our silence for the match's loss.
-  std::vector<RelayId> homes = context_.custody.stragglers_of(slot_of(match));
-  homes.insert(homes.begin(), context_.homes.of(match).begin(), context_.homes.of(match).end());
+  std::vector<RelayId> homes = stand_ins_.with_homes(slot_of(match));
+  std::ranges::copy(context_.custody.stragglers_of(slot_of(match)), std::back_inserter(homes));
   for (const RelayId home : homes) {
     const bool wanted = !lead.informed.contains(home) && !watch_.is_lost(home);
     // A refresh goes to a home that seems down too: the fault may be in our link to it.
@@ -90,9 +90,14 @@ void Leads::on(RelayId from, Deliver deliver) {
 
 void Leads::remind(RelayId home) {
   for (auto& [match, lead] : leads_) {
-    if (!context_.homes.includes(slot_of(match), home)) continue;
-    lead.informed.erase(home);
-    announce(lead, false);
+    if (lead.informed.erase(home) != 0 || context_.homes.includes(slot_of(match), home)) announce(lead, false);
+  }
+}
+
+void Leads::remind_stand_ins() {
+  if (!context_.custody.has_seen_absences()) return;
+  for (const auto& [match, lead] : leads_) {
+    if (context_.custody.may_have_stand_ins(slot_of(match))) announce(lead, false);
   }
 }
 

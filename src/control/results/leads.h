@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/peers/detours.h"
+#include "control/results/stand_ins.h"
 
 namespace tw::control {
 
@@ -25,6 +26,8 @@ class Leads {
 
   /// A home keeps whereabouts in memory, so one that was away needs them again.
   void remind(RelayId home);
+  /// Relays have come or gone, so others may be standing in for homes.
+  void remind_stand_ins();
   void mesh_changed();
   void beat();
 
@@ -54,6 +57,7 @@ class Leads {
   Context& context_;
   const Watch& watch_;
   Detours& detours_;
+  StandIns stand_ins_{context_, watch_};
   std::map<MatchId, Lead> leads_;
   std::map<MatchId, Instant> announce_at_;      ///< Of those that some home has yet to note.
   std::set<std::pair<RelayId, MatchId>> owed_;  ///< See owes_news_to().

@@ -60,7 +60,7 @@ bool Saver::send(Saving& saving) {
   const std::vector<recording::Piece> tail =
       overdue ? tails_.leave_here(saving.copy.match) : tails_.of(saving.copy.match);
   bool sent = false;
-  for (const RelayId home : context_.homes.of(saving.copy.match)) {
+  for (const RelayId home : stand_ins_.with_homes(slot_of(saving.copy.match))) {
     if (saving.copy.settled && (saving.kept.contains(home) || watch_.is_lost(home))) continue;
     tails_.send(home, saving.copy, tail, overdue);
     sent = true;
@@ -76,19 +76,18 @@ void Saver::on(RelayId from, const Kept& kept) {
   Saving& saving = entry->second;
   const std::uint64_t party = context_.custody.party_of(kept.layout);
   saving.kept[from] = {context_.now, party};
+  if (kept.layout == context_.homes.layout()) saving.kept[from].in_place_of = kept.in_place_of;
   if (saving.copy.settled) return;
 
-  const std::span<const RelayId> homes = context_.homes.of(kept.match);
-  const std::size_t copies = std::ranges::count_if(homes, [&](RelayId home) {
-    const auto word = saving.kept.find(home);
-    return word != saving.kept.end() && word->second.party == party &&
-           context_.now < word->second.at + kKeptLife;
-  });
-  if (copies < context_.homes.copies_needed()) return;
+  std::vector<Holder> holders;
+  for (const auto& [relay, word] : saving.kept) {
+    if (word.party == party && context_.now < word.at + kKeptLife) holders.push_back({relay, word.in_place_of});
+  }
+  if (!is_saved(context_.homes, slot_of(kept.match), holders)) return;
 
   saving.copy.settled = true;
   saving.give_up_at = context_.now + kPersistence;
-  for (const RelayId home : homes)
+  for (const RelayId home : stand_ins_.with_homes(slot_of(kept.match)))
     detours_.ask(home, Settled{kept.match}, context_.now >= saving.go_round_at);
   if (const std::shared_ptr<const MatchResult> result = saving.before) save(*result);
   if (!saving.ours) return;

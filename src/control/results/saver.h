@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "control/results/stand_ins.h"
 #include "control/results/tails.h"
 
 namespace tw::control {
@@ -34,6 +35,7 @@ class Saver {
   struct Word {
     Instant at;
     std::uint64_t party = 0;  ///< Custody::party_of().
+    std::vector<RelayId> in_place_of{};
   };
 
   struct Saving {
@@ -57,6 +59,7 @@ class Saver {
   const Watch& watch_;
   Detours& detours_;
   Tails& tails_;
+  StandIns stand_ins_{context_, watch_};
   std::function<void(const MatchId&)> on_saved_;
   std::map<MatchId, Saving> open_;
 };

@@ -1,0 +1,140 @@
+#include "control/results/evidence.h"
+
+#include "control/results/home.h"
+
+namespace tw::control {
+namespace {
+
+/// For a home that answers probes but not questions: its disk may be slow.
+constexpr Duration kWaitForEveryHome = 1s;
+/// Seats that have only just come back in touch may be about to elect an authority.
+constexpr Duration kReunionTime = 3s;
+
+}  // namespace
+
+bool Evidence::Summary::is_live() const {
+  return whereabouts != nullptr && silent_for < kLostAfter;
+}
+
+Evidence::Evidence(const Context& context, const Watch& watch, const MatchId& match, Instant began_at)
+    : context_(context),
+      watch_(watch),
+      slot_(slot_of(match)),
+      patient_until_(began_at + kWaitForEveryHome),
+      stand_ins_(StandIns(context, watch).of(slot_)) {}
+
+void Evidence::add(RelayId from, Tell tell) {
+  contested_ |= tell.disputed || tell.disk == Tell::Disk::kHeld ||
+                (tell.whereabouts && std::chrono::milliseconds(tell.silent_ms) < kLostAfter);
+  if (tell.disk != Tell::Disk::kReading)
+    vacant_[from] = !tell.leading && tell.disk != Tell::Disk::kHeld && tell.layout == context_.homes.layout();
+  if (!context_.homes.includes(slot_, from) && !context_.custody.may_have_stand_ins(slot_)) return;
+  Tell& known = told_[from];
+  if (tell.disk == Tell::Disk::kReading) {
+    known.whereabouts = std::move(tell.whereabouts);
+    known.silent_ms = tell.silent_ms;
+  } else {
+    known = std::move(tell);
+  }
+}
+
+void Evidence::add(RelayId from, const Vouch& vouch) {
+  if (vouch.layout == context_.homes.layout()) vouched_.insert(from);
+}
+
+bool Evidence::is_awaited(RelayId relay) const {
+  return context_.now < patient_until_ && !vacant_.contains(relay) && !watch_.is_lost(relay);
+}
+
+bool Evidence::is_majority(std::size_t homes) const {
+  return 2 * homes > context_.homes.of(slot_).size();
+}
+
+Evidence::Summary Evidence::weigh() const {
+  Summary summary;
+  for (const auto& [relay, tell] : told_) {
+    if (tell.has_read() && tell.layout == context_.homes.layout()) {
+      summary.read += context_.homes.includes(slot_, relay) ? 1 : 0;
+      summary.read_in_their_place += static_cast<std::size_t>(std::ranges::count(stand_ins_, relay));
+    }
+    if (!tell.whereabouts) continue;
+    summary.silent_for = std::min<Duration>(summary.silent_for, std::chrono::milliseconds(tell.silent_ms));
+    const Whereabouts* const newest = summary.whereabouts;
+    if (newest == nullptr || std::tie(tell.whereabouts->epoch, tell.whereabouts->revision) >
+                                 std::tie(newest->epoch, newest->revision)) {
+      summary.whereabouts = &*tell.whereabouts;
+    }
+  }
+  for (const RelayId relay : stand_ins_) summary.awaited += is_awaited(relay) ? 1 : 0;
+  weigh_copies(summary);
+  weigh_homes(summary);
+  return summary;
+}
+
+void Evidence::weigh_copies(Summary& summary) const {
+  std::map<std::uint64_t, std::size_t> on_homes;  // By Custody::party_of().
+  for (const auto& [relay, tell] : told_) {
+    if (tell.disk != Tell::Disk::kHeld) continue;
+    if (tell.copy.expired()) {
+      ++summary.expired;
+      continue;
+    }
+    summary.copy = &tell.copy;
+    summary.saved |= tell.copy.settled ||
+                     (context_.homes.includes(slot_, relay) &&
+                      ++on_homes[context_.custody.party_of(tell.layout)] >= context_.homes.copies_needed());
+  }
+  summary.saved |= summary.copy != nullptr && summary.expired > 0;
+}
+
+/// Only homes can show that a result is not saved.
+void Evidence::weigh_homes(Summary& summary) const {
+  const std::span<const RelayId> homes = context_.homes.of(slot_);
+  std::size_t absent = 0;
+  std::size_t vouched = 0;
+  for (const RelayId home : homes) {
+    summary.awaited += is_awaited(home) ? 1 : 0;
+    const auto found = told_.find(home);
+    summary.silent += found == told_.end() || !found->second.has_read() ? 1 : 0;
+    if (found == told_.end()) continue;
+    absent += found->second.disk == Tell::Disk::kAbsent ? 1 : 0;
+    vouched += found->second.disk == Tell::Disk::kUnsure && vouched_.contains(home) ? 1 : 0;
+  }
+  if (summary.read == homes.size() && summary.copy == nullptr) absent += vouched;
+  summary.unsaved = absent + context_.homes.copies_needed() > homes.size();
+}
+
+bool Evidence::is_in_steady_touch(const Relay& relay) const {
+  const RelayCondition& condition = watch_.view()->of(relay);
+  return condition.up && context_.now >= condition.since + kReunionTime;
+}
+
+/// Seats that do not answer may be dead, or playing on beyond a partition. So they must be no majority.
+bool Evidence::proves_loss(const Summary& summary) const {
+  if (!is_majority(summary.read) || !summary.unsaved) return false;
+  const Mesh& mesh = *context_.mesh;
+  const std::vector<RelayId>& seats = summary.whereabouts->seats;
+  // If the homes have it only from their disks, it may sit anywhere, and on one site alone. So may a pair,
+  // or what is left of one, since either seat can go on without the other and pass it on in turn.
+  const auto would_have_told = [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); };
+  if (seats.size() <= 2 && !std::ranges::all_of(mesh.relays, would_have_told)) return false;
+  std::size_t unheard = 0;
+  for (const RelayId seat : seats) {
+    const Relay* const relay = mesh.find(seat);
+    const auto word = vacant_.find(seat);
+    if (word != vacant_.end() && !word->second) return false;
+    unheard += relay != nullptr && (word == vacant_.end() || !is_in_steady_touch(*relay)) ? 1 : 0;
+  }
+  return seats.size() == 2 ? unheard == 0 : 2 * unheard <= seats.size();
+}
+
+bool Evidence::suggests_loss(const Summary& summary) const {
+  const auto awaited = [&](RelayId relay) { return is_awaited(relay); };
+  if (contested_ || std::ranges::any_of(context_.custody.former_homes_of(slot_), awaited)) return false;
+  // A minority may be the side that is cut off, and waits longer.
+  return is_majority(summary.read) ||
+         (summary.read + summary.read_in_their_place >= context_.homes.copies_needed() &&
+          summary.silent_for >= 2 * kLostAfter);
+}
+
+}  // namespace tw::control

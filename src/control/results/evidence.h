@@ -1,0 +1,61 @@
+// What the relays that may know of a match have said in answer to one question, and what that proves.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/results/stand_ins.h"
+
+namespace tw::control {
+
+class Evidence {
+ public:
+  /// Good until the next answer is added.
+  struct Summary {
+    const store::Copy* copy = nullptr;
+    bool saved = false;
+    bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
+    const Whereabouts* whereabouts = nullptr;  ///< The newest.
+    Duration silent_for = Duration::max();     ///< The least.
+    std::size_t read = 0;     ///< Homes that go by our mesh file, and could read their disks.
+    std::size_t read_in_their_place = 0;  ///< Stand-ins that do, and could.
+    std::size_t expired = 0;  ///< Copies that have.
+    std::size_t silent = 0;   ///< Homes that have not said what their disks hold.
+    std::size_t awaited = 0;  ///< Relays that may yet answer, and are worth waiting for.
+
+    [[nodiscard]] bool is_live() const;
+  };
+
+  /// `began_at`: when the first question about it was asked.
+  Evidence(const Context& context, const Watch& watch, const MatchId& match, Instant began_at);
+
+  void add(RelayId from, Tell tell);
+  void add(RelayId from, const Vouch& vouch);
+
+  [[nodiscard]] std::size_t answers() const { return told_.size(); }
+  [[nodiscard]] Summary weigh() const;
+  /// For a match that has fallen silent, and of which no copy was found. It is neither saved nor playing.
+  [[nodiscard]] bool proves_loss(const Summary& summary) const;
+  /// Likewise, but enough only for the feed of endings, where a result overrides a loss.
+  [[nodiscard]] bool suggests_loss(const Summary& summary) const;
+
+ private:
+  [[nodiscard]] bool is_awaited(RelayId relay) const;
+  [[nodiscard]] bool is_majority(std::size_t homes) const;
+  void weigh_copies(Summary& summary) const;
+  void weigh_homes(Summary& summary) const;
+  [[nodiscard]] bool is_in_steady_touch(const Relay& relay) const;
+
+  const Context& context_;
+  const Watch& watch_;
+  Slot slot_;
+  Instant patient_until_;
+  std::vector<RelayId> stand_ins_;
+  std::map<RelayId, Tell> told_;  ///< By homes, and by whoever may have stood in for one.
+  std::set<RelayId> vouched_;
+  bool contested_ = false;  ///< Someone has shown that it may not be lost.
+  /// Whether each relay that answered neither leads the match nor holds its result, and has our homes.
+  std::map<RelayId, bool> vacant_;
+};
+
+}  // namespace tw::control

@@ -1,0 +1,157 @@
+#include "control/results/hand_over.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "control/endings/endings_feed.h"
+
+namespace tw::control {
+
+void HandOver::start_over() {
+  progress_at_ = context_.now;
+  takers_.clear();
+  owed_.resize(kSlotCount);
+  std::iota(owed_.begin(), owed_.end(), Slot{0});
+}
+
+bool HandOver::may_exit(Duration patience) {
+  if (!has_begun()) start_over();
+  if (disk_ == Disk::kUnread) read_disk();
+  const bool alone = std::ranges::none_of(
+      context_.mesh->relays, [&](const Relay& relay) { return !relay.entry && stand_ins_.stays(relay.id); });
+  if (!alone) {
+    const auto is_done = [&](Slot slot) {
+      const std::vector<RelayId> staff = stand_ins_.staff_of(slot);
+      const bool relieved = hand_over_duties(slot, staff);
+      return hand_over_results(slot, staff) && relieved;
+    };
+    if (std::erase_if(owed_, is_done) > 0) progress_at_ = context_.now;
+  } else if (is_mesh_stopping() || (disk_ == Disk::kRead && held_.none())) {
+    owed_.clear();
+  }
+  if (owed_.empty()) return true;
+  if (disk_ == Disk::kFailed && context_.store_trouble().empty()) disk_ = Disk::kUnread;
+  if (context_.now >= progress_at_ + patience && !std::exchange(stuck_, true)) {
+    context_.host.log(ControlHost::Severity::kWarning,
+                      fmt::format("drain_stuck waited_for=\"{}\" advice=\"keep this disk\"", debt()));
+  }
+  return stuck_;
+}
+
+void HandOver::read_disk() {
+  disk_ = Disk::kReading;
+  context_.on_disk(store::Summarize{}, [this](const store::Answer& answer) {
+    const auto* const summary = std::get_if<store::Summary>(&answer);
+    disk_ = summary != nullptr ? Disk::kRead : Disk::kFailed;
+    if (summary == nullptr) return;
+    for (const store::SlotDigest& digest : summary->slots) held_.set(digest.slot);
+  });
+}
+
+/// Relays that fell silent without draining may only be cut off from us. Not so if a draining relay of another
+/// site has answered since. And if we never heard any, we have taken nothing since our last stop.
+bool HandOver::is_mesh_stopping() const {
+  const MeshView& view = *watch_.view();
+  Instant last_lost_at = kLongAgo;
+  Instant last_answer_at = kLongAgo;
+  for (const Relay& relay : view.mesh->relays) {
+    if (!context_.homes.are_apart(relay.id, context_.self)) continue;
+    if (view.of(relay).draining) {
+      last_answer_at = std::max(last_answer_at, watch_.answered_at(relay.id));
+    } else {
+      last_lost_at = std::max(last_lost_at, view.of(relay).since);
+    }
+  }
+  return last_answer_at >= last_lost_at;
+}
+
+bool HandOver::hand_over_duties(Slot slot, const std::vector<RelayId>& staff) {
+  const Homes& homes = context_.homes;
+  const auto is_home = [&](RelayId relay) { return homes.includes(slot, relay); };
+  const RelayId keeper = slot == kKeepersSlot ? stand_in_keeper(context_, watch_) : kNoRelay;
+  bool done = true;
+  if (is_home(context_.self)) {
+    if ((keeper != kNoRelay || !std::ranges::all_of(staff, is_home)) && context_.custody.go_away()) {
+      for (auto& [relay, taker] : takers_) ask_anew(taker);
+      watch_.tell_all();
+    }
+    // Each must say that it stays, or two homes that drain at once could count on each other.
+    const auto staying = std::ranges::count_if(staff, [&](RelayId relay) { return ask(relay).has_value(); });
+    done = std::cmp_greater_equal(staying, std::min(staff.size(), homes.copies_needed()));
+  }
+  if (keeper == kNoRelay || disk_ == Disk::kFailed || !watch_.shares_layout(keeper)) return done;
+  return has_all(keeper) && done;
+}
+
+bool HandOver::hand_over_results(Slot slot, const std::vector<RelayId>& staff) {
+  const Homes& homes = context_.homes;
+  const bool failing = disk_ == Disk::kFailed || !context_.store_trouble().empty();
+  if (disk_ != Disk::kRead && !failing) return false;
+  const bool ours = homes.includes(slot, context_.self);
+  const bool held = disk_ == Disk::kRead ? held_.test(slot) : ours;
+
+  // With no home left, a stand-in is also to learn of the matches that have no result.
+  if (!staff.empty() && !homes.includes(slot, staff.front())) {
+    Taker& taker = takers_[staff.front()];
+    if (!taker.stands_in_for.test(slot)) ask_anew(taker);
+    taker.stands_in_for.set(slot);
+    if (has_all(staff.front())) return true;
+    if (!held) return failing || !watch_.shares_layout(staff.front());
+  }
+  if (!held) return true;
+
+  bool all_stay = true;
+  bool comparable = false;
+  for (const RelayId home : homes.of(slot)) {
+    if (home == context_.self) continue;
+    const bool stays = stand_ins_.stays(home);
+    if (stays && has_all(home)) return true;
+    all_stay = all_stay && stays && ask(home);
+    comparable = comparable || (stays && watch_.shares_layout(home));
+  }
+  // If nobody can compare with us, it has to do that each saved result has a second home.
+  return all_stay && (failing || !comparable);
+}
+
+void HandOver::ask_anew(Taker& taker) {
+  // In the next beat, when the other slots have been added.
+  taker = {context_.new_question(), taker.stands_in_for, context_.now + kBeat};
+}
+
+const std::optional<Taken>& HandOver::ask(RelayId relay) {
+  Taker& taker = takers_[relay];
+  if (taker.question == 0) taker.question = context_.new_question();
+  if (context_.now >= taker.ask_at && !(taker.answer && taker.answer->done)) {
+    taker.ask_at = context_.now + watch_.patience_with(relay);
+    context_.send(relay, Take{taker.question, context_.custody.absences().count_of(context_.self)});
+  }
+  return taker.answer;
+}
+
+bool HandOver::has_all(RelayId relay) {
+  const std::optional<Taken>& answer = ask(relay);
+  return answer && answer->done;
+}
+
+void HandOver::on(RelayId from, const Taken& taken) {
+  const auto taker = takers_.find(from);
+  if (taker == takers_.end() || taker->second.question != taken.question) return;
+  // Our disk had forgotten how often we were away, so it took our count for an old one.
+  if (context_.custody.learn_absence({context_.self, taken.absence})) return;
+  std::optional<Taken>& answer = taker->second.answer;
+  if (answer && taken.fetched > answer->fetched) progress_at_ = context_.now;
+  if (!answer || !answer->done) answer = taken;
+}
+
+bool HandOver::leaves_to(RelayId relay, Slot slot) const {
+  const auto taker = takers_.find(relay);
+  return taker != takers_.end() && taker->second.stands_in_for.test(slot);
+}
+
+std::string HandOver::debt() const {
+  if (owed_.empty()) return {};
+  return disk_ == Disk::kRead ? "another relay to take its results" : "its own disk, to read its results";
+}
+
+}  // namespace tw::control
