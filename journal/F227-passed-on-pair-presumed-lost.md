@@ -6,13 +6,15 @@
 
 **Cause.** The homes ask only the seats that they last heard of. That those hold nothing does not show that no other relay does.
 
-**Fix, in part.** For a match of one or two seats, every relay that can hold a seat must also be in steady touch, as for a match that is known only from disks. One that led it would then have told the homes.
+**The first fix.** For a match of one or two seats, every relay that can hold a seat must also be in steady touch, as for a match that is known only from disks. One that led it would then have told the homes.
 
 My first change left out one seat, which is what an heir reports. A review saw that.
 
 **Cost.** Such a match that is really lost answers `unavailable`, and its players are not told, while any such relay is down, also outside its `sites`. The feed reports it as before.
 
-**Left.** By reading, a larger group that replaces most of its seats beyond a partition has the same hole. Nobody has shown it, so it has no test.
-The same rule would close it, but in a large mesh some relay is nearly always down, and no lost match's players would ever be told.
+**The second fix.** A larger group that replaces its seats beyond a partition has the same hole, so the rule now holds for every size. It replaces three: one for pairs, one for matches known only from disks, and a count of the silent seats.
 
-**Test.** `PresumedLost.IsNotSaidOfAPairThatMayHavePassedToARelayBeyondAPartition` fails without the fix.
+It had been left out because in a large mesh some relay is nearly always down, so that no lost match's players are told. That costs them only the reason: they close as `UNREACHABLE`.
+Once the homes know which relays a match may sit on, the rule need ask only those. A relay that drained is no exception, since it may have restarted beyond the partition.
+
+**Test.** `PresumedLost.IsNotSaidOfAGroupThatMayHavePassedToARelayBeyondAPartition` fails without either fix.

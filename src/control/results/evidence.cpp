@@ -109,23 +109,18 @@ bool Evidence::is_in_steady_touch(const Relay& relay) const {
   return condition.up && context_.now >= condition.since + kReunionTime;
 }
 
-/// Seats that do not answer may be dead, or playing on beyond a partition. So they must be no majority.
+/// Beyond a partition a group may have replaced every seat that its homes know of. So each relay that can hold
+/// one must be in touch: if it led the match, it would have told them.
 bool Evidence::proves_loss(const Summary& summary) const {
-  if (!is_majority(summary.read) || !summary.unsaved) return false;
   const Mesh& mesh = *context_.mesh;
-  const std::vector<RelayId>& seats = summary.whereabouts->seats;
-  // If the homes have it only from their disks, it may sit anywhere, and on one site alone. So may a pair,
-  // or what is left of one, since either seat can go on without the other and pass it on in turn.
-  const auto would_have_told = [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); };
-  if (seats.size() <= 2 && !std::ranges::all_of(mesh.relays, would_have_told)) return false;
-  std::size_t unheard = 0;
-  for (const RelayId seat : seats) {
-    const Relay* const relay = mesh.find(seat);
+  const auto has_none = [&](RelayId seat) {
     const auto word = vacant_.find(seat);
-    if (word != vacant_.end() && !word->second) return false;
-    unheard += relay != nullptr && (word == vacant_.end() || !is_in_steady_touch(*relay)) ? 1 : 0;
-  }
-  return seats.size() == 2 ? unheard == 0 : 2 * unheard <= seats.size();
+    return word != vacant_.end() ? word->second : !holds_results(mesh, seat);
+  };
+  const auto would_have_told = [&](const Relay& relay) { return relay.entry || is_in_steady_touch(relay); };
+  return is_majority(summary.read) && summary.unsaved &&
+         std::ranges::all_of(summary.whereabouts->seats, has_none) &&
+         std::ranges::all_of(mesh.relays, would_have_told);
 }
 
 bool Evidence::suggests_loss(const Summary& summary) const {
