@@ -1,4 +1,4 @@
-# F139: a truncated, wiped or emptied store let the last copies be removed (partly fixed)
+# F139: a truncated, wiped or emptied store let the last copies be removed
 
 **Found by** an outside test of the operator's tools, from reading the fix of [F103](F103-layout-outlived-its-results.md).
 
@@ -14,9 +14,10 @@ and in its beacons, and then no relay finishes the change or denies a match, unt
 **The second fix.** That comparison may be older than the results, so it proves nothing. In a mesh of three sites, one relay that was cut off was enough. Now only a mesh of 20 relays or more, with five homes for each
 result, takes the excuse. In any other the relay is stranded.
 
-**Still wrong.** In such a large mesh, if three homes of a result missed it. Without the excuse it would need its operator in most changes, as above.
+**The third fix.** In such a large mesh a result was still denied if three of its homes had missed it. The excuse is deleted. A mesh that needs its operator is better than one that denies a saved result,
+and a large mesh is to have few relays that store any. The operator of `LargeMesh.DeniesAndLosesNoSavedResult` now gives the removed relays up, as the manual says.
 
-**Cost.** If a relay loses data during a removal, before the mesh has caught up, the operator has to step in. In a large mesh that is so only if all relays took the removal by restarting.
+**Cost.** If a relay loses data during a removal, before the mesh has caught up, the operator has to step in.
 
 **Tests.** `MidChange.ARelayThatStartsEmptyWithoutItsFellowHome...` and `...SoDoesOneThatFindsItsDiskDamaged...` failed before the first fix, and `...SoDoesOneWhoseOtherFellowWasOnlyCutOff` and `...WasCutOffAfterItHadReloaded` before the second.
-`...SoDoesOneOfALargeMesh...` is expected to. `LayoutFile.CallsNoDiskWhole...` and `LayoutFile.RemembersThatTheRelayIsStranded...` cover the file.
+`...SoDoesOneOfALargeMesh...` failed before the third. `LayoutFile.CallsNoDiskWhole...` and `LayoutFile.RemembersThatTheRelayIsStranded...` cover the file.

@@ -48,6 +48,16 @@ class LargeMesh : public Operator {
     }
   }
 
+  /// As the manual says, for a relay whose disk was emptied before the mesh had caught up with a removal.
+  void give_up_the_removed() {
+    for (const RelayId id : running()) {
+      if (!machine(id).disk.lineage.stranded) continue;
+      MemoryStore without_layout = machine(id).disk;
+      without_layout.lineage = {.refilling = false};
+      restart(id, without_layout);
+    }
+  }
+
   void rest(Duration span) {
     for (const Instant end = now() + span; now() < end;) save_and_read();
   }
@@ -134,6 +144,7 @@ void go_through_edits(std::size_t relays_per_site, std::uint64_t seeds) {
       world.go_through_an_edit();
       if (edit % 2 == 1) world.heal();
       world.rest(edit % 2 == 1 ? 4s : 1s);
+      world.give_up_the_removed();
     }
     EXPECT_TRUE(world.all_catch_up());
     EXPECT_GT(world.shards().saved().size(), 300);

@@ -1,6 +1,5 @@
 // What the mesh knows, and what it guards, while its homes change.
 #include "control/results/home.h"
-#include "tests/base/known_bug.h"
 #include "tests/control/operator.h"
 
 namespace tw::test {
@@ -185,7 +184,7 @@ TEST(MidChange, SoDoesOneOfALargeMeshWhoseOtherFellowsWereCutOff) {
   world.restart(world.relay_at("amsterdam"), {});
   world.run_for(5s);
   const Reply reply = world.ask(others[0], request::ReadResult{*world.shards().saved().begin()});
-  KNOWN_BUG("F139") EXPECT_FALSE(is<reply::NoSuchMatch>(reply));
+  EXPECT_FALSE(is<reply::NoSuchMatch>(reply));
 }
 
 class Losses : public Operator {

@@ -13,12 +13,6 @@ std::uint64_t share_of(RelayId relay, Custody::Stint stint) {
   return scatter(static_cast<std::uint64_t>(relay), stint);
 }
 
-/// Among so many relays, disks are emptied during most changes, and the operator cannot step in for each. A
-/// comparison with a leaving relay may be older than a result, but then three more homes must have missed it.
-bool takes_comparisons_on_trust(const Roster& roster) {
-  return roster.sites.size() >= kHomesMax && roster.members().size() * kStragglersPerHundred >= 100;
-}
-
 }  // namespace
 
 Custody::Custody(RelayId self, Lineage recorded, const Mesh& mesh, Stint first)
@@ -54,11 +48,6 @@ void Custody::take_up(const Mesh& mesh) {
   Roster last = std::exchange(lineage_.current, Roster::of(mesh));
   unwritten_ = true;
   if (last.sites.empty() || last.key() == lineage_.current.key()) return;
-  if (takes_comparisons_on_trust(last)) {
-    for (const auto& [id, holder] : holders_) {
-      if (!unseen_.contains(id) && !holds_results(mesh, id)) seen_off_.insert(id);
-    }
-  }
   add_former(std::move(last));
   homes_ = Homes(mesh);
   refilled_ = false;
@@ -67,7 +56,7 @@ void Custody::take_up(const Mesh& mesh) {
 }
 
 void Custody::review_stranding() {
-  stranded_without_ = departed_fellows(lineage_, self_, seen_off_);
+  stranded_without_ = departed_fellows(lineage_, self_);
   lineage_.stranded = !stranded_without_.empty();
   unwritten_ = true;
   enough_.reset();
@@ -174,7 +163,6 @@ std::vector<std::uint64_t> Custody::former_keys() const {
 Custody::Legacy Custody::legacy_for(RelayId asker, std::uint64_t run,
                                     const std::vector<std::uint64_t>& keys) const {
   Legacy legacy{.known = lineage_.past == Past::kKnown, .expiry = lineage_.expiry};
-  legacy.seen_off.assign(seen_off_.begin(), seen_off_.end());
   for (const auto& [relay, count] : lineage_.absences.counts) {
     if (relay == asker || !lineage_.absences.is_present(relay)) legacy.absences.push_back({relay, count});
   }
@@ -195,9 +183,6 @@ bool Custody::may_lack_births_from(RelayId relay) const {
 bool Custody::inherit(Legacy legacy, const Mesh& mesh) {
   learn(legacy.expiry);
   for (const Absences::Entry& entry : legacy.absences) learn_absence(entry);
-  const std::size_t seen_before = seen_off_.size();
-  seen_off_.insert(legacy.seen_off.begin(), legacy.seen_off.end());
-  if (lineage_.stranded && seen_off_.size() > seen_before) review_stranding();
   if (legacy.met_before && std::exchange(origin_, Origin::kOld) == Origin::kJoined) set_refilling(true);
   // Otherwise the peer is about to forget it too.
   if (legacy.former && !enough_are_thorough()) {
@@ -291,7 +276,6 @@ std::optional<Lineage> Custody::review() {
     lineage_.first_runs.clear();
     unwritten_ = true;
   }
-  if (is_settled()) seen_off_.clear();
   if (lineage_.absences.of(self_) == Absences::State::kReturning && is_thorough()) {
     lineage_.absences.advance(self_, Absences::State::kPresent);
     unwritten_ = true;

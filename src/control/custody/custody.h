@@ -41,10 +41,9 @@ class Custody {
     bool known = false;       ///< Lineage::Past::kKnown.
     bool met_before = false;  ///< The asker has had an earlier run since the homes changed.
     Expiry expiry{};
-    std::vector<RelayId> seen_off{};
     std::vector<Absences::Entry> absences{};  ///< The asker's own, and of all that are not present.
 
-    void fields(auto& io) { io(former, more, known, met_before, expiry, seen_off, absences); }
+    void fields(auto& io) { io(former, more, known, met_before, expiry, absences); }
   };
 
   /// `first` is random. Takes `mesh` up, whatever there is to object to it.
@@ -150,9 +149,6 @@ class Custody {
   std::set<RelayId> unseen_;           ///< Those that we have not compared with in their present stints.
   std::set<RelayId> elsewhere_;        ///< Those that last named another layout.
   std::set<RelayId> in_doubt_;         ///< Those that are newcomers, or stranded.
-  /// Relays that left a large mesh after one that stays had compared with them. Nobody is stranded without
-  /// those.
-  std::set<RelayId> seen_off_;
   std::vector<std::string> stranded_without_;
   std::uint64_t digest_ = 0;    ///< Of their stints and ours.
   std::optional<bool> enough_;  ///< The last answer of enough_are_thorough(), until anything changes.

@@ -98,12 +98,12 @@ std::optional<std::string> objection_to(const Mesh& next, const Lineage& lineage
   return names.empty() ? std::nullopt : std::optional(still_only_on(names));
 }
 
-Names departed_fellows(const Lineage& lineage, RelayId self, const std::set<RelayId>& except) {
+Names departed_fellows(const Lineage& lineage, RelayId self) {
   std::map<RelayId, std::string> departed;
   for (const Roster& roster : lineage.former) {
     const Homes homes(roster);
     for (const Roster::Member& member : roster.members()) {
-      if (lineage.current.includes(member.id) || except.contains(member.id)) continue;
+      if (lineage.current.includes(member.id)) continue;
       if (lineage.absences.any() && homes.are_apart(self, member.id)) departed[member.id] = member.name;
       for (Slot slot = 0; slot < kSlotCount && !departed.contains(member.id); ++slot) {
         if (homes.includes(slot, self) && homes.includes(slot, member.id)) departed[member.id] = member.name;

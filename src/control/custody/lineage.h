@@ -40,8 +40,7 @@ struct Lineage {
                                                       const std::set<RelayId>& compared = {});
 
 /// The names of the relays that shared a slot with `self` under a former roster, and are not in the present.
-[[nodiscard]] std::vector<std::string> departed_fellows(const Lineage& lineage, RelayId self,
-                                                        const std::set<RelayId>& except);
+[[nodiscard]] std::vector<std::string> departed_fellows(const Lineage& lineage, RelayId self);
 
 /// What is left to guard once the operator has given up whatever `next` leaves behind.
 [[nodiscard]] Lineage given_up_for(const Mesh& next, const Lineage& lineage);
