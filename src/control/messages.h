@@ -155,7 +155,7 @@ struct Keep {
 /// The copy is durable here, and we are one of the match's homes, or some of those are away.
 struct Kept {
   MatchId match;
-  std::uint64_t layout = 0;  ///< Under which we took it.
+  std::uint64_t layout = 0;            ///< Under which we took it.
   std::vector<RelayId> in_place_of{};  ///< The homes that were still away once it was durable.
 
   void fields(auto& io) { io(match, Fixed<8>(layout), in_place_of); }

@@ -60,8 +60,9 @@ class Parts {
   Leads leads_{context, watch, detours_};
   Births births_{context, watch, capacity_, leads_};
   Creations creations_{context, watch};
-  Tails tails_{context, detours_, recorder.outbox,
-               [this](RelayId from, store::Put put) { if (!hand_over_.has_begun()) home_.keep(from, std::move(put)); }};
+  Tails tails_{context, detours_, recorder.outbox, [this](RelayId from, store::Put put) {
+                 if (!hand_over_.has_begun()) home_.keep(from, std::move(put));
+               }};
   Saver saver_{context, watch, detours_, tails_, [this](const MatchId& match) { saved(match); }};
   SeatCopies seat_copies_{context, detours_, tails_};
   Inquiries inquiries_{context, watch, detours_, saver_};

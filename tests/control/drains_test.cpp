@@ -34,7 +34,8 @@ class Shrinking : public Operator {
   }
 
   bool has_no_home_up(const MatchId& match) {
-    return std::ranges::none_of(homes_of(match), [&](RelayId home) { return machine(home).plane != nullptr; });
+    return std::ranges::none_of(homes_of(match),
+                                [&](RelayId home) { return machine(home).plane != nullptr; });
   }
 
   MatchId save_on_stand_ins() {
@@ -142,8 +143,7 @@ TEST(Drains, OfEveryKeeperLeaveTheFeedToAnotherRelay) {
   Shrinking world(cities(0, 8));
   world.save(50);
   const Homes homes(world.mesh());
-  for (const RelayId keeper : control::keepers_of(homes))
-    EXPECT_TRUE(world.drain(keeper));
+  for (const RelayId keeper : control::keepers_of(homes)) EXPECT_TRUE(world.drain(keeper));
   world.save(50);
   world.run_for(1s);
   EXPECT_THAT(world.fed(), testing::SizeIs(100));

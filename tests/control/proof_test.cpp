@@ -112,7 +112,8 @@ TEST(PresumedLost, IsNotSaidOfAPairWhileEitherSeatIsBeyondAPartition) {
 
 // The homes cannot tell seats that lost the match from seats that it has left.
 TEST(PresumedLost, IsNotSaidOfAGroupThatMayHavePassedToARelayBeyondAPartition) {
-  for (const auto& sites : std::vector<std::vector<std::string>>{{"london", "paris", "amsterdam"}, {"london", "paris"}, {"london"}}) {
+  for (const auto& sites : std::vector<std::vector<std::string>>{
+           {"london", "paris", "amsterdam"}, {"london", "paris"}, {"london"}}) {
     World world(europe(8));
     request::Create create = world.lobby_in("london");
     create.sites = sites;

@@ -117,7 +117,7 @@ void Custody::set_refilling(bool refilling) {
 Custody::Standing Custody::standing() const {
   return {stint_, is_thorough() ? digest_ : 0,
           lineage_.past == Past::kUnknown && lineage_.current.includes(self_), lineage_.stranded,
- lineage_.absences.count_of(self_)};
+          lineage_.absences.count_of(self_)};
 }
 
 bool Custody::hear(RelayId from, std::uint64_t run, std::uint64_t layout, const Standing& standing) {
@@ -280,8 +280,8 @@ std::optional<Lineage> Custody::review() {
     lineage_.absences.advance(self_, Absences::State::kPresent);
     unwritten_ = true;
   }
-  unwritten_ |=
-      std::erase_if(lineage_.absences.counts, [&](const auto& entry) { return is_gone_for_good(entry.first); }) > 0;
+  unwritten_ |= std::erase_if(lineage_.absences.counts,
+                              [&](const auto& entry) { return is_gone_for_good(entry.first); }) > 0;
   // Until then, a copy that we lost as a former home has yet to be made again on the present ones.
   if (refilled_ && formers_.empty()) set_refilling(false);
   return std::exchange(unwritten_, false) ? std::optional(lineage_) : std::nullopt;

@@ -128,7 +128,8 @@ void EndingsFeed::on(RelayId from, LogRead read) {
 
 void EndingsFeed::beat() {
   std::erase_if(pulls_, [&](const auto& entry) { return context_.now >= entry.second.give_up_at; });
-  if (!is_keeper(context_.self) && stand_in_keeper(context_, watch_) != context_.self) return read_through_.clear();
+  if (!is_keeper(context_.self) && stand_in_keeper(context_, watch_) != context_.self)
+    return read_through_.clear();
   if (is_refilling()) return;
 
   const std::vector<Relay>& relays = context_.mesh->relays;

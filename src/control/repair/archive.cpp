@@ -30,7 +30,8 @@ void Archive::add_births(RelayId home, const Survey& survey, Surveyed& page) con
     if (page.births.size() >= kPageBirths && slot != slot_of(page.births.back()))
       page.covered = std::min(page.covered, offset_in(survey, slot));
     if (offset_in(survey, slot) >= page.covered) return false;
-    const bool wanted = (survey.wants_births && context_.homes.includes(slot, home)) || hand_over_.leaves_to(home, slot);
+    const bool wanted =
+        (survey.wants_births && context_.homes.includes(slot, home)) || hand_over_.leaves_to(home, slot);
     if (wanted && page.births.size() < kSlotBirthsMax) page.births.push_back(match);
     return true;
   });
@@ -52,7 +53,8 @@ Surveyed Archive::page_for(RelayId home, const Survey& survey, const store::Summ
       page.covered = offset;
       break;
     }
-    if (context_.homes.includes(held.slot, home) || hand_over_.leaves_to(home, held.slot)) page.slots.push_back(held);
+    if (context_.homes.includes(held.slot, home) || hand_over_.leaves_to(home, held.slot))
+      page.slots.push_back(held);
   }
   return page;
 }

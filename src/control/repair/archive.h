@@ -1,5 +1,5 @@
-// The results on our disk, as other relays' repair sees them. It also lets go of those that we are no home of,
-// once their homes have them.
+// The results on our disk, as other relays' repair sees them. It also lets go of those that we are no home
+// of, once their homes have them.
 #pragma once
 
 #include <map>
@@ -12,7 +12,8 @@ namespace tw::control {
 
 class Archive {
  public:
-  Archive(Context& context, const Home& home, const HandOver& hand_over) : context_(context), home_(home), hand_over_(hand_over) {}
+  Archive(Context& context, const Home& home, const HandOver& hand_over)
+      : context_(context), home_(home), hand_over_(hand_over) {}
 
   void on(RelayId from, const Survey& survey, Instant arrival);
   void on(RelayId from, const Compare& compare, Instant arrival);

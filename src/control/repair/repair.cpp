@@ -98,7 +98,8 @@ Duration Repair::routine_period(RelayId peer) const {
 bool Repair::lacks_only_what_homes_hold() const {
   // Any relay may have stood in for us, or have the other copy of one that our disk lost.
   const Custody& custody = context_.custody;
-  if (custody.absences().is_away(context_.self) || (custody.has_seen_absences() && holders_behind_)) return false;
+  if (custody.absences().is_away(context_.self) || (custody.has_seen_absences() && holders_behind_))
+    return false;
   return few_behind_ && !watch_.layouts_differ() && custody.accounts_for_the_past();
 }
 
@@ -124,7 +125,8 @@ std::vector<RelayId> Repair::awaited() const {
   std::vector<RelayId> relays;
   if (!has_done_what_it_can()) return relays;
   for (const Relay& peer : context_.mesh->relays) {
-    const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id) || (context_.custody.has_seen_absences() && !peer.entry));
+    const bool needed = behind_.contains(peer.id) && (!few_behind_ || fellow_homes_.contains(peer.id) ||
+                                                      (context_.custody.has_seen_absences() && !peer.entry));
     if (needed || (!context_.custody.is_settled() && !peer.entry && watch_.is_lost(peer.id)))
       relays.push_back(peer.id);
   }
@@ -200,7 +202,8 @@ void Repair::advance(RelayId peer) {
       const Question question = open_errand(peer, {});
       send(errands_.at(question),
            Survey{question, context_.homes.layout(), pass.first, pass.span, context_.custody.former_keys(),
-                  context_.run, context_.custody.may_lack_births_from(peer), context_.custody.absences().count_of(context_.self)});
+                  context_.run, context_.custody.may_lack_births_from(peer),
+                  context_.custody.absences().count_of(context_.self)});
     } else if (may_ask && !pass.chores.empty() && batch_.bytes < kBatchBytes) {
       Chore chore = std::move(pass.chores.front());
       pass.chores.pop_front();
@@ -427,7 +430,8 @@ void Repair::answer_take(RelayId peer) {
   Taken taken = takes_.at(peer);
   taken.absence = context_.custody.absences().count_of(peer);
   taken.done = taken.done && !feed_.needs_log_of(peer);
-  taken.fetched = context_.counters.results_repaired + (feed_.needs_log_of(peer) ? feed_.pulled_from(peer) : 0);
+  taken.fetched =
+      context_.counters.results_repaired + (feed_.needs_log_of(peer) ? feed_.pulled_from(peer) : 0);
   context_.send(peer, taken);
 }
 

@@ -109,8 +109,8 @@ bool Evidence::is_in_steady_touch(const Relay& relay) const {
   return condition.up && context_.now >= condition.since + kReunionTime;
 }
 
-/// Beyond a partition a group may have replaced every seat that its homes know of. So each relay that can hold
-/// one must be in touch: if it led the match, it would have told them.
+/// Beyond a partition a group may have replaced every seat that its homes know of. So each relay that can
+/// hold one must be in touch: if it led the match, it would have told them.
 bool Evidence::proves_loss(const Summary& summary) const {
   const Mesh& mesh = *context_.mesh;
   const auto has_none = [&](RelayId seat) {

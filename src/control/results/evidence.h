@@ -17,11 +17,11 @@ class Evidence {
     bool unsaved = false;                      ///< Too few homes are left over to hold a saved result.
     const Whereabouts* whereabouts = nullptr;  ///< The newest.
     Duration silent_for = Duration::max();     ///< The least.
-    std::size_t read = 0;     ///< Homes that go by our mesh file, and could read their disks.
+    std::size_t read = 0;                 ///< Homes that go by our mesh file, and could read their disks.
     std::size_t read_in_their_place = 0;  ///< Stand-ins that do, and could.
-    std::size_t expired = 0;  ///< Copies that have.
-    std::size_t silent = 0;   ///< Homes that have not said what their disks hold.
-    std::size_t awaited = 0;  ///< Relays that may yet answer, and are worth waiting for.
+    std::size_t expired = 0;              ///< Copies that have.
+    std::size_t silent = 0;               ///< Homes that have not said what their disks hold.
+    std::size_t awaited = 0;              ///< Relays that may yet answer, and are worth waiting for.
 
     [[nodiscard]] bool is_live() const;
   };

@@ -49,8 +49,8 @@ void HandOver::read_disk() {
   });
 }
 
-/// Relays that fell silent without draining may only be cut off from us. Not so if a draining relay of another
-/// site has answered since. And if we never heard any, we have taken nothing since our last stop.
+/// Relays that fell silent without draining may only be cut off from us. Not so if a draining relay of
+/// another site has answered since. And if we never heard any, we have taken nothing since our last stop.
 bool HandOver::is_mesh_stopping() const {
   const MeshView& view = *watch_.view();
   Instant last_lost_at = kLongAgo;

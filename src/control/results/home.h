@@ -1,4 +1,5 @@
-// This relay as a home or a stand-in: it remembers where matches are, keeps their results, and tells those who ask.
+// This relay as a home or a stand-in: it remembers where matches are, keeps their results, and tells those
+// who ask.
 #pragma once
 
 #include <map>

@@ -46,9 +46,11 @@ std::vector<RelayId> Homes::others_of(Slot slot) const {
 }
 
 bool Homes::are_apart(RelayId a, RelayId b) const {
-  const auto first = std::ranges::equal_range(site_of_, a, {}, &std::pair<RelayId, std::size_t>::first);
-  const auto second = std::ranges::equal_range(site_of_, b, {}, &std::pair<RelayId, std::size_t>::first);
-  return !first.empty() && !second.empty() && first.front().second != second.front().second;
+  const auto site_of = [&](RelayId relay) {
+    const auto found = std::ranges::lower_bound(site_of_, std::pair(relay, std::size_t{0}));
+    return found != site_of_.end() && found->first == relay ? std::optional(found->second) : std::nullopt;
+  };
+  return site_of(a) && site_of(b) && site_of(a) != site_of(b);
 }
 
 }  // namespace tw

@@ -97,8 +97,7 @@ void Inquiries::ask(Open::iterator entry) {
   for (const RelayId relay : stand_ins_.to_search(slot, inquiry.rounds++)) context_.send(relay, ask);
   if (!inquiry.then) return;
   // A relay that has yet to reload tells them alone, and may not even answer us.
-  for (const RelayId home : context_.custody.former_homes_of(slot))
-    detours_.ask(home, ask, is_slow(inquiry));
+  for (const RelayId home : context_.custody.former_homes_of(slot)) detours_.ask(home, ask, is_slow(inquiry));
 }
 
 void Inquiries::visit(Open::iterator entry, const Whereabouts& whereabouts, bool every_seat) {

@@ -90,7 +90,8 @@ void Leads::on(RelayId from, Deliver deliver) {
 
 void Leads::remind(RelayId home) {
   for (auto& [match, lead] : leads_) {
-    if (lead.informed.erase(home) != 0 || context_.homes.includes(slot_of(match), home)) announce(lead, false);
+    if (lead.informed.erase(home) != 0 || context_.homes.includes(slot_of(match), home))
+      announce(lead, false);
   }
 }
 

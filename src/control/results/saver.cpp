@@ -81,7 +81,8 @@ void Saver::on(RelayId from, const Kept& kept) {
 
   std::vector<Holder> holders;
   for (const auto& [relay, word] : saving.kept) {
-    if (word.party == party && context_.now < word.at + kKeptLife) holders.push_back({relay, word.in_place_of});
+    if (word.party == party && context_.now < word.at + kKeptLife)
+      holders.push_back({relay, word.in_place_of});
   }
   if (!is_saved(context_.homes, slot_of(kept.match), holders)) return;
 

@@ -48,11 +48,12 @@ std::vector<RelayId> StandIns::to_search(Slot slot, std::size_t round) const {
   if (!context_.custody.may_have_stand_ins(slot)) return {};
   const std::vector<RelayId> present = of(slot);
   std::vector<RelayId> others = context_.homes.others_of(slot);
-  std::erase_if(others,
-                [&](RelayId relay) { return watch_.is_lost(relay) || std::ranges::count(present, relay) != 0; });
+  std::erase_if(others, [&](RelayId relay) {
+    return watch_.is_lost(relay) || std::ranges::count(present, relay) != 0;
+  });
   if (others.size() <= kSearchedPerRound) return others;
-  std::ranges::rotate(others,
-                      others.begin() + static_cast<std::ptrdiff_t>(round * kSearchedPerRound % others.size()));
+  const auto first = static_cast<std::ptrdiff_t>(round * kSearchedPerRound % others.size());
+  std::rotate(others.begin(), others.begin() + first, others.end());
   others.resize(kSearchedPerRound);
   return others;
 }

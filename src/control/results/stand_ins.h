@@ -13,7 +13,8 @@ class StandIns {
 
   /// It is up, and not draining.
   [[nodiscard]] bool stays(RelayId relay) const;
-  /// The homes that stay and can write. If those are too few to save a result, stand-ins on other sites follow.
+  /// The homes that stay and can write. If those are too few to save a result, stand-ins on other sites
+  /// follow.
   [[nodiscard]] std::vector<RelayId> staff_of(Slot slot) const;
   /// The stand-ins among those, if a home has left them its duties.
   [[nodiscard]] std::vector<RelayId> of(Slot slot) const;
