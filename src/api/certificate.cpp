@@ -47,6 +47,27 @@ std::optional<CertificateFacts> facts_of(const gnutls_datum_t& encoded, gnutls_x
   return facts;
 }
 
+using KeyId = std::array<unsigned char, 32>;
+
+/// GnuTLS compares the two itself only for some kinds of key.
+bool has_its_own_key(Certificate::Credentials* credentials) {
+  gnutls_x509_privkey_t key = nullptr;
+  gnutls_x509_crt_t* chain = nullptr;
+  unsigned length = 0;
+  KeyId held{};
+  KeyId certified{};
+  std::size_t size = held.size();
+  const bool read =
+      gnutls_certificate_get_x509_key(credentials, 0, &key) >= 0 &&
+      gnutls_certificate_get_x509_crt(credentials, 0, &chain, &length) >= 0 &&
+      gnutls_x509_privkey_get_key_id(key, GNUTLS_KEYID_USE_SHA256, held.data(), &size) >= 0 &&
+      gnutls_x509_crt_get_key_id(chain[0], GNUTLS_KEYID_USE_SHA256, certified.data(), &size) >= 0;
+  gnutls_x509_privkey_deinit(key);
+  std::for_each_n(chain, length, gnutls_x509_crt_deinit);
+  gnutls_free(chain);
+  return read && held == certified;
+}
+
 }  // namespace
 
 std::optional<CertificateFacts> read_certificate(const std::filesystem::path& path) {
@@ -63,8 +84,9 @@ Certificate::Certificate(const TlsFiles& files)
     const std::string what = "cannot read " + path_without_secrets(path);
     net::checked(access(path.c_str(), R_OK), what);
   }
-  const int result = gnutls_certificate_set_x509_key_file(credentials(), files.certificate.c_str(),
-                                                          files.key.c_str(), GNUTLS_X509_FMT_PEM);
+  int result = gnutls_certificate_set_x509_key_file(credentials(), files.certificate.c_str(),
+                                                    files.key.c_str(), GNUTLS_X509_FMT_PEM);
+  if (result >= 0 && !has_its_own_key(credentials())) result = GNUTLS_E_CERTIFICATE_KEY_MISMATCH;
   if (result < 0) {
     throw std::runtime_error(fmt::format("{} and {} are not a PEM certificate and its key: {}",
                                          files.certificate.string(), files.key.string(),

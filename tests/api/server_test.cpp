@@ -157,12 +157,13 @@ TEST_F(ServerTest, ARevokedTokenStopsWorkingOnAnOpenConnection) {
 
 class TlsTest : public ServerTest {
  protected:
-  [[nodiscard]] TlsFiles self_signed(const std::string& name) const {
+  [[nodiscard]] TlsFiles self_signed(const std::string& name,
+                                     const char* kind = "ec -pkeyopt ec_paramgen_curve:prime256v1") const {
     TlsFiles files{folder_.path / (name + ".pem"), folder_.path / (name + ".key")};
     const std::string command = fmt::format(
-        "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -subj /CN={} "
+        "openssl req -x509 -nodes -newkey {} -subj /CN={} "
         "-addext subjectAltName=IP:127.0.0.1 -out '{}' -keyout '{}' 2>/dev/null",
-        name, files.certificate.string(), files.key.string());
+        kind, name, files.certificate.string(), files.key.string());
     EXPECT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
     return files;
   }
@@ -203,6 +204,16 @@ TEST_F(TlsTest, NamesABadCertificate) {
   EXPECT_THAT([&] { Certificate{mixed}; }, ThrowsMessage<std::runtime_error>(HasSubstr("do not match")));
   EXPECT_THAT([&] { Certificate{keyless}; },
               ThrowsMessage<std::runtime_error>(HasSubstr("absent.key: No such file")));
+}
+
+TEST_F(TlsTest, RefusesAnotherCertificatesKeyOfEveryKind) {
+  for (const char* const kind : {"ed25519", "ed448", "rsa:2048", "rsa-pss"}) {
+    const TlsFiles own = self_signed("own", kind);
+    const TlsFiles mixed{own.certificate, self_signed("other", kind).key};
+    EXPECT_NO_THROW(Certificate{own}) << kind;
+    EXPECT_THAT([&] { Certificate{mixed}; }, ThrowsMessage<std::runtime_error>(HasSubstr("do not match")))
+        << kind;
+  }
 }
 
 class Unasked : public Daemon::Handler {
