@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <utility>
 
 #include "store/wrecks.h"
@@ -92,6 +93,26 @@ std::size_t page_bytes_in(const std::optional<Bytes>& header) {
   return bytes >= 512 && std::has_single_bit(bytes) ? bytes : kUsualPageBytes;
 }
 
+using Checksum = std::pair<std::uint32_t, std::uint32_t>;
+
+Checksum checksum_at(ByteView bytes, std::size_t offset) {
+  return {number_at(bytes, offset, 4), number_at(bytes, offset + 4, 4)};
+}
+
+/// A frame's checksum goes on from the one before it, over words in the byte order of the machine that wrote
+/// it.
+Checksum checksum_of(ByteView frame, Checksum sum) {
+  for (const ByteView part : {frame.first(8), frame.subspan(kFrameHeaderBytes)}) {
+    std::array<std::uint32_t, 2> words{};
+    for (std::size_t at = 0; at < part.size(); at += sizeof words) {
+      std::memcpy(words.data(), &part[at], sizeof words);
+      sum.first += words[0] + sum.second;
+      sum.second += words[1] + sum.first;
+    }
+  }
+  return sum;
+}
+
 }  // namespace
 
 WreckPages::File::File(const fs::path& path)
@@ -133,14 +154,23 @@ void WreckPages::index_log() {
   const ByteView salts = ByteView(*header).subspan(16, 8);
   const std::uint64_t frame_bytes = kFrameHeaderBytes + page_bytes_;
   std::map<std::uint32_t, std::uint64_t> uncommitted;
+  Checksum sum = checksum_at(*header, 24);
+  bool damaged = false;
   for (std::uint64_t at = kLogHeaderBytes; at + frame_bytes <= log_->bytes; at += frame_bytes) {
-    const std::optional<Bytes> frame = log_->read(at, kFrameHeaderBytes);
+    const std::optional<Bytes> frame = log_->read(at, frame_bytes);
     log_unreadable_ |= !frame;
-    // Other salts mark what is left from before the last checkpoint.
-    if (!frame || !std::ranges::equal(ByteView(*frame).subspan(8, 8), salts)) continue;
+    if (!frame) continue;
+    // Other salts mark what is left from before the last checkpoint, or a frame that was never written.
+    const bool current = std::ranges::equal(ByteView(*frame).subspan(8, 8), salts);
+    sum = checksum_of(*frame, sum);
+    damaged |= !current || sum != checksum_at(*frame, 16);
+    if (!current) continue;
     uncommitted[number_at(*frame, 0, 4)] = at + kFrameHeaderBytes;
     if (number_at(*frame, 4, 4) == 0) continue;
-    for (const auto& [number, offset] : std::exchange(uncommitted, {})) logged_at_[number] = offset;
+    for (const auto& [number, offset] : std::exchange(uncommitted, {})) {
+      if (damaged && number != 0) superseded_.push_back(place_of(number));
+      logged_at_[number] = offset;
+    }
   }
   // A damaged frame may give any number.
   logged_at_.erase(logged_at_.upper_bound(count_ + static_cast<std::uint32_t>(log_->bytes / frame_bytes)),
@@ -148,13 +178,18 @@ void WreckPages::index_log() {
   if (!logged_at_.empty()) count_ = std::max(count_, logged_at_.rbegin()->first);
 }
 
-std::optional<Bytes> WreckPages::bytes_of(std::uint32_t number) const {
+WreckPages::Place WreckPages::place_of(std::uint32_t number) const {
   const auto logged = logged_at_.find(number);
-  if (logged != logged_at_.end()) return log_->read(logged->second, page_bytes_);
-  return file_.read((number - 1) * page_bytes_, page_bytes_);
+  return logged != logged_at_.end() ? Place{true, logged->second} : Place{false, (number - 1) * page_bytes_};
+}
+
+std::optional<Bytes> WreckPages::bytes_of(std::uint32_t number) const {
+  const Place place = number > count_ ? superseded_.at(number - count_ - 1) : place_of(number);
+  return (place.in_log ? *log_ : file_).read(place.offset, page_bytes_);
 }
 
 void WreckPages::discard(std::uint32_t number) const {
+  if (!superseded_.empty() && logged_at_.contains(number)) return;  // The file's version may be yet to read.
   file_.discard((number - 1) * page_bytes_, page_bytes_);
 }
 

@@ -41,8 +41,10 @@ class WreckPages {
   /// Throws std::filesystem::filesystem_error if it cannot open the file, or its log.
   explicit WreckPages(const std::filesystem::path& file);
 
-  /// Pages are numbered from 1.
-  [[nodiscard]] std::uint32_t count() const { return count_; }
+  /// Pages are numbered from 1. After the database's own come the versions that a damaged log supersedes.
+  [[nodiscard]] std::uint32_t count() const {
+    return count_ + static_cast<std::uint32_t>(superseded_.size());
+  }
   [[nodiscard]] std::uint64_t bytes() const { return count_ * page_bytes_; }
   /// Then what is read may be an older version of its page, and some pages may be missing.
   [[nodiscard]] bool is_log_unreadable() const { return log_unreadable_; }
@@ -69,7 +71,13 @@ class WreckPages {
     int descriptor_;
   };
 
+  struct Place {
+    bool in_log = false;
+    std::uint64_t offset = 0;
+  };
+
   void index_log();
+  [[nodiscard]] Place place_of(std::uint32_t number) const;
   [[nodiscard]] std::optional<Bytes> bytes_of(std::uint32_t number) const;
   void read_cell(ByteView cell, Page& page) const;
 
@@ -78,6 +86,9 @@ class WreckPages {
   std::size_t page_bytes_;
   std::uint32_t count_ = 0;
   std::map<std::uint32_t, std::uint64_t> logged_at_;  ///< Where the log has a page's last committed version.
+  /// What transactions replace, from the first with a bad frame on. They may be torn, so both versions are
+  /// read.
+  std::vector<Place> superseded_;
   bool log_unreadable_ = false;
 };
 

@@ -194,6 +194,28 @@ TEST_F(Results, ABadRootCostsNoRowEvenOfThoseInTheLog) {
   EXPECT_TRUE(std::get<store::Copies>(run(store::Get{{id_of(5)}})).copies.at(0).expired());
 }
 
+TEST_F(Results, ATornFrameOfTheLogHidesNoEarlierRow) {
+  constexpr std::size_t kFirstPageAt = 32 + 24;
+  open();
+  put(kCount, kCount + 50);
+  const std::size_t synced = fs::file_size(file.string() + "-wal");
+  put(kCount + 50, kCount + 100);
+  std::string log = contents(file.string() + "-wal");
+  const fs::path crashed = scratch.path / "results-corrupt-1.db";
+  fs::copy_file(file, crashed);
+  store.reset();
+  fs::remove(file);
+
+  // The power failed when the last transaction's headers had reached the disk, and its pages had not.
+  ASSERT_GT(log.size(), synced);
+  for (std::size_t at = kFirstPageAt; at < log.size(); at += 24 + kPage) {
+    if (at > synced) log.replace(at, kPage, kPage, '\0');
+  }
+  std::ofstream(crashed.string() + "-wal", std::ios::binary) << log;
+  open();
+  EXPECT_EQ(held(kCount + 50), kCount + 50);
+}
+
 TEST_F(Results, ASalvageNeedsNoRoomForTwoFiles) {
   zero_page(page_with(copy_of(700).result));
   fs::remove(scratch.path / "results.reserve");
