@@ -30,10 +30,10 @@ const ResultAnswer* first_saved(const std::vector<ResultAnswer>& answers) {
 
 }  // namespace
 
-std::vector<Experience> wired_players_of(const MatchRecord& record) {
+std::vector<Experience> wired_players_of(const MatchRecord& record, const Scenario& scenario) {
   std::vector<Experience> wired;
   for (const Session& session : record.sessions) {
-    if (record.lineup.players[session.diary.player()].kind->name == kWired)
+    if (is_timed(*record.lineup.players[session.diary.player()].kind, scenario))
       wired.emplace_back(session, std::nullopt);
   }
   return wired;
@@ -59,7 +59,7 @@ void Examiner::file(MatchRecord record) {
 
 Tally Examiner::examine(MatchRecord& record, bool is_sample) const {
   Tally tally{.figures = measure_match(record, Story(record, around_), around_)};
-  const std::vector<Experience> wired = wired_players_of(record);
+  const std::vector<Experience> wired = wired_players_of(record, around_.scenario);
   find_stalls(record, wired, tally);
   tally.course.add(record, wired, around_.timed, unix_offset_);
   const std::uint64_t player_ms = to_ms(tally.figures.match_time) * record.lineup.players.size();

@@ -7,7 +7,7 @@
 namespace tw::lab::fleet {
 
 /// Those whose waits say something of the mesh, and not of their own lines.
-std::vector<Experience> wired_players_of(const MatchRecord& record);
+std::vector<Experience> wired_players_of(const MatchRecord& record, const Scenario& scenario);
 
 /// Checks and measures each match as it ends, and keeps only its result. That is done at the lowest
 /// priority, off the part's own thread.

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kControlsLife = 500ms;
 /// A wait for a frame counts as a gap from this long, or if the authority changed during it.
 constexpr Duration kGapMin = 150ms;
-constexpr Duration kGapShownMin = 30s;
 
 std::int64_t to_ns(Instant at) {
   return at.time_since_epoch().count();
@@ -52,11 +51,9 @@ void Person::on(const tw_frame& frame, Instant now) {
   if (!arrivals_.empty()) {
     const Duration wait = now - arrivals_.back().at;
     const bool moved = frame.epoch != newest_.epoch;
-    // The hand-back comes seconds after a failure, and must not wipe its figure out.
-    const bool eclipsed = now - last_gap_at_ < kGapShownMin && to_ms(wait) < last_gap_.at("ms");
-    if ((moved || wait >= kGapMin) && !eclipsed) {
+    if (moved || wait >= kGapMin) {
       last_gap_ = {{"ms", to_ms(wait)}, {"new_authority", moved}};
-      last_gap_at_ = now;
+      longest_gap_ = std::max(longest_gap_, wait);
     }
   }
   const bool corrects = frame.corrected_from != 0 && frame.corrected_from <= newest_.head;
@@ -130,6 +127,7 @@ api::Json Person::network(Instant now) const {
           {"late_inputs", late_inputs_},
           {"lost_inputs", lost_inputs_},
           {"last_gap", last_gap_},
+          {"longest_gap_ms", to_ms(longest_gap_)},
           {"frames", std::move(frames)}};
 }
 

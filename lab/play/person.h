@@ -59,7 +59,7 @@ class Person {
   std::uint64_t late_inputs_ = 0;
   std::uint64_t lost_inputs_ = 0;
   api::Json last_gap_;
-  Instant last_gap_at_ = kLongAgo;
+  Duration longest_gap_{};
   std::deque<Arrival> arrivals_;
   api::Json last_kill_;
 };

@@ -12,6 +12,11 @@ namespace tw::lab {
 /// The kind of player for whom gaps are measured, and whom the service level is strictest about.
 inline constexpr std::string_view kWired = "wired";
 
+/// Whether its waits count as a match's gaps. Those of every kind do, if none is wired.
+inline bool is_timed(const PlayerKind& kind, const Scenario& scenario) {
+  return kind.name == kWired || std::ranges::count(scenario.players, kWired, &PlayerKind::name) == 0;
+}
+
 struct Share {
   std::uint64_t part = 0;
   std::uint64_t whole = 0;

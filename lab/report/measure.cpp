@@ -25,12 +25,12 @@ class MatchMeter {
         timed_(circumstances.timed) {}
 
   Figures measure() && {
-    figures_.match_time = record_.live.within(timed_).length();
     if (timed_.contains(record_.requested))
       figures_.start_ms.add(in_ms(record_.live.from - record_.requested));
     measure_placement();
     measure_frames();
     for (const Session& session : record_.sessions) measure_session(session);
+    figures_.match_time = played().within(timed_).length();
     measure_failover();
     measure_returns();
     return std::move(figures_);
@@ -44,6 +44,12 @@ class MatchMeter {
     const auto saved =
         std::ranges::find(record_.answers, ResultAnswer::Status::kSaved, &ResultAnswer::status);
     return saved == record_.answers.end() ? std::nullopt : std::optional(saved->final_tick);
+  }
+
+  /// The lab learns of a match's loss long after its players do.
+  [[nodiscard]] Interval played() const {
+    const bool lost = !record_.answers.empty() && !final_tick();
+    return {record_.live.from, lost ? std::min(last_frame_, record_.live.until) : record_.live.until};
   }
 
   void measure_placement() {
@@ -88,6 +94,7 @@ class MatchMeter {
     KindFigures& kind = figures_.players[player.kind->name];
     Experience experience(session, final_tick());
     ++kind.sessions;
+    if (!experience.frames.empty()) last_frame_ = std::max(last_frame_, experience.frames.back());
     for (const Experience::Input& input : experience.inputs) {
       if (!story_.counts(input.submitted)) continue;
       kind.on_tick.add(input.on_tick);
@@ -106,9 +113,9 @@ class MatchMeter {
       kind.rejoin_ms.add(in_ms(experience.frames.front() - session.started));
     }
     measure_traffic(session, kind);
-    if (player.kind->name == kWired || std::ranges::count(scenario_.players, kWired, &PlayerKind::name) == 0)
-      figures_.failover.recovery.add(experience, story_, around_);
-    if (player.kind->name == kWired) wired_.push_back(std::move(experience));
+    if (!is_timed(*player.kind, scenario_)) return;
+    figures_.failover.recovery.add(experience, story_, around_);
+    wired_.push_back(std::move(experience));
   }
 
   void measure_traffic(const Session& session, KindFigures& kind) const {
@@ -207,6 +214,7 @@ class MatchMeter {
   const Circumstances& around_;
   Interval timed_;
   std::vector<Experience> wired_;
+  Instant last_frame_ = record_.live.from;
   Figures figures_;
 };
 

@@ -51,6 +51,14 @@ std::vector<std::string> missed_by(const api::Json& report, std::size_t concurre
   const double frames_min = report.at("tick_rate").get<double>() * 59 / 60;
   // An input that just misses its tick waits for the next, and its verdict for the frame after that.
   const double slower_ms = 2 * std::max(0.0, 1000 / report.at("tick_rate").get<double>() - 1000.0 / 60);
+  // Other kinds' lines may cost them some frames, so with none wired the best served is held to a little
+  // less.
+  if (const api::Json& kinds = report.at("players"); !kinds.empty() && !kinds.contains(kWired)) {
+    const auto best = std::max_element(
+        kinds.begin(), kinds.end(),
+        [](const api::Json& a, const api::Json& b) { return a.at("frames_per_s") < b.at("frames_per_s"); });
+    judge.at_least({"players", best.key(), "frames_per_s"}, std::min(frames_min, 59.0) * 57 / 59);
+  }
   for (const auto& item : report.at("players").items()) {
     const std::string& kind = item.key();
     judge.at_most({"players", kind, "lead_ms", "p50"}, kind == kWired ? 20 : 35);

@@ -280,7 +280,7 @@ class StoppedMatch : public FleetTest {
       session.diary.write(at, history::Confirmed{tick});
     }
     Tally all = tally;
-    all.course.add(record, wired_players_of(record), {kStart, kStart + 20s}, kToUnixTime);
+    all.course.add(record, wired_players_of(record, scenario), {kStart, kStart + 20s}, kToUnixTime);
     record.sessions.clear();
     std::ofstream(dir / "faults.csv") << "kind,target,unix_s,for_s\npause,london-1,1800000010,2\n";
     return merge(scenario, {save(all)}, dir / "faults.csv", dir, std::cout).at("violations").size();

@@ -79,13 +79,13 @@ class ReportTest : public testing::Test {
     return std::ranges::any_of(Story(record, around).troubles(), &history::Trouble::must_resume);
   }
 
-  const Scenario scenario = parse_scenario(R"(seed = 1
+  Scenario scenario = parse_scenario(R"(seed = 1
 duration_s = 10
 mesh.sites = ["london", "paris", "amsterdam", "milan"]
 matches.concurrent = 1
 lobbies = [{ cities = { london = 1 } }]
 players = [{ name = "wired", link = { delay_ms = 3 } }])",
-                                           "s.toml", Geography::modelled());
+                                     "s.toml", Geography::modelled());
   std::deque<Fault> faults;
   Circumstances around{.scenario = scenario, .timed = {kStart, kStart + 10s}, .tick_rate = 50};
   MatchRecord record;
@@ -175,6 +175,23 @@ TEST_F(ReportTest, AMatchThatNeverResumesHasAGapUntilItsPlayersGiveUp) {
   strike({.kind = Fault::Kind::kKill}, {kLondon, kParis}, 5s);
   EXPECT_EQ(figure("/failover/gap_ms/max"), 4990);
   EXPECT_FALSE(must_resume());
+}
+
+TEST_F(ReportTest, WithNoWiredKindEveryPlayerIsTimedAndLostFramesAreAMiss) {
+  scenario.players[0].name = "home";
+  record.live.until = around.timed.until = kStart + 14s;
+  play({kStart + 3015ms, kStart + 7010ms}).ended = record.live.until;  // Its frames stop at 10 s.
+  tally(kLondon, 2s, 100, 0);
+  strike({.kind = Fault::Kind::kKill}, {kLondon}, 3s);
+  EXPECT_EQ(figure("/failover/gap_ms/max"), 4000);
+  EXPECT_THAT(report()["missed"].dump(), HasSubstr("players.home.frames_per_s"));
+}
+
+TEST_F(ReportTest, ALostMatchIsLiveOnlyUntilItsLastFrame) {
+  play();
+  record.live.until = around.timed.until = kStart + 20s;
+  record.answers.push_back({.status = history::ResultAnswer::Status::kPresumedLost});
+  EXPECT_NEAR(figure("/matches/mean_live"), 0.5, 0.01);
 }
 
 TEST_F(ReportTest, ATakeoverIsProvokedOnlyOnceTheAuthorityHasLostItsMajority) {

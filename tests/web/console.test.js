@@ -121,6 +121,7 @@ test("Drain warns of the page's own relay, is forgotten at a restart, and is not
     await page.getByRole("button", { name: "Drain" }).click();
     assert.match(await asked, /serves this page/);
     await page.getByRole("status").waitFor();
+    assert.ok(await page.getByRole("button", { name: "Drain" }).isDisabled());
     restarted = { uptime_us: 0 };
     await page.getByRole("status").waitFor({ state: "detached" });
 
@@ -129,6 +130,15 @@ test("Drain warns of the page's own relay, is forgotten at a restart, and is not
     await figure(page, "Up for");
     assert.equal(await page.getByRole("button", { name: "Drain" }).count(), 0);
     await page.unrouteAll({ behavior: "ignoreErrors" });
+  }));
+
+test("a short id is not called unknown while a relay fails to answer", () =>
+  visit(url, async (page) => {
+    await page.route("**/v1/relays/*", (route) => route.fulfill({ body: "no JSON" }));
+    await page.goto(`${origin}/#/starting/0123abcd`);
+    await card(page, "State unknown").waitFor();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await card(page, "Not found").waitFor();
   }));
 
 test("from the map to a match, whose authority is drained and then shown as such", () =>

@@ -70,7 +70,7 @@ for (const button of ["Kill it", "Pause it"]) {
       await rises(page, "Confirmed tick", 60);
       await rises(page, "Inputs on their tick", 60);
       await until("the match is handed back", async () => (await count(page, "Epoch")) > epoch + 1);
-      assert.ok((await count(page, "Last gap")) >= gap, "the hand-back hid the failure's gap");
+      assert.ok((await count(page, "Longest gap")) >= gap, "the hand-back hid the failure's gap");
       await fireRail(page);
       await photograph(page, button.startsWith("Kill") ? "play" : "play-paused");
     }));

@@ -139,20 +139,23 @@ export function relayPage(name, query) {
   const after = query.get("after");
   /** @type {Sample[]} */
   let samples = [];
-  /** @type {{atS: number, text: string} | undefined} */
+  /** @type {{atS: number, text: string, failed: boolean} | undefined} */
   let drainOutcome;
   /** @type {Status | undefined} */
   let mesh;
+  const isAsked = () => drainOutcome?.failed === false;
   return {
     periodMs: 1000,
     async act() {
+      if (isAsked()) return;
       const warning = name === mesh?.relay ? " It serves this page, which will stop working." : "";
       if (!confirm(`Drain ${name}? It hands its matches to other relays, and exits.${warning}`)) return;
+      drainOutcome = { atS: performance.now() / 1000, text: "It is being told to drain.", failed: false };
       const { error } = await drain(name);
       const text = error
         ? `The drain was not confirmed: ${error.message}.`
         : "It was told to drain, and exits once its matches have moved.";
-      drainOutcome = { atS: performance.now() / 1000, text };
+      drainOutcome = { atS: performance.now() / 1000, text, failed: Boolean(error) };
     },
     async load() {
       const { body, error } = await inspect(name, after ? { after } : {});
@@ -176,7 +179,7 @@ export function relayPage(name, query) {
           mesh?.token_scope === "operate" &&
             html(
               "button",
-              { class: "danger push", "data-action": "drain", disabled: body.draining && "" },
+              { class: "danger push", "data-action": "drain", disabled: (body.draining || isAsked()) && "" },
               "Drain",
             ),
         ),

@@ -10,7 +10,7 @@
  *   last_kill: {by: number, of: number, rail: boolean} | null}} Scene
  * @typedef {{match: string, authority: string | null, epoch: number, head: number, confirmed: number,
  *   verdict_ms: number, corrections: number, applied_inputs: number, late_inputs: number, lost_inputs: number,
- *   last_gap: {ms: number, new_authority: boolean} | null,
+ *   last_gap: {ms: number, new_authority: boolean} | null, longest_gap_ms: number,
  *   frames: [ageMs: number, correctedTicks: number][]}} Network
  * @typedef {{notice: string, scene: Scene | null, network: Network | null,
  *   fault: {kind: string, relay: string, left_s: number} | null}} State

@@ -39,6 +39,7 @@ function showNetwork(network) {
     Authority: network.authority ?? unknown(),
     Epoch: amount(network.epoch),
     "Last gap": gap ? toned("warn", `${gap.ms} ms${gap.new_authority ? ", new authority" : ""}`) : "none yet",
+    "Longest gap": gap ? amount(network.longest_gap_ms, " ms") : "none yet",
     "Input to verdict": amount(network.verdict_ms, " ms"),
     "Newest tick": amount(network.head),
     "Confirmed tick": amount(network.confirmed),
